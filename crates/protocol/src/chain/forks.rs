@@ -47,8 +47,9 @@ pub(crate) struct Forks {
     pub(crate) set_aside: BTreeMap<BlockRef, BlockInfo>,
     /// Every loser whose slot is above the root, and the latest [`REMEMBERED_LOSERS`] of the rest.
     losers: BTreeSet<BlockRef>,
-    /// Those of them that had been set aside. They stay void while they wait to be pruned.
-    void_losers: BTreeSet<BlockRef>,
+    /// The blocks that were set aside when the root passed them, and that the store still has. They stay void
+    /// until they are pruned, or filling in shows them to be ancestors of the start.
+    passed_aside: BTreeSet<BlockRef>,
     /// The end of the rooted chain, oldest first: at most [`REMEMBERED_ROOTS`] blocks.
     rooted: VecDeque<BlockInfo>,
     /// The first block of the rooted chain, unless its parent is genesis.
@@ -72,7 +73,7 @@ impl Forks {
             blocks: recovered.blocks.iter().map(entry).collect(),
             set_aside: recovered.set_aside.iter().map(|&info| (info.block, info)).collect(),
             losers: recovered.dropped.iter().filter_map(loser).collect(),
-            void_losers: BTreeSet::new(),
+            passed_aside: BTreeSet::new(),
             rooted: recovered.recently_rooted.iter().copied().collect(),
             start: recovered.start,
             before_start: BTreeMap::new(),
@@ -137,6 +138,7 @@ impl Forks {
     pub(crate) fn extend_backwards(&mut self, parent: BlockInfo) -> Vec<BlockRef> {
         assert_eq!(self.parent_of_start(), Some(parent.block), "D7: a chain has no gaps");
         self.before_start.remove(&parent.block);
+        self.passed_aside.remove(&parent.block);
         self.start = parent.parent.map(|_| parent);
         if self.rooted.len() < REMEMBERED_ROOTS {
             self.rooted.push_front(parent);
@@ -250,8 +252,13 @@ impl Forks {
     pub(crate) fn set_aside_in(&self, slot: Slot) -> impl Iterator<Item = BlockRef> {
         let in_slot = move |block: &&BlockRef| block.slot == slot;
         let waiting = self.set_aside.range(first_of(slot)..).map(|(block, _)| block);
-        let lost = self.void_losers.range(first_of(slot)..);
-        waiting.take_while(in_slot).chain(lost.take_while(in_slot)).copied()
+        let passed = self.passed_aside.range(first_of(slot)..);
+        waiting.take_while(in_slot).chain(passed.take_while(in_slot)).copied()
+    }
+
+    /// Notes that the store no longer has a loser.
+    pub(crate) fn note_pruned(&mut self, block: BlockRef) {
+        self.passed_aside.remove(&block);
     }
 
     /// How many versions of `slot` are held.
@@ -363,12 +370,12 @@ impl Forks {
         let Some(root) = self.root else { return Vec::new() };
         let early = self.blocks.extract_if(..first_of(self.first_slot()), |_, _| true);
         self.before_start.extend(early.map(|(block, entry)| (block, entry.info)));
+        self.passed_aside.extend(self.set_aside.keys().take_while(|block| block.slot <= root.slot));
         self.before_start
             .extend(self.set_aside.extract_if(..first_of(self.first_slot()), |_, _| true));
         let passed = self.set_aside.extract_if(.., |block, _| block.slot <= root.slot);
         let mut pruned = Vec::from_iter(passed.map(|(block, _)| block));
         self.losers.extend(&pruned);
-        self.void_losers.extend(&pruned);
         self.blocks.retain(|&block, entry| {
             let viable =
                 |parent: BlockRef| parent.slot > root.slot && !self.losers.contains(&parent);
@@ -381,7 +388,6 @@ impl Forks {
         });
         let passed = self.losers.range(..first_of(root.slot.next())).count();
         (REMEMBERED_LOSERS..passed).for_each(|_| _ = self.losers.pop_first());
-        self.void_losers.retain(|block| self.losers.contains(block));
         pruned
     }
 }

@@ -111,6 +111,7 @@ impl Protocol {
                 self.finality.handle_prune_result(env, out, &losers, result);
                 for block in losers.into_iter().filter(|_| result.is_ok()) {
                     self.repair.cancel_want(block);
+                    self.forks.note_pruned(block);
                     self.out.emit(Event::Pruned(block));
                     self.compare_witnessed(block.slot, SHOWN_TO);
                 }
