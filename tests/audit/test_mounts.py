@@ -97,6 +97,27 @@ def test_a_first_start_waits_for_a_disk_that_fstab_lists(make_cluster):
     cluster.start()
 
 
+@pytest.mark.skipif(not os.path.isfile("/etc/fstab"), reason="there is no fstab to cover")
+def test_a_container_that_is_given_its_data_folder_starts_whatever_its_fstab_lists(make_cluster):
+    """It sees the table of its host, and the folder without the mount above it."""
+    cluster = make_cluster([1000] * 4)
+    node = cluster.nodes[0]
+    (node.folder / "disk").mkdir(exist_ok=True)
+    DataDisk(cluster, node.folder / "disk/data").mount()
+    fstab = cluster.folder / "fstab"
+    point = str(node.folder / "disk").replace(" ", r"\040")
+    fstab.write_text(f"/dev/data {point} ext4 nofail 0 2\n")
+    cover = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/fstab && exec "$@"', fstab]
+    command = [*cover, KESTREL, "node", "--config", "node.toml"]
+    with subprocess.Popen(command, cwd=node.folder, stderr=subprocess.DEVNULL) as process:
+        made = node.data / "identity"
+        try:
+            wait_for(lambda: made.exists() or process.poll() is not None, "the node to start")
+        finally:
+            process.kill()
+    assert made.exists(), "the node was refused"
+
+
 def test_a_node_does_not_start_before_a_directory_of_the_same_name_is_mounted(make_cluster):
     """As when /mnt/ssd/data is mounted on /data: either is `/data` on its own file system."""
     cluster = make_cluster([1000] * 4)

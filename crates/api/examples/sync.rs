@@ -42,7 +42,9 @@ fn cluster() -> Result<Cluster> {
 }
 
 fn start(cluster: &Cluster, index: u8, folder: &Path) -> Result<Node> {
-    Ok(Node::start(Config::new(cluster.clone(), key(index), folder))?)
+    let mut config = Config::new(cluster.clone(), key(index), folder);
+    config.mount_file = Some(folder.with_added_extension("mount"));
+    Ok(Node::start(config)?)
 }
 
 fn contents(height: u64) -> Vec<u8> {

@@ -33,7 +33,9 @@ fn main() -> Result<()> {
 
     let (mut nodes, mut ledgers) = (Vec::new(), Vec::new());
     for (name, key) in NAMES.into_iter().zip(keys) {
-        let node = Node::start(Config::new(cluster.clone(), key, folder.path().join(name)))?;
+        let mut config = Config::new(cluster.clone(), key, folder.path().join(name));
+        config.mount_file = Some(config.data_dir.with_extension("mount"));
+        let node = Node::start(config)?;
         let (leader, follower) = (node.clone(), node.clone());
         thread::spawn(move || block_on(lead(&leader, name)));
         ledgers.push(thread::spawn(move || block_on(follow(&follower, name))));

@@ -63,11 +63,11 @@ pub struct Config {
     /// What signs this validator's blocks in place of `key`. The signer's public key then names the
     /// validator, and the validator's entry must list `key` as its `transport_key`.
     pub signer: Option<Arc<dyn Signer>>,
-    /// Where blocks are kept. It is created if need be, and only one node can have it open.
+    /// Where blocks are kept. Only one node can have it open. It is made if need be, which takes a `mount_file`.
     pub data_dir: PathBuf,
     /// A file in which the node notes where `data_dir` is mounted, so that it refuses to start while
-    /// that disk is absent. Name one, on another disk, wherever the data disk can be mounted late:
-    /// the node cannot otherwise tell an empty mount point from a new disk.
+    /// that disk is absent. Put it on another disk. Without it the node cannot tell an empty mount point
+    /// from a new disk, and so starts only on a data folder that exists.
     pub mount_file: Option<PathBuf>,
     /// The UDP address to listen on. By default the node uses the port that the running epoch lists
     /// for it, on every interface, or only on the listed address if that is a loopback address.

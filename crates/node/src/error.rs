@@ -37,6 +37,12 @@ pub enum StartError {
     )]
     NotMounted(PathBuf),
     #[error(
+        "there is no data folder at {}: mount its disk; or, to have a new one made, set \
+         Config::mount_file to a path that is not on that disk",
+        .0.display()
+    )]
+    NoData(PathBuf),
+    #[error(
         "cannot note the data folder's mount in {}: {}; set mount_file to a path that this user \
          can write, and that is not on the data disk",
         .0.display(),

@@ -15,7 +15,9 @@
 //! let me = Validator::new(key.public(), 1, address);
 //! let cluster = Cluster::new(ValidatorFile::new(ClusterId([7; 32]), genesis_unix_ms, vec![me]))?;
 //!
-//! let node = Node::start(Config::new(cluster, key, folder.path()))?;
+//! let mut config = Config::new(cluster, key, folder.path().join("data"));
+//! config.mount_file = Some(folder.path().join("mount")); // A real one is not on the data disk.
+//! let node = Node::start(config)?;
 //! kestrel_node::block_on(async {
 //!     node.ready().await?;
 //!     let mut events = node.subscribe(None).await?;

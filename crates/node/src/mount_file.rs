@@ -6,8 +6,8 @@
 //! directory at which the way to it enters that file system. Those are the same on a disk that was
 //! wiped or replaced, and in a sandbox that mounts the folder on itself, but not under the mount point.
 //!
-//! A first start has no such file, and a program that embeds the library may name none. `/etc/fstab`
-//! then still tells of the mounts that it lists.
+//! No data folder is made without such a file. A first start has yet to write it, and `/etc/fstab` then
+//! still tells of the mounts that it lists. If any other mount hides a new folder, the file shows that.
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind, Write};
@@ -60,8 +60,15 @@ fn awaited_mount(fstab: &[u8], mountinfo: &[u8], data_dir: &Path) -> Option<Path
         }
         // In a chroot the top directory is not listed as mounted.
         let point = resolved(&unescaped(point)).filter(|it| it.parent().is_some())?;
-        (data_dir.starts_with(&point) && !mounted.contains(&point)).then_some(point)
+        let is_awaited = data_dir.starts_with(&point) && !mounted.contains(&point);
+        // A container may show a table that is not its own, and be given the folder by another mount.
+        (is_awaited && device(&data_dir) == device(&point)).then_some(point)
     })
+}
+
+/// The device on which `path` is, or would be made.
+fn device(path: &Path) -> Option<u64> {
+    path.ancestors().find_map(|it| Some(it.metadata().ok()?.dev()))
 }
 
 /// The fields of each line of a table.

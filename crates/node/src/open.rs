@@ -32,6 +32,9 @@ pub(crate) fn open(
     mount.map_or(Ok(()), |file| mount_file::check(file, data_dir))?;
     if config.disk.is_none() {
         mount_file::check_fstab(data_dir)?;
+        if mount.is_none() && kestrel_store::is_vacant(data_dir) {
+            return Err(StartError::NoData(data_dir.clone()));
+        }
     }
     let (mut store, recovered) = Store::open_on(disk, data_dir, config.cluster.id())?;
     mount.map_or(Ok(()), |file| mount_file::record(file, data_dir))?;

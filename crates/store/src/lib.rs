@@ -50,6 +50,7 @@ mod write;
 pub use archive_id::{ArchiveId, WrongArchive};
 pub use error::Error;
 pub use format::archive_identity::{archive_id, init_archive};
+pub use format::folder::is_vacant;
 pub use io::archive::Archive;
 pub use io::disk::{Access, Disk, DiskFile, OsDisk};
 pub use read::reader::{BlockSets, Reader};

@@ -71,6 +71,9 @@ fn start_kestrel(settings: &Settings, index: u16, folder: &Path) -> Result<Node>
     let file =
         ValidatorFile::following_consensus(ClusterId([1; 32]), kestrel_validators(settings, 0));
     let mut config = Config::new(Cluster::new(file)?, kestrel_key(index), folder.join("blocks"));
+    // A real validator keeps this file on another disk than its data.
+    std::fs::create_dir_all(folder)?;
+    config.mount_file = Some(folder.join("blocks.mount"));
     // On an empty folder, only the operator knows these two.
     config.signing_floor = settings.briefing.floor.map(Slot);
     config.start = settings.briefing.start.map(Start::from);

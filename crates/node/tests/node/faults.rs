@@ -12,7 +12,9 @@ use kestrel_node::protocol::{
 };
 use kestrel_node::shred::{EquivocationProof, Shredder};
 use kestrel_node::store::{OsDisk, Reader};
-use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire, generate_key};
+use kestrel_node::{
+    BlockRef, Bytes, Error, Event, Hook, Node, Slot, StartError, Time, Wire, generate_key,
+};
 use kestrel_testkit::FillingDisk;
 
 use crate::rig::{
@@ -160,24 +162,32 @@ fn a_proof_is_listed_and_is_replayed_after_a_restart() {
     });
 }
 
-// Bug 92.
 #[test]
-#[should_panic(expected = "the node made a new folder under the mount point")]
 fn a_node_without_a_mount_file_does_not_start_before_a_disk_that_fstab_does_not_list() {
     let rig = Rig::new(1);
     let [disk, point] = ["disk", "point"].map(|name| rig.folder.path().join(name));
-    let start = || {
+    let start = |has_mount_file: bool| {
         let mut config = rig.config(0);
+        config.mount_file.take_if(|_| !has_mount_file);
         (config.data_dir, config.bind) = (point.join("data"), Some(([127, 0, 0, 1], 0).into()));
         Node::start(config)
     };
     // A link stands in for the mount.
     std::fs::create_dir(&disk).unwrap();
     std::os::unix::fs::symlink(&disk, &point).unwrap();
-    drop(start().unwrap());
+    // Only a node that notes where its folder is makes one.
+    assert!(matches!(start(false), Err(StartError::NoData(_))));
+    for has_mount_file in [true, false] {
+        run(async {
+            start(has_mount_file).unwrap().shutdown().await;
+            Ok(())
+        });
+    }
     std::fs::remove_file(&point).unwrap();
     std::fs::create_dir(&point).unwrap();
-    assert!(start().is_err(), "the node made a new folder under the mount point");
+    assert!(matches!(start(false), Err(StartError::NoData(_))));
+    assert!(matches!(start(true), Err(StartError::OtherMount { .. })));
+    assert!(!point.join("data").exists(), "the node made a new folder under the mount point");
 }
 
 #[test]

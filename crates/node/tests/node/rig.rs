@@ -51,7 +51,10 @@ impl Rig {
 
     pub fn config(&self, index: usize) -> Config {
         let cluster = Cluster::new(self.file.clone()).unwrap();
-        Config::new(cluster, self.keys[index].clone(), self.folder.path().join(index.to_string()))
+        let folder = self.folder.path().join(index.to_string());
+        let mut config = Config::new(cluster, self.keys[index].clone(), &folder);
+        config.mount_file = Some(folder.with_extension("mount"));
+        config
     }
 
     pub fn start(&self, index: usize) -> Node {

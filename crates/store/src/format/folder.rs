@@ -69,6 +69,11 @@ pub struct Listing {
     pub buckets: Vec<Bucket>,
 }
 
+/// Whether there is no data folder at `path` of the real file system, so that opening would make a new one.
+pub fn is_vacant(path: &Path) -> bool {
+    [IDENTITY, BLOCKS].iter().all(|name| matches!(path.join(name).try_exists(), Ok(false)))
+}
+
 /// A folder whose identity has been read.
 #[derive(Debug)]
 pub struct Folder {
