@@ -200,6 +200,7 @@ impl From<EpochSpec> for proto::Epoch {
             validators: spec.validators.into_iter().map(Into::into).collect(),
             leaders: spec.leaders.iter().map(|key| name_bytes(key.0)).collect(),
             max_block_bytes: spec.max_block_bytes.map(|it| it.try_into().unwrap_or(u32::MAX)),
+            is_latest: false,
         }
     }
 }

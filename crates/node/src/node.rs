@@ -399,17 +399,33 @@ impl Node {
     ///
     /// Give each epoch to every node some seconds before its first slot. An epoch that comes late
     /// voids the blocks and proofs that its leaders did not sign, with an event for each. It is
-    /// refused if the first rooted block in its slots contradicts it. Give past epochs newest first, or
-    /// with their last slots, since an epoch runs on until the node knows of the next. After
+    /// refused if the first rooted block in its slots contradicts it. After
     /// [`Error::DiskFault`], the node goes on trying to store the epoch. After [`Error::Damaged`] or
     /// [`Error::ArchiveDown`], call again later: a damaged index hides that rooted block for now.
+    ///
+    /// An epoch without a last slot runs on until the node knows of the next. If it would void a block that a
+    /// later epoch might allow, it is refused with [`BadCluster::EpochMayEnd`], and nothing changes. Whoever
+    /// gives each epoch as it comes, or past ones newest first, calls [`Self::add_latest_epoch`] instead.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
+        self.give_epoch(spec, false).await
+    }
+
+    /// Like [`add_epoch`](Self::add_epoch), for the latest of the epochs that the node lacks. The node takes the
+    /// caller's word for that, so no block that a former leader has sent can have the epoch refused.
+    pub async fn add_latest_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
+        self.give_epoch(spec, true).await
+    }
+
+    async fn give_epoch(&self, spec: EpochSpec, is_latest: bool) -> Result<(), Error> {
         warn_of_bad_entries(&spec);
         let first = spec.first_slot;
-        match self.mailer().call(|reply| Command::AddEpoch(spec.clone(), None, reply)).await {
+        let add = |spec, stored| {
+            self.mailer().call(move |reply| Command::AddEpoch { spec, is_latest, stored, reply })
+        };
+        match add(spec.clone(), None).await {
             Err(Error::Epoch(BadCluster::EpochUnchecked)) => {
                 let stored = self.reads.search(move |it| Ok(it.chain(first.., 1)?.pop())).await?;
-                self.mailer().call(|reply| Command::AddEpoch(spec, stored, reply)).await
+                add(spec, stored).await
             }
             answer => answer,
         }

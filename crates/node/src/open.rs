@@ -94,7 +94,12 @@ fn join_late(
 ) -> Result<(), Error> {
     if let Some(epoch) = start.epoch {
         warn_of_bad_entries(&epoch);
-        match protocol.add_epoch(now, epoch.clone()) {
+        let checked = protocol.check_open_epoch(&epoch);
+        match checked.and_then(|()| protocol.add_epoch(now, epoch.clone())) {
+            // The start needs no epoch, and a former leader's block must not keep a node from starting.
+            Err(refusal @ BadCluster::EpochMayEnd(_)) => {
+                tracing::warn!("the start's epoch is not taken, since {refusal}")
+            }
             Err(BadCluster::EpochUnchecked) => {
                 let stored = reader.chain(epoch.first_slot.., 1)?.pop();
                 protocol.add_old_epoch(now, epoch, stored)?

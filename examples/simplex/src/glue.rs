@@ -45,7 +45,8 @@ impl Glue {
     /// Gives the node the epoch's validator set. Giving one that it has already changes nothing.
     pub async fn new(node: Node, epoch: Epoch, settings: &Settings) -> Result<Self, Error> {
         let validators = kestrel_validators(settings, epoch.number);
-        node.add_epoch(EpochSpec::new(Slot(epoch.slot(View::zero())), validators)).await?;
+        // No engine of a later epoch has run here, so the node has been asked for no block of one.
+        node.add_latest_epoch(EpochSpec::new(Slot(epoch.slot(View::zero())), validators)).await?;
         Ok(Self { node, epoch, block_bytes: settings.block_bytes })
     }
 

@@ -249,6 +249,12 @@ impl Client {
         self.stub().add_epoch(self.request(spec.into())).await.map(drop)
     }
 
+    /// The same for the latest of the epochs that the node lacks, which voids whatever it rules out.
+    pub async fn add_latest_epoch(&self, spec: EpochSpec) -> Result<(), Status> {
+        let epoch = proto::Epoch { is_latest: true, ..spec.into() };
+        self.stub().add_epoch(self.request(epoch)).await.map(drop)
+    }
+
     /// A snapshot of the node's state.
     pub async fn status(&self) -> Result<NodeStatus, Status> {
         let request = self.request(proto::GetStatusRequest {});

@@ -29,9 +29,9 @@ fn code(error: &Error) -> Code {
         | Error::Rebuilding { .. } => Code::Unavailable,
         Error::WrongSlot(_) | Error::Root(RootError::WrongSlot(_)) => Code::InvalidArgument,
         Error::Root(_) | Error::RootRefused(_) | Error::Ambiguous(..) => Code::FailedPrecondition,
-        Error::Epoch(BadCluster::EpochTaken(_) | BadCluster::EpochTooLate(_)) => {
-            Code::FailedPrecondition
-        }
+        Error::Epoch(
+            BadCluster::EpochTaken(_) | BadCluster::EpochTooLate(_) | BadCluster::EpochMayEnd(_),
+        ) => Code::FailedPrecondition,
         Error::Epoch(BadCluster::TooManyWaiting) => Code::ResourceExhausted,
         Error::Epoch(_) => Code::InvalidArgument,
         Error::Open(_) => Code::FailedPrecondition,

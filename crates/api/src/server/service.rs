@@ -216,7 +216,12 @@ impl Turbine for Service {
     }
 
     async fn add_epoch(&self, request: Request<proto::Epoch>) -> Answer<proto::AddEpochResponse> {
-        self.node.add_epoch(self.change(request)?.try_into()?).await.map_err(refusal)?;
+        let epoch = self.change(request)?;
+        let added = match epoch.is_latest {
+            true => self.node.add_latest_epoch(epoch.try_into()?).await,
+            false => self.node.add_epoch(epoch.try_into()?).await,
+        };
+        added.map_err(refusal)?;
         Ok(Response::new(proto::AddEpochResponse {}))
     }
 

@@ -60,7 +60,12 @@ pub(crate) enum Command {
     GetVoided(Replier<Vec<Dropped>>),
     /// Answered when the epoch is on disk. The block is the epoch's first rooted one, if that has had to be
     /// looked up in the store.
-    AddEpoch(EpochSpec, Option<BlockInfo>, Replier<()>),
+    AddEpoch {
+        spec: EpochSpec,
+        is_latest: bool,
+        stored: Option<BlockInfo>,
+        reply: Replier<()>,
+    },
     GetCluster(Replier<Arc<Cluster>>),
     GetForks(Replier<Forks>),
     /// The status comes without its leader slots, which the caller works out from the cluster.

@@ -100,10 +100,12 @@ impl<H: Host> Core<H> {
                 self.protocol.fill_from(now, slot);
                 self.waiters.add(Awaited::InstructionsSaved, reply);
             }
-            Command::AddEpoch(spec, stored, reply) => {
+            Command::AddEpoch { spec, is_latest, stored, reply } => {
                 let added = Awaited::EpochAdded(spec.first_slot);
                 let is_forgotten = spec.first_slot < self.protocol.cluster().kept_from();
-                match self.protocol.add_old_epoch(now, spec, stored) {
+                let checked =
+                    if is_latest { Ok(()) } else { self.protocol.check_open_epoch(&spec) };
+                match checked.and_then(|()| self.protocol.add_old_epoch(now, spec, stored)) {
                     Ok(()) if is_forgotten => answer(reply, Ok(())),
                     Ok(()) => self.waiters.add(added, reply),
                     Err(refusal) => answer(reply, Err(refusal.into())),

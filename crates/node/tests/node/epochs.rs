@@ -35,6 +35,25 @@ fn a_block_that_a_late_epoch_voids_stays_gone_after_a_restart() {
 }
 
 #[test]
+fn an_open_epoch_voids_a_later_block_only_once_the_client_says_that_it_is_the_latest() {
+    let rig = Rig::new(2);
+    let nodes = rig.start_all();
+    run(async {
+        while nodes[0].status().await?.slot < Some(Slot(2)) {
+            pause().await;
+        }
+        let block = publish(&nodes[0], None, b"by the leader of a later epoch, perhaps").await?;
+        told(&nodes[1], Event::Connected(block)).await?;
+        let refusal = BadCluster::EpochMayEnd(block.slot);
+        assert_eq!(nodes[1].add_epoch(epoch(&rig, Slot(1))).await, Err(refusal.into()));
+        assert_eq!(nodes[1].cluster().await?.epochs().len(), 1);
+        assert_eq!(nodes[1].status().await?.tip, Some(block));
+        nodes[1].add_latest_epoch(epoch(&rig, Slot(1))).await?;
+        told(&nodes[1], Event::Voided(block)).await
+    });
+}
+
+#[test]
 fn a_deleted_epoch_is_noticed_at_start_and_taken_again() {
     let rig = Rig::new(2);
     let nodes = rig.start_all();

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::directory::Directory;
 use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Validator, ValidatorIndex};
 use crate::cluster::settings::{BadSettings, Settings};
+use crate::io::storage::BlockInfo;
 use crate::schedule::{Schedule, ScheduleKind};
 use crate::time::{SlotClock, Time, WallOffset, ms};
 use crate::wire::message::Digests;
@@ -131,6 +132,12 @@ pub enum BadCluster {
     EpochTaken(Slot),
     #[error("the epoch changes who led slot {0}, which this node has already finalized")]
     EpochTooLate(Slot),
+    /// See [`Protocol::check_open_epoch`](crate::Protocol::check_open_epoch).
+    #[error(
+        "the epoch has no last slot, and would void a block of slot {0} that may belong to a later \
+         epoch: give the later epochs first, and say that this is the latest one that the node lacks"
+    )]
+    EpochMayEnd(Slot),
     /// See [`Protocol::add_old_epoch`](crate::Protocol::add_old_epoch). A node never gives this
     /// answer to its client.
     #[error("the epoch begins so long ago that only the store has its first rooted block")]
@@ -379,6 +386,13 @@ impl Cluster {
     /// or if the client has yet to name its leader.
     pub fn signer(&self, slot: Slot) -> Option<&PublicKey> {
         (self.governs(slot) && self.knows_leader(slot)).then(|| self.key(self.leader(slot)))
+    }
+
+    /// Whether what is known of the block's slot rules out its signer or its length.
+    pub(crate) fn rules_out(&self, info: &BlockInfo) -> bool {
+        let slot = info.block.slot;
+        let fits = || info.len as usize <= self.max_block_bytes(slot);
+        self.governs(slot) && !(self.may_lead(slot, &info.signer) && fits())
     }
 
     /// Whether a known epoch governs `slot` and allows `key` to lead it. Until the client names the

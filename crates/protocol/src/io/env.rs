@@ -113,9 +113,7 @@ impl Env {
 
     /// Whether what is known of the block's slot rules out its signer or its length.
     pub(crate) fn rules_out(&self, info: &BlockInfo) -> bool {
-        let (cluster, slot) = (&self.cluster, info.block.slot);
-        let fits = || info.len as usize <= cluster.max_block_bytes(slot);
-        cluster.governs(slot) && !(cluster.may_lead(slot, &info.signer) && fits())
+        self.cluster.rules_out(info)
     }
 
     /// Whether the running epoch lists this node.

@@ -1,9 +1,9 @@
 //! The calls that say who leads a slot: adding an epoch, and opening a slot (S1, S2).
 //!
 //! Either may come late, when the node already holds blocks and proofs that somebody else signed.
-//! Every header names its signer, so those are simply found and *voided* (I8). The node cannot know
-//! that no other epoch follows the one that it is given, so an epoch only *sets aside* the blocks that it
-//! voids: their bytes stay until the root decides, and a later epoch or a named root *restores* them.
+//! Every header names its signer, so those are simply found and *voided* (I8). Only the client can know
+//! that no other epoch follows the one that it gives, and it may be mistaken. So an epoch only *sets aside* the
+//! blocks that it voids: their bytes stay until the root decides, and a later epoch or a named root *restores* them.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -22,7 +22,31 @@ use crate::schedule::openings::nearby;
 use crate::time::Time;
 
 impl Protocol {
-    /// Puts a validator set in force, unless the rooted chain contradicts it.
+    /// Fails if adding an epoch would void a block on the guess that no later epoch governs its slot. This
+    /// comes before [`add_epoch`](Self::add_epoch), unless the client has said that the node lacks no later one.
+    pub fn check_open_epoch(&self, spec: &EpochSpec) -> Result<(), BadCluster> {
+        let first = spec.first_slot;
+        let held = || self.forks.in_slots(first..=Slot(u64::MAX));
+        if spec.last_slot.is_some() || first < self.env.cluster.kept_from() || held().count() == 0 {
+            return Ok(());
+        }
+        let cluster = self.env.cluster.with_epoch(spec.clone())?;
+        let covered = self.finality.covered(&self.forks, &self.vouched_blocks());
+        // No later epoch can govern the first slot, and no descendant of a wrong block can be final.
+        let mut wrong = BTreeSet::new();
+        for info @ BlockInfo { block, parent, .. } in held() {
+            let is_voided = cluster.rules_out(&info) && !covered.contains(&block);
+            if (is_voided && block.slot == first) || parent.is_some_and(|it| wrong.contains(&it)) {
+                wrong.insert(block);
+            } else if is_voided {
+                return Err(BadCluster::EpochMayEnd(block.slot));
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts a validator set in force, unless the rooted chain contradicts it. If it has no last slot, it is
+    /// taken to last until the next epoch that the node knows.
     ///
     /// [`Event::Voided`](crate::Event::Voided) and [`Event::ProofVoided`](crate::Event::ProofVoided) name
     /// whatever the node held that the epoch's leaders did not sign. After those,

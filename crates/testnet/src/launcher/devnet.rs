@@ -122,7 +122,7 @@ async fn add_everywhere(clients: &BTreeMap<usize, Client>, epoch: &EpochSpec) {
     let add = |client: &Client| {
         let (client, epoch) = (client.clone(), epoch.clone());
         // A node that the scenario has left frozen does not answer, and that is no error.
-        async move { drop(timeout(CALL_TIMEOUT, client.add_epoch(epoch)).await) }
+        async move { drop(timeout(CALL_TIMEOUT, client.add_latest_epoch(epoch)).await) }
     };
     JoinSet::from_iter(clients.values().map(add)).join_all().await;
 }
