@@ -35,7 +35,7 @@ The first fix voided nothing at a start, and took every held block that the sche
 An independent review found two ways for such a block not to be final, and the first fix kept and served it in both: the validator file is corrected, as the
 operations guide advises; or the block's mark in `dropped` is pushed out. `a_corrected_validator_file_voids_the_blocks_of_the_wrong_leader` and
 `a_voided_block_does_not_count_again_when_its_mark_is_lost` failed, and led to the saved slot. The record is a slot and not a list of blocks, so either event
-would still spare a wrong block in the slots before a root by which the node is syncing, until that root prunes it. That is bug 94.
+would still spare a wrong block in the slots before a root by which the node is syncing, until that root prunes it. That was [bug 94](94-a-wrong-block-passes-for-vouched.md), whose fix made the record a list of blocks.
 
 A second review found two faults in the saved slot, and mended both.
 - A block whose shreds had waited for an epoch was stored before the node counted that epoch as unsaved, so nothing vouched for it, and a crash voided it:

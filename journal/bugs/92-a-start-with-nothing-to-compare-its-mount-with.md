@@ -11,25 +11,26 @@ The fix of [bug 2](02-blocks-were-confirmed-under-a-mount-point.md) compares the
 
 ## Fix
 
-In part. No node starts while `/etc/fstab` lists a mount at or above its data folder, without `noauto`, that the kernel's table lacks. That needs no setting and no earlier start.
+No data folder is made without a note: a library node that has no `mount_file` starts only on a folder that exists. So no second folder is made unnoticed.
 
-Open for mounts that are made by hand, by a script or by a unit of systemd, and on systems other than Linux. Left to try:
+No node starts while `/etc/fstab` lists a mount at or above its data folder, without `noauto`, that the kernel's table lacks. That needs no earlier start.
 
-- Make `mount_file` an argument of `Config::new`, so that a program has to choose. That changes every caller.
-- Read systemd's mount units too.
-
-No check can help a first start before a mount that nothing announces: all that the node can see is the same as on a machine that will never have that mount. Only the
-operator can tell it, by a step that makes the folder, and a node must come back by itself on an empty disk.
+That leaves a very first start before a mount that nothing announces. No check can refuse it: all that the node can see is the same as on a machine that will never have
+that mount. But it loses nothing, and no answer is wrong. The note is durable before anything is confirmed. When the mount comes, the node stops confirming and signing,
+and no later start is allowed on the other disk. The error says what to do, and all that was confirmed is there once the folder is uncovered or moved.
 
 ## Tests
 
+- `a_node_without_a_mount_file_does_not_start_before_a_disk_that_fstab_does_not_list`, in the node's `faults.rs`. The folder on its disk is now made by a start that has the file.
 - `a_first_start_is_refused_only_under_a_listed_mount_that_has_yet_to_be_made`, in `mount_file.rs`.
-- `test_a_first_start_waits_for_a_disk_that_fstab_lists`, in `tests/audit/test_mounts.py`, with a real node and a real mount.
-- `a_node_without_a_mount_file_does_not_start_before_a_disk_that_fstab_does_not_list`, in the node's `faults.rs`, is expected to fail.
+- With real nodes and real mounts, in `tests/audit/test_mounts.py`: `test_a_first_start_waits_for_a_disk_that_fstab_lists`,
+  `test_a_container_that_is_given_its_data_folder_starts_whatever_its_fstab_lists`, and for the last case above
+  `test_a_disk_that_is_mounted_over_a_running_node_is_neither_changed_nor_used`.
 
 ## Cost
 
-A start reads two small tables. A stale line in `/etc/fstab` above the data folder keeps a node from starting until it is taken out, and the message says so.
+A program that embeds the library must set `mount_file` to have a folder made. A start reads two small tables. A stale line in `/etc/fstab` above the data folder keeps a
+node from starting until it is taken out, and the message says so. So does such a line in a container's image, if the folder is not on a volume.
 
 ## Failed tries
 
@@ -42,4 +43,5 @@ An independent review found that the check looked at every mount in `/etc/fstab`
 those that are mounted. `a_first_start_is_refused_only_under_a_listed_mount_that_has_yet_to_be_made` has a case for that, in which a link stands in for the share.
 
 A second review read the check of `/etc/fstab`, and ran the audit's test. It passes, and fails once the line says `noauto`, since the node then starts. The audit's `refusal`
-only gained a wrapper. By reading, not tried: a sandbox that shows the host's `/etc/fstab`, and binds the data folder without the mount above it, is refused although its disk is there.
+only gained a wrapper. It also read that a sandbox which shows the host's `/etc/fstab`, and binds the data folder without the mount above it, is refused although its disk is there.
+The check now passes over a folder that is on another device than the mount point.
