@@ -146,7 +146,8 @@ mod tests {
         let me = Validator::new(key.public(), 1, "127.0.0.1:1".parse().unwrap());
         let genesis_unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         let file = ValidatorFile::new(ClusterId([7; 32]), genesis_unix_ms, vec![me]);
-        let mut config = Config::new(Cluster::new(file).unwrap(), key, folder.path());
+        let mut config = Config::new(Cluster::new(file).unwrap(), key, folder.path().join("data"));
+        config.mount_file = Some(folder.path().join("mount"));
         config.bind = "127.0.0.1:0".parse().ok();
         let node = Node::start(config).unwrap();
         node.ready().await.unwrap();

@@ -138,3 +138,20 @@ async fn several_epochs_are_given_newest_first() {
     let said = [3000, 2000, 1000].map(stored).concat();
     net.at(0, "add-epoch 2000.toml 3000.toml 1000.toml").says(0, &said);
 }
+
+#[tokio::test]
+async fn an_open_epoch_voids_a_later_block_only_if_it_is_said_to_be_the_latest() {
+    let mut net = Devnet::init(1, 1);
+    net.start(0);
+    let client = net.ready(0).await;
+    while publish(&client, None, b"perhaps of a later epoch").await.slot < Slot(2) {}
+    let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+    eventually(async || client.status().await.unwrap().tip.filter(|tip| tip.slot >= Slot(2))).await;
+    let heir = Validator { stake: 1, ..file.validators[1] };
+    let epoch = EpochSpec::new(Slot(1), vec![heir]);
+    net.write("epoch.toml", toml::to_string(&epoch).unwrap());
+    let refusal = client.add_epoch(epoch).await.unwrap_err();
+    assert_eq!(refusal.code(), Code::FailedPrecondition, "{refusal:?}");
+    assert_eq!(client.status().await.unwrap().epochs, [Slot(0)]);
+    net.at(0, "add-epoch --latest epoch.toml").says(0, "stored");
+}
