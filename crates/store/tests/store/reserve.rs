@@ -82,7 +82,7 @@ fn the_reserve_is_no_larger_than_the_blocks_above_the_root_have_been() {
     let disk = FrailDisk::default();
     let mut store = open_with_reserve(&disk);
     chain(0..50, None, 100).chunks(2).for_each(|blocks| store_rooted(&mut store, blocks));
-    assert_eq!(disk.machine().image.files()[Path::new("/data/reserve")], 2 * 3 * 4096);
+    assert_eq!(disk.machine().image.files()[Path::new("/data/reserve")], 2 * 4 * 4096);
 }
 
 #[test]
