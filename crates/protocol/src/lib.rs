@@ -76,7 +76,8 @@ pub use io::errors::{
 };
 pub use io::query::{Answer, Query};
 pub use io::storage::{
-    BlockInfo, Dropped, Instructions, KEPT_WITNESSES, Recovered, StoreReader, Write, WriteFailed,
+    BlockInfo, Dropped, Instructions, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader,
+    Unreadable, Write, WriteFailed,
 };
 pub use leader::forecast;
 pub use led_slots::LedSlots;

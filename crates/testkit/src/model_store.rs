@@ -6,11 +6,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use kestrel_protocol::{
     BlockInfo, Dropped, EpochDigest, EpochSpec, Instructions, KEPT_WITNESSES, LedSlots, Recovered,
-    StoreReader, Write, WriteFailed,
+    RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, CodedSet, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
-    Slot,
+    BlockId, BlockRef, CodedSet, EquivocationProof, Set, SetId, Shred, SignedHeader, Slot,
 };
 use rustc_hash::FxHashMap;
 
@@ -23,6 +22,8 @@ pub struct ModelStore {
     pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>)>,
     /// While this is set, every write that needs space fails.
     pub full: bool,
+    /// While this is set, the store cannot tell who signed a rooted block.
+    pub is_chain_unreadable: bool,
     /// The sets that were written and have not been claimed since, by slot.
     loose: BTreeMap<Slot, Vec<SetId>>,
     rooted: BTreeSet<BlockRef>,
@@ -305,8 +306,9 @@ impl StoreReader for ModelStore {
         self.blocks_at(slot).map(|(info, _)| info.block.id).collect()
     }
 
-    fn rooted_signer(&mut self, slot: Slot) -> Option<PublicKey> {
-        self.blocks_at(slot).find(|(info, _)| self.is_rooted(info.block)).map(|it| it.0.signer)
+    fn rooted_signer(&mut self, slot: Slot) -> RootedSigner {
+        let rooted = self.blocks_at(slot).find(|(info, _)| self.is_rooted(info.block));
+        if self.is_chain_unreadable { Err(Unreadable) } else { Ok(rooted.map(|it| it.0.signer)) }
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

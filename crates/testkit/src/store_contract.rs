@@ -260,14 +260,14 @@ fn a_proof_replaces_that_of_another_signer(store: &mut dyn Subject) {
 fn a_dropped_block_leaves_a_witness_of_its_last_set(store: &mut dyn Subject) {
     let [rooted, pruned, voided] = [b"a", b"b", b"c"].map(|end| Block::new(3, None, end));
     apply(store, [rooted.writes(), pruned.writes(), voided.writes()].concat());
-    assert_eq!(store.reader().rooted_signer(Slot(3)), None);
+    assert_eq!(store.reader().rooted_signer(Slot(3)), Ok(None));
     let void = Write::Drop(vec![Dropped::Voided(voided.id())]);
     apply(store, [Write::Root(vec![rooted.id()]), pruned.prune(), void]);
     assert_eq!(store.reopen().witnessed, [Slot(3)]);
     let witnesses = store.reader().witnesses(Slot(3));
     let blocks = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().block()));
     assert_eq!(blocks, BTreeSet::from([Some(pruned.id()), Some(voided.id())]));
-    assert_eq!(store.reader().rooted_signer(Slot(3)), Some(key(1).public()));
+    assert_eq!(store.reader().rooted_signer(Slot(3)), Ok(Some(key(1).public())));
 }
 
 fn only_the_witnesses_of_the_latest_slots_are_kept(store: &mut dyn Subject) {

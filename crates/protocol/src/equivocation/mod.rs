@@ -69,7 +69,7 @@ const PROOFS_PER_STATUS: usize = 4;
 const DRAWN_FROM: usize = 128;
 
 /// Where a proof comes from.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
     /// This peer sent at least one of the two shreds, and is charged for a bad signature.
     Peer(ValidatorIndex),
@@ -94,6 +94,9 @@ pub(crate) struct Equivocations {
     /// The slots whose voided proofs are still on disk, once for each voiding. A new proof of such a slot
     /// waits, since the store would drop it along with the old one.
     voiding: Vec<Slot>,
+    /// The slots whose proofs the epochs seem to rule out, and whose rooted blocks the store could not read.
+    /// Each has a proof. The next sweep asks again.
+    pub(crate) unjudged: BTreeSet<Slot>,
     /// Proofs whose write failed. The next sweep moves them to `waiting`.
     failed: Vec<EquivocationProof>,
     /// The unpaired halves that each peer has sent, and when each arrived.

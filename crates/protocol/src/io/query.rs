@@ -4,12 +4,13 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use kestrel_shred::{
-    BlockRef, CodedSet, EquivocationProof, Header, PublicKey, SetId, Shred, SignedHeader, Slot,
+    BlockRef, CodedSet, EquivocationProof, Header, SetId, Shred, SignedHeader, Slot,
 };
 
 use crate::cluster::epoch::ValidatorIndex;
+use crate::equivocation::Source;
 use crate::io::compute::Compute;
-use crate::io::storage::StoreReader;
+use crate::io::storage::{RootedSigner, StoreReader};
 use crate::wire::message::{HEADERS_PER_MESSAGE, Message};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, Route};
@@ -49,8 +50,8 @@ pub(crate) enum Lookup {
     Proof(Slot),
     /// Whether this shred, whose signature is unchecked, conflicts with a stored version (E1).
     Conflict(Shred),
-    /// Who signed the rooted block, if there is one, in the slot of this proof that peers vouch for (E2).
-    Vouched(Box<EquivocationProof>),
+    /// Who signed the rooted block, if there is one, in the slot of this proof that a peer has sent (E2).
+    Leader(Source, Box<EquivocationProof>),
     /// Who signed the rooted blocks of these slots, whose proofs the epochs seem to rule out (I8).
     Signers(Vec<Slot>),
     /// How the stored versions of a slot, and these verified shreds of it, compare with each other (E1).
@@ -88,11 +89,11 @@ pub(crate) enum Found {
     Reply(Vec<Body>),
     /// A conflict with a stored version, if there is one, and the signer of the slot's rooted block.
     /// The new shred's signature is still unchecked.
-    Conflict(Option<(EquivocationProof, Option<PublicKey>)>),
-    /// The proof of a [`Lookup::Vouched`], and that signer.
-    Vouched(EquivocationProof, Option<PublicKey>),
-    /// Each slot of a [`Lookup::Signers`], with that signer if it has a rooted block.
-    Signers(Vec<(Slot, Option<PublicKey>)>),
+    Conflict(Option<(EquivocationProof, RootedSigner)>),
+    /// The proof of a [`Lookup::Leader`], and that signer.
+    Leader(Source, EquivocationProof, RootedSigner),
+    /// Each slot of a [`Lookup::Signers`], with that signer.
+    Signers(Vec<(Slot, RootedSigner)>),
     Versions(Comparison),
     /// The sets for a slot's ancestor wave, the last one first, as far as they could be read.
     Ancestor(Slot, Vec<Arc<CodedSet>>),
@@ -102,7 +103,7 @@ pub(crate) enum Found {
 #[derive(Debug)]
 pub(crate) struct Comparison {
     pub(crate) slot: Slot,
-    pub(crate) rooted_signer: Option<PublicKey>,
+    pub(crate) rooted_signer: RootedSigner,
     /// One for each key that signed twice.
     pub(crate) proofs: Vec<EquivocationProof>,
     /// A shred of the highest set of each other key. Only these may be shown to peers, who take two
@@ -129,7 +130,7 @@ impl Query {
             | Lookup::Tail { slot, .. } => Some(*slot),
             Lookup::Conflict(shred) => Some(shred.signed_header().slot),
             Lookup::Rival(block) | Lookup::Ancestor { ancestor: block, .. } => Some(block.slot),
-            Lookup::Proof(_) | Lookup::Vouched(_) | Lookup::Signers(_) | Lookup::Versions(..) => {
+            Lookup::Proof(_) | Lookup::Leader(..) | Lookup::Signers(_) | Lookup::Versions(..) => {
                 None
             }
         }
@@ -179,9 +180,9 @@ impl Query {
                 let proof = reader.conflict(&shred);
                 Found::Conflict(proof.map(|proof| (proof, reader.store.rooted_signer(slot))))
             }
-            Lookup::Vouched(proof) => {
+            Lookup::Leader(source, proof) => {
                 let rooted_signer = reader.store.rooted_signer(proof.slot());
-                Found::Vouched(*proof, rooted_signer)
+                Found::Leader(source, *proof, rooted_signer)
             }
             Lookup::Signers(slots) => Found::Signers(
                 slots.into_iter().map(|slot| (slot, reader.store.rooted_signer(slot))).collect(),

@@ -168,8 +168,15 @@ impl Recovered {
     pub const RECENTLY_ROOTED: usize = 4096;
 }
 
+/// The store cannot tell now, which says nothing about the answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unreadable;
+
+/// The signer of the rooted chain's block in a slot; `None` if the chain has no block there.
+pub type RootedSigner = Result<Option<PublicKey>, Unreadable>;
+
 /// The reads that are needed to answer peers. Whatever is damaged or unreadable counts as absent
-/// (D3).
+/// (D3), except for the rooted chain's index.
 pub trait StoreReader {
     /// A set, whether or not a block has claimed it.
     fn set(&mut self, slot: Slot, id: SetId) -> Option<Set>;
@@ -181,7 +188,7 @@ pub trait StoreReader {
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId>;
 
     /// The signer of the rooted chain's block in this slot.
-    fn rooted_signer(&mut self, slot: Slot) -> Option<PublicKey>;
+    fn rooted_signer(&mut self, slot: Slot) -> RootedSigner;
 
     /// The witnesses of a slot. A block that is being dropped has its witness before it is gone.
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred>;

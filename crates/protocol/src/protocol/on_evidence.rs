@@ -11,7 +11,7 @@ use crate::equivocation::versions::{SHOWN_TO, show};
 use crate::equivocation::{OLD_AFTER, Source};
 use crate::io::outcome::DropReason;
 use crate::io::query::{Comparison, Query};
-use crate::io::storage::Dropped;
+use crate::io::storage::{Dropped, RootedSigner};
 use crate::protocol::Protocol;
 use crate::time::Time;
 
@@ -30,9 +30,14 @@ impl Protocol {
         &mut self,
         source: Source,
         proof: EquivocationProof,
-        rooted_signer: Option<PublicKey>,
+        rooted_signer: RootedSigner,
     ) -> Result<(), DropReason> {
         let (slot, schedule) = (proof.slot(), self.env.schedule());
+        if rooted_signer.is_err() && self.forks.is_long_final(slot) {
+            // The epoch may be the wrong one. The proof is offered or made again.
+            return Err(DropReason::NoEpoch);
+        }
+        let rooted_signer = rooted_signer.unwrap_or_default();
         let leader = rooted_signer.or(self.accused(slot));
         if leader.is_some_and(|leader| leader != proof.signer()) {
             return Err(DropReason::NotLeader);
@@ -62,17 +67,30 @@ impl Protocol {
             || self.forks.versions(slot) > 0
             || self.following.upstreams.has(from);
         if self.forks.rooted_at(slot).is_some() || (is_real && self.accused(slot).is_some()) {
-            return self.consider(Source::Peer(from), proof, None);
+            return self.consider_sent(from, Source::Peer(from), proof);
         }
         let is_passed = self.forks.is_final(slot) && slot >= self.forks.start_slot();
         let may_have_led = cluster.may_lead(slot, &signer) || slot < cluster.kept_from();
         // A follower hears from nobody but its upstreams, whatever stake they have.
         let is_believed = !self.env.is_member() && self.following.upstreams.has(from);
         if is_passed && may_have_led && (is_believed || self.vouches.add(&self.env, from, &proof)) {
-            // The slot may have a rooted block that has left memory.
-            self.server.check_vouched(&self.env, &mut self.out, from, proof)
+            self.consider_sent(from, Source::Vouched(from), proof)
         } else {
             Err(self.env.signer(slot).err().unwrap_or(DropReason::Unsolicited))
+        }
+    }
+
+    /// Considers a proof that a peer has sent, once the store has said whether its slot has a rooted block
+    /// that has left memory.
+    fn consider_sent(
+        &mut self,
+        from: ValidatorIndex,
+        source: Source,
+        proof: EquivocationProof,
+    ) -> Result<(), DropReason> {
+        match source == Source::Peer(from) && !self.forks.is_long_final(proof.slot()) {
+            true => self.consider(source, proof, Ok(None)),
+            false => self.server.look_up_leader(&self.env, &mut self.out, from, source, proof),
         }
     }
 
@@ -87,24 +105,42 @@ impl Protocol {
         let suspects = self.equivocations.in_slots(slots).filter(is_false).map(|(slot, _)| slot);
         // A rooted block says more than an epoch, even if it has left memory.
         let (old, voided): (Vec<_>, _) = suspects.partition(|&it| self.forks.is_long_final(it));
-        if !old.is_empty() {
-            self.records.open_queries += 1;
-            self.out.query(Query::signers(old));
-        }
+        self.ask_for_signers(old);
         self.drop_proofs(voided);
+    }
+
+    fn ask_for_signers(&mut self, slots: Vec<Slot>) {
+        if !slots.is_empty() {
+            self.records.open_queries += 1;
+            self.out.query(Query::signers(slots));
+        }
+    }
+
+    /// Asks again about the proofs that the store could not help to judge, unless that would keep an epoch waiting.
+    pub(super) fn judge_proofs_again(&mut self) {
+        if self.records.open_queries == 0 {
+            let slots = Vec::from_iter(std::mem::take(&mut self.equivocations.unjudged));
+            self.ask_for_signers(slots);
+        }
     }
 
     fn cannot_have_led(&self, slot: Slot, signer: PublicKey) -> bool {
         self.env.cluster.governs(slot) && !self.env.cluster.may_lead(slot, &signer)
     }
 
-    /// Voids the proofs of these slots, unless they accuse the signers of the store's rooted blocks.
-    pub(super) fn handle_signers(&mut self, signers: Vec<(Slot, Option<PublicKey>)>) {
-        let is_false = |&(slot, rooted): &(Slot, Option<PublicKey>)| {
-            let mut accused = self.equivocations.in_slots(slot..=slot).map(|(_, signer)| signer);
-            accused.any(|signer| rooted != Some(signer) && self.cannot_have_led(slot, signer))
-        };
-        let voided = signers.into_iter().filter(is_false).map(|(slot, _)| slot).collect();
+    /// Voids the proofs of these slots, unless they accuse the signers of the store's rooted blocks, or may.
+    pub(super) fn handle_signers(&mut self, signers: Vec<(Slot, RootedSigner)>) {
+        let mut voided = Vec::new();
+        for (slot, rooted) in signers {
+            let Ok(rooted) = rooted else {
+                self.equivocations.unjudged.insert(slot);
+                continue;
+            };
+            let is_false = |&(_, signer): &(Slot, PublicKey)| {
+                rooted.map_or_else(|| self.cannot_have_led(slot, signer), |it| it != signer)
+            };
+            voided.extend(self.equivocations.in_slots(slot..=slot).filter(is_false).map(|it| it.0));
+        }
         self.drop_proofs(voided);
         self.records.open_queries -= 1;
         self.records.write_next(&mut self.out);
@@ -139,15 +175,16 @@ impl Protocol {
         let header = shred.signed_header();
         let (slot, accused) = (header.slot, self.accused(header.slot));
         let pair = |other: Shred| EquivocationProof::new(other, shred.clone());
-        if accused == Some(header.signer) {
+        let is_long_final = self.forks.is_long_final(slot);
+        if accused == Some(header.signer) && !is_long_final {
             let rival = self.ingest.assembly.conflict(header).cloned();
             if let Some(proof) = rival.map(Shred::from).and_then(pair) {
-                return self.consider(Source::Peer(from), proof, None).map(|()| true);
+                return self.consider(Source::Peer(from), proof, Ok(None)).map(|()| true);
             } else if let Some(proof) = self.versions.shown(slot).cloned().and_then(pair) {
-                return self.consider(Source::Peer(from), proof, None).map(|()| false);
+                return self.consider(Source::Peer(from), proof, Ok(None)).map(|()| false);
             }
         }
-        let may_have_led = accused.map_or(self.forks.is_long_final(slot), |it| it == header.signer);
+        let may_have_led = is_long_final || accused == Some(header.signer);
         if may_have_led && self.has_stored_version(slot) && !self.equivocations.has(slot) {
             self.server.compare_with_store(&self.env, &mut self.out, from, shred);
         }
@@ -271,14 +308,15 @@ impl Protocol {
     }
 
     pub(super) fn handle_comparison(&mut self, comparison: Comparison) {
-        let Comparison { slot, rooted_signer, proofs, unrivalled } = comparison;
+        let Comparison { slot, rooted_signer: answer, proofs, unrivalled } = comparison;
+        let rooted_signer = answer.unwrap_or_default();
         if rooted_signer.is_some_and(|signer| proofs.iter().all(|it| it.signer() != signer)) {
             // Whatever conflicts with those witnesses conflicts with the rooted block too.
             self.versions.retire_witnesses(slot);
         }
         for proof in proofs {
             // A proof that is refused now is made again when its witness has its turn.
-            _ = self.consider(Source::Own, proof, rooted_signer);
+            _ = self.consider(Source::Own, proof, answer);
         }
         let (peers, accused) =
             (self.versions.end_comparison(), rooted_signer.or(self.accused(slot)));

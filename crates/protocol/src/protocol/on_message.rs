@@ -165,8 +165,8 @@ impl Protocol {
                 _ = self.consider(Source::Peer(answer.peer), proof, rooted_signer)
             }
             Found::Conflict(None) => {}
-            Found::Vouched(proof, rooted_signer) => {
-                _ = self.consider(Source::Vouched(answer.peer), proof, rooted_signer)
+            Found::Leader(source, proof, rooted_signer) => {
+                _ = self.consider(source, proof, rooted_signer)
             }
             Found::Signers(signers) => self.handle_signers(signers),
             Found::Versions(comparison) => self.handle_comparison(comparison),

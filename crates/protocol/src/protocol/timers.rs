@@ -229,6 +229,7 @@ impl Protocol {
             |block| self.forks.lacks(block),
         );
         self.equivocations.sweep(&self.env, &mut self.out);
+        self.judge_proofs_again();
         self.sweep_versions();
         self.pass_up_proof();
         self.server.sweep(&self.env);

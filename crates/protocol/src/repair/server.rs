@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::Equivocations;
+use crate::equivocation::{Equivocations, Source};
 use crate::ingest::assembly::Assembly;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
@@ -104,6 +104,13 @@ struct Asker {
     /// The sets from this peer that were last compared with the store, by the first bytes of their
     /// ids. Further shreds of those sets are not compared again until the next sweep.
     compared: [u64; REMEMBERED_COMPARISONS],
+}
+
+impl Asker {
+    /// The part of [`LIGHT_BYTES`] that the peer has used.
+    fn light_use(&self, env: &Env) -> f64 {
+        self.favoured.backlog(env.now).div_duration_f64(equal_share(env).time_for(LIGHT_BYTES))
+    }
 }
 
 /// What the server looks at to answer a request without the store.
@@ -215,6 +222,10 @@ impl Server {
                     peer,
                     &Message::Tip(nonce, tip, is_ready, env.cluster.digests(tip)),
                 );
+                // Looking for the proofs that the peer lacks is work too, and is done only if one can be sent.
+                if !self.has_room_for_query(peer) || !self.has_budget(env, peer) {
+                    return Ok(());
+                }
                 let mut offered = equivocations.offer(out, from, proofs).into_iter();
                 return offered.try_for_each(|it| self.serve(env, out, peer, Lookup::Proof(it), 0));
             }
@@ -254,12 +265,29 @@ impl Server {
         lookup: Lookup,
         bytes: usize,
     ) -> Result<(), DropReason> {
+        self.has_room_for_query(peer).then_some(()).ok_or(DropReason::OverBudget)?;
+        self.charge(env, out, peer, bytes.max(READ_COST)).map(|()| self.query(out, peer, lookup))
+    }
+
+    fn has_room_for_query(&self, peer: ValidatorIndex) -> bool {
         let peers_queries = self.askers.get(&peer).map_or(0, |asker| asker.open_queries);
         let most = if peer.is_guest() { MAX_OPEN_QUERIES_FOR_GUESTS } else { MAX_OPEN_QUERIES };
-        if self.open_queries >= most || peers_queries >= MAX_OPEN_QUERIES_PER_PEER {
-            return Err(DropReason::OverBudget);
-        }
-        self.charge(env, out, peer, bytes.max(READ_COST)).map(|()| self.query(out, peer, lookup))
+        self.open_queries < most && peers_queries < MAX_OPEN_QUERIES_PER_PEER
+    }
+
+    /// Whether neither the peer's budget nor the common budget is spent.
+    fn has_budget(&mut self, env: &Env, peer: ValidatorIndex) -> bool {
+        let asker = self.askers.entry(peer).or_default();
+        // The second half of the common burst is kept for light users, so that heavy users cannot
+        // shut them out. The less a peer has used, the further into that half it may go. A heavy
+        // user becomes barely light whenever its share has drained a little, and a few such users
+        // would otherwise fill the reserved half.
+        let burst = BURST.mul_f64(1.0 - asker.light_use(env).min(1.0) / 2.0);
+        let must_yield = peer.is_guest() && self.spent.backlog(env.now) > BURST / 4;
+        let common = if peer.is_guest() { &self.spent_on_guests } else { &self.spent };
+        !must_yield
+            && asker.spent.backlog(env.now) <= PEER_BURST
+            && common.backlog(env.now) <= burst
     }
 
     /// Charges `bytes` to the peer's budget and to the common budget, unless either is spent.
@@ -270,28 +298,14 @@ impl Server {
         peer: ValidatorIndex,
         bytes: usize,
     ) -> Result<(), DropReason> {
+        self.has_budget(env, peer).then_some(()).ok_or(DropReason::OverBudget)?;
         let asker = self.askers.entry(peer).or_default();
-        let rate = common_rate(env);
-        let share = Rate(rate.0 / peers(env));
-        // The second half of the common burst is kept for light users, so that heavy users cannot
-        // shut them out. The less a peer has used, the further into that half it may go. A heavy
-        // user becomes barely light whenever its share has drained a little, and a few such users
-        // would otherwise fill the reserved half.
-        let used = asker.favoured.backlog(env.now).div_duration_f64(share.time_for(LIGHT_BYTES));
-        let (is_light, burst) = (used < 1.0, BURST.mul_f64(1.0 - used.min(1.0) / 2.0));
-        let must_yield = peer.is_guest() && self.spent.backlog(env.now) > BURST / 4;
-        let common = if peer.is_guest() { &mut self.spent_on_guests } else { &mut self.spent };
-        if must_yield
-            || asker.spent.backlog(env.now) > PEER_BURST
-            || common.backlog(env.now) > burst
-        {
-            return Err(DropReason::OverBudget);
-        }
-        if is_light {
-            asker.favoured.charge(env.now, share.time_for(bytes));
+        if asker.light_use(env) < 1.0 {
+            asker.favoured.charge(env.now, equal_share(env).time_for(bytes));
         }
         asker.spent.charge(env.now, peer_rate(env).time_for(bytes));
-        common.charge(env.now, rate.time_for(bytes));
+        let common = if peer.is_guest() { &mut self.spent_on_guests } else { &mut self.spent };
+        common.charge(env.now, common_rate(env).time_for(bytes));
         out.count(Counter::RepairsServed);
         Ok(())
     }
@@ -320,18 +334,19 @@ impl Server {
 
     /// Has the store name the signer of the rooted block in the slot of a proof that `peer` has sent. A
     /// proof that is refused here is offered again.
-    pub(crate) fn check_vouched(
+    pub(crate) fn look_up_leader(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         peer: ValidatorIndex,
+        source: Source,
         proof: EquivocationProof,
     ) -> Result<(), DropReason> {
         let comparisons = &mut self.askers.entry(peer).or_default().comparisons;
         let is_admitted = self.open_queries < MAX_OPEN_QUERIES / 2
             && comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST);
         is_admitted.then_some(()).ok_or(DropReason::OverBudget)?;
-        self.query(out, peer, Lookup::Vouched(Box::new(proof)));
+        self.query(out, peer, Lookup::Leader(source, Box::new(proof)));
         Ok(())
     }
 
@@ -403,6 +418,10 @@ fn peers(env: &Env) -> u64 {
 
 fn peer_rate(env: &Env) -> Rate {
     Rate(CATCH_UP_RATE.0 / peers(env)).max(LEAST_PEER_RATE)
+}
+
+fn equal_share(env: &Env) -> Rate {
+    Rate(common_rate(env).0 / peers(env))
 }
 
 fn common_rate(env: &Env) -> Rate {

@@ -5,12 +5,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use kestrel_protocol::{
-    Body, Counter, Event, Message, Nonce, RelayMapId, Request, Route, ShredBitmap, StoreReader,
-    Uncached, ValidatorIndex,
+    Body, Counter, Event, Message, Nonce, RelayMapId, Request, RootedSigner, Route, ShredBitmap,
+    StoreReader, Uncached, ValidatorIndex,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, CodedSet, EquivocationProof, Header, PublicKey, Set, SetId, Shred,
-    SignedHeader, Slot,
+    BlockId, BlockRef, CodedSet, EquivocationProof, Header, Set, SetId, Shred, SignedHeader, Slot,
 };
 
 use crate::net::{Disk, Net, bytes, file, id_of, ms, with_links};
@@ -301,7 +300,7 @@ impl StoreReader for CountingDisk<'_> {
         self.0.blocks(slot)
     }
 
-    fn rooted_signer(&mut self, slot: Slot) -> Option<PublicKey> {
+    fn rooted_signer(&mut self, slot: Slot) -> RootedSigner {
         self.0.rooted_signer(slot)
     }
 

@@ -7,10 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use kestrel_protocol::StoreReader;
-use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
-};
+use kestrel_protocol::{RootedSigner, StoreReader};
+use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, Shred, SignedHeader, Slot};
 
 use crate::error::{Error, Result};
 use crate::format::archive_record::ArchiveRecord;
@@ -242,7 +240,7 @@ impl StoreReader for WithArchived {
         blocks
     }
 
-    fn rooted_signer(&mut self, slot: Slot) -> Option<PublicKey> {
+    fn rooted_signer(&mut self, slot: Slot) -> RootedSigner {
         self.local.rooted_signer(slot)
     }
 

@@ -7,10 +7,9 @@ use std::ops::{Bound, Range, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, StoreReader};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, RootedSigner, StoreReader, Unreadable};
 use kestrel_shred::{
-    BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
-    Slot,
+    BlockId, BlockRef, ClusterId, EquivocationProof, Set, SetId, Shred, SignedHeader, Slot,
 };
 
 use crate::error::{At, Error, Result, if_found};
@@ -245,8 +244,13 @@ impl StoreReader for Reader {
         manifest.blocks().map(|(info, _)| info.block.id).collect()
     }
 
-    fn rooted_signer(&mut self, slot: Slot) -> Option<PublicKey> {
-        Some(self.prompt().rooted(slot).ok()??.signer)
+    fn rooted_signer(&mut self, slot: Slot) -> RootedSigner {
+        let rooted = self.prompt().rooted(slot);
+        if let Err(Error::Rebuilding { needs_archive: true }) = rooted {
+            // The archiver rebuilds the page, so that the question is answered when it is asked again.
+            self.index.lock().wanted_link.get_or_insert(slot);
+        }
+        Ok(rooted.or(Err(Unreadable))?.map(|info| info.signer))
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
