@@ -129,9 +129,6 @@ impl ModelStore {
     fn keep_witness(&mut self, shred: Shred) {
         let header = shred.signed_header();
         self.witnesses.entry((header.slot, header.id())).or_insert(shred);
-        if self.witnesses.len() > KEPT_WITNESSES {
-            self.witnesses.pop_first();
-        }
     }
 
     fn discard(&mut self, slot: Slot) {
@@ -222,6 +219,7 @@ impl ModelStore {
             infos.partition(|info| self.is_rooted(info.block));
         let (set_aside, blocks) = blocks.into_iter().partition(|it| self.is_set_aside(it.block));
         rooted.drain(..rooted.len().saturating_sub(Recovered::RECENTLY_ROOTED));
+        let mut witnessed = self.witnesses.keys().rev().map(|it| it.0);
         Recovered {
             root: self.root(),
             start: self.start(),
@@ -229,7 +227,8 @@ impl ModelStore {
             blocks,
             set_aside,
             proofs: self.proofs.iter().map(|(&slot, proof)| (slot, proof.signer())).collect(),
-            witnessed: Vec::from_iter(BTreeSet::from_iter(self.witnesses.keys().map(|it| it.0))),
+            witnessed: Vec::from_iter(BTreeSet::from_iter(witnessed.by_ref().take(KEPT_WITNESSES))),
+            older_witnesses_until: witnessed.next(),
             dropped: self.dropped_since(Slot(0)),
             led: self.led.clone(),
             instructions: self.instructions.clone(),
@@ -314,6 +313,10 @@ impl StoreReader for ModelStore {
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
         let from_slot = self.witnesses.range((slot, SetId::default())..);
         from_slot.take_while(|(key, _)| key.0 == slot).map(|(_, shred)| shred.clone()).collect()
+    }
+
+    fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {
+        self.witnesses.range(..=(until, SetId([u8::MAX; 32]))).next_back().map(|(key, _)| key.0)
     }
 
     fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {

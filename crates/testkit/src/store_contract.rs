@@ -76,7 +76,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         a_proof_keeps_the_mark_that_its_leader_is_unknown,
         a_proof_replaces_that_of_another_signer,
         a_dropped_block_leaves_a_witness_of_its_last_set,
-        only_the_witnesses_of_the_latest_slots_are_kept,
+        every_witness_is_kept_and_the_latest_slots_are_listed,
     ];
     for rule in rules {
         let mut store = new();
@@ -270,15 +270,19 @@ fn a_dropped_block_leaves_a_witness_of_its_last_set(store: &mut dyn Subject) {
     assert_eq!(store.reader().rooted_signer(Slot(3)), Ok(Some(key(1).public())));
 }
 
-fn only_the_witnesses_of_the_latest_slots_are_kept(store: &mut dyn Subject) {
+fn every_witness_is_kept_and_the_latest_slots_are_listed(store: &mut dyn Subject) {
     let slots = Vec::from_iter((0..KEPT_WITNESSES as u64 + 10).map(Slot));
     let shreds = Vec::from_iter(slots.iter().map(|slot| proof(slot.0).shreds()[0].clone()));
     for batch in [&shreds[5..600], &shreds[500..], &shreds[..5]] {
         apply(store, [Write::Witnesses(batch.to_vec())]);
         store.reopen();
     }
-    assert!(store.reopen().witnessed == slots[10..]);
-    assert_eq!(store.reader().witnesses(Slot(550)), [shreds[550].clone()]);
+    let recovered = store.reopen();
+    assert!(recovered.witnessed == slots[10..] && recovered.older_witnesses_until == Some(Slot(9)));
+    for (slot, shred) in slots.into_iter().zip(shreds) {
+        assert_eq!(store.reader().witnesses(slot), [shred]);
+        assert_eq!(store.reader().last_witnessed(slot), Some(slot));
+    }
 }
 
 /// One write of every durable kind.

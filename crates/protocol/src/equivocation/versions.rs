@@ -6,7 +6,7 @@
 //!
 //! Versions that different nodes have meet by being *shown*: a node sends a shred to a few peers when
 //! it completes a block, when it prunes one, and when it is shown a recent block that it lacks. It also
-//! shows its witnesses in turn, for as long as it has them, so no loss or partition is final.
+//! shows its witnesses in turn, for ever, so no loss or partition is final.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -41,6 +41,11 @@ pub(crate) struct Versions {
     witnessed: BTreeSet<Slot>,
     /// The slot whose witnesses have last had their turn.
     turn: Slot,
+    /// The store may also have a witness of any slot up to this one.
+    older_until: Option<Slot>,
+    /// Those take turns of their own, and the next is at or before this slot. It is `None` while the store
+    /// looks for that one.
+    older_turn: Option<Slot>,
     /// A verified last shred that a peer has shown, for each recent slot that is no gap.
     shown: BTreeMap<Slot, Shred>,
     /// The slots that wait to be compared, each with the number of peers to show it to afterwards.
@@ -50,22 +55,27 @@ pub(crate) struct Versions {
 }
 
 impl Versions {
-    pub(crate) fn new(witnessed: Vec<Slot>) -> Self {
-        Self { witnessed: witnessed.into_iter().collect(), ..Self::default() }
+    pub(crate) fn new(witnessed: Vec<Slot>, older_until: Option<Slot>) -> Self {
+        let (witnessed, older_turn) = (witnessed.into_iter().collect(), Some(Slot(u64::MAX)));
+        Self { witnessed, older_until, older_turn, ..Self::default() }
     }
 
+    /// Whether the store may have a witness of `slot`.
     pub(crate) fn is_witnessed(&self, slot: Slot) -> bool {
-        self.witnessed.contains(&slot)
+        self.witnessed.contains(&slot) || Some(slot) <= self.older_until
     }
 
+    /// The slots of this range that may have a witness. Of the older ones it has only the range's first,
+    /// and leaves the rest to their turns.
     pub(crate) fn witnessed(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = Slot> {
-        self.witnessed.range(slots).copied()
+        let first = Some(*slots.start()).filter(|&first| Some(first) <= self.older_until);
+        first.into_iter().chain(self.witnessed.range(slots).copied())
     }
 
     pub(crate) fn note_witness(&mut self, slot: Slot) {
         self.witnessed.insert(slot);
         if self.witnessed.len() > KEPT_WITNESSES {
-            self.witnessed.pop_first();
+            self.older_until = self.older_until.max(self.witnessed.pop_first());
         }
     }
 
@@ -79,6 +89,19 @@ impl Versions {
             (self.witnessed.range(..self.turn), self.witnessed.range(self.turn..));
         self.turn = *earlier.rev().chain(later.rev()).find(|&&slot| !is_proven(slot))?;
         Some(self.turn)
+    }
+
+    /// Has the store find the older witness whose turn it is, going backwards and round again.
+    pub(crate) fn begin_older_turn(&mut self, out: &mut Outputs) {
+        if let Some(until) = self.older_until
+            && let Some(turn) = self.older_turn.take()
+        {
+            out.query(Query::last_witnessed(turn.min(until)));
+        }
+    }
+
+    pub(crate) fn end_older_turn(&mut self, found: Option<Slot>) {
+        self.older_turn = Some(Slot(found.unwrap_or_default().0.wrapping_sub(1)));
     }
 
     pub(crate) fn shown(&self, slot: Slot) -> Option<&Shred> {

@@ -56,6 +56,8 @@ pub(crate) enum Lookup {
     Signers(Vec<Slot>),
     /// How the stored versions of a slot, and these verified shreds of it, compare with each other (E1).
     Versions(Slot, Vec<Shred>),
+    /// The latest slot up to this one that has a witness (E4).
+    LastWitnessed(Slot),
     /// A shred of any stored version of this block's slot, other than this block (E4).
     Rival(BlockRef),
     /// Every set of a block, for this node to send in the ancestor wave of its own slot `of` (L4).
@@ -95,6 +97,7 @@ pub(crate) enum Found {
     /// Each slot of a [`Lookup::Signers`], with that signer.
     Signers(Vec<(Slot, RootedSigner)>),
     Versions(Comparison),
+    LastWitnessed(Option<Slot>),
     /// The sets for a slot's ancestor wave, the last one first, as far as they could be read.
     Ancestor(Slot, Vec<Arc<CodedSet>>),
 }
@@ -122,6 +125,11 @@ impl Query {
         Self { peer: ValidatorIndex(u32::MAX), lookup: Lookup::Signers(slots) }
     }
 
+    /// The same for a [`Lookup::LastWitnessed`].
+    pub(crate) fn last_witnessed(until: Slot) -> Self {
+        Self { peer: ValidatorIndex(u32::MAX), lookup: Lookup::LastWitnessed(until) }
+    }
+
     /// The slot whose blocks the query reads first; `None` if it has no use for an archived block.
     pub fn block_slot(&self) -> Option<Slot> {
         match &self.lookup {
@@ -130,9 +138,11 @@ impl Query {
             | Lookup::Tail { slot, .. } => Some(*slot),
             Lookup::Conflict(shred) => Some(shred.signed_header().slot),
             Lookup::Rival(block) | Lookup::Ancestor { ancestor: block, .. } => Some(block.slot),
-            Lookup::Proof(_) | Lookup::Leader(..) | Lookup::Signers(_) | Lookup::Versions(..) => {
-                None
-            }
+            Lookup::Proof(_)
+            | Lookup::Leader(..)
+            | Lookup::Signers(_)
+            | Lookup::Versions(..)
+            | Lookup::LastWitnessed(_) => None,
         }
     }
 
@@ -188,6 +198,9 @@ impl Query {
                 slots.into_iter().map(|slot| (slot, reader.store.rooted_signer(slot))).collect(),
             ),
             Lookup::Versions(slot, in_memory) => Found::Versions(reader.compare(slot, in_memory)),
+            Lookup::LastWitnessed(until) => {
+                Found::LastWitnessed(reader.store.last_witnessed(until))
+            }
             Lookup::Rival(block) => {
                 let mut shreds = reader.compare(block.slot, Vec::new()).unrivalled.into_iter();
                 let rival = shreds.find(|shred| shred.signed_header().block() != Some(block));

@@ -75,8 +75,9 @@ impl Dropped {
     }
 }
 
-/// How many *witnesses* a store keeps: those of the latest slots. A witness is a signed shred of a version
-/// that is not held as a block, because it was dropped, invalid or never finished (E1).
+/// How many *witnesses* are kept in memory: those of the latest slots. The others are only on disk, and none
+/// is ever removed. A witness is a signed shred of a version that is not held as a block, because it was
+/// dropped, invalid or never finished (E1).
 pub const KEPT_WITNESSES: usize = 1024;
 
 /// One change to the store. Every write except `Set`, `Discard` and `UseReserve` must be durable
@@ -110,7 +111,8 @@ pub enum Write {
     /// Let these sets, in place of any named before, and their block take the space that the store has
     /// set aside. They are of the next finalized block, without which a full disk cannot be freed.
     UseReserve(Vec<SetId>),
-    /// Keep these shreds as witnesses, one for each set. If the write fails, they may be kept all the same.
+    /// Keep these shreds as witnesses, one for each set, for ever. One may be left out if two of its slot and
+    /// signer conflict already. If the write fails, they may be kept all the same.
     Witnesses(Vec<Shred>),
     /// Keep the proof for its slot, in place of any other, for ever unless it is voided.
     Proof(EquivocationProof),
@@ -145,8 +147,10 @@ pub struct Recovered {
     pub set_aside: Vec<BlockInfo>,
     /// The slots that have a proof, in order, each with the proof's signer.
     pub proofs: Vec<(Slot, PublicKey)>,
-    /// The slots that have a witness, in order and each once.
+    /// The latest slots that have a witness, in order and each once.
     pub witnessed: Vec<Slot>,
+    /// No later slot than this has a witness that `witnessed` leaves out.
+    pub older_witnesses_until: Option<Slot>,
     /// The latest [`Dropped::KEPT`] entries given to [`Write::Drop`], oldest first and each once,
     /// without those that were removed and are held again.
     pub dropped: Vec<Dropped>,
@@ -192,6 +196,9 @@ pub trait StoreReader {
 
     /// The witnesses of a slot. A block that is being dropped has its witness before it is gone.
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred>;
+
+    /// The latest slot up to `until` that has a witness.
+    fn last_witnessed(&mut self, until: Slot) -> Option<Slot>;
 
     /// The proof for a slot.
     fn proof(&mut self, slot: Slot) -> Option<EquivocationProof>;

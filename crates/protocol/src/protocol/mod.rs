@@ -174,7 +174,7 @@ impl Protocol {
             records: Records::new(recovered.instructions.clone()),
             is_extending: false,
             equivocations: Equivocations::new(recovered.proofs),
-            versions: Versions::new(recovered.witnessed),
+            versions: Versions::new(recovered.witnessed, recovered.older_witnesses_until),
             vouches: Vouches::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),

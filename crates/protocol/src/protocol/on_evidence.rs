@@ -270,12 +270,19 @@ impl Protocol {
         }
     }
 
-    /// Writes down the versions that were only shown, and gives one witness its turn.
+    /// Writes down the versions that were only shown, and gives one of the latest witnesses and one of the
+    /// older ones their turns.
     pub(super) fn sweep_versions(&mut self) {
         self.versions.sweep(&self.env, &mut self.out, |block| self.forks.has_held(block));
         if let Some(slot) = self.versions.next_turn(|slot| self.equivocations.has(slot)) {
             self.compare(slot, 1);
         }
+        self.versions.begin_older_turn(&mut self.out);
+    }
+
+    pub(super) fn handle_older_witness(&mut self, slot: Option<Slot>) {
+        self.versions.end_older_turn(slot);
+        slot.into_iter().for_each(|slot| self.compare(slot, 1));
     }
 
     /// Sends one proof in turn to a peer, if this node has no stake. Nobody polls such a node for the

@@ -152,7 +152,10 @@ impl Protocol {
     /// Handles the answer to an [`Action::Query`](crate::Action::Query).
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
         self.advance_to(now);
-        if !matches!(answer.found, Found::Ancestor(..) | Found::Signers(_) | Found::Versions(_)) {
+        if !matches!(
+            answer.found,
+            Found::Ancestor(..) | Found::Signers(_) | Found::Versions(_) | Found::LastWitnessed(_)
+        ) {
             self.server.handle_answer(&answer);
         }
         match answer.found {
@@ -170,6 +173,7 @@ impl Protocol {
             }
             Found::Signers(signers) => self.handle_signers(signers),
             Found::Versions(comparison) => self.handle_comparison(comparison),
+            Found::LastWitnessed(slot) => self.handle_older_witness(slot),
         }
     }
 }

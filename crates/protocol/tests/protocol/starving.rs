@@ -308,6 +308,10 @@ impl StoreReader for CountingDisk<'_> {
         self.0.witnesses(slot)
     }
 
+    fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {
+        self.0.last_witnessed(until)
+    }
+
     fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
         self.1.insert(slot);
         self.0.proof(slot)

@@ -23,6 +23,7 @@ pub const EARLIER_CHAIN: &str = "earlier-chain";
 pub const BLOCKS: &str = "blocks";
 pub const PROOFS: &str = "proofs";
 pub const WITNESSES: &str = "witnesses";
+pub const OLDER_WITNESSES: &str = "older-witnesses";
 pub const DROPPED: &str = "dropped";
 pub const RESERVE: &str = "reserve";
 pub const EPOCHS: &str = "epochs";
@@ -160,7 +161,8 @@ impl Folder {
         Ok(self.names(PROOFS)?.iter().filter_map(parse).collect())
     }
 
-    fn names(&self, dir: impl AsRef<Path>) -> Result<Vec<String>> {
+    /// The entries of one of the folder's directories; none if it does not exist.
+    pub fn names(&self, dir: impl AsRef<Path>) -> Result<Vec<String>> {
         let dir = self.path.join(dir);
         Ok(if_found(self.disk.list(&dir)).at(&dir)?.unwrap_or_default())
     }

@@ -9,6 +9,7 @@ pub(crate) mod dropped;
 pub(crate) mod epochs;
 pub(crate) mod folder;
 pub(crate) mod manifest;
+pub(crate) mod older_witnesses;
 pub(crate) mod proof;
 pub(crate) mod signing;
 pub(crate) mod state;

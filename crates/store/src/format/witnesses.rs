@@ -1,8 +1,8 @@
-//! The witnesses: a signed shred of each version that is not held as a block.
+//! The latest witnesses: a signed shred of each version that is not held as a block.
 //!
 //! The file has one page for each, so a torn write costs only the witness that was being replaced. It
 //! grows up to [`KEPT_WITNESSES`] pages. After that, or if the disk is full, a new witness takes the place of
-//! the earliest slot's.
+//! the earliest slot's, which moves to the [older ones](super::older_witnesses).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -25,6 +25,9 @@ pub struct Witnesses {
     held: BTreeMap<(Slot, SetId), (Shred, usize)>,
     /// The pages that have no witness.
     free: BTreeSet<usize>,
+    /// The witnesses that have no page, and are not among the older ones on disk yet. Between writes there
+    /// are at most [`KEPT_WITNESSES`].
+    pub leaving: BTreeMap<(Slot, SetId), Shred>,
 }
 
 impl Witnesses {
@@ -57,7 +60,7 @@ impl Witnesses {
         self.free.extend(pages);
     }
 
-    /// Adds a witness, unless no page is free and its slot is the earliest. Returns the number of its page,
+    /// Adds a witness. Returns the number of its page, unless none is free and its slot is the earliest,
     /// and the witness of that set that is kept.
     pub fn add(&mut self, shred: Shred) -> Option<(usize, Shred)> {
         if let Some((held, number)) = self.held.get(&key(&shred)) {
@@ -65,15 +68,27 @@ impl Witnesses {
         }
         let number = self.free.pop_first().or_else(|| {
             let earliest = self.held.first_entry().filter(|it| *it.key() < key(&shred))?;
-            Some(earliest.remove().1)
-        })?;
-        self.held.insert(key(&shred), (shred.clone(), number));
-        Some((number, shred))
+            let (key, (earliest, number)) = earliest.remove_entry();
+            self.leaving.insert(key, earliest);
+            Some(number)
+        });
+        match number {
+            Some(number) => _ = self.held.insert(key(&shred), (shred.clone(), number)),
+            None => _ = self.leaving.insert(key(&shred), shred.clone()),
+        }
+        Some((number?, shred))
     }
 
     pub fn of_slot(&self, slot: Slot) -> Vec<Shred> {
-        let from_slot = self.held.range((slot, SetId::default())..);
-        from_slot.take_while(|(key, _)| key.0 == slot).map(|(_, (it, _))| it.clone()).collect()
+        let keys = (slot, SetId::default())..=last_key(slot);
+        let held = self.held.range(keys.clone()).map(|(_, (it, _))| it);
+        held.chain(self.leaving.range(keys).map(|(_, it)| it)).cloned().collect()
+    }
+
+    /// The latest slot up to `until` that has a witness here.
+    pub fn last_slot(&self, until: Slot) -> Option<Slot> {
+        let held = self.held.range(..=last_key(until)).next_back().map(|(key, _)| key.0);
+        held.max(self.leaving.range(..=last_key(until)).next_back().map(|(key, _)| key.0))
     }
 
     /// The slots that have a witness, in order and each once.
@@ -88,6 +103,10 @@ fn key(shred: &Shred) -> (Slot, SetId) {
     (shred.signed_header().slot, shred.signed_header().id())
 }
 
+fn last_key(slot: Slot) -> (Slot, SetId) {
+    (slot, SetId([u8::MAX; 32]))
+}
+
 /// The page with this number, if it holds `shred`.
 pub fn encode(salt: Salt, number: usize, shred: &Shred) -> Pages {
     let (mut bytes, mut page) = (Vec::new(), Pages::default());
@@ -97,7 +116,7 @@ pub fn encode(salt: Salt, number: usize, shred: &Shred) -> Pages {
     page
 }
 
-fn decode(salt: Salt, page: &[u8]) -> Option<Shred> {
+pub fn decode(salt: Salt, page: &[u8]) -> Option<Shred> {
     let mut bytes = salt.unseal(page)?;
     let len = bytes.get_u16_le().into();
     Shred::parse(bytes.get(..len)?).ok()

@@ -248,6 +248,10 @@ impl StoreReader for WithArchived {
         self.local.witnesses(slot)
     }
 
+    fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {
+        self.local.last_witnessed(until)
+    }
+
     fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
         self.local.proof(slot)
     }

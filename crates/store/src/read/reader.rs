@@ -15,7 +15,7 @@ use kestrel_shred::{
 use crate::error::{At, Error, Result, if_found};
 use crate::format::epochs::EpochList;
 use crate::format::folder::Folder;
-use crate::format::proof;
+use crate::format::{older_witnesses, proof};
 use crate::io::disk::Access;
 use crate::io::pinned::PinnedDir;
 use crate::read::chain_lookup::Patience;
@@ -254,7 +254,17 @@ impl StoreReader for Reader {
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
-        self.index.witnesses.lock().of_slot(slot)
+        // Memory is read first, since a witness may move from there to its slot's file at any moment.
+        let mut shreds = self.index.witnesses.lock().of_slot(slot);
+        let older = older_witnesses::read(&self.index.folder, slot).unwrap_or_default();
+        shreds
+            .extend(Vec::from_iter(older.into_iter().flatten().filter(|it| !shreds.contains(it))));
+        shreds
+    }
+
+    fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {
+        let in_memory = self.index.witnesses.lock().last_slot(until);
+        in_memory.max(older_witnesses::last_slot(&self.index.folder, until).unwrap_or_default())
     }
 
     fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {

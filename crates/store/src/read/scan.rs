@@ -14,6 +14,7 @@ use crate::format::buckets::Bucket;
 use crate::format::dropped::DropLog;
 use crate::format::epochs::EpochList;
 use crate::format::folder::{Folder, Listing};
+use crate::format::older_witnesses;
 use crate::format::state::State;
 use crate::format::witnesses::Witnesses;
 use crate::io::disk::Access;
@@ -100,6 +101,9 @@ impl FolderScan {
             set_aside,
             proofs: tables.proofs.iter().map(|(&slot, &signer)| (slot, signer)).collect(),
             witnessed: self.index.witnesses.lock().slots(),
+            // A directory that cannot be listed now may have any slot.
+            older_witnesses_until: older_witnesses::last_slot(folder, Slot(u64::MAX))
+                .unwrap_or(Some(Slot(u64::MAX))),
             dropped,
             led: self.state.signing.led.clone(),
             instructions: self.state.instructions(),

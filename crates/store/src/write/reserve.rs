@@ -120,6 +120,7 @@ fn whole_pages(bytes: u64) -> u64 {
     bytes - bytes % PAGE as u64
 }
 
-fn is_full<T>(result: &Result<T>) -> bool {
+/// Whether `result` is a failure for want of space.
+pub fn is_full<T>(result: &Result<T>) -> bool {
     matches!(result, Err(Error::Io { cause, .. }) if matches!(cause.kind(), StorageFull | QuotaExceeded))
 }

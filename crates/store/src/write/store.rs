@@ -320,7 +320,7 @@ impl Store {
         let saved = self.save(state);
         if saved.is_ok() {
             self.tidy_behind_root();
-            let _ = self.witnesses.save(&mut self.slots.files);
+            let _ = self.witnesses.save(&mut self.slots);
         }
         checked.into_iter().map(|result| result.and(saved.clone())).collect()
     }
@@ -431,7 +431,11 @@ impl Store {
         }
         self.witnesses.keep_blocks(&mut self.slots, &forks)?;
         // This also makes the removals above durable.
-        self.prune(forks).map(|()| self.drops.confirm(entries))
+        self.prune(forks)?;
+        self.drops.confirm(entries);
+        // A witness may have been waiting for the space that has just been freed.
+        let _ = self.witnesses.save(&mut self.slots);
+        Ok(())
     }
 
     fn prune(&mut self, mut forks: Vec<BlockRef>) -> Result<()> {

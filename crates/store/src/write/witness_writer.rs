@@ -1,19 +1,22 @@
 //! Writing the witnesses. Readers have one at once, and a page whose write failed is written with the next.
 //!
 //! A witness goes only into a page that the file already has, so a full disk can still be pruned. The file
-//! never shrinks, so it does not grow into space that the reserve has lent.
+//! never shrinks, so it does not grow into space that the reserve has lent. A page is used again only once
+//! its witness is among the older ones. If the disk is too full for that, the witness waits in memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use kestrel_protocol::KEPT_WITNESSES;
 use kestrel_shred::{BlockRef, CodedSet, Shred};
 
 use crate::error::{At, Result};
 use crate::format::folder::WITNESSES;
+use crate::format::older_witnesses;
 use crate::format::witnesses::encode;
-use crate::io::files::Files;
 use crate::io::page::{PAGE, Pages};
 use crate::read::index::{Found, Index};
+use crate::write::reserve::is_full;
 use crate::write::slot_writer::SlotWriter;
 
 pub struct WitnessWriter {
@@ -34,10 +37,10 @@ impl WitnessWriter {
             self.reserve(slots);
             self.unsaved.extend(self.index.witnesses.lock().add(shred));
         }
-        self.save(&mut slots.files)
+        self.save(slots)
     }
 
-    /// Makes the file grow if it has no free page. If that fails, the earliest witness will give way.
+    /// Makes the file grow if it has no free page. If that fails, the earliest witness will make room.
     pub fn reserve(&mut self, SlotWriter { files, reserve, .. }: &mut SlotWriter) {
         let growth = self.index.witnesses.lock().growth();
         if !growth.is_empty() && reserve.refill(files).is_ok() {
@@ -64,8 +67,30 @@ impl WitnessWriter {
         })
     }
 
-    /// Writes the pages that are not durable yet.
-    pub fn save(&mut self, files: &mut Files) -> Result<()> {
+    /// Writes the witnesses that have lost their pages to the files of their slots.
+    fn move_leaving(&self, SlotWriter { files, reserve, .. }: &mut SlotWriter) -> Result<()> {
+        let leaving = Vec::from_iter(self.index.witnesses.lock().leaving.values().cloned());
+        let slot = |shred: &Shred| shred.signed_header().slot;
+        for shreds in leaving.chunk_by(|one, next| slot(one) == slot(next)) {
+            reserve.refill(files)?;
+            older_witnesses::add(&self.index.folder, files, slot(&shreds[0]), shreds)?;
+            files.sync_names()?;
+            self.index.witnesses.lock().leaving.retain(|key, _| key.0 != slot(&shreds[0]));
+        }
+        Ok(())
+    }
+
+    /// Writes what is not durable yet.
+    pub fn save(&mut self, slots: &mut SlotWriter) -> Result<()> {
+        let (moved, files) = (self.move_leaving(slots), &mut slots.files);
+        let mut witnesses = self.index.witnesses.lock();
+        while witnesses.leaving.len() > KEPT_WITNESSES {
+            witnesses.leaving.pop_first();
+        }
+        drop(witnesses);
+        if !is_full(&moved) {
+            moved?;
+        }
         if self.unsaved.is_empty() {
             return Ok(());
         }

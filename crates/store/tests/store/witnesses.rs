@@ -1,0 +1,81 @@
+//! No witness is lost to later ones.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use kestrel_protocol::{KEPT_WITNESSES, StoreReader, Write};
+use kestrel_shred::{CodedSet, Shred, Slot};
+use kestrel_store::Store;
+use kestrel_testkit::FrailDisk;
+
+use crate::blocks::*;
+
+fn open_on(disk: &FrailDisk) -> Store {
+    Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER).unwrap().0
+}
+
+fn witness(slot: u64, version: u8) -> Shred {
+    CodedSet::encode(&Block::of(slot, None, vec![version]).sets[0]).unwrap().shred(0).into()
+}
+
+fn keep(slots: impl IntoIterator<Item = u64>) -> [Write; 1] {
+    [Write::Witnesses(slots.into_iter().map(|slot| witness(slot, 0)).collect())]
+}
+
+/// A store whose file of the latest witnesses has no free page, and begins with slot `first`.
+fn crowded(first: u64) -> (FrailDisk, Store) {
+    let disk = FrailDisk::default();
+    let mut store = open_on(&disk);
+    apply(&mut store, &keep((first..).take(KEPT_WITNESSES)));
+    (disk, store)
+}
+
+fn after_power_cut(disk: &FrailDisk, seed: u64) -> Store {
+    open_on(&FrailDisk::new(disk.machine().image.after_power_cut(seed)))
+}
+
+// Bug 86.
+#[test]
+fn a_witness_that_makes_room_for_a_later_one_survives_a_power_cut() {
+    let (disk, mut store) = crowded(0x1_2345);
+    apply(&mut store, &keep([1 << 40]));
+    for seed in 0..8 {
+        let found = after_power_cut(&disk, seed).reader().witnesses(Slot(0x1_2345));
+        assert_eq!(found, [witness(0x1_2345, 0)]);
+    }
+}
+
+#[test]
+fn older_witnesses_are_found_in_turn_whatever_the_gaps_between_their_slots() {
+    let slots = [0, 255, 0x110, 0x1020, 0x1123, 0x1f00, 0x1_2345, 5 << 32 | 3, 0x123 << 32];
+    let (_, mut store) = crowded(1 << 50);
+    apply(&mut store, &keep(slots));
+    let before = |slot: &Slot| store.reader().last_witnessed(Slot(slot.0.checked_sub(1)?));
+    let found = std::iter::successors(Some(Slot(1 << 50)), before).skip(1);
+    assert!(found.eq(slots.into_iter().rev().map(Slot)));
+}
+
+#[test]
+fn endless_versions_of_a_slot_leave_two_older_witnesses() {
+    let (disk, mut store) = crowded(10);
+    for version in 0..50 {
+        apply(&mut store, &[Write::Witnesses(vec![witness(3, version)])]);
+    }
+    assert_eq!(store.reader().witnesses(Slot(3)), [witness(3, 0), witness(3, 1)]);
+    assert_eq!(disk.machine().image.bytes_under(Path::new("/data/older-witnesses")), 2 * 4096);
+}
+
+// Bug 86.
+#[test]
+fn a_witness_that_a_full_disk_has_no_room_for_is_written_once_a_prune_has_made_some() {
+    let (disk, mut store) = crowded(10);
+    let loser = Block::new(5000, None, SET);
+    apply(&mut store, &loser.writes());
+    let used = disk.machine().image.bytes_under(Path::new("/"));
+    disk.machine().capacity = Some(used);
+    apply(&mut store, &keep([6000]));
+    assert_eq!(store.reader().witnesses(Slot(10)), [witness(10, 0)]);
+    apply(&mut store, &[prune([&loser])]);
+    let mut reader = after_power_cut(&disk, 0).reader();
+    assert!([10, 11, 5000, 6000].iter().all(|&slot| reader.witnesses(Slot(slot)).len() == 1));
+}
