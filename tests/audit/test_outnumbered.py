@@ -2,8 +2,6 @@
 
 import itertools
 
-import pytest
-
 from harness import wait_for
 from harness.archive import Archive
 from harness.layout import bytes_in, slot_files
@@ -71,7 +69,6 @@ def test_a_node_whose_only_peer_is_hostile_keeps_its_chain_and_its_good_name(mak
     assert node.blocks("connected") <= {*chain, cluster.root} and not node.proofs()
 
 
-@pytest.mark.xfail(strict=True, reason="Bug 85.")
 def test_most_of_the_stake_cannot_have_a_proof_adopted_for_an_honest_leaders_slot(make_cluster):
     """The node goes past slot 1 without opening it. Only the audit's key has signed it."""
     cluster, node = alone(make_cluster)

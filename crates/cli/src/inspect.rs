@@ -83,11 +83,14 @@ fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Res
     writeln!(out, "\nblocks off the rooted chain: {}", forks.len())?;
     forks.into_iter().try_for_each(|info| writeln!(out, "{}", describe(info)))?;
 
-    let proofs = reader.proof_slots()?;
+    let proofs = reader.proofs();
     writeln!(out, "\nproofs of equivocation: {}", proofs.len())?;
-    for slot in proofs {
-        let conflict =
-            reader.read_proof(slot).ok().flatten().map(|proof| proof.conflict().to_string());
+    for (slot, signer) in proofs {
+        let conflict = reader
+            .read_proof(slot, signer)
+            .ok()
+            .flatten()
+            .map(|proof| proof.conflict().to_string());
         writeln!(out, "{slot:>10}  {}", conflict.as_deref().unwrap_or("damaged"))?;
     }
     Ok(is_whole)

@@ -141,7 +141,13 @@ pub fn store(input: &[u8]) {
     assert!(recovered.root.is_none_or(is_rooted));
     assert!(recovered.blocks.iter().all(|info| BLOCKS.iter().any(|block| block.info == *info)));
     assert!(recovered.led.ranges().iter().all(|range| *range == (Slot(4)..=Slot(4))));
-    assert!(store.reader().read_proof(Slot(2)).unwrap().is_none_or(|proof| proof == *PROOF));
+    assert!(
+        store
+            .reader()
+            .read_proof(Slot(2), PROOF.signer())
+            .unwrap()
+            .is_none_or(|proof| proof == *PROOF)
+    );
 
     let mending = BLOCKS.iter().filter(|block| is_lost(&store, block));
     let writes = Vec::from_iter(mending.flat_map(|block| block.writes.clone()).chain([root()]));

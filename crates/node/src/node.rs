@@ -228,7 +228,7 @@ impl Node {
     ///
     /// The replay also has every proof for an earlier slot, and the missing slots of the 1.5 s
     /// before `from`, because those can be reported after a later root. A proof or a missing slot
-    /// may be reported twice.
+    /// may be reported twice. A proof whose file is damaged comes later, once the node has fetched it again.
     ///
     /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`]. If the replay
     /// needs a block that is damaged, it waits while the node fetches that again.
@@ -382,15 +382,20 @@ impl Node {
         self.mailer().call(Command::GetForks).await
     }
 
-    /// Up to `limit` proofs of equivocation, for the slot `from` and later ones, in order.
+    /// The proofs of equivocation for up to `limit` slots, from the slot `from` on, in order. A slot has more
+    /// than one only if its [leader is unknown](EquivocationProof::is_leader_unknown).
     pub async fn proofs(&self, from: Slot, limit: usize) -> Result<Vec<EquivocationProof>, Error> {
         let voided = self.mailer().call(Command::GetVoided).await?;
-        let counts =
-            move |&slot: &Slot| slot >= from && !voided.contains(&Dropped::ProofVoided(slot));
         let read = self.reads.start(move |reader| {
-            let slots = reader.proof_slots()?.into_iter().filter(counts);
-            let proofs = slots.filter_map(|slot| reader.read_proof(slot).transpose());
-            Ok(proofs.take(limit).collect::<Result<_, _>>()?)
+            let mut held = reader.proofs();
+            held.retain(|&(slot, signer)| {
+                slot >= from && !voided.contains(&Dropped::ProofVoided(slot, signer))
+            });
+            let read = |&(slot, signer): &_| reader.read_proof(slot, signer).transpose();
+            let slots = held
+                .chunk_by(|a, b| a.0 == b.0)
+                .map(|it| Vec::from_iter(it.iter().filter_map(read)));
+            Ok(slots.filter(|it| !it.is_empty()).take(limit).flatten().collect::<Result<_, _>>()?)
         });
         read.await
     }

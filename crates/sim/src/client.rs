@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{Event, Protocol, StoreReader, Time, Write};
+use kestrel_protocol::{Event, Protocol, Time, Write};
 use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::script::{ANSWER_TIME, ScriptedSlot};
 use kestrel_scenario::time::{MILLI, Micros, NEVER};

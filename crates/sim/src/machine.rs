@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use kestrel_protocol::{StoreReader, WallOffset};
+use kestrel_protocol::WallOffset;
 use kestrel_scenario::link::Link;
 use kestrel_scenario::record::{Counters, RecordEvent};
 use kestrel_scenario::rng::{self, Rng};

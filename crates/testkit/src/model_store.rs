@@ -9,7 +9,8 @@ use kestrel_protocol::{
     RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, CodedSet, EquivocationProof, Set, SetId, Shred, SignedHeader, Slot,
+    BlockId, BlockRef, CodedSet, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
+    Slot,
 };
 use rustc_hash::FxHashMap;
 
@@ -27,7 +28,7 @@ pub struct ModelStore {
     /// The sets that were written and have not been claimed since, by slot.
     loose: BTreeMap<Slot, Vec<SetId>>,
     rooted: BTreeSet<BlockRef>,
-    proofs: BTreeMap<Slot, EquivocationProof>,
+    proofs: BTreeMap<(Slot, PublicKey), EquivocationProof>,
     witnesses: BTreeMap<(Slot, SetId), Shred>,
     /// What was dropped, oldest first, each with the slot of the root at that moment.
     dropped: VecDeque<(Slot, Dropped)>,
@@ -68,7 +69,7 @@ impl ModelStore {
                 self.rooted.insert(block);
             }
             Write::Witnesses(shreds) => shreds.into_iter().for_each(|it| self.keep_witness(it)),
-            Write::Proof(proof) => _ = self.proofs.insert(proof.slot(), proof),
+            Write::Proof(proof) => _ = self.proofs.insert((proof.slot(), proof.signer()), proof),
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
             Write::Instructions(instructions) => self.instructions = instructions,
             Write::Epoch(spec) if self.epochs.contains(&spec) => {}
@@ -111,7 +112,7 @@ impl ModelStore {
             match entry {
                 Dropped::Pruned(block) | Dropped::Voided(block) => self.remove(block),
                 Dropped::SetAside(_) => {}
-                Dropped::ProofVoided(slot) => _ = self.proofs.remove(&slot),
+                Dropped::ProofVoided(slot, signer) => _ = self.proofs.remove(&(slot, signer)),
             }
         }
         Ok(())
@@ -200,12 +201,18 @@ impl ModelStore {
         sets.map(|id| self.is_sound(id).then(|| self.sets[id].data())).collect()
     }
 
+    /// A proof for `slot`, against any key.
+    pub fn proof(&self, slot: Slot) -> Option<EquivocationProof> {
+        let from_slot = self.proofs.range((slot, PublicKey::default())..);
+        from_slot.map(|(_, proof)| proof).next().filter(|proof| proof.slot() == slot).cloned()
+    }
+
     /// What was dropped and is replayed from `root`, oldest first, unless it is held again.
     pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
         let is_held = |entry: &Dropped| match *entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.holds(block),
             Dropped::SetAside(block) => self.is_rooted(block),
-            Dropped::ProofVoided(slot) => self.proofs.contains_key(&slot),
+            Dropped::ProofVoided(slot, signer) => self.proofs.contains_key(&(slot, signer)),
         };
         let since =
             self.dropped.iter().filter(|(at, it)| it.is_replayed(*at, root)).map(|&(_, it)| it);
@@ -226,7 +233,7 @@ impl ModelStore {
             recently_rooted: rooted,
             blocks,
             set_aside,
-            proofs: self.proofs.iter().map(|(&slot, proof)| (slot, proof.signer())).collect(),
+            proofs: self.proofs.keys().copied().collect(),
             witnessed: Vec::from_iter(BTreeSet::from_iter(witnessed.by_ref().take(KEPT_WITNESSES))),
             older_witnesses_until: witnessed.next(),
             dropped: self.dropped_since(Slot(0)),
@@ -319,8 +326,8 @@ impl StoreReader for ModelStore {
         self.witnesses.range(..=(until, SetId([u8::MAX; 32]))).next_back().map(|(key, _)| key.0)
     }
 
-    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
-        self.proofs.get(&slot).cloned()
+    fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof> {
+        self.proofs.get(&(slot, signer)).cloned()
     }
 }
 

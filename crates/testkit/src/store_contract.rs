@@ -74,7 +74,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned,
         only_the_latest_drops_are_remembered,
         a_proof_keeps_the_mark_that_its_leader_is_unknown,
-        a_proof_replaces_that_of_another_signer,
+        the_proofs_of_a_slot_are_kept_and_voided_by_their_signers,
         a_dropped_block_leaves_a_witness_of_its_last_set,
         every_witness_is_kept_and_the_latest_slots_are_listed,
     ];
@@ -194,7 +194,11 @@ fn what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time(
     let [voided, root, pruned, absent] = [9, 3, 2, 1].map(|slot| Block::new(slot, None, b"end"));
     apply(store, [&voided, &root, &pruned].map(Block::writes).concat());
     let rootless = Dropped::Voided(BlockRef::made_up(Slot(1), 0));
-    let early = vec![rootless, Dropped::ProofVoided(Slot(8)), Dropped::Voided(voided.id())];
+    let early = vec![
+        rootless,
+        Dropped::ProofVoided(Slot(8), key(1).public()),
+        Dropped::Voided(voided.id()),
+    ];
     let late = vec![Dropped::Pruned(pruned.id()), Dropped::Pruned(absent.id())];
     apply(store, [Write::Proof(proof(8)), Write::Drop(vec![rootless])]);
     apply(store, [Write::Root(vec![root.id()]), Write::Drop([&early[1..], &late].concat())]);
@@ -202,7 +206,7 @@ fn what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time(
     for _ in 0..2 {
         let listed = [0, 3, 4, 9, 10].map(|root| store.dropped_since(Slot(root)));
         assert_eq!(listed, [&all[..], &all, &early, &early, &early[..2]]);
-        assert_eq!(store.reader().proof(Slot(8)), None);
+        assert_eq!(store.reader().proof_against(Slot(8), key(1).public()), None);
         assert!(!voided.is_held(store) && !pruned.is_held(store));
         let recovered = store.reopen();
         assert_eq!((recovered.dropped, recovered.proofs), (all.clone(), vec![]));
@@ -212,7 +216,10 @@ fn what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time(
 fn what_is_held_again_is_not_listed_as_dropped(store: &mut dyn Subject) {
     let block = Block::new(3, None, b"end");
     let writes = [block.writes(), vec![Write::Proof(proof(3))]].concat();
-    let drop = Write::Drop(vec![Dropped::Voided(block.id()), Dropped::ProofVoided(Slot(3))]);
+    let drop = Write::Drop(vec![
+        Dropped::Voided(block.id()),
+        Dropped::ProofVoided(Slot(3), key(1).public()),
+    ]);
     apply(store, [writes.clone(), vec![drop], writes].concat());
     assert_eq!((store.dropped_since(Slot(0)), store.reopen().dropped), (vec![], vec![]));
     apply(store, [Write::Root(vec![block.id()])]);
@@ -248,13 +255,22 @@ fn a_proof_keeps_the_mark_that_its_leader_is_unknown(store: &mut dyn Subject) {
     let proofs = [proof(3).with_leader_unknown(true), proof(4)];
     apply(store, proofs.clone().map(Write::Proof));
     store.reopen();
-    assert_eq!([3, 4].map(|slot| store.reader().proof(Slot(slot))), proofs.map(Some));
+    assert_eq!(
+        [3, 4].map(|slot| store.reader().proof_against(Slot(slot), key(1).public())),
+        proofs.map(Some)
+    );
 }
 
-fn a_proof_replaces_that_of_another_signer(store: &mut dyn Subject) {
+fn the_proofs_of_a_slot_are_kept_and_voided_by_their_signers(store: &mut dyn Subject) {
+    let [one, other] = [1, 2].map(|signer| key(signer).public());
     apply(store, [proof_by(1, 3), proof_by(2, 3)].map(Write::Proof));
-    assert_eq!(store.reopen().proofs, [(Slot(3), key(2).public())]);
-    assert_eq!(store.reader().proof(Slot(3)), Some(proof_by(2, 3)));
+    assert_eq!(store.reopen().proofs, [(Slot(3), one.min(other)), (Slot(3), one.max(other))]);
+    assert_eq!(store.reader().proof_against(Slot(3), one), Some(proof_by(1, 3)));
+    let voided = vec![Dropped::ProofVoided(Slot(3), one)];
+    apply(store, [Write::Drop(voided.clone())]);
+    let recovered = store.reopen();
+    assert_eq!((recovered.proofs, recovered.dropped), (vec![(Slot(3), other)], voided));
+    assert_eq!(store.reader().proof_against(Slot(3), other), Some(proof_by(2, 3)));
 }
 
 fn a_dropped_block_leaves_a_witness_of_its_last_set(store: &mut dyn Subject) {
@@ -346,7 +362,10 @@ impl History {
         assert_eq!(recovered.epochs_kept_from, Slot(100));
         assert!(self.rooted.iter().chain([&self.fork, &self.passed]).all(|it| it.is_held(store)));
         assert_eq!(self.pruned.sets_held(store), [false, false]);
-        assert_eq!([5, 6].map(|slot| store.reader().proof(Slot(slot))), [Some(proof(5)), None]);
+        assert_eq!(
+            [5, 6].map(|slot| store.reader().proof_against(Slot(slot), key(1).public())),
+            [Some(proof(5)), None]
+        );
     }
 }
 

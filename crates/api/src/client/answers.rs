@@ -42,17 +42,17 @@ pub enum Event {
     Ready,
     NotReady(NotReady),
     Voided(BlockRef),
-    ProofVoided(Slot),
+    ProofVoided(Slot, PublicKey),
     EpochAdded(Slot),
     DiskFault,
     DiskRecovered,
 }
 
-impl TryFrom<Kind> for Event {
+impl TryFrom<proto::Event> for Event {
     type Error = Status;
 
-    fn try_from(kind: Kind) -> Result<Self, Status> {
-        Ok(match kind {
+    fn try_from(event: proto::Event) -> Result<Self, Status> {
+        Ok(match event.kind.ok_or_else(|| Status::invalid_argument("kind must be set"))? {
             Kind::Complete(proto::event::Complete { info, repaired, later_wave }) => {
                 Self::Complete { info: required("info", info)?, repaired, later_wave }
             }
@@ -69,7 +69,10 @@ impl TryFrom<Kind> for Event {
             Kind::Ready(_) => Self::Ready,
             Kind::NotReady(why) => Self::NotReady(not_ready(why)),
             Kind::Voided(block) => Self::Voided(block.try_into()?),
-            Kind::ProofVoided(slot) => Self::ProofVoided(Slot(slot)),
+            Kind::ProofVoided(slot) => Self::ProofVoided(
+                Slot(slot),
+                PublicKey(name("voided_signer", &event.voided_signer)?),
+            ),
             Kind::EpochAdded(slot) => Self::EpochAdded(Slot(slot)),
             Kind::DiskFault(_) => Self::DiskFault,
             Kind::DiskRecovered(_) => Self::DiskRecovered,
@@ -80,8 +83,8 @@ impl TryFrom<Kind> for Event {
 impl TryFrom<proto::Event> for TimedEvent {
     type Error = Status;
 
-    fn try_from(proto::Event { unix_nanos, replayed, kind }: proto::Event) -> Result<Self, Status> {
-        Ok(Self { at: Time(unix_nanos), replayed, event: required("kind", kind)? })
+    fn try_from(event: proto::Event) -> Result<Self, Status> {
+        Ok(Self { at: Time(event.unix_nanos), replayed: event.replayed, event: event.try_into()? })
     }
 }
 
@@ -246,7 +249,7 @@ mod tests {
         let (key, cluster, not_ready) = (name.clone(), name, Some(1000));
         let status = proto::NodeStatus { key, cluster, not_ready, ..Default::default() };
         assert_eq!(NodeStatus::try_from(status).unwrap().not_ready, Some(NotReady::Unknown));
-        let event = Event::try_from(Kind::NotReady(1000)).unwrap();
-        assert_eq!(event, Event::NotReady(NotReady::Unknown));
+        let event = proto::Event { kind: Some(Kind::NotReady(1000)), ..Default::default() };
+        assert_eq!(Event::try_from(event).unwrap(), Event::NotReady(NotReady::Unknown));
     }
 }

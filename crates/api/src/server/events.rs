@@ -11,8 +11,9 @@ use crate::proto::{self, Nothing};
 /// instead.
 #[warn(clippy::wildcard_enum_match_arm, reason = "each variant that exists must be mapped")]
 pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
+    let mut voided_signer = Default::default();
     let kind = match timed.event {
-        Event::SetAvailable { .. } => return None,
+        Event::SetAvailable { .. } | Event::ProofMended(_) => return None,
         Event::Complete { info, repaired, later_wave } => {
             Kind::Complete(Complete { info: Some(info.into()), repaired, later_wave })
         }
@@ -31,13 +32,21 @@ pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
         Event::Ready => Kind::Ready(Nothing {}),
         Event::NotReady(why) => Kind::NotReady(proto::NotReady::from(why).into()),
         Event::Voided(block) => Kind::Voided(block.into()),
-        Event::ProofVoided(slot) => Kind::ProofVoided(slot.0),
+        Event::ProofVoided(slot, signer) => {
+            voided_signer = name_bytes(signer.0);
+            Kind::ProofVoided(slot.0)
+        }
         Event::EpochAdded(slot) => Kind::EpochAdded(slot.0),
         Event::DiskFault => Kind::DiskFault(Nothing {}),
         Event::DiskRecovered => Kind::DiskRecovered(Nothing {}),
         _ => return None,
     };
-    Some(proto::Event { unix_nanos: timed.at.0, replayed: timed.replayed, kind: Some(kind) })
+    Some(proto::Event {
+        unix_nanos: timed.at.0,
+        replayed: timed.replayed,
+        voided_signer,
+        kind: Some(kind),
+    })
 }
 
 pub(super) fn verified_bytes(piece: Piece) -> proto::VerifiedBytes {

@@ -16,7 +16,7 @@ pub struct Args {
     /// List only the proofs for this slot and later ones.
     #[arg(long, value_name = "SLOT", default_value_t = 0)]
     from: u64,
-    /// Save each proof in this folder, as SLOT.proof.
+    /// Save each proof in this folder, as SLOT.proof, or as SLOT-SIGNER.proof if its slot has several.
     #[arg(short, long, value_name = "DIR")]
     out: Option<PathBuf>,
     #[command(flatten)]
@@ -28,13 +28,15 @@ pub async fn run(args: Args) -> Outcome {
     if proofs.is_empty() {
         eprintln!("the node holds no proofs");
     }
-    for proof in proofs {
+    let slots = proofs.chunk_by(|one, next| one.slot() == next.slot());
+    for (proof, is_alone) in slots.flat_map(|all| all.iter().map(|it| (it, all.len() == 1))) {
         if let Some(dir) = &args.out {
-            let path = dir.join(format!("{}.proof", proof.slot()));
+            let signer = if is_alone { String::new() } else { format!("-{}", proof.signer()) };
+            let path = dir.join(format!("{}{signer}.proof", proof.slot()));
             let saved = fs::create_dir_all(dir).and_then(|()| fs::write(&path, proof.to_bytes()));
             saved.with_context(|| path.display().to_string())?;
         }
-        println!("slot {}: {}", proof.slot(), finding(&proof));
+        println!("slot {}: {}", proof.slot(), finding(proof));
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -66,7 +66,7 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
         Event::Equivocation(proof) => slot("equivocation", &proof.slot()),
         Event::PublishFailed(it, _) => slot("publish_failed", it),
         Event::Voided(it) => block("voided", it),
-        Event::ProofVoided(it) => slot("proof_voided", it),
+        Event::ProofVoided(it, _) => slot("proof_voided", it),
         Event::EpochAdded(it) => slot("epoch_added", it),
         Event::Ready => ("ready", None, None),
         Event::NotReady(_) => ("not_ready", None, None),

@@ -52,7 +52,7 @@ impl NodeModel {
                 running.roots_named.remove(&block);
             }
             Event::Equivocation(ref proof) => _ = stored.proofs.insert(proof.slot()),
-            Event::ProofVoided(slot) => _ = stored.proofs.remove(&slot),
+            Event::ProofVoided(slot, _) => _ = stored.proofs.remove(&slot),
             Event::EpochAdded(slot) => _ = stored.epochs.insert(ledger.plan.epoch_of(slot)),
             Event::Ready => running.was_ready = true,
             _ => {}
@@ -92,7 +92,11 @@ impl NodeModel {
             Event::Invalid(slot) => {
                 require!(false, "calls a well-coded block invalid", "slot {slot}");
             }
-            Event::Equivocation(ref proof) => self.check_proof(ledger, proof)?,
+            Event::Equivocation(ref proof) => {
+                self.check_proof(ledger, proof)?;
+                let slot = proof.slot();
+                require!(!self.stored.proofs.contains(&slot), "tells a proof twice", "slot {slot}");
+            }
             Event::DiskFault => {
                 require!(now < self.disk_excused_until, "reports a fault of a sound disk", "");
             }

@@ -22,7 +22,7 @@ impl NodeModel {
         let epochs = BTreeSet::from_iter(epochs.map(|it| plan.epoch_of(it.spec().first_slot)));
         let first = node.start().map(|start| start.block);
         let first = first.or(node.root().and(ledger.chain.values().next().copied()));
-        let proofs = BTreeSet::from_iter(store.proof_slots().unwrap_or_default());
+        let proofs = BTreeSet::from_iter(store.proofs().into_iter().map(|(slot, _)| slot));
         let checked = self
             .check_recovered(ledger, (first, node.root()), &forks, &epochs)
             .and(self.check_proofs_kept(ledger, &proofs));

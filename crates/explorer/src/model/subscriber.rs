@@ -102,7 +102,7 @@ impl Subscriber {
                 self.judged.insert(block.slot);
             }
             Event::Equivocation(ref proof) => _ = self.proofs.insert(proof.slot()),
-            Event::ProofVoided(slot) => _ = self.proofs.remove(&slot),
+            Event::ProofVoided(slot, _) => _ = self.proofs.remove(&slot),
             Event::Rooted(block) if Some(block) > self.root => {
                 let previous = self.root.replace(block);
                 self.first_root.get_or_insert(block);

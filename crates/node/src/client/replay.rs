@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, Dropped, Event, Protocol, Schedule, Time};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::Reader;
 
 use crate::client::command::Command;
@@ -32,8 +32,14 @@ use crate::status::{Fork, Forks};
 /// The most rooted blocks, proofs, judged slots and slots with forks, of each, that are read from the store at a time.
 const PAGE: usize = 256;
 
-/// Events that were read from the store, and the first slot that is still unread, if any is.
-type Page = (VecDeque<TimedEvent>, Option<Slot>);
+/// What was read from the store.
+struct Page {
+    events: VecDeque<TimedEvent>,
+    /// The proofs that are left out, because their files are damaged.
+    damaged: Vec<(Slot, PublicKey)>,
+    /// The first slot that is still unread, if any is.
+    next: Option<Slot>,
+}
 
 /// The node's state at the instant that a subscription began.
 pub(crate) struct Snapshot {
@@ -57,7 +63,7 @@ enum Fact {
     Complete(BlockRef),
     Connected(BlockRef),
     Rooted(BlockRef),
-    Proof(Slot),
+    Proof(Slot, PublicKey),
     /// The slot was completed, or reported missing or invalid.
     Verdict(Slot),
     Dropped(Dropped),
@@ -70,13 +76,13 @@ fn facts(event: &Event) -> Vec<Fact> {
         }
         Event::Connected(block) => vec![Fact::Connected(block)],
         Event::Rooted(block) => vec![Fact::Rooted(block)],
-        Event::Equivocation(ref proof) => vec![Fact::Proof(proof.slot())],
+        Event::Equivocation(ref proof) => vec![Fact::Proof(proof.slot(), proof.signer())],
         Event::Missing(slot) | Event::Invalid(slot) => {
             vec![Fact::Verdict(slot)]
         }
         Event::Pruned(block) => vec![Fact::Dropped(Dropped::Pruned(block))],
         Event::Voided(block) => vec![Fact::Dropped(Dropped::Voided(block))],
-        Event::ProofVoided(slot) => vec![Fact::Dropped(Dropped::ProofVoided(slot))],
+        Event::ProofVoided(slot, signer) => vec![Fact::Dropped(Dropped::ProofVoided(slot, signer))],
         _ => Vec::new(),
     }
 }
@@ -96,7 +102,7 @@ fn slot_of(event: &Event) -> Option<Slot> {
         | Event::Voided(block)
         | Event::Sent(block) => Some(block.slot),
         Event::FirstWave(ref wave) => Some(wave.slot),
-        Event::Equivocation(_) | Event::ProofVoided(_) => None,
+        Event::Equivocation(_) | Event::ProofVoided(..) => None,
         // The rest are about the node, not about a slot.
         _ => None,
     }
@@ -111,9 +117,9 @@ impl Snapshot {
         // A slot just before `from` is not missing if it has a rooted block, though that is not replayed.
         let earlier =
             reader.chain(self.judged.start..self.from.max(self.judged.start), usize::MAX)?;
-        let proofs = Vec::from_iter(
-            reader.proof_slots()?.into_iter().filter(|&slot| slot >= first).take(PAGE + 1),
-        );
+        let proofs = reader.proofs();
+        let proven = proofs.chunk_by(|a, b| a.0 == b.0).map(|proofs| proofs[0].0);
+        let proven = Vec::from_iter(proven.filter(|&slot| slot >= first).take(PAGE + 1));
         let judged = self.schedule.judged_from(first.max(self.judged.start));
         let judged =
             Vec::from_iter(judged.take_while(|slot| self.judged.contains(slot)).take(PAGE + 1));
@@ -122,7 +128,7 @@ impl Snapshot {
         let forked = forks.map(|forks| forks[0].info.block.slot);
         let forked =
             Vec::from_iter(forked.filter(|&slot| slot >= first.max(self.from)).take(PAGE + 1));
-        let next = [&rooted, &proofs, &judged, &forked]
+        let next = [&rooted, &proven, &judged, &forked]
             .into_iter()
             .filter_map(|slots| slots.get(PAGE))
             .min()
@@ -142,16 +148,20 @@ impl Snapshot {
         for slot in judged.into_iter().filter(|slot| !self.undecided.contains(slot)) {
             events.entry(slot).or_insert_with(|| vec![Event::Missing(slot)]);
         }
-        for slot in proofs.into_iter().filter(is_on_page) {
-            if let Some(proof) = reader.read_proof(slot)? {
-                events.entry(slot).or_default().push(Event::Equivocation(proof));
+        let mut damaged = Vec::new();
+        for (slot, signer) in proofs.into_iter().filter(|(slot, _)| is_on_page(slot)) {
+            match reader.read_proof(slot, signer)? {
+                Some(proof) => events.entry(slot).or_default().push(Event::Equivocation(proof)),
+                None if self.remembered.contains(&Fact::Proof(slot, signer)) => {}
+                None => damaged.push((slot, signer)),
             }
         }
         // The slot that was asked for comes first. The few before it come next, so that a
         // subscriber has had them before it sees a later root.
         let mut events = Vec::from_iter(events.into_iter().filter(|(slot, _)| is_on_page(slot)));
         events.sort_by_key(|&(slot, _)| (slot >= self.judged.start, slot != self.from));
-        Ok((self.unremembered(events.into_iter().flat_map(|(_, events)| events).collect()), next))
+        let events = self.unremembered(events.into_iter().flat_map(|(_, events)| events).collect());
+        Ok(Page { events, damaged, next })
     }
 
     /// What has been pruned or voided since the subscriber's root, and is not remembered. A block that was
@@ -274,8 +284,11 @@ impl Replay {
     }
 
     /// The next event, or `None` after the last. After an error, the next call tries the same read
-    /// again.
-    pub(crate) async fn next(&mut self) -> Result<Option<TimedEvent>, Error> {
+    /// again. The proofs that it has to leave out are added to `owed`.
+    pub(crate) async fn next(
+        &mut self,
+        owed: &mut BTreeSet<(Slot, PublicKey)>,
+    ) -> Result<Option<TimedEvent>, Error> {
         // These come first, since a subscriber that is cut off resumes from the latest root that it has seen.
         if let Some(reading) = &mut self.dropped {
             let dropped = reading.await;
@@ -283,7 +296,9 @@ impl Replay {
             self.page = dropped?;
         }
         while let Some(first) = self.unread.filter(|_| self.page.is_empty()) {
-            (self.page, self.unread) = self.read_page(first).await?;
+            let Page { events, damaged, next } = self.read_page(first).await?;
+            (self.page, self.unread) = (events, next);
+            owed.extend(damaged);
         }
         Ok(self.page.pop_front().or_else(|| self.recent.pop_front()))
     }
@@ -339,7 +354,8 @@ mod tests {
         let (store, _) = Store::open_on(disk, "/node".as_ref(), id).unwrap();
         let mut unread = Some(Slot(0));
         for blocks in blocks.chunks(2 * PAGE) {
-            let (page, next) = snapshot.page(&store.reader(), unread.unwrap()).unwrap();
+            let Page { events: page, next, .. } =
+                snapshot.page(&store.reader(), unread.unwrap()).unwrap();
             assert!(page.into_iter().map(|it| it.event).eq(blocks.iter().copied().map(complete)));
             unread = next;
         }

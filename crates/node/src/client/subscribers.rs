@@ -84,6 +84,7 @@ impl Subscribers {
     pub(crate) fn deliver(&mut self, timed: TimedEvent) {
         match timed.event {
             Event::SetAvailable { .. } => return self.byte_streams.deliver(&timed),
+            Event::ProofMended(_) => return self.events.deliver(&timed),
             Event::Complete { .. } => self.byte_streams.deliver(&timed),
             _ => {}
         }

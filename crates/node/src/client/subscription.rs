@@ -1,5 +1,10 @@
 //! A client's stream of events: first what it missed, and then what happens from now on.
 
+use std::collections::BTreeSet;
+
+use kestrel_protocol::Event;
+use kestrel_shred::{PublicKey, Slot};
+
 use crate::client::replay::Replay;
 use crate::client::subscribers::{Feed, TimedEvent};
 use crate::error::Error;
@@ -8,6 +13,8 @@ use crate::error::Error;
 pub struct Subscription {
     pub(crate) replay: Option<Replay>,
     pub(crate) live: Feed,
+    /// The proofs that the replay had to leave out, because their files were damaged.
+    pub(crate) owed: BTreeSet<(Slot, PublicKey)>,
 }
 
 impl Subscription {
@@ -26,11 +33,17 @@ impl Subscription {
     /// within 10 s; the next call waits again.
     pub async fn next(&mut self) -> Result<TimedEvent, Error> {
         if let Some(replay) = &mut self.replay {
-            match replay.next().await? {
+            match replay.next(&mut self.owed).await? {
                 Some(timed) => return Ok(timed),
                 None => self.replay = None,
             }
         }
-        self.live.next().await
+        loop {
+            let timed = self.live.next().await?;
+            let Event::ProofMended(proof) = timed.event else { return Ok(timed) };
+            if self.owed.remove(&(proof.slot(), proof.signer())) {
+                return Ok(TimedEvent { event: Event::Equivocation(proof), ..timed });
+            }
+        }
     }
 }

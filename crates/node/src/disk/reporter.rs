@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{Answer, DiskRoom, Write};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::Reader;
 
 /// What a disk thread reports to the packet thread.
@@ -17,8 +17,8 @@ pub(crate) enum DiskResult {
     Scrubbed { bytes: u64 },
     /// A read has found a block damaged.
     Damaged(BlockRef),
-    /// A read has found the proof of this slot damaged.
-    DamagedProof(Slot),
+    /// A read has found the proof of this slot and signer damaged.
+    DamagedProof(Slot, PublicKey),
     /// The room on a disk with a limit has been measured.
     Room(DiskRoom),
     /// Whether the disk itself is nearly full.
@@ -40,9 +40,9 @@ impl Reporter {
             tracing::warn!(%block, "a stored block is damaged; fetching it again");
             self.report(DiskResult::Damaged(block));
         }
-        for slot in reader.take_damaged_proofs() {
+        for (slot, signer) in reader.take_damaged_proofs() {
             tracing::warn!(%slot, "a stored proof is damaged; fetching it again");
-            self.report(DiskResult::DamagedProof(slot));
+            self.report(DiskResult::DamagedProof(slot, signer));
         }
     }
 }

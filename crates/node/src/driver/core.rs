@@ -133,6 +133,10 @@ impl<H: Host> Core<H> {
     }
 
     fn handle_event(&mut self, event: Event) {
+        if let Event::ProofMended(_) = event {
+            // It is for the subscriptions whose replays lack the proof, and is news to nobody else.
+            return self.subscribers.deliver(TimedEvent { at: Time(0), event, replayed: true });
+        }
         if let Event::Complete { info, .. } = event {
             let slot_end = self.protocol.cluster().schedule().end(info.block.slot);
             self.stats.completion_delay.record(self.now - slot_end);

@@ -65,7 +65,9 @@ fn log(event: &Event) {
         Event::Voided(block) => {
             tracing::warn!(%block, "a block is void: its slot has another leader")
         }
-        Event::ProofVoided(slot) => tracing::warn!(slot = slot.0, "a late epoch voids a proof"),
+        Event::ProofVoided(slot, signer) => {
+            tracing::warn!(slot = slot.0, %signer, "a late epoch voids a proof")
+        }
         Event::EpochAdded(slot) => tracing::info!(first_slot = slot.0, "epoch added"),
         Event::DiskRecovered => tracing::info!("the disk works again"),
         _ => tracing::debug!(?event),

@@ -168,7 +168,7 @@ impl<H: Host> Core<H> {
         let replay = from.map(|from| {
             Replay::new(&self.protocol, self.now, recent, self.host.reads(), mailer, from)
         });
-        Ok(Subscription { live, replay })
+        Ok(Subscription { live, replay, owed: Default::default() })
     }
 
     fn follow_bytes(&mut self) -> Result<ByteStream, Error> {
@@ -196,7 +196,9 @@ impl<H: Host> Core<H> {
                 self.stats.disk.damaged_blocks += 1;
                 self.protocol.handle_damage(self.now, block);
             }
-            DiskResult::DamagedProof(slot) => self.protocol.handle_damaged_proof(self.now, slot),
+            DiskResult::DamagedProof(slot, signer) => {
+                self.protocol.handle_damaged_proof(self.now, slot, signer)
+            }
             DiskResult::ThreadEnded => self.running = false,
         }
     }

@@ -227,7 +227,10 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
         let (_peer, node) = (rig.start(0), Node::start(config).unwrap());
         run(async {
             let is_stored = || {
-                matches!(Reader::open(&folder).map(|it| it.read_proof(Slot(0))), Ok(Ok(Some(_))))
+                matches!(
+                    Reader::open(&folder).map(|it| it.read_proof(Slot(0), proof.signer())),
+                    Ok(Ok(Some(_)))
+                )
             };
             while scrub > 0 && !is_stored() {
                 pause().await;
@@ -241,7 +244,6 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
 
 // Bug 87.
 #[test]
-#[should_panic(expected = "the proof was told twice")]
 fn a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended() {
     let rig = Rig::new(2);
     let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
@@ -254,14 +256,17 @@ fn a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended() {
         let mut live = node.subscribe(None).await?;
         let mut files = std::fs::read_dir(rig.config(1).data_dir.join("proofs")).unwrap();
         std::fs::write(files.next().unwrap().unwrap().path(), [0; 8192]).unwrap();
-        node.proofs(Slot(0), 10).await?;
-        until(&mut live, &event).await?;
+        // This replay is the first to read the file, and so gets the proof only once it is mended.
+        let mut late = node.subscribe(Some(Slot(0))).await?;
+        until(&mut late, &event).await?;
         node.shutdown().await;
-        assert_eq!(
-            until(&mut early, &event).await,
-            Err(Error::Stopped),
-            "the proof was told twice"
-        );
+        for events in [&mut early, &mut live, &mut late] {
+            assert_eq!(
+                until(events, &event).await,
+                Err(Error::Stopped),
+                "the proof was told twice"
+            );
+        }
         Ok(())
     });
 }

@@ -1,4 +1,4 @@
-//! Proofs of equivocation: keeping one for each slot, and getting it to every node (E1 to E4).
+//! Proofs of equivocation: keeping one for each slot and signer, and getting it to every node (E1 to E4).
 //!
 //! A node that learns of a proof pushes it to a few peers, who do the same. A node that the pushes
 //! miss, or that was away, gets the proof when it next asks a peer for its status. A proof is two
@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use kestrel_shred::{EquivocationProof, PublicKey, Shred, Slot};
 
+use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
@@ -68,6 +69,20 @@ const PROOFS_PER_STATUS: usize = 4;
 /// How many of the latest proofs that a peer lacks are looked at, to draw some of them.
 const DRAWN_FROM: usize = 128;
 
+/// A slot, and a key that has signed two versions of it.
+pub(crate) type Accusation = (Slot, PublicKey);
+
+/// The key that led `slot`, if the node can tell without its store. A rooted block says more than an
+/// epoch or an opening, which the node may lack, or have forgotten.
+pub(crate) fn accused(env: &Env, forks: &Forks, slot: Slot) -> Option<PublicKey> {
+    let leader = || env.signer(slot).ok().filter(|_| slot >= env.first_known_slot);
+    forks.rooted_at(slot).map(|info| info.signer).or_else(leader)
+}
+
+fn accusation(proof: &EquivocationProof) -> Accusation {
+    (proof.slot(), proof.signer())
+}
+
 /// Where a proof comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
@@ -82,17 +97,20 @@ pub(crate) enum Source {
 
 #[derive(Default)]
 pub(crate) struct Equivocations {
-    /// Every slot that has a proof, and who signed it twice. The proofs themselves are on disk.
-    proven: BTreeMap<Slot, PublicKey>,
-    /// The slots whose proofs the client has not been told of yet, because they are not on disk yet.
-    untold: BTreeSet<Slot>,
+    /// Every slot that has a proof, and who signed it twice, in order. The proofs themselves are on disk. A
+    /// slot has several only if its leader is unknown, and over a third of the stake is hostile.
+    proven: BTreeMap<Slot, Vec<PublicKey>>,
+    /// Those of them that are not on disk yet, so that the client has not been told.
+    untold: BTreeSet<Accusation>,
+    /// The proofs whose files are damaged. They are not in `proven` until they are adopted again.
+    damaged: BTreeSet<Accusation>,
     /// Old proofs, and proofs whose write is to be tried again. They go to the store one at a time,
     /// because blocks wait in the same queue, and each proof costs two syncs.
     waiting: VecDeque<EquivocationProof>,
-    /// The slot of the proof from `waiting` that the store has now.
-    writing: Option<Slot>,
+    /// The proof from `waiting` that the store has now.
+    writing: Option<Accusation>,
     /// The slots whose voided proofs are still on disk, once for each voiding. A new proof of such a slot
-    /// waits, since the store would drop it along with the old one.
+    /// waits, since the store might drop it along with the old one.
     voiding: Vec<Slot>,
     /// The slots whose proofs the epochs seem to rule out, and whose rooted blocks the store could not read.
     /// Each has a proof. The next sweep asks again.
@@ -110,24 +128,72 @@ pub(crate) struct Equivocations {
 }
 
 impl Equivocations {
-    pub(crate) fn new(proven: Vec<(Slot, PublicKey)>) -> Self {
-        Self { proven: proven.into_iter().collect(), ..Self::default() }
+    pub(crate) fn new(proven: Vec<Accusation>) -> Self {
+        let mut this = Self::default();
+        proven.into_iter().for_each(|accusation| this.insert(accusation));
+        this
     }
 
     pub(crate) fn has(&self, slot: Slot) -> bool {
         self.proven.contains_key(&slot)
     }
 
-    /// The slots from `from` on that have a proof, as many as a status request holds.
-    pub(crate) fn page(&self, from: Slot) -> Vec<Slot> {
-        self.proven.range(from..).take(PROOF_SLOTS_PER_MESSAGE).map(|(&slot, _)| slot).collect()
+    /// The keys that have a proof against them in `slot`.
+    pub(crate) fn signers(&self, slot: Slot) -> &[PublicKey] {
+        self.proven.get(&slot).map_or(&[], Vec::as_slice)
     }
 
-    /// A few slots that have a proof here and are missing from a peer's `page` (E3). A full page says
+    pub(crate) fn holds(&self, (slot, signer): Accusation) -> bool {
+        self.signers(slot).binary_search(&signer).is_ok()
+    }
+
+    fn insert(&mut self, (slot, signer): Accusation) {
+        let signers = self.proven.entry(slot).or_insert_with(|| Vec::with_capacity(1));
+        if let Err(at) = signers.binary_search(&signer) {
+            signers.insert(at, signer);
+        }
+    }
+
+    fn remove(&mut self, (slot, signer): Accusation) {
+        let signers = self.proven.entry(slot).or_default();
+        signers.retain(|&it| it != signer);
+        if signers.is_empty() {
+            self.proven.remove(&slot);
+        }
+    }
+
+    /// One of the proofs of a slot that has any.
+    fn any_of(&self, out: &mut Outputs, slot: Slot) -> Accusation {
+        match self.signers(slot) {
+            &[only] => (slot, only),
+            signers => (slot, signers[out.rng.usize(..signers.len())]),
+        }
+    }
+
+    /// The slots from `from` on that have a proof, as many as a status request holds. One of those whose
+    /// leader `is_unknown` is left out, since the peer may have its proof against another key (E3).
+    pub(crate) fn page(
+        &self,
+        out: &mut Outputs,
+        from: Slot,
+        is_unknown: impl Fn(Slot) -> bool,
+    ) -> Vec<Slot> {
+        let slots = || self.proven.range(from..).map(|(&slot, _)| slot);
+        let unknown = slots().take(PROOF_SLOTS_PER_MESSAGE).filter(|&slot| is_unknown(slot));
+        let left_out = out.rng.choice(Vec::from_iter(unknown));
+        slots().filter(|&slot| Some(slot) != left_out).take(PROOF_SLOTS_PER_MESSAGE).collect()
+    }
+
+    /// A few proofs whose slots are missing from a peer's `page` (E3). A full page says
     /// nothing about the slots after its end. The latest proofs are the urgent ones, but the peer may be
     /// unable to check them, so half of the places go to a random draw. The work does not grow with the
     /// number of proofs.
-    pub(crate) fn offer(&self, out: &mut Outputs, from: Slot, mut page: Vec<Slot>) -> Vec<Slot> {
+    pub(crate) fn offer(
+        &self,
+        out: &mut Outputs,
+        from: Slot,
+        mut page: Vec<Slot>,
+    ) -> Vec<Accusation> {
         let end =
             page.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(u64::MAX), |&end| end.max(from));
         page.sort_unstable();
@@ -147,14 +213,14 @@ impl Equivocations {
             offered.extend(absent(Slot(out.rng.u64(first.0..=last.0))..=last).next());
         }
         out.count_many(Counter::ProofsSearched, searched.get());
-        offered
+        offered.into_iter().map(|slot| self.any_of(out, slot)).collect()
     }
 
-    /// The slot whose proof is the next to be sent unasked, going backwards and round again.
-    pub(crate) fn next_turn(&mut self) -> Option<Slot> {
+    /// The next proof to be sent unasked, going backwards and round again.
+    pub(crate) fn next_turn(&mut self, out: &mut Outputs) -> Option<Accusation> {
         let earlier = self.proven.range(..self.turn).next_back();
         self.turn = *earlier.or(self.proven.last_key_value())?.0;
-        Some(self.turn)
+        Some(self.any_of(out, self.turn))
     }
 
     /// Keeps half of a proof, or returns the proof if `from` has sent its other half.
@@ -187,7 +253,7 @@ impl Equivocations {
         is_rationed: bool,
     ) -> Result<(), DropReason> {
         let (slot, leader) = (proof.slot(), proof.signer());
-        if self.has(slot) {
+        if self.holds((slot, leader)) {
             return Ok(());
         }
         let must_wait = is_rationed || self.voiding.contains(&slot);
@@ -199,8 +265,8 @@ impl Equivocations {
                 signatures.verify_header(env, out, from, shred.signed_header())?;
             }
         }
-        self.proven.insert(slot, leader);
-        self.untold.insert(slot);
+        self.insert((slot, leader));
+        self.untold.insert((slot, leader));
         push(env, out, &proof);
         if must_wait {
             // Only now is the proof charged for, so that forgeries cannot use up the budget.
@@ -228,7 +294,7 @@ impl Equivocations {
         if self.writing.is_none()
             && let Some(proof) = self.waiting.pop_front_if(|it| !self.voiding.contains(&it.slot()))
         {
-            self.writing = Some(proof.slot());
+            self.writing = Some(accusation(&proof));
             out.write(Write::Proof(proof));
         }
     }
@@ -240,51 +306,60 @@ impl Equivocations {
         proof: EquivocationProof,
         result: Result<(), WriteFailed>,
     ) {
-        if self.proven.get(&proof.slot()) != Some(&proof.signer()) {
+        let written = accusation(&proof);
+        if !self.holds(written) {
             // The proof was voided while it was being written.
             return;
         }
-        self.writing.take_if(|slot| *slot == proof.slot());
+        self.writing.take_if(|it| *it == written);
         match result {
-            _ if !self.untold.contains(&proof.slot()) => {}
+            _ if !self.untold.contains(&written) => {}
             Ok(()) => {
-                self.untold.remove(&proof.slot());
-                out.emit(Event::Equivocation(proof));
+                self.untold.remove(&written);
+                match self.damaged.remove(&written) {
+                    true => out.emit(Event::ProofMended(proof)),
+                    false => out.emit(Event::Equivocation(proof)),
+                }
             }
             Err(_) if self.unsaved() < MAX_UNSAVED => self.failed.push(proof),
             // There is no room to keep the proof. Peers will offer it again.
             Err(_) => {
-                self.untold.remove(&proof.slot());
-                self.proven.remove(&proof.slot());
+                self.untold.remove(&written);
+                self.remove(written);
             }
         }
         self.write_next(out);
     }
 
-    /// Forgets a stored proof that the store has found damaged, so that it is adopted again (E3).
-    pub(crate) fn forget_damaged(&mut self, slot: Slot) {
-        if !self.untold.contains(&slot) {
-            self.proven.remove(&slot);
+    /// Sets aside a stored proof that the store has found damaged, so that it is adopted again (E3).
+    pub(crate) fn note_damaged(&mut self, accusation: Accusation) {
+        if self.holds(accusation) && !self.untold.contains(&accusation) {
+            self.remove(accusation);
+            self.damaged.insert(accusation);
         }
     }
 
-    /// The slots of this range that have a proof, each with its signer.
-    pub(crate) fn in_slots(
-        &self,
-        slots: RangeInclusive<Slot>,
-    ) -> impl Iterator<Item = (Slot, PublicKey)> {
-        self.proven.range(slots).map(|(&slot, &signer)| (slot, signer))
+    /// The proofs of these slots, damaged or not.
+    pub(crate) fn in_slots(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = Accusation> {
+        let from_first = self.damaged.range((*slots.start(), PublicKey::default())..).copied();
+        let last = *slots.end();
+        let damaged = from_first.take_while(move |it| it.0 <= last).filter(|&it| !self.holds(it));
+        let proven = self.proven.range(slots);
+        proven.flat_map(|(&slot, signers)| signers.iter().map(move |&it| (slot, it))).chain(damaged)
     }
 
-    /// Forgets the proofs of these slots, which are not against their leaders.
-    pub(crate) fn void(&mut self, voided: &[Slot]) {
-        voided.iter().for_each(|slot| _ = self.proven.remove(slot));
-        self.waiting.retain(|proof| !voided.contains(&proof.slot()));
-        self.failed.retain(|proof| !voided.contains(&proof.slot()));
-        self.untold.retain(|slot| !voided.contains(slot));
+    /// Forgets these proofs, which are not against their slots' leaders.
+    pub(crate) fn void(&mut self, voided: &[Accusation]) {
+        for &accusation in voided {
+            self.remove(accusation);
+            self.untold.remove(&accusation);
+            self.damaged.remove(&accusation);
+            self.voiding.push(accusation.0);
+        }
+        self.waiting.retain(|proof| !voided.contains(&accusation(proof)));
+        self.failed.retain(|proof| !voided.contains(&accusation(proof)));
         // The result of a voided proof's write is ignored, so nothing may wait for it.
-        self.writing.take_if(|slot| voided.contains(slot));
-        self.voiding.extend(voided);
+        self.writing.take_if(|it| voided.contains(it));
     }
 
     /// Notes that the store has dropped a voided proof of `slot`.
@@ -301,7 +376,9 @@ impl Equivocations {
 
     /// Tries the failed writes again, and drops the halves whose second half never came.
     pub(crate) fn sweep(&mut self, env: &Env, out: &mut Outputs) {
-        debug_assert!(self.unsaved() <= MAX_UNSAVED && self.untold.iter().all(|&it| self.has(it)));
+        debug_assert!(
+            self.unsaved() <= MAX_UNSAVED && self.untold.iter().all(|&it| self.holds(it))
+        );
         self.waiting.extend(self.failed.drain(..));
         self.write_next(out);
         self.last_convicted.retain(|_, at| env.now < *at + REPEAT_OFFENDER_PERIOD);

@@ -1,22 +1,23 @@
 //! Counting the peers that *vouch* for a proof, by sending both its halves (E2).
 //!
 //! A node that was away while consensus skipped a slot never learns whether that slot was opened, nor for
-//! whom. An honest peer sends both halves only if it has adopted the proof, so the word of over a third
-//! of the stake shows that the proof is worth keeping. Without that, any validator could fill every gap in
-//! the numbering. Their word never names a leader: the proof is told as one whose leader is unknown.
+//! whom. An honest peer sends both halves only if it has adopted the proof, and the proof shows that its
+//! signer is not honest. So the signer's word counts for nothing, but its stake is part of the third that may
+//! be hostile. If the signer and the peers that vouch have more than that together, one of those peers is honest.
+//! Without that, any validator could fill every gap in the numbering. Their word never names a leader: the
+//! proof is told as one whose leader is unknown.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use kestrel_shred::{EquivocationProof, PublicKey, Slot};
+use kestrel_shred::EquivocationProof;
 
 use crate::cluster::epoch::ValidatorIndex;
+use crate::equivocation::Accusation;
 use crate::io::env::Env;
 
-/// How many of its latest vouches count for each peer. Every answer to a status request has the two
-/// latest proofs that the asker lacks, so those are never pushed out by an honest peer.
+/// How many of its latest vouches count for each peer. Every answer to a status request has the
+/// latest proof that the asker lacks, so that one is never pushed out by an honest peer.
 const VOUCHES_PER_PEER: usize = 8;
-
-type Accusation = (Slot, PublicKey);
 
 #[derive(Default)]
 pub(crate) struct Vouches {
@@ -27,7 +28,8 @@ pub(crate) struct Vouches {
 }
 
 impl Vouches {
-    /// Notes that `peer` has sent `proof`, and returns whether over a third of the stake has.
+    /// Notes that `peer` has sent `proof`, and returns whether those that have, and its signer, have over
+    /// a third of the stake.
     pub(crate) fn add(
         &mut self,
         env: &Env,
@@ -37,7 +39,8 @@ impl Vouches {
         let (epoch, accusation) = (env.cluster.epoch_at(env.now), (proof.slot(), proof.signer()));
         let stake =
             |&peer: &ValidatorIndex| epoch.member(peer).map_or(0, |it| u128::from(it.stake));
-        if stake(&peer) == 0 {
+        let signer = env.cluster.index_of(&proof.signer());
+        if stake(&peer) == 0 || Some(peer) == signer {
             return false;
         }
         let latest = self.by_peer.entry(peer).or_default();
@@ -50,7 +53,7 @@ impl Vouches {
         }
         let vouchers = self.vouchers.entry(accusation).or_default();
         vouchers.insert(peer);
-        3 * vouchers.iter().map(stake).sum::<u128>() > epoch.total_stake()
+        3 * vouchers.iter().chain(&signer).map(stake).sum::<u128>() > epoch.total_stake()
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {

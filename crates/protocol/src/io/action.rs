@@ -1,6 +1,6 @@
 //! What the protocol asks of its driver, and what it tells its client.
 
-use kestrel_shred::{BlockRef, EquivocationProof, SetId, SignRequest, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, SetId, SignRequest, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::errors::{NotReady, PublishError};
@@ -73,8 +73,12 @@ pub enum Event {
     Missing(Slot),
     /// A version of the slot is badly coded, and no node will ever complete that version.
     Invalid(Slot),
-    /// The slot's leader signed two versions. This is reported once for each slot.
+    /// The slot's leader signed two versions. This is reported once for each slot, or if the slot's
+    /// [leader is unknown](EquivocationProof::is_leader_unknown), once for each signer.
     Equivocation(EquivocationProof),
+    /// The damaged copy of a proof that was reported before has been replaced. This is no news to a client,
+    /// unless a replay had to leave the proof out.
+    ProofMended(EquivocationProof),
     /// The block is durably on the rooted chain. This is reported for each block, oldest first.
     Rooted(BlockRef),
     /// A root that the client asked for, and that had to be fetched first, turned out not to
@@ -96,9 +100,9 @@ pub enum Event {
     /// A late epoch or opening shows that the slot's leader did not sign this block, and it is gone
     /// from memory and disk. Its descendants stay, but are no longer connected.
     Voided(BlockRef),
-    /// A late epoch shows that the proof for this slot is not against the slot's leader, and it is
+    /// A late epoch shows that this key did not lead this slot, and the proof against it is
     /// gone from memory and disk.
-    ProofVoided(Slot),
+    ProofVoided(Slot, PublicKey),
     /// The epoch that starts at this slot is on disk and in force.
     EpochAdded(Slot),
     /// Writes have begun to fail. The node goes on relaying, and reports no block as complete that
@@ -113,7 +117,7 @@ impl From<Dropped> for Event {
         match dropped {
             Dropped::Pruned(block) => Self::Pruned(block),
             Dropped::Voided(block) | Dropped::SetAside(block) => Self::Voided(block),
-            Dropped::ProofVoided(slot) => Self::ProofVoided(slot),
+            Dropped::ProofVoided(slot, signer) => Self::ProofVoided(slot, signer),
         }
     }
 }

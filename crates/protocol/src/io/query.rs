@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use kestrel_shred::{
-    BlockRef, CodedSet, EquivocationProof, Header, SetId, Shred, SignedHeader, Slot,
+    BlockRef, CodedSet, EquivocationProof, Header, PublicKey, SetId, Shred, SignedHeader, Slot,
 };
 
 use crate::cluster::epoch::ValidatorIndex;
@@ -47,11 +47,12 @@ pub(crate) enum Lookup {
         nonce: Nonce,
         slot: Slot,
     },
-    Proof(Slot),
+    Proof(Slot, PublicKey),
     /// Whether this shred, whose signature is unchecked, conflicts with a stored version (E1).
     Conflict(Shred),
     /// Who signed the rooted block, if there is one, in the slot of this proof that a peer has sent (E2).
-    Leader(Source, Box<EquivocationProof>),
+    /// Failing that, the stored proof against this other key may name the slot's leader.
+    Leader(Source, Box<EquivocationProof>, Option<PublicKey>),
     /// Who signed the rooted blocks of these slots, whose proofs the epochs seem to rule out (I8).
     Signers(Vec<Slot>),
     /// How the stored versions of a slot, and these verified shreds of it, compare with each other (E1).
@@ -138,7 +139,7 @@ impl Query {
             | Lookup::Tail { slot, .. } => Some(*slot),
             Lookup::Conflict(shred) => Some(shred.signed_header().slot),
             Lookup::Rival(block) | Lookup::Ancestor { ancestor: block, .. } => Some(block.slot),
-            Lookup::Proof(_)
+            Lookup::Proof(..)
             | Lookup::Leader(..)
             | Lookup::Signers(_)
             | Lookup::Versions(..)
@@ -176,9 +177,9 @@ impl Query {
                     parts.map(|part| Message::Headers(nonce, part.into()).encode()).collect(),
                 )
             }
-            Lookup::Proof(slot) => {
-                Found::Reply(reader.store.proof(slot).iter().flat_map(halves).collect())
-            }
+            Lookup::Proof(slot, signer) => Found::Reply(
+                reader.store.proof_against(slot, signer).iter().flat_map(halves).collect(),
+            ),
             Lookup::Ancestor { of, ancestor: BlockRef { slot, id } } => {
                 let headers = Vec::from_iter(reader.chain(slot, id.into(), slot, 1));
                 let code =
@@ -190,9 +191,11 @@ impl Query {
                 let proof = reader.conflict(&shred);
                 Found::Conflict(proof.map(|proof| (proof, reader.store.rooted_signer(slot))))
             }
-            Lookup::Leader(source, proof) => {
+            Lookup::Leader(source, proof, other) => {
+                let other = other.and_then(|key| reader.store.proof_against(proof.slot(), key));
+                let named = other.filter(|it| !it.is_leader_unknown()).map(|it| it.signer());
                 let rooted_signer = reader.store.rooted_signer(proof.slot());
-                Found::Leader(source, *proof, rooted_signer)
+                Found::Leader(source, *proof, rooted_signer.map(|it| it.or(named)))
             }
             Lookup::Signers(slots) => Found::Signers(
                 slots.into_iter().map(|slot| (slot, reader.store.rooted_signer(slot))).collect(),

@@ -47,8 +47,8 @@ pub enum Dropped {
     /// A block that an epoch has voided. A later epoch may show it to be right, so the store only marks
     /// it, and keeps its bytes until it is [restored](Write::Restore), rooted or pruned.
     SetAside(BlockRef),
-    /// The proof for this slot, whose signer does not lead it.
-    ProofVoided(Slot),
+    /// The proof for this slot against this key, which does not lead it.
+    ProofVoided(Slot, PublicKey),
 }
 
 impl Dropped {
@@ -59,7 +59,7 @@ impl Dropped {
     pub fn block(&self) -> Option<BlockRef> {
         match *self {
             Self::Pruned(block) | Self::Voided(block) | Self::SetAside(block) => Some(block),
-            Self::ProofVoided(_) => None,
+            Self::ProofVoided(..) => None,
         }
     }
 
@@ -114,7 +114,7 @@ pub enum Write {
     /// Keep these shreds as witnesses, one for each set, for ever. One may be left out if two of its slot and
     /// signer conflict already. If the write fails, they may be kept all the same.
     Witnesses(Vec<Shred>),
-    /// Keep the proof for its slot, in place of any other, for ever unless it is voided.
+    /// Keep the proof, in place of any other of its slot and signer, for ever unless it is voided.
     Proof(EquivocationProof),
     /// Remember that this node may have signed this slot.
     Lead(Slot),
@@ -145,7 +145,7 @@ pub struct Recovered {
     pub blocks: Vec<BlockInfo>,
     /// The held blocks that are [set aside](Dropped::SetAside).
     pub set_aside: Vec<BlockInfo>,
-    /// The slots that have a proof, in order, each with the proof's signer.
+    /// The slot and the signer of each proof, in order.
     pub proofs: Vec<(Slot, PublicKey)>,
     /// The latest slots that have a witness, in order and each once.
     pub witnessed: Vec<Slot>,
@@ -200,6 +200,6 @@ pub trait StoreReader {
     /// The latest slot up to `until` that has a witness.
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot>;
 
-    /// The proof for a slot.
-    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof>;
+    /// The proof that this key signed two versions of this slot.
+    fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof>;
 }

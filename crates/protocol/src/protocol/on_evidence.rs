@@ -8,7 +8,7 @@ use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, Shred, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::versions::{SHOWN_TO, show};
-use crate::equivocation::{OLD_AFTER, Source};
+use crate::equivocation::{Accusation, OLD_AFTER, Source, accused};
 use crate::io::outcome::DropReason;
 use crate::io::query::{Comparison, Query};
 use crate::io::storage::{Dropped, RootedSigner};
@@ -17,11 +17,8 @@ use crate::time::Time;
 
 /// Whom a proof may accuse.
 impl Protocol {
-    /// The key that led `slot`, if the node can tell without its store. A rooted block says more than an
-    /// epoch or an opening, which the node may lack, or have forgotten.
     fn accused(&self, slot: Slot) -> Option<PublicKey> {
-        let leader = || self.env.signer(slot).ok().filter(|_| slot >= self.env.first_known_slot);
-        self.forks.rooted_at(slot).map(|info| info.signer).or_else(leader)
+        accused(&self.env, &self.forks, slot)
     }
 
     /// Adopts a proof if it accuses its slot's leader. `rooted_signer` is the store's word on that. If the
@@ -88,38 +85,39 @@ impl Protocol {
         source: Source,
         proof: EquivocationProof,
     ) -> Result<(), DropReason> {
-        match source == Source::Peer(from) && !self.forks.is_long_final(proof.slot()) {
-            true => self.consider(source, proof, Ok(None)),
-            false => self.server.look_up_leader(&self.env, &mut self.out, from, source, proof),
+        if source == Source::Peer(from) && !self.forks.is_long_final(proof.slot()) {
+            return self.consider(source, proof, Ok(None));
         }
+        let other = self.equivocations.signers(proof.slot()).first().copied();
+        self.server.look_up_leader(&self.env, &mut self.out, from, source, proof, other)
     }
 
     /// Voids the proofs of these slots that are known not to accuse their leaders (I8).
     fn void_proofs(&mut self, slots: RangeInclusive<Slot>) {
-        let is_false = |&(slot, signer): &(Slot, PublicKey)| match self.forks.rooted_at(slot) {
+        let is_false = |&(slot, signer): &Accusation| match self.forks.rooted_at(slot) {
             Some(rooted) => rooted.signer != signer,
             // The store named the signer, and the epoch may be the wrong one.
             None if slot < self.env.first_known_slot && self.forks.is_long_final(slot) => false,
             None => self.cannot_have_led(slot, signer),
         };
-        let suspects = self.equivocations.in_slots(slots).filter(is_false).map(|(slot, _)| slot);
+        let suspects = self.equivocations.in_slots(slots).filter(is_false);
         // A rooted block says more than an epoch, even if it has left memory.
-        let (old, voided): (Vec<_>, _) = suspects.partition(|&it| self.forks.is_long_final(it));
-        self.ask_for_signers(old);
+        let (old, voided): (Vec<_>, _) = suspects.partition(|it| self.forks.is_long_final(it.0));
+        self.ask_for_signers(old.into_iter().map(|(slot, _)| slot).collect());
         self.drop_proofs(voided);
     }
 
-    fn ask_for_signers(&mut self, slots: Vec<Slot>) {
+    fn ask_for_signers(&mut self, slots: BTreeSet<Slot>) {
         if !slots.is_empty() {
             self.records.open_queries += 1;
-            self.out.query(Query::signers(slots));
+            self.out.query(Query::signers(Vec::from_iter(slots)));
         }
     }
 
     /// Asks again about the proofs that the store could not help to judge, unless that would keep an epoch waiting.
     pub(super) fn judge_proofs_again(&mut self) {
         if self.records.open_queries == 0 {
-            let slots = Vec::from_iter(std::mem::take(&mut self.equivocations.unjudged));
+            let slots = std::mem::take(&mut self.equivocations.unjudged);
             self.ask_for_signers(slots);
         }
     }
@@ -136,29 +134,30 @@ impl Protocol {
                 self.equivocations.unjudged.insert(slot);
                 continue;
             };
-            let is_false = |&(_, signer): &(Slot, PublicKey)| {
+            let is_false = |&(_, signer): &Accusation| {
                 rooted.map_or_else(|| self.cannot_have_led(slot, signer), |it| it != signer)
             };
-            voided.extend(self.equivocations.in_slots(slot..=slot).filter(is_false).map(|it| it.0));
+            voided.extend(self.equivocations.in_slots(slot..=slot).filter(is_false));
         }
         self.drop_proofs(voided);
         self.records.open_queries -= 1;
         self.records.write_next(&mut self.out);
     }
 
-    fn drop_proofs(&mut self, voided: Vec<Slot>) {
+    fn drop_proofs(&mut self, voided: Vec<Accusation>) {
         if !voided.is_empty() {
             self.equivocations.void(&voided);
-            self.records.add_voided(voided.into_iter().map(Dropped::ProofVoided));
+            self.records
+                .add_voided(voided.into_iter().map(|(slot, key)| Dropped::ProofVoided(slot, key)));
             self.records.write_next(&mut self.out);
         }
     }
 
-    /// Adopts the proof of `slot` again, from a peer or from the versions that are held, since the store
-    /// has found it damaged. It is then told again, since a replay may have had to leave it out.
-    pub fn handle_damaged_proof(&mut self, now: Time, slot: Slot) {
+    /// Adopts a proof again, from a peer or from the versions that are held, since the store
+    /// has found it damaged. [`Event::ProofMended`](crate::Event::ProofMended) follows.
+    pub fn handle_damaged_proof(&mut self, now: Time, slot: Slot, signer: PublicKey) {
         self.advance_to(now);
-        self.equivocations.forget_damaged(slot);
+        self.equivocations.note_damaged((slot, signer));
         self.compare(slot, 0);
     }
 }
@@ -200,7 +199,9 @@ impl Protocol {
     ) -> Result<(), DropReason> {
         let (header, assembly) = (shred.signed_header(), &self.ingest.assembly);
         let is_known = assembly.header_of(&shred).is_some() && assembly.conflict(header).is_none();
-        if is_known || self.look_for_conflict(from, &shred)? || self.equivocations.has(header.slot)
+        if is_known
+            || self.look_for_conflict(from, &shred)?
+            || self.equivocations.holds((header.slot, header.signer))
         {
             return Ok(());
         } else if self.env.now < self.env.schedule().live(header.slot).start {
@@ -290,10 +291,10 @@ impl Protocol {
     pub(super) fn pass_up_proof(&mut self) {
         let member = self.env.me.and_then(|me| self.env.cluster.epoch_at(self.env.now).member(me));
         if member.is_none_or(|it| it.stake == 0)
-            && let Some(slot) = self.equivocations.next_turn()
+            && let Some(accusation) = self.equivocations.next_turn(&mut self.out)
             && let Some(peer) = self.out.any_peer(&self.env)
         {
-            self.server.send_proof(&mut self.out, peer, slot);
+            self.server.send_proof(&mut self.out, peer, accusation);
         }
     }
 

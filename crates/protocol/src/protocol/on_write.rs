@@ -166,7 +166,9 @@ impl Protocol {
         }
         for dropped in dropped {
             match dropped {
-                Dropped::ProofVoided(slot) => self.equivocations.voiding_done(&mut self.out, slot),
+                Dropped::ProofVoided(slot, _) => {
+                    self.equivocations.voiding_done(&mut self.out, slot)
+                }
                 Dropped::Voided(block) | Dropped::SetAside(block) | Dropped::Pruned(block) => {
                     self.store_blocks(block.slot)
                 }

@@ -108,7 +108,7 @@ impl Protocol {
             Timer::AnswersToGuests => out.send_to_guests(env),
             Timer::Feeds => self.following.leases.send(env, out),
             Timer::StatusPoll => {
-                self.status_poller.tick(env, out, &self.equivocations, self.forks.start_slot());
+                self.status_poller.tick(env, out, &self.equivocations, &self.forks);
                 self.update_readiness();
             }
             Timer::Readiness => self.update_readiness(),

@@ -7,12 +7,12 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, EquivocationProof, Header, Shred, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, Header, PublicKey, Shred};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::{Equivocations, Source};
+use crate::equivocation::{Accusation, Equivocations, Source};
 use crate::ingest::assembly::Assembly;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
@@ -227,7 +227,9 @@ impl Server {
                     return Ok(());
                 }
                 let mut offered = equivocations.offer(out, from, proofs).into_iter();
-                return offered.try_for_each(|it| self.serve(env, out, peer, Lookup::Proof(it), 0));
+                return offered.try_for_each(|(slot, signer)| {
+                    self.serve(env, out, peer, Lookup::Proof(slot, signer), 0)
+                });
             }
         };
         self.serve(env, out, peer, lookup, bytes)
@@ -341,12 +343,13 @@ impl Server {
         peer: ValidatorIndex,
         source: Source,
         proof: EquivocationProof,
+        other: Option<PublicKey>,
     ) -> Result<(), DropReason> {
         let comparisons = &mut self.askers.entry(peer).or_default().comparisons;
         let is_admitted = self.open_queries < MAX_OPEN_QUERIES / 2
             && comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST);
         is_admitted.then_some(()).ok_or(DropReason::OverBudget)?;
-        self.query(out, peer, Lookup::Leader(source, Box::new(proof)));
+        self.query(out, peer, Lookup::Leader(source, Box::new(proof), other));
         Ok(())
     }
 
@@ -359,10 +362,15 @@ impl Server {
         }
     }
 
-    /// Sends `peer` the proof of `slot`, unasked.
-    pub(crate) fn send_proof(&mut self, out: &mut Outputs, peer: ValidatorIndex, slot: Slot) {
+    /// Sends `peer` a proof, unasked.
+    pub(crate) fn send_proof(
+        &mut self,
+        out: &mut Outputs,
+        peer: ValidatorIndex,
+        (slot, signer): Accusation,
+    ) {
         if self.open_queries < MAX_OPEN_QUERIES {
-            self.query(out, peer, Lookup::Proof(slot));
+            self.query(out, peer, Lookup::Proof(slot, signer));
         }
     }
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use kestrel_shred::Slot;
 
+use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::Equivocations;
+use crate::equivocation::{Equivocations, accused};
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
@@ -66,17 +67,17 @@ impl StatusPoller {
         self.wake_at
     }
 
-    /// Polls a peer, and asks for the proofs from `start` on.
+    /// Polls a peer, and asks for the proofs from the chain's start on.
     pub(crate) fn tick(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         equivocations: &Equivocations,
-        start: Slot,
+        forks: &Forks,
     ) {
         self.wake_at = env.now + PERIOD;
-        let from = self.page_from.max(start);
-        let proofs = equivocations.page(from);
+        let from = self.page_from.max(forks.start_slot());
+        let proofs = equivocations.page(out, from, |slot| accused(env, forks, slot).is_none());
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
         // Half the polls go to a peer drawn by stake, so that a crowd of silent small validators
         // cannot cut this node off.

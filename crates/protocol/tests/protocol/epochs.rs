@@ -1,6 +1,6 @@
 use kestrel_protocol::{
     BadCluster, Body, Counter, EpochSpec, Event, NotReady, PublishError, RelayMapId, Route,
-    StoreReader, ValidatorFile,
+    ValidatorFile,
 };
 use kestrel_shred::{BlockRef, Slot};
 
@@ -123,8 +123,11 @@ fn a_former_leader_cannot_leave_blocks_or_proofs_in_an_honest_leaders_slots() {
         assert_eq!(net.nodes[1].protocol.tip(), Some(block));
 
         add(&mut net, 1, EpochSpec { validators, ..epoch(2, 2) }).unwrap();
-        let told =
-            [Event::Voided(block), Event::ProofVoided(Slot(1003)), Event::EpochAdded(Slot(2))];
+        let told = [
+            Event::Voided(block),
+            Event::ProofVoided(Slot(1003), key(0).public()),
+            Event::EpochAdded(Slot(2)),
+        ];
         let events = Vec::from_iter(net.nodes[1].events.iter().map(|(_, event)| event.clone()));
         assert!(events.ends_with(&told));
         for _ in 0..2 {
@@ -393,5 +396,8 @@ fn voiding_a_former_leaders_proof_does_not_drop_a_later_one_against_the_true_lea
     let events = Vec::from_iter(net.nodes[1].events.iter().map(|(_, event)| event));
     let position = |wanted: Event| events.iter().position(|&event| *event == wanted).unwrap();
     assert_eq!(proof.signer(), key(2).public());
-    assert!(position(Event::ProofVoided(Slot(5))) < position(Event::Equivocation(proof)));
+    assert!(
+        position(Event::ProofVoided(Slot(5), key(0).public()))
+            < position(Event::Equivocation(proof))
+    );
 }

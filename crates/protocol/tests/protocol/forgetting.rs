@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use kestrel_protocol::{
     Body, Counter, EpochSpec, KEPT_EPOCHS, Message, Nonce, Recovered, RelayMapId, Request, Route,
-    ScheduleKind, StoreReader, Uncached, ValidatorFile, ValidatorIndex,
+    ScheduleKind, Uncached, ValidatorFile, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, Shredder, Slot};
 

@@ -9,7 +9,8 @@ use kestrel_protocol::{
     StoreReader, Uncached, ValidatorIndex,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, CodedSet, EquivocationProof, Header, Set, SetId, Shred, SignedHeader, Slot,
+    BlockId, BlockRef, CodedSet, EquivocationProof, Header, PublicKey, Set, SetId, Shred,
+    SignedHeader, Slot,
 };
 
 use crate::net::{Disk, Net, bytes, file, id_of, ms, with_links};
@@ -312,9 +313,9 @@ impl StoreReader for CountingDisk<'_> {
         self.0.last_witnessed(until)
     }
 
-    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
+    fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof> {
         self.1.insert(slot);
-        self.0.proof(slot)
+        self.0.proof_against(slot, signer)
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use bytes::{Buf, BufMut};
 use kestrel_protocol::Dropped;
-use kestrel_shred::{BlockId, BlockRef, Slot};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 use crate::error::{At, Result};
 use crate::format::folder::{DROPPED, Folder};
@@ -110,7 +110,7 @@ impl Cell {
         let (kind, slot, id) = match self.entry {
             Dropped::Pruned(block) => (1, block.slot, block.id),
             Dropped::Voided(block) => (2, block.slot, block.id),
-            Dropped::ProofVoided(slot) => (3, slot, BlockId::default()),
+            Dropped::ProofVoided(slot, signer) => (3, slot, BlockId(signer.0)),
             Dropped::SetAside(block) => (4, block.slot, block.id),
         };
         let mut bytes = vec![kind];
@@ -128,7 +128,7 @@ impl Cell {
         let entry = match kind {
             1 => Dropped::Pruned(block),
             2 => Dropped::Voided(block),
-            3 => Dropped::ProofVoided(block.slot),
+            3 => Dropped::ProofVoided(block.slot, PublicKey(block.id.0)),
             4 => Dropped::SetAside(block),
             _ => return None,
         };

@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use kestrel_protocol::{RootedSigner, StoreReader};
-use kestrel_shred::{BlockId, BlockRef, EquivocationProof, Set, SetId, Shred, SignedHeader, Slot};
+use kestrel_shred::{
+    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
+};
 
 use crate::error::{Error, Result};
 use crate::format::archive_record::ArchiveRecord;
@@ -252,7 +254,7 @@ impl StoreReader for WithArchived {
         self.local.last_witnessed(until)
     }
 
-    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
-        self.local.proof(slot)
+    fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof> {
+        self.local.proof_against(slot, signer)
     }
 }

@@ -68,8 +68,8 @@ pub struct Tables {
     pub chain: Arc<Chain>,
     /// The completed blocks off the rooted chain. The protocol bounds them, and prunes them.
     pub forks: BTreeMap<BlockRef, BlockInfo>,
-    /// The signer of each slot's proof. Each proof takes a leader's equivocation.
-    pub proofs: BTreeMap<Slot, PublicKey>,
+    /// The slot and the signer of each proof. Each proof takes a leader's equivocation.
+    pub proofs: BTreeSet<(Slot, PublicKey)>,
     /// The slots that are being written. The protocol bounds these too, because it ends each slot
     /// with a block or a discard.
     pub open: BTreeMap<Slot, OpenSlot>,
@@ -162,8 +162,8 @@ pub struct Index {
     damaged: Mutex<BTreeSet<BlockRef>>,
     /// The log of what was dropped. It is locked before `tables`.
     pub dropped: Mutex<DropLog>,
-    /// The slots whose proofs were found damaged, up to [`MAX_DAMAGED`].
-    damaged_proofs: Mutex<BTreeSet<Slot>>,
+    /// The proofs that were found damaged, up to [`MAX_DAMAGED`].
+    damaged_proofs: Mutex<BTreeSet<(Slot, PublicKey)>>,
     pub witnesses: Mutex<Witnesses>,
     pub recent_sets: Mutex<RecentSets>,
     pub archive: OnceLock<Arc<ArchiveLink>>,
@@ -212,7 +212,11 @@ impl Index {
         dropped.retain(|entry| match entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => !tables.forks.contains_key(block),
             Dropped::SetAside(_) => true,
-            Dropped::ProofVoided(slot) => !tables.proofs.contains_key(slot),
+            // Earlier versions recorded no signer, and kept one proof for each slot.
+            Dropped::ProofVoided(slot, signer) if *signer == PublicKey::default() => {
+                tables.proofs.range((*slot, *signer)..).next().is_none_or(|it| it.0 != *slot)
+            }
+            Dropped::ProofVoided(slot, signer) => !tables.proofs.contains(&(*slot, *signer)),
         });
         dropped
     }
@@ -306,14 +310,14 @@ impl Index {
         Error::Damaged(block)
     }
 
-    pub fn report_proof(&self, slot: Slot) {
+    pub fn report_proof(&self, slot: Slot, signer: PublicKey) {
         let mut damaged = self.damaged_proofs.lock();
         if damaged.len() < MAX_DAMAGED {
-            damaged.insert(slot);
+            damaged.insert((slot, signer));
         }
     }
 
-    pub fn take_damaged_proofs(&self) -> Vec<Slot> {
+    pub fn take_damaged_proofs(&self) -> Vec<(Slot, PublicKey)> {
         Vec::from_iter(std::mem::take(&mut *self.damaged_proofs.lock()))
     }
 

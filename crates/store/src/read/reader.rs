@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, RootedSigner, StoreReader, Unreadable};
 use kestrel_shred::{
-    BlockId, BlockRef, ClusterId, EquivocationProof, Set, SetId, Shred, SignedHeader, Slot,
+    BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
+    Slot,
 };
 
 use crate::error::{At, Error, Result, if_found};
@@ -143,23 +144,25 @@ impl Reader {
         self.index.set(slot, id).ok()?
     }
 
-    /// Reads the proof for a slot. `None` if there is none, or it is damaged, which is
+    /// Reads the proof for a slot and a signer. `None` if there is none, or it is damaged, which is
     /// [reported](Self::take_damaged_proofs). A drive that reads nothing is an error, since that may pass.
-    pub fn read_proof(&self, slot: Slot) -> Result<Option<EquivocationProof>> {
+    pub fn read_proof(&self, slot: Slot, signer: PublicKey) -> Result<Option<EquivocationProof>> {
         let folder = &self.index.folder;
-        let Some(signer) = self.index.lock().proofs.get(&slot).copied() else { return Ok(None) };
+        if !self.index.lock().proofs.contains(&(slot, signer)) {
+            return Ok(None);
+        }
         let bytes = folder.replaceable_document(&folder.proof_file(slot, signer))?;
         let proof = bytes.and_then(|bytes| proof::decode(&bytes));
         let proof = proof.filter(|proof| proof.slot() == slot && proof.signer() == signer);
         if proof.is_none() {
-            self.index.report_proof(slot);
+            self.index.report_proof(slot, signer);
         }
         Ok(proof)
     }
 
-    /// The slots that have a proof, in order.
-    pub fn proof_slots(&self) -> Result<Vec<Slot>> {
-        Ok(self.index.lock().proofs.keys().copied().collect())
+    /// The slot and the signer of each proof, in order.
+    pub fn proofs(&self) -> Vec<(Slot, PublicKey)> {
+        self.index.lock().proofs.iter().copied().collect()
     }
 
     /// The blocks and proofs that were dropped and [are replayed](Dropped::is_replayed) from `root`, oldest first,
@@ -191,8 +194,8 @@ impl Reader {
         self.index.take_damaged()
     }
 
-    /// The same for the slots whose proofs have been found damaged.
-    pub fn take_damaged_proofs(&self) -> Vec<Slot> {
+    /// The same for the slots and signers whose proofs have been found damaged.
+    pub fn take_damaged_proofs(&self) -> Vec<(Slot, PublicKey)> {
         self.index.take_damaged_proofs()
     }
 
@@ -267,8 +270,8 @@ impl StoreReader for Reader {
         in_memory.max(older_witnesses::last_slot(&self.index.folder, until).unwrap_or_default())
     }
 
-    fn proof(&mut self, slot: Slot) -> Option<EquivocationProof> {
-        self.read_proof(slot).ok()?
+    fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof> {
+        self.read_proof(slot, signer).ok()?
     }
 }
 

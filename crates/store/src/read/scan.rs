@@ -99,7 +99,7 @@ impl FolderScan {
             recently_rooted,
             blocks,
             set_aside,
-            proofs: tables.proofs.iter().map(|(&slot, &signer)| (slot, signer)).collect(),
+            proofs: tables.proofs.iter().copied().collect(),
             witnessed: self.index.witnesses.lock().slots(),
             // A directory that cannot be listed now may have any slot.
             older_witnesses_until: older_witnesses::last_slot(folder, Slot(u64::MAX))

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::Slot;
+use kestrel_shred::{PublicKey, Slot};
 
 use crate::error::Error;
 use crate::io::page::PAGE;
@@ -23,14 +23,19 @@ pub struct Scrubber {
     queue: Vec<BlockInfo>,
     /// The pages of the chain that this round has yet to queue.
     pages_left: Range<i64>,
-    /// The slot of the proof that was checked last.
-    proof: Slot,
+    /// The slot and the signer of the proof that was checked last.
+    proof: (Slot, PublicKey),
 }
 
 impl Scrubber {
     /// Starts with the newest blocks, which are the likeliest to be asked for.
     pub fn new(reader: Reader) -> Self {
-        Self { reader: reader.prompt(), queue: Vec::new(), pages_left: 0..0, proof: Slot(0) }
+        Self {
+            reader: reader.prompt(),
+            queue: Vec::new(),
+            pages_left: 0..0,
+            proof: Default::default(),
+        }
     }
 
     /// Checks one block. Returns about how many bytes that read, and never 0, so that the caller
@@ -54,10 +59,10 @@ impl Scrubber {
     fn check_next_proof(&mut self) {
         let tables = self.reader.index.lock();
         let earlier = tables.proofs.range(..self.proof).next_back();
-        let Some((&slot, _)) = earlier.or(tables.proofs.last_key_value()) else { return };
+        let Some(&(slot, signer)) = earlier.or(tables.proofs.last()) else { return };
         drop(tables);
-        self.proof = slot;
-        let _ = self.reader.read_proof(slot);
+        self.proof = (slot, signer);
+        let _ = self.reader.read_proof(slot, signer);
     }
 
     fn refill(&mut self) {

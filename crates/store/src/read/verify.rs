@@ -74,15 +74,14 @@ impl Reader {
         for info in self.forks() {
             self.verify_block(info, leaders, &mut report);
         }
-        let proofs = self.verify_proofs(leaders, &mut report);
+        self.verify_proofs(leaders, &mut report);
         // A store has since written over the state files that it found.
         if self.index.access == Access::Read {
             report.flaws.extend(self.damaged_states().into_iter().map(Flaw::State));
         }
         let link = self.index.archive.get();
         let archive = link.map(|link| link.visit()?.check(&self.index.archive_record()));
-        let errors =
-            [chain.err(), proofs.err(), self.epochs().err(), archive.and_then(Result::err)];
+        let errors = [chain.err(), self.epochs().err(), archive.and_then(Result::err)];
         report.flaws.extend(errors.into_iter().flatten().map(Flaw::from));
         let rebuilt_pages = self.index.lock().rebuilt_pages.len();
         report.flaws.extend((rebuilt_pages > 0).then_some(Flaw::Index(rebuilt_pages)));
@@ -131,14 +130,13 @@ impl Reader {
         }
     }
 
-    fn verify_proofs(&self, leaders: Leaders<'_>, report: &mut VerifyReport) -> Result<(), Error> {
-        for slot in self.proof_slots()? {
-            let is_valid = self.read_proof(slot).ok().flatten().is_some_and(|proof| {
+    fn verify_proofs(&self, leaders: Leaders<'_>, report: &mut VerifyReport) {
+        for (slot, signer) in self.proofs() {
+            let is_valid = self.read_proof(slot, signer).ok().flatten().is_some_and(|proof| {
                 proof.verify(self.cluster(), &leaders(slot).unwrap_or(proof.signer())).is_ok()
             });
             report.proofs += 1;
             report.flaws.extend((!is_valid).then_some(Flaw::BadProof(slot)));
         }
-        Ok(())
     }
 }

@@ -425,8 +425,9 @@ impl Store {
         let root = self.state.chain.root().map_or(Slot(0), |root| root.slot);
         self.drops.record(&mut self.slots.files, root, entries)?;
         for entry in entries {
-            if let Dropped::ProofVoided(slot) = *entry {
-                self.remove_proofs(|proven| proven == slot)?;
+            if let Dropped::ProofVoided(slot, signer) = *entry {
+                self.slots.files.remove(&self.index.folder.proof_file(slot, signer))?;
+                self.index.lock().proofs.remove(&(slot, signer));
             }
         }
         self.witnesses.keep_blocks(&mut self.slots, &forks)?;
@@ -451,24 +452,8 @@ impl Store {
     fn write_proof(&mut self, proof: &EquivocationProof) -> Result<()> {
         let (slot, signer) = (proof.slot(), proof.signer());
         self.refill_reserve()?;
-        if self.index.lock().proofs.get(&slot).is_some_and(|&held| held != signer) {
-            // The old proof goes first, so that a crash never leaves a slot with two.
-            self.remove_proofs(|proven| proven == slot)?;
-            self.slots.files.sync_names()?;
-        }
         self.write_document(&self.index.folder.proof_file(slot, signer), &proof::encode(proof))?;
-        self.index.lock().proofs.insert(slot, signer);
-        Ok(())
-    }
-
-    /// Removes the proofs of some slots. That is durable after the next [`Files::sync_names`].
-    fn remove_proofs(&mut self, is_picked: impl Fn(Slot) -> bool) -> Result<()> {
-        // The folder is listed, because a write that failed may have left a file behind.
-        let folder = &self.index.folder;
-        for (slot, signer) in folder.proofs()?.into_iter().filter(|&(slot, _)| is_picked(slot)) {
-            self.slots.files.remove(&folder.proof_file(slot, signer))?;
-        }
-        self.index.lock().proofs.retain(|&slot, _| !is_picked(slot));
+        self.index.lock().proofs.insert((slot, signer));
         Ok(())
     }
 

@@ -132,12 +132,15 @@ fn a_proof_that_cannot_be_read_is_damaged_unless_the_whole_drive_is_down() {
     apply(&mut store, &[Write::Proof(proof(2))]);
     let (reader, path) = (store.reader(), format!("/data/proofs/2-{}", proof(2).signer()));
     disk.machine().failing_reads = 0..usize::MAX;
-    assert!(reader.read_proof(Slot(2)).is_err() && reader.take_damaged_proofs().is_empty());
+    assert!(
+        reader.read_proof(Slot(2), proof(2).signer()).is_err()
+            && reader.take_damaged_proofs().is_empty()
+    );
     disk.machine().failing_reads = 0..0;
     let size = disk.machine().image.files()[Path::new(&path)];
     [0, size - 1].into_iter().for_each(|at| disk.machine().image.spoil(path.as_ref(), at));
-    assert_eq!(reader.read_proof(Slot(2)).unwrap(), None);
-    assert_eq!(reader.take_damaged_proofs(), [Slot(2)]);
+    assert_eq!(reader.read_proof(Slot(2), proof(2).signer()).unwrap(), None);
+    assert_eq!(reader.take_damaged_proofs(), [(Slot(2), proof(2).signer())]);
 }
 
 #[test]

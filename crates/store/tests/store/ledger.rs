@@ -27,7 +27,10 @@ impl Script {
         let tip = Block::new(9000, many.last(), 4096);
 
         let voided = Block::new(9001, Some(&tip), 10);
-        let void = vec![Dropped::Voided(voided.info.block), Dropped::ProofVoided(Slot(9001))];
+        let void = vec![
+            Dropped::Voided(voided.info.block),
+            Dropped::ProofVoided(Slot(9001), proof(9001).signer()),
+        ];
 
         let batches = vec![
             vec![Write::Lead(Slot(0)), Write::Epoch(epoch(100))],
@@ -105,7 +108,7 @@ impl Effects {
         self.dropped.insert(entry);
         match entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.pruned.insert(block),
-            Dropped::ProofVoided(slot) => self.voided_proofs.insert(slot),
+            Dropped::ProofVoided(slot, _) => self.voided_proofs.insert(slot),
             Dropped::SetAside(_) => unreachable!("the ledger sets nothing aside"),
         };
     }
@@ -169,7 +172,7 @@ impl Ledger {
         assert_between(&kept, &proven, &(&asked.proofs - &acknowledged.voided_proofs));
         for (slot, signer) in &recovered.proofs {
             assert_eq!(*signer, proof(slot.0).signer());
-            assert_eq!(reader.read_proof(*slot).unwrap(), Some(proof(slot.0)));
+            assert_eq!(reader.read_proof(*slot, *signer).unwrap(), Some(proof(slot.0)));
         }
         self.check_dropped(recovered, &held, &proven);
         let Instructions { signing_floor, start, fill_from, ref vouched } = recovered.instructions;
@@ -202,7 +205,7 @@ impl Ledger {
                 Dropped::Pruned(block) | Dropped::Voided(block) => {
                     (self.acknowledged.blocks.contains(&block), held.contains(&block))
                 }
-                Dropped::ProofVoided(slot) => {
+                Dropped::ProofVoided(slot, _) => {
                     (self.acknowledged.proofs.contains(&slot), proven.contains(&slot))
                 }
             };
