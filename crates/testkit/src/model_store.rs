@@ -30,6 +30,7 @@ pub struct ModelStore {
     rooted: BTreeSet<BlockRef>,
     proofs: BTreeMap<(Slot, PublicKey), EquivocationProof>,
     witnesses: BTreeMap<(Slot, SetId), Shred>,
+    noted_leaders: BTreeSet<(Slot, PublicKey)>,
     /// What was dropped, oldest first, each with the slot of the root at that moment.
     dropped: VecDeque<(Slot, Dropped)>,
     led: LedSlots,
@@ -69,6 +70,7 @@ impl ModelStore {
                 self.rooted.insert(block);
             }
             Write::Witnesses(shreds) => shreds.into_iter().for_each(|it| self.keep_witness(it)),
+            Write::NoteLeader(slot, key) => _ = self.noted_leaders.insert((slot, key)),
             Write::Proof(proof) => _ = self.proofs.insert((proof.slot(), proof.signer()), proof),
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
             Write::Instructions(instructions) => self.instructions = instructions,
@@ -315,6 +317,10 @@ impl StoreReader for ModelStore {
     fn rooted_signer(&mut self, slot: Slot) -> RootedSigner {
         let rooted = self.blocks_at(slot).find(|(info, _)| self.is_rooted(info.block));
         if self.is_chain_unreadable { Err(Unreadable) } else { Ok(rooted.map(|it| it.0.signer)) }
+    }
+
+    fn is_noted_leader(&mut self, slot: Slot, key: PublicKey) -> bool {
+        self.noted_leaders.contains(&(slot, key))
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

@@ -76,6 +76,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         a_proof_keeps_the_mark_that_its_leader_is_unknown,
         the_proofs_of_a_slot_are_kept_and_voided_by_their_signers,
         a_dropped_block_leaves_a_witness_of_its_last_set,
+        a_leader_is_noted_for_one_slot,
         every_witness_is_kept_and_the_latest_slots_are_listed,
     ];
     for rule in rules {
@@ -284,6 +285,13 @@ fn a_dropped_block_leaves_a_witness_of_its_last_set(store: &mut dyn Subject) {
     let blocks = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().block()));
     assert_eq!(blocks, BTreeSet::from([Some(pruned.id()), Some(voided.id())]));
     assert_eq!(store.reader().rooted_signer(Slot(3)), Ok(Some(key(1).public())));
+}
+
+fn a_leader_is_noted_for_one_slot(store: &mut dyn Subject) {
+    apply(store, [Write::NoteLeader(Slot(0x1_2345), key(1).public())]);
+    store.reopen();
+    let is_noted = |(slot, it)| store.reader().is_noted_leader(Slot(slot), key(it).public());
+    assert_eq!([(0x1_2345, 1), (0x1_2345, 2), (0x1_2346, 1)].map(is_noted), [true, false, false]);
 }
 
 fn every_witness_is_kept_and_the_latest_slots_are_listed(store: &mut dyn Subject) {

@@ -238,6 +238,7 @@ impl WriteQueue {
                 | Write::Restore(_)
                 | Write::Discard(_)
                 | Write::Witnesses(_)
+                | Write::NoteLeader(..)
                 | Write::UseReserve(_)
         );
         if result.is_err() {

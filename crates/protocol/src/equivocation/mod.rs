@@ -84,13 +84,10 @@ fn accusation(proof: &EquivocationProof) -> Accusation {
 }
 
 /// Where a proof comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
     /// This peer sent at least one of the two shreds, and is charged for a bad signature.
     Peer(ValidatorIndex),
-    /// The same, and the node has [reason](vouches) to believe that the signer led the slot, although it
-    /// may not know.
-    Vouched(ValidatorIndex),
     /// The node had taken both versions.
     Own,
 }
@@ -260,7 +257,7 @@ impl Equivocations {
         if must_wait && !self.has_room_for_old_proof(env.now, leader) {
             return Err(DropReason::OverBudget);
         }
-        if let Source::Peer(from) | Source::Vouched(from) = source {
+        if let Source::Peer(from) = source {
             for shred in proof.shreds() {
                 signatures.verify_header(env, out, from, shred.signed_header())?;
             }

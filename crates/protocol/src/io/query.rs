@@ -8,7 +8,6 @@ use kestrel_shred::{
 };
 
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::Source;
 use crate::io::compute::Compute;
 use crate::io::storage::{RootedSigner, StoreReader};
 use crate::wire::message::{HEADERS_PER_MESSAGE, Message};
@@ -51,8 +50,12 @@ pub(crate) enum Lookup {
     /// Whether this shred, whose signature is unchecked, conflicts with a stored version (E1).
     Conflict(Shred),
     /// Who signed the rooted block, if there is one, in the slot of this proof that a peer has sent (E2).
-    /// Failing that, the stored proof against this other key may name the slot's leader.
-    Leader(Source, Box<EquivocationProof>, Option<PublicKey>),
+    /// Failing that, the stored proof against the `other` key may name the slot's leader.
+    Leader {
+        proof: Box<EquivocationProof>,
+        other: Option<PublicKey>,
+        is_vouched: bool,
+    },
     /// Who signed the rooted blocks of these slots, whose proofs the epochs seem to rule out (I8).
     Signers(Vec<Slot>),
     /// How the stored versions of a slot, and these verified shreds of it, compare with each other (E1).
@@ -90,11 +93,12 @@ pub struct Answer {
 #[derive(Debug)]
 pub(crate) enum Found {
     Reply(Vec<Body>),
-    /// A conflict with a stored version, if there is one, and the signer of the slot's rooted block.
+    /// A conflict with a stored version, if there is one, the signer of the slot's rooted block, and whether
+    /// the proof's signer is noted as the slot's leader.
     /// The new shred's signature is still unchecked.
-    Conflict(Option<(EquivocationProof, RootedSigner)>),
-    /// The proof of a [`Lookup::Leader`], and that signer.
-    Leader(Source, EquivocationProof, RootedSigner),
+    Conflict(Option<(EquivocationProof, RootedSigner, bool)>),
+    /// Whether peers vouch for the proof of a [`Lookup::Leader`], the proof, and that signer.
+    Leader(bool, EquivocationProof, RootedSigner),
     /// Each slot of a [`Lookup::Signers`], with that signer.
     Signers(Vec<(Slot, RootedSigner)>),
     Versions(Comparison),
@@ -108,6 +112,8 @@ pub(crate) enum Found {
 pub(crate) struct Comparison {
     pub(crate) slot: Slot,
     pub(crate) rooted_signer: RootedSigner,
+    /// The keys that have signed a version, and are noted as the slot's leader.
+    pub(crate) noted: Vec<PublicKey>,
     /// One for each key that signed twice.
     pub(crate) proofs: Vec<EquivocationProof>,
     /// A shred of the highest set of each other key. Only these may be shown to peers, who take two
@@ -140,7 +146,7 @@ impl Query {
             Lookup::Conflict(shred) => Some(shred.signed_header().slot),
             Lookup::Rival(block) | Lookup::Ancestor { ancestor: block, .. } => Some(block.slot),
             Lookup::Proof(..)
-            | Lookup::Leader(..)
+            | Lookup::Leader { .. }
             | Lookup::Signers(_)
             | Lookup::Versions(..)
             | Lookup::LastWitnessed(_) => None,
@@ -187,15 +193,19 @@ impl Query {
                 Found::Ancestor(of, headers.iter().map_while(code).collect())
             }
             Lookup::Conflict(shred) => {
-                let slot = shred.signed_header().slot;
-                let proof = reader.conflict(&shred);
-                Found::Conflict(proof.map(|proof| (proof, reader.store.rooted_signer(slot))))
+                let Header { slot, signer, .. } = **shred.signed_header();
+                let (proof, store) = (reader.conflict(&shred), reader.store);
+                Found::Conflict(
+                    proof.map(|it| {
+                        (it, store.rooted_signer(slot), store.is_noted_leader(slot, signer))
+                    }),
+                )
             }
-            Lookup::Leader(source, proof, other) => {
+            Lookup::Leader { proof, other, is_vouched } => {
                 let other = other.and_then(|key| reader.store.proof_against(proof.slot(), key));
                 let named = other.filter(|it| !it.is_leader_unknown()).map(|it| it.signer());
                 let rooted_signer = reader.store.rooted_signer(proof.slot());
-                Found::Leader(source, *proof, rooted_signer.map(|it| it.or(named)))
+                Found::Leader(is_vouched, *proof, rooted_signer.map(|it| it.or(named)))
             }
             Lookup::Signers(slots) => Found::Signers(
                 slots.into_iter().map(|slot| (slot, reader.store.rooted_signer(slot))).collect(),
@@ -285,6 +295,15 @@ impl Reader<'_> {
                 None => unrivalled.push(of_one_key[0].clone()),
             }
         }
-        Comparison { slot, rooted_signer: self.store.rooted_signer(slot), proofs, unrivalled }
+        let mut noted = Vec::from_iter(shreds.iter().map(signer));
+        noted.dedup();
+        noted.retain(|&key| self.store.is_noted_leader(slot, key));
+        Comparison {
+            slot,
+            rooted_signer: self.store.rooted_signer(slot),
+            noted,
+            proofs,
+            unrivalled,
+        }
     }
 }

@@ -11,7 +11,7 @@ use crate::equivocation::versions::{SHOWN_TO, show};
 use crate::equivocation::{Accusation, OLD_AFTER, Source, accused};
 use crate::io::outcome::DropReason;
 use crate::io::query::{Comparison, Query};
-use crate::io::storage::{Dropped, RootedSigner};
+use crate::io::storage::{Dropped, RootedSigner, Write};
 use crate::protocol::Protocol;
 use crate::time::Time;
 
@@ -22,12 +22,14 @@ impl Protocol {
     }
 
     /// Adopts a proof if it accuses its slot's leader. `rooted_signer` is the store's word on that. If the
-    /// node cannot tell, it adopts only a proof that peers vouch for, and marks it so.
+    /// node cannot tell, it adopts the proof only if it `is_backed`, by peers that vouch or by its own note of the
+    /// leader, and marks it so.
     pub(super) fn consider(
         &mut self,
         source: Source,
         proof: EquivocationProof,
         rooted_signer: RootedSigner,
+        is_backed: bool,
     ) -> Result<(), DropReason> {
         let (slot, schedule) = (proof.slot(), self.env.schedule());
         if rooted_signer.is_err() && self.forks.is_long_final(slot) {
@@ -38,7 +40,7 @@ impl Protocol {
         let leader = rooted_signer.or(self.accused(slot));
         if leader.is_some_and(|leader| leader != proof.signer()) {
             return Err(DropReason::NotLeader);
-        } else if leader.is_none() && !matches!(source, Source::Vouched(_)) {
+        } else if leader.is_none() && (!is_backed || self.cannot_have_led(slot, proof.signer())) {
             return Err(DropReason::NoEpoch);
         }
         let proof = proof.with_leader_unknown(leader.is_none());
@@ -64,14 +66,14 @@ impl Protocol {
             || self.forks.versions(slot) > 0
             || self.following.upstreams.has(from);
         if self.forks.rooted_at(slot).is_some() || (is_real && self.accused(slot).is_some()) {
-            return self.consider_sent(from, Source::Peer(from), proof);
+            return self.consider_sent(from, proof, false);
         }
         let is_passed = self.forks.is_final(slot) && slot >= self.forks.start_slot();
         let may_have_led = cluster.may_lead(slot, &signer) || slot < cluster.kept_from();
         // A follower hears from nobody but its upstreams, whatever stake they have.
         let is_believed = !self.env.is_member() && self.following.upstreams.has(from);
         if is_passed && may_have_led && (is_believed || self.vouches.add(&self.env, from, &proof)) {
-            self.consider_sent(from, Source::Vouched(from), proof)
+            self.consider_sent(from, proof, true)
         } else {
             Err(self.env.signer(slot).err().unwrap_or(DropReason::Unsolicited))
         }
@@ -82,14 +84,14 @@ impl Protocol {
     fn consider_sent(
         &mut self,
         from: ValidatorIndex,
-        source: Source,
         proof: EquivocationProof,
+        is_vouched: bool,
     ) -> Result<(), DropReason> {
-        if source == Source::Peer(from) && !self.forks.is_long_final(proof.slot()) {
-            return self.consider(source, proof, Ok(None));
+        if !is_vouched && !self.forks.is_long_final(proof.slot()) {
+            return self.consider(Source::Peer(from), proof, Ok(None), false);
         }
         let other = self.equivocations.signers(proof.slot()).first().copied();
-        self.server.look_up_leader(&self.env, &mut self.out, from, source, proof, other)
+        self.server.look_up_leader(&self.env, &mut self.out, from, proof, other, is_vouched)
     }
 
     /// Voids the proofs of these slots that are known not to accuse their leaders (I8).
@@ -178,12 +180,13 @@ impl Protocol {
         if accused == Some(header.signer) && !is_long_final {
             let rival = self.ingest.assembly.conflict(header).cloned();
             if let Some(proof) = rival.map(Shred::from).and_then(pair) {
-                return self.consider(Source::Peer(from), proof, Ok(None)).map(|()| true);
+                return self.consider(Source::Peer(from), proof, Ok(None), false).map(|()| true);
             } else if let Some(proof) = self.versions.shown(slot).cloned().and_then(pair) {
-                return self.consider(Source::Peer(from), proof, Ok(None)).map(|()| false);
+                return self.consider(Source::Peer(from), proof, Ok(None), false).map(|()| false);
             }
         }
-        let may_have_led = is_long_final || accused == Some(header.signer);
+        let may_have_led =
+            is_long_final || accused.map_or(self.forks.is_final(slot), |it| it == header.signer);
         if may_have_led && self.has_stored_version(slot) && !self.equivocations.has(slot) {
             self.server.compare_with_store(&self.env, &mut self.out, from, shred);
         }
@@ -315,8 +318,15 @@ impl Protocol {
         }
     }
 
+    /// Whether only witnesses are left of `slot`, and they may outlive its opening or its epoch.
+    fn may_forget_leader(&self, slot: Slot) -> bool {
+        let is_passing =
+            self.env.schedule().is_opened_by_client() || self.env.cluster.epochs().len() > 1;
+        is_passing && self.forks.versions(slot) == 0 && self.forks.rooted_at(slot).is_none()
+    }
+
     pub(super) fn handle_comparison(&mut self, comparison: Comparison) {
-        let Comparison { slot, rooted_signer: answer, proofs, unrivalled } = comparison;
+        let Comparison { slot, rooted_signer: answer, noted, proofs, unrivalled } = comparison;
         let rooted_signer = answer.unwrap_or_default();
         if rooted_signer.is_some_and(|signer| proofs.iter().all(|it| it.signer() != signer)) {
             // Whatever conflicts with those witnesses conflicts with the rooted block too.
@@ -324,10 +334,18 @@ impl Protocol {
         }
         for proof in proofs {
             // A proof that is refused now is made again when its witness has its turn.
-            _ = self.consider(Source::Own, proof, answer);
+            let is_noted = noted.contains(&proof.signer());
+            _ = self.consider(Source::Own, proof, answer, is_noted);
         }
         let (peers, accused) =
             (self.versions.end_comparison(), rooted_signer.or(self.accused(slot)));
+        if let Some(leader) = accused.filter(|it| answer == Ok(None) && !noted.contains(it))
+            && unrivalled.iter().any(|it| it.signed_header().signer == leader)
+            && self.may_forget_leader(slot)
+            && !self.write_queue.has_fault()
+        {
+            self.out.write(Write::NoteLeader(slot, leader));
+        }
         let may_have_led = |it: &&Shred| accused.is_none_or(|key| key == it.signed_header().signer);
         for shred in unrivalled.iter().filter(may_have_led).filter(|_| peers > 0) {
             show(&self.env, &mut self.out, shred, peers);

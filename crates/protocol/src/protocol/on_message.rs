@@ -164,12 +164,12 @@ impl Protocol {
                 bodies.into_iter().for_each(|b| self.out.send(&self.env, answer.peer, b))
             }
             // The packet has had its outcome counted, and a forgery is charged to the peer.
-            Found::Conflict(Some((proof, rooted_signer))) => {
-                _ = self.consider(Source::Peer(answer.peer), proof, rooted_signer)
+            Found::Conflict(Some((proof, rooted_signer, is_noted))) => {
+                _ = self.consider(Source::Peer(answer.peer), proof, rooted_signer, is_noted)
             }
             Found::Conflict(None) => {}
-            Found::Leader(source, proof, rooted_signer) => {
-                _ = self.consider(source, proof, rooted_signer)
+            Found::Leader(is_vouched, proof, rooted_signer) => {
+                _ = self.consider(Source::Peer(answer.peer), proof, rooted_signer, is_vouched)
             }
             Found::Signers(signers) => self.handle_signers(signers),
             Found::Versions(comparison) => self.handle_comparison(comparison),

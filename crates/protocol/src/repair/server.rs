@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::{Accusation, Equivocations, Source};
+use crate::equivocation::{Accusation, Equivocations};
 use crate::ingest::assembly::Assembly;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
@@ -341,15 +341,15 @@ impl Server {
         env: &Env,
         out: &mut Outputs,
         peer: ValidatorIndex,
-        source: Source,
         proof: EquivocationProof,
         other: Option<PublicKey>,
+        is_vouched: bool,
     ) -> Result<(), DropReason> {
         let comparisons = &mut self.askers.entry(peer).or_default().comparisons;
         let is_admitted = self.open_queries < MAX_OPEN_QUERIES / 2
             && comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST);
         is_admitted.then_some(()).ok_or(DropReason::OverBudget)?;
-        self.query(out, peer, Lookup::Leader(source, Box::new(proof), other));
+        self.query(out, peer, Lookup::Leader { proof: Box::new(proof), other, is_vouched });
         Ok(())
     }
 

@@ -305,6 +305,10 @@ impl StoreReader for CountingDisk<'_> {
         self.0.rooted_signer(slot)
     }
 
+    fn is_noted_leader(&mut self, slot: Slot, key: PublicKey) -> bool {
+        self.0.is_noted_leader(slot, key)
+    }
+
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
         self.0.witnesses(slot)
     }

@@ -24,6 +24,7 @@ pub const BLOCKS: &str = "blocks";
 pub const PROOFS: &str = "proofs";
 pub const WITNESSES: &str = "witnesses";
 pub const OLDER_WITNESSES: &str = "older-witnesses";
+pub const LEADERS: &str = "leaders";
 pub const DROPPED: &str = "dropped";
 pub const RESERVE: &str = "reserve";
 pub const EPOCHS: &str = "epochs";
@@ -132,9 +133,21 @@ impl Folder {
         }
     }
 
-    /// The directory of a bucket.
+    /// The directory of a bucket of blocks.
     pub fn bucket(&self, bucket: Bucket) -> PathBuf {
-        self.path.join(BLOCKS).join(bucket.path()).components().collect()
+        self.bucket_in(BLOCKS, bucket)
+    }
+
+    /// The directory of a bucket in one of the folder's trees.
+    pub fn bucket_in(&self, tree: &str, bucket: Bucket) -> PathBuf {
+        self.path.join(tree).join(bucket.path()).components().collect()
+    }
+
+    /// Has the directories on the way to `slot` in `tree` synced with the next names. A process may have
+    /// died between making them and syncing them, and opening a folder does not go through that tree.
+    pub fn adopt_way_to(&self, files: &mut Files, tree: &str, slot: Slot) {
+        let buckets = std::iter::successors(Some(Bucket::of(slot)), |it| it.parent());
+        buckets.for_each(|bucket| files.adopt(&self.bucket_in(tree, bucket)));
     }
 
     /// The file that holds every version of a slot.

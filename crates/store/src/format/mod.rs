@@ -8,6 +8,7 @@ pub(crate) mod chain;
 pub(crate) mod dropped;
 pub(crate) mod epochs;
 pub(crate) mod folder;
+pub(crate) mod leaders;
 pub(crate) mod manifest;
 pub(crate) mod older_witnesses;
 pub(crate) mod proof;

@@ -15,12 +15,8 @@ use crate::format::witnesses::{decode, encode};
 use crate::io::files::Files;
 use crate::io::page::{PAGE, PageReader};
 
-fn directory(folder: &Folder, bucket: Bucket) -> PathBuf {
-    folder.path.join(OLDER_WITNESSES).join(bucket.path()).components().collect()
-}
-
 fn path(folder: &Folder, slot: Slot) -> PathBuf {
-    directory(folder, Bucket::of(slot)).join(slot.to_string())
+    folder.bucket_in(OLDER_WITNESSES, Bucket::of(slot)).join(slot.to_string())
 }
 
 /// The witness in each page of a slot's file; `None` for a page that is damaged or cannot be read.
@@ -52,9 +48,7 @@ pub fn add(folder: &Folder, files: &mut Files, slot: Slot, shreds: &[Shred]) -> 
         };
         file.write_at(&encode(folder.salt, number, shred), (number * PAGE) as u64).at(&path)?;
     }
-    // A process may have died between making these names and syncing them.
-    let buckets = std::iter::successors(Some(Bucket::of(slot)), |it| it.parent());
-    buckets.for_each(|bucket| files.adopt(&directory(folder, bucket)));
+    folder.adopt_way_to(files, OLDER_WITNESSES, slot);
     file.sync().at(&path)
 }
 
@@ -71,7 +65,7 @@ pub fn last_slot(folder: &Folder, until: Slot) -> Result<Option<Slot>> {
     let (mut last, mut buckets) = (None, vec![Bucket::TOP]);
     while let Some(bucket) = buckets.pop() {
         if Some(bucket.last()) > last {
-            let names = folder.names(directory(folder, bucket))?;
+            let names = folder.names(folder.bucket_in(OLDER_WITNESSES, bucket))?;
             let slots = names.iter().filter_map(|name| name.parse().ok().map(Slot));
             last = last.max(slots.filter(|&slot| slot <= until).max());
             let inner = names.iter().filter_map(|name| Bucket::named(name));

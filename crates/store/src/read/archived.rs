@@ -246,6 +246,10 @@ impl StoreReader for WithArchived {
         self.local.rooted_signer(slot)
     }
 
+    fn is_noted_leader(&mut self, slot: Slot, key: PublicKey) -> bool {
+        self.local.is_noted_leader(slot, key)
+    }
+
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
         self.local.witnesses(slot)
     }

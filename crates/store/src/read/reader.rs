@@ -16,7 +16,7 @@ use kestrel_shred::{
 use crate::error::{At, Error, Result, if_found};
 use crate::format::epochs::EpochList;
 use crate::format::folder::Folder;
-use crate::format::{older_witnesses, proof};
+use crate::format::{leaders, older_witnesses, proof};
 use crate::io::disk::Access;
 use crate::io::pinned::PinnedDir;
 use crate::read::chain_lookup::Patience;
@@ -254,6 +254,10 @@ impl StoreReader for Reader {
             self.index.lock().wanted_link.get_or_insert(slot);
         }
         Ok(rooted.or(Err(Unreadable))?.map(|info| info.signer))
+    }
+
+    fn is_noted_leader(&mut self, slot: Slot, key: PublicKey) -> bool {
+        leaders::is_noted(&self.index.folder, slot, key)
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

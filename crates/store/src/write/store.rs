@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Recovered, Write};
-use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, SetId, Slot};
+use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Slot};
 
 use crate::archive_id::ArchiveId;
 use crate::error::{At, Error, Result};
@@ -15,8 +15,8 @@ use crate::format::archive_record::ArchiveRecord;
 use crate::format::buckets::Bucket;
 use crate::format::epochs;
 use crate::format::folder::{EPOCHS, Folder};
-use crate::format::proof;
 use crate::format::state::State;
+use crate::format::{leaders, proof};
 use crate::io::archive::Archive;
 use crate::io::disk::{Access, Disk, OsDisk};
 use crate::io::files::Files;
@@ -186,6 +186,7 @@ impl Store {
                     vec![self.drops.erase(&mut self.slots.files, &blocks.iter().copied().collect())]
                 }
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
+                Write::NoteLeader(slot, key) => vec![self.note_leader(*slot, *key)],
                 Write::Proof(proof) => vec![self.write_proof(proof)],
                 Write::Witnesses(shreds) => {
                     vec![self.witnesses.keep(&mut self.slots, shreds.clone())]
@@ -447,6 +448,11 @@ impl Store {
         let pruned = Vec::from_iter(slots.map(|forks| self.slots.prune(forks[0].slot, forks)));
         self.slots.files.sync_names()?;
         pruned.into_iter().collect()
+    }
+
+    fn note_leader(&mut self, slot: Slot, key: PublicKey) -> Result<()> {
+        self.refill_reserve()?;
+        leaders::note(&self.index.folder, &mut self.slots.files, slot, key)
     }
 
     fn write_proof(&mut self, proof: &EquivocationProof) -> Result<()> {

@@ -1,0 +1,28 @@
+//! Who led the slots that have a witness and no rooted block, which the protocol forgets sooner or later.
+//!
+//! Each note is the name of an empty file, in buckets like those of the blocks.
+
+use std::path::PathBuf;
+
+use kestrel_shred::{PublicKey, Slot};
+
+use crate::error::{At, Result};
+use crate::format::buckets::Bucket;
+use crate::format::folder::{Folder, LEADERS};
+use crate::io::files::Files;
+
+fn path(folder: &Folder, slot: Slot, key: PublicKey) -> PathBuf {
+    folder.bucket_in(LEADERS, Bucket::of(slot)).join(format!("{slot}-{key}"))
+}
+
+pub fn is_noted(folder: &Folder, slot: Slot, key: PublicKey) -> bool {
+    matches!(folder.file(&path(folder, slot, key)), Ok(Some(_)))
+}
+
+/// Durably notes that `key` led `slot`.
+pub fn note(folder: &Folder, files: &mut Files, slot: Slot, key: PublicKey) -> Result<()> {
+    let path = path(folder, slot, key);
+    files.open(&path)?.sync().at(&path)?;
+    folder.adopt_way_to(files, LEADERS, slot);
+    files.sync_names()
+}
