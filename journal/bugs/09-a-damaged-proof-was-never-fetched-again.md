@@ -19,7 +19,7 @@ proof, so peers offer it, and the new copy replaces the file. Nothing is deleted
 
 ## Cost
 
-One small read in each step of the scrub. A client hears of a mended proof again, since a replay has had to leave it out.
+One small read in each step of the scrub.
 
 ## Failed tries
 

@@ -31,7 +31,7 @@ The store's contract has two rules on witnesses. The explorer now demands the pr
 Up to 4 MiB of disk and 2 MB of memory. Pruning codes one set of each block, and takes one more sync for each batch. A sweep that gives up
 unfinished blocks takes one sync. A node that has witnesses sends two more shreds a second, and makes two queries of its store.
 
-The bound has a price: a version is forgotten once 1,024 witnesses of later slots have come, or fewer on a full disk. An unfinished version is lost in a
+At first a version was forgotten once 1,024 witnesses of later slots had come, which was bug 86. An unfinished version is lost in a
 crash while it is still only in memory.
 
 ## Failed tries

@@ -5,37 +5,56 @@
 Slots follow consensus. Two of seven nodes opened a slot and had its proof, and the slot was skipped. The others never reported it. And a node that three hostile peers
 had given another key's two versions of such a slot did not report the leader's.
 
+A third way came to light later. The leader of a skipped slot waited until the nodes had forgotten its opening, and only then sent its second version. Nobody reported that.
+
 ## Cause
 
-Only the client's opening says that a slot took place, and who led it. A node that was away gets no opening, and a skipped slot leaves no block.
+Only the client's opening says that a slot took place, and who led it. A node that was away gets no opening, a restart forgets it, and a skipped slot leaves no block.
+And a slot had room for one proof.
 
 ## Fix
 
-Open. No rule can give all of these at once:
+All three cases are fixed, and a smaller one is open.
 
-1. The leader's proof of every skipped slot is reported, even if one peer has it.
-2. Every report is true, whatever the peers do.
-3. A validator cannot fill the gaps in the numbering with proofs, which are kept for ever.
+- Proofs are kept, told and voided by slot and signer. A status request lists only slots, so each one leaves out a random slot whose leader is unknown, and the peer
+  offers its proof of that slot again.
+- The signer has shown that it is not honest, so its stake is part of the third that may be hostile. If the peers that vouch have over a third together with it, one of them is honest.
+- A node that is left with only witnesses of a slot notes on disk who led it. The note admits a later proof against that key, and against no other.
 
-Let a validator sign twice in each of a million skipped numbers, and let one peer send those proofs. The node sees the same packets whether that validator led all of
-those slots, one of them, or none. By 1 it must keep every one, which breaks 3. By 2 it must call none of the signers a leader.
+## What is left
 
-So the node keeps 2 always, by the mark `leader_unknown` ([bug 19](19-no-proof-without-a-known-leader.md)). It keeps 3, and gives 1 up where no more than a third of the stake has the
-proof. With over a third hostile, only the ration of ten proofs a second is left of 3, and another key's proof can take the slot's one place until the slot is opened.
+Let the peers `V` that have the proof and its signer `S` hold a third of the stake or less. Take a node that never knew the slot's leader, in two runs.
 
-That last part could be mended, by keeping a proof for each slot and signer. It has not been tried. It changes the status request, which lists slots, and `proof_voided`, and
-that much hostile stake can stop the ledger anyway.
+1. `S` led the slot and signed twice. Only `V` opened the slot, and they are honest.
+2. `S` and `V` are hostile, which the threat model allows in full. `S` signed twice in a slot that it did not lead, or in a gap of the numbering. `V` do as in the first run.
+
+The node gets the same calls and the same packets in both. If it reports in the first, it reports in the second, and under a third of the stake can then have a key accused that
+did not lead, and can fill every gap with proofs that are kept for ever. So the rule reports in exactly the cases in which that cannot happen.
+
+An engine that skips a view only on the votes of two thirds of the stake has had over a third of honest stake open it. They have the proof, or a witness and a note, if the leader's
+first version reached them. A client that opens the slot gets the proof from one peer.
+
+The argument does not cover a slot that many opened, if an unfinished version reached few of them, and the second came after the rest had forgotten the opening. One fix is left
+to try for that: to note the leader of every opened slot that is skipped, which would cost a file and its syncs for each.
 
 ## Tests
 
-In `unproved_versions.rs`, both expected to fail: `the_proof_of_a_skipped_slot_that_few_nodes_have_opened_reaches_every_node` and
-`a_third_of_the_stake_cannot_keep_the_true_leader_of_a_skipped_slot_from_being_reported`.
+In `unproved_versions.rs`: `the_proof_of_a_skipped_slot_that_few_nodes_have_opened_reaches_every_node`,
+`a_third_of_the_stake_cannot_keep_the_true_leader_of_a_skipped_slot_from_being_reported`, `a_node_that_has_another_keys_proof_of_a_skipped_slot_still_asks_for_the_leaders` and
+`a_second_version_of_a_skipped_slot_is_reported_although_every_node_has_forgotten_the_opening`.
+
+`the_proof_of_a_skipped_slot_that_one_node_of_seven_has_opened_reaches_every_node` is expected to fail. It is the first run, and
+`under_a_third_of_the_stake_has_no_proof_adopted_for_a_slot_whose_leader_is_unknown` is the second.
+`a_skipped_slot_is_reported_although_one_node_had_a_version_and_all_have_forgotten_the_opening` is expected to fail too.
+
+The store's contract had a rule that a proof replaces that of another signer. It now demands that both are kept, and that voiding one leaves the other.
 
 ## Cost
 
-None.
+`proof_voided` names a signer. A node that has a proof of a slot whose leader it cannot tell is sent one proof that it has with each poll, twice a second.
+A note is an empty file for ever, and takes two syncs or more. It is written only if slots follow consensus, or the node has several epochs.
 
 ## Failed tries
 
-Two designs were weighed, and not built. Taking any one peer's proof against any key with stake lets a single validator fill the gaps at every node, and take the leader's
-place. An allowance for each key stops the first, but a leader can spend its own allowance on gaps before it cheats.
+Two designs were weighed, and not built. Taking any one peer's proof against any key with stake lets a single validator fill the gaps at every node. An allowance for each
+key stops that, but a leader can spend its own allowance on gaps before it cheats.

@@ -12,17 +12,28 @@ The fix of [bug 19](19-no-proof-without-a-known-leader.md) took the word of over
 
 The wrong answer is gone: such a proof is stored and told with `leader_unknown` and its `signer`, and says only that this key signed twice.
 
-The node still keeps and tells it, so the bug stays open for a client that ignores the mark. No fix of that is possible while promise 2 holds. A node that was away while
-the leader of a skipped slot signed twice must report it. It gets the same calls and the same packets as this node did, so it cannot report the one and refuse the other.
+The word of the signer itself now counts for nothing, since the proof shows that it is not honest. So one validator cannot do this, whatever its stake, and the case above is fixed.
+
+## What is left, and why no rule can mend it
+
+Two hostile validators with over a third of the stake still can, and so can a follower's upstream. Take a node that was away while a slot was skipped, in two runs.
+
+1. `S` led the slot and signed twice. The node's other peers are honest, have the proof, and send it.
+2. Somebody else led the slot. All the peers are hostile, `S` signs twice, and the others do as in the first run.
+
+The node gets the same calls and the same packets in both. The brief's second promise demands a report in the first, so there is one in the second. The brief governs.
+Holding the proof back until the client names the leader would mend the second run and break the first, in which no client opens the slot. The threat model promises safety with
+every peer hostile, so the bug stays listed. The mark is all that can tell the client.
 
 ## Tests
 
-`with_every_peer_hostile_no_key_is_called_the_leader_of_a_slot_that_it_did_not_lead`, in `unproved_versions.rs`, passes. The audit's
-`test_most_of_the_stake_cannot_have_a_proof_adopted_for_an_honest_leaders_slot` demands that no proof is kept at all, and is expected to fail.
+The audit's `test_most_of_the_stake_cannot_have_a_proof_adopted_for_an_honest_leaders_slot` passes. So do, in `unproved_versions.rs`,
+`the_word_of_a_key_that_has_signed_twice_counts_for_nothing_whatever_its_stake` and `with_every_peer_hostile_no_key_is_called_the_leader_of_a_slot_that_it_did_not_lead`.
+`with_every_peer_hostile_no_proof_is_kept_against_a_key_that_did_not_lead` is the second run, and is expected to fail.
 
 ## Cost
 
-Two more fields in the API's proof, and one byte in the file of such a proof.
+Two more fields in the API's proof, and one byte in the file of such a proof. A node that never opened a skipped slot no longer reports it if the signer alone has the proof.
 
 ## Failed tries
 

@@ -10,15 +10,17 @@ The fix of [bug 9](09-a-damaged-proof-was-never-fetched-again.md) tells a mended
 
 ## Fix
 
-Open.
+The protocol remembers that a damaged proof has been told, and reports its new copy as `ProofMended`, which is no event of the node. A subscription notes the proofs that its
+replay had to leave out, and gives only those, as replayed, when they are mended.
 
 ## Tests
 
-`a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended`, in the node's `faults.rs`, is expected to fail.
+`a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended`, in the node's `faults.rs`. It used to wait until a subscriber without a replay was told the mended proof, which is
+the same bug. It now waits for a subscriber whose replay met the damage, and demands that none of the three is told after that. The explorer now refuses any proof that a node tells twice.
 
 ## Cost
 
-None.
+40 bytes for each damaged proof, in the node and in each subscription that is owed it.
 
 ## Failed tries
 
