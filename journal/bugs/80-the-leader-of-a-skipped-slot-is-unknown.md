@@ -56,5 +56,8 @@ A note is an empty file for ever, and takes two syncs or more. It is written onl
 
 ## Failed tries
 
+With the signer's stake counted, `a_listed_leader_cannot_fill_the_gaps_in_the_numbering_with_proofs` failed. One node of four took a proof of slot 0, which was live only because its root
+lagged, and its word was now enough for the others. A node no longer takes one peer's proof of a slot that its client has jumped far over.
+
 Two designs were weighed, and not built. Taking any one peer's proof against any key with stake lets a single validator fill the gaps at every node. An allowance for each
 key stops that, but a leader can spend its own allowance on gaps before it cheats.

@@ -61,8 +61,9 @@ impl Protocol {
         let (slot, signer, cluster) = (proof.slot(), proof.signer(), &self.env.cluster);
         // A listed leader could sign twice in every slot of a gap, and any validator in a slot whose
         // leader is not known. An upstream is believed on the first point, since the proof is true.
-        let is_real = !cluster.schedule().may_be_gap(slot)
-            || cluster.schedule().live(slot).contains(&self.env.now)
+        let schedule = cluster.schedule();
+        let is_real = !schedule.may_be_gap(slot)
+            || (schedule.live(slot).contains(&self.env.now) && !schedule.is_jumped(slot))
             || self.forks.versions(slot) > 0
             || self.following.upstreams.has(from);
         if self.forks.rooted_at(slot).is_some() || (is_real && self.accused(slot).is_some()) {

@@ -186,6 +186,11 @@ impl Schedule {
         self.openings.as_ref().is_some_and(|it| it.leader(slot).is_none())
     }
 
+    /// Whether the client has opened a later slot than `slot`, and none near it.
+    pub(crate) fn is_jumped(&self, slot: Slot) -> bool {
+        self.openings.as_ref().is_some_and(|it| it.is_jumped(slot))
+    }
+
     /// The earliest slot that may still be running when a block of `slot` is rooted.
     pub fn earliest_overlapping(&self, slot: Slot) -> Slot {
         match &self.openings {

@@ -165,6 +165,11 @@ impl Openings {
         }
     }
 
+    pub(super) fn is_jumped(&self, slot: Slot) -> bool {
+        let (first, last) = nearby(slot).into_inner();
+        self.opened_from(first).next().is_some_and(|opened| opened > last)
+    }
+
     fn is_nearby(&self, slot: Slot) -> bool {
         let nearby = nearby(slot);
         nearby.contains(&self.root.unwrap_or_default()) || self.slots.range(nearby).next().is_some()
