@@ -6,9 +6,11 @@
 //! A leader could sign each relay a first wave's map of its own, in which that relay has all the
 //! duty, and so have them all flood one victim. So each node shows that map to a few peers, and a
 //! node that sees two relays no more of the wave (R4). This also brings the map to most nodes that
-//! missed it.
+//! missed it. Packets are lost, so a node goes on showing the map for as long as it relays under it.
+//!
+//! The maps of later waves need no comparing, since none can raise [what a recipient is sent](super::recipients).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kestrel_shred::Slot;
@@ -34,7 +36,24 @@ struct KnownMap {
     parts: Vec<Option<RelayMapPart>>,
     /// They are laid out when they are first needed. The inner `None` marks a malformed map.
     trees: Option<Option<Arc<WaveTrees>>>,
-    is_contested: bool,
+    contest: Option<Contest>,
+}
+
+/// The evidence that a leader has signed two maps under one id.
+struct Contest {
+    parts: [RelayMapPart; 2],
+    /// The peers that have been sent both. Without this, two nodes would answer each other for ever.
+    told: BTreeSet<ValidatorIndex>,
+}
+
+impl Contest {
+    fn tell(&mut self, env: &Env, out: &mut Outputs, peer: ValidatorIndex) {
+        if self.told.insert(peer) {
+            for part in &self.parts {
+                out.send_message(env, peer, &Message::RelayMap(part.clone()));
+            }
+        }
+    }
 }
 
 impl KnownMap {
@@ -74,13 +93,16 @@ impl RelayMaps {
         if env.now >= live.end || count > most_parts {
             return Err(DropReason::Unsolicited);
         }
+        if let Some(contest) = self.maps.get_mut(&name).and_then(|map| map.contest.as_mut()) {
+            contest.tell(env, out, from);
+        }
         let known = self.maps.get(&name);
         let rival = known.and_then(|map| map.rival_of(&part)).cloned();
         let is_new =
             known.is_none_or(|map| map.parts.len() == count && map.parts[number].is_none());
         let is_conflict = rival.is_some()
             && part.id == RelayMapId::FIRST_WAVE
-            && known.is_some_and(|map| !map.is_contested);
+            && known.is_some_and(|map| map.contest.is_none());
         if !is_new && !is_conflict {
             return Ok(false);
         }
@@ -89,8 +111,8 @@ impl RelayMaps {
         let map = self.maps.entry(name).or_default();
         if let Some(rival) = rival.filter(|_| is_conflict) {
             out.count(Counter::ConflictingRelayMaps);
-            map.is_contested = true;
-            out.send_message(env, from, &Message::RelayMap(rival));
+            let contest = Contest { parts: [rival, part.clone()], told: BTreeSet::new() };
+            map.contest.insert(contest).tell(env, out, from);
             show_to_peers(env, out, part);
             return Ok(false);
         }
@@ -104,7 +126,14 @@ impl RelayMaps {
 
     /// Whether the leader of `slot` is known to have signed two maps under `id`.
     pub(crate) fn is_contested(&self, slot: Slot, id: RelayMapId) -> bool {
-        self.maps.get(&(slot, id)).is_some_and(|map| map.is_contested)
+        self.maps.get(&(slot, id)).is_some_and(|map| map.contest.is_some())
+    }
+
+    /// Shows the first wave's map of `slot` to some more peers.
+    pub(crate) fn show_again(&self, env: &Env, out: &mut Outputs, slot: Slot) {
+        for part in self.parts(slot, RelayMapId::FIRST_WAVE) {
+            show_to_peers(env, out, part.clone());
+        }
     }
 
     /// Keeps a map that this node has signed as leader, for peers that miss the announcement.

@@ -7,18 +7,19 @@
 pub(crate) mod forward;
 pub(crate) mod maps;
 pub(crate) mod queue;
+mod recipients;
 
 use std::collections::BTreeMap;
 
 use kestrel_shred::{CodedSet, Slot, VerifiedShred};
 
 use self::maps::RelayMaps;
-use self::queue::{Origin, RelayQueue, Wave};
+use self::queue::{Inflow, Origin, RelayQueue, Wave};
+use self::recipients::RecipientBudgets;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::rate_limiter::RateLimiter;
 use crate::time::Time;
 use crate::tree::WaveTrees;
 use crate::wire::relay_map::RelayMapId;
@@ -28,6 +29,10 @@ use crate::wire::shred_bitmap::ShredBitmap;
 /// were parked, since those come at once when their relay map does.
 const MAX_WAITING: usize = 16_384;
 
+/// A node shows the first wave's map again whenever it has relayed this many more shreds under it. So the
+/// more harm a map of its own could do, the sooner it finds out (R4).
+const SHREDS_BETWEEN_COMPARISONS: usize = 256;
+
 /// A shred names a relay map that this node does not have.
 pub(crate) struct UnknownMap;
 
@@ -35,6 +40,8 @@ pub(crate) struct UnknownMap;
 struct WaveRelay {
     /// By set number, which the coding rule bounds: the indices that have been sent or queued.
     relayed: Vec<ShredBitmap>,
+    /// How many have come from a parent.
+    passed_on: usize,
     queue: RelayQueue,
 }
 
@@ -94,13 +101,19 @@ impl SlotRelay {
 pub(crate) struct Relay {
     slots: BTreeMap<Slot, SlotRelay>,
     /// At most one entry for each live slot, or two for each validator.
-    inflows: BTreeMap<Account, RateLimiter>,
+    inflows: BTreeMap<Account, Inflow>,
+    recipients: RecipientBudgets,
     wake_at: Time,
 }
 
 impl Default for Relay {
     fn default() -> Self {
-        Self { slots: BTreeMap::new(), inflows: BTreeMap::new(), wake_at: Time::NEVER }
+        Self {
+            slots: BTreeMap::new(),
+            inflows: BTreeMap::new(),
+            recipients: RecipientBudgets::default(),
+            wake_at: Time::NEVER,
+        }
     }
 }
 
@@ -157,9 +170,20 @@ impl Relay {
         let is_first = wave.claim(shred.signed_header().number, shred.index());
         assert!(is_first, "R2: a shred is relayed once in each wave");
         out.count(Counter::RelayedShreds);
+        wave.passed_on += 1;
+        let is_time_to_compare = wave.passed_on.is_multiple_of(SHREDS_BETWEEN_COMPARISONS);
         wave.queue.push(env, shred.clone(), Origin::Parent);
-        let due = wave.queue.send_due(env, out, Wave { slot, id, trees, me }, inflow);
+        let due = wave.queue.send_due(
+            env,
+            out,
+            Wave { slot, id, trees, me },
+            inflow,
+            &mut self.recipients,
+        );
         self.resume_at(out, due);
+        if id == RelayMapId::FIRST_WAVE && is_time_to_compare {
+            maps.show_again(env, out, slot);
+        }
     }
 
     /// The map under which the first wave of `slot` is being sent, as far as this node can tell.
@@ -202,7 +226,13 @@ impl Relay {
             }
         }
         let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
-        let due = wave.queue.send_due(env, out, Wave { slot, id, trees, me }, inflow);
+        let due = wave.queue.send_due(
+            env,
+            out,
+            Wave { slot, id, trees, me },
+            inflow,
+            &mut self.recipients,
+        );
         self.resume_at(out, due);
     }
 
@@ -239,7 +269,13 @@ impl Relay {
                 *queue = RelayQueue::default();
             } else if let Some(trees) = maps.trees(env, slot, id) {
                 let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
-                let due = queue.send_due(env, out, Wave { slot, id, trees, me }, inflow);
+                let due = queue.send_due(
+                    env,
+                    out,
+                    Wave { slot, id, trees, me },
+                    inflow,
+                    &mut self.recipients,
+                );
                 self.wake_at = self.wake_at.min(due);
             }
         }

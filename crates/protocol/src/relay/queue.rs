@@ -1,9 +1,11 @@
 //! The shreds of one wave that wait for their turn on this node's link.
 //!
-//! Two rules keep a leader from spoiling any slot but its own. The link goes first to the running
-//! slot's first wave, then to those of its neighbours, and last to everything else. And a slot's
+//! Three rules keep a leader from spoiling any slot but its own. The link goes first to the running
+//! slot's first wave, then to those of its neighbours, and last to everything else. A slot's
 //! shreds may reach a leaf no faster than its link can take them. No single relay sees that rate,
-//! but each knows its share of a leaf's shreds, and so holds itself to that share of the rate.
+//! but the map gives each its share of a leaf's shreds, and so it holds itself to that share of the
+//! rate. And since the leader chose the map, whatever is not a first wave at its proper time must also
+//! fit the [budget of its recipient](super::recipients).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,11 +13,13 @@ use std::time::Duration;
 use kestrel_shred::{BareShred, Slot, VerifiedShred};
 
 use super::forward::packets_owed;
+use super::recipients::{Claim, RecipientBudgets, allowed_rate};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::{Outputs, Priority};
-use crate::rate_limiter::RateLimiter;
+use crate::policy::WAVES_END_AFTER;
+use crate::rate_limiter::{Rate, RateLimiter};
 use crate::time::{Time, ms};
 use crate::tree::duty::ONE;
 use crate::tree::{WaveTrees, pace};
@@ -34,10 +38,11 @@ const INFLOW_BURST: Duration = ms(100);
 /// What a shred counts for at most. Otherwise one rare duty would hold up a relay's common ones.
 const LARGEST_INFLOW_COST: Duration = ms(50);
 
-/// A leader could sign each node a map of its own, in which that node has all the duty. So once the
-/// first wave should be over, a node believes no more than this many times its share of the stake, or
-/// of the keys if that is more.
-const MOST_CREDIBLE_DUTY: f64 = 2.0;
+/// What a packet that is left out counts for. That bounds the work of going through recipients in vain.
+const COST_OF_A_SKIPPED_PACKET: Duration = Duration::from_micros(2);
+
+/// How soon a first wave tries again, if a recipient's budget had no room.
+const RETRY_AFTER: Duration = ms(5);
 
 /// How long a shred may wait. An older one would come too late to be of use.
 const LONGEST_WAIT: Duration = ms(300);
@@ -57,8 +62,18 @@ struct Waiting {
     shred: VerifiedShred,
     since: Time,
     origin: Origin,
-    /// How many of its packets have been sent.
+    /// How many of its packets have been sent or left out.
     sent: usize,
+    /// Whether any have been left out.
+    is_cut_short: bool,
+}
+
+/// A slot's budget at this node, for each of its two duties. Members can give it more to do as a relay, by
+/// sending shreds that the leader never did. The later waves have only heads, so that does not delay them.
+#[derive(Default)]
+pub(super) struct Inflow {
+    as_head: RateLimiter,
+    as_relay: RateLimiter,
 }
 
 /// A wave, as one node sees it.
@@ -73,6 +88,8 @@ pub(super) struct Wave<'a> {
 #[derive(Default)]
 pub(super) struct RelayQueue {
     waiting: VecDeque<Waiting>,
+    /// It is worked out when the wave first has spare traffic.
+    allowed_rate: Option<Rate>,
 }
 
 impl RelayQueue {
@@ -91,24 +108,37 @@ impl RelayQueue {
     }
 
     pub(super) fn push(&mut self, env: &Env, shred: VerifiedShred, origin: Origin) {
-        self.waiting.push_back(Waiting { shred, since: env.now, origin, sent: 0 });
+        self.waiting.push_back(Waiting {
+            shred,
+            since: env.now,
+            origin,
+            sent: 0,
+            is_cut_short: false,
+        });
     }
 
-    /// Sends what the link and the slot's `inflow` allow. Returns when to go on.
+    /// Sends what the link and the budgets allow. Returns when to go on.
     pub(super) fn send_due(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         wave: Wave,
-        inflow: &mut RateLimiter,
+        inflow: &mut Inflow,
+        recipients: &mut RecipientBudgets,
     ) -> Time {
         while self.waiting.pop_front_if(|oldest| env.now > oldest.since + LONGEST_WAIT).is_some() {
             out.count(Counter::UnrelayedShreds);
         }
         let priority = wave.priority(env);
-        while let Some(Waiting { shred, origin, sent, .. }) = self.waiting.front_mut() {
-            if *sent == 0 && inflow.backlog(env.now) > INFLOW_BURST {
-                return inflow.drains_to(INFLOW_BURST);
+        let claim = (priority == Priority::Spare && !self.is_empty()).then(|| {
+            let rate = || allowed_rate(env, wave.slot, wave.me);
+            wave.claim(env, *self.allowed_rate.get_or_insert_with(rate))
+        });
+        while let Some(Waiting { shred, origin, sent, is_cut_short, .. }) = self.waiting.front_mut()
+        {
+            let costs = wave.inflow_costs(env, shred);
+            if let Some(go_on) = inflow.is_full_until(env, costs).filter(|_| *sent == 0) {
+                return go_on;
             }
             let label = if *origin == Origin::RebuiltFromLaterWaves {
                 RelayMapId::later_wave(0)
@@ -120,18 +150,57 @@ impl RelayQueue {
                 if let Some(go_on) = out.link_busy_until(env, priority) {
                     return go_on;
                 }
-                if *sent == 0 {
-                    inflow.charge(env.now, wave.inflow_cost(env, shred));
+                if claim.is_none_or(|claim| recipients.admit(env, claim, child, body.wire_len())) {
+                    match *origin != Origin::Parent || wave.id.is_later_wave() {
+                        true => out.send_bulk(env, child, body),
+                        false => out.send(env, child, body),
+                    }
+                } else if wave.id.is_later_wave() {
+                    // One recipient must not hold up the others.
+                    inflow.charge(env, costs.each(COST_OF_A_SKIPPED_PACKET));
+                    *is_cut_short = true;
+                } else {
+                    // A first wave may only be waiting for its slot to be opened here.
+                    return env.now + RETRY_AFTER;
                 }
-                match *origin != Origin::Parent || wave.id.is_later_wave() {
-                    true => out.send_bulk(env, child, body),
-                    false => out.send(env, child, body),
+                if *sent == 0 {
+                    inflow.charge(env, costs);
                 }
                 *sent += 1;
             }
+            out.count_many(Counter::UnrelayedShreds, usize::from(*is_cut_short));
             self.waiting.pop_front();
         }
         Time::NEVER
+    }
+}
+
+/// What a shred costs a node in each of the duties that it has for it.
+#[derive(Clone, Copy)]
+struct Costs {
+    as_head: Option<Duration>,
+    as_relay: Option<Duration>,
+}
+
+impl Costs {
+    /// `cost` in each of the same duties.
+    fn each(self, cost: Duration) -> Self {
+        Self { as_head: self.as_head.and(Some(cost)), as_relay: self.as_relay.and(Some(cost)) }
+    }
+}
+
+impl Inflow {
+    /// When there will be room for a shred with these costs, unless there is now.
+    fn is_full_until(&self, env: &Env, costs: Costs) -> Option<Time> {
+        let needed =
+            [costs.as_head.and(Some(self.as_head)), costs.as_relay.and(Some(self.as_relay))];
+        let full = needed.into_iter().flatten().filter(|it| it.backlog(env.now) > INFLOW_BURST);
+        full.map(|it| it.drains_to(INFLOW_BURST)).max()
+    }
+
+    fn charge(&mut self, env: &Env, costs: Costs) {
+        self.as_head.charge(env.now, costs.as_head.unwrap_or_default());
+        self.as_relay.charge(env.now, costs.as_relay.unwrap_or_default());
     }
 }
 
@@ -155,34 +224,41 @@ impl Wave<'_> {
     fn is_spare_traffic(&self, env: &Env) -> bool {
         self.id.is_later_wave()
             || env.now >= env.schedule().end(self.slot) + FIRST_WAVE_TRAVEL_TIME
-            || env.now + LARGEST_CLOCK_ERROR < env.schedule().start(self.slot)
+            || self.is_early(env)
     }
 
-    /// How long a leaf's link is busy with this slot, if every relay does as much as this node does
-    /// by relaying `shred`.
-    fn inflow_cost(&self, env: &Env, shred: &VerifiedShred) -> Duration {
+    fn is_early(&self, env: &Env) -> bool {
+        env.now + LARGEST_CLOCK_ERROR < env.schedule().start(self.slot)
+    }
+
+    fn claim(&self, env: &Env, rate: Rate) -> Claim {
+        let current_until = match self.is_early(env) {
+            true => Time(0),
+            false => env.schedule().end(self.slot) + WAVES_END_AFTER + FIRST_WAVE_TRAVEL_TIME,
+        };
+        let (leader, is_later_wave) = (self.trees.leader(), self.id.is_later_wave());
+        Claim { leader, rate, current_until, is_later_wave }
+    }
+
+    /// How long the busiest recipient's link is busy with this slot, if every head or relay does as much as
+    /// this node does by relaying `shred`.
+    fn inflow_costs(&self, env: &Env, shred: &VerifiedShred) -> Costs {
         let (duty, cluster) = (self.trees.duty(), &env.cluster);
         let rank = cluster.epoch(self.slot).rank(self.me).expect("only members have duty");
         let tree = self.trees.tree(shred.signed_header().number, shred.index());
-        let copies = if self.trees.shape().twice_to_relays { 2.0 } else { 1.0 };
-        // A head that is also a relay serves leaves, and is held to what a relay may send them.
-        let (chance, audience) = match tree.serves_leaves(self.me) {
-            true => (duty.relay_chance[rank], 1.0),
-            false => (duty.head_chance[rank], duty.share_served_by_heads() * copies),
-        };
         let rate = match self.is_running(env) {
             true => pace::common_link(cluster, self.slot),
             false => pace::spare_rate(cluster, self.slot),
         };
-        let mut chance = chance as f64 / ONE as f64;
-        if self.is_spare_traffic(env) {
-            let epoch = cluster.epoch(self.slot);
-            let by_stake = epoch.members()[rank].stake as f64 / epoch.total_stake() as f64;
-            chance =
-                chance.min(MOST_CREDIBLE_DUTY * by_stake.max(1.0 / epoch.staked().len() as f64));
-        }
         let bytes = if self.id.is_later_wave() { MAX_DATAGRAM_BYTES } else { BareShred::BYTES };
-        let seconds = rate.time_for(bytes).as_secs_f64() * audience / chance;
-        Duration::from_secs_f64(seconds.min(LARGEST_INFLOW_COST.as_secs_f64()))
+        let cost = |copies: u64, chance: u64| {
+            let seconds = rate.time_for(bytes).as_secs_f64() * copies as f64 / chance as f64;
+            Duration::from_secs_f64(seconds.min(LARGEST_INFLOW_COST.as_secs_f64()))
+        };
+        Costs {
+            as_head: (tree.has_head(self.me))
+                .then(|| cost(duty.most_from_heads, duty.head_chance[rank])),
+            as_relay: tree.serves_leaves(self.me).then(|| cost(ONE, duty.relay_chance[rank])),
+        }
     }
 }

@@ -51,6 +51,8 @@ pub struct Duty {
     pub head_chance: Vec<u64>,
     /// The copies of every shred that the member sends, out of [`ONE`].
     pub load: Vec<u64>,
+    /// The most copies of every shred that any one recipient gets from the heads, out of [`ONE`].
+    pub(crate) most_from_heads: u64,
 }
 
 impl Duty {
@@ -77,18 +79,15 @@ impl Duty {
             room.share_out(relays * ONE, able, cap, &mut relay_chance);
             able.iter().for_each(|&rank| load[rank] += relay_chance[rank] * leaves / relays);
         }
+        let copies = 1 + u64::from(map.shape.twice_to_relays);
+        let mut most_from_heads = relay_chance.iter().max().map_or(0, |chance| chance * copies);
         for rank in (0..members).filter(|&rank| rank != room.leader) {
             if map.members[rank].zone().is_some_and(|zone| zones[zone].leaves() == 0) {
                 relay_chance[rank] = ONE;
+                most_from_heads = most_from_heads.max(ONE);
             }
         }
-        Self { zones, relay_chance, head_chance, load }
-    }
-
-    /// The share of the recipients that get a shred from its head.
-    pub fn share_served_by_heads(&self) -> f64 {
-        let sum = |count: fn(&Zone) -> usize| self.zones.iter().map(count).sum::<usize>();
-        sum(|zone| zone.relays) as f64 / sum(|zone| zone.members).max(1) as f64
+        Self { zones, relay_chance, head_chance, load, most_from_heads }
     }
 }
 

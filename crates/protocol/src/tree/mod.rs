@@ -273,6 +273,11 @@ impl<'a> Tree<'a> {
         })
     }
 
+    /// Whether `validator` is the head. This needs no search.
+    pub(crate) fn has_head(&self, validator: ValidatorIndex) -> bool {
+        self.wave.find(validator).is_some_and(|(place, _)| self.is_head(place))
+    }
+
     /// Whether `validator` is a relay in a zone with leaves.
     pub(crate) fn serves_leaves(&self, validator: ValidatorIndex) -> bool {
         self.wave.find(validator).is_some_and(|(place, zone)| {

@@ -34,6 +34,12 @@ pub(crate) fn spare_rate(cluster: &Cluster, slot: Slot) -> Rate {
     Rate(spare).max(link.times(LEAST_SPARE_SHARE))
 }
 
+/// The most that a recipient may be sent by all slots together, beside the running slot's first wave. It is
+/// the spare rate and the rest of the link, so that a wave at the spare rate has some slack.
+pub(crate) fn spare_capacity(cluster: &Cluster, slot: Slot) -> Rate {
+    Rate(spare_rate(cluster, slot).0 + common_link(cluster, slot).times(1.0 - USABLE_SHARE).0)
+}
+
 fn nominal_stream(cluster: &Cluster, slot: Slot) -> Rate {
     let bits = stream_bits_per_slot(cluster.epoch(slot));
     Rate(bits).times(1.0 / cluster.clock().slot_len.as_secs_f64())

@@ -63,9 +63,8 @@ fn a_missed_block_of_a_long_slot_is_answered_for_within_3_s() {
 
 // Bug 71.
 #[test]
-#[should_panic(expected = "a block was late")]
 fn hostile_slots_together_make_no_honest_block_late() {
-    assert_on_time(include_str!("../../../../scenarios/jams-together.toml"), 20);
+    assert_on_time(include_str!("../../../../scenarios/jams-together.toml"), 0);
 }
 
 // Bug 74.
