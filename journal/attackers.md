@@ -115,5 +115,5 @@ Two first attempts did nothing. Empty trees under the default map have no leaves
 the cheat announces a map with few relays. And bad sets reached no leaf as bare shreds, because the cheat's honest node had
 announced a map of its own, which supersedes the default one. That map is now held back, for `bad-code` and `truncate` too.
 
-`steering.toml` made 76 and 81 blocks late on two seeds, beginning with its first jam. While that is so, `--explore` draws
-these faults and `dead_pairs` only if `DRAWS_STEERING` is set.
+`steering.toml` made 76 and 81 blocks late on two seeds, beginning with its first jam. That has been mended, and `--explore` now draws
+these faults and `dead_pairs`.

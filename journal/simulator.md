@@ -123,7 +123,7 @@ each was read before either was changed. Later seeds added the last two rows.
 | A restarted node was opened an old slot again, whose block had lost to the root, and called it missing (77032009, 32000101, 82001914). | the checker's: the node no longer has the block | That is allowed after a restart, for a block that has lost. |
 | A joiner would not lead, because no survey had found it ready (77041186, 77009018). | neither's | Under consensus there is no survey any more, and the checker now excuses no leader for being behind. |
 | An equivocator that was its own head sent bare shreds, which its adversary did not count, so the cheat never ended (82000888, 82003615). | the adversary's | It counts them. |
-| Only the equivocator and its victim held the finalized version, and both were cut off for good before a root named it (81000235, with `DRAWS_STEERING`). | the stand-in's | It roots an equivocated slot only if the leader can serve it later. |
+| Only the equivocator and its victim held the finalized version, and both were cut off for good before a root named it (81000235, with steering attacks). | the stand-in's | It roots an equivocated slot only if the leader can serve it later. |
 
 ## Ten failures in 20,000 fresh seeds, at `4c6f43a`
 

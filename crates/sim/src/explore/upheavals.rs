@@ -12,10 +12,6 @@ use kestrel_scenario::scenario::{
 
 use super::choice::one_of;
 
-/// Whether scenarios get the attacks that steer what honest nodes learn, and broken paths. The protocol
-/// does not yet keep every block on time under them.
-const DRAWS_STEERING: bool = false;
-
 /// Adds each kind of upheaval to some of the scenarios.
 pub(super) fn add(scenario: &mut Scenario) {
     let mut sometimes = |name: &str, one_in: u8, add: fn(&mut Rng, &mut Scenario)| {
@@ -30,12 +26,10 @@ pub(super) fn add(scenario: &mut Scenario) {
     sometimes("explore liars", 4, add_liars);
     sometimes("explore hoarding", 6, add_hoarding);
     sometimes("explore jamming", 25, add_jamming);
-    if DRAWS_STEERING {
-        sometimes("explore misleading members", 4, add_misleading_members);
-        sometimes("explore misleading leaders", 4, add_misleading_leaders);
-        sometimes("explore long jam", 25, add_long_jam);
-        sometimes("explore broken paths", 8, add_broken_paths);
-    }
+    sometimes("explore misleading members", 4, add_misleading_members);
+    sometimes("explore misleading leaders", 4, add_misleading_leaders);
+    sometimes("explore long jam", 25, add_long_jam);
+    sometimes("explore broken paths", 8, add_broken_paths);
 }
 
 fn fault(kind: FaultKind, from_slot: f64, slots: f64, pick: Pick, count: usize) -> Fault {
