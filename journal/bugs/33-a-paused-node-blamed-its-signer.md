@@ -31,3 +31,8 @@ None.
 ## Review
 
 An independent review read the fix and its two tests, and found nothing. No existing test was changed.
+
+## The promise that it narrowed
+
+P101 has `Publish` fail as `UNAVAILABLE` if the signer is silent, and a node may blame its signer only for the signer's faults. A node that asked a moment
+ago, or was paused, has seen the same of a silent signer as of a sound one. So it cannot name the cause rightly for both. Either way the call ends on time.

@@ -53,3 +53,9 @@ An independent review found three ways round the fix, and mended them.
 
 The review took the fix's rules out one at a time. `a_node_that_is_far_behind_stays_within_its_limit_while_its_archive_works` passed with no wait at all, since its
 archive took no time. It now also runs with a slower archive, and then fails without the wait. The other two new tests failed as they should.
+
+## The promise that it narrowed
+
+P73 keeps a node within its limit while its archive is up, and P50 has it catch up. If the archive takes blocks more slowly than the chain makes them, both cannot
+hold: the node may not delete a rooted block that the archive lacks, so it must either stop following, which is this bug, or go over its limit. And it cannot know
+how long a backlog will last, so it must choose after some wait.

@@ -55,11 +55,26 @@ its peers' sets sooner. Tests:
 
 On a fairly quiet machine, the audit's trial then held, in a debug build: the stalled node peaked at 144 MB, and the others at 110 to 114 MB.
 
-## Still open
+## Nodes that are starved of processor time
 
-Before that, the trial ran three times with this fix on an overloaded machine, at the lowest priority, and the nodes fell far behind. One run was cut short. In
-the other two, the nodes peaked at 167 to 191 MB, and at 125 to 171 MB. Both had nodes at 170 MB before any disk had stalled, so there is another cause, which
-has not been traced. Left to try:
+Before that, the trial ran three times with this fix on an overloaded machine, and the nodes peaked at 167 to 191 MB, and at 125 to 171 MB, before any disk had
+stalled. Four nodes on two busy cores showed it again, and two were profiled. Their heaps peaked at 133 and 140 MB, so it was mostly live bytes:
 
-- Profile the heap of a starved node, to tell live bytes from those that the allocator keeps.
-- A leader copies each block into one buffer that grows by doubling. It could keep the client's pieces instead.
+| what | MB | cause | fix |
+| --- | --- | --- | --- |
+| the node's own coded blocks, and unfinished sets of the others | 55 and 69 | Each has a bound, as has the write queue, but a starved node nears them all at once. | While its timers run over 25 ms late, the three share 72 MB. It drops unfinished sets first, and then ends its oldest later waves. |
+| shreds on their way out | 16 and 10 | The send threads' queue was bounded in chunks, which can hold gigabytes. | Beyond 4 MiB the packet thread sends for itself, as far as the socket takes it. |
+| a block that is being coded | 9 and 8 | Its buffer grew by doubling, and was freed only with the last set. | There is a piece for each set. |
+| a block that is being archived | 16 in one | The archive's copy was a temporary of a condition, and so lived beside the local one. | Only its hash is kept. |
+
+Tests:
+
+- `a_starved_node_stays_within_its_memory_whichever_slots_it_leads` counts the protocol's heap in virtual time, with three orders of leaders. It peaked at 85, 104
+  and 109 MB without the shared bound, and at 77, 78 and 94 MB with it. The test allows 100.
+- `few_bytes_wait_for_a_send_thread_that_never_runs_and_the_rest_are_sent`.
+
+The trial then ran twice with the old and the new debug build side by side, at the lowest priority and a load average of 200 to 290 on 32 cores. The old nodes peaked
+at 146 and 170 MB, and the new at 130 and 126 MB. In all four runs the chain hardly grew, and nodes did not catch up in time.
+
+The cost: a starved node that holds that much fetches some shreds again, and leaves the stragglers of its older blocks to repair. A leader of many slots in a row
+that is handed its blocks early holds that much anyway, so one pause of 25 ms can end its oldest later waves.

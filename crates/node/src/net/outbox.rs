@@ -8,7 +8,7 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -31,6 +31,10 @@ const GSO_BATCHES_PER_CHUNK: usize = 32;
 
 /// The most chunks of one lane that may wait for a send thread: about 100 ms of sending.
 const MAX_QUEUED_CHUNKS: usize = 2048;
+
+/// While more bytes than this wait for the send threads, the packet thread sends what the socket will take.
+/// Otherwise threads that are short of processor time would leave whole blocks waiting in memory.
+const MAX_BACKLOG_BYTES: usize = 4 << 20;
 
 /// Another send thread is started when this many chunks are waiting for each running one.
 const CHUNKS_PER_THREAD: usize = 2;
@@ -97,6 +101,10 @@ type Addresses = Arc<[SocketAddr]>;
 /// Datagrams for a send thread, with the addresses that applied when they were queued.
 type Chunk = (Vec<QueuedDatagram>, Addresses);
 
+fn bytes_of(datagrams: &[QueuedDatagram]) -> usize {
+    datagrams.iter().map(|queued| queued.len as usize).sum()
+}
+
 /// Splits `datagrams` into runs that have one peer and one length, so that each can be one GSO
 /// batch.
 fn runs(datagrams: &[QueuedDatagram], gso: bool) -> impl Iterator<Item = &[QueuedDatagram]> {
@@ -115,6 +123,8 @@ struct SendCounters {
     gso_refusals: AtomicU64,
     dropped: AtomicU64,
     errors: AtomicU64,
+    /// The bytes of the chunks that wait for a send thread.
+    backlog: AtomicUsize,
 }
 
 fn add(counter: &AtomicU64, amount: usize) {
@@ -206,6 +216,7 @@ impl BatchSender {
         let next =
             || select_biased! { recv(urgent) -> chunk => chunk, recv(bulk) -> chunk => chunk };
         while let Ok((chunk, addresses)) = next() {
+            self.counters.backlog.fetch_sub(bytes_of(&chunk), Relaxed);
             let mut done = self.send(&chunk, &addresses);
             while done < chunk.len() && self.wait_for_room() {
                 done += self.send(&chunk[done..], &addresses);
@@ -271,6 +282,7 @@ impl Outbox {
             };
         }
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
+        self.sender.counters.backlog.store(0, Relaxed);
         self.sender.socket = socket;
     }
 
@@ -314,7 +326,14 @@ impl Outbox {
         any_left
     }
 
-    fn hand_over(&mut self, lane: usize, chunk: Vec<QueuedDatagram>) {
+    fn hand_over(&mut self, lane: usize, mut chunk: Vec<QueuedDatagram>) {
+        if self.sender.counters.backlog.load(Relaxed) > MAX_BACKLOG_BYTES {
+            let sent = self.sender.send(&chunk, &self.addresses);
+            chunk.drain(..sent);
+            if chunk.is_empty() {
+                return;
+            }
+        }
         let (queue, threads) = (&self.lanes[lane].queue, self.threads.len());
         if queue.len() >= CHUNKS_PER_THREAD * threads && threads < self.max_threads {
             let (sender, lanes) =
@@ -322,8 +341,10 @@ impl Outbox {
             let builder = thread::Builder::new().name("kestrel-send".into());
             self.threads.extend(builder.spawn(move || sender.serve(lanes)));
         }
-        let len = chunk.len();
+        let (len, bytes) = (chunk.len(), bytes_of(&chunk));
+        self.sender.counters.backlog.fetch_add(bytes, Relaxed);
         if self.threads.is_empty() || queue.try_send((chunk, self.addresses.clone())).is_err() {
+            self.sender.counters.backlog.fetch_sub(bytes, Relaxed);
             add(&self.sender.counters.dropped, len);
         }
     }
@@ -361,6 +382,22 @@ mod tests {
 
     fn bind() -> Socket {
         Socket::bind(([127, 0, 0, 1], 0).into(), 4 << 20, true).unwrap()
+    }
+
+    // Bug 48.
+    #[test]
+    fn few_bytes_wait_for_a_send_thread_that_never_runs_and_the_rest_are_sent() {
+        let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 1, Duration::ZERO));
+        outbox.addresses = [peer.address()].into();
+        outbox.threads.push(thread::spawn(|| ()));
+        let (to, datagram) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1400]));
+        for _ in 0..5 {
+            (0..4000).for_each(|_| outbox.push(to, Datagram::Raw(datagram.clone()), false));
+            outbox.flush();
+        }
+        let waiting: usize = outbox.lanes[0].chunks.try_iter().map(|it| bytes_of(&it.0)).sum();
+        assert!(waiting <= 7_000_000, "{waiting} bytes wait");
+        assert_eq!(outbox.stats().bytes_sent as usize + waiting, 20_000 * 1400);
     }
 
     /// Sends `each` datagrams to every one of `count` peers in one turn, and checks what they get.

@@ -95,6 +95,10 @@ impl WriteQueue {
         self.failed_at.is_some()
     }
 
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
     /// Whether only a write can end the disk fault, and none seems to be coming. That happens in a halt.
     pub(crate) fn needs_trial(&self, now: Time) -> bool {
         !self.has_written_since && self.failed_at.is_some_and(|at| now > at + IDLE_AFTER_FAILURE)

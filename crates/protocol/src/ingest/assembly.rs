@@ -22,7 +22,7 @@ use crate::io::outputs::Outputs;
 use crate::io::storage::{BlockInfo, Write};
 use crate::policy::PROMISED_WITHIN;
 use crate::time::{Time, ms};
-use crate::wire::packet::{Route, UnhashedBarePacket};
+use crate::wire::packet::{MAX_DATAGRAM_BYTES, Route, UnhashedBarePacket};
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
@@ -565,12 +565,20 @@ impl Assembly {
         let (now, schedule) = (env.now, env.schedule());
         let has_waves =
             |slot| schedule.live(slot).contains(&now) && now < schedule.end(slot) + PROMISED_WITHIN;
-        let mut left_behind =
-            Vec::from_iter(self.slots.iter_mut().filter(|(slot, _)| !has_waves(**slot)));
-        left_behind.sort_by_key(|(_, state)| Reverse(state.touched));
         let block_shreds = env.cluster.largest_block_bytes().div_ceil(PAYLOAD_BYTES);
-        let mut room = block_shreds.max(FEWEST_LEFTOVER_SHREDS);
-        for (_, state) in left_behind {
+        self.keep_shreds(block_shreds.max(FEWEST_LEFTOVER_SHREDS), |slot| !has_waves(slot));
+    }
+
+    /// The same for all slots, so that the rest take about `room` bytes. The latest to have had a shred is kept.
+    pub(crate) fn shrink_to(&mut self, room: usize) {
+        self.keep_shreds((room / MAX_DATAGRAM_BYTES).max(1), |_| true);
+    }
+
+    /// Among the slots that are `counted`, empties all but the latest to have had shreds, which hold `room` of them.
+    fn keep_shreds(&mut self, mut room: usize, counted: impl Fn(Slot) -> bool) {
+        let mut slots = Vec::from_iter(self.slots.iter_mut().filter(|(slot, _)| counted(**slot)));
+        slots.sort_by_key(|(_, state)| Reverse(state.touched));
+        for (_, state) in slots {
             if room == 0 {
                 state.partial_sets().for_each(|partial| *partial = PartialSet::default());
             }

@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use kestrel_shred::{BlockRef, CodedSet, SecretKey, Slot};
+use kestrel_shred::{BlockRef, CodedSet, PAYLOAD_BYTES, SecretKey, Slot};
 
 use super::Led;
 use super::outlook::Outlook;
@@ -112,6 +112,20 @@ impl Broadcast {
 
     pub(super) fn is_later_wave_behind(&self, now: Time) -> bool {
         self.later_waves.is_behind(now)
+    }
+
+    /// The memory that the block's coded sets take.
+    pub(super) fn held_bytes(&self) -> usize {
+        let shreds = self.first_wave.sets.iter().map(|set| set.coded.header().shape.total());
+        shreds.sum::<usize>() * PAYLOAD_BYTES
+    }
+
+    /// Sends nothing more, and frees the sets, unless the first wave is still under way.
+    pub(super) fn end_other_waves(&mut self) {
+        if !matches!(self.stage, Stage::FirstWave) {
+            (self.stage, self.first_wave.sets) = (Stage::Finished, Vec::new());
+            self.later_waves.drop_queued();
+        }
     }
 
     pub(super) fn note_ack(&mut self, env: &Env, from: ValidatorIndex, ack: Ack) {

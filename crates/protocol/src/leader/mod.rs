@@ -155,6 +155,25 @@ impl Leader {
         waiting.map(|it| it.len).sum()
     }
 
+    /// The memory that this node's own blocks take.
+    pub(crate) fn held_bytes(&self) -> usize {
+        let unsent = self.publications.values().map(Publication::held_bytes);
+        unsent.chain(self.broadcasts.values().map(Broadcast::held_bytes)).sum()
+    }
+
+    /// Ends the other waves of blocks whose first waves are over, the oldest first, until this node's own blocks
+    /// take no more than `room`. Repair serves those who still lack them.
+    pub(crate) fn shrink_to(&mut self, room: usize) {
+        let mut held = self.held_bytes();
+        for broadcast in self.broadcasts.values_mut() {
+            if held > room {
+                held -= broadcast.held_bytes();
+                broadcast.end_other_waves();
+                held += broadcast.held_bytes();
+            }
+        }
+    }
+
     fn open(&mut self, env: &Env, slot: Slot) -> Result<&mut Publication, PublishError> {
         self.send_at = env.now;
         let publication = self.publications.get_mut(&slot).filter(|it| it.feed == Feed::Open);
@@ -172,7 +191,7 @@ impl Leader {
             self.abort(slot);
             return Err(PublishError::TooLarge(limit));
         }
-        publication.append(bytes);
+        publication.append(env, bytes);
         Ok(())
     }
 

@@ -9,9 +9,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
 use kestrel_shred::{
-    BlockRef, CodedSet, Header, SignRequest, UnsignedSet, UnsignedShredder, VerifiedHeader,
+    BlockRef, CodedSet, Header, PAYLOAD_BYTES, SignRequest, UnsignedSet, UnsignedShredder,
+    VerifiedHeader,
 };
 
 use super::outlook::Outlook;
@@ -51,8 +51,9 @@ struct Requested {
 pub(super) struct Publication {
     shredder: UnsignedShredder,
     pub(super) feed: Feed,
-    /// The bytes that are not yet in a set. The limit on block size bounds them, and `requested` too.
-    uncoded: BytesMut,
+    /// The bytes that are not yet coded, in a piece for each set, so that each is freed as it is coded. Only the
+    /// last piece may be short. The limit on block size bounds them, and `requested` too.
+    uncoded: VecDeque<Vec<u8>>,
     /// The sets that the first wave has yet to take, in order.
     requested: VecDeque<Requested>,
     /// Whether the signer has ever left a request of this block unanswered until a later time.
@@ -70,7 +71,7 @@ impl Publication {
         Self {
             shredder,
             feed: Feed::Open,
-            uncoded: BytesMut::new(),
+            uncoded: VecDeque::new(),
             requested: VecDeque::new(),
             is_signer_slow: false,
             len: 0,
@@ -79,14 +80,34 @@ impl Publication {
         }
     }
 
-    pub(super) fn append(&mut self, bytes: &[u8]) {
+    pub(super) fn append(&mut self, env: &Env, mut bytes: &[u8]) {
+        let set_bytes = env.cluster.settings().coding.set_bytes();
         self.len += bytes.len();
-        self.uncoded.extend_from_slice(bytes);
+        while !bytes.is_empty() {
+            if self.uncoded.back().is_none_or(|piece| piece.len() == set_bytes) {
+                self.uncoded.push_back(Vec::with_capacity(set_bytes));
+            }
+            let piece = self.uncoded.back_mut().expect("there is one with room");
+            let fitting;
+            (fitting, bytes) = bytes.split_at(bytes.len().min(set_bytes - piece.len()));
+            piece.extend_from_slice(fitting);
+        }
+    }
+
+    fn uncoded_bytes(&self) -> usize {
+        let Some(last) = self.uncoded.back() else { return 0 };
+        (self.uncoded.len() - 1) * self.uncoded[0].len() + last.len()
+    }
+
+    /// The memory that the bytes and the sets take which the first wave has not been given.
+    pub(super) fn held_bytes(&self) -> usize {
+        let shreds: usize = self.requested.iter().map(|it| it.set.header().shape.total()).sum();
+        self.uncoded_bytes() + shreds * PAYLOAD_BYTES
     }
 
     /// Whether the signer may have been asked to sign any of the block.
     pub(super) fn may_have_signed(&self) -> bool {
-        self.len > self.uncoded.len() || !matches!(self.feed, Feed::Open | Feed::Closed)
+        self.len > self.uncoded_bytes() || !matches!(self.feed, Feed::Open | Feed::Closed)
     }
 
     /// Whether a request is still unanswered.
@@ -121,7 +142,7 @@ impl Publication {
 
     /// How many sets the first wave has yet to take, of those for which there are the bytes.
     pub(super) fn waiting_sets(&self, env: &Env) -> usize {
-        self.requested.len() + self.uncoded.len() / env.cluster.settings().coding.set_bytes()
+        self.requested.len() + self.uncoded_bytes() / env.cluster.settings().coding.set_bytes()
     }
 
     /// Codes the next few sets and asks for their signatures, if they are due. Returns when to go on.
@@ -140,7 +161,7 @@ impl Publication {
 
     /// How many sets the next batch has.
     fn codable_sets(&self, env: &Env) -> usize {
-        let full = self.uncoded.len() / env.cluster.settings().coding.set_bytes();
+        let full = self.uncoded_bytes() / env.cluster.settings().coding.set_bytes();
         match self.feed {
             Feed::Open => batch_of(env, full, false),
             Feed::Closed => batch_of(env, full + 1, true),
@@ -149,11 +170,9 @@ impl Publication {
     }
 
     fn request_one(&mut self, env: &Env, out: &mut Outputs) {
-        let len = self.uncoded.len().min(env.cluster.settings().coding.set_bytes());
-        let set = self.shredder.next_set(&self.uncoded[..len]);
-        self.uncoded.advance(len);
+        let set = self.shredder.next_set(&self.uncoded.pop_front().unwrap_or_default());
         if set.header().last {
-            (self.feed, self.uncoded) = (Feed::Requested, BytesMut::new());
+            self.feed = Feed::Requested;
         }
         out.request_signature(SignRequest { cluster: env.cluster.id(), header: *set.header() });
         self.requested.push_back(Requested { set, asked_at: env.now, signed: None });

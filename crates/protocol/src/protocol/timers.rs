@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, PAYLOAD_BYTES, Slot};
 use strum::VariantArray;
 
 use crate::io::action::Event;
@@ -12,11 +12,14 @@ use crate::protocol::Protocol;
 use crate::repair::walk::Holdings;
 use crate::schedule::openings::nearby;
 use crate::time::{Time, ms};
+use crate::wire::packet::MAX_DATAGRAM_BYTES;
 
 /// How often old state is dropped, and failed writes are tried again.
 const SWEEP_PERIOD: Duration = ms(500);
 /// A node that is run late makes up for at most this much of its link's time at once.
 const MOST_LATENESS: Duration = ms(25);
+/// A node that is run later than that keeps this many bytes of blocks in flight, or nine largest blocks if that is more.
+const STARVED_BYTES: usize = 72_000_000;
 
 /// The timers, in the order in which one tick runs them.
 #[derive(Clone, Copy, VariantArray)]
@@ -46,6 +49,9 @@ impl Protocol {
         if now - self.env.ticked_at > SWEEP_PERIOD * 3 / 2 {
             self.env.awake_since = now;
         }
+        if now - self.next_deadline() > MOST_LATENESS {
+            self.limit_memory();
+        }
         self.env.lateness =
             (now - self.leader.wake_at().min(self.relay.wake_at())).min(MOST_LATENESS);
         for &timer in Timer::VARIANTS {
@@ -55,6 +61,18 @@ impl Protocol {
         }
         self.env.lateness = Duration::ZERO;
         self.env.ticked_at = now;
+    }
+
+    /// A node that is short of processor time is slow to send its own blocks, to collect the others and to write
+    /// both, all at once. Each has a bound, but those add up to too much. So it lets go of what repair can make up
+    /// for: the shreds of unfinished sets, and then the later waves of its own blocks (O1).
+    fn limit_memory(&mut self) {
+        let largest = self.env.cluster.largest_block_bytes();
+        let room = STARVED_BYTES.max(9 * largest).saturating_sub(self.write_queue.queued_bytes());
+        self.leader.shrink_to(room);
+        // The last slot that is kept may have nearly all its shreds.
+        let taken = self.leader.held_bytes() + largest / PAYLOAD_BYTES * MAX_DATAGRAM_BYTES;
+        self.ingest.assembly.shrink_to(room.saturating_sub(taken));
     }
 
     /// When [`tick`](Self::tick) is next needed.

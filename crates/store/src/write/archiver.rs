@@ -273,8 +273,10 @@ impl Archiver {
         let name = archived::object_name(cluster, block);
         let stored = || visit.get(&name, 0..u64::from(info.len) + archived::MAX_OVERHEAD_BYTES);
         let is_sound = |object: &Bytes| archived::is_sound(cluster, block, object);
+        // A temporary of the condition would live until the end of the block, beside the local copy.
+        let stored_hash = || stored().map(|object| object.as_deref().map(hash));
         if self.reader.block_sets(block).is_ok()
-            && let found = stored()?.as_deref().map(hash)
+            && let found = stored_hash()?
             && let Ok(object) = self.local_object(block)
         {
             let local = Some(hash(&object));
@@ -285,7 +287,7 @@ impl Archiver {
             if is_sound(&object) {
                 visit.put(&name, object)?;
                 self.uploads.fetch_add(1, Ordering::Relaxed);
-                if stored()?.as_deref().map(hash) == local {
+                if stored_hash()? == local {
                     return Ok(());
                 }
                 let cause = format!("block {block} came back changed, or not at all");

@@ -59,6 +59,10 @@ impl LaterWaves {
         self.current = None;
     }
 
+    pub(in crate::leader) fn drop_queued(&mut self) {
+        self.current = None;
+    }
+
     /// Whether shreds are still queued that should have left by now.
     pub(in crate::leader) fn is_behind(&self, now: Time) -> bool {
         now > self.sent_by && self.current.as_ref().is_some_and(|it| !it.wave.is_sent())
