@@ -19,9 +19,7 @@ fn assert_on_time(file: &str, further: u64) {
     }
 }
 
-// Bug 65.
 #[test]
-#[should_panic(expected = "a block was late")]
 fn a_leader_whose_clock_is_slow_causes_no_repair() {
     assert_on_time(include_str!("slow-clock-leader.toml"), 100);
 }
