@@ -58,5 +58,7 @@ By reading, the review found no way to aim more than the `Hello`s at a third par
 What is left: an upstream that is not pinned and has several addresses can take all the turns from another that is not pinned, as in bug 55. A stranger's flood can
 use up a node's budget for greetings, or take the turns of other source addresses, and so delay a node that can get its block in no other way.
 
+The fixes of bugs 55 to 57, 98 and 99 have since replaced the standings and the turns.
+
 A second review read the claims and the visitors, and found nothing. The test of peers that feed nobody had come to count greetings, since a visitor is no longer a
 follower. It looked 10 s later than before, and now ends when it used to. The audit's dishonest validator passes over only a `Hello` that is exactly right, from a key that it knows.

@@ -115,7 +115,7 @@ def test_a_feed_goes_only_to_whom_the_policy_allows_and_only_while_it_echoes(mak
     assert not unwanted.heard
     wait_for(lambda: impostor.heard, "the impostor to be greeted")
     heard = impostor.heard[:]
-    assert {(datagram[1], len(datagram)) for datagram in heard} == {(wire.GREETING, 59)}
+    assert {(datagram[1], len(datagram)) for datagram in heard} == {(wire.GREETING, 139)}
     assert len(heard) <= impostor.hellos
 
 

@@ -59,12 +59,19 @@ def test_datagrams_match(sets):
 
 
 def test_a_greeting_matches():
-    link, cookie = wire.GuestLink(RULES.id, LEADER, RULES.members[11].key), wire.u64(COOKIE)
-    assert VECTORS["greeting_of_validator_11_by_the_leader"] == {
+    link, serial = wire.GuestLink(RULES.id, LEADER, RULES.members[11].key, 4), 0x3132333435363738
+    hello, nothing = link.hello(serial, CHALLENGE), wire.message(wire.NOTHING, serial)
+    cookie = wire.greeting(wire.COOKIE, link.peer, hello[35:59], wire.u64(COOKIE))
+    vector = dict(VECTORS["greeting_of_validator_11_by_the_leader"])
+    from_upstream = bytes.fromhex(vector.pop("nothing_from_the_upstream"))
+    assert link.open(from_upstream) == (wire.MESSAGE, nothing)
+    assert wire.is_hello(RULES.id, link.own, hello)
+    assert vector == {
         "pair_key": link.pair_key.hex(),
-        "hello": wire.greeting(wire.HELLO, link.own, CHALLENGE).hex(),
-        "cookie": wire.greeting(wire.COOKIE, link.peer, CHALLENGE, cookie).hex(),
+        "hello": hello.hex(),
+        "cookie": cookie.hex(),
         "join": link.join(cookie).hex(),
+        "nothing_from_the_follower": link.seal(wire.MESSAGE, nothing).hex(),
     }
 
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Ack, Authenticator, Bitmap, Body, Compute, Follow, Message, Nonce, Packet, Position, Probe,
-    RelayMapId, Report, Request, Route, ShredBitmap, Time, ValidatorIndex,
+    Ack, Bitmap, Body, Compute, Follow, Message, Nonce, Packet, PathKeys, Position, Probe,
+    RelayMapId, Report, Request, Route, ShredBitmap, Time, UPSTREAM_PATHS,
 };
 use kestrel_scenario::rng::Rng;
 use kestrel_scenario::scenario::FaultKind;
@@ -17,8 +17,8 @@ use crate::outbox::Outbox;
 pub(crate) struct Leech {
     script: Arc<Script>,
     node: usize,
-    /// Has a key for each upstream, in the order in which the follower names them.
-    authenticator: Authenticator,
+    /// For each upstream, in the order in which the follower names them.
+    keys: Vec<PathKeys>,
     span: Span,
     pps: u32,
     /// What the follower's clock shows at genesis.
@@ -39,12 +39,15 @@ impl Leech {
     ) -> Option<Self> {
         let FaultKind::Leech { pps } = fault.kind else { return None };
         let (own, upstreams) = (script.test_key(node), script.world.nodes[node].upstreams.iter());
-        let shared =
-            |&it| compute.guest_pair_key(script.cluster, &own, &script.test_key(it).public());
+        let keys = upstreams.enumerate().map(|(number, &upstream)| {
+            let upstream = script.test_key(upstream).public();
+            let shared = compute.guest_pair_key(script.cluster, &own, &upstream);
+            PathKeys::new(&shared, &own.public(), &upstream, (number * UPSTREAM_PATHS) as u64)
+        });
         Some(Self {
             script: script.clone(),
             node,
-            authenticator: Authenticator::with_keys(&own.public(), upstreams.map(shared).collect()),
+            keys: keys.collect(),
             span: fault.span,
             pps,
             genesis,
@@ -66,7 +69,7 @@ impl Leech {
                 if let Ok(Message::Follow(nonce, follow)) = Message::parse(bytes) {
                     let follow = Follow { delivery_percent: 0, ..follow };
                     let body = Message::Follow(nonce, follow).encode();
-                    return self.authenticator.seal(ValidatorIndex(upstream as u32), body);
+                    return self.keys[upstream].seal(body);
                 }
             }
             _ => {}
@@ -86,9 +89,7 @@ impl Leech {
         for number in count(self.sent_until)..count(now.min(self.span.until)) {
             let nonce = Nonce(self.genesis.0.saturating_add_signed(now * 1000 + number % 1000));
             let upstream = rng.usize(..self.upstreams().len());
-            let packet = self
-                .authenticator
-                .seal(ValidatorIndex(upstream as u32), self.body(now, nonce, rng));
+            let packet = self.keys[upstream].seal(self.body(now, nonce, rng));
             out.send(self.upstreams()[upstream], packet);
         }
         self.sent_until = now;

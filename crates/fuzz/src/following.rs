@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
-    Authenticator, Body, Counters, FeedPlace, FeedPolicy, Follow, Greeting, GreetingStep, Identity,
-    MAX_DEPTH, Message, Nonce, Offer, PairKey, Protocol, Recovered, Route, Time, Uncached,
-    ValidatorIndex, guest_pair_key, join_tag,
+    Body, Counters, FeedPlace, FeedPolicy, Follow, Greeting, GreetingStep, Identity, MAX_DEPTH,
+    Message, Nonce, Offer, PairKey, PathKeys, Protocol, Recovered, Route, Time, UPSTREAM_PATHS,
+    Uncached, guest_pair_key,
 };
 use kestrel_shred::SecretKey;
 
@@ -69,8 +69,8 @@ enum Step {
 /// What the node has last sent to one address.
 #[derive(Clone, Copy, Default)]
 struct Heard {
-    hello: u64,
-    cookie: u64,
+    hello: Option<Greeting>,
+    cookie: Option<Greeting>,
     challenge: u64,
     follow: Nonce,
 }
@@ -80,13 +80,19 @@ struct Rig {
     node: Protocol,
     heard: [Heard; PEERS],
     /// Each peer's latest cookie.
-    cookies: [u64; PEERS],
+    cookies: [Option<Greeting>; PEERS],
+    /// The path on which each peer last answered a `Hello`, or is named.
+    paths: [u64; PEERS],
     /// The upstreams' addresses, and those that have been sent a cookie.
     proven: BTreeSet<SocketAddr>,
 }
 
 fn address(peer: usize) -> SocketAddr {
     ([127, 0, 0, 2], (peer % PEERS) as u16).into()
+}
+
+fn as_follower(peer: usize) -> PathKeys {
+    PathKeys::new(&KEYS[peer].1, &KEYS[peer].0.public(), &OWN.public(), 0)
 }
 
 /// Plays the steps that `input` encodes.
@@ -120,28 +126,36 @@ impl Rig {
             node.locate_upstream(now, number, vec![address(peer)]);
         }
         let (heard, cookies) = Default::default();
-        let mut rig =
-            Self { now, node, heard, cookies, proven: (0..UPSTREAMS).map(address).collect() };
+        let paths = std::array::from_fn(|peer| (peer * UPSTREAM_PATHS) as u64);
+        let mut rig = Self {
+            now,
+            node,
+            heard,
+            cookies,
+            paths,
+            proven: (0..UPSTREAMS).map(address).collect(),
+        };
         rig.run_until(now);
         rig
     }
 
     fn play(&mut self, peer: usize, step: Step) {
         let (key, heard) = (KEYS[peer].0.public(), self.heard[peer]);
-        let hello = Greeting { step: GreetingStep::Hello, key, challenge: 0, cookie: 0, tag: 0 };
         match step {
             Step::Hello { from } => {
-                self.greet(from, hello);
+                self.greet(from, Greeting::hello(cast::ID, &KEYS[peer].0, 0, self.now.0, 0));
                 self.cookies[peer] = self.heard[usize::from(from) % PEERS].cookie;
             }
             Step::Join { from } => {
-                let cookie = self.cookies[peer];
-                let tag = join_tag(&KEYS[peer].1, &key, cookie);
-                self.greet(from, Greeting { step: GreetingStep::Join, cookie, tag, ..hello });
+                if let Some(cookie) = self.cookies[peer] {
+                    self.greet(from, as_follower(peer).join(key, &cookie));
+                }
             }
             Step::Cookie { at } => {
-                let challenge = self.heard[usize::from(at) % PEERS].hello;
-                self.greet(at, Greeting { step: GreetingStep::Cookie, challenge, ..hello });
+                if let Some(hello) = self.heard[usize::from(at) % PEERS].hello {
+                    self.paths[peer] = hello.path;
+                    self.greet(at, hello.answer(key, 0));
+                }
             }
             Step::Follow { wants_feed, delivery_percent, echoes } => {
                 let echo = if echoes { heard.challenge } else { 0 };
@@ -174,11 +188,14 @@ impl Rig {
         self.drain();
     }
 
+    /// Sends `body` both as the node's follower and as its upstream.
     fn send(&mut self, peer: usize, body: Body) {
         let (key, shared) = &KEYS[peer];
-        let authenticator = Authenticator::with_keys(&key.public(), Arc::new([shared.clone()]));
-        self.node.receive(self.now, authenticator.seal(ValidatorIndex(0), body));
-        self.drain();
+        let as_upstream = PathKeys::new(shared, &OWN.public(), &key.public(), self.paths[peer]);
+        for keys in [as_follower(peer), as_upstream.reversed()] {
+            self.node.receive(self.now, keys.seal(body.clone()));
+            self.drain();
+        }
     }
 
     fn run_until(&mut self, end: Time) {
@@ -199,8 +216,8 @@ impl Rig {
         while let Some((to, greeting)) = self.node.poll_greeting() {
             let heard = &mut self.heard[usize::from(to.port())];
             match greeting.step {
-                GreetingStep::Hello => heard.hello = greeting.challenge,
-                GreetingStep::Cookie => heard.cookie = greeting.cookie,
+                GreetingStep::Hello => heard.hello = Some(greeting),
+                GreetingStep::Cookie => heard.cookie = Some(greeting),
                 GreetingStep::Join => {}
             }
             self.proven.insert(to);

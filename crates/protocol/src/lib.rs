@@ -58,15 +58,16 @@ mod tree;
 mod wire;
 
 pub use chain::write_queue::{BLOCK_OVERHEAD_BYTES, DiskRoom};
-pub use cluster::auth::{Authenticator, NodeKeys, join_tag};
+pub use cluster::auth::{Authenticator, NodeKeys, PathKeys};
 pub use cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
 };
-pub use cluster::guests::guest_pair_key;
+pub use cluster::guests::{Precedence, guest_pair_key};
 pub use cluster::settings::{BadSettings, Settings};
 pub use cluster::{
     BadCluster, Cluster, KEPT_EPOCHS, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile,
 };
+pub use follow::upstreams::UPSTREAM_PATHS;
 pub use follow::{FeedPolicy, FeedStatus};
 pub use io::action::{Action, Event, Transmit};
 pub use io::compute::{Compute, Uncached};

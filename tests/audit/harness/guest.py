@@ -53,7 +53,7 @@ class Guest:
             if time.monotonic() >= due:
                 due = time.monotonic() + 0.1
                 self.hellos += 1
-                self._send(wire.greeting(wire.HELLO, self.public, challenge=os.urandom(8)))
+                self._send(self._link.hello(time.time_ns(), os.urandom(8)))
                 nonce = time.time_ns() + self._ahead
                 follow = wire.message(wire.FOLLOW, nonce, self._echo + bytes([1, 100]))
                 self._send(self._link.seal(wire.MESSAGE, follow), outlet)
@@ -65,7 +65,7 @@ class Guest:
     def _read(self, datagram, outlet):
         self.heard.append(datagram)
         if datagram[1] == wire.GREETING:
-            return self._send(self._link.join(datagram[43:51]), outlet)
+            return self._send(self._link.join(datagram), outlet)
         kind, body = self._link.open(datagram)
         if kind == wire.FEED:
             self.fed_slots.add(body.header.slot)

@@ -87,8 +87,7 @@ class Rogue:
 
     def _is_hello(self, datagram):
         """A node that gets a block from nobody greets the addresses in its epochs (T5)."""
-        hellos = (wire.greeting(wire.HELLO, link.peer, datagram[35:43]) for link in self.links)
-        return len(datagram) == 59 and datagram in hellos
+        return any(wire.is_hello(self.cluster.rules.id, link.peer, datagram) for link in self.links)
 
     def _read(self, message, word, rest):
         if message == wire.RELAY_MAP:

@@ -4,6 +4,8 @@ import struct
 from collections import namedtuple
 
 from nacl import bindings
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
 
 from spec.cluster import kdf
 from spec.shreds import BareShred, Malformed, Shred
@@ -14,6 +16,7 @@ TREE, BARE, ANCESTOR = 0x00, 0x30, 0x40
 MESSAGE, ANSWER, HALF_PROOF = 0x20, 0x21, 0x22
 FEED, GREETING = 0x23, 0x24
 HELLO, COOKIE, JOIN = 1, 2, 3
+HELLO_LABEL = b"kestrel v4 hello"
 # The kind of the first later wave. As under any map, a node uses such a shred from any member (R1).
 LATER_WAVE = TREE + 2
 WHOLE_IN_TREES, BARE_IN_TREES = range(TREE, TREE + 31), range(BARE, BARE + 2)
@@ -53,16 +56,18 @@ class Link:
             bindings.crypto_sign_ed25519_pk_to_curve25519(peer),
         )
         material = cluster + b"".join(sorted(names or (self.own, peer))) + secret
-        self.pair_key = kdf(self.CONTEXT, material)[:16]
+        self.pair_key = self._key = kdf(self.CONTEXT, material)[:16]
+        self._own_sender, self._peer_sender = self.own[:8], peer[:8]
 
     def _tag(self, sender, kind, body):
         covered = body if kind == MESSAGE else body.digest
-        text = sender[:8] + covered + bytes([VERSION, kind])
-        return bindings.crypto_shorthash_siphash24(text, self.pair_key)
+        text = sender + covered + bytes([VERSION, kind])
+        return bindings.crypto_shorthash_siphash24(text, self._key)
 
     def seal(self, kind, body):
         """The datagram that carries `body`: a Shred, a BareShred, or the bytes of a message."""
-        return bytes([VERSION, kind]) + self.own[:8] + self._tag(self.own, kind, body) + bytes(body)
+        sender = self._own_sender
+        return bytes([VERSION, kind]) + sender + self._tag(sender, kind, body) + bytes(body)
 
     def open(self, datagram):
         """The kind and body of a datagram from the peer."""
@@ -75,24 +80,52 @@ class Link:
             body = BareShred.parse(body)
         elif kind != MESSAGE:
             raise Malformed(f"a datagram of unknown kind {kind}")
-        if datagram[2:18] != self.peer[:8] + self._tag(self.peer, kind, body):
+        if datagram[2:18] != self._peer_sender + self._tag(self._peer_sender, kind, body):
             raise Malformed("a datagram with the wrong tag")
         return kind, body
 
 
 class GuestLink(Link):
-    """A follower's end of its link with an upstream, or the upstream's."""
+    """A follower's end of one path to an upstream."""
 
     CONTEXT = "kestrel turbine v4 guest pair key"
 
-    def join(self, cookie):
-        text = self.own[:8] + cookie + bytes([VERSION, GREETING])
-        tag = bindings.crypto_shorthash_siphash24(text, self.pair_key)
-        return greeting(JOIN, self.own, cookie=cookie, tag=tag)
+    def __init__(self, cluster, key, peer, path=0):
+        super().__init__(cluster, key, peer)
+        self._cluster, self._signer, self._path = cluster, key, u64(path)
+        material = self.own + peer + self._path + self.pair_key
+        self._key = kdf("kestrel turbine v4 path key", material)[:16]
+        senders = kdf("kestrel turbine v4 path senders", material)
+        self._own_sender, self._peer_sender = senders[:8], senders[8:16]
+
+    def hello(self, serial, challenge):
+        words = self._path + u64(serial) + challenge
+        signature = self._signer.sign(HELLO_LABEL + self._cluster + words).signature
+        return greeting(HELLO, self.own, words, signature=signature)
+
+    def join(self, answer):
+        """The `Join` that returns the datagram of a `Cookie`."""
+        words, cookie = answer[35:59], answer[59:67]
+        text = self._own_sender + words[8:] + cookie + bytes([VERSION, GREETING])
+        tag = bindings.crypto_shorthash_siphash24(text, self._key)
+        return greeting(JOIN, self.own, words, cookie, tag)
 
 
-def greeting(step, key, challenge=bytes(8), cookie=bytes(8), tag=bytes(8)):
-    return bytes([VERSION, GREETING, step]) + key + challenge + cookie + tag
+def greeting(step, key, words, cookie=bytes(8), tag=bytes(8), signature=bytes(64)):
+    """`words` are the path, the serial and the challenge."""
+    return bytes([VERSION, GREETING, step]) + key + words + cookie + tag + signature
+
+
+def is_hello(cluster, key, datagram):
+    """Whether `datagram` is exactly a `Hello` that `key` has signed."""
+    words, signature = datagram[35:59], datagram[75:]
+    if len(signature) != 64 or datagram != greeting(HELLO, key, words, signature=signature):
+        return False
+    try:
+        VerifyKey(key).verify(HELLO_LABEL + cluster + words, signature)
+    except BadSignatureError:
+        return False
+    return True
 
 
 def u64(*numbers):

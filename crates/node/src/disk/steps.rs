@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::{Compute, Query, Write};
+use kestrel_protocol::{Compute, Precedence, Query, Write};
 use kestrel_store::{Reader, Scrubber, Store};
 
 use crate::disk::reporter::{DiskResult, Reporter};
@@ -19,6 +19,15 @@ pub(crate) const SCRUB_PAUSE: Duration = Duration::from_secs(2);
 /// The most queries of peers that may wait for the archive. A peer may have twice as many open, so
 /// a slow archive never keeps a peer from being served recent blocks.
 pub(crate) const MAX_ARCHIVE_QUERIES: usize = 32;
+
+/// A query is queued for the archive only while fewer than this many wait, so the last places are the members' (F7).
+fn archive_places(precedence: Precedence) -> usize {
+    match precedence {
+        Precedence::Member => MAX_ARCHIVE_QUERIES,
+        Precedence::Greeted | Precedence::Listed => MAX_ARCHIVE_QUERIES / 4,
+        Precedence::Validator | Precedence::Stranger => MAX_ARCHIVE_QUERIES / 8,
+    }
+}
 
 /// Applies `first` and the writes that are queued behind it. Returns whether they were all from the
 /// middle of a block, so that more will come.
@@ -49,8 +58,9 @@ pub(crate) fn serve(
     archive_queries: &Sender<Query>,
     reporter: &Reporter,
 ) {
-    if query.block_slot().is_some_and(|slot| reader.may_be_archived(slot)) {
-        // If too many queries wait for the archive, the local disk answers: it has nothing.
+    // If too many queries wait for the archive, the local disk answers: it has nothing.
+    let has_room = archive_queries.len() < archive_places(query.precedence());
+    if has_room && query.block_slot().is_some_and(|slot| reader.may_be_archived(slot)) {
         let Err(refused) = archive_queries.try_send(query) else { return };
         query = refused.into_inner();
     }

@@ -4,6 +4,7 @@
 //! therefore authentic, and every handler must be safe against seeing a packet again.
 
 use std::hash::Hasher;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use kestrel_shred::{PublicKey, Secret, SecretKey};
@@ -12,8 +13,9 @@ use siphasher::sip::SipHasher24;
 
 use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::cluster::guests::Guests;
+use crate::cluster::guests::{Guests, Precedence};
 use crate::time::Time;
+use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey, WIRE_VERSION};
 
 /// A packet names its sender by a prefix of its transport key. If several members share that, this
@@ -109,9 +111,10 @@ impl Authenticator {
     /// # Panics
     /// If `to` is neither a member nor a guest.
     pub fn seal(&self, to: ValidatorIndex, body: Body) -> Packet {
-        let guest = to.is_guest().then(|| self.guests.get(to).expect("it is a guest"));
-        let key = guest.as_ref().map_or_else(|| &self.keys[to.get()], |guest| &guest.pair_key);
-        Packet { sender: self.prefix, tag: tag(key, self.prefix, &body), body }
+        if to.is_guest() {
+            return self.guests.get(to).expect("it is a guest").path_keys.seal(body);
+        }
+        Packet { sender: self.prefix, tag: tag(&self.keys[to.get()], self.prefix, &body), body }
     }
 
     /// The member of `cluster`, or else the guest, that sealed `packet` for this node; `None` if the
@@ -124,9 +127,31 @@ impl Authenticator {
             namesakes => self.find_sealer(namesakes, packet),
         };
         from.filter(|&from| cluster.hears(from, now)).or_else(|| {
-            self.guests
-                .find(packet.sender, |key| packet.tag == tag(key, packet.sender, &packet.body))
+            let (index, guest) = self.guests.find(packet.sender)?;
+            (packet.tag == tag(&guest.path_keys.key, packet.sender, &packet.body)).then_some(index)
         })
+    }
+
+    /// The precedence of a sender that [`Self::open`] has named.
+    pub fn precedence(&self, sender: ValidatorIndex) -> Precedence {
+        self.guests.precedence(sender)
+    }
+
+    /// The precedence of a greeting, as far as that can be told without any cryptography.
+    pub fn precedence_of_greeting(
+        &self,
+        cluster: &Cluster,
+        now: Time,
+        source: SocketAddr,
+        greeting: &Greeting,
+    ) -> Precedence {
+        if greeting.step == GreetingStep::Cookie && self.guests.awaits_cookie(greeting.challenge) {
+            Precedence::Greeted
+        } else if cluster.lists_at(&greeting.key, source, now) {
+            Precedence::Validator
+        } else {
+            Precedence::Stranger
+        }
     }
 
     fn is_sealed_by(&self, from: ValidatorIndex, packet: &Packet) -> bool {
@@ -157,9 +182,41 @@ fn tag(key: &PairKey, sender: KeyPrefix, body: &Body) -> u64 {
     mac(key, sender, body.covered(), body.kind())
 }
 
-/// The MAC with which the holder of `sender` returns an upstream's `cookie`.
-pub fn join_tag(key: &PairKey, sender: &PublicKey, cookie: u64) -> u64 {
-    mac(key, sender.into(), &cookie.to_le_bytes(), GREETING)
+/// One end's keys for one path between a follower and an upstream (F1).
+#[derive(Clone)]
+pub struct PathKeys {
+    key: PairKey,
+    /// What each end's packets name as their sender. A key's prefix would not tell its paths apart.
+    own: KeyPrefix,
+    pub(crate) peer: KeyPrefix,
+}
+
+impl PathKeys {
+    /// The follower's end. `pair_key` is the [`guest_pair_key`](crate::guest_pair_key) of the two.
+    pub fn new(pair_key: &PairKey, follower: &PublicKey, upstream: &PublicKey, path: u64) -> Self {
+        let material = [&follower.0[..], &upstream.0, &path.to_le_bytes(), pair_key.expose()];
+        let senders = Secret::<16>::derive("kestrel turbine v4 path senders", &material);
+        let [own, peer] =
+            [0, 1].map(|end| KeyPrefix(u64::from_le_bytes(senders.expose().as_chunks().0[end])));
+        Self { key: Secret::derive("kestrel turbine v4 path key", &material), own, peer }
+    }
+
+    /// The keys of the other end.
+    pub fn reversed(self) -> Self {
+        Self { key: self.key, own: self.peer, peer: self.own }
+    }
+
+    /// The packet that carries `body` to the other end.
+    pub fn seal(&self, body: Body) -> Packet {
+        Packet { sender: self.own, tag: tag(&self.key, self.own, &body), body }
+    }
+
+    /// The `Join` with which this end, the holder of `key`, returns a `Cookie`.
+    pub fn join(&self, key: PublicKey, cookie: &Greeting) -> Greeting {
+        let words = [cookie.serial, cookie.challenge, cookie.cookie].map(u64::to_le_bytes);
+        let tag = mac(&self.key, self.own, words.as_flattened(), GREETING);
+        Greeting { step: GreetingStep::Join, key, tag, signature: [0; 64], ..*cookie }
+    }
 }
 
 fn mac(key: &PairKey, sender: KeyPrefix, covered: &[u8], kind: u8) -> u64 {

@@ -7,14 +7,19 @@
 //!
 //! A member may be a guest as well, as an upstream usually is. It is then two peers, with two pair keys and
 //! two addresses, so a greeting changes nothing about the member.
+//!
+//! In the same way a key is as many guests as there are *paths* to it: one for each address that this node has
+//! greeted, and one for each path by which the key has greeted this node. So a host that passes a greeting on, or
+//! claims another's key, adds a guest that is of no use, and changes nothing about any other.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::{Arc, RwLock};
 
 use kestrel_shred::{ClusterId, PublicKey, Secret, SecretKey};
 use rustc_hash::FxHashMap;
 
+use crate::cluster::auth::PathKeys;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::wire::packet::{KeyPrefix, PairKey};
 
@@ -38,58 +43,78 @@ pub fn guest_pair_key(cluster: ClusterId, own: &SecretKey, peer: &PublicKey) -> 
     Secret::derive("kestrel turbine v4 guest pair key", &material)
 }
 
-#[derive(Clone)]
+/// Who yields to whom when a node cannot do all that its peers ask; the first to yield comes first (F7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Precedence {
+    /// A follower in one of the places that are open to anyone.
+    Stranger,
+    /// A validator that has greeted this node.
+    Validator,
+    /// A follower whose key the policy lists.
+    Listed,
+    /// An upstream or a stand-in, which this node has greeted.
+    Greeted,
+    /// No guest.
+    Member,
+}
+
 pub(crate) struct Guest {
-    pub(crate) index: ValidatorIndex,
     pub(crate) key: PublicKey,
+    /// What all the paths to `key` derive their keys from.
     pub(crate) pair_key: PairKey,
+    pub(crate) path: u64,
+    pub(crate) path_keys: PathKeys,
     pub(crate) address: SocketAddr,
+    /// That of the latest greeting on this path.
+    pub(crate) serial: u64,
+    pub(crate) precedence: Precedence,
 }
 
 /// Clones share the table, so that the threads which filter a flood see guests come and go. The
-/// operator's list of upstreams and feed policy bound its size.
+/// operator's list of upstreams and feed policy bound its size, together with the limit on a key's paths.
 #[derive(Clone, Default)]
 pub(crate) struct Guests(Arc<RwLock<Table>>);
 
 #[derive(Default)]
 struct Table {
-    guests: FxHashMap<ValidatorIndex, Guest>,
-    by_key: BTreeMap<PublicKey, ValidatorIndex>,
+    guests: FxHashMap<ValidatorIndex, Arc<Guest>>,
+    by_key: BTreeSet<(PublicKey, ValidatorIndex)>,
+    by_sender: FxHashMap<KeyPrefix, ValidatorIndex>,
     admissions: u32,
+    /// The challenges of this node's `Hello`s that may still be answered.
+    challenges: BTreeSet<u64>,
 }
 
 impl Guests {
-    pub(crate) fn get(&self, index: ValidatorIndex) -> Option<Guest> {
+    pub(crate) fn get(&self, index: ValidatorIndex) -> Option<Arc<Guest>> {
         self.0.read().expect(UNPOISONED).guests.get(&index).cloned()
     }
 
-    pub(crate) fn with_key(&self, key: &PublicKey) -> Option<Guest> {
+    /// The guests that have `key`.
+    pub(crate) fn with_key(&self, key: PublicKey) -> Vec<Arc<Guest>> {
         let table = self.0.read().expect(UNPOISONED);
-        table.by_key.get(key).map(|index| table.guests[index].clone())
+        let range = (key, ValidatorIndex(0))..=(key, ValidatorIndex(u32::MAX));
+        table.by_key.range(range).map(|(_, index)| table.guests[index].clone()).collect()
     }
 
-    /// The guest whose key starts with `prefix`, and whose pair key `fits`. Several may have one prefix,
-    /// since an upstream that is not pinned can claim any key.
-    pub(crate) fn find(
-        &self,
-        prefix: KeyPrefix,
-        fits: impl Fn(&PairKey) -> bool,
-    ) -> Option<ValidatorIndex> {
-        let (table, mut least) = (self.0.read().expect(UNPOISONED), PublicKey([0; 32]));
-        least.0[..8].copy_from_slice(&prefix.0.to_le_bytes());
-        let namesakes = table.by_key.range(least..).take_while(|&(key, _)| prefix == key.into());
-        namesakes.map(|(_, &index)| index).find(|index| fits(&table.guests[index].pair_key))
+    /// The guest whose packets name `sender`.
+    pub(crate) fn find(&self, sender: KeyPrefix) -> Option<(ValidatorIndex, Arc<Guest>)> {
+        let table = self.0.read().expect(UNPOISONED);
+        table.by_sender.get(&sender).map(|index| (*index, table.guests[index].clone()))
     }
 
-    /// Adds a guest, or moves a known one to `address`.
-    pub(crate) fn admit(
-        &self,
-        key: PublicKey,
-        pair_key: PairKey,
-        address: SocketAddr,
-    ) -> ValidatorIndex {
-        let Table { guests, by_key, admissions } = &mut *self.0.write().expect(UNPOISONED);
-        let index = *by_key.entry(key).or_insert_with(|| {
+    pub(crate) fn precedence(&self, peer: ValidatorIndex) -> Precedence {
+        match peer.is_guest() {
+            true => self.get(peer).map_or(Precedence::Stranger, |guest| guest.precedence),
+            false => Precedence::Member,
+        }
+    }
+
+    /// Adds a guest, or replaces the one that is on the same path.
+    pub(crate) fn admit(&self, guest: Guest) -> ValidatorIndex {
+        let Table { guests, by_key, by_sender, admissions, .. } =
+            &mut *self.0.write().expect(UNPOISONED);
+        let index = *by_sender.entry(guest.path_keys.peer).or_insert_with(|| {
             loop {
                 *admissions = admissions.wrapping_add(1);
                 let index = ValidatorIndex(FIRST_GUEST | *admissions);
@@ -98,14 +123,24 @@ impl Guests {
                 }
             }
         });
-        guests.insert(index, Guest { index, key, pair_key, address });
+        by_key.insert((guest.key, index));
+        guests.insert(index, Arc::new(guest));
         index
     }
 
     /// Removes the guests that are no longer `needed`, and returns them.
     pub(crate) fn dismiss(&self, needed: impl Fn(ValidatorIndex) -> bool) -> Vec<ValidatorIndex> {
-        let Table { guests, by_key, .. } = &mut *self.0.write().expect(UNPOISONED);
-        by_key.retain(|_, index| needed(*index));
+        let Table { guests, by_key, by_sender, .. } = &mut *self.0.write().expect(UNPOISONED);
+        by_key.retain(|&(_, index)| needed(index));
+        by_sender.retain(|_, index| needed(*index));
         guests.extract_if(|&index, _| !needed(index)).map(|(index, _)| index).collect()
+    }
+
+    pub(crate) fn await_cookies(&self, challenges: impl Iterator<Item = u64>) {
+        self.0.write().expect(UNPOISONED).challenges = challenges.collect();
+    }
+
+    pub(crate) fn awaits_cookie(&self, challenge: u64) -> bool {
+        self.0.read().expect(UNPOISONED).challenges.contains(&challenge)
     }
 }

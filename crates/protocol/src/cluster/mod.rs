@@ -454,8 +454,17 @@ impl Cluster {
 
     /// Whether `key` is the transport key of a validator that is heard.
     pub(crate) fn hears_key(&self, key: &PublicKey, now: Time) -> bool {
-        let mut namesakes = self.senders(key.into()).iter().take(auth::NAMESAKES_TRIED);
-        namesakes.any(|&peer| self.transport_key(peer) == key && self.hears(peer, now))
+        self.heard_with(*key, now).next().is_some()
+    }
+
+    /// Whether `key` is the transport key of a validator that is heard, and is listed at `address`.
+    pub(crate) fn lists_at(&self, key: &PublicKey, address: SocketAddr, now: Time) -> bool {
+        self.heard_with(*key, now).any(|peer| self.address(peer, now) == address)
+    }
+
+    fn heard_with(&self, key: PublicKey, now: Time) -> impl Iterator<Item = ValidatorIndex> {
+        let namesakes = self.senders((&key).into()).iter().copied().take(auth::NAMESAKES_TRIED);
+        namesakes.filter(move |&peer| *self.transport_key(peer) == key && self.hears(peer, now))
     }
 
     /// The key of `validator`.

@@ -2,6 +2,9 @@
 //!
 //! A `Hello` costs one MAC and leaves nothing behind. The key agreement, which costs 40 µs, is done only
 //! for a sender that has shown that it receives at its source address, and within a budget.
+//!
+//! A validator is answered whatever the policy (T5), but anyone can name a validator's key. So such a `Hello`
+//! must come from the validator's listed address, or else be signed, and newer than any before it.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -9,7 +12,8 @@ use std::time::Duration;
 
 use kestrel_shred::PublicKey;
 
-use crate::cluster::auth;
+use crate::cluster::auth::PathKeys;
+use crate::cluster::guests::{Guest, Precedence};
 use crate::follow::Secrets;
 use crate::follow::leases::Leases;
 use crate::io::env::Env;
@@ -17,32 +21,49 @@ use crate::io::outcome::DropReason;
 use crate::io::outputs::{IP_UDP_BYTES, Outputs};
 use crate::rate_limiter::RateLimiter;
 use crate::time::{Time, ms};
-use crate::wire::greeting::{Greeting, GreetingStep};
+use crate::wire::greeting::Greeting;
 use crate::wire::packet::PairKey;
 
 /// A cookie is good in the period in which it was made, and in the next.
 const COOKIE_PERIOD: Duration = ms(2000);
 
-/// Cookies take at most this share of the link, however many greetings a flood brings.
-const COOKIES_LINK_SHARE: f64 = 0.02;
-const COOKIES_BURST: Duration = ms(50);
+/// Cookies take at most this share of the link for each budget, however many greetings a flood brings.
+const COOKIES_LINK_SHARE: f64 = 0.01;
+const COOKIES_BURST: Duration = ms(100);
 
-/// A node agrees on 200 keys a second with strangers, and on 20 in a burst.
+/// For each budget a node agrees on 200 keys a second, and on 20 in a burst. It checks as many signatures.
 const AGREEMENT_COST: Duration = ms(5);
 const AGREEMENT_BURST: Duration = ms(100);
+
+/// The most guests with one key. That is more paths than hosts which pass greetings on can have an honest node open.
+const MAX_PATHS: usize = 64;
+
+#[derive(Default)]
+struct Budget {
+    cookies: RateLimiter,
+    agreements: RateLimiter,
+}
 
 #[derive(Default)]
 pub(super) struct Admission {
     /// The pair keys of the listed followers, which therefore need nothing from the budget that
     /// strangers can use up.
     listed: BTreeMap<PublicKey, PairKey>,
-    cookies: RateLimiter,
-    agreements: RateLimiter,
+    /// For the validators at their listed addresses, and for everyone else.
+    for_validators: Budget,
+    for_others: Budget,
+    signature_checks: RateLimiter,
+    /// The highest serial that each validator is known to have sent.
+    serials: BTreeMap<PublicKey, u64>,
 }
 
 impl Admission {
     pub(super) fn expect(&mut self, env: &Env, secrets: &Secrets, listed: &[PublicKey]) {
         self.listed = listed.iter().map(|&key| (key, secrets.pair_key(env, key))).collect();
+    }
+
+    fn budget(&mut self, is_at_home: bool) -> &mut Budget {
+        if is_at_home { &mut self.for_validators } else { &mut self.for_others }
     }
 
     /// Answers with a cookie, unless the sender would be refused anyway.
@@ -55,21 +76,28 @@ impl Admission {
         from: SocketAddr,
         hello: Greeting,
     ) -> Result<(), DropReason> {
-        if !leases.would_admit(env, &hello.key) {
-            return Err(DropReason::GuestRefused);
-        }
+        let is_at_home = env.cluster.lists_at(&hello.key, from, env.now);
+        let is_welcome =
+            is_at_home || leases.may_follow(&hello.key) || self.is_from_validator(env, &hello);
         let cost = env.link_rate.times(COOKIES_LINK_SHARE).time_for(Greeting::BYTES + IP_UDP_BYTES);
-        if !self.cookies.admit(env.now, cost, COOKIES_BURST) {
+        if !is_welcome || !self.budget(is_at_home).cookies.admit(env.now, cost, COOKIES_BURST) {
             return Err(DropReason::GuestRefused);
         }
-        let (key, challenge) = (secrets.key.public(), hello.challenge);
-        let cookie = cookie(secrets, from, &hello.key, env.now);
-        out.greet(
-            env,
-            from,
-            Greeting { step: GreetingStep::Cookie, key, challenge, cookie, tag: 0 },
-        );
+        let cookie = cookie(secrets, from, &hello, env.now);
+        out.greet(env, from, hello.answer(secrets.key.public(), cookie));
         Ok(())
+    }
+
+    /// Whether a validator has signed `hello`, and has sent no later one.
+    fn is_from_validator(&mut self, env: &Env, hello: &Greeting) -> bool {
+        let is_new = env.cluster.hears_key(&hello.key, env.now)
+            && self.serials.get(&hello.key).is_none_or(|&highest| highest < hello.serial)
+            && self.signature_checks.admit(env.now, AGREEMENT_COST, AGREEMENT_BURST)
+            && hello.is_signed(env.cluster.id());
+        if is_new {
+            self.serials.insert(hello.key, hello.serial);
+        }
+        is_new
     }
 
     /// Admits the sender as a guest at `from`.
@@ -82,29 +110,64 @@ impl Admission {
         from: SocketAddr,
         join: Greeting,
     ) -> Result<(), DropReason> {
-        let is_its_cookie = |made: Time| join.cookie == cookie(secrets, from, &join.key, made);
+        let Greeting { key, path, serial, .. } = join;
+        let is_its_cookie = |made: Time| join.cookie == cookie(secrets, from, &join, made);
+        let is_validator = env.cluster.hears_key(&key, env.now);
         if !is_its_cookie(env.now) && !is_its_cookie(env.now - COOKIE_PERIOD) {
             return Err(DropReason::Unauthenticated);
-        } else if !leases.would_admit(env, &join.key) {
+        } else if !is_validator && !leases.may_follow(&key) {
             return Err(DropReason::GuestRefused);
         }
-        let known = out.guests().with_key(&join.key);
-        let pair_key = match known.map(|it| it.pair_key).or(self.listed.get(&join.key).cloned()) {
-            Some(pair_key) => pair_key,
-            None if self.agreements.admit(env.now, AGREEMENT_COST, AGREEMENT_BURST) => {
-                secrets.pair_key(env, join.key)
-            }
-            None => return Err(DropReason::GuestRefused),
+        let paths = out.guests().with_key(key);
+        let pair_key = match paths.first().map(|it| &it.pair_key).or(self.listed.get(&key)) {
+            Some(pair_key) => pair_key.clone(),
+            None => self.agree(env, secrets, from, key).ok_or(DropReason::GuestRefused)?,
         };
-        if join.tag != auth::join_tag(&pair_key, &join.key, join.cookie) {
+        let path_keys = PathKeys::new(&pair_key, &key, &secrets.key.public(), path);
+        if join.tag != path_keys.join(key, &join).tag {
             return Err(DropReason::Unauthenticated);
         }
-        let guest = out.guests().admit(join.key, pair_key, from);
-        leases.open(env, secrets, guest, join.key);
+        let path_keys = path_keys.reversed();
+        // Whoever sees a `Hello` can get a cookie for its own address, and have the follower tag that too.
+        let has_moved = match out.guests().find(path_keys.peer) {
+            None if paths.len() >= MAX_PATHS => return Err(DropReason::GuestRefused),
+            None => true,
+            Some((_, known)) if serial <= known.serial => return Err(DropReason::Replayed),
+            Some((_, known)) => known.address != from,
+        };
+        if is_validator {
+            let highest = self.serials.entry(key).or_default();
+            *highest = serial.max(*highest);
+        }
+        let precedence = match (self.listed.contains_key(&key), is_validator) {
+            (true, _) => Precedence::Listed,
+            (false, true) => Precedence::Validator,
+            (false, false) => Precedence::Stranger,
+        };
+        let guest = Guest { key, pair_key, path, path_keys, address: from, serial, precedence };
+        leases.open(env, secrets, (out.guests().admit(guest), key), has_moved);
         Ok(())
+    }
+
+    fn agree(
+        &mut self,
+        env: &Env,
+        secrets: &Secrets,
+        from: SocketAddr,
+        key: PublicKey,
+    ) -> Option<PairKey> {
+        let budget = &mut self.budget(env.cluster.lists_at(&key, from, env.now)).agreements;
+        budget.admit(env.now, AGREEMENT_COST, AGREEMENT_BURST).then(|| secrets.pair_key(env, key))
+    }
+
+    pub(super) fn sweep(&mut self, env: &Env) {
+        self.serials.retain(|key, _| env.cluster.hears_key(key, env.now));
     }
 }
 
-fn cookie(secrets: &Secrets, address: SocketAddr, key: &PublicKey, now: Time) -> u64 {
-    secrets.mac(("cookie", address, key, now.0 / COOKIE_PERIOD.as_nanos() as u64))
+/// It covers the challenge, so that nobody can get one for a `Hello` before that has been sent.
+fn cookie(secrets: &Secrets, address: SocketAddr, greeting: &Greeting, now: Time) -> u64 {
+    let Greeting { key, path, serial, challenge, .. } = greeting;
+    let period = now.0 / COOKIE_PERIOD.as_nanos() as u64;
+    secrets.mac(("cookie", address, key, path, serial, challenge, period))
 }

@@ -3,7 +3,7 @@
 //! Every answer carries a challenge, and only the echo of the latest one renews a lease. So a feed cannot
 //! be aimed at a stranger, nor kept going to an address that its follower has left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,9 +48,10 @@ struct Lease {
 #[derive(Default)]
 pub(crate) struct Leases {
     policy: FeedPolicy,
-    /// At most one entry for each listed key, and [`GUESTS_PER_FEED`] for each feed that
-    /// is open to anyone.
+    /// One entry for each path of a listed key, or of one of the `unlisted`.
     leases: BTreeMap<ValidatorIndex, Lease>,
+    /// The other keys that have leases: [`GUESTS_PER_FEED`] for each feed that is open to anyone.
+    unlisted: BTreeSet<PublicKey>,
     /// The validators that are guests only to repair, whatever the policy (T5), each with its key and the end of
     /// its visit. Each could ask as itself, were it not for an epoch that it lacks. So all of them have room.
     visitors: BTreeMap<ValidatorIndex, (PublicKey, Time)>,
@@ -70,7 +71,7 @@ impl Leases {
     }
 
     pub(super) fn len(&self) -> usize {
-        self.leases.len()
+        BTreeSet::from_iter(self.leases.values().map(|lease| lease.key)).len()
     }
 
     /// The followers that are being fed.
@@ -100,16 +101,11 @@ impl Leases {
         (feeds > 0).then(|| feed::full_rate(env).times(feeds as f64 + own))
     }
 
-    /// Whether `key` may become a guest, or is one.
-    pub(super) fn would_admit(&self, env: &Env, key: &PublicKey) -> bool {
-        env.cluster.hears_key(key, env.now) || self.may_follow(key)
-    }
-
     /// Whether the policy allows `key`, and has room for it.
-    fn may_follow(&self, key: &PublicKey) -> bool {
-        let others = self.leases.values().filter(|lease| !lease.is_listed && lease.key != *key);
+    pub(super) fn may_follow(&self, key: &PublicKey) -> bool {
         self.policy.keys.contains(key)
-            || others.count() < self.policy.anyone_up_to.saturating_mul(GUESTS_PER_FEED)
+            || self.unlisted.contains(key)
+            || self.unlisted.len() < self.policy.anyone_up_to.saturating_mul(GUESTS_PER_FEED)
     }
 
     /// Admits `peer`. A validator only visits until it asks to follow, and so takes no follower's place.
@@ -117,18 +113,20 @@ impl Leases {
         &mut self,
         env: &Env,
         secrets: &Secrets,
-        peer: ValidatorIndex,
-        key: PublicKey,
+        (peer, key): (ValidatorIndex, PublicKey),
+        has_moved: bool,
     ) {
         let ends = env.now + GUEST_LEASE;
-        if env.cluster.hears_key(&key, env.now) && !self.leases.contains_key(&peer) {
-            self.visitors.insert(peer, (key, ends));
-        } else {
-            self.grant(env.now, secrets, peer, (key, ends));
+        match self.leases.get_mut(&peer) {
+            Some(lease) if !has_moved => lease.ends = ends,
+            None if env.cluster.hears_key(&key, env.now) => {
+                self.visitors.insert(peer, (key, ends));
+            }
+            _ => self.grant(env.now, secrets, peer, (key, ends)),
         }
     }
 
-    /// Gives `peer` a lease. If it has one, its address may have changed, and only a challenge that
+    /// Gives `peer` a lease. If it has one, its address has changed, and only a challenge that
     /// went to the new address must count from now on.
     fn grant(
         &mut self,
@@ -139,9 +137,11 @@ impl Leases {
     ) {
         self.visitors.remove(&peer);
         let challenge = secrets.mac(("lease", peer, now));
+        let is_listed = self.policy.keys.contains(&key);
+        self.unlisted.extend((!is_listed).then_some(key));
         let new = || Lease {
             key,
-            is_listed: self.policy.keys.contains(&key),
+            is_listed,
             challenge,
             ends,
             feed_ends: now,
@@ -167,10 +167,10 @@ impl Leases {
         if let Some(&visit) = self.visitors.get(&peer).filter(|(key, _)| self.may_follow(key)) {
             self.grant(now, secrets, peer, visit);
         }
-        let is_listed = self.leases.get(&peer)?.is_listed;
-        let has_room = may_feed
-            && depth.is_some()
-            && (is_listed || self.fed().count() < self.policy.anyone_up_to);
+        let &Lease { key, is_listed, .. } = self.leases.get(&peer)?;
+        let others = self.fed().filter(|&(_, fed)| *fed != key).count();
+        let has_room =
+            may_feed && depth.is_some() && (is_listed || others < self.policy.anyone_up_to);
         let lease = self.leases.get_mut(&peer)?;
         if follow.echo == lease.challenge {
             lease.challenge = secrets.mac(("echo", lease.challenge));
@@ -186,6 +186,12 @@ impl Leases {
             None => FeedPlace::Full,
         };
         let challenge = lease.challenge;
+        if place == FeedPlace::Held {
+            // A key has one feed, which moves to the path that asks for it.
+            let paths =
+                self.leases.iter_mut().filter(|(other, it)| it.key == key && **other != peer);
+            paths.for_each(|(_, lease)| lease.fed_since = None);
+        }
         self.displace_stranger();
         Some(Offer { depth, place, challenge })
     }
@@ -210,6 +216,7 @@ impl Leases {
     pub(super) fn sweep(&mut self, now: Time) {
         self.end_lapsed_feeds(now);
         self.leases.retain(|_, lease| now < lease.ends);
+        self.unlisted = self.leases.values().filter(|it| !it.is_listed).map(|it| it.key).collect();
         self.visitors.retain(|_, &mut (_, ends)| now < ends);
     }
 

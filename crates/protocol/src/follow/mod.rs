@@ -2,9 +2,9 @@
 //!
 //! ```text
 //!   follower                                upstream
-//!      │ ── Hello {key, challenge} ───────────► │  keeps nothing
+//!      │ ── Hello {key, path, challenge} ─────► │  keeps nothing
 //!      │ ◄─ Cookie {key, challenge, cookie} ─── │
-//!      │ ── Join {key, cookie, MAC} ──────────► │  admits it as a guest, at that address
+//!      │ ── Join {key, cookie, MAC} ──────────► │  admits it as a guest, on that path, at that address
 //!      │ ── Follow {wants a feed?, echo} ─────► │  ten times a second
 //!      │ ◄─ Offer {depth, place, challenge} ─── │
 //!      │ ◄═ shreds of each verified set ═══════ │  until 1 s after the last fresh echo
@@ -17,15 +17,17 @@
 //! | [`admission`] | upstream | which greetings make a guest |
 //! | [`leases`] | upstream | who stays a guest, and who is fed |
 //! | [`feed`] | upstream | how many shreds of each set a follower is sent, and when |
+//! | [`greeter`] | follower | which cookies make a guest |
 //! | [`upstreams`] | follower | whom to greet, and whose feed to take |
 //! | [`reception`] | follower | how much of the feed arrives, and what it has missed |
 //! | [`stand_ins`] | any node | whom else to greet, when repair has stalled |
 
 mod admission;
 mod feed;
+pub(crate) mod greeter;
 pub(crate) mod leases;
 pub(crate) mod reception;
-pub(crate) mod stand_ins;
+mod stand_ins;
 pub(crate) mod upstreams;
 
 use std::hash::{Hash, Hasher};
@@ -35,6 +37,7 @@ use kestrel_shred::{PublicKey, Secret, SecretKey};
 use siphasher::sip::SipHasher24;
 
 use self::admission::Admission;
+use self::greeter::Greeter;
 use self::leases::Leases;
 use self::stand_ins::StandIns;
 use self::upstreams::Upstreams;
@@ -103,13 +106,14 @@ pub(crate) struct Following {
     admission: Admission,
     pub(crate) leases: Leases,
     pub(crate) upstreams: Upstreams,
-    pub(crate) stand_ins: StandIns,
+    pub(crate) greeter: Greeter,
+    stand_ins: StandIns,
 }
 
 impl Following {
     pub(crate) fn new(secrets: Secrets) -> Self {
-        let (admission, leases, upstreams, stand_ins) = Default::default();
-        Self { secrets, admission, leases, upstreams, stand_ins }
+        let (admission, leases, upstreams, greeter, stand_ins) = Default::default();
+        Self { secrets, admission, leases, upstreams, greeter, stand_ins }
     }
 
     pub(crate) fn set_policy(&mut self, env: &Env, policy: FeedPolicy) {
@@ -124,16 +128,23 @@ impl Following {
         from: SocketAddr,
         greeting: Greeting,
     ) -> Result<(), DropReason> {
-        let Self { secrets, admission, leases, upstreams, stand_ins } = self;
+        let Self { secrets, admission, leases, upstreams, greeter, stand_ins } = self;
         match greeting.step {
             _ if greeting.key == secrets.key.public() => Err(DropReason::Unsolicited),
             GreetingStep::Hello => admission.hello(env, out, secrets, leases, from, greeting),
-            GreetingStep::Cookie if stand_ins.awaits(&greeting) => {
-                stand_ins.join(env, out, secrets, (leases, upstreams), greeting)
+            GreetingStep::Cookie => {
+                if let Some(peer) = greeter.join(env, out, secrets, greeting)? {
+                    upstreams.note_joined(env, out, peer);
+                    out.guests().get(peer).inspect(|guest| stand_ins.note_answer(guest.address));
+                }
+                Ok(())
             }
-            GreetingStep::Cookie => upstreams.join(env, out, secrets, leases, greeting),
             GreetingStep::Join => admission.join(env, out, secrets, leases, from, greeting),
         }
+    }
+
+    pub(crate) fn note_caller(&mut self, env: &Env, out: &Outputs, address: SocketAddr) {
+        self.stand_ins.note_caller(env.now, out, (&self.secrets, &self.greeter), address);
     }
 
     pub(crate) fn handle_follow(
@@ -164,7 +175,7 @@ impl Following {
 
     pub(crate) fn ask_upstreams(&mut self, env: &Env, out: &mut Outputs) {
         let is_fed = |key: &PublicKey| self.leases.fed().any(|(_, fed)| fed == key);
-        self.upstreams.tick(env, out, &self.secrets, is_fed);
+        self.upstreams.tick(env, out, (&self.secrets, &mut self.greeter), is_fed);
     }
 
     /// Greets the stand-ins that are `sought`, drops the followers that have gone silent, and returns the
@@ -175,11 +186,13 @@ impl Following {
         out: &mut Outputs,
         sought: Sought,
     ) -> Vec<ValidatorIndex> {
-        self.stand_ins.greet(env, out, &self.secrets, &self.upstreams, sought);
+        self.greeter.sweep(env.now, out);
+        self.stand_ins.greet(env, out, &self.secrets, (&mut self.greeter, &self.upstreams), sought);
+        self.admission.sweep(env);
         self.leases.sweep(env.now);
         out.fed = self.leases.fed().map(|(peer, _)| peer).collect();
         out.guests().dismiss(|guest| {
-            self.leases.has(guest) || self.upstreams.has(guest) || self.stand_ins.has(guest)
+            self.leases.has(guest) || self.upstreams.has(guest) || self.greeter.has(guest)
         })
     }
 

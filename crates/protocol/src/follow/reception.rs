@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kestrel_shred::{Header, Slot};
 
+use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::policy::WAVES_END_AFTER;
 use crate::time::{Time, ms};
@@ -27,6 +28,16 @@ const LEAST_OVERTAKING_TIME: Duration = ms(150);
 /// Sets are looked at in batches this far apart, so that repair does not run a round for each.
 const BATCH_PERIOD: Duration = ms(20);
 
+/// A slot that is not live has no times, as at a node that opens no slots. Its block counts as new for this long
+/// after an upstream's tip was still before it. An older one is being synced, and no feeder owes it.
+const NEW_FOR: Duration = ms(10_000);
+
+/// A new feed that has brought nothing for a slot and this long is not waited for by a node that is repairing.
+const FIRST_SHRED_WITHIN: Duration = ms(100);
+
+/// A feed has this long after a slot's end to begin a block that an upstream is known to have whole.
+const KNOWN_BLOCK_BEGINS_WITHIN: Duration = ms(200);
+
 /// The shreds of one set that the feeder has brought.
 struct Arrivals {
     since: Time,
@@ -35,13 +46,13 @@ struct Arrivals {
 }
 
 /// Where a slot's useful shreds came from.
-#[derive(Default)]
 struct Sources {
+    since: Time,
     feeder: u32,
     others: u32,
 }
 
-/// Its maps have entries only for live slots, and for sets whose signatures have been checked.
+/// Its maps have entries only for slots that are live or new, and for sets whose signatures have been checked.
 pub(crate) struct Reception {
     /// The round trip to the feeder, if there is one.
     pub(super) overtaking_time: Option<Duration>,
@@ -55,12 +66,16 @@ pub(crate) struct Reception {
     reached: BTreeMap<Slot, (Time, u16)>,
     /// When the feed last began, or moved to another upstream.
     moved_at: Option<Time>,
+    /// Whether the feed has brought nothing since then, and has not been judged for that.
+    is_on_trial: bool,
     sources: BTreeMap<Slot, Sources>,
+    /// The tips with which ready upstreams have answered the polls of the last [`NEW_FOR`], and when each was polled.
+    tips: VecDeque<(Time, ValidatorIndex, Option<Slot>)>,
 }
 
 impl Default for Reception {
     fn default() -> Self {
-        let (counting, leading, reached, sources) = Default::default();
+        let (counting, leading, reached, sources, tips) = Default::default();
         Self {
             overtaking_time: None,
             counting,
@@ -69,7 +84,9 @@ impl Default for Reception {
             leading,
             reached,
             moved_at: None,
+            is_on_trial: false,
             sources,
+            tips,
         }
     }
 }
@@ -85,13 +102,15 @@ impl Reception {
     }
 
     pub(super) fn note_move(&mut self, now: Time) {
-        self.moved_at = Some(now);
+        (self.moved_at, self.is_on_trial) = (Some(now), true);
         self.counting.clear();
+        self.sources.clear();
     }
 
     /// Notes a verified shred that the feeder has pushed, whether or not it was needed.
     pub(crate) fn note_fed(&mut self, env: &Env, header: &Header, index: u8) {
         let (now, slot) = (env.now, header.slot);
+        self.is_on_trial = false;
         if !env.schedule().live(slot).contains(&now) {
             return;
         }
@@ -103,38 +122,75 @@ impl Reception {
         arrivals.highest = arrivals.highest.max(index);
     }
 
-    /// Notes that a shred of `slot` was needed, and whether the feeder sent it. Returns whether that shows the
-    /// feeder to withhold: another has just supplied the first of a block that is overdue.
-    pub(super) fn note_useful(&mut self, env: &Env, slot: Slot, is_from_feeder: bool) -> bool {
-        if !env.schedule().live(slot).contains(&env.now) {
+    /// Notes the tip with which a ready upstream has answered a poll that was sent `at` that time.
+    pub(crate) fn note_tip(&mut self, at: Time, from: ValidatorIndex, tip: Option<Slot>) {
+        self.tips.retain(|&(polled, ..)| at < polled + NEW_FOR);
+        self.tips.push_back((at, from, tip));
+    }
+
+    /// Whether `upstream` has only lately got the block of `slot`, and since the present feed began.
+    fn is_new_at(&self, now: Time, upstream: ValidatorIndex, slot: Slot) -> bool {
+        let mut tips = self.tips.iter().filter(|&&(at, from, _)| {
+            from == upstream && now < at + NEW_FOR && self.moved_at.is_some_and(|it| it <= at)
+        });
+        tips.any(|&(.., tip)| tip < Some(slot))
+    }
+
+    /// Notes that a shred of `slot` was needed, and who sent it, unless that was the feeder. Returns whether that
+    /// shows the feeder to withhold: another has just supplied the first of a block that is overdue, or any of a
+    /// live one although the feed has had time to begin. A node that is behind comes to the first kind late.
+    pub(super) fn note_useful(
+        &mut self,
+        env: &Env,
+        slot: Slot,
+        other: Option<ValidatorIndex>,
+    ) -> bool {
+        let (now, schedule) = (env.now, env.schedule());
+        let is_live = schedule.live(slot).contains(&now);
+        let begins_by =
+            self.moved_at.map(|at| at + env.cluster.clock().slot_len + FIRST_SHRED_WITHIN);
+        if is_live && other.is_some() && self.is_on_trial && begins_by.is_some_and(|at| now >= at) {
+            self.is_on_trial = false;
+            return true;
+        }
+        // Only a slot that the present feeder has had all of to send counts against it.
+        let is_owed = |other| match is_live {
+            true => self.moved_at.is_some_and(|at| at <= schedule.start(slot)),
+            false => self.is_new_at(now, other, slot),
+        };
+        if !other.is_none_or(is_owed) {
             return false;
         }
-        let is_overdue = env.now >= env.schedule().end(slot) + WAVES_END_AFTER;
-        let is_feeders = self.is_feeders(env, slot);
-        let sources = self.sources.entry(slot).or_default();
-        *if is_from_feeder { &mut sources.feeder } else { &mut sources.others } += 1;
-        is_feeders && is_overdue && (sources.feeder, sources.others) == (0, 1)
+        let due = self.missed_at(env, slot).unwrap_or(Time::NEVER);
+        let is_overdue = is_live && now >= due.min(schedule.end(slot) + WAVES_END_AFTER);
+        let sources = self.sources.entry(slot);
+        let sources = sources.or_insert(Sources { since: now, feeder: 0, others: 0 });
+        *if other.is_none() { &mut sources.feeder } else { &mut sources.others } += 1;
+        is_overdue && (sources.feeder, sources.others) == (0, 1)
     }
 
-    /// Whether the present feeder has had all of `slot` to send.
-    fn is_feeders(&self, env: &Env, slot: Slot) -> bool {
-        self.moved_at.is_some_and(|at| at <= env.schedule().start(slot))
-    }
-
-    /// Judges a block that has just been completed. The feeder withholds if others sent most of it. Less is
+    /// Judges a block that has just been completed, if it was the feeder's to send. The feeder withholds if others sent most of it. Less is
     /// ordinary: sets reach a validator out of order, so a follower sometimes asks for one that is about to come.
-    pub(super) fn shows_withholding(&mut self, env: &Env, slot: Slot) -> bool {
-        let is_feeders = self.is_feeders(env, slot);
-        self.sources.remove(&slot).is_some_and(|it| is_feeders && it.others > it.feeder)
+    pub(super) fn shows_withholding(&mut self, slot: Slot) -> Option<bool> {
+        self.sources.remove(&slot).map(|it| it.others > it.feeder)
     }
 
-    /// From when the feed is not expected to bring any more of `slot`: a later slot has overtaken it, or
-    /// the feed has moved since the slot began.
+    /// From when the feed is not expected to bring any more of `slot`: a later slot has overtaken it,
+    /// the feed has moved since the slot began, or it has missed the slot.
     pub(crate) fn passed_at(&self, env: &Env, slot: Slot) -> Time {
         let overtaken = self.reached.range(slot.next()..).map(|(_, &(since, _))| since);
         let moved = self.moved_at.filter(|&at| env.schedule().start(slot) < at);
         let moved = moved.map(|at| at.max(env.schedule().end(slot)));
-        overtaken.chain(moved).min().unwrap_or(Time::NEVER)
+        overtaken.chain(moved).chain(self.missed_at(env, slot)).min().unwrap_or(Time::NEVER)
+    }
+
+    /// When the feed should have begun `slot`, if it has not, and an upstream's tip has reached that slot.
+    fn missed_at(&self, env: &Env, slot: Slot) -> Option<Time> {
+        let &(named_at, ..) = self.tips.iter().find(|&&(.., tip)| tip >= Some(slot))?;
+        let has_begun =
+            self.reached.contains_key(&slot) || self.leading.iter().any(|&(_, it, _)| it == slot);
+        let earliest = env.schedule().end(slot) + KNOWN_BLOCK_BEGINS_WITHIN;
+        (!has_begun).then(|| earliest.max(named_at + self.overtaking_time()))
     }
 
     /// The feed is not expected to bring any more of the sets of `slot` that have a lower number than this.
@@ -167,8 +223,8 @@ impl Reception {
     }
 
     /// Forgets the slots that `doomed` picks.
-    pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+    pub(crate) fn forget(&mut self, now: Time, doomed: impl Fn(Slot) -> bool) {
         self.reached.retain(|&slot, _| !doomed(slot));
-        self.sources.retain(|&slot, _| !doomed(slot));
+        self.sources.retain(|&slot, it| !doomed(slot) || now < it.since + NEW_FOR);
     }
 }

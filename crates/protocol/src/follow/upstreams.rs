@@ -3,17 +3,19 @@
 //!
 //! The *feeder* is the upstream whose feed the node has. When another would be better, that one becomes
 //! the *successor*, and both are asked for a feed until the successor confirms its own.
+//!
+//! Each address of an upstream is a path of its own. A silent upstream is whichever guest on those paths first
+//! makes an offer, since that is the first proof of a key.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_shred::{PublicKey, Slot};
 
-use crate::cluster::auth;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::Guests;
 use crate::follow::Secrets;
-use crate::follow::leases::Leases;
+use crate::follow::greeter::{Destination, Greeter};
 use crate::follow::reception::Reception;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
@@ -22,7 +24,6 @@ use crate::io::outputs::Outputs;
 use crate::peer_table::{Contact, GuestRow};
 use crate::policy::{LONGEST_ROUND_TRIP, LONGEST_RUN_OF_LOSSES, UNKNOWN_ROUND_TRIP};
 use crate::time::{Time, ms};
-use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::lease::{FeedPlace, Follow, Offer};
 use crate::wire::message::Message;
 use crate::wire::nonce::Nonce;
@@ -49,16 +50,14 @@ const DEPTH_SETTLES_AFTER: Duration = ms(1500);
 /// A follower that has had no feed for this long is not just changing feeders, and goes on by repair.
 const LONGEST_FAILOVER: Duration = ms(1000);
 
-/// The most addresses of one name that are greeted.
-const MAX_ADDRESSES: usize = 4;
+/// The most addresses of one name that are greeted. Each upstream has this many paths, after those of the one before.
+pub const UPSTREAM_PATHS: usize = 4;
 
 #[derive(Default)]
 struct Upstream {
     /// The key that the operator expects, if any.
     pinned: Option<PublicKey>,
     addresses: Vec<SocketAddr>,
-    /// How many cookies have been taken from it. Each changes the challenge, so none is taken twice.
-    cookies: u64,
     /// Its index and key, once it has answered a greeting.
     guest: Option<(ValidatorIndex, PublicKey)>,
     /// Its latest offer, and the nonce of the `Follow` that this answered.
@@ -72,6 +71,9 @@ struct Upstream {
     /// The least round trip lately: a longer sample raises it only slowly, since queues add to it.
     round_trip: Option<Duration>,
     avoided_until: Time,
+    /// How many blocks it has withheld, and the slot of the last. Only feeding a block once it is no longer
+    /// avoided clears that, since time alone says nothing of an upstream that is not tried.
+    withheld: Option<(u32, Slot)>,
     /// The last depth that it offered, and from when that shows a way to the validators.
     last_depth: Option<u8>,
     settles_at: Time,
@@ -82,6 +84,7 @@ struct Upstream {
 struct Rank {
     offers_nothing: bool,
     is_avoided: bool,
+    withheld_blocks: u32,
     depth: Option<u8>,
 }
 
@@ -118,15 +121,23 @@ impl Upstream {
 
     fn rank(&self, now: Time) -> Rank {
         let depth = self.live_offer(now).and_then(|offer| offer.depth);
-        Rank { offers_nothing: depth.is_none(), is_avoided: now < self.avoided_until, depth }
+        let (is_avoided, withheld_blocks) = (now < self.avoided_until, self.withheld_blocks());
+        Rank { offers_nothing: depth.is_none(), is_avoided, withheld_blocks, depth }
+    }
+
+    fn withheld_blocks(&self) -> u32 {
+        self.withheld.map_or(0, |(blocks, _)| blocks)
     }
 
     fn would_feed(&self, now: Time) -> bool {
         self.live_offer(now).is_some_and(|it| it.depth.is_some() && it.place != FeedPlace::Full)
     }
 
-    fn challenge(&self, secrets: &Secrets, number: usize, address: SocketAddr) -> u64 {
-        secrets.mac(("hello", number, self.cookies, address))
+    fn destinations(&self, number: usize) -> impl Iterator<Item = Destination> {
+        let expected = self.pinned.or(self.guest.map(|(_, key)| key));
+        let (paths, is_pinned) = ((number * UPSTREAM_PATHS) as u64.., self.pinned.is_some());
+        let numbered = self.addresses.iter().zip(paths);
+        numbered.map(move |(&address, path)| Destination { address, path, expected, is_pinned })
     }
 
     fn ask_at(&self, now: Time, is_standby: bool) -> Time {
@@ -148,6 +159,8 @@ pub(crate) struct Upstreams {
     /// In the operator's order. `feeder` and `successor` are places in this list.
     named: Vec<Upstream>,
     feeder: Option<usize>,
+    /// Whether the feeder has withheld the last block by which it was judged.
+    is_withheld: bool,
     /// With the time at which it was chosen.
     successor: Option<(usize, Time)>,
     pub(crate) reception: Reception,
@@ -169,7 +182,7 @@ impl Upstreams {
     }
 
     pub(crate) fn locate(&mut self, now: Time, number: usize, mut addresses: Vec<SocketAddr>) {
-        addresses.truncate(MAX_ADDRESSES);
+        addresses.truncate(UPSTREAM_PATHS);
         let upstream = &mut self.named[number];
         if upstream.addresses != addresses {
             (upstream.addresses, upstream.asked_at) = (addresses, Time(0));
@@ -185,9 +198,8 @@ impl Upstreams {
         self.named.iter().any(|upstream| upstream.peer() == Some(peer))
     }
 
-    /// Every address of every upstream, with the key that is pinned for it.
-    pub(super) fn addresses(&self) -> impl Iterator<Item = (SocketAddr, Option<PublicKey>)> {
-        self.named.iter().flat_map(|it| it.addresses.iter().map(|&address| (address, it.pinned)))
+    pub(super) fn destinations(&self) -> impl Iterator<Item = Destination> {
+        self.named.iter().enumerate().flat_map(|(number, it)| it.destinations(number))
     }
 
     pub(crate) fn is_silent(&self, now: Time, number: usize) -> bool {
@@ -262,47 +274,22 @@ impl Upstreams {
         self.wake_at.unwrap_or(Time::NEVER)
     }
 
-    /// Takes an upstream's cookie, and sends it back with the proof that this node holds its key.
-    pub(super) fn join(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        secrets: &Secrets,
-        leases: &Leases,
-        Greeting { key, challenge, cookie, .. }: Greeting,
-    ) -> Result<(), DropReason> {
-        let greeted = self.named.iter().enumerate().find_map(|(number, upstream)| {
-            let is_greeted =
-                |it: &&SocketAddr| upstream.challenge(secrets, number, **it) == challenge;
-            Some((number, *upstream.addresses.iter().find(is_greeted)?))
-        });
-        let (number, address) = greeted.ok_or(DropReason::Unsolicited)?;
-        // A cookie proves nothing of its sender's key, so one upstream must not get to claim another's.
-        let is_anothers = self.named.iter().enumerate().any(|(other, it)| {
-            let holds_it =
-                it.guest.is_some_and(|(_, known)| known == key) && !self.is_silent(env.now, other);
-            other != number
-                && (holds_it || (it.pinned == Some(key) && self.named[number].pinned.is_none()))
-        });
-        let upstream = &mut self.named[number];
-        if is_anothers || upstream.pinned.is_some_and(|pinned| pinned != key) {
-            return Err(DropReason::Unauthenticated);
+    /// The number of the upstream on one of whose paths `peer` is, and its key, if that upstream is being
+    /// asked in vain.
+    fn missed(&self, now: Time, out: &Outputs, peer: ValidatorIndex) -> Option<(usize, PublicKey)> {
+        let guest = out.guests().get(peer)?;
+        let number = usize::try_from(guest.path).ok()? / UPSTREAM_PATHS;
+        let is_missed =
+            self.named.get(number)?.awaited_since.is_some() && self.is_silent(now, number);
+        is_missed.then_some((number, guest.key))
+    }
+
+    /// Asks a guest that has just been sent a `Join` for an offer, if it may be a silent upstream.
+    pub(super) fn note_joined(&mut self, env: &Env, out: &mut Outputs, peer: ValidatorIndex) {
+        if let Some((number, key)) = self.missed(env.now, out, peer) {
+            self.named[number].guest.get_or_insert((peer, key));
+            self.send_follow_to(env, out, number, peer);
         }
-        upstream.cookies += 1;
-        let known = out.guests().with_key(&key);
-        let pair_key = known.clone().map_or_else(|| secrets.pair_key(env, key), |it| it.pair_key);
-        // Nor may it move one of this node's followers, which has proved where it is.
-        let proven = known.filter(|guest| leases.has(guest.index)).map(|guest| guest.address);
-        let peer = out.guests().admit(key, pair_key.clone(), proven.unwrap_or(address));
-        for upstream in self.named.iter_mut().filter(|it| it.peer() == Some(peer)) {
-            upstream.guest = None;
-        }
-        self.named[number].guest = Some((peer, key));
-        let (key, step) = (secrets.key.public(), GreetingStep::Join);
-        let tag = auth::join_tag(&pair_key, &key, cookie);
-        out.greet(env, address, Greeting { step, key, challenge: 0, cookie, tag });
-        self.send_follow(env, out, number);
-        Ok(())
     }
 
     /// Takes the answer to a `Follow`.
@@ -314,6 +301,9 @@ impl Upstreams {
         (nonce, offer): (Nonce, Offer),
     ) -> Result<(), DropReason> {
         let now = env.now;
+        if let Some((number, key)) = self.missed(now, out, from) {
+            self.named[number].guest = Some((from, key));
+        }
         let is_news = |it: &Upstream| it.answered < nonce && nonce.time() <= now + PERIOD;
         let number = self.named.iter().position(|it| it.peer() == Some(from) && is_news(it));
         let number = number.ok_or(DropReason::Unsolicited)?;
@@ -335,7 +325,7 @@ impl Upstreams {
                 upstream.avoided_until = now + AVOIDANCE;
             }
         } else if self.successor.take_if(|(successor, _)| *successor == number).is_some() {
-            self.feeder = Some(number);
+            (self.feeder, self.is_withheld) = (Some(number), false);
             self.reception.note_move(now);
             out.count(Counter::FeedsTaken);
         }
@@ -345,8 +335,15 @@ impl Upstreams {
 
     /// Notes that a block of `slot` is complete, and avoids a feeder that has been withholding.
     pub(crate) fn note_block(&mut self, env: &Env, out: &mut Outputs, slot: Slot) {
-        if self.feeder.is_some() && self.reception.shows_withholding(env, slot) {
-            self.avoid_feeder(env, out);
+        let Some(feeder) = self.feeder else { return };
+        match self.reception.shows_withholding(slot) {
+            Some(true) => self.avoid_feeder(env, out, slot),
+            Some(false) => {
+                self.is_withheld = false;
+                let feeder = &mut self.named[feeder];
+                feeder.withheld.take_if(|_| env.now >= feeder.avoided_until);
+            }
+            None => {}
         }
     }
 
@@ -356,17 +353,20 @@ impl Upstreams {
         env: &Env,
         out: &mut Outputs,
         slot: Slot,
-        is_from_feeder: bool,
+        other: Option<ValidatorIndex>,
     ) {
-        if self.reception.note_useful(env, slot, is_from_feeder) {
-            self.avoid_feeder(env, out);
+        if self.reception.note_useful(env, slot, other) {
+            self.avoid_feeder(env, out, slot);
         }
     }
 
-    fn avoid_feeder(&mut self, env: &Env, out: &mut Outputs) {
+    fn avoid_feeder(&mut self, env: &Env, out: &mut Outputs, slot: Slot) {
         if let Some(feeder) = self.feeder {
-            self.wake_at = Some(env.now);
-            self.named[feeder].avoided_until = env.now + AVOIDANCE;
+            (self.wake_at, self.is_withheld) = (Some(env.now), true);
+            let feeder = &mut self.named[feeder];
+            let is_another = feeder.withheld.is_none_or(|(_, last)| last != slot);
+            let blocks = feeder.withheld_blocks().saturating_add(is_another.into());
+            (feeder.avoided_until, feeder.withheld) = (env.now + AVOIDANCE, Some((blocks, slot)));
             out.count(Counter::FeedsWithheld);
         }
     }
@@ -401,7 +401,7 @@ impl Upstreams {
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        secrets: &Secrets,
+        (secrets, greeter): (&Secrets, &mut Greeter),
         is_fed: impl Fn(&PublicKey) -> bool,
     ) {
         let now = env.now;
@@ -421,7 +421,7 @@ impl Upstreams {
             for number in 0..self.named.len() {
                 let is_standby = is_content && !self.wants_feed(number);
                 if now >= self.named[number].ask_at(now, is_standby) {
-                    self.ask(env, out, secrets, number);
+                    self.ask(env, out, (secrets, greeter), number);
                 }
                 wake_at = wake_at.min(self.named[number].ask_at(now, is_standby));
             }
@@ -460,8 +460,13 @@ impl Upstreams {
                 successor.avoided_until = now + AVOIDANCE;
             }
         }
-        let is_eligible =
-            |it: &Upstream| it.would_feed(now) && it.guest.is_some_and(|(_, key)| !is_fed(&key));
+        // A feed that works is never left for an upstream that has withheld.
+        let has_working_feed = self.depth(now).is_some() && !self.is_withheld;
+        let is_eligible = |it: &Upstream| {
+            it.would_feed(now)
+                && it.guest.is_some_and(|(_, key)| !is_fed(&key))
+                && !(has_working_feed && it.withheld.is_some())
+        };
         let eligible = self.named.iter().enumerate().filter(|(_, it)| is_eligible(it));
         let best = eligible.min_by_key(|(_, it)| (it.rank(now), it.round_trip()));
         let is_better =
@@ -478,27 +483,37 @@ impl Upstreams {
 
     /// Asks for an offer. A silent upstream is greeted as well, since it may have restarted or moved, or
     /// a NAT may have given this node another address.
-    fn ask(&mut self, env: &Env, out: &mut Outputs, secrets: &Secrets, number: usize) {
-        let upstream = &self.named[number];
-        for &address in upstream.addresses.iter().filter(|_| self.is_silent(env.now, number)) {
-            let (step, key) = (GreetingStep::Hello, secrets.key.public());
-            let challenge = upstream.challenge(secrets, number, address);
-            out.greet(env, address, Greeting { step, key, challenge, cookie: 0, tag: 0 });
+    fn ask(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        (secrets, greeter): (&Secrets, &mut Greeter),
+        number: usize,
+    ) {
+        if self.is_silent(env.now, number) {
+            self.named[number]
+                .destinations(number)
+                .for_each(|to| greeter.greet(env, out, secrets, to));
         }
         self.send_follow(env, out, number);
     }
 
     fn send_follow(&mut self, env: &Env, out: &mut Outputs, number: usize) {
-        let (wants_feed, delivery_percent) =
-            (self.wants_feed(number), self.reception.delivery_percent());
         let upstream = &mut self.named[number];
         upstream.asked_at = env.now;
         upstream.awaited_since.get_or_insert(env.now);
         if let Some(peer) = upstream.peer() {
-            let echo = upstream.offer.map_or(0, |offer| offer.challenge);
-            let follow =
-                Message::Follow(out.nonce(env), Follow { wants_feed, delivery_percent, echo });
-            out.send_message(env, peer, &follow);
+            self.send_follow_to(env, out, number, peer);
         }
+    }
+
+    fn send_follow_to(&self, env: &Env, out: &mut Outputs, number: usize, peer: ValidatorIndex) {
+        let follow = Follow {
+            wants_feed: self.wants_feed(number),
+            delivery_percent: self.reception.delivery_percent(),
+            echo: self.named[number].offer.map_or(0, |offer| offer.challenge),
+        };
+        let follow = Message::Follow(out.nonce(env), follow);
+        out.send_message(env, peer, &follow);
     }
 }

@@ -12,7 +12,7 @@ use kestrel_shred::{SignRequest, Slot};
 
 use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::cluster::guests::Guests;
+use crate::cluster::guests::{Guests, Precedence};
 use crate::io::action::{Action, Event, Transmit};
 use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
@@ -67,8 +67,8 @@ const DRAIN_STEP: Duration = Duration::from_micros(1000);
 /// [`Priority`] may. It therefore never makes other traffic find the link busy (F7).
 const FOLLOWERS_BURST: Duration = Duration::from_micros(1050);
 
-/// The most packets for guests that wait for a spare link. It is several times what the budget for their
-/// repair lets through in a burst.
+/// The most packets that wait for a spare link in each queue for guests. It is several times what a budget for
+/// their repair lets through in a burst.
 const MAX_WAITING_FOR_GUESTS: usize = 8192;
 
 pub(crate) struct Outputs {
@@ -88,7 +88,8 @@ pub(crate) struct Outputs {
     transmits: VecDeque<Transmit>,
     greetings: VecDeque<(SocketAddr, Greeting)>,
     actions: VecDeque<Action>,
-    waiting_for_guests: VecDeque<(ValidatorIndex, Body)>,
+    /// The first queue is for listed followers and upstreams, and the second for all other guests.
+    waiting_for_guests: [VecDeque<(ValidatorIndex, Body)>; 2],
     /// How far everything sent so far has filled this node's link.
     link: RateLimiter,
     /// When the last of the traffic that has found the link busy goes on.
@@ -111,7 +112,7 @@ impl Outputs {
             transmits: VecDeque::new(),
             greetings: VecDeque::new(),
             actions: VecDeque::new(),
-            waiting_for_guests: VecDeque::new(),
+            waiting_for_guests: Default::default(),
             link: RateLimiter::default(),
             link_wanted_until: now,
             last_nonce: now,
@@ -122,9 +123,12 @@ impl Outputs {
     /// node's own request. Even short answers must wait, since the guest decides how many there are (F7).
     pub(crate) fn send(&mut self, env: &Env, to: ValidatorIndex, body: Body) {
         if !to.is_guest() || body.flow() == Flow::Request {
-            self.transmit(env, to, body, false);
-        } else if self.waiting_for_guests.len() < MAX_WAITING_FOR_GUESTS {
-            self.waiting_for_guests.push_back((to, body));
+            return self.transmit(env, to, body, false);
+        }
+        let must_yield = self.guests().precedence(to) < Precedence::Listed;
+        let queue = &mut self.waiting_for_guests[usize::from(must_yield)];
+        if queue.len() < MAX_WAITING_FOR_GUESTS {
+            queue.push_back((to, body));
         }
     }
 
@@ -135,13 +139,15 @@ impl Outputs {
 
     /// When [`Self::send_to_guests`] is next needed.
     pub(crate) fn guests_wake_at(&self, env: &Env) -> Time {
-        if self.waiting_for_guests.is_empty() { Time::NEVER } else { self.link_is_spare_at(env) }
+        let is_idle = self.waiting_for_guests.iter().all(VecDeque::is_empty);
+        if is_idle { Time::NEVER } else { self.link_is_spare_at(env) }
     }
 
     /// Sends what waits for guests, for as long as the link is spare.
     pub(crate) fn send_to_guests(&mut self, env: &Env) {
         while self.link_is_spare_at(env) <= env.now
-            && let Some((to, body)) = self.waiting_for_guests.pop_front()
+            && let Some((to, body)) =
+                self.waiting_for_guests.iter_mut().find_map(VecDeque::pop_front)
         {
             self.transmit(env, to, body, true);
         }

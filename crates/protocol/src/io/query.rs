@@ -8,6 +8,7 @@ use kestrel_shred::{
 };
 
 use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::guests::Precedence;
 use crate::io::compute::Compute;
 use crate::io::storage::{RootedSigner, StoreReader};
 use crate::wire::message::{HEADERS_PER_MESSAGE, Message};
@@ -22,6 +23,7 @@ pub(crate) const HEADERS_PER_ANSWER: usize = 24 * HEADERS_PER_MESSAGE;
 #[derive(Debug)]
 pub struct Query {
     pub(crate) peer: ValidatorIndex,
+    pub(crate) precedence: Precedence,
     pub(crate) lookup: Lookup,
 }
 
@@ -124,17 +126,26 @@ pub(crate) struct Comparison {
 impl Query {
     /// A comparison that the node makes for itself, so that its answer goes to no peer.
     pub(crate) fn versions(slot: Slot, in_memory: Vec<Shred>) -> Self {
-        Self { peer: ValidatorIndex(u32::MAX), lookup: Lookup::Versions(slot, in_memory) }
+        Self::own(Lookup::Versions(slot, in_memory))
     }
 
     /// The same for a [`Lookup::Signers`].
     pub(crate) fn signers(slots: Vec<Slot>) -> Self {
-        Self { peer: ValidatorIndex(u32::MAX), lookup: Lookup::Signers(slots) }
+        Self::own(Lookup::Signers(slots))
+    }
+
+    fn own(lookup: Lookup) -> Self {
+        Self { peer: ValidatorIndex(u32::MAX), precedence: Precedence::Member, lookup }
+    }
+
+    /// That of the peer for which the query is made.
+    pub fn precedence(&self) -> Precedence {
+        self.precedence
     }
 
     /// The same for a [`Lookup::LastWitnessed`].
     pub(crate) fn last_witnessed(until: Slot) -> Self {
-        Self { peer: ValidatorIndex(u32::MAX), lookup: Lookup::LastWitnessed(until) }
+        Self::own(Lookup::LastWitnessed(until))
     }
 
     /// The slot whose blocks the query reads first; `None` if it has no use for an archived block.

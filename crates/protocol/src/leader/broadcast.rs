@@ -23,6 +23,7 @@ use super::send::first_wave::FirstWave;
 use super::send::later_waves::LaterWaves;
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::guests::Precedence;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
@@ -211,6 +212,7 @@ impl Broadcast {
                     }
                     out.query(Query {
                         peer: env.me?,
+                        precedence: Precedence::Member,
                         lookup: Lookup::Ancestor { of: self.slot, ancestor },
                     });
                     Stage::ReadingAncestor(None)

@@ -76,7 +76,7 @@ impl Protocol {
     /// Notes where a datagram that is no greeting came from. A node that can get a block from nobody that
     /// it knows of greets such addresses (T5). One datagram of each batch is enough.
     pub fn note_source_address(&mut self, address: SocketAddr) {
-        self.following.stand_ins.note_caller(&self.out, address);
+        self.following.note_caller(&self.env, &self.out, address);
     }
 
     /// The slot of a block that the client has named or the store needs, if no peer has sent it for 10 s.
@@ -104,7 +104,7 @@ impl Protocol {
             _ if !from.is_guest() => true,
             Flow::AmongMembers => false,
             Flow::Request => leases.has(from),
-            Flow::Answer => upstreams.has(from) || self.following.stand_ins.has(from),
+            Flow::Answer => upstreams.has(from) || self.following.greeter.has(from),
             Flow::Evidence => leases.has(from) || upstreams.has(from),
         }
     }
@@ -129,7 +129,8 @@ impl Protocol {
             upstreams.reception.note_fed(&self.env, header, shred.index());
         }
         if is_useful {
-            upstreams.note_useful(&self.env, &mut self.out, header.slot, is_from_feeder);
+            let other = (!is_from_feeder).then_some(from);
+            upstreams.note_useful(&self.env, &mut self.out, header.slot, other);
         }
     }
 

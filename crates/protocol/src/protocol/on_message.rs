@@ -116,6 +116,10 @@ impl Protocol {
             self.readiness.note_digests(&self.env, &mut self.out, from, digests);
             self.readiness.note_poll(&mut self.out, now, tip, answer);
             self.repair.timed(from, now - nonce.time());
+            if is_ready && from.is_guest() {
+                let tip = tip.map(|tip| tip.slot);
+                self.following.upstreams.reception.note_tip(nonce.time(), from, tip);
+            }
         } else {
             let is_awaited = self.readiness.note_answer(now, (from, nonce), tip, answer);
             if !is_awaited.ok_or(DropReason::Unsolicited)? {

@@ -172,7 +172,7 @@ impl Protocol {
     fn repair_round(&mut self) {
         if self.env.cluster.settings().repair {
             let delay = ms(self.env.cluster.settings().repair_delay_ms.into());
-            self.repair.set_guests(self.following.stand_ins.all());
+            self.repair.set_guests(self.following.greeter.all());
             let overdue_blocks = self.overdue_blocks();
             let may_use_reserve = self.write_queue.may_use_reserve(self.env.now)
                 && self.finality.waits_only_for_blocks(&self.forks);
@@ -223,7 +223,7 @@ impl Protocol {
         self.relay.forget(&doomed);
         self.signatures.forget(&doomed);
         self.feedback.forget(&doomed);
-        self.following.upstreams.reception.forget(&doomed);
+        self.following.upstreams.reception.forget(self.env.now, &doomed);
     }
 
     /// Drops the state that has expired, and retries the writes that failed.

@@ -53,6 +53,10 @@ const REFUSALS_BEFORE_FULL_SEARCH: u32 = 6;
 const SETBACKS_BEFORE_SAMPLING: u32 = 2;
 const SAMPLE_SHREDS: u8 = 16;
 
+/// After [`SETBACKS_BEFORE_SAMPLING`] a follower asks all its upstreams at once, up to this many. Only one may be honest, and may
+/// still be waiting for the set itself, so the turns of the others would add to the wait at every depth.
+const UPSTREAMS_ASKED_AT_ONCE: usize = 4;
+
 /// After this many setbacks a request is *stalled*, and goes beyond the usual peers (T5).
 const SETBACKS_BEFORE_WIDENING: u32 = 3;
 
@@ -256,7 +260,13 @@ impl Requests {
             self.attempts.remove(&key).unwrap_or(Attempt { need, ..Attempt::default() });
         self.close(out, key, &mut attempt);
 
-        let mut asked = self.usual_peers(env, out, slot, hedge, &mut attempt);
+        let mut asked = match &out.upstreams {
+            Some(upstreams) if attempt.failures + attempt.refusals >= SETBACKS_BEFORE_SAMPLING => {
+                out.rng.choose_multiple(upstreams.iter().copied(), UPSTREAMS_ASKED_AT_ONCE)
+            }
+            _ => self.usual_peers(env, out, slot, hedge, &mut attempt),
+        };
+        self.pace.charge(env.now, cost * asked.len().saturating_sub(hedge) as u32);
         // A slot that has no block is no reason to look further.
         if !matches!(key, RequestKey::Tail(_)) {
             let outsiders = self.outsiders(env, out, slot, cost, asked.is_empty(), &mut attempt);

@@ -2,7 +2,7 @@
 //!
 //! A node's *usual peers* are the running epoch's members with stake or, while it follows, its upstreams.
 //! A request that keeps failing is *stalled*. It goes on to the *outsiders* as well: the other members of
-//! the kept epochs, and the guests that [`StandIns`](crate::follow::stand_ins::StandIns) has greeted.
+//! the kept epochs, and the guests that the [`Greeter`](crate::follow::greeter::Greeter) has lately greeted.
 //! Whatever they send is checked against an id, so none of them need be trusted.
 
 use std::time::Duration;

@@ -2,8 +2,8 @@
 //!
 //! Answers go only to the address that the validator set gives for the authenticated asker, and only
 //! a few do until the asker has shown that it is there. Each peer has its own budget, and all peers
-//! together get a quarter of the link, so serving never starves relaying. Guests share a
-//! budget of their own, and are served only while the members ask for little (F7).
+//! together get a quarter of the link, so serving never starves relaying. Listed followers share a
+//! budget of their own, and all other guests a third. Each is served only while those before it ask for little (F7).
 
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::guests::Precedence;
 use crate::equivocation::{Accusation, Equivocations};
 use crate::ingest::assembly::Assembly;
 use crate::io::counters::Counter;
@@ -113,6 +114,29 @@ impl Asker {
     }
 }
 
+/// The peers that share a budget, in the order in which they are served.
+#[derive(Clone, Copy)]
+enum Class {
+    Members,
+    Listed,
+    OtherGuests,
+}
+
+impl Class {
+    fn of(out: &Outputs, peer: ValidatorIndex) -> Self {
+        match out.guests().precedence(peer) {
+            Precedence::Member => Self::Members,
+            Precedence::Greeted | Precedence::Listed => Self::Listed,
+            Precedence::Validator | Precedence::Stranger => Self::OtherGuests,
+        }
+    }
+
+    /// How many places the class may fill. The last quarter of the guests' is kept for listed followers.
+    fn limit(self, for_members: usize, for_guests: usize) -> usize {
+        [for_members, for_guests, for_guests * 3 / 4][self as usize]
+    }
+}
+
 /// What the server looks at to answer a request without the store.
 pub(crate) struct Servable<'a> {
     pub(crate) assembly: &'a Assembly,
@@ -127,8 +151,8 @@ pub(crate) struct Servable<'a> {
 pub(crate) struct Server {
     /// The peers that have asked lately; at most one entry for each validator.
     askers: FxHashMap<ValidatorIndex, Asker>,
-    spent: RateLimiter,
-    spent_on_guests: RateLimiter,
+    /// By [`Class`].
+    spent: [RateLimiter; 3],
     open_queries: usize,
     /// The sum of the open queries' [`Lookup::extra_reads`].
     extra_reads: usize,
@@ -187,7 +211,7 @@ impl Server {
                 if oldest == slot && !(is_member || out.is_following() || may_hold) {
                     return Ok(());
                 }
-                let most = if peer.is_guest() { MAX_EXTRA_READS / 2 } else { MAX_EXTRA_READS };
+                let most = Class::of(out, peer).limit(MAX_EXTRA_READS, MAX_EXTRA_READS / 2);
                 let allowed = most.saturating_sub(self.extra_reads).min(SLOTS_PER_ANSWER - 1);
                 let extra = slot.0.saturating_sub(oldest.0).min(allowed as u64) as usize;
                 let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
@@ -223,7 +247,7 @@ impl Server {
                     &Message::Tip(nonce, tip, is_ready, env.cluster.digests(tip)),
                 );
                 // Looking for the proofs that the peer lacks is work too, and is done only if one can be sent.
-                if !self.has_room_for_query(peer) || !self.has_budget(env, peer) {
+                if !self.has_room_for_query(out, peer) || !self.has_budget(env, out, peer) {
                     return Ok(());
                 }
                 let mut offered = equivocations.offer(out, from, proofs).into_iter();
@@ -267,26 +291,27 @@ impl Server {
         lookup: Lookup,
         bytes: usize,
     ) -> Result<(), DropReason> {
-        self.has_room_for_query(peer).then_some(()).ok_or(DropReason::OverBudget)?;
+        self.has_room_for_query(out, peer).then_some(()).ok_or(DropReason::OverBudget)?;
         self.charge(env, out, peer, bytes.max(READ_COST)).map(|()| self.query(out, peer, lookup))
     }
 
-    fn has_room_for_query(&self, peer: ValidatorIndex) -> bool {
+    fn has_room_for_query(&self, out: &Outputs, peer: ValidatorIndex) -> bool {
         let peers_queries = self.askers.get(&peer).map_or(0, |asker| asker.open_queries);
-        let most = if peer.is_guest() { MAX_OPEN_QUERIES_FOR_GUESTS } else { MAX_OPEN_QUERIES };
+        let most = Class::of(out, peer).limit(MAX_OPEN_QUERIES, MAX_OPEN_QUERIES_FOR_GUESTS);
         self.open_queries < most && peers_queries < MAX_OPEN_QUERIES_PER_PEER
     }
 
     /// Whether neither the peer's budget nor the common budget is spent.
-    fn has_budget(&mut self, env: &Env, peer: ValidatorIndex) -> bool {
+    fn has_budget(&mut self, env: &Env, out: &Outputs, peer: ValidatorIndex) -> bool {
         let asker = self.askers.entry(peer).or_default();
         // The second half of the common burst is kept for light users, so that heavy users cannot
         // shut them out. The less a peer has used, the further into that half it may go. A heavy
         // user becomes barely light whenever its share has drained a little, and a few such users
         // would otherwise fill the reserved half.
         let burst = BURST.mul_f64(1.0 - asker.light_use(env).min(1.0) / 2.0);
-        let must_yield = peer.is_guest() && self.spent.backlog(env.now) > BURST / 4;
-        let common = if peer.is_guest() { &self.spent_on_guests } else { &self.spent };
+        let class = Class::of(out, peer) as usize;
+        let must_yield = self.spent[..class].iter().any(|it| it.backlog(env.now) > BURST / 4);
+        let common = &self.spent[class];
         !must_yield
             && asker.spent.backlog(env.now) <= PEER_BURST
             && common.backlog(env.now) <= burst
@@ -300,13 +325,13 @@ impl Server {
         peer: ValidatorIndex,
         bytes: usize,
     ) -> Result<(), DropReason> {
-        self.has_budget(env, peer).then_some(()).ok_or(DropReason::OverBudget)?;
+        self.has_budget(env, out, peer).then_some(()).ok_or(DropReason::OverBudget)?;
         let asker = self.askers.entry(peer).or_default();
         if asker.light_use(env) < 1.0 {
             asker.favoured.charge(env.now, equal_share(env).time_for(bytes));
         }
         asker.spent.charge(env.now, peer_rate(env).time_for(bytes));
-        let common = if peer.is_guest() { &mut self.spent_on_guests } else { &mut self.spent };
+        let common = &mut self.spent[Class::of(out, peer) as usize];
         common.charge(env.now, common_rate(env).time_for(bytes));
         out.count(Counter::RepairsServed);
         Ok(())
@@ -324,7 +349,7 @@ impl Server {
         let header = shred.signed_header();
         let mark = u64::from_le_bytes(header.id().0.as_chunks().0[0]);
         let last = &mut asker.compared[usize::from(header.number) % REMEMBERED_COMPARISONS];
-        let most = if peer.is_guest() { MAX_OPEN_QUERIES_FOR_GUESTS } else { MAX_OPEN_QUERIES / 2 };
+        let most = Class::of(out, peer).limit(MAX_OPEN_QUERIES / 2, MAX_OPEN_QUERIES_FOR_GUESTS);
         if *last != mark
             && self.open_queries < most
             && asker.comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST)
@@ -379,7 +404,7 @@ impl Server {
         self.extra_reads += lookup.extra_reads();
         assert!(self.open_queries <= MAX_OPEN_QUERIES && self.extra_reads <= MAX_EXTRA_READS);
         self.askers.entry(peer).or_default().open_queries += 1;
-        out.query(Query { peer, lookup });
+        out.query(Query { peer, precedence: out.guests().precedence(peer), lookup });
     }
 
     pub(crate) fn handle_answer(&mut self, answer: &Answer) {

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use kestrel_protocol::{
     Ack, Body, Cluster, Counter, EpochSpec, Event, FeedPlace, FeedPolicy, FeedStatus, Follow,
-    Greeting, GreetingStep, Message, Nonce, NotReady, Offer, Probe, RelayMapId, Request, Route,
-    ScheduleKind, ShredBitmap, ValidatorFile, ValidatorIndex, guest_pair_key, join_tag,
+    Greeting, GreetingStep, Message, Nonce, NotReady, Offer, PathKeys, Probe, RelayMapId, Request,
+    Route, ScheduleKind, ShredBitmap, ValidatorFile, ValidatorIndex, guest_pair_key,
 };
 use kestrel_shred::{BlockRef, Shredder, Slot};
 
@@ -56,7 +56,7 @@ fn feeder(net: &Net, node: usize) -> Option<usize> {
 }
 
 /// The ms from the start of the block's slot until `node` had it.
-fn wait_ms(net: &Net, node: usize, block: BlockRef) -> u128 {
+pub fn wait_ms(net: &Net, node: usize, block: BlockRef) -> u128 {
     let is_it =
         |event: &Event| matches!(event, Event::Complete { info, .. } if info.block == block);
     (net.nodes[node].when(is_it).expect("it is complete") - net.cluster.clock().start(block.slot))
@@ -82,16 +82,16 @@ fn greet(net: &mut Net, from: SocketAddr, greeting: Greeting) -> Option<(SocketA
     net.nodes[0].protocol.poll_greeting()
 }
 
-fn hello(node: usize) -> Greeting {
-    Greeting { step: GreetingStep::Hello, key: key(node).public(), challenge: 5, cookie: 0, tag: 0 }
+fn hello(net: &Net, node: usize) -> Greeting {
+    Greeting::hello(net.cluster.id(), &key(node), 0, net.now.0, 5)
 }
 
 /// The `Join` with which `node` would answer node 0, after a `Hello` from `source`.
 fn join(net: &mut Net, node: usize, source: SocketAddr) -> Greeting {
-    let cookie = greet(net, source, hello(node)).expect("it is answered").1.cookie;
+    let hello = hello(net, node);
+    let (_, cookie) = greet(net, source, hello).expect("it is answered");
     let shared = guest_pair_key(net.cluster.id(), &key(node), &key(0).public());
-    let tag = join_tag(&shared, &key(node).public(), cookie);
-    Greeting { step: GreetingStep::Join, cookie, tag, ..hello(node) }
+    PathKeys::new(&shared, &hello.key, &cookie.key, hello.path).join(hello.key, &cookie)
 }
 
 #[test]
@@ -185,7 +185,8 @@ fn by_default_a_node_answers_no_stranger_and_its_follower_says_that_it_is_isolat
     net.run_to_slot(1);
     let node = follower(&mut net, &[0]);
     net.run(4000);
-    assert_eq!(greet(&mut net, STRANGER, hello(9)), None);
+    let hello = hello(&net, 9);
+    assert_eq!(greet(&mut net, STRANGER, hello), None);
     assert_eq!(net.nodes[node].protocol.readiness(net.now), Err(NotReady::Isolated));
 }
 
@@ -203,9 +204,10 @@ fn a_follower_whose_settings_differ_from_its_upstreams_says_so() {
 #[test]
 fn a_greeting_admits_only_the_holder_of_the_key_at_the_address_that_got_the_cookie() {
     let mut net = open_net();
-    let (to, answer) = greet(&mut net, STRANGER, hello(9)).unwrap();
+    let hello = hello(&net, 9);
+    let (to, answer) = greet(&mut net, STRANGER, hello).unwrap();
     assert_eq!((to, answer.key, answer.challenge), (STRANGER, key(0).public(), 5));
-    assert!(answer.to_bytes().len() <= hello(9).to_bytes().len());
+    assert!(answer.to_bytes().len() <= hello.to_bytes().len());
 
     let good = join(&mut net, 9, address(9));
     greet(&mut net, STRANGER, good);
@@ -368,13 +370,14 @@ fn a_follower_repairs_as_soon_as_its_feed_has_moved_whenever_its_polls_come() {
         let first = net.publish(0, None, &bytes(1000, 0));
         net.run(390);
         net.nodes[1].linked = false;
-        net.publish(1, Some(first), &bytes(1000, 1));
+        let second = net.publish(1, Some(first), &bytes(1000, 1));
+        // It may ask even before it has moved, if a poll has named the block.
+        net.record();
         let has_moved = (0..1000).any(|_| {
             net.run(1);
             feeder(&net, node) == Some(2)
         });
         assert!(has_moved);
-        net.record();
         net.run(20);
         let asks_for_block = |sent: &Sent| {
             use Request::{Headers, Tail};
@@ -383,6 +386,8 @@ fn a_follower_repairs_as_soon_as_its_feed_has_moved_whenever_its_polls_come() {
                 && matches!(request, Some(Message::Request(_, Tail(_) | Headers { .. })))
         };
         assert!(net.recorded().iter().any(asks_for_block), "{started_after}");
+        net.run(300);
+        assert_eq!(net.nodes[node].completed(second), Some(true), "{started_after}");
     }
 }
 
@@ -400,7 +405,7 @@ fn a_set_that_the_feed_has_passed_over_is_repaired_within_a_few_round_trips() {
 }
 
 #[test]
-fn a_follower_leaves_an_upstream_that_withholds_and_avoids_it_for_30_s() {
+fn a_follower_leaves_an_upstream_that_withholds_and_goes_back_only_when_its_feed_fails() {
     let mut net = open_net();
     let deeper = follower(&mut net, &[2]);
     let node = follower(&mut net, &[1, deeper]);
@@ -416,6 +421,9 @@ fn a_follower_leaves_an_upstream_that_withholds_and_avoids_it_for_30_s() {
     net.run(25_000);
     assert_eq!(feeder(&net, node), Some(deeper));
     net.run(6000);
+    assert_eq!(feeder(&net, node), Some(deeper));
+    net.nodes[deeper].linked = false;
+    net.run(1000);
     assert_eq!(feeder(&net, node), Some(1));
 }
 
@@ -1093,4 +1101,29 @@ fn a_follower_that_was_dropped_and_has_come_back_is_not_answered_again() {
     tape.iter().for_each(|it| send_upstream(&mut net, follower, 1, it.body.clone()));
     assert!(!tape.is_empty());
     assert_eq!(net.nodes[1].count(Counter::PacketReplayed) - refused, tape.len() as u64);
+}
+
+// Bug 58.
+#[test]
+fn strangers_that_ask_for_all_they_can_do_not_use_up_a_listed_followers_repair() {
+    let ms_to_catch_up = |strangers: usize| {
+        let mut net = Net::new(with_links(VALIDATORS, 20));
+        allow(&mut net, 0, &[VALIDATORS + strangers], 8);
+        let greedy = Vec::from_iter((0..strangers).map(|_| follower(&mut net, &[0])));
+        let blocks = net.chain(0..40, 1000);
+        net.run(3000);
+        let listed = follower(&mut net, &[0]);
+        net.set_root(listed, blocks[39]);
+        let began = net.now;
+        while net.nodes[listed].protocol.root().is_none() && net.now < began + ms(30_000) {
+            for &node in &greedy {
+                let request = Message::Request(Nonce::at(net.now), Request::Tail(Slot(0)));
+                send_upstream(&mut net, node, 0, request.encode());
+            }
+            net.run(10);
+        }
+        (net.now - began).as_millis()
+    };
+    let (alone, crowded) = (ms_to_catch_up(0), ms_to_catch_up(8));
+    assert!(crowded <= alone * 3 / 2, "{crowded} ms among the strangers, and {alone} ms alone");
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use kestrel_protocol::duty::link_budgets;
 use kestrel_protocol::{
     Ack, Assignment, Authenticator, Bitmap, Body, Cluster, ENVELOPE_BYTES, FeedPlace, Follow,
-    Greeting, GreetingStep, MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, NodeKeys, Nonce, Offer,
-    Packet, Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route, Settings,
-    ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees, default_map,
-    guest_pair_key, join_tag,
+    Greeting, MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, NodeKeys, Nonce, Offer, Packet,
+    PathKeys, Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route,
+    Settings, ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees, default_map,
+    guest_pair_key,
 };
 use kestrel_shred::{
     BareShred, BlockRef, CodedSet, EquivocationProof, PAYLOAD_BYTES, PublicKey, SecretKey,
@@ -167,15 +167,19 @@ fn greeting(cluster: &Cluster, follower: &SecretKey, upstream: &PublicKey) -> Va
     let (key, challenge, cookie) =
         (follower.public(), 0x1112_1314_1516_1718, 0x2122_2324_2526_2728);
     let shared = guest_pair_key(cluster.id(), follower, upstream);
-    let tag = join_tag(&shared, &key, cookie);
-    let hello = Greeting { step: GreetingStep::Hello, key, challenge, cookie: 0, tag: 0 };
-    let answer = Greeting { step: GreetingStep::Cookie, key: *upstream, cookie, ..hello };
-    let join = Greeting { step: GreetingStep::Join, key, challenge: 0, cookie, tag };
+    let (path, serial) = (4, 0x3132_3334_3536_3738);
+    let keys = PathKeys::new(&shared, &key, upstream, path);
+    let hello = Greeting::hello(cluster.id(), follower, path, serial, challenge);
+    let answer = hello.answer(*upstream, cookie);
+    let join = keys.join(key, &answer);
+    let [up, down] = [keys.clone(), keys.reversed()]
+        .map(|keys| hex::encode(keys.seal(Message::Nothing(Nonce(serial)).encode()).to_bytes()));
     let [hello, answer, join] = [hello, answer, join].map(|step| {
         assert_eq!(Greeting::parse(&step.to_bytes()), Some(step));
         hex::encode(step.to_bytes())
     });
-    json!({"pair_key": hex::encode(shared.expose()), "hello": hello, "cookie": answer, "join": join})
+    json!({"pair_key": hex::encode(shared.expose()), "hello": hello, "cookie": answer, "join": join,
+        "nothing_from_the_follower": up, "nothing_from_the_upstream": down})
 }
 
 /// Validators 0 and 11 of the example, in an epoch that gives each a transport key.

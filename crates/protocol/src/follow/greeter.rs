@@ -1,0 +1,122 @@
+//! The greeting end of a greeting, for upstreams and stand-ins alike (F1).
+//!
+//! A `Cookie` proves nothing: whoever has seen the `Hello` can make one up, in any name. So a cookie uses up
+//! nothing that the true one needs. Each is returned, and each key that they name becomes a guest on the path of
+//! that `Hello`. Only the holder of the key can then be heard there.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use kestrel_shred::PublicKey;
+
+use crate::cluster::auth::PathKeys;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::guests::{Guest, Precedence};
+use crate::follow::Secrets;
+use crate::follow::leases::GUEST_LEASE;
+use crate::io::env::Env;
+use crate::io::outcome::DropReason;
+use crate::io::outputs::Outputs;
+use crate::policy::LONGEST_ROUND_TRIP;
+use crate::time::Time;
+use crate::wire::greeting::Greeting;
+
+/// How long a `Hello` waits for cookies.
+const PATIENCE: Duration = LONGEST_ROUND_TRIP;
+
+/// A `Hello` takes this many cookies in other names than the expected one, since each costs a key agreement.
+const UNEXPECTED_COOKIES: usize = 4;
+
+/// Where a `Hello` goes.
+#[derive(Clone, Copy)]
+pub(super) struct Destination {
+    pub(super) address: SocketAddr,
+    pub(super) path: u64,
+    /// The key that should answer, and whether no other may.
+    pub(super) expected: Option<PublicKey>,
+    pub(super) is_pinned: bool,
+}
+
+struct Hello {
+    at: Time,
+    to: Destination,
+    serial: u64,
+    unexpected_cookies: usize,
+    /// The guests that its cookies have made.
+    joined: Vec<ValidatorIndex>,
+}
+
+/// The callers' rates of `Hello`s bound both maps.
+#[derive(Default)]
+pub(crate) struct Greeter {
+    /// By their challenges.
+    hellos: BTreeMap<u64, Hello>,
+    /// When each guest was last sent a `Join`. It keeps this node as a guest for [`GUEST_LEASE`].
+    joined: BTreeMap<ValidatorIndex, Time>,
+}
+
+impl Greeter {
+    pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {
+        self.joined.contains_key(&peer)
+    }
+
+    /// The guests that have lately been greeted.
+    pub(crate) fn all(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.joined.keys().copied()
+    }
+
+    /// Whether a `Hello` or a `Join` has lately gone along `path`.
+    pub(super) fn has_tried(&self, out: &Outputs, path: u64) -> bool {
+        self.hellos.values().any(|hello| hello.to.path == path)
+            || self.all().any(|peer| out.guests().get(peer).is_some_and(|it| it.path == path))
+    }
+
+    pub(super) fn greet(&mut self, env: &Env, out: &mut Outputs, own: &Secrets, to: Destination) {
+        // By the wall clock, serials go on rising after a restart.
+        let serial = env.cluster.clock().wall.to_wall(out.nonce(env).time()).0;
+        let challenge = own.mac(("hello", env.now, serial));
+        let hello = Greeting::hello(env.cluster.id(), &own.key, to.path, serial, challenge);
+        out.greet(env, to.address, hello);
+        let hello = Hello { at: env.now, to, serial, unexpected_cookies: 0, joined: Vec::new() };
+        self.hellos.insert(challenge, hello);
+        out.guests().await_cookies(self.hellos.keys().copied());
+    }
+
+    /// Sends a cookie back with the proof that this node holds its key. Returns the guest, unless an earlier
+    /// cookie for the same `Hello` has.
+    pub(super) fn join(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        own: &Secrets,
+        cookie: Greeting,
+    ) -> Result<Option<ValidatorIndex>, DropReason> {
+        let hello = self.hellos.get_mut(&cookie.challenge).ok_or(DropReason::Unsolicited)?;
+        let (Destination { address, path, .. }, serial, key) = (hello.to, hello.serial, cookie.key);
+        if hello.to.expected != Some(key) {
+            if hello.to.is_pinned || hello.unexpected_cookies == UNEXPECTED_COOKIES {
+                return Err(DropReason::Unauthenticated);
+            }
+            hello.unexpected_cookies += 1;
+        }
+        let known = out.guests().with_key(key).pop();
+        let pair_key = known.map_or_else(|| own.pair_key(env, key), |it| it.pair_key.clone());
+        let path_keys = PathKeys::new(&pair_key, &own.key.public(), &key, path);
+        let join = path_keys.join(own.key.public(), &Greeting { path, serial, ..cookie });
+        out.greet(env, address, join);
+        let precedence = Precedence::Greeted;
+        let guest = Guest { key, pair_key, path, path_keys, address, serial, precedence };
+        let peer = out.guests().admit(guest);
+        self.joined.insert(peer, env.now);
+        let news = Some(peer).filter(|peer| !hello.joined.contains(peer));
+        hello.joined.extend(news);
+        Ok(news)
+    }
+
+    pub(super) fn sweep(&mut self, now: Time, out: &Outputs) {
+        self.hellos.retain(|_, hello| now < hello.at + PATIENCE);
+        self.joined.retain(|_, &mut at| now < at + GUEST_LEASE);
+        out.guests().await_cookies(self.hellos.keys().copied());
+    }
+}

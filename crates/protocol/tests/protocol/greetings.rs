@@ -1,0 +1,205 @@
+//! Hosts that meddle with greetings, or forge them (F1, T5).
+
+use std::net::SocketAddr;
+
+use kestrel_protocol::{FeedPolicy, Greeting, GreetingStep, Time};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::followers::{follower, open_net};
+use crate::net::*;
+use crate::replaying::{among_rekeyed_peers, claim, handed_over, stray_hellos};
+
+const STRANGER: usize = 99;
+
+fn name(net: &mut Net, node: usize, pinned: Option<usize>, addresses: &[usize]) {
+    net.with(node, |protocol, now| {
+        let number = protocol.add_upstream(now, pinned.map(|it| key(it).public()));
+        protocol.locate_upstream(now, number, addresses.iter().map(|&it| address(it)).collect());
+    });
+}
+
+/// Hands `node` a greeting, and returns its answer, which is not sent.
+fn answer(net: &mut Net, node: usize, from: SocketAddr, greeting: Greeting) -> Option<Greeting> {
+    let protocol = &mut net.nodes[node].protocol;
+    protocol.receive_greeting(net.now, from, greeting);
+    protocol.poll_greeting().map(|(_, answer)| answer)
+}
+
+/// Runs for `millis`, and shows `watch` each `Hello` of `node` before it is delivered, which takes no time.
+fn watch_hellos(
+    net: &mut Net,
+    node: usize,
+    millis: u64,
+    mut watch: impl FnMut(&mut Net, SocketAddr, Greeting),
+) {
+    let end = net.now + ms(millis);
+    while net.now < end {
+        let greetings = net.with(node, |protocol, now| {
+            protocol.tick(now);
+            Vec::from_iter(std::iter::from_fn(|| protocol.poll_greeting()))
+        });
+        for (to, hello) in greetings {
+            watch(net, to, hello);
+            if let Some(peer) = net.nodes.iter().position(|it| it.address == to && it.linked) {
+                let from = net.nodes[node].address;
+                net.with(peer, |protocol, now| protocol.receive_greeting(now, from, hello));
+            }
+        }
+        // The node's next tick must be the one above.
+        let next = net.nodes[node].protocol.next_deadline().clamp(net.now, net.now + ms(1));
+        net.run_until(Time(next.0 - 1));
+        net.now = next;
+    }
+}
+
+/// A `Hello` of `node`, for a host that is down.
+fn hello_of(net: &mut Net, node: usize) -> Greeting {
+    stray_hellos(net);
+    name(net, node, None, &[STRANGER]);
+    net.set_root(node, BlockRef::made_up(Slot(3), 1));
+    net.run(5000);
+    stray_hellos(net)[0].1
+}
+
+// Bug 98.
+#[test]
+fn a_node_that_feeds_nobody_does_not_answer_a_stranger_that_names_a_validators_key() {
+    let mut net = Net::of(3);
+    net.run_to_slot(5);
+    net.add_node();
+    let forged = Greeting { key: key(1).public(), ..hello_of(&mut net, 3) };
+    assert_eq!(answer(&mut net, 0, address(STRANGER), forged), None);
+}
+
+// Bug 98.
+#[test]
+fn a_node_that_feeds_nobody_does_not_answer_a_validators_hello_again() {
+    let (mut net, ..) = handed_over(2, &[0, 1]);
+    net.nodes[0].linked = false;
+    let hello = hello_of(&mut net, 1);
+    assert!(answer(&mut net, 0, address(50), hello).is_some(), "the validator may have moved");
+    assert_eq!(answer(&mut net, 0, address(STRANGER), hello), None);
+}
+
+#[test]
+fn a_validator_replays_from_an_address_that_is_no_longer_listed_among_peers_with_new_keys() {
+    let (mut net, old) = among_rekeyed_peers();
+    (net.nodes[0].address, net.misplaced) = (address(50), Some(0));
+    net.set_root(0, old);
+    net.run(60_000);
+    assert_eq!(net.nodes[0].protocol.root(), Some(old));
+}
+
+#[test]
+fn a_validator_replays_from_peers_that_it_has_pinned_as_upstreams_under_their_old_keys() {
+    let (mut net, old) = among_rekeyed_peers();
+    (1..3).for_each(|peer| name(&mut net, 0, Some(peer), &[peer]));
+    net.set_root(0, old);
+    net.run(20_000);
+    assert_eq!(net.nodes[0].protocol.root(), Some(old));
+}
+
+// Bug 99.
+#[test]
+fn a_forged_source_address_draws_one_allowance_of_hellos_but_is_never_shut_out() {
+    let (mut net, ..) = handed_over(1, &[0]);
+    net.set_root(0, BlockRef::made_up(Slot(3), 1));
+    stray_hellos(&mut net);
+    let mut hellos_in = |minutes: u64| {
+        for _ in 0..minutes * 120 {
+            net.nodes[0].protocol.note_source_address(address(STRANGER));
+            net.run(500);
+        }
+        stray_hellos(&mut net).len()
+    };
+    let [first, later] = [10, 20].map(&mut hellos_in);
+    assert!((1..=80).contains(&first) && (1..=2).contains(&later), "{first} and then {later}");
+}
+
+// Bug 56.
+#[test]
+fn a_stranger_who_sees_the_greetings_does_not_keep_a_stalled_member_from_its_pinned_upstream() {
+    let (mut net, old, _) = handed_over(1, &[1, 2]);
+    net.restart(0, Disk::default());
+    net.nodes[1].protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 4 });
+    name(&mut net, 0, Some(1), &[1]);
+    net.set_root(0, old);
+    watch_hellos(&mut net, 0, 20_000, |net, to, hello| {
+        claim(net, (to, hello), key(STRANGER).public());
+        claim(net, (to, hello), key(1).public());
+    });
+    assert_eq!(net.nodes[0].protocol.root(), Some(old));
+}
+
+// Bug 55.
+#[test]
+fn an_upstream_with_several_addresses_does_not_keep_a_stalled_member_from_another() {
+    let (mut net, old, _) = handed_over(1, &[1, 2]);
+    net.restart(0, Disk::default());
+    net.nodes[1].protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 4 });
+    name(&mut net, 0, None, &[96, 97, 98, 99]);
+    name(&mut net, 0, None, &[1]);
+    net.set_root(0, old);
+    watch_hellos(&mut net, 0, 30_000, |net, to, hello| {
+        if to != address(1) {
+            claim(net, (to, hello), key(1).public());
+        }
+    });
+    assert_eq!(net.nodes[0].protocol.root(), Some(old));
+}
+
+// Bug 57.
+#[test]
+fn a_flood_of_greetings_at_its_peers_does_not_delay_a_stalled_validator() {
+    let (mut net, old) = among_rekeyed_peers();
+    for node in 1..3 {
+        net.nodes[node].protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 1 });
+    }
+    net.set_root(0, old);
+    watch_hellos(&mut net, 0, 10_000, |net, _, hello| {
+        // Whatever budget the stranger can use is spent when the validator's `Hello` comes.
+        (1..3).for_each(|node| while answer(net, node, address(STRANGER), hello).is_some() {});
+    });
+    assert_eq!(net.nodes[0].protocol.root(), Some(old));
+}
+
+/// A stranger gets a cookie for its own address with each `Hello` that it sees, and has the follower make a
+/// `Join` of it. It sends that on `delay_ms` later. Returns whether the follower has its feed from a second later on.
+fn is_fed_beside_a_stranger_that_borrows_its_joins(delay_ms: u64) -> bool {
+    let mut net = open_net();
+    net.run_to_slot(1);
+    let node = follower(&mut net, &[]);
+    name(&mut net, node, Some(1), &[1]);
+    let mut joins = Vec::new();
+    for step in 0..5000 {
+        watch_hellos(&mut net, node, 1, |net, _, hello| {
+            let cookie = answer(net, 1, address(STRANGER), hello).unwrap();
+            let join = answer(net, node, address(1), cookie);
+            joins.extend(join.map(|join| (net.now + ms(delay_ms), join)));
+        });
+        let now = net.now;
+        for (_, join) in joins.extract_if(.., |(due, _)| *due <= now) {
+            assert_eq!(join.step, GreetingStep::Join);
+            answer(&mut net, 1, address(STRANGER), join);
+        }
+        if step > 1000 && net.nodes[node].protocol.feed_status().fed_by.is_none() {
+            return false;
+        }
+    }
+    true
+}
+
+// Bug 56.
+#[test]
+fn a_stranger_that_borrows_a_followers_join_does_not_take_its_feed() {
+    for delay_ms in [60, 300, 1500] {
+        assert!(is_fed_beside_a_stranger_that_borrows_its_joins(delay_ms), "{delay_ms} ms later");
+    }
+}
+
+// Bug 102.
+#[test]
+#[should_panic(expected = "the stranger has the feed")]
+fn a_stranger_that_borrows_a_followers_join_and_outruns_it_does_not_take_its_feed() {
+    assert!(is_fed_beside_a_stranger_that_borrows_its_joins(0), "the stranger has the feed");
+}
