@@ -32,3 +32,6 @@ None.
 
 An independent review ran 1,500 random histories of the store in each of seven mixes of failed writes and reads, unreadable sectors, full disks, moves, kills and
 power cuts. Failed reads alone lost nothing. What it found is under bugs 40 and 84. It checked that `FrailDisk` only gained faults.
+
+The explorer's faults were checked by taking out one defence at a time, over 300 seeds. It found each: a read that is not tried again in 66 seeds, a start that allows no
+unreadable page in 8, a page cache that is believed in 1, and a folder that is neither held open nor checked in 133.

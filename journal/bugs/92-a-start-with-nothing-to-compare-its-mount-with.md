@@ -27,6 +27,8 @@ and no later start is allowed on the other disk. The error says what to do, and 
   `test_a_container_that_is_given_its_data_folder_starts_whatever_its_fstab_lists`, and for the last case above
   `test_a_disk_that_is_mounted_over_a_running_node_is_neither_changed_nor_used`.
 
+The first of those three was seen to fail without the check of `/etc/fstab`, and the second without its exception.
+
 ## Cost
 
 A program that embeds the library must set `mount_file` to have a folder made. A start reads two small tables. A stale line in `/etc/fstab` above the data folder keeps a
