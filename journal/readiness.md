@@ -54,8 +54,8 @@ before it started its engine, and could catch up only once the engine named a ro
 replaces the survey too, since the engine knows better than any peer's tip how far the chain has got. The clock keeps its survey.
 
 **The price** is that readiness flaps at a node whose roots outrun its blocks. That is harmless because, under consensus, leading no
-longer depends on readiness (on the clock it did harm: [bug 46](bugs/46-a-node-that-lacked-only-its-root-never-led.md)), and the log leaves out the short spells. A mistyped root would hold a node back for ever, so one that no peer
-shows for 3 s is given up once the client has rooted an earlier block. At first that block had to be the very last one named, which it
+longer depends on readiness (on the clock it did harm: [bug 46](bugs/46-a-node-that-lacked-only-its-root-never-led.md)), and the log leaves out the short spells. A mistyped root would hold a node back for ever. Until [bug 93](bugs/93-a-stale-majority-denies-a-true-root.md), one that no peer
+showed for 3 s was given up once the client has rooted an earlier block. At first that block had to be the very last one named, which it
 never is at a node whose roots outrun its blocks. And the 3 s could pass while repair was paused, so peers must now have been asked in vain.
 
 ## Resuming a subscription

@@ -19,6 +19,8 @@ A busy peer gives the same refusal as one that lacks the block, so each peer is 
 shows that the root is not on its chain, and that it has not lost its disk. A follower can ask only its upstreams, which may be cut off
 themselves, so it also waits until a new block has been broadcast.
 
+The inquiry could still be wrong, and [bug 93](93-a-stale-majority-denies-a-true-root.md) removed it.
+
 ## Tests
 
 `naming_the_present_root_again_during_an_outage_does_not_make_a_node_give_up_a_true_later_root`, and those in `doubted_roots.rs`: an outage,

@@ -33,3 +33,7 @@ An independent review showed that such a liar kept a follower, and those below i
 minority cannot. The two cases differ in whether the vouching upstream has a way of its own to a validator that agrees. So a follower in this
 position now counts the depth that it offers from those that vouch, and believes one whose depth has settled. In a ring none settles. The test is
 `followers_are_ready_during_a_halt_beside_a_nearer_upstream_that_makes_up_its_tip`.
+
+A second review read the whole rule, with staggered surveys, followers without a tip, and lost offers in mind, and did not break it. It added rings of up to five followers under 15% loss, in which only every second one
+names a validator: `no_ring_of_followers_that_have_fallen_behind_is_ever_ready_again`. By reading, a hostile upstream that claims a depth of 0 and vouches still outweighs an honest one that is ahead, if the
+follower can take none of that one's blocks and is given no later root. That is the trust in upstreams that F6 states.

@@ -13,7 +13,7 @@ the parent of a held block too.
 ## Fix
 
 The parent of a held block is fetched however many versions of its slot the node has, finished or not. Each request records why it is
-made (`Need` in `repair/requests.rs`), so the shreds that answer it are let in as well.
+made (`Need` in `repair/requests.rs`), so the shreds that answer it are let in as well. Since bug 83, most peers must have named its chain.
 
 ## Tests
 
@@ -31,5 +31,5 @@ None.
 
 ## Review
 
-An independent review showed the cost above with a test: 312 blocks for 12 slots. That breaks the threat model's bound, and is open as [bug 83](83-chained-versions-multiply.md).
+An independent review showed the cost above with a test: 312 blocks for 12 slots. That breaks the threat model's bound, and was [bug 83](83-chained-versions-multiply.md).
 By reading, it found no other way to keep out the parent of a held block.

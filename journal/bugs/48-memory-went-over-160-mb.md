@@ -55,6 +55,9 @@ its peers' sets sooner. Tests:
 
 On a fairly quiet machine, the audit's trial then held, in a debug build: the stalled node peaked at 144 MB, and the others at 110 to 114 MB.
 
+A review of that change found that open blocks did not count, which is [bug 103](103-open-blocks-did-not-count.md). It did not restore promise P20, that a leader publishes whenever it is asked.
+A block that is accepted must be held until it is sent, so the bound on memory needs some block to fail while the link, the signer or the disk is stalled. A refused one at least keeps its slot unspent.
+
 ## Nodes that are starved of processor time
 
 Before that, the trial ran three times with this fix on an overloaded machine, and the nodes peaked at 167 to 191 MB, and at 125 to 171 MB, before any disk had

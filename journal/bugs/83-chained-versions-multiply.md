@@ -1,4 +1,4 @@
-# 83: A leader can have far more than four versions of a slot stored (open)
+# 83. A leader had far more than four versions of a slot stored
 
 ## How it showed
 
@@ -12,22 +12,25 @@ until the root passes them. A disk's limit still bounds those that do not connec
 
 ## Fix
 
-None yet. The fix of bug 35 stays, since that bug kept a node from ever catching up, and this one ends with the next roots.
+The parent of a held block is fetched beyond the limit only if the chain is *backed*: over half of the stake that answers a survey has named it, or at a follower over half of the upstreams.
+A node that the true version is kept from falls behind, and so surveys. What the client names is fetched as before. A liar with under a third needs honest peers that hold the whole chain.
 
 ## Tests
 
-`stalled_repair::a_leader_gets_only_a_few_versions_of_each_slot_stored_however_it_chains_them`, which is expected to fail.
+`a_leader_gets_only_a_few_versions_of_each_slot_stored_however_it_chains_them`, the two tests of bug 35, which are unchanged, and
+`a_parent_that_other_versions_keep_out_is_fetched_once_the_client_names_its_child`.
 
 ## Cost
 
-None.
+Behind four other versions, the true parent comes only with a survey. It comes only once the client fetches, awaits or roots it or a descendant if slots follow consensus, where there are no surveys,
+and if no more than half of the peers or upstreams hold it. Some such limit must be: a leader can give each of `k` honest leaders a chain of its own to build on.
 
 ## Failed tries
 
-None was built. Until the client names a block, a node cannot tell the true chain from a planted one, and three bounds were given up on paper:
+At first a backed tip was exempt too, and not only a parent. The only peer of a node could then pile up unfinished versions.
+
+Until the client names a block, a node cannot tell the true chain from a planted one, and three bounds were given up on paper:
 
 - Exempting only a parent whose child has another signer. Two keys get round that, and a leader's true blocks in a row are kept out again.
 - Asking twice as many held descendants for each further version. That brings bug 35 back while the chain is halted.
 - Fetching further versions at a fixed rate. The planted chains can then take nearly all the turns of the true one.
-
-What might work is to exempt only the ancestors of tips that over a third of the stake has named.

@@ -1,6 +1,6 @@
 # 88. A lost fork kept restarted nodes from being ready
 
-This bug is open in part. The fix of [bug 29](29-nodes-on-empty-disks-gave-up-the-chain.md) made it, and stays, since that bug was a wrong answer.
+The fix of [bug 29](29-nodes-on-empty-disks-gave-up-the-chain.md) made this bug.
 
 ## How it showed
 
@@ -16,17 +16,19 @@ A node that has never been ready does not lead, so the root need never pass the 
 
 A leader that is ready without the chain no longer counts towards that third. The claim then times out like any other.
 
-It is still awaited if the honest leaders are down or have lost their disks, and at a follower that does not name them as upstreams. The fork then
-looks just like a true chain whose holder is silent. It ends once a root passes the missing block's slot.
+If the honest leaders are down or have lost their disks, the fork looks just like a true chain whose holder is silent, and whose other holders were restored from
+backups. No node can tell, but consensus can. So a claim also times out once the client has named a root after the lacking block's slot, which a client does
+whenever it connects. The same holds at a follower.
 
 ## Tests
 
-`a_lost_fork_that_one_honest_leader_built_on_does_not_hold_a_restarted_cluster_back_for_ever` passes.
-`a_lost_fork_does_not_hold_a_restarted_cluster_back_after_its_honest_leader_has_lost_its_disk` is expected to fail. The follower's case was only read.
+`a_lost_fork_that_one_honest_leader_built_on_does_not_hold_a_restarted_cluster_back_for_ever`,
+`a_lost_fork_does_not_hold_a_restarted_cluster_back_after_its_honest_leader_has_lost_its_disk` and `a_follower_that_is_given_the_root_does_not_await_a_lost_fork_for_ever`.
+In the first two the clients now name the root again after the restart. Without that call, being ready would be bug 29 for nodes on backups. The second fails without the fix even with the call.
 
 ## Cost
 
-A hostile leader can take its own stake out of a true chain's third, as it could by not leading.
+A hostile leader can take its own stake out of a true chain's third, as it could by not leading. A node that has not restarted, and was last given a root before the fork, needs that root named again too.
 
 ## Failed tries
 

@@ -39,3 +39,5 @@ A second review found a gap. If the hidden manifest listed the mended copy of a 
 
 `writes_that_fail_beside_an_unreadable_manifest_lose_nothing_and_undo_no_prune` adds failed writes and syncs, a full disk and power cuts, and found nothing. Nor did 200 new
 seeds of the explorer, run before that change. `a_state_file_that_cannot_be_read_at_all_is_not_taken_for_a_lost_one` only gained an assertion.
+
+A third review read that change alone. Offsets only grow until the file is rewritten, and a rewrite forgets what was hidden, so the greater offset is the later copy. It found nothing, and added no test.

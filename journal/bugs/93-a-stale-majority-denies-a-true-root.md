@@ -10,17 +10,24 @@ The inquiry of bug 26 counts the stake of the root's epoch. An epoch without `la
 
 ## Fix
 
-Open. Members that know that they have left stay silent, and with `last_slot` the node waits for a new block. In the remaining case it sees just what it would see if the chain had
-halted and the root were mistyped, and then it must give the root up.
+What peers lack proves nothing, so the inquiry is gone, and with it the rule that validators who have left stay silent. A root is given up only on proof, or on the client's word:
+
+- It does not descend from the root, or the root has passed its slot.
+- An earlier block is rooted that this node signed after the root was named. A later final block would carry that block's hash, and so could not have existed then.
+- The client names an earlier block as the last that is final (`SetRootRequest.last`).
 
 ## Tests
 
-`a_true_root_is_not_given_up_on_the_word_of_validators_that_do_not_know_that_they_have_left`, which is expected to fail.
+`a_true_root_is_not_given_up_on_the_word_of_validators_that_do_not_know_that_they_have_left`, `…_because_it_descends_from_a_block_that_the_node_had_signed_before`,
+`a_last_root_that_the_node_has_passed_takes_nothing_back`, and `an_operator_takes_a_mistyped_root_back` on a process. The explorer's model no longer excuses the refusal of a final root after an earlier one was named.
+
+The tests `a_mistyped_root_is_given_up_…` and the follower's now cure the root in one of the three ways. Three of them had cured it with the very calls that this bug's test makes.
 
 ## Cost
 
-None.
+A mistyped root needs a call of its own, which is [bug 105](105-a-mistyped-root-stays.md). No more requests are sent for an inquiry.
 
 ## Failed tries
 
-None was built. Waiting for a new block under every open epoch would close it, and would leave a restart as the only cure for a mistyped root during a halt.
+None was built. Demanding that every member deny the root, and that a new block has been broadcast, still refuses a true root if the whole set has been replaced and one of its members leads on.
+At a follower, one hostile upstream would do.

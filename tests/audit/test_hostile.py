@@ -421,6 +421,7 @@ def test_a_quarter_of_the_stake_neither_makes_a_node_ready_nor_keeps_it_from_tha
     rogue.answer = lie
     for other in cluster.nodes[1:]:
         other.start()
+        other.set_root(block)
     for honest in cluster.nodes:
         honest.wait_ready()
     assert node.read(block).code == "OK"

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use crate::client::block::BlockReader;
 
 use crate::client::byte_stream::ByteStream;
-use crate::client::command::Command;
+use crate::client::command::{Command, RootKind};
 use crate::client::mailbox::{self, Mail, Mailer, StopOnDrop};
 use crate::client::publisher::Publisher;
 use crate::client::rooted_chain::RootedChain;
@@ -325,7 +325,19 @@ impl Node {
     /// The node is not ready until it holds the block and its ancestors. Naming a block that is on the
     /// rooted chain already succeeds, and changes nothing.
     pub async fn set_root(&self, block: BlockRef) -> Result<RootOutcome, Error> {
-        self.root(block, false).await
+        self.root(block, RootKind::Plain).await
+    }
+
+    /// Like [`Self::set_root`], and says too that no later block is known to be final. That takes back the
+    /// later roots that the node is still fetching, and so cures a mistyped one.
+    ///
+    /// `None` says that no block is final yet, which nodes wait to hear if they are
+    /// [`Unconfirmed`](crate::NotReady::Unconfirmed). It changes nothing at a node that has a root.
+    pub async fn set_last_root(&self, block: Option<BlockRef>) -> Result<RootOutcome, Error> {
+        match block {
+            Some(block) => self.root(block, RootKind::Last).await,
+            None => self.mailer().call(Command::NothingIsFinal).await.map(|()| RootOutcome::Rooted),
+        }
     }
 
     /// Joins late: makes `block` this node's first root, without fetching the blocks before it.
@@ -336,7 +348,7 @@ impl Node {
     /// a root, this is the same as [`Self::set_root`]. Until the start is held, it survives a restart,
     /// and another call replaces it.
     pub async fn start_from(&self, block: BlockRef) -> Result<RootOutcome, Error> {
-        self.root(block, true).await
+        self.root(block, RootKind::Start).await
     }
 
     /// Makes a node that joined late fetch the rooted blocks from `slot` on that are before its
@@ -348,9 +360,9 @@ impl Node {
         self.mailer().call(|reply| Command::FillFrom(slot, reply)).await
     }
 
-    async fn root(&self, block: BlockRef, is_start: bool) -> Result<RootOutcome, Error> {
+    async fn root(&self, block: BlockRef, kind: RootKind) -> Result<RootOutcome, Error> {
         let (written, durable) = Reply::new();
-        let call = |status| Command::SetRoot { block, is_start, status, written };
+        let call = |status| Command::SetRoot { block, kind, status, written };
         match self.mailer().call(call).await {
             Ok(RootStatus::Rooted | RootStatus::Writing) => {
                 durable.await.map(|()| RootOutcome::Rooted)

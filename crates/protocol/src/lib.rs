@@ -94,7 +94,7 @@ pub use tree::{Child, Tree, WaveTrees, default_map};
 pub use wire::feedback::{Ack, Bitmap, LANDMARKS, Position, Report};
 pub use wire::greeting::{Greeting, GreetingStep};
 pub use wire::lease::{FeedPlace, Follow, MAX_DEPTH, Offer};
-pub use wire::message::{Digests, Message, Probe, Request};
+pub use wire::message::{Digests, Message, PeerState, Probe, Request};
 pub use wire::nonce::Nonce;
 pub use wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, PairKey, Route,

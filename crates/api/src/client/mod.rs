@@ -168,7 +168,16 @@ impl Client {
     /// Finalizes a block. True if it is durably rooted; false if it must be fetched first. An id alone
     /// names a block too: `id.into()`.
     pub async fn set_root(&self, block: BlockRef) -> Result<bool, Status> {
-        let request = self.request(proto::SetRootRequest { block: Some(block.into()) });
+        let request =
+            self.request(proto::SetRootRequest { block: Some(block.into()), last: false });
+        Ok(self.stub().set_root(request).await?.into_inner().rooted)
+    }
+
+    /// Like `set_root`, and takes back the later roots that the node is still fetching. `None` says that
+    /// no block is final yet.
+    pub async fn set_last_root(&self, block: Option<BlockRef>) -> Result<bool, Status> {
+        let request =
+            self.request(proto::SetRootRequest { block: block.map(Into::into), last: true });
         Ok(self.stub().set_root(request).await?.into_inner().rooted)
     }
 

@@ -126,8 +126,12 @@ impl Turbine for Service {
         &self,
         request: Request<proto::SetRootRequest>,
     ) -> Answer<proto::SetRootResponse> {
-        let block = required("block", self.change(request)?.block)?;
-        let outcome = self.node.set_root(block).await.map_err(refusal)?;
+        let proto::SetRootRequest { block, last } = self.change(request)?;
+        let outcome = match last {
+            true => self.node.set_last_root(block.map(BlockRef::try_from).transpose()?).await,
+            false => self.node.set_root(required("block", block)?).await,
+        };
+        let outcome = outcome.map_err(refusal)?;
         Ok(Response::new(proto::SetRootResponse { rooted: outcome == RootOutcome::Rooted }))
     }
 

@@ -15,8 +15,14 @@ use crate::Outcome;
 #[derive(clap::Args)]
 pub struct Args {
     /// The block. If you give its whole id, a node that lacks the block fetches it.
-    #[arg(value_name = "SLOT[/ID]|ID|latest")]
-    block: BlockName,
+    #[arg(value_name = "SLOT[/ID]|ID|latest", required_unless_present = "none")]
+    block: Option<BlockName>,
+    /// Say too that no later block is final. That takes back a mistyped root.
+    #[arg(long, conflicts_with = "start")]
+    last: bool,
+    /// Say that no block is final yet.
+    #[arg(long, conflicts_with_all = ["block", "start"])]
+    none: bool,
     /// Join late: if the node has no root yet, begin its chain here, without the earlier blocks.
     #[arg(long)]
     start: bool,
@@ -32,11 +38,18 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Outcome {
     let client = args.node.open().await?;
-    let block = args.block.find(&client).await?;
+    let Some(name) = args.block else {
+        client.set_last_root(None).await?;
+        return Ok(ExitCode::SUCCESS);
+    };
+    let block = name.find(&client).await?;
     // The subscription comes first, so that it cannot miss the outcome.
     let events = client.subscribe(None).await?;
-    let is_rooted =
-        if args.start { client.start_from(block).await? } else { client.set_root(block).await? };
+    let is_rooted = match (args.start, args.last) {
+        (true, _) => client.start_from(block).await?,
+        (_, true) => client.set_last_root(Some(block)).await?,
+        _ => client.set_root(block).await?,
+    };
     if !is_rooted {
         eprintln!("the node lacks {block} or an ancestor, and is asking its peers");
         if args.no_wait {
@@ -66,6 +79,6 @@ async fn rooted(mut events: Subscription, block: BlockRef) -> Result<(), Status>
 fn still_asking(block: BlockRef, seconds: u32) -> Status {
     Status::deadline_exceeded(format!(
         "{block} is not rooted after {seconds} s. The node goes on asking for it, and is not ready \
-         meanwhile. If the id is wrong, give this command the right one"
+         meanwhile. If the id is wrong, give this command the right one, with --last"
     ))
 }

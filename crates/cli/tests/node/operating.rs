@@ -187,3 +187,24 @@ fn the_config_that_ships_with_the_systemd_unit_parses() {
     net.write(CONFIG, include_str!("../../../../deploy/node.toml"));
     net.at(0, "node").says(2, "validator_file: node-0/validators.toml");
 }
+
+#[tokio::test]
+async fn an_operator_takes_a_mistyped_root_back() {
+    let mut net = Devnet::init(1, 0);
+    net.start(0);
+    let client = net.up(0).await;
+    let is_ready = async || client.status().await.unwrap().ready;
+    let mistype = async |slot| {
+        // The slot may not have come yet.
+        eventually(async || client.set_root(BlockRef::made_up(slot, 1)).await.ok()).await;
+        assert!(!is_ready().await);
+    };
+    mistype(Slot(0)).await;
+    net.at(0, "set-root --none");
+    eventually(async || is_ready().await.then_some(())).await;
+
+    let block = publish(&client, None, b"a block").await;
+    mistype(block.slot.next()).await;
+    net.at(0, &format!("set-root --last {}", block.id));
+    eventually(async || is_ready().await.then_some(())).await;
+}

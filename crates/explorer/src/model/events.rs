@@ -118,14 +118,12 @@ impl NodeModel {
         self.stored.start == Some(block) || self.stored.starts_asked.contains(&block)
     }
 
-    /// Whether the client has since given another start, or named an earlier root that is now rooted.
+    /// Whether the client has since given another start.
     fn has_taken_back(&self, root: BlockRef) -> bool {
         let is_confirmed = self.stored.start == Some(root);
         let mut later =
             self.stored.starts_asked.iter().skip_while(|&&it| it != root && !is_confirmed);
-        let is_replaced = later.any(|&start| start != root);
-        let mut since = self.running.roots_asked.iter().rev().take_while(|&&it| it != root);
-        is_replaced || since.any(|&it| Some(it) <= self.stored.root)
+        later.any(|&start| start != root)
     }
 
     fn check_rooted(&self, ledger: &Ledger, block: BlockRef) -> Checked {

@@ -41,7 +41,7 @@ fn a_block_may_be_denied_only_once_every_lacking_root_has_been_given_up() {
     };
     for root in [chain[3], chain[2]] {
         assert!(!may_deny(&mut model, &before));
-        model.running.roots_asked = vec![root, chain[1]];
+        model.stored.starts_asked = vec![root, chain[1]];
         assert!(model.observe(&ledger, Time(0), &Event::RootRefused(root)).is_ok());
     }
     assert!(may_deny(&mut model, &before));

@@ -3,8 +3,8 @@
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
-    Ack, Body, LANDMARKS, Message, Nonce, Position, Probe, RelayMap, RelayMapId, Report, Request,
-    Route, ShredBitmap, Time, ValidatorIndex,
+    Ack, Body, LANDMARKS, Message, Nonce, PeerState, Position, Probe, RelayMap, RelayMapId, Report,
+    Request, Route, ShredBitmap, Time, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
@@ -298,7 +298,7 @@ impl Reply {
             (Self::Honest, Request::Status { .. }) => Message::Tip(
                 nonce,
                 rig.node.tip(),
-                true,
+                PeerState::Ready,
                 rig.node.cluster().digests(rig.node.tip()),
             ),
             (Self::Honest | Self::Nothing | Self::Alive { .. }, _) => Message::Nothing(nonce),
@@ -310,7 +310,17 @@ impl Reply {
                 let tip = judge.block(block).map(moved);
                 let mut digests = rig.node.cluster().digests(tip);
                 digests.settings ^= u64::from(block % 8 == 7);
-                Message::Tip(nonce, tip, block % 2 == 0, digests)
+                Message::Tip(
+                    nonce,
+                    tip,
+                    [
+                        PeerState::Ready,
+                        PeerState::Informed,
+                        PeerState::Ready,
+                        PeerState::Uninformed,
+                    ][usize::from(block % 4)],
+                    digests,
+                )
             }
         };
         vec![message.encode()]

@@ -15,6 +15,16 @@ use crate::reply::Replier;
 use crate::stats::Stats;
 use crate::status::{Forks, Status};
 
+/// What else a call that names a root says.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RootKind {
+    Plain,
+    /// A node without a root is to leave out the block's ancestors.
+    Start,
+    /// No later block is known to be final.
+    Last,
+}
+
 /// A client's call. The methods of [`Node`](crate::Node) and [`Publisher`](crate::Publisher) say
 /// what each one means.
 pub(crate) enum Command {
@@ -40,11 +50,11 @@ pub(crate) enum Command {
     /// the root is durable. For a start that must be fetched, it is answered when the request is.
     SetRoot {
         block: BlockRef,
-        /// Whether a node without a root is to leave out the block's ancestors.
-        is_start: bool,
+        kind: RootKind,
         status: Replier<RootStatus>,
         written: Replier<()>,
     },
+    NothingIsFinal(Replier<()>),
     Fetch(BlockRef, Replier<()>),
     OpenSlot(Slot, PublicKey, Replier<()>),
     /// Answered when the block is complete, or can no longer be rooted.

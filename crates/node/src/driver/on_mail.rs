@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{
-    BLOCK_OVERHEAD_BYTES, Protocol, PublishError, RootStatus, Write, WriteFailed,
-};
+use kestrel_protocol::{BLOCK_OVERHEAD_BYTES, PublishError, RootStatus, Write, WriteFailed};
 use kestrel_shred::{BlockRef, Slot};
 
 use super::core::{Core, Host};
 use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
-use crate::client::command::Command;
+use crate::client::command::{Command, RootKind};
 use crate::client::mailbox::{Mail, Mailer};
 use crate::client::replay::Replay;
 use crate::client::subscription::Subscription;
@@ -64,19 +62,25 @@ impl<H: Host> Core<H> {
                 answer(reply, Ok(Standing::of(&self.protocol, now, slot, id)))
             }
             Command::GetVoided(reply) => answer(reply, Ok(self.protocol.voided().to_vec())),
-            Command::SetRoot { block, is_start, status, written } => {
+            Command::SetRoot { block, kind, status, written } => {
                 // An event that answers an earlier call must not be taken for this one's.
                 self.drain();
-                let call = if is_start { Protocol::start_from } else { Protocol::set_root };
-                let result = call(&mut self.protocol, now, block);
+                let result = match kind {
+                    RootKind::Plain => self.protocol.set_root(now, block),
+                    RootKind::Start => self.protocol.start_from(now, block),
+                    RootKind::Last => self.protocol.set_last_root(now, Some(block)),
+                };
                 match result {
                     Ok(RootStatus::Writing) => self.waiters.add(Awaited::Rooted(block), written),
-                    Ok(RootStatus::Fetching) if is_start => {
+                    Ok(RootStatus::Fetching) if kind == RootKind::Start => {
                         self.waiters.add(Awaited::InstructionsSaved, written)
                     }
                     _ => answer(written, Ok(())),
                 }
                 answer(status, result.map_err(Error::from));
+            }
+            Command::NothingIsFinal(reply) => {
+                answer(reply, self.protocol.set_last_root(now, None).map(drop).map_err(Error::from))
             }
             Command::Fetch(block, reply) => {
                 self.protocol.fetch(now, block);

@@ -1,13 +1,14 @@
 //! Moving the root. A new root must descend from the current one (D1). It is made durable first,
 //! and only then are the losing forks pruned (D2).
+//!
+//! A named root is given up only if hashes prove that it is not final, or the client takes it back (T3).
+//! What peers lack proves nothing: they may be busy, have lost their disks, or have left the validators.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace};
-use crate::chain::inquiry::Inquiry;
 use crate::chain::pruning::Pruning;
 use crate::chain::trail::{NamedRoot, Trail};
 use crate::io::action::Event;
@@ -15,35 +16,19 @@ use crate::io::env::Env;
 use crate::io::errors::{RootError, RootStatus};
 use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
-use crate::time::{Time, ms};
+use crate::time::Time;
 
 /// The most roots that may wait for their blocks or for the disk. Beyond this the oldest is
 /// forgotten, since writing a later root makes its ancestors durable too.
 const MAX_WAITING: usize = 256;
-/// Repair is promised to bring a block within this time, so a root of which no peer has shown even a
-/// header by then may be the client's mistake.
-const DOUBTFUL_AFTER: Duration = ms(3000);
-
-/// How the client has named a root.
-#[derive(Clone, Copy)]
-struct Naming {
-    first_at: Time,
-    /// The number of the latest call that named it.
-    call: u64,
-}
 
 #[derive(Default)]
 pub(crate) struct Finality {
-    /// The roots that the client has named and that are not durable yet.
-    waiting: BTreeMap<BlockRef, Naming>,
-    /// How many calls have named a root, and the number of the latest whose block became the root.
-    calls: u64,
-    rooted_call: u64,
+    /// The roots that the client has named and that are not durable yet, and when it first did.
+    waiting: BTreeMap<BlockRef, Time>,
+    /// The blocks that this node has signed while a later root was waiting, and when. At most [`MAX_WAITING`].
+    signed: BTreeMap<BlockRef, Time>,
     pub(crate) trail: Trail,
-    /// The inquiry into a root that may be the client's mistake. Only one is made at a time.
-    pub(crate) inquiry: Option<Inquiry>,
-    /// When a block last came by its broadcast.
-    broadcast_at: Time,
     /// The root that the store is writing. Only one is written at a time.
     writing: Option<BlockRef>,
     /// The most blocks that one write may root, if a root has lately failed. A long path takes more
@@ -111,20 +96,12 @@ impl Finality {
         forks: &Forks,
         asked: BlockRef,
     ) -> Result<RootStatus, RootError> {
-        self.calls += 1;
-        self.waiting.entry(asked).and_modify(|naming| naming.call = self.calls);
         let promised = self.promised(forks);
         let descends = |block, ancestor| forks.ancestry(block).any(|it| it == ancestor);
         let is_rooted = forks.root() == Some(asked)
             || forks.first_rooted_from(asked.slot).is_some_and(|it| it.block == asked);
         let status = match promised.or(forks.awaited_start()).or(forks.root()) {
-            _ if is_rooted => {
-                // During a halt, only this call can start an inquiry into a mistyped root.
-                if forks.root() == Some(asked) {
-                    self.rooted_call = self.calls;
-                }
-                return Ok(RootStatus::Rooted);
-            }
+            _ if is_rooted => return Ok(RootStatus::Rooted),
             Some(start) if forks.awaited_start() == Some(asked) && start == asked => {
                 if forks.holds(start) { RootStatus::Writing } else { RootStatus::Fetching }
             }
@@ -161,8 +138,7 @@ impl Finality {
             // Roots that were named earlier would keep the start out of the trail's window.
             self.trail.forget_before(asked.slot);
         }
-        let naming = Naming { first_at: env.now, call: self.calls };
-        let at = self.waiting.entry(asked).or_insert(naming).first_at;
+        let at = *self.waiting.entry(asked).or_insert(env.now);
         self.trail.add(asked, NamedRoot { block: asked, at });
         if self.waiting.len() > MAX_WAITING {
             self.waiting.pop_first();
@@ -208,14 +184,14 @@ impl Finality {
     ) {
         assert_eq!(self.writing.take(), path.last().copied(), "the store confirmed another root");
         for block in path {
-            let call = self.waiting.remove(block).map_or(0, |naming| naming.call);
-            self.rooted_call = self.rooted_call.max(call);
+            self.waiting.remove(block);
             out.emit(Event::Rooted(*block));
         }
         self.pruning.add(env, out, forks.advance(path));
         if let Some(root) = path.last() {
             self.trail.forget_before(root.slot.next());
         }
+        self.refuse_premade(out, forks, path);
         self.refuse_lost(out, forks);
         self.write_next(out, forks);
     }
@@ -234,43 +210,50 @@ impl Finality {
         !lost.is_empty()
     }
 
-    pub(crate) fn note_broadcast(&mut self, now: Time) {
-        self.broadcast_at = now;
+    /// Notes that this node has just signed the last set of `block`.
+    pub(crate) fn note_signed(&mut self, now: Time, block: BlockRef) {
+        if self.latest_waiting() > Some(block.slot) && self.signed.len() < MAX_WAITING {
+            self.signed.insert(block, now);
+        }
     }
 
-    /// Whether `root` has long been sought in vain, and the client has since rooted an earlier block. A node
-    /// that lacks the root's epoch, or relies on upstreams, must also have seen the chain go on meanwhile,
-    /// since the peers that it can ask may have been left behind.
-    fn is_doubtful(&self, env: &Env, root: BlockRef, has_upstreams: bool) -> bool {
-        let knows_validators = env.cluster.governs(root.slot) && !has_upstreams;
-        self.waiting.get(&root).is_some_and(|naming| {
-            naming.call < self.rooted_call
-                && env.now >= naming.first_at + DOUBTFUL_AFTER
-                && (knows_validators || self.broadcast_at > naming.first_at)
-        })
+    /// Gives up on the roots that were named before this node signed one of the newly rooted blocks. A
+    /// later final block descends from that one, and so cannot have been made before it.
+    fn refuse_premade(&mut self, out: &mut Outputs, forks: &Forks, path: &[BlockRef]) {
+        let signed_at = path.iter().filter_map(|block| self.signed.get(block)).max().copied();
+        self.signed.retain(|&block, _| forks.may_be_rooted(block));
+        self.refuse_unconnected(out, forks, |_, named_at| Some(named_at) < signed_at);
     }
 
-    /// Inquires into the latest doubtful root, and gives it up once the peers have denied it. Without this,
-    /// one mistyped id would leave the node catching up for ever. Returns whether it gave one up.
-    pub(crate) fn refuse_denied(
+    /// Gives up on the roots that cannot be final if `last` is the latest block that is. `None` stands for genesis.
+    pub(crate) fn take_back_after(
         &mut self,
-        env: &Env,
         out: &mut Outputs,
         forks: &Forks,
-        has_upstreams: bool,
-    ) -> bool {
-        let untraceable = self.trail.untraceable.iter().copied();
-        let doubtful = untraceable.filter(|&root| self.is_doubtful(env, root, has_upstreams)).max();
-        self.inquiry.take_if(|inquiry| Some(inquiry.root) != doubtful);
-        let Some(root) = doubtful else { return false };
-        let inquiry = self.inquiry.get_or_insert_with(|| Inquiry::new(root, forks));
-        inquiry.ask(env, out);
-        let is_denied = inquiry.is_denied(env, out);
-        if is_denied {
-            self.inquiry = None;
-            self.refuse(out, root);
-        }
-        is_denied
+        last: Option<BlockRef>,
+    ) {
+        self.premature = None;
+        let slot = last.map(|last| last.slot);
+        self.refuse_unconnected(out, forks, |root, _| {
+            Some(root) != last && Some(root.slot) >= slot
+        });
+    }
+
+    /// Gives up on the roots that `is_wrong` picks, among those that are being fetched. Only another start
+    /// replaces a start.
+    fn refuse_unconnected(
+        &mut self,
+        out: &mut Outputs,
+        forks: &Forks,
+        is_wrong: impl Fn(BlockRef, Time) -> bool,
+    ) {
+        let is_fetched =
+            |root| !forks.is_connected(Some(root)) && forks.awaited_start() != Some(root);
+        let wrong =
+            self.waiting.iter().filter(|&(&root, &at)| is_wrong(root, at) && is_fetched(root));
+        Vec::from_iter(wrong.map(|(&root, _)| root))
+            .into_iter()
+            .for_each(|root| self.refuse(out, root));
     }
 
     /// Gives up on a root that the client has named.
@@ -280,7 +263,7 @@ impl Finality {
             out.emit(Event::RootRefused(root));
         }
         // Another named root may have joined the trail as an ancestor of this one.
-        for (&block, &Naming { first_at: at, .. }) in &self.waiting {
+        for (&block, &at) in &self.waiting {
             self.trail.add(block, NamedRoot { block, at });
         }
     }

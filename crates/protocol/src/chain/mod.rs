@@ -4,7 +4,6 @@
 pub(crate) mod deadlines;
 pub(crate) mod finality;
 pub(crate) mod forks;
-mod inquiry;
 mod patience;
 mod pruning;
 pub(crate) mod records;

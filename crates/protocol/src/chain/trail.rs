@@ -62,8 +62,6 @@ pub(crate) struct Trail {
     lost: Vec<BlockRef>,
     /// A named root that has turned out not to descend from the awaited start, until it is taken.
     pub(crate) passes_start: Option<BlockRef>,
-    /// The blocks of the window whose headers the last round of repair found no peer to have.
-    pub(crate) untraceable: Vec<BlockRef>,
 }
 
 impl Trail {

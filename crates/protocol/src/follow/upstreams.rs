@@ -190,10 +190,6 @@ impl Upstreams {
         }
     }
 
-    pub(crate) fn are_named(&self) -> bool {
-        !self.named.is_empty()
-    }
-
     pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {
         self.named.iter().any(|upstream| upstream.peer() == Some(peer))
     }

@@ -168,6 +168,11 @@ pub enum NotReady {
     OtherEpoch,
     #[error("the node's entry lists another transport key than it holds, so no peer hears it")]
     WrongTransportKey,
+    #[error(
+        "no node is ready, and one that is silent or slow may hold the only copy of the chain; give two thirds \
+         of the validators the last final block (`kestrel set-root`), or say that there is none (`--none`)"
+    )]
+    Unconfirmed,
     /// No node gives this reason. A client reads it in place of one that a later release added.
     #[error("the node gives a reason that is newer than this client")]
     Unknown,

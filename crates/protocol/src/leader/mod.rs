@@ -148,11 +148,16 @@ impl Leader {
         sets * env.cluster.settings().coding.set_bytes()
     }
 
-    /// The bytes of the blocks that wait for the disk to record their slots.
-    pub(crate) fn unrecorded_bytes(&self) -> usize {
+    /// The bytes of the blocks that wait for the disk to record their slots. One that is still open may
+    /// grow to the largest size.
+    pub(crate) fn unrecorded_bytes(&self, env: &Env) -> usize {
         let waiting =
-            self.publications.values().filter(|it| !it.is_recorded && it.feed != Feed::Over);
-        waiting.map(|it| it.len).sum()
+            self.publications.iter().filter(|(_, it)| !it.is_recorded && it.feed != Feed::Over);
+        let bytes = |(&slot, it): (_, &Publication)| match it.feed {
+            Feed::Open => env.cluster.max_block_bytes(slot),
+            _ => it.len,
+        };
+        waiting.map(bytes).sum()
     }
 
     /// The memory that this node's own blocks take.

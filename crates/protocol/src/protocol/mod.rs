@@ -279,7 +279,10 @@ impl Protocol {
         } else if !self.forks.is_connected(parent) && !self.crowding(0).has_room(false) {
             // A node stores its own blocks whatever the limit, and no archive could free this one (D8).
             Err(PublishError::DiskCrowded)
-        } else if !self.write_queue.has_room_to_lead(&self.env, self.leader.unrecorded_bytes()) {
+        } else if !self
+            .write_queue
+            .has_room_to_lead(&self.env, self.leader.unrecorded_bytes(&self.env))
+        {
             Err(PublishError::Backlog)
         } else {
             self.check_signing_floor(slot)?;

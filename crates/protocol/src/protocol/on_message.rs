@@ -13,7 +13,7 @@ use crate::readiness::survey;
 use crate::repair::server::Servable;
 use crate::repair::wants::Reason;
 use crate::time::{Time, ms};
-use crate::wire::message::{Digests, Message, Probe};
+use crate::wire::message::{Digests, Message, PeerState, Probe};
 use crate::wire::nonce::Nonce;
 
 /// How long repair tries to fetch a block that only a peer's tip has named.
@@ -29,10 +29,6 @@ impl Protocol {
         let mut message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
         self.freshness.admit(env, out, from, &message)?;
         out.clocks.come_back(env, from, &mut message);
-        if self.finality.inquiry.as_mut().is_some_and(|it| it.note(&self.forks, from, &message)) {
-            self.repair.schedule_round(env.now);
-            return Ok(());
-        }
         match message {
             Message::Probe(nonce, Probe { challenge, report_for }) => {
                 self.server.admit_probe(env, from)?;
@@ -56,10 +52,10 @@ impl Protocol {
                 }
             }
             Message::Request(nonce, request) => {
-                let is_ready = self.readiness(self.env.now).is_ok();
+                let state = self.readiness.peer_state(env);
                 let Self { ingest: Ingest { assembly, .. }, forks, equivocations, .. } = self;
                 let (wants, relay_maps) = (self.repair.wants(), &self.relay_maps);
-                let held = Servable { assembly, forks, wants, equivocations, relay_maps, is_ready };
+                let held = Servable { assembly, forks, wants, equivocations, relay_maps, state };
                 self.server.handle_request(&self.env, &mut self.out, held, from, nonce, request)?;
                 self.following.upstreams.note_asked(&self.env, from);
             }
@@ -87,8 +83,8 @@ impl Protocol {
             Message::Tip(_, Some(tip), ..) if !tip.is_consistent() => {
                 return Err(DropReason::Malformed);
             }
-            Message::Tip(nonce, tip, is_ready, digests) => {
-                self.handle_tip(from, nonce, tip, is_ready, digests)?;
+            Message::Tip(nonce, tip, state, digests) => {
+                self.handle_tip(from, nonce, tip, state, digests)?;
                 self.following.upstreams.note_heard(&self.env, from, nonce.time());
             }
         }
@@ -100,7 +96,7 @@ impl Protocol {
         from: ValidatorIndex,
         nonce: Nonce,
         tip: Option<BlockRef>,
-        is_ready: bool,
+        state: PeerState,
         digests: Digests,
     ) -> Result<(), DropReason> {
         let (now, schedule) = (self.env.now, self.env.schedule().clone());
@@ -110,13 +106,13 @@ impl Protocol {
         let lacking = tip.and_then(|tip| self.forks.first_lacking(tip));
         let tip_slot = if lacking.is_none() { tip_slot.min(own_slot) } else { tip_slot };
         let depth = self.following.upstreams.offered_depth(now, from);
-        let answer = survey::Answer { lacking, is_ready, depth };
+        let answer = survey::Answer { lacking, state, depth };
         let is_polled = self.status_poller.answered(now, from, nonce, tip_slot);
         if is_polled {
             self.readiness.note_digests(&self.env, &mut self.out, from, digests);
             self.readiness.note_poll(&mut self.out, now, tip, answer);
             self.repair.timed(from, now - nonce.time());
-            if is_ready && from.is_guest() {
+            if answer.is_ready() && from.is_guest() {
                 let tip = tip.map(|tip| tip.slot);
                 self.following.upstreams.reception.note_tip(nonce.time(), from, tip);
             }

@@ -85,7 +85,6 @@ impl Protocol {
         self.equivocations.forget_peer(peer);
         self.vouches.forget_peer(peer);
         self.repair.forget_peer(peer);
-        self.finality.inquiry.iter_mut().for_each(|inquiry| inquiry.forget_peer(peer));
         self.server.forget_peer(peer);
         self.freshness.forget_peer(self.env.now, peer);
         self.status_poller.forget_peer(peer);

@@ -14,13 +14,40 @@ use crate::time::Time;
 impl Protocol {
     /// Finalizes `block`, after fetching it and its ancestors if need be.
     pub fn set_root(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
+        self.name_root(now, Some(block), false)
+    }
+
+    /// Like [`set_root`](Self::set_root), and says too that no later block is known to be final. That takes
+    /// back the later roots that are still being fetched (T3). `None` says that no block is final yet (D4).
+    pub fn set_last_root(
+        &mut self,
+        now: Time,
+        block: Option<BlockRef>,
+    ) -> Result<RootStatus, RootError> {
+        self.name_root(now, block, true)
+    }
+
+    fn name_root(
+        &mut self,
+        now: Time,
+        block: Option<BlockRef>,
+        is_last: bool,
+    ) -> Result<RootStatus, RootError> {
         self.advance_to(now);
-        if !block.is_consistent() {
-            return Err(RootError::WrongSlot(block));
-        }
-        let status = self.finality.set_root(&self.env, &mut self.out, &self.forks, block);
+        let status = match block {
+            Some(block) if !block.is_consistent() => return Err(RootError::WrongSlot(block)),
+            Some(block) => self.finality.set_root(&self.env, &mut self.out, &self.forks, block),
+            None => Ok(RootStatus::Rooted),
+        };
         if status == Ok(RootStatus::Fetching) {
             self.repair.hasten_round(now);
+        }
+        // A client that names an ancestor of the root is behind the node, and tells it nothing.
+        if status.is_ok() && block >= self.forks.root() {
+            self.readiness.note_root(now);
+            if is_last {
+                self.finality.take_back_after(&mut self.out, &self.forks, block);
+            }
         }
         self.follow_roots();
         self.update_readiness();

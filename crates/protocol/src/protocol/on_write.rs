@@ -17,7 +17,7 @@ use crate::time::Time;
 impl Protocol {
     /// Stores a whole set, followed at once by any block that the set completes.
     pub(super) fn store_set(&mut self, coded: &CodedSet) {
-        let (header, unrecorded) = (coded.header(), self.leader.unrecorded_bytes());
+        let (header, unrecorded) = (coded.header(), self.leader.unrecorded_bytes(&self.env));
         if !self.has_room_for(header)
             || !self.write_queue.offer(&self.env, &mut self.out, coded.set(), unrecorded)
         {
@@ -222,9 +222,7 @@ impl Protocol {
             self.deadlines.note_broadcast(env, out, &self.forks, block.slot);
         }
         let repaired = self.ingest.assembly.was_repaired(block);
-        if !repaired {
-            self.finality.note_broadcast(env.now);
-        } else if self.forks.versions(block.slot) == 0 {
+        if repaired && self.forks.versions(block.slot) == 0 {
             // If every version counted, a leader that signs many could use up the pace of catching up (D8).
             self.write_queue.note_fetched(env);
         }

@@ -151,6 +151,9 @@ impl Protocol {
             self.led.insert(slot, self.root().map(|root| root.slot));
         }
         for coded in signed {
+            if let Some(block) = coded.header().block() {
+                self.finality.note_signed(self.env.now, block);
+            }
             self.ingest.assembly.adopt(&coded);
             self.feed(&coded);
             self.store_set(&coded);
@@ -181,6 +184,7 @@ impl Protocol {
                 forks: &self.forks,
                 deadlines: &self.deadlines,
                 equivocations: &self.equivocations,
+                backed: self.readiness.backed(),
                 feed: &self.following.upstreams.reception,
                 long_over: self.status_poller.reached_by(self.env.now - delay),
                 may_fetch: self.write_queue.has_room(self.env.now),
@@ -196,11 +200,7 @@ impl Protocol {
                 let sets = self.repair.sets_of(&self.ingest.assembly, next);
                 self.write_queue.use_reserve(&mut self.out, sets);
             }
-            let has_lost_roots = self.finality.refuse_traced_as_lost(&mut self.out);
-            let has_upstreams = self.following.upstreams.are_named();
-            if self.finality.refuse_denied(&self.env, &mut self.out, &self.forks, has_upstreams)
-                || has_lost_roots
-            {
+            if self.finality.refuse_traced_as_lost(&mut self.out) {
                 self.follow_roots();
                 self.update_readiness();
             }

@@ -1,14 +1,15 @@
 //! The chains that peers have named and that this node lacks, and how long each keeps it from being ready.
 //!
 //! After most nodes have lost their disks, a small minority may hold the only copy of the chain. But a
-//! minority may also name a chain that does not exist, and must not hold the others back for ever. So
-//! the wait grows with what has come of the chain, since a liar can sign only the slots that it has led:
+//! minority may also name a chain that does not exist. Only consensus can tell, so every chain is awaited
+//! until two thirds are informed. A client may itself be behind, so even then there is a wait, and
+//! it grows with what has come of the chain, since a liar can sign only the slots that it has led:
 //!
 //! | what has come | the chain is waited for |
 //! | --- | --- |
 //! | no block | until no shred has come for [`UNSEEN_TIMEOUT`], or ten times that if the node has no chain at all |
 //! | some blocks | for [`PATIENCE`], and for longer with each block |
-//! | blocks of leaders with over a third of the stake | for ever |
+//! | blocks of leaders with over a third of the stake | until the client names a root |
 //!
 //! A claim outlives its survey, so it stands although its peer falls silent. A leader that is ready without
 //! the chain does not count for it, since it may know that the chain has lost.
@@ -52,9 +53,11 @@ struct Claim {
 }
 
 impl Claim {
-    /// Whether an honest leader has built on the block that is lacking.
-    fn is_proven(&self, env: &Env) -> bool {
+    /// Whether an honest leader has built on the block that is lacking, and the client has not named a root
+    /// since that block was due. If it has, the chain may be a fork that it knows to have lost.
+    fn is_proven(&self, env: &Env, root_named_at: Option<Time>) -> bool {
         3 * self.leaders_stake > env.cluster.epoch_at(env.now).total_stake()
+            && root_named_at < Some(env.schedule().end(self.lacking.slot))
     }
 
     /// Moves on past the blocks that have come, and returns whether any is still lacking. Slots that
@@ -92,6 +95,8 @@ pub(super) struct Claims {
     vouching: BTreeSet<ValidatorIndex>,
     /// Since when only these claims have kept the node from being ready.
     since: Option<Time>,
+    /// When the client last named a root.
+    pub(super) root_named_at: Option<Time>,
 }
 
 impl Claims {
@@ -141,8 +146,17 @@ impl Claims {
         self.since = None;
     }
 
+    /// Forgets the claims, since the node is ready.
+    pub(super) fn clear(&mut self) {
+        *self = Self { root_named_at: self.root_named_at, ..Self::default() };
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
     pub(super) fn is_any_proven(&self, env: &Env) -> bool {
-        self.open.values().any(|claim| claim.is_proven(env))
+        self.open.values().any(|claim| claim.is_proven(env, self.root_named_at))
     }
 
     /// Whether any chain is still waited for. The wait begins with the first call.

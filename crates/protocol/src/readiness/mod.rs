@@ -20,6 +20,11 @@
 //! connected here. A node that is not ready surveys continuously, and keeps the [`claims`] of those
 //! that are ahead. A ready node surveys only while its blocks do not come, or an ordinary status poll
 //! gives it cause.
+//!
+//! A node cannot know whether it has come back with an old or empty disk, and nor can its peers. So it is
+//! *uninformed* until its client has named the root, or it has been ready. Uninformed nodes are no evidence
+//! for each other, unless every member has answered.
+//!
 //! Requirements D4 to D6 and D10 of `docs/protocol.md` state the rules.
 
 mod agreement;
@@ -42,7 +47,7 @@ use crate::readiness::agreement::{Agreement, Difference};
 use crate::readiness::claims::Claims;
 use crate::readiness::survey::{Answer, Survey, Tally};
 use crate::time::{Time, ms};
-use crate::wire::message::Digests;
+use crate::wire::message::{Digests, PeerState};
 use crate::wire::nonce::Nonce;
 
 /// The protocol runs at least twice a second, so a gap this long means that it was suspended.
@@ -50,6 +55,7 @@ pub(crate) const PAUSE_THRESHOLD: Duration = ms(2000);
 
 /// A node that starts with no blocks this shortly before genesis is taken to be part of the launch,
 /// and is ready at once. A time that is earlier still more likely comes from a clock that was reset.
+/// For as long after genesis, a node without a root counts as informed, since a launch waits for nobody.
 const LAUNCH_WINDOW: Duration = ms(120_000);
 
 /// How long one survey lasts. It is the time that repair is promised to need, so a ready node that
@@ -98,6 +104,7 @@ pub(crate) struct Readiness {
     /// What the client was last told.
     told: Result<(), NotReady>,
     may_lead: bool,
+    has_root: bool,
     /// The clock says that genesis is still to come, and no peer has confirmed that yet. One polled
     /// peer without a block is enough, so a cluster that is launched needs no surveys.
     awaits_first_poll: bool,
@@ -116,6 +123,8 @@ pub(crate) struct Readiness {
     claims: Claims,
     /// The upstreams that vouch, while a nearer one is ahead and no new block comes.
     vouchers: Option<Vec<ValidatorIndex>>,
+    /// The latest block that this node lacks of a chain that most of its peers have named.
+    backed: Option<BlockRef>,
 }
 
 impl Readiness {
@@ -136,6 +145,7 @@ impl Readiness {
             difference: None,
             told: Err(NotReady::Starting),
             may_lead: is_early || !uses_surveys,
+            has_root: true,
             awaits_first_poll,
             updated_at: env.now,
             survey: None,
@@ -145,6 +155,7 @@ impl Readiness {
             stalls_at: Time::NEVER,
             claims: Claims::default(),
             vouchers: None,
+            backed: None,
         }
     }
 
@@ -173,18 +184,47 @@ impl Readiness {
         if self.state.is_ok() && self.was_paused(now) { Err(NotReady::Paused) } else { self.told }
     }
 
+    /// What the node says of itself to its peers.
+    pub(crate) fn peer_state(&self, env: &Env) -> PeerState {
+        match self.state(env.now) {
+            Ok(()) => PeerState::Ready,
+            // A node that has been ready has lost nothing since, so it never held a root that it lacks.
+            Err(_) if self.may_lead || (self.is_informed(env) && !self.lacks_root) => {
+                PeerState::Informed
+            }
+            Err(_) => PeerState::Uninformed,
+        }
+    }
+
+    /// Whether the node would know if it had lost final blocks with its disk.
+    fn is_informed(&self, env: &Env) -> bool {
+        let is_launch = !self.has_root && env.now < env.schedule().genesis() + LAUNCH_WINDOW;
+        self.may_lead || self.claims.root_named_at.is_some() || is_launch
+    }
+
+    /// Notes that the client has named the root or a later block, or has said that no block is final.
+    pub(crate) fn note_root(&mut self, now: Time) {
+        self.claims.root_named_at = Some(now);
+    }
+
+    /// A block that repair is to fetch however many versions of its slot the node has, since most peers
+    /// have built on it.
+    pub(crate) fn backed(&self) -> Option<BlockRef> {
+        self.backed
+    }
+
     /// Whether the node is one to take blocks from: it has not found that it is cut off or falls behind.
     /// Without surveys it cannot tell. A ready member stops being one before its survey has ended, so that
     /// even its deepest followers find in time that they are cut off with it.
     pub(crate) fn is_source(&self) -> bool {
-        use NotReady::{Behind, Isolated, NoEpoch};
+        use NotReady::{Behind, Isolated, NoEpoch, Unconfirmed};
         let is_unheard = |survey: &Survey| {
             !survey.is_of_upstreams
                 && self.updated_at - survey.started >= SLOW_PEER_TIMEOUT
                 && !survey.tally().hears_majority()
         };
         match self.state {
-            Err(Behind | Isolated | NoEpoch) => !self.uses_surveys,
+            Err(Behind | Isolated | NoEpoch | Unconfirmed) => !self.uses_surveys,
             Ok(()) if self.resting_since.is_none() => !self.survey.as_ref().is_some_and(is_unheard),
             _ => true,
         }
@@ -229,7 +269,7 @@ impl Readiness {
             self.enter(out, Ok(()));
         }
         self.unreached = self.unreached.or(answer.lacking.map(|block| (block, now)));
-        self.doubts_upstream |= out.is_following() && !answer.is_ready;
+        self.doubts_upstream |= out.is_following() && !answer.is_ready();
     }
 
     /// Notes the digests in the answer to a poll or a survey.
@@ -261,7 +301,7 @@ impl Readiness {
     ) -> Option<bool> {
         let is_awaited = self.survey.as_mut()?.record(from, nonce, answer)?;
         if is_awaited && self.resting_since.is_none() {
-            self.claims.note(now, from, answer.lacking.and(tip), answer.is_ready);
+            self.claims.note(now, from, answer.lacking.and(tip), answer.is_ready());
         }
         Some(is_awaited)
     }
@@ -279,6 +319,8 @@ impl Readiness {
             self.start_over(out, self.state.and(Err(NotReady::Paused)));
         }
         (self.updated_at, self.lacks_root) = (now, own.lacks_root);
+        self.has_root = own.forks.root().is_some();
+        self.backed = self.backed.and_then(|block| own.forks.first_lacking(block));
         self.difference = self.agreement.judge(env, out.is_following());
         let is_early = now < env.schedule().genesis();
         self.awaits_first_poll &= is_early && self.resting_since.is_some() && !own.lacks_root;
@@ -344,6 +386,9 @@ impl Readiness {
         survey.advance(own.forks);
         self.claims.advance(env, own.forks);
         let (tally, age) = (survey.tally(), env.now - survey.started);
+        if tally.is_complete || (age >= SLOW_PEER_TIMEOUT && tally.hears_majority()) {
+            self.backed = survey.lacking_of_most().or(self.backed);
+        }
         if out.is_following() && age >= SLOW_PEER_TIMEOUT {
             let is_disputed = tally.ahead > 0.0 && !tally.nearest_vouches;
             let vouchers = is_disputed.then(|| survey.vouchers());
@@ -359,7 +404,8 @@ impl Readiness {
         }
         if verdict == Some(Ok(())) {
             (self.resting_since, self.unreached) = (Some(env.now), None);
-            (self.doubts_upstream, self.claims) = Default::default();
+            self.doubts_upstream = false;
+            self.claims.clear();
             self.vouchers.take_if(|_| tally.nearest_vouches);
         } else if let Some(survey) = &mut self.survey {
             if env.now >= survey.ends_at(SURVEY_DURATION) {
@@ -408,17 +454,14 @@ impl Readiness {
         }
         // Liars hold less than a third, so any greater share includes an honest peer.
         let (third, has_ended) = (tally.answering / 3.0, age >= SURVEY_DURATION);
+        // The peers that answer an uninformed node may have lost their disks with it, and leave liars a greater share.
+        let enough = if self.is_informed(env) { third } else { tally.sampled / 3.0 };
         let verdict = if tally.hears_majority() && tally.ahead > third {
             Some(Err(NotReady::Behind))
-        } else if tally.hears_majority() && tally.vouching > third {
+        } else if tally.hears_majority() && tally.vouching > enough {
             Some(Ok(()))
         } else if tally.hears_two_thirds() {
-            // Nobody who can be believed is ready, as when the whole cluster has restarted. Then the
-            // node must hear nearly everyone, and fetch every chain that any of them has.
-            let state = self.judge_claims(env, own);
-            let survey = self.survey.as_mut()?;
-            return (state.is_err() || survey.ask_everyone(env, SLOW_PEER_TIMEOUT))
-                .then_some(state);
+            return self.judge_without_vouchers(env, own, tally, has_ended);
         } else {
             has_ended.then_some(Err(NotReady::Isolated))
         };
@@ -426,6 +469,33 @@ impl Readiness {
             self.claims.restart_wait();
         }
         verdict
+    }
+
+    /// The same when nobody who can be believed is ready, as when the whole cluster has restarted. Then the node
+    /// must hear nearly everyone, and fetch every chain that any of them has. Unless two thirds are informed, any
+    /// member that is silent or slow may hold the only copy of final blocks, and is waited for without limit.
+    fn judge_without_vouchers(
+        &mut self,
+        env: &Env,
+        own: Observed,
+        tally: &Tally,
+        has_ended: bool,
+    ) -> Option<Result<(), NotReady>> {
+        if self.claims.is_any_awaited(env, own.tip.is_some()) {
+            return Some(Err(NotReady::Behind));
+        }
+        let is_informed = self.is_informed(env) && tally.are_two_thirds_informed();
+        let may_be_unanimous = tally.is_complete && self.claims.is_empty();
+        let awaits_informed = self.is_informed(env) && !is_informed;
+        let survey = self.survey.as_mut()?;
+        survey.awaits_informed = awaits_informed;
+        let has_asked =
+            (is_informed || may_be_unanimous) && survey.ask_everyone(env, SLOW_PEER_TIMEOUT);
+        if has_asked && (is_informed || survey.tally().is_complete) {
+            Some(Ok(()))
+        } else {
+            (has_ended && !is_informed).then_some(Err(NotReady::Unconfirmed))
+        }
     }
 
     /// The state that a survey of its upstreams puts a follower in; `None` if it is too early to say.

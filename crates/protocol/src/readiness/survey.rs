@@ -19,7 +19,7 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
-use crate::wire::message::{Message, Request};
+use crate::wire::message::{Message, PeerState, Request};
 use crate::wire::nonce::Nonce;
 
 /// How many peers are drawn for their stake, and how many regardless of it, on average.
@@ -40,9 +40,15 @@ pub(crate) const NO_PROOFS: Slot = Slot(u64::MAX);
 pub(crate) struct Answer {
     /// The latest block that this node lacks of the chain that ends in the peer's tip.
     pub(crate) lacking: Option<BlockRef>,
-    pub(crate) is_ready: bool,
+    pub(crate) state: PeerState,
     /// The depth that the peer offers, if it is an upstream.
     pub(crate) depth: Option<u8>,
+}
+
+impl Answer {
+    pub(crate) fn is_ready(&self) -> bool {
+        self.state == PeerState::Ready
+    }
 }
 
 /// A peer in the sample, with the stake and the number of validators that it stands for.
@@ -59,8 +65,12 @@ impl Sampled {
 
     /// Whether the peer is to be asked, or asked again. An upstream that is not ready may only lack its
     /// latest root for a moment, and a follower may have no other to vouch for it.
-    fn is_awaited(&self, is_upstream: bool) -> bool {
-        self.answer.is_none_or(|it| is_upstream && !it.is_ready && it.lacking.is_none())
+    fn is_awaited(&self, is_upstream: bool, awaits_informed: bool) -> bool {
+        self.answer.is_none_or(|it| {
+            let may_be_informed =
+                awaits_informed && self.stake > 0.0 && it.state == PeerState::Uninformed;
+            it.lacking.is_none() && ((is_upstream && !it.is_ready()) || may_be_informed)
+        })
     }
 }
 
@@ -70,6 +80,8 @@ pub(crate) struct Survey {
     pub(crate) ask_at: Time,
     /// Whether the node was following when it drew the sample.
     pub(crate) is_of_upstreams: bool,
+    /// Whether the node waits for more of the sample to be informed, and so asks the others again.
+    pub(crate) awaits_informed: bool,
     own_stake: f64,
     /// Until when the members outside the sample are waited for, if they have been added.
     widened_until: Option<Time>,
@@ -98,6 +110,8 @@ pub(crate) struct Tally {
     /// whichever is greater. So neither a few large validators nor many small ones can stop the
     /// rest by being down. It is 0 if no peer has answered.
     heard_share: f64,
+    /// The same for this node and the peers that are ready or informed.
+    informed_share: f64,
 }
 
 impl Tally {
@@ -107,6 +121,11 @@ impl Tally {
 
     pub(crate) fn hears_two_thirds(&self) -> bool {
         self.heard_share >= 2.0 / 3.0
+    }
+
+    /// Whether two thirds are informed, if this node is.
+    pub(crate) fn are_two_thirds_informed(&self) -> bool {
+        self.informed_share >= 2.0 / 3.0
     }
 }
 
@@ -138,6 +157,7 @@ impl Survey {
             started: now,
             ask_at: now,
             is_of_upstreams,
+            awaits_informed: false,
             own_stake,
             widened_until: None,
             peers,
@@ -176,7 +196,11 @@ impl Survey {
         self.nonces = *self.nonces.start()..=nonce;
         let request = Request::Status { from: NO_PROOFS, proofs: Vec::new() };
         let request = Message::Request(nonce, request);
-        for (&index, _) in self.peers.iter().filter(|(_, it)| it.is_awaited(self.is_of_upstreams)) {
+        for (&index, _) in self
+            .peers
+            .iter()
+            .filter(|(_, it)| it.is_awaited(self.is_of_upstreams, self.awaits_informed))
+        {
             out.send_message(env, index, &request);
             silent += 1;
         }
@@ -191,7 +215,7 @@ impl Survey {
         answer: Answer,
     ) -> Option<bool> {
         let peer = self.peers.get_mut(&from).filter(|_| self.nonces.contains(&nonce))?;
-        let is_awaited = peer.is_awaited(self.is_of_upstreams);
+        let is_awaited = peer.is_awaited(self.is_of_upstreams, self.awaits_informed);
         if is_awaited {
             peer.answer = Some(answer);
         }
@@ -215,15 +239,20 @@ impl Survey {
         let own_heads = if self.own_stake > 0.0 { 1.0 } else { 0.0 };
         let (mut sampled, mut sampled_heads) = (self.own_stake, own_heads);
         let (mut heard, mut heard_heads, mut ahead, mut vouching) = (0.0, 0.0, 0.0, 0.0);
+        let (mut informed, mut informed_heads) = (self.own_stake, own_heads);
         for peer in self.peers.values() {
             sampled += peer.stake;
             sampled_heads += peer.heads;
             let Some(answer) = peer.answer else { continue };
             heard += peer.stake;
             heard_heads += peer.heads;
+            if answer.state != PeerState::Uninformed {
+                informed += peer.stake;
+                informed_heads += peer.heads;
+            }
             if answer.lacking.is_some() {
                 ahead += peer.stake;
-            } else if answer.is_ready {
+            } else if answer.is_ready() {
                 vouching += peer.stake;
             }
         }
@@ -237,19 +266,41 @@ impl Survey {
         };
         let answering = heard + self.own_stake.min(heard / 2.0);
         let nearest_vouches = self.nearest_vouches();
-        Tally { sampled, answering, ahead, vouching, nearest_vouches, is_complete, heard_share }
+        let informed_share = (informed / sampled).max(informed_heads / sampled_heads);
+        Tally {
+            sampled,
+            answering,
+            ahead,
+            vouching,
+            nearest_vouches,
+            is_complete,
+            heard_share,
+            informed_share,
+        }
+    }
+
+    /// The block, if any, that this node lacks of the chains of over half of the other peers that have answered.
+    pub(crate) fn lacking_of_most(&self) -> Option<BlockRef> {
+        let mut stakes = BTreeMap::<_, f64>::new();
+        for peer in self.peers.values() {
+            if let Some(answer) = peer.answer {
+                *stakes.entry(answer.lacking).or_default() += peer.stake;
+            }
+        }
+        let heard: f64 = stakes.values().sum();
+        stakes.into_iter().find(|&(_, stake)| stake > heard / 2.0)?.0
     }
 
     /// The peers that are ready, and are not ahead.
     pub(crate) fn vouchers(&self) -> Vec<ValidatorIndex> {
-        let vouches = |it: Answer| it.is_ready && it.lacking.is_none();
+        let vouches = |it: Answer| it.is_ready() && it.lacking.is_none();
         let peers = self.peers.iter().filter(|(_, peer)| peer.answer.is_some_and(vouches));
         peers.map(|(&index, _)| index).collect()
     }
 
     fn nearest_vouches(&self) -> bool {
         let answers = self.peers.values().filter_map(|peer| peer.answer);
-        let telling = answers.filter(|it| it.is_ready || it.lacking.is_some());
+        let telling = answers.filter(|it| it.is_ready() || it.lacking.is_some());
         let nearest = telling.min_by_key(|it| (it.depth.unwrap_or(u8::MAX), it.lacking.is_some()));
         nearest.is_some_and(|it| it.lacking.is_none())
     }

@@ -154,7 +154,7 @@ impl Repair {
 
     /// Whether this set is being fetched however many versions of it the node has.
     pub(crate) fn needs(&self, header: &SignedHeader) -> bool {
-        self.requests.need(RequestKey::Shreds(header.slot, header.id())) > Need::Possible
+        self.requests.need(RequestKey::Shreds(header.slot, header.id())) >= Need::Backed
     }
 
     /// Whether a shred with this header could be the answer to an open request.

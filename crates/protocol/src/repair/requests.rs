@@ -119,6 +119,8 @@ pub(super) enum Need {
     Possible,
     /// It is of the parent of a held block.
     Parent,
+    /// The same, on the chain that most peers name.
+    Backed,
     /// The client or the store has named it, or a descendant.
     Named,
 }

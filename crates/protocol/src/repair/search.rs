@@ -65,7 +65,7 @@ pub(crate) struct Search {
     /// The outsider that last sent something, and when.
     source: Option<(ValidatorIndex, Time)>,
     /// By [`Need`], so that a leader's made-up blocks cannot use up the turns of a named one.
-    turns: [RateLimiter; 3],
+    turns: [RateLimiter; 4],
     needs_upstreams_until: Time,
     stall: Option<Stall>,
 }

@@ -25,7 +25,7 @@ use crate::readiness::survey;
 use crate::relay::maps::RelayMaps;
 use crate::repair::wants::Wants;
 use crate::time::ms;
-use crate::wire::message::{Message, Request};
+use crate::wire::message::{Message, PeerState, Request};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 
@@ -144,7 +144,7 @@ pub(crate) struct Servable<'a> {
     pub(crate) wants: &'a Wants,
     pub(crate) equivocations: &'a Equivocations,
     pub(crate) relay_maps: &'a RelayMaps,
-    pub(crate) is_ready: bool,
+    pub(crate) state: PeerState,
 }
 
 #[derive(Default)]
@@ -176,7 +176,7 @@ impl Server {
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        Servable { assembly, forks, wants, equivocations, relay_maps, is_ready }: Servable,
+        Servable { assembly, forks, wants, equivocations, relay_maps, state }: Servable,
         peer: ValidatorIndex,
         nonce: Nonce,
         request: Request,
@@ -203,14 +203,6 @@ impl Server {
                 (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
             }
             Request::Headers { slot, set, oldest } => {
-                // An asker that lacks the slot's epoch may still take this node for a member, and would take
-                // its refusal as evidence that a final block does not exist (T3).
-                let is_member =
-                    env.me.is_some_and(|me| env.cluster.epoch(slot).member(me).is_some());
-                let may_hold = forks.is_final(slot) || forks.versions(slot) > 0;
-                if oldest == slot && !(is_member || out.is_following() || may_hold) {
-                    return Ok(());
-                }
                 let most = Class::of(out, peer).limit(MAX_EXTRA_READS, MAX_EXTRA_READS / 2);
                 let allowed = most.saturating_sub(self.extra_reads).min(SLOTS_PER_ANSWER - 1);
                 let extra = slot.0.saturating_sub(oldest.0).min(allowed as u64) as usize;
@@ -244,7 +236,7 @@ impl Server {
                 out.send_message(
                     env,
                     peer,
-                    &Message::Tip(nonce, tip, is_ready, env.cluster.digests(tip)),
+                    &Message::Tip(nonce, tip, state, env.cluster.digests(tip)),
                 );
                 // Looking for the proofs that the peer lacks is work too, and is done only if one can be sent.
                 if !self.has_room_for_query(out, peer) || !self.has_budget(env, out, peer) {

@@ -49,7 +49,7 @@ pub(super) fn steps_per_round(env: &Env) -> usize {
 }
 
 /// The most versions of a slot that are fetched without consensus having asked for them. The parent of a
-/// held block is fetched besides, or the slot's leader could keep the true version out with others.
+/// held block is fetched besides if most peers name its chain, or the slot's leader could keep it out with others.
 pub(crate) const MAX_VERSIONS: usize = 4;
 
 /// A slot of which no shred was seen counts as skipped once this many peers have nothing of it
@@ -108,6 +108,8 @@ pub(crate) struct Holdings<'a> {
     pub(crate) forks: &'a Forks,
     pub(crate) deadlines: &'a Deadlines,
     pub(crate) equivocations: &'a Equivocations,
+    /// The latest lacking block of the chain that most peers name.
+    pub(crate) backed: Option<BlockRef>,
     /// What a follower's feed has passed over.
     pub(crate) feed: &'a Reception,
     /// The peers have long had blocks of this slot or later ones, so its broadcast is over.
@@ -179,8 +181,8 @@ pub(super) struct Round<'a> {
     window: usize,
     steps: usize,
     priority: Priority,
-    /// While the parent of a held block is being repaired, its slot.
-    parent_slot: Option<Slot>,
+    /// While a wanted block is being repaired, its slot and the need for it.
+    wanted: Option<(Slot, Need)>,
     /// Whether a walk of normal priority has stopped at a hopeless set.
     held_back: bool,
     wake_at: Time,
@@ -207,7 +209,7 @@ impl<'a> Round<'a> {
             window: WINDOW,
             steps: steps_per_round(env),
             priority: Priority::Tracing,
-            parent_slot: None,
+            wanted: None,
             held_back: false,
             wake_at: Time::NEVER,
         }
@@ -255,10 +257,8 @@ impl<'a> Round<'a> {
         self.priority = Priority::Tracing;
         loop {
             let frontier = trail.frontier(self.held.forks);
-            trail.untraceable.clear();
-            let mut traces = frontier.to_trace.iter().filter_map(|&(block, since)| {
-                Some((block, self.trace(block, since, &mut trail.untraceable)?))
-            });
+            let mut traces = (frontier.to_trace.iter())
+                .filter_map(|&(block, since)| Some((block, self.trace(block, since)?)));
             match traces.next() {
                 Some((block, traced)) => trail.note_traced(block, traced),
                 None => return frontier,
@@ -287,38 +287,19 @@ impl<'a> Round<'a> {
 
     /// Reads the parent and the length of a block from its headers, and asks for any that are lacking.
     /// Shreds that wait for their slot to be opened can be used once this has covered their sets.
-    fn trace(
-        &mut self,
-        block: BlockRef,
-        since: Time,
-        untraceable: &mut Vec<BlockRef>,
-    ) -> Option<Traced> {
+    fn trace(&mut self, block: BlockRef, since: Time) -> Option<Traced> {
         if !self.env.awaits_opening(block.slot) && !self.is_due(block.slot, since) {
             return None;
         }
         let (mut step, mut bytes) = (Step::last_set_of(block), 0);
         loop {
-            let Some(header) = self.find_header(step, self.oldest_lacking_slot()) else {
-                untraceable.extend(self.is_sought_in_vain(step).then_some(block));
-                return None;
-            };
+            let header = self.find_header(step, self.oldest_lacking_slot())?;
             bytes += u64::from(header.len);
             let Some(earlier) = Step::before(&header) else {
                 return Some(Traced { needs: header.parent(), bytes });
             };
             step = earlier;
         }
-    }
-
-    /// Whether a header that [`Self::find_header`] has just failed to give is not to be expected: it is
-    /// known and does not fit, or peers have often failed to send it, or there is no peer.
-    fn is_sought_in_vain(&self, Step { slot, number, set }: Step) -> bool {
-        let is_known = self.catalogue.contains_key(&set)
-            || self.held.assembly.find(slot, number, set).is_some();
-        let is_alone = self.env.cluster.epoch_at(self.env.now).members().len() == 1
-            && !self.out.is_following();
-        self.steps > 0
-            && (is_known || is_alone || self.requests.is_hopeless(RequestKey::Headers(slot, set)))
     }
 
     fn oldest_lacking_slot(&self) -> Slot {
@@ -342,10 +323,15 @@ impl<'a> Round<'a> {
         // the limited request rate.
         self.out.rng.shuffle(&mut wants);
         for (block, reason) in wants {
-            self.parent_slot = (reason == Reason::Ancestor).then_some(block.slot);
+            let need = match reason {
+                Reason::Ancestor if self.held.backed == Some(block) => Need::Backed,
+                Reason::Ancestor => Need::Parent,
+                _ => Need::Possible,
+            };
+            self.wanted = Some((block.slot, need));
             self.block(block, Some(reason));
         }
-        self.parent_slot = None;
+        self.wanted = None;
     }
 
     /// Whether a block that is known by its id is to be fetched now (T2). The clock alone cannot show
@@ -427,13 +413,14 @@ impl<'a> Round<'a> {
         let (env, forks, is_asked) =
             (self.env, self.held.forks, self.priority == Priority::Asked(Cover::Asked));
         // A block of a slot that consensus has not reached could stay on disk for ever.
-        let (left_to_trail, parent_slot) = (self.held.left_to_trail, self.parent_slot);
+        let (left_to_trail, wanted) = (self.held.left_to_trail, self.wanted);
         let is_worth_fetching = |slot| {
             let is_reached = Some(slot) <= env.schedule().running(env.now)
                 || env.schedule().live(slot).contains(&env.now);
             let is_left = Some(slot) <= left_to_trail && !(is_asked && slot == block.slot);
-            let has_room =
-                is_asked || Some(slot) == parent_slot || forks.versions(slot) < MAX_VERSIONS;
+            let has_room = is_asked
+                || wanted == Some((slot, Need::Backed))
+                || forks.versions(slot) < MAX_VERSIONS;
             is_reached && slot >= forks.first_slot() && has_room && !is_left
         };
         if !is_worth_fetching(block.slot) {
@@ -543,7 +530,7 @@ impl<'a> Round<'a> {
             return Some(header);
         }
         // Unfinished versions count towards the limit too, since they take memory and disk.
-        let has_too_many = self.need(slot) == Need::Possible
+        let has_too_many = self.need(slot) < Need::Backed
             && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
         match self.held.assembly.find(slot, number, set).map(|known| &known.stage) {
             None if has_too_many => return None,
@@ -577,8 +564,7 @@ impl<'a> Round<'a> {
     fn need(&self, slot: Slot) -> Need {
         match self.priority {
             Priority::Tracing | Priority::Asked(_) => Need::Named,
-            _ if self.parent_slot == Some(slot) => Need::Parent,
-            _ => Need::Possible,
+            _ => self.wanted.filter(|it| it.0 == slot).map_or(Need::Possible, |(_, need)| need),
         }
     }
 

@@ -129,11 +129,52 @@ fn a_true_root_is_not_given_up_on_the_word_of_validators_that_have_left() {
     assert_outlasts_a_missed_epoch(6);
 }
 
-// Bug 93.
 #[test]
-#[should_panic(expected = "saw(&Event::RootRefused(far))")]
 fn a_true_root_is_not_given_up_on_the_word_of_validators_that_do_not_know_that_they_have_left() {
     assert_outlasts_a_missed_epoch(1);
+}
+
+#[test]
+fn a_true_root_is_not_given_up_on_the_word_of_peers_that_were_restored_from_backups() {
+    let mut net = launch(ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 7]) });
+    (0..7).for_each(|node| open_at(&mut net, node, 1, 0));
+    let first = publish(&mut net, 0, 1, None, 1000);
+    net.run(500);
+    let backups = Vec::from_iter(net.nodes.iter().map(|node| node.disk.clone()));
+    (0..7).for_each(|node| open_at(&mut net, node, 100, 0));
+    let second = publish(&mut net, 0, 100, Some(first), 1000);
+    net.run(5000);
+    net.meddler = Box::new(|from, to, body| (from != 0 && to != 0).then_some(body));
+    backups.into_iter().enumerate().skip(1).for_each(|(node, disk)| net.restart(node, disk));
+    assert_outlasts_the_fault(&mut net, 6, [first, second]);
+}
+
+#[test]
+fn a_true_root_is_not_given_up_because_it_descends_from_a_block_that_the_node_had_signed_before() {
+    let schedule = ScheduleKind::Consensus;
+    let mut net = launch(ValidatorFile { schedule, leaders: Vec::new(), ..file([1; 7]) });
+    (0..7).for_each(|node| open_at(&mut net, node, 1, 6));
+    // The node notes its block, since a later root is waiting.
+    let mistyped = BlockRef::made_up(Slot(50), 1);
+    net.set_root(6, mistyped);
+    net.run(10);
+    let first = publish(&mut net, 6, 1, None, 1000);
+    net.run(500);
+    net.meddler = Box::new(|from, to, body| (from != 6 && to != 6).then_some(body));
+    (0..6).for_each(|node| open_at(&mut net, node, 100, 0));
+    let second = publish(&mut net, 0, 100, Some(first), 1000);
+    net.run(5000);
+    assert_outlasts_the_fault(&mut net, 6, [first, second]);
+    assert!(net.nodes[6].saw(&Event::RootRefused(mistyped)));
+}
+
+#[test]
+fn a_last_root_that_the_node_has_passed_takes_nothing_back() {
+    let (mut net, [first, second]) = two_blocks(&[]);
+    let later = BlockRef::made_up(Slot(200), 1);
+    [second, later].into_iter().for_each(|root| net.set_root(0, root));
+    [Some(first), None].into_iter().for_each(|last| net.set_last_root(0, last));
+    assert!(!net.nodes[0].saw(&Event::RootRefused(later)));
 }
 
 #[test]
@@ -143,9 +184,9 @@ fn a_mistyped_root_is_given_up_although_two_of_seven_validators_are_down() {
     net.loss = 0.15;
     let mistyped = BlockRef::made_up(Slot(200), 1);
     for node in [0, 1, 2, 3, 6] {
-        [mistyped, second].into_iter().for_each(|root| net.set_root(node, root));
+        net.set_root(node, mistyped);
+        net.set_last_root(node, Some(second));
     }
-    net.run(20_000);
     assert!(net.linked().all(|node| node.saw(&Event::RootRefused(mistyped))));
 }
 
@@ -159,7 +200,9 @@ fn a_follower_gives_up_a_mistyped_root_once_the_chain_has_gone_on_without_it() {
     net.set_root(node, mistyped);
     let second = net.publish(6, Some(first), b"second");
     net.set_root(node, second);
-    net.run(6000);
+    let third = net.publish(9, Some(second), b"third");
+    net.set_root(node, third);
+    net.run(4800);
     assert!(net.nodes[node].saw(&Event::RootRefused(mistyped)));
     assert_eq!(net.nodes[node].protocol.readiness(net.now), Ok(()));
 }

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 
 use kestrel_protocol::{
     Ack, Body, Cluster, Counter, EpochSpec, Event, FeedPlace, FeedPolicy, FeedStatus, Follow,
-    Greeting, GreetingStep, Message, Nonce, NotReady, Offer, PathKeys, Probe, RelayMapId, Request,
-    Route, ScheduleKind, ShredBitmap, ValidatorFile, ValidatorIndex, guest_pair_key,
+    Greeting, GreetingStep, Message, Nonce, NotReady, Offer, PathKeys, PeerState, Probe,
+    RelayMapId, Request, Route, ScheduleKind, ShredBitmap, ValidatorFile, ValidatorIndex,
+    guest_pair_key,
 };
 use kestrel_shred::{BlockRef, Shredder, Slot};
 
@@ -150,7 +151,7 @@ fn nothing_that_steers_a_wave_is_taken_from_a_guest() {
         Message::Ack(Slot(0), Ack::new([0])).encode(),
         Message::Probe(nonce, Probe::default()).encode(),
         Message::Alive(nonce, 0, None).encode(),
-        Message::Tip(nonce, Some(block), true, net.cluster.digests(None)).encode(),
+        Message::Tip(nonce, Some(block), PeerState::Ready, net.cluster.digests(None)).encode(),
         Message::Request(nonce, Request::RelayMap(Slot(0), RelayMapId::FIRST_WAVE)).encode(),
         Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred.clone().into()),
         Body::Shred(Route::Feed, shred.into()),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kestrel_protocol::{Body, Event, Message, NotReady};
+use kestrel_protocol::{Body, Event, Message, NotReady, PeerState};
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::net::{Disk, Net, file};
@@ -42,7 +42,7 @@ fn wipe(net: &mut Net, nodes: Range<usize>) {
 fn lie(net: &mut Net, liars: Range<usize>, tip: Option<BlockRef>) {
     net.meddler = Box::new(move |from, _, body: Body| match message(&body) {
         Some(Message::Tip(nonce, .., digests)) if liars.contains(&from) => {
-            Some(Message::Tip(nonce, tip, true, digests).encode())
+            Some(Message::Tip(nonce, tip, PeerState::Ready, digests).encode())
         }
         _ => Some(body),
     });

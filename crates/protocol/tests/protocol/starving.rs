@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use kestrel_protocol::{
-    Body, Counter, Event, Message, Nonce, RelayMapId, Request, RootedSigner, Route, ShredBitmap,
-    StoreReader, Uncached, ValidatorIndex,
+    Body, Counter, Event, Message, Nonce, PeerState, RelayMapId, Request, RootedSigner, Route,
+    ShredBitmap, StoreReader, Uncached, ValidatorIndex,
 };
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, EquivocationProof, Header, PublicKey, Set, SetId, Shred,
@@ -141,7 +141,9 @@ fn unfinished_versions_offered_as_tips_do_not_pile_up() {
     let mut tips = versions.iter().map(|sets| id_of(sets));
     let digests = net.cluster.digests(None);
     Puppet::new(&mut net, 0).run(&mut net, 8000, |nonce, ask| match ask {
-        Request::Status { .. } => vec![Message::Tip(nonce, tips.next(), true, digests).encode()],
+        Request::Status { .. } => {
+            vec![Message::Tip(nonce, tips.next(), PeerState::Ready, digests).encode()]
+        }
         Request::Headers { set, .. } => headers(nonce, &chain, set),
         Request::Shreds { set, .. } => {
             let set = versions.iter().flatten().find(|it| it.header().id() == set).unwrap();
@@ -161,7 +163,7 @@ fn imaginary_tips_do_not_hold_up_catching_up() {
     let digests = net.cluster.digests(None);
     Puppet::new(&mut net, 5).run(&mut net, 3000, |nonce, ask| match ask {
         Request::Status { .. } => {
-            vec![Message::Tip(nonce, tips.next().unwrap(), true, digests).encode()]
+            vec![Message::Tip(nonce, tips.next().unwrap(), PeerState::Ready, digests).encode()]
         }
         Request::Headers { set, .. } => {
             chains.iter().flat_map(|it| headers(nonce, it, set)).collect()
@@ -216,8 +218,9 @@ fn one_quick_liar_cannot_keep_a_node_from_being_ready() {
         net.restart(VICTIM, net.nodes[VICTIM].disk.clone());
         let tip = Some(BlockRef::made_up(Slot(claimed), 1));
         let digests = net.cluster.digests(None);
-        puppet
-            .run(&mut net, 8000, |nonce, _| vec![Message::Tip(nonce, tip, true, digests).encode()]);
+        puppet.run(&mut net, 8000, |nonce, _| {
+            vec![Message::Tip(nonce, tip, PeerState::Ready, digests).encode()]
+        });
         assert!(net.nodes[VICTIM].saw(&Event::Ready));
     }
 }

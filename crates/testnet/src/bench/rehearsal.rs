@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use kestrel_protocol::{
     Action, Authenticator, Bitmap, Body, Cluster, Compute, Identity, Message, NodeKeys, Packet,
-    PairKey, Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Report,
-    Request, Route, Time, Transmit, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT, default_map,
+    PairKey, PeerState, Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart,
+    Report, Request, Route, Time, Transmit, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT,
+    default_map,
 };
 use kestrel_scenario::rng;
 use kestrel_shred::Slot;
@@ -209,7 +210,10 @@ impl Rehearsal<'_> {
                 self.answer(to, &Message::Alive(nonce, probe.challenge, report));
             }
             Message::Request(nonce, Request::Status { .. }) => {
-                self.answer(to, &Message::Tip(nonce, None, true, self.cluster.digests(None)));
+                self.answer(
+                    to,
+                    &Message::Tip(nonce, None, PeerState::Ready, self.cluster.digests(None)),
+                );
             }
             Message::RelayMap(part) if is_for_node && part.id == RelayMapId::FIRST_WAVE => {
                 self.timetable.announcements.extend((part.number == 0).then_some(elapsed));
