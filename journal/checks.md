@@ -47,6 +47,19 @@ Two more test the times of a late answer, and the proof that is owed after a fau
 | `a_feed_has_as_many_shreds…` | The follower judged the loss from 3,000 shreds, and was at times three points off. | It sees four times as many first. The bounds are the same. |
 | `the_rate_rises_within_a_second…` | It wants 162 shreds or more. Random loss gave 160 to 165 on 15 streams, since the leader goes by a sample of its probes. | The same 15% is lost evenly, and the bounds are the same. The margin is under one shred, so a change to the estimate will show. Averaging 12 random runs was tried: it was slow, and still too noisy. |
 
+At `9b9a4f4` all of the protocol's tests passed on seeds 1, 2 and 4, and all but the one of bug 72 on seed 3. That one passes on all four at `8a01f03`.
+The other five passed on seeds 1 to 20. But two newer tests depend on the stream, so `.ci/run` does not run further seeds yet. Both show bug 76:
+`eight_tiers_of_followers…` fails on seed 3, with a wait of 3,091 ms, and `fourteen_tiers_of_followers…`, which is expected to fail, passes on seed 2.
+
+## Searches with the stricter checks
+
+| search | seeds | failed |
+| --- | --- | --- |
+| the explorer, before the fix of bug 100 | 0 to 599 | 10: bugs 100 and 107 once each, and 8 in which the model did not know the message for a lost `identity` |
+| the explorer, after it | 600 to 1,499 | 0 |
+| the explorer, at `9b9a4f4` | 2,000 to 2,399 | 0 |
+| `sim --explore`, before the checker allowed for skipped slots | about 1,000 from 99,000,000, and then stopped | 99000279 and 99000991: a slot that a step had skipped was reported when the root passed it |
+
 ## What is left, and why
 
 - Promise 3 is not judged for a node or leader that a fault touches, for followers, or in a slot that over a tenth opened late. The promise leaves those out.
