@@ -24,8 +24,11 @@ A first wave gives a few nodes most of the duty on purpose, so it still goes by 
 - `hostile_budgets::a_map_whose_other_members_stand_behind_one_relay_cannot_have_a_leafs_link_filled`
 - `hostile_budgets::hostile_leaders_that_save_up_scattered_slots_cannot_have_a_leafs_link_filled`
 - `hostile_budgets::no_first_wave_has_its_heads_fill_a_leafs_link_during_the_next_slot`
-- `hostile_budgets::hostile_leaders_cannot_use_up_the_budget_that_an_honest_leaders_later_waves_need`, which guards the dividing, and passed before too
+- `hostile_budgets::hostile_leaders_cannot_use_up_the_budget_that_an_honest_leaders_later_waves_need`, which passed before too, and fails if leaders do not divide the budget
 - `late_blocks::hostile_slots_together_make_no_honest_block_late` runs `jams-together` on its own seed, which was the late one of seeds 1 to 4.
+
+On seeds 1 to 3 and 7001 to 7020 no block was late. On seed 7003 the checker objects, as it did before the fix, that four nodes end unready. They are right to: jammers lead the last
+two slots, nearly all other nodes have those blocks, and the scenario has no repair.
 
 ## Cost
 
