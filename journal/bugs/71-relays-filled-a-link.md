@@ -41,6 +41,9 @@ These are seeds 1 to 3, before and after, with waits in ms:
 | `rough-links` | 543, 528 | 677, 677 | 2.78, 2.83 |
 | `broken-paths` | 186, 185 | 545, 557 | 1.31, 1.31 |
 | `ambush` with 200 nodes and 7 slots | 353, 342 | 371, 361 | 1.74, 1.78 |
+| the same with 600 nodes, seeds 1 and 2 | 385, 447 | 399, 467 | 1.71, 1.73 |
+| the same with 2,000 nodes and 6 slots, seed 1 | 688, 631 | 717, 642 | 1.83, 1.92 |
+| `home-links` | 371, 371 | 373, 373 | 1.62, 1.62 |
 | `slots-in-a-row` | 307, 335 | 409, 420 | 1.87, 1.89 |
 
 No block was late in any of them. A relay may always be three packets ahead, so among 10,000 nodes the burst is about 0.6 s of the spare capacity, and not 0.2.
