@@ -103,6 +103,8 @@ pub(crate) const WAVES_END_AFTER: Duration = ms(850);
 
 // After a slot.
 
+/// Bound: a leader may go on sending its first wave for this long after its slot.
+pub(crate) const SEND_BY: Duration = ms(2500);
 /// Derived: a first wave has crossed the world this long after its slot, so a node judges it then.
 pub(crate) const JUDGE_AFTER: Duration = ms(450);
 /// Derived: a node reports the second worst delivery of this many slots. One leader then cannot decide it, and the

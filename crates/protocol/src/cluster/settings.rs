@@ -45,8 +45,8 @@ pub struct Settings {
     pub sets_per_tree: u16,
     /// Whether a node asks peers for what the trees did not bring.
     pub repair: bool,
-    /// How long after a slot's end a node stops waiting for the trees and starts repair, in
-    /// milliseconds.
+    /// How long after a slot's end, and after the last useful shred of its trees, a node stops waiting
+    /// for them and starts repair, in milliseconds.
     pub repair_delay_ms: u32,
 }
 

@@ -139,8 +139,10 @@ struct SlotState {
     places: Vec<Vec<SetState>>,
     /// When the last useful shred came.
     touched: Time,
-    /// When the last useful shred came down a tree.
+    /// When the last useful shred came down a tree, or this node last sent a set down the trees.
     fed_by_tree: Time,
+    /// When the first shred came of a set that ends a block.
+    last_set_seen: Option<Time>,
     /// How many of its sets have begun to search for garbled shreds.
     searches: usize,
 }
@@ -350,6 +352,11 @@ impl Assembly {
         self.slots.get(&slot).map_or(Time(0), |state| state.fed_by_tree)
     }
 
+    /// When a last set of `slot` was first seen; [`Time::NEVER`] if none has been.
+    pub(crate) fn last_set_seen(&self, slot: Slot) -> Time {
+        self.slots.get(&slot).and_then(|state| state.last_set_seen).unwrap_or(Time::NEVER)
+    }
+
     /// The slots of which any set is known, the oldest first.
     pub(crate) fn slots(&self) -> impl Iterator<Item = Slot> {
         self.slots.keys().copied()
@@ -395,6 +402,9 @@ impl Assembly {
         shred: VerifiedShred,
     ) -> InsertOutcome {
         let state = self.slots.entry(shred.signed_header().slot).or_default();
+        if shred.signed_header().last {
+            state.last_set_seen.get_or_insert(env.now);
+        }
         let (set, index) = (state.entry(&shred), shred.index());
         let Header { slot, number, .. } = **set.header;
         let place = Place { slot, number, set: set.header.id(), index };
@@ -453,8 +463,9 @@ impl Assembly {
     }
 
     /// Takes in a set that this node made as leader.
-    pub(crate) fn adopt(&mut self, coded: &CodedSet) {
+    pub(crate) fn adopt(&mut self, now: Time, coded: &CodedSet) {
         let state = self.slots.entry(coded.header().slot).or_default();
+        state.fed_by_tree = now;
         state.entry(&coded.shred(0)).stage = Stage::Writing;
     }
 

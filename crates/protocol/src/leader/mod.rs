@@ -43,15 +43,14 @@ use crate::io::errors::{PublishError, SignerFault};
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
-use crate::policy::WAVES_END_AFTER;
+use crate::policy::{SEND_BY, WAVES_END_AFTER};
 use crate::rate_limiter::RateLimiter;
 use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
 use crate::wire::feedback::Ack;
 
-/// How long after its slot a block may still be begun, and by when it must have been sent.
+/// How long after its slot a block may still be begun.
 const BEGIN_BY: Duration = ms(1000);
-const SEND_BY: Duration = ms(2500);
 const _: () = assert!(BEGIN_BY.as_millis() + WAVES_END_AFTER.as_millis() < SEND_BY.as_millis());
 
 /// How long the node must have listened for the signer's answer in vain before it blames the signer. A

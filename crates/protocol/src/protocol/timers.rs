@@ -154,7 +154,7 @@ impl Protocol {
             if let Some(block) = coded.header().block() {
                 self.finality.note_signed(self.env.now, block);
             }
-            self.ingest.assembly.adopt(&coded);
+            self.ingest.assembly.adopt(self.env.now, &coded);
             self.feed(&coded);
             self.store_set(&coded);
         }

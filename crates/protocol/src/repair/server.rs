@@ -87,6 +87,10 @@ const PROBE_BURST: Duration = ms(1000);
 const RELAY_MAP_COST: Duration = ms(10);
 const RELAY_MAP_BURST: Duration = ms(200);
 
+/// A member asks for the tail of a block whose leader is late or has paused, since it cannot tell that from
+/// loss. An answer must not overtake the trees when they go on, so none is given for this long after they have.
+const TREES_REACH_ALL: Duration = ms(400);
+
 /// The budgets for one peer.
 #[derive(Default)]
 struct Asker {
@@ -192,6 +196,10 @@ impl Server {
         {
             return Err(DropReason::OverBudget);
         }
+        let has_outlasted_trees = |slot| {
+            let is_on_its_way = env.now < assembly.fed_by_tree(slot) + TREES_REACH_ALL;
+            forks.versions(slot) > 0 && (peer.is_guest() || !is_on_its_way)
+        };
         let (lookup, bytes) = match request {
             Request::Shreds { slot, set, held, count } => {
                 if let Some(own) = assembly.verified_shreds(slot, set) {
@@ -209,7 +217,7 @@ impl Server {
                 let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
                 (Lookup::Headers { nonce, slot, set, oldest, slots: 1 + extra }, bytes)
             }
-            Request::Tail(slot) if forks.is_final(slot) || forks.versions(slot) > 0 => {
+            Request::Tail(slot) if forks.is_final(slot) || has_outlasted_trees(slot) => {
                 (Lookup::Tail { nonce, slot }, MAX_DATAGRAM_BYTES)
             }
             Request::Tail(_) => {

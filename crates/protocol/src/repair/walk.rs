@@ -25,6 +25,7 @@ use crate::follow::reception::Reception;
 use crate::ingest::assembly::{Assembly, Stage};
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
+use crate::policy::SEND_BY;
 use crate::repair::requests::{Need, RequestKey, Requests};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
@@ -56,10 +57,12 @@ pub(crate) const MAX_VERSIONS: usize = 4;
 /// either.
 const REFUSALS_FOR_SKIPPED: u32 = 6;
 
-/// The trees count as still delivering for this long after their last useful shred. That can put
-/// off repair by `LONGEST_TREE_EXTENSION` at most.
-const TREE_SILENCE: Duration = ms(150);
-const LONGEST_TREE_EXTENSION: Duration = ms(400);
+/// Any member can send a node genuine shreds one at a time. So however long they go on coming, they put off
+/// repair by no more than this, counted from the latest time at which the block can have been sent.
+const LONGEST_EXTENSION: Duration = ms(400);
+
+/// A feed that has passed a slot still counts as delivering it for this long after its last useful shred.
+const FEED_SILENCE: Duration = ms(150);
 
 /// Blocks behind the root are fetched this many at a time. They take turns of this length, so that
 /// those which every node has lost keep out neither the others nor the new blocks.
@@ -170,7 +173,7 @@ pub(super) struct Round<'a> {
     env: &'a Env,
     out: &'a mut Outputs,
     held: Holdings<'a>,
-    /// How long after a slot's end its repair may start.
+    /// How long after a slot's end, and after the last useful shred of its trees, its repair may start.
     delay: Duration,
     wants: &'a mut Wants,
     catalogue: &'a BTreeMap<SetId, Header>,
@@ -279,7 +282,7 @@ impl<'a> Round<'a> {
                 break;
             }
             room = room.saturating_sub(bytes + BLOCK_OVERHEAD_BYTES);
-            if self.is_due(block.slot, since) {
+            if self.is_due(block.slot, since, since) {
                 self.walk(Step::last_set_of(block), block.slot, |_, _| false);
             }
         }
@@ -288,7 +291,7 @@ impl<'a> Round<'a> {
     /// Reads the parent and the length of a block from its headers, and asks for any that are lacking.
     /// Shreds that wait for their slot to be opened can be used once this has covered their sets.
     fn trace(&mut self, block: BlockRef, since: Time) -> Option<Traced> {
-        if !self.env.awaits_opening(block.slot) && !self.is_due(block.slot, since) {
+        if !self.env.awaits_opening(block.slot) && !self.is_due(block.slot, since, since) {
             return None;
         }
         let (mut step, mut bytes) = (Step::last_set_of(block), 0);
@@ -336,23 +339,28 @@ impl<'a> Round<'a> {
 
     /// Whether a block that is known by its id is to be fetched now (T2). The clock alone cannot show
     /// that a broadcast passed before this process started, since the clock may be fast.
-    fn is_due(&mut self, slot: Slot, final_since: Time) -> bool {
+    fn is_due(&mut self, slot: Slot, final_since: Time, named_at: Time) -> bool {
         let started = self.env.started;
         let was_missed = self.env.schedule().start(slot) < started
             && self.held.assembly.fed_by_tree(slot) < started;
-        was_missed || self.trees_are_done(slot, final_since)
+        was_missed || self.trees_are_done(slot, final_since, named_at)
     }
 
     /// Whether the trees of `slot` are unlikely to bring more shreds (T2). If they still may, this
     /// schedules a round for when they will be done. A slot that is not opened is timed from when it
     /// became final or the client asked for its block, if either has happened.
-    fn trees_are_done(&mut self, slot: Slot, final_since: Time) -> bool {
-        let schedule = self.env.schedule();
-        let due =
-            schedule.end(slot).min(final_since + self.env.cluster.clock().slot_len) + self.delay;
-        let due = due.min(self.held.feed.passed_at(self.env, slot));
-        let quiet = (self.held.assembly.fed_by_tree(slot) + TREE_SILENCE)
-            .clamp(due, due + LONGEST_TREE_EXTENSION);
+    ///
+    /// A leader may send until long after its slot, and its clock may be slow. So the wait also counts
+    /// from the last useful shred. A block has been signed by the time that it is `named_at`, or its last
+    /// set is seen, and its waves end soon after that.
+    fn trees_are_done(&mut self, slot: Slot, final_since: Time, named_at: Time) -> bool {
+        let (assembly, end) = (self.held.assembly, self.env.schedule().end(slot));
+        let ended = end.min(final_since + self.env.cluster.clock().slot_len);
+        let sent_by = named_at.min(assembly.last_set_seen(slot)).clamp(ended, end + SEND_BY);
+        let (fed, passed) = (assembly.fed_by_tree(slot), self.held.feed.passed_at(self.env, slot));
+        let by_trees = fed.clamp(ended, sent_by + LONGEST_EXTENSION) + self.delay;
+        let by_feed = (fed + FEED_SILENCE).clamp(passed, passed + LONGEST_EXTENSION);
+        let quiet = by_trees.min(by_feed);
         let is_named = !matches!(self.priority, Priority::Normal | Priority::Leftover);
         let done = self.env.now >= quiet
             || self.held.equivocations.has(slot)
@@ -381,7 +389,7 @@ impl<'a> Round<'a> {
         let is_known = self.env.signer(slot).is_ok() && slot >= forks.first_slot();
         if pointless || !is_known || self.steps == 0 {
             return;
-        } else if !self.trees_are_done(slot, Time::NEVER) {
+        } else if !self.trees_are_done(slot, Time::NEVER, Time::NEVER) {
             // A follower need not wait for the sets that later ones of its feed have overtaken (F6).
             let Some(reached) = self.held.feed.reached_set(slot) else { return };
             let leading = assembly.sets(slot).find(|set| set.header.number == reached);
@@ -430,7 +438,7 @@ impl<'a> Round<'a> {
         let named_at = self.wants.named_at(block);
         let since =
             |slot| if env.schedule().start(slot) == Time::NEVER { named_at } else { Time::NEVER };
-        if self.is_due(block.slot, since(block.slot)) {
+        if self.is_due(block.slot, since(block.slot), named_at) {
             let oldest = if reason.is_some() { self.oldest_lacking_slot() } else { block.slot };
             let is_passing = !self.has_room_for(block.slot);
             if is_passing && self.held.is_at_limit {
@@ -444,7 +452,7 @@ impl<'a> Round<'a> {
                 let enters = forks.lacks(parent)
                     && round.wants.reason(parent) < reason
                     && is_worth_fetching(parent.slot)
-                    && round.is_due(parent.slot, since(parent.slot));
+                    && round.is_due(parent.slot, since(parent.slot), named_at);
                 deepest = if enters { parent } else { deepest };
                 enters
             });
