@@ -151,6 +151,11 @@ impl SlotClock {
         MISSING_AFTER_START.max(self.slot_len + MISSING_AFTER_END)
     }
 
+    /// Whether a block that leaves at its slot's start would be reported missing too late for the promise.
+    pub(crate) fn has_long_slots(&self) -> bool {
+        self.missing_after() > MISSING_AFTER_START
+    }
+
     /// The first slot that is not yet due to be reported missing at `time`.
     pub fn first_undue(&self, time: Time) -> Slot {
         self.next_after(time - self.missing_after())

@@ -443,6 +443,16 @@ impl Requests {
         }
     }
 
+    /// Lets `pause` pass after the last attempt at `key`, and then forgets how it has failed. Returns when
+    /// the pause ends, unless it has.
+    pub(super) fn rest(&mut self, now: Time, key: RequestKey, pause: Duration) -> Option<Time> {
+        let until = self.attempts.get(&key)?.nonce.time() + pause;
+        if now >= until {
+            self.attempts.remove(&key);
+        }
+        (now < until).then_some(until)
+    }
+
     pub(super) fn forget_tails(&mut self) {
         self.attempts.retain(|key, _| !matches!(key, RequestKey::Tail(_)));
     }

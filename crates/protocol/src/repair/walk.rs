@@ -57,6 +57,9 @@ pub(crate) const MAX_VERSIONS: usize = 4;
 /// either.
 const REFUSALS_FOR_SKIPPED: u32 = 6;
 
+/// While a long slot runs, its block may still come. So those refusals count for only this long.
+const EARLY_TAIL_PAUSE: Duration = ms(400);
+
 /// Any member can send a node genuine shreds one at a time. So however long they go on coming, they put off
 /// repair by no more than this, counted from the latest time at which the block can have been sent.
 const LONGEST_EXTENSION: Duration = ms(400);
@@ -320,6 +323,9 @@ impl<'a> Round<'a> {
         // request is waiting for. So rounds go on at the pace of slots even then.
         let next_end = schedule.end(next).clamp(now, now + 2 * self.env.cluster.clock().slot_len);
         self.wake_at = self.wake_at.min(next_end + self.delay);
+        if self.env.cluster.clock().has_long_slots() {
+            self.wake_at = self.wake_at.min(now + self.delay.max(EARLY_TAIL_PAUSE));
+        }
         schedule.live_slots(now).into_iter().for_each(|slot| self.slot(slot));
         let mut wants = Vec::from_iter(self.wants.iter().filter(|(_, why)| *why < Reason::Asked));
         // Any of these blocks may not exist. They are shuffled, so that none is always first to use
@@ -390,6 +396,9 @@ impl<'a> Round<'a> {
         if pointless || !is_known || self.steps == 0 {
             return;
         } else if !self.trees_are_done(slot, Time::NEVER, Time::NEVER) {
+            if self.may_have_left_early(slot) {
+                return self.look_for_early_block(slot);
+            }
             // A follower need not wait for the sets that later ones of its feed have overtaken (F6).
             let Some(reached) = self.held.feed.reached_set(slot) else { return };
             let leading = assembly.sets(slot).find(|set| set.header.number == reached);
@@ -403,6 +412,37 @@ impl<'a> Round<'a> {
             self.pursue(RequestKey::Tail(slot), Request::Tail(slot));
         }
         self.sets_before(slot, u16::MAX);
+    }
+
+    /// Whether `slot` is so long that its block may have passed this node by, well before the slot's end.
+    /// If it is too soon to suspect that, this schedules a round for when it will not be.
+    fn may_have_left_early(&mut self, slot: Slot) -> bool {
+        let env = self.env;
+        let is_own = env.signer(slot) == Ok(env.public_key);
+        if !env.cluster.clock().has_long_slots() || is_own || self.out.is_following() {
+            return false;
+        }
+        let quiet =
+            env.schedule().start(slot).max(self.held.assembly.fed_by_tree(slot)) + self.delay;
+        if env.now < quiet {
+            self.wake_at = self.wake_at.min(quiet);
+        }
+        env.now >= quiet && self.is_recipient(slot)
+    }
+
+    /// Repairs the block of a long slot if its last set is known, and otherwise asks for that now and then.
+    fn look_for_early_block(&mut self, slot: Slot) {
+        if self.held.assembly.last_set_seen(slot) != Time::NEVER {
+            return self.sets_before(slot, u16::MAX);
+        }
+        let key = RequestKey::Tail(slot);
+        if self.requests.refusals(key) >= REFUSALS_FOR_SKIPPED
+            && let Some(again) = self.requests.rest(self.env.now, key, EARLY_TAIL_PAUSE)
+        {
+            self.wake_at = self.wake_at.min(again);
+        } else {
+            self.pursue(key, Request::Tail(slot));
+        }
     }
 
     /// Walks back from each known set of `slot` whose number is below `unvisited`.
