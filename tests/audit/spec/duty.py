@@ -8,23 +8,30 @@ from spec.coding import ceil_div
 from spec.maps import MAY_BE_HEAD, MAY_RELAY
 
 ONE = 2**32
+UNLIMITED = 2**128
 
 # `members` and `able` are ranks, and `relays` and `leaves` are the document's F and L.
 Zone = namedtuple("Zone", "members able relays leaves")
 
 
-def budgets(rules):
-    """Each member's budget, before any stretching."""
+def _limits(rules):
+    """Each member's limit by its link, and by its stake."""
     whole = len(rules.members) * ONE
     bits = rules.slot_ms * 10 * rules.protocol["link_cap_percent"]
     per_mbit = bits * ONE // (16 * rules.max_block_bytes)
 
-    def budget(member):
+    def limits(member):
         link = rules.credible_link(member)
         by_link = (10_000 if link == NOT_LIMITED else link) * per_mbit
-        return min(by_link, 256 * whole * member.stake // rules.total_stake, whole)
+        by_stake = max(1, 256 * whole * member.stake // rules.total_stake) if member.stake else 0
+        return min(by_link, whole), by_stake
 
-    return [budget(member) for member in rules.members]
+    return [limits(member) for member in rules.members]
+
+
+def budgets(rules, lift=ONE):
+    """Each member's budget, before any stretching."""
+    return [min(by_link, by_stake * lift // ONE) for by_link, by_stake in _limits(rules)]
 
 
 def _share_out(total, ranks, cap, weight):
@@ -60,7 +67,7 @@ class Duty:
             ceil_div(4 * times * zone.relays, 3) if zone.leaves else len(zone.members)
             for zone in self.zones.values()
         )
-        self._budget = self._stretched(budgets(rules))
+        self._budget = self._budgets()
         self._weight = [1 if relay_map.shape.ignores_stake else m.stake for m in rules.members]
         head = self._head_chances()
         self.head_chance = [head.get(i, 0) for i in range(len(rules.members))]
@@ -83,9 +90,20 @@ class Duty:
             zones[number] = Zone(members, able, relays, m - relays)
         return zones
 
-    def _stretched(self, budget):
-        offered = sum(budget[i] for i in self._may(MAY_RELAY | MAY_BE_HEAD, self._others))
+    def _budgets(self):
+        willing = self._may(MAY_RELAY | MAY_BE_HEAD, self._others)
         needed = (self._copies + sum(zone.leaves for zone in self.zones.values())) * ONE * 9 // 8
+        limits, most = _limits(self._rules), needed * self._share(max(1, len(willing))) // ONE
+
+        def usable(lift):
+            return sum(min(limits[i][0] * 3 // 2, limits[i][1] * lift // ONE, most) for i in willing)
+
+        lift = UNLIMITED if self._map.shape.ignores_stake else ONE
+        wanted = min(needed, usable(UNLIMITED))
+        while usable(lift) < wanted:
+            lift += lift // 16
+        budget = budgets(self._rules, lift)
+        offered = sum(budget[i] for i in willing)
         if 0 < offered < needed:
             return [min(needed, b * needed // offered) for b in budget]
         return budget

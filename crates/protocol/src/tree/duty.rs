@@ -19,7 +19,7 @@ pub const ONE: u64 = 1 << 32;
 pub const LARGEST_DIRECT_ZONE: usize = 3;
 
 /// Whatever link it declares, a validator's budget is at most this many times its stake's share of
-/// all relaying. So keys with no real stake get no real duty.
+/// all relaying. So keys with no real stake get no real duty, as long as the others can do without them.
 const MOST_DUTY_FOR_STAKE: u128 = 256;
 
 /// The size of one zone, and of its part in each tree.
@@ -97,6 +97,8 @@ struct Raise(u128);
 
 impl Raise {
     const NONE: Self = Self(ONE as u128);
+    /// It takes every cap as far as it can go.
+    const FULL: Self = Self(u128::MAX);
 
     /// The least raise that `is_enough`, where each is a sixteenth more than the one before. A hostile map
     /// can call for hundreds of those steps, so they are bisected.
@@ -151,12 +153,12 @@ impl<'a> Capacity<'a> {
             zones: [Zone::default(); Assignment::ZONES],
             able: vec![Vec::new(); Assignment::ZONES],
             head_copies: 0,
-            budgets: link_budgets(cluster, epoch),
+            budgets: Vec::new(),
             spare: [ONE; Assignment::ZONES],
             set_share: cluster.settings().duty_cap(),
         };
         room.size_zones();
-        room.stretch_budgets();
+        room.set_budgets(&limits(cluster, epoch));
         room
     }
 
@@ -190,13 +192,31 @@ impl<'a> Capacity<'a> {
         }
     }
 
-    /// Raises all budgets alike if together they are too small, and finds what each zone has spare.
-    fn stretch_budgets(&mut self) {
+    /// How far the limits by stake must be lifted for the `willing` members to carry the `needed` load, if
+    /// none takes more than the largest share of it, and no link is stretched by over a half.
+    fn lift(&self, limits: &[Limits], willing: &[usize], needed: u128) -> Raise {
+        if self.map.shape.ignores_stake {
+            return Raise::FULL;
+        }
+        let most = needed * u128::from(self.largest_share(willing.len().max(1))) / u128::from(ONE);
+        let usable = |lift: Raise| -> u128 {
+            let of = |it: &Limits| (it.by_link * 3 / 2).min(lift.of(it.by_stake));
+            willing.iter().map(|&rank| most.min(of(&limits[rank]).into())).sum()
+        };
+        let wanted = needed.min(usable(Raise::FULL));
+        Raise::least(|lift| usable(lift) >= wanted)
+    }
+
+    /// Makes the budgets large enough for the wave, and finds what each zone has spare. The limits by stake
+    /// give way first, or a few links would be overfilled while the rest stood idle.
+    fn set_budgets(&mut self, limits: &[Limits]) {
         let has_duty = |member: Assignment| member.may_relay() || member.may_be_head();
-        let willing = self.staked().filter(|&rank| has_duty(self.map.members[rank]));
-        let offered: u128 = willing.map(|rank| u128::from(self.budgets[rank])).sum();
+        let willing = Vec::from_iter(self.staked().filter(|&it| has_duty(self.map.members[it])));
         let leaves: usize = self.zones.iter().map(|zone| zone.leaves()).sum();
         let needed = u128::from((leaves as u64 + self.head_copies) * ONE) * 9 / 8;
+        let lift = self.lift(limits, &willing, needed);
+        self.budgets = limits.iter().map(|it| it.budget(lift)).collect();
+        let offered: u128 = willing.iter().map(|&rank| u128::from(self.budgets[rank])).sum();
         if (1..needed).contains(&offered) {
             let stretched =
                 |budget: u64| (u128::from(budget) * needed / offered).min(needed) as u64;
@@ -265,18 +285,38 @@ pub fn stream_bits_per_slot(epoch: &Epoch) -> u64 {
     16 * epoch.max_block_bytes() as u64
 }
 
-/// By rank: how many copies of a stream of full blocks the member may be asked to send, out of
-/// [`ONE`]. A declared link is only a claim, so it counts for no more than [`Epoch::credible_link`].
-pub fn link_budgets(cluster: &Cluster, epoch: &Epoch) -> Vec<u64> {
+/// The two limits on a member's budget, out of [`ONE`].
+struct Limits {
+    by_link: u64,
+    by_stake: u64,
+}
+
+impl Limits {
+    fn budget(&self, lift: Raise) -> u64 {
+        if self.by_stake == 0 { 0 } else { self.by_link.min(lift.of(self.by_stake)) }
+    }
+}
+
+/// By rank. A declared link is only a claim, so it counts for no more than [`Epoch::credible_link`].
+fn limits(cluster: &Cluster, epoch: &Epoch) -> Vec<Limits> {
     let whole_job = epoch.members().len() as u128 * u128::from(ONE);
     let slot_ms = cluster.clock().slot_len.as_millis();
     let bits_per_mbit = slot_ms * 10 * u128::from(cluster.settings().link_cap_percent);
     let per_mbit = bits_per_mbit * u128::from(ONE) / u128::from(stream_bits_per_slot(epoch));
-    let budgets = epoch.members().iter().map(|member| {
+    let limits = epoch.members().iter().map(|member| {
         let by_link =
             per_mbit * u128::from(epoch.credible_link(member).unwrap_or(UNDECLARED_LINK_MBIT));
         let by_stake = MOST_DUTY_FOR_STAKE * whole_job * member.stake as u128 / epoch.total_stake();
-        by_link.min(by_stake).min(whole_job) as u64
+        Limits {
+            by_link: by_link.min(whole_job) as u64,
+            by_stake: (by_stake as u64).max(member.stake.min(1)),
+        }
     });
-    budgets.collect()
+    limits.collect()
+}
+
+/// By rank: how many copies of a stream of full blocks the member may be asked to send, out of
+/// [`ONE`], unless a wave needs more.
+pub fn link_budgets(cluster: &Cluster, epoch: &Epoch) -> Vec<u64> {
+    limits(cluster, epoch).iter().map(|it| it.budget(Raise::NONE)).collect()
 }

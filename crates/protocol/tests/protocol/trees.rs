@@ -291,6 +291,21 @@ fn keys_with_no_real_stake_get_no_real_duty() {
 }
 
 #[test]
+fn no_link_is_overfilled_while_those_of_members_with_little_stake_stand_idle() {
+    let stakes = Vec::from_iter((1..=60u64).map(|rank| 1_000_000_000_000 / rank.pow(6)));
+    let cluster = cluster(&stakes, 200, |_| 1000);
+    let stream_mbit = stream_bits_per_slot(cluster.epoch(Slot(0))) as f64 / 0.4e6;
+    let mut map = default_map(&cluster, Slot(0));
+    let busiest = Duty::new(&cluster, Slot(0), &map).load.into_iter().max().unwrap();
+    let mbit = busiest as f64 / ONE as f64 * stream_mbit;
+    assert!(mbit <= 601.0, "one link is given {mbit} Mbit/s");
+
+    map.shape.ignores_stake = true;
+    let chances = Duty::new(&cluster, Slot(0), &map).head_chance;
+    assert!(chances[1..].iter().all(|chance| chance.abs_diff(ONE / 59) <= 1), "{chances:?}");
+}
+
+#[test]
 fn leaders_are_drawn_by_stake_whatever_the_order_of_the_file() {
     let mut file = file([1, 3, 0, 6]);
     file.leaders.clear();
