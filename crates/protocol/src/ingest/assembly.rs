@@ -96,7 +96,7 @@ impl SetState {
         }
     }
 
-    /// Gives a shred to the set's [`PartialSet`] by `add`, and moves on to the next stage if it can.
+    /// Gives a shred to the set's [`PartialSet`] by `add`.
     fn insert(
         &mut self,
         route: Route,
@@ -107,21 +107,30 @@ impl SetState {
         if self.declined && !route.is_repair() {
             return InsertOutcome::Spare;
         }
+        let outcome = self.advance(add);
+        if !matches!(outcome, InsertOutcome::Spare) {
+            self.later_wave |= route.is_later_wave();
+            self.repaired |= route.is_repair();
+        }
+        outcome
+    }
+
+    /// Takes a `step` with the set's [`PartialSet`], and moves on to the next stage if it can.
+    fn advance(
+        &mut self,
+        step: impl FnOnce(&mut PartialSet, &VerifiedHeader) -> InsertOutcome,
+    ) -> InsertOutcome {
         let Stage::PartialSet(partial) = &mut self.stage else { return InsertOutcome::Spare };
         debug_assert!(!self.claimed, "a block claims a set that is not whole");
-        let outcome = add(partial, &self.header);
+        let outcome = step(partial, &self.header);
         match outcome {
-            InsertOutcome::Spare => return outcome,
             InsertOutcome::Rebuilt(ref coded, _) => {
                 assert_eq!(coded.header().id(), self.header.id(), "I3: another set was rebuilt");
                 self.stage = Stage::Writing;
             }
             InsertOutcome::Invalid(_) => self.stage = Stage::Invalid,
-            InsertOutcome::New | InsertOutcome::Recheck(_) | InsertOutcome::Garbled => {}
+            _ => {}
         }
-
-        self.later_wave |= route.is_later_wave();
-        self.repaired |= route.is_repair();
         outcome
     }
 }
@@ -370,13 +379,22 @@ impl Assembly {
     }
 
     /// Takes the vetted shreds of these senders out of every set, since they have been found to garble.
-    pub(crate) fn purge(&mut self, garblers: &[ValidatorIndex]) {
+    /// Returns the sets that are worth [another try](Self::try_again).
+    pub(crate) fn purge(&mut self, garblers: &[ValidatorIndex]) -> Vec<Header> {
         let sets = self.slots.values_mut().flat_map(|state| state.places.iter_mut().flatten());
-        for set in sets {
-            if let Stage::PartialSet(partial) = &mut set.stage {
-                partial.purge(garblers, set.header.shape.data());
-            }
-        }
+        let purged = sets.filter_map(|set| {
+            let Stage::PartialSet(partial) = &mut set.stage else { return None };
+            partial.purge(garblers, set.header.shape.data()).then_some(**set.header)
+        });
+        purged.collect()
+    }
+
+    /// Tries to rebuild a set from what a purge has left of it, since no further shred may come.
+    pub(crate) fn try_again(&mut self, env: &Env, out: &mut Outputs, of: &Header) -> InsertOutcome {
+        let set = self.slots.get_mut(&of.slot).and_then(|it| it.get_mut(of.number, of.id()));
+        set.map_or(InsertOutcome::Spare, |set| {
+            set.advance(|partial, header| partial.rebuild_if_enough(env, out, header))
+        })
     }
 
     /// The numbers of the sets of `slot` that have been rebuilt, in any version, rising.

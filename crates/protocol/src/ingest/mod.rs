@@ -17,7 +17,7 @@ mod vetting;
 
 use std::collections::VecDeque;
 
-use kestrel_shred::{BlockRef, SignedHeader, Slot};
+use kestrel_shred::{BlockRef, Header, SignedHeader, Slot};
 
 use self::assembly::{Assembly, BareOutcome};
 use self::parked::{Awaited, Parked};
@@ -140,11 +140,14 @@ impl Ingest {
     }
 
     /// Refuses the bare shreds of these relays for a while, and drops those that they have sent.
-    pub(crate) fn ban(&mut self, now: Time, garblers: Vec<ValidatorIndex>) {
-        if !garblers.is_empty() {
-            self.assembly.purge(&garblers);
-            self.vetting.ban(now, garblers);
+    /// Returns the sets that may be sound without them.
+    pub(crate) fn ban(&mut self, now: Time, garblers: Vec<ValidatorIndex>) -> Vec<Header> {
+        if garblers.is_empty() {
+            return Vec::new();
         }
+        let purged = self.assembly.purge(&garblers);
+        self.vetting.ban(now, garblers);
+        purged
     }
 
     /// Keeps `packet` until `awaited` comes, and returns whether there was room for it.

@@ -143,10 +143,10 @@ impl PartialSet {
         if self.search.is_some() { self.verified_indices } else { self.held }
     }
 
-    /// Drops the vetted shreds of these senders. If there were any, the set may be sound again, so the next
-    /// shred brings another try. A set that still holds the `needed` shreds goes on searching until then,
-    /// so that repair has something to ask for.
-    pub(crate) fn purge(&mut self, garblers: &[ValidatorIndex], needed: usize) {
+    /// Drops the vetted shreds of these senders. If there were any, the set may be sound again, so another
+    /// try is due. Returns whether it still holds the `needed` shreds for that. It then goes on searching
+    /// until the try, so that repair has something to ask for.
+    pub(crate) fn purge(&mut self, garblers: &[ValidatorIndex], needed: usize) -> bool {
         let held = self.bare.len();
         self.bare.retain(|bare| bare.vetted_from.is_none_or(|from| !garblers.contains(&from)));
         if self.bare.len() < held {
@@ -154,6 +154,7 @@ impl PartialSet {
             let search = self.search.take().filter(|_| self.held.count() >= needed);
             self.search = search.map(|it| Search { shreds_since_failure: 0, next_try: 0, ..it });
         }
+        self.bare.len() < held && self.held.count() >= needed
     }
 
     fn recount(&mut self) {
@@ -246,7 +247,8 @@ impl PartialSet {
         self.rebuild_if_enough(env, out, header)
     }
 
-    fn rebuild_if_enough(
+    /// Rebuilds the set, if it has enough shreds and a try is due.
+    pub(crate) fn rebuild_if_enough(
         &mut self,
         env: &Env,
         out: &mut Outputs,

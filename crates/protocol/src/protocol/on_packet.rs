@@ -299,8 +299,12 @@ impl Protocol {
             InsertOutcome::Spare => return Err(DropReason::ShredSpare),
             InsertOutcome::New | InsertOutcome::Garbled => {}
             InsertOutcome::Rebuilt(coded, garblers) => {
-                self.ingest.ban(self.env.now, garblers);
+                let purged = self.ingest.ban(self.env.now, garblers);
                 self.handle_rebuilt(&coded);
+                for header in purged {
+                    let outcome = self.ingest.assembly.try_again(&self.env, &mut self.out, &header);
+                    _ = self.act_on(outcome);
+                }
             }
             InsertOutcome::Invalid(header) => self.handle_invalid(&header),
             InsertOutcome::Recheck(unvetted) => self.ingest.recheck(self.env.now, unvetted),

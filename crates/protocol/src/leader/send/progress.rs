@@ -12,6 +12,10 @@ use crate::policy::{
 use crate::time::Time;
 use crate::wire::feedback::Ack;
 
+/// A member that is not heard is sent further rounds until it has had as many shreds in all as others may have of
+/// one full set. A run of losses can take most of a small block's round, and more of those cost a dead node little.
+const UNHEARD_BUDGET: usize = most_shreds(128);
+
 /// The moment at which a leader looks at a member.
 #[derive(Clone, Copy)]
 pub(super) struct Moment {
@@ -134,6 +138,7 @@ impl Progress {
         let limit = match (self.is_heard(moment), moment.is_last_resort) {
             (true, true) if self.shreds_served < moment.budget => most_shreds(data),
             (true, _) => shreds_for(data),
+            (false, true) if self.shreds_served < UNHEARD_BUDGET => most_shreds(data),
             (false, true) => shreds_for(data / 2),
             (false, false) => 0,
         };
@@ -157,12 +162,12 @@ impl Progress {
 }
 
 /// How many shreds a round sends to a member that lacks `shortfall` of them.
-pub(in crate::leader) fn shreds_for(shortfall: usize) -> usize {
+pub(in crate::leader) const fn shreds_for(shortfall: usize) -> usize {
     SENT_FOR_ONE_LACKING * shortfall + FEWEST_LATER_SHREDS
 }
 
 /// The most shreds of a set with `data` data shreds that all the rounds send to one member. That is enough
 /// for a member that has none, even if a third of the heads withhold.
-pub(in crate::leader) fn most_shreds(data: usize) -> usize {
+pub(in crate::leader) const fn most_shreds(data: usize) -> usize {
     3 * shreds_for(data / 2)
 }
