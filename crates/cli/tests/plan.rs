@@ -23,6 +23,9 @@ fn it_plans_for_each_validator_of_a_validator_file() {
 fn it_exits_with_1_for_slow_links_or_late_blocks_and_with_2_for_bad_input() {
     for (args, code, says) in [
         ("plan --nodes 50 --link-mbit 100", 1, "TOO SLOW"),
+        // The first wave fits, but the later wave after a sudden outage does not fit beside the next.
+        ("plan --nodes 20 --link-mbit 380", 1, "TOO SLOW"),
+        ("plan --nodes 20 --link-mbit 500", 0, "within the target"),
         ("plan --nodes 50 --loss 0.6", 1, "TOO RISKY"),
         ("plan --nodes 50 --loss 15", 2, "`loss`"),
         ("plan --nodes 50 --set colour=red", 2, "colour"),

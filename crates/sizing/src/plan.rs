@@ -58,7 +58,7 @@ impl Plan {
             steady: Risk::new(&cluster, &usual, &conditions),
             sudden_outage: Risk::new(&cluster, &sudden, &conditions),
             withholding: Withholding::new(&file, &cluster, &conditions),
-            traffic: Traffic::new(&cluster, &usual),
+            traffic: Traffic::new(&cluster, &usual, conditions.down),
             protocol: file.protocol,
         };
         plan.feasible = plan.meets_target() && plan.slow_links().next().is_none();

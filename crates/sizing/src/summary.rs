@@ -68,7 +68,8 @@ impl Plan {
         row("to receive", |it| it.in_mbit)?;
         row("to relay, in the mean", |it| it.out_mbit)?;
         row("to relay, in its busiest slots", |it| it.peak_out_mbit)?;
-        row("to lead (twice this allows second copies)", |it| it.leading_mbit)
+        row("to lead (twice this allows second copies)", |it| it.leading_mbit)?;
+        row("more to lead or receive, after a sudden outage", |it| it.outage_mbit)
     }
 
     fn write_risks(&self, f: &mut Formatter<'_>) -> Result {

@@ -1,10 +1,10 @@
 //! The bytes that first waves put on each link, while there is a block in every slot.
 //!
 //! Rates include IPv4 and UDP headers. Probes, relay maps and acknowledgements come on top. So do
-//! later waves and repair, which use only the capacity that is left over.
+//! repair, and all but one round of the later waves.
 
 use kestrel_protocol::duty::ONE;
-use kestrel_protocol::forecast::{Forecast, USABLE_SHARE};
+use kestrel_protocol::forecast::{Forecast, USABLE_SHARE, round_for};
 use kestrel_protocol::{Cluster, ENVELOPE_BYTES, MAX_BLOCK_BYTES};
 use kestrel_scenario::link::OVERHEAD_BYTES;
 use kestrel_shred::{BareShred, PublicKey, Shred};
@@ -42,6 +42,8 @@ pub struct Bandwidth {
     pub peak_out_mbit: f64,
     /// To lead. With twice as much, it can send second copies when the network is lossy.
     pub leading_mbit: f64,
+    /// To send or receive, beside those, the later wave that makes up for the nodes that fail at once.
+    pub outage_mbit: f64,
     /// Whether its link is below [`Self::needed_mbit`].
     pub too_slow: bool,
 }
@@ -49,7 +51,7 @@ pub struct Bandwidth {
 impl Bandwidth {
     /// The slowest link that carries all of this.
     pub fn needed_mbit(&self) -> f64 {
-        self.in_mbit.max(self.peak_out_mbit).max(self.leading_mbit)
+        (self.in_mbit.max(self.leading_mbit) + self.outage_mbit).max(self.peak_out_mbit)
     }
 }
 
@@ -118,7 +120,7 @@ pub(crate) fn sends_twice_to_heads(cluster: &Cluster, forecast: &Forecast) -> bo
 }
 
 impl Traffic {
-    pub(crate) fn new(cluster: &Cluster, samples: &[Sample]) -> Self {
+    pub(crate) fn new(cluster: &Cluster, samples: &[Sample], down: f64) -> Self {
         // The samples differ in who has the duty, but not in how many shreds are sent.
         let forecast = &samples[0].forecast;
         let block_bytes = forecast.block_bytes as f64;
@@ -134,12 +136,22 @@ impl Traffic {
             shreds_per_set: forecast.first_wave.shreds[0],
             wire_bytes_per_block_byte: wire_bytes / block_bytes,
             largest_block_bytes: (largest_block as usize).min(MAX_BLOCK_BYTES),
-            validators: ranks.map(|rank| bandwidth(cluster, samples, rank)).collect(),
+            validators: ranks.map(|rank| bandwidth(cluster, samples, down, rank)).collect(),
         }
     }
 }
 
-fn bandwidth(cluster: &Cluster, samples: &[Sample], rank: usize) -> Bandwidth {
+/// The bytes of the round that a block needs when this share of the nodes goes `down` while it is sent.
+fn outage_bytes(cluster: &Cluster, forecast: &Forecast, down: f64) -> f64 {
+    let is_sent = down > 0.0 && cluster.settings().later_waves;
+    let bytes = forecast.sets.iter().filter(|_| is_sent).map(|sets| {
+        let packet = Shred::len_in_set_of(sets.shape.total()) + ENVELOPE_BYTES + OVERHEAD_BYTES;
+        sets.count * round_for(sets.shape, down) * packet
+    });
+    bytes.sum::<usize>() as f64
+}
+
+fn bandwidth(cluster: &Cluster, samples: &[Sample], down: f64, rank: usize) -> Bandwidth {
     let member = &epoch(cluster).members()[rank];
     let stream = Stream::new(&samples[0].forecast, OVERHEAD_BYTES);
     let forecasts = samples.iter().filter(|it| it.roles[rank] != Role::Down).map(|it| &it.forecast);
@@ -154,6 +166,7 @@ fn bandwidth(cluster: &Cluster, samples: &[Sample], rank: usize) -> Bandwidth {
         out_mbit: mbit(cluster, sent.clone().sum::<f64>() / slots),
         peak_out_mbit: mbit(cluster, sent.fold(0.0, f64::max)),
         leading_mbit: if member.stake > 0 { mbit(cluster, stream.whole) } else { 0.0 },
+        outage_mbit: mbit(cluster, outage_bytes(cluster, &samples[0].forecast, down)),
         too_slow: false,
     };
     bandwidth.too_slow =

@@ -111,6 +111,11 @@ impl Broadcast {
         !matches!(self.stage, Stage::FirstWave | Stage::LaterWaves(_))
     }
 
+    /// Whether the block's second is running, and members that are up still wait for its later waves.
+    pub(super) fn is_urgent(&self) -> bool {
+        matches!(self.stage, Stage::LaterWaves(_)) && self.later_waves.is_urgent
+    }
+
     pub(super) fn is_later_wave_behind(&self, now: Time) -> bool {
         self.later_waves.is_behind(now)
     }

@@ -155,6 +155,11 @@ impl Forecast {
     }
 }
 
+/// The shreds of a set of this shape that one round of a later wave sends, once this `share` of the first wave is lost.
+pub fn round_for(shape: Shape, share: f64) -> usize {
+    shreds_for((shape.data() as f64 * share).ceil() as usize)
+}
+
 fn first_wave(
     env: &Env,
     slot: Slot,

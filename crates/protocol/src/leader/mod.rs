@@ -422,6 +422,11 @@ impl Leader {
         };
         let mut led = Led { forgotten, ..Led::default() };
         self.send_at = Time::NEVER;
+        // A block's second counts from the end of its first wave, so a first wave can wait, and these cannot.
+        // They take no more than the spare rate, and are asked below when to go on.
+        for broadcast in self.broadcasts.values_mut().filter(|it| it.is_urgent()) {
+            broadcast.tick_other_waves(env, out, &mut shared, &mut led);
+        }
         for slot in slots {
             let (start, usual) = (schedule.start(slot), self.recent_blocks.outlook(env, slot));
             let plan_at = start - Announcement::lead_time(env, slot);

@@ -21,7 +21,6 @@ use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::time::Time;
-use crate::tree::WaveTrees;
 use crate::wire::relay_map::RelayMapId;
 use crate::wire::shred_bitmap::ShredBitmap;
 
@@ -78,8 +77,8 @@ enum Account {
 }
 
 impl Account {
-    fn of(env: &Env, trees: &WaveTrees) -> Self {
-        let (slot, leader) = (trees.slot(), trees.leader());
+    fn of(env: &Env, wave: Wave) -> Self {
+        let (slot, leader) = (wave.charged_slot(env), wave.trees.leader());
         match env.schedule().has_fixed_rate() {
             true => Self::Slot(slot),
             false => Self::Leader { leader, is_running: env.now < env.schedule().end(slot) },
@@ -166,7 +165,8 @@ impl Relay {
     ) {
         let (Some(me), Some(trees)) = (env.me, maps.trees(env, slot, id)) else { return };
         let wave = self.slots.entry(slot).or_default().waves.entry(id).or_default();
-        let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
+        let inflow =
+            self.inflows.entry(Account::of(env, Wave { slot, id, trees, me })).or_default();
         let is_first = wave.claim(shred.signed_header().number, shred.index());
         assert!(is_first, "R2: a shred is relayed once in each wave");
         out.count(Counter::RelayedShreds);
@@ -225,7 +225,8 @@ impl Relay {
                 wave.queue.push(env, coded.shred(index), origin);
             }
         }
-        let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
+        let inflow =
+            self.inflows.entry(Account::of(env, Wave { slot, id, trees, me })).or_default();
         let due = wave.queue.send_due(
             env,
             out,
@@ -268,7 +269,8 @@ impl Relay {
             if maps.is_contested(slot, id) {
                 *queue = RelayQueue::default();
             } else if let Some(trees) = maps.trees(env, slot, id) {
-                let inflow = self.inflows.entry(Account::of(env, trees)).or_default();
+                let inflow =
+                    self.inflows.entry(Account::of(env, Wave { slot, id, trees, me })).or_default();
                 let due = queue.send_due(
                     env,
                     out,

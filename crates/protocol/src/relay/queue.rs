@@ -215,9 +215,29 @@ impl Wave<'_> {
         }
     }
 
-    /// Whether the slot has begun and not ended, by this node's clock.
+    /// The slot on whose budget the wave draws. A leader sends its first waves one after another, so the
+    /// end of one that runs on into its next slot takes the place of that slot's. That matters if slots follow
+    /// consensus, since it would otherwise take the rate from the later waves of all the leader's slots (S6).
+    pub(super) fn charged_slot(&self, env: &Env) -> Slot {
+        let schedule = env.schedule();
+        if schedule.has_fixed_rate()
+            || env.now < schedule.end(self.slot)
+            || self.is_spare_traffic(env)
+        {
+            return self.slot;
+        }
+        let is_leaders_next = |&next: &Slot| {
+            next > self.slot
+                && env.now < schedule.end(next)
+                && env.signer(next) == Ok(*env.cluster.key(self.trees.leader()))
+        };
+        schedule.running(env.now).filter(is_leaders_next).unwrap_or(self.slot)
+    }
+
+    /// Whether the slot that is charged has begun and not ended, by this node's clock.
     fn is_running(&self, env: &Env) -> bool {
-        (env.schedule().start(self.slot)..env.schedule().end(self.slot)).contains(&env.now)
+        let slot = self.charged_slot(env);
+        (env.schedule().start(slot)..env.schedule().end(slot)).contains(&env.now)
     }
 
     /// Whether this is a later wave, or a first wave at a time when no honest one is under way.

@@ -7,7 +7,7 @@
 //! 3. the promise's second is running out, so that as a *last resort* the leader waits for no answer.
 //!
 //! A member that has answered nothing for some seconds is most likely dead, but the leader's path to it may
-//! merely be broken. It is sent one round, as a last resort.
+//! merely be broken. It is sent one round as a last resort, or a few of a small block.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use kestrel_shred::Slot;
 
 use super::batch::spare_time_per_shred;
 use super::first_wave::SentSet;
-use super::progress::{Moment, Progress};
+use super::progress::{Moment, Progress, shreds_for};
 use crate::cluster::epoch::{Epoch, weighted_quantile};
 use crate::feedback::acks::partial_ack_period;
 use crate::feedback::outcome::SlotOutcome;
@@ -37,6 +37,8 @@ pub(super) struct Demand {
     pub ranks: Vec<usize>,
     /// By set number.
     pub sets: Vec<bool>,
+    /// Whether one of them is up, and has said that it is short of the block.
+    pub is_urgent: bool,
 }
 
 pub(in crate::leader) struct Audience {
@@ -114,7 +116,17 @@ impl Audience {
         }
         self.has_failed_widely |= overdue_voice > MINORITY;
 
-        let candidates = others.filter(|&rank| is_reachable(rank));
+        // A wave brings all its recipients the sets that any of them lacks, and a dead member lacks them all.
+        // So if the spare rate is too low for a round of those, the members that are up go first.
+        let is_waiting = |rank: usize| {
+            let mut lacking = self.progress[rank].lacking(sets.len());
+            observations[rank].is_up && lacking.any(|it| self.is_due(rank, moment(rank), sets, it))
+        };
+        let round = sets.iter().map(|set| shreds_for(set.coded.header().shape.data() / 2));
+        let is_rationed =
+            round.sum::<usize>() > budget(env, self.slot) && others.clone().any(is_waiting);
+        let candidates =
+            others.filter(|&rank| is_reachable(rank) && (observations[rank].is_up || !is_rationed));
         let mut wanted = vec![false; sets.len()];
         let (mut ranks, content): (Vec<_>, Vec<_>) = candidates.partition(|&rank| {
             let lacking = self.progress[rank].lacking(sets.len());
@@ -132,7 +144,9 @@ impl Audience {
             }));
             ranks.sort_unstable();
         }
-        Demand { ranks, sets: wanted }
+        let is_known_short =
+            |&rank: &usize| observations[rank].is_up && self.progress[rank].ack.is_some();
+        Demand { is_urgent: ranks.iter().any(is_known_short), ranks, sets: wanted }
     }
 
     /// How the waves of a block with this many `sets` went, by the word of the members that acknowledged any of it.

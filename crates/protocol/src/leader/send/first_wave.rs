@@ -27,7 +27,7 @@ use crate::tree::summary::FirstWaveSummary;
 use crate::wire::packet::MAX_DATAGRAM_BYTES;
 use crate::wire::relay_map::RelayMapId;
 
-/// Second copies are left out while they would hold up waiting sets by more than this.
+/// Second copies are left out while they would hold up their own and the waiting sets by more than this.
 const LONGEST_DELAY_FOR_SECOND_COPIES: Duration = ms(10);
 
 /// The last sets get as many extra shreds as they had spare ones, and at least this share of the data.
@@ -100,7 +100,8 @@ impl FirstWave {
         // If the leader's own link is what holds up the block or a later wave, recovery shreds make up
         // for the first hop's losses in less time than second copies do.
         let two_copies = 2 * env.link_rate.time_for(MAX_DATAGRAM_BYTES);
-        let delay = two_copies.saturating_sub(self.time_per_shred) * (waiting * planned) as u32;
+        let delay = two_copies.saturating_sub(self.time_per_shred)
+            * ((sets.len() + waiting) * planned) as u32;
         let is_twice =
             self.twice_to_head && !is_link_short && delay <= LONGEST_DELAY_FOR_SECOND_COPIES;
         let make_up = if self.twice_to_head && !is_twice { 1.0 + self.loss } else { 1.0 };

@@ -46,11 +46,20 @@ pub(in crate::leader) struct LaterWaves {
     /// How many have been begun.
     waves: usize,
     current: Option<Current>,
+    /// Whether the last review found an [urgent](Demand::is_urgent) demand.
+    pub(in crate::leader) is_urgent: bool,
 }
 
 impl LaterWaves {
     pub(in crate::leader) fn new(audience: Audience) -> Self {
-        Self { audience, review_at: Time(0), sent_by: Time(0), waves: 0, current: None }
+        Self {
+            audience,
+            review_at: Time(0),
+            sent_by: Time(0),
+            waves: 0,
+            current: None,
+            is_urgent: false,
+        }
     }
 
     /// Forgets all that is known by rank, since the slot's epoch now has these `members`.
@@ -94,8 +103,9 @@ impl LaterWaves {
         let current = self.current.as_ref().map_or(&[][..], |it| &it.recipients);
         let is_reachable = |rank| may_sign || current.binary_search(&rank).is_ok();
         let observations = out.peers.observations(env.now, env.cluster.epoch(slot));
-        let Demand { ranks, sets: wanted } =
+        let Demand { ranks, sets: wanted, is_urgent } =
             self.audience.review(env, &observations, sets, is_reachable);
+        self.is_urgent = is_urgent;
         if ranks.is_empty() {
             self.review_at = env.now + REVIEW_PERIOD;
             // The last resort pauses between its rounds.
