@@ -19,7 +19,7 @@ A node cannot tell a paused leader from loss, so it still asks for the tail. A p
 ## Tests
 
 `on_time::a_block_that_is_begun_after_its_slot_needs_no_repair`, `…_streamed_for_two_seconds_…` and `…_whose_leader_pauses_…`, and `late_blocks::a_leader_whose_clock_is_slow_causes_no_repair`.
-The one with pauses is new, and has not been run without the fix.
+The one with pauses is new, and has not been run without the fix. The scenario's seed was late at `073ddc1`, but no longer once the fix of bug 63 had moved the random draws.
 
 ## Cost
 

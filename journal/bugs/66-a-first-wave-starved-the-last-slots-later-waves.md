@@ -20,11 +20,11 @@ The later waves of a sent block go first while a member that is up has said that
 down wait for those that are up. Second copies count their own batch. A first wave that runs on into its leader's next slot draws on that slot's budget (S6).
 
 `kestrel plan` now wants room for one round of a later wave beside the first wave. It accepted links that the first wave alone nearly fills, on which a leader with slots in a row
-can send that round only by falling behind. At 400 Mbit/s the first wave takes 322, and that round about 120 more. That does not prove that no protocol could be on time there.
+can send that round only by falling behind. At 400 Mbit/s the first wave takes 322, and that round 132 more. In seed 1011 one leader had all seven slots, and fell 800 ms behind. That does not prove that no protocol could be on time there.
 
 ## Tests
 
-`late_blocks::blocks_are_on_time_on_links_that_the_planner_accepts` (seeds 3, 10, 17 and 18 were late) and `…slots_in_a_row_…` (seed 28 was late, and seed 7 under the second try below).
+`late_blocks::blocks_are_on_time_on_links_that_the_planner_accepts` (seeds 3, 10, 17 and 18 were late at `073ddc1`) and `…slots_in_a_row_…` (seed 28 was late, and seed 7 under the second try below).
 `plan::it_exits_with_1_for_slow_links_…` has the planner's rule. `late_blocks::…_just_too_slow_for_the_planner` shows what is left (seed 1011), and is expected to fail.
 
 ## Cost
