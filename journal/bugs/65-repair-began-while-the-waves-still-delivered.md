@@ -28,4 +28,4 @@ a shred at a time, can put off its repair of that block until 3.8 s after the sl
 
 ## Failed tries
 
-None.
+Followers at first waited as long. With feeders that withhold, a block then took 3,254 ms, so they keep their shorter wait.

@@ -64,7 +64,7 @@ const EARLY_TAIL_PAUSE: Duration = ms(400);
 /// repair by no more than this, counted from the latest time at which the block can have been sent.
 const LONGEST_EXTENSION: Duration = ms(400);
 
-/// A feed that has passed a slot still counts as delivering it for this long after its last useful shred.
+/// A feed counts as still delivering a slot for this long after its last useful shred.
 const FEED_SILENCE: Duration = ms(150);
 
 /// Blocks behind the root are fetched this many at a time. They take turns of this length, so that
@@ -365,8 +365,11 @@ impl<'a> Round<'a> {
         let sent_by = named_at.min(assembly.last_set_seen(slot)).clamp(ended, end + SEND_BY);
         let (fed, passed) = (assembly.fed_by_tree(slot), self.held.feed.passed_at(self.env, slot));
         let by_trees = fed.clamp(ended, sent_by + LONGEST_EXTENSION) + self.delay;
-        let by_feed = (fed + FEED_SILENCE).clamp(passed, passed + LONGEST_EXTENSION);
-        let quiet = by_trees.min(by_feed);
+        // A feed has no later waves to wait for.
+        let feed_due = passed.min(ended + self.delay);
+        let by_feed = (fed + FEED_SILENCE).clamp(feed_due, feed_due + LONGEST_EXTENSION);
+        let quiet =
+            if self.out.is_following() || passed != Time::NEVER { by_feed } else { by_trees };
         let is_named = !matches!(self.priority, Priority::Normal | Priority::Leftover);
         let done = self.env.now >= quiet
             || self.held.equivocations.has(slot)
