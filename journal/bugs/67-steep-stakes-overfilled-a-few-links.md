@@ -1,5 +1,7 @@
 # 67: With steep stakes a few links got all the duty
 
+This bug is fixed where nobody attacks. Under withholders, 1 of 20 fresh seeds of `one-whale-leads` still had one node of 89 late, by repair after 3.3 s. That has not been traced.
+
 ## How it showed
 
 Among 60 nodes with stakes of `zipf:6` every block was late, with no fault. Where one validator with three quarters of the stake led, withholders with a tenth made blocks late on 3 seeds of 8.
