@@ -92,7 +92,10 @@ fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartErro
     let [inner, entry] = place(&path).map_err(lost)?;
     let lines = [line(&path), line(&inner), line(&entry)].concat();
     let recorded = match fs::read(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Some(lines)),
+        // A directory that is absent may be on the data disk, and be made along with the folder.
+        Err(error) if error.kind() == ErrorKind::NotFound && file.with_file_name(".").exists() => {
+            return Ok(Some(lines));
+        }
         recorded => recorded.map_err(|cause| StartError::MountFile(file.into(), cause))?,
     };
     let is_whole = recorded.starts_with(b"/") && recorded.ends_with(b"\n");

@@ -163,6 +163,15 @@ fn a_proof_is_listed_and_is_replayed_after_a_restart() {
 }
 
 #[test]
+fn a_node_does_not_start_before_a_disk_that_has_the_directory_of_its_mount_file() {
+    let rig = Rig::new(1);
+    let (mut config, absent) = (rig.config(0), rig.folder.path().join("on the disk"));
+    (config.data_dir, config.mount_file) = (absent.join("data"), Some(absent.join("mount")));
+    assert!(matches!(Node::start(config), Err(StartError::MountFile(..))));
+    assert!(!absent.exists(), "the mount would hide both the folder and the note of it");
+}
+
+#[test]
 fn a_node_without_a_mount_file_does_not_start_before_a_disk_that_fstab_does_not_list() {
     let rig = Rig::new(1);
     let [disk, point] = ["disk", "point"].map(|name| rig.folder.path().join(name));
