@@ -26,3 +26,7 @@ At most two more saves of the record in the life of a folder, or after `kestrel 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix for filled-in blocks, for an adopted archive, and for a crash between the record's two copies, and found nothing.

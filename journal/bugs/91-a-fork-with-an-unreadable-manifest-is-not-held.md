@@ -29,3 +29,10 @@ The tests that damage or hide a manifest now do that to both copies, and demand 
 ## Failed tries
 
 A first try wrote two equal copies, and was taken out again for lack of time to adapt the tests that know the layout.
+
+## Review
+
+An independent review cut the power at each step of a start that mends a manifest, failed each of its writes, and ran it on a full disk, with either copy unreadable or
+the second cut off (`a_start_that_mends_a_manifest_loses_no_block_to_a_power_cut_a_failed_write_or_a_full_disk`). Nothing was lost. It only read the path for older folders.
+It read the changed tests of the store, and `joining.rs`. The marked test still begins with the page that first showed the bug. The others need both copies damaged to
+reach the state that they are about, or count one more page.

@@ -28,3 +28,9 @@ A block that completes while its epoch is being written waits for that write, an
 ## Failed tries
 
 None was built. A mark in the block's manifest was rejected: a block that is held already would need free space to get it.
+
+## Review
+
+An independent review read the order of the writes for several epochs that wait at once, and for a block that is covered while it is stored, kept or restored. It found no
+way back to bug 1. The list holds blocks above the root that are held or were among the 64 to be fetched, and each addition removes those that the root has passed.
+The marked test no longer writes the state by hand, demands the same of the wrong block, and also that the 18 right ones stay.

@@ -24,3 +24,8 @@ None beyond that of bug 91.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix, and found no way to have it drop a block that is needed: `dropped` names as pruned only what has lost to a durable root.
+The test hides the same two manifests as before, now both copies of each.

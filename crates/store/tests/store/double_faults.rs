@@ -171,3 +171,43 @@ fn the_rest_of_a_longer_state_does_not_hide_that_both_copies_of_the_latest_are_d
         assert_eq!(open_frail(image).1.reader().damaged_states(), [path]);
     }
 }
+
+#[test]
+fn a_start_that_mends_a_manifest_loses_no_block_to_a_power_cut_a_failed_write_or_a_full_disk() {
+    let [first, second, third] = [100, 200, 300].map(|len| Block::new(0, None, len));
+    let (disk, mut store) = open_frail(Image::default());
+    [&first, &second].into_iter().for_each(|block| apply(&mut store, &block.writes()));
+    let path = Path::new("/data/blocks/0");
+    let size = image(&disk).files()[path];
+    let mut flawed = [(); 3].map(|()| image(&disk));
+    flawed[0].spoil(path, size - PAGE);
+    flawed[1].spoil(path, size - 2 * PAGE);
+    flawed[2].edit(path, |bytes| bytes.truncate(size - PAGE));
+    let assert_holds = |image: Image, blocks: &[&Block]| {
+        let reader = open_frail(image).1.reader();
+        for block in blocks {
+            assert!(reader.read_block(block.info.block).unwrap() == block.bytes);
+        }
+    };
+    for flawed in flawed {
+        let disk = FrailDisk::new(flawed.clone());
+        let steps = history(&disk, || drop(open_on(&disk)));
+        for (step, cut) in steps.iter().flat_map(|step| (0..8).map(move |cut| (step, cut))) {
+            assert_holds(step.after_power_cut(cut), &[&first, &second]);
+        }
+        for step in (0..steps.len()).map(Some).chain([None]) {
+            let disk = FrailDisk::new(flawed.clone());
+            match step {
+                Some(step) => fail(&disk, step..step + 1),
+                None => disk.machine().capacity = Some(flawed.bytes_under(Path::new("/"))),
+            }
+            let opened = Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER);
+            assert!(opened.is_ok() || step.is_some(), "it does not open on a full disk");
+            let Ok((mut store, _)) = opened else { continue };
+            fail(&disk, 0..0);
+            disk.machine().capacity = None;
+            apply(&mut store, &third.writes());
+            assert_holds(image(&disk).after_power_cut(0), &[&first, &second, &third]);
+        }
+    }
+}
