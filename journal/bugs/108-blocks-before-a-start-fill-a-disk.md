@@ -12,17 +12,21 @@ only the next block above the root may use the reserve.
 
 ## Fix
 
-Open. Left to try: let the start's parent use the reserve while blocks before the start are held, whether or not filling in was asked for. Like the next finalized block,
-it can move to the archive at once.
+While a node has a disk fault, is at its limit and holds blocks from before its start, it fills in whether or not it was asked to, and the start's parent may use the
+reserve. Over the limit that block moves to the archive at once, which gives the space back. It is fetched beside the next finalized block, so neither waits for the other.
+Filling in still waits for room while a block can move, so an outage of the archive does not let it use up the reserve.
+
+If no peer has the blocks between those and the start, the node cannot tell whether they are final. It keeps them, and room must be made.
 
 ## Tests
 
-`a_joiner_frees_a_disk_that_the_blocks_before_its_start_have_filled`, in the explorer's `disk_trouble.rs`, is expected to fail.
+In the explorer's `disk_trouble.rs`: `a_joiner_frees_a_disk_that_the_blocks_before_its_start_have_filled`, and on both schedules
+`a_joiner_frees_such_a_disk_unasked_across_a_gap_and_after_an_outage_of_its_archive`. Both were seen to fail without the fix.
 
 ## Cost
 
-None.
+Such a node fetches and archives the whole gap before its start, one block at a time, although its client did not ask for it. Its disk stays full until that is done.
 
 ## Failed tries
 
-None was made, for lack of time.
+None.

@@ -128,6 +128,11 @@ impl Forks {
         connected
     }
 
+    /// Whether any block is held that only filling in can judge.
+    pub(crate) fn holds_any_before_start(&self) -> bool {
+        !self.before_start.is_empty()
+    }
+
     /// The block before the start with this name, if it is held.
     pub(crate) fn held_before_start(&self, block: BlockRef) -> Option<BlockInfo> {
         self.before_start.get(&block).copied()

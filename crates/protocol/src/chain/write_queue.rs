@@ -85,7 +85,7 @@ pub(crate) struct WriteQueue {
     failed_at: Option<Time>,
     /// Whether a write that takes space has succeeded since then.
     has_written_since: bool,
-    /// The sets of the one block that may take the store's reserve, and when a write of it last failed.
+    /// The sets of the blocks that may take the store's reserve, at most two, and when a write of one last failed.
     reserved_for: Vec<SetId>,
     reserve_failed_at: Option<Time>,
 }
@@ -120,7 +120,7 @@ impl WriteQueue {
             && failed_at.is_none_or(|at| now > at + FAILURE_BACKOFF)
     }
 
-    /// Lets the block of these sets take the space that the store has set aside.
+    /// Lets the blocks of these sets take the space that the store has set aside.
     pub(crate) fn use_reserve(&mut self, out: &mut Outputs, sets: Vec<SetId>) {
         if sets != self.reserved_for {
             self.reserved_for.clone_from(&sets);

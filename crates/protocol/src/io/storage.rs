@@ -108,8 +108,8 @@ pub enum Write {
     Restore(Vec<BlockRef>),
     /// Drop the slot's sets that no block has claimed.
     Discard(Slot),
-    /// Let these sets, in place of any named before, and their block take the space that the store has
-    /// set aside. They are of the next finalized block, without which a full disk cannot be freed.
+    /// Let these sets, in place of any named before, and their blocks take the space that the store has
+    /// set aside. They are of the next finalized block or the start's parent, which it takes to free a full disk.
     UseReserve(Vec<SetId>),
     /// Keep these shreds as witnesses, one for each set, for ever. One may be left out if two of its slot and
     /// signer conflict already. If the write fails, they may be kept all the same.

@@ -191,8 +191,8 @@ impl Protocol {
     }
 
     /// Adds the start's parent to the chain if it is held, and otherwise fetches it if the client
-    /// has asked for that. One block at a time bounds what filling in can take from the running
-    /// slots.
+    /// has asked for that, or the disk needs it. One block at a time bounds what filling in can take
+    /// from the running slots.
     pub(super) fn fill_next(&mut self) {
         let Some(parent) = self.forks.parent_of_start() else { return };
         let is_asked = self.records.instructions.fill_from.is_some_and(|from| from <= parent.slot);
@@ -202,10 +202,27 @@ impl Protocol {
             if !std::mem::replace(&mut self.is_extending, true) {
                 self.out.write(Write::Extend(parent));
             }
-        } else if is_asked && has_room && self.repair.want(parent, Reason::Fill) {
+        } else if (is_asked || self.must_fill())
+            && has_room
+            && self.repair.want(parent, Reason::Fill)
+        {
             self.ingest.assembly.forget(&mut self.out, |slot| slot == parent.slot);
             self.repair.schedule_round(self.env.now);
         }
+    }
+
+    /// Whether blocks before the start may be what fills the disk. They can move to the archive or be pruned
+    /// only once filling in has reached them. Over the limit, each block on the way there moves at once.
+    fn must_fill(&self) -> bool {
+        self.write_queue.has_fault()
+            && self.write_queue.is_at_limit(&self.env)
+            && self.forks.holds_any_before_start()
+    }
+
+    /// The block that is being filled in to free the disk, and so may take the store's reserve.
+    pub(super) fn freeing_fill(&self) -> Option<BlockRef> {
+        let is_wanted = |&parent: &_| self.repair.wants().reason(parent) == Some(Reason::Fill);
+        self.forks.parent_of_start().filter(is_wanted).filter(|_| self.must_fill())
     }
 
     /// How many old blocks may be fetched although they do not fit the limit (D8). That is for keeping up

@@ -179,6 +179,7 @@ impl Protocol {
             let overdue_blocks = self.overdue_blocks();
             let may_use_reserve = self.write_queue.may_use_reserve(self.env.now)
                 && self.finality.waits_only_for_blocks(&self.forks);
+            let freeing_fill = self.freeing_fill().filter(|_| may_use_reserve);
             let held = Holdings {
                 assembly: &self.ingest.assembly,
                 forks: &self.forks,
@@ -189,6 +190,7 @@ impl Protocol {
                 long_over: self.status_poller.reached_by(self.env.now - delay),
                 may_fetch: self.write_queue.has_room(self.env.now),
                 may_use_reserve,
+                freeing_fill,
                 overdue_blocks,
                 catch_up_bytes: self.write_queue.catch_up_bytes(&self.env),
                 crowding: self.crowding(0),
@@ -196,8 +198,10 @@ impl Protocol {
                 left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),
             };
             self.repair.tick(&self.env, &mut self.out, held, &mut self.finality.trail);
-            if let Some(next) = self.finality.trail.next_block().filter(|_| may_use_reserve) {
-                let sets = self.repair.sets_of(&self.ingest.assembly, next);
+            let next = self.finality.trail.next_block().filter(|_| may_use_reserve);
+            let sets_of = |block| self.repair.sets_of(&self.ingest.assembly, block);
+            let sets = Vec::from_iter(next.into_iter().chain(freeing_fill).flat_map(sets_of));
+            if !sets.is_empty() {
                 self.write_queue.use_reserve(&mut self.out, sets);
             }
             if self.finality.refuse_traced_as_lost(&mut self.out) {

@@ -124,6 +124,8 @@ pub(crate) struct Holdings<'a> {
     pub(crate) may_fetch: bool,
     /// Whether the next block of the trail is fetched all the same, to free a disk that may be full.
     pub(crate) may_use_reserve: bool,
+    /// The start's parent, if that is fetched all the same too.
+    pub(crate) freeing_fill: Option<BlockRef>,
     /// How many bytes of finalized blocks the disk has room for.
     pub(crate) catch_up_bytes: u64,
     /// How many of those blocks have waited too long for room, and are fetched without it.
@@ -226,6 +228,7 @@ impl<'a> Round<'a> {
     pub(super) fn run(mut self, trail: &mut Trail) -> (Time, BTreeMap<SetId, Cover>) {
         if !self.held.may_fetch {
             self.follow(trail, self.held.may_use_reserve.into());
+            self.mend(self.held.freeing_fill);
             return (self.wake_at, self.covered);
         }
         let mending = self.wants.iter().filter(|&(_, reason)| reason >= Reason::Fill);

@@ -1,7 +1,7 @@
 //! Space that is set aside, so that a full disk can be freed.
 //!
-//! Freeing a disk takes space first: for the next finalized block, for the pages of the chain that
-//! root it, and for the copy that takes a rival out of a file. Only those writes may take space from
+//! Freeing a disk takes space first: for the next finalized block or the start's parent, for the pages
+//! of the chain, and for the copy that takes a rival out of a file. Only those writes may take space from
 //! the reserve. New blocks and proofs are refused until it has been given back.
 //!
 //! The reserve is a file whose contents mean nothing, so no crash or damage can harm it. It is no

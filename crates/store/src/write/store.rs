@@ -48,7 +48,7 @@ pub struct Store {
     /// The number of the current commit. Each commit is fully synced before the next starts, so a
     /// crash can tear only the latest.
     commit: u64,
-    /// The sets of the block that may take its space from the reserve.
+    /// The sets of the blocks that may take their space from the reserve.
     next_block: Vec<SetId>,
     _lock: Box<dyn Send + Sync>,
 }
