@@ -10,7 +10,7 @@ The first epoch seemed to run on over the second one's slots, and voiding delete
 
 ## Fix
 
-The node does not guess. An epoch without `last_slot` that would void a held block is refused, and changes nothing, unless the call says that it is the latest
+The node does not guess. An epoch without `last_slot` that would void a held block or a proof is refused, and changes nothing, unless the call says that it is the latest
 epoch that the node lacks. A block in the epoch's first slot, or a descendant of one, is no guess. The epoch in a config's start is left out in that case, with a warning.
 
 The client may be mistaken, so an epoch only sets a block aside. The client is told `voided` and the block counts as not held, but the store only marks it in `dropped`.
@@ -28,7 +28,7 @@ Also `an_open_epoch_voids_without_the_clients_word_only_what_no_later_epoch_coul
 ## Cost
 
 The API changes: a client that gives open epochs must set `is_latest` whenever that is true. If it does not, a former leader's block can have a late epoch refused, with an
-error that says what to do. An open epoch that voids only proofs is not refused.
+error that says what to do.
 
 A former leader's blocks stay on disk until the root passes them, and are then reported `pruned` as well. `dropped` has a new kind of entry.
 
@@ -72,3 +72,11 @@ The probe and the seeds did not change.
 A review of that mend tried two more cases. A restart before the prune keeps the block hidden (`a_voided_block_that_the_root_has_passed_stays_hidden_until_it_is_pruned_through_a_restart`).
 But a block before a late joiner's start, which is kept until filling in decides it, was no longer named as voided
 (`a_voided_block_before_the_start_stays_hidden_until_filling_in_shows_it_to_be_final`). Every block that the root passes while it is set aside now stays void until it is pruned or rooted.
+
+A review of the refusal found that it left out proofs: an open epoch still deleted a true proof of a later epoch's slot. That is now refused too
+(`giving_past_epochs_oldest_first_voids_no_true_proof`), except in the epoch's first slot. If the slot's rooted block has left memory, the node refuses without looking it up.
+A proof that is voided because the client wrongly says "latest" is deleted, and not set aside. An epoch that the node has already is never refused.
+
+The guides gave late epochs without saying "latest" in seven places, and called it true whenever epochs are given as they come, which it is not in a replay. They are mended.
+The review checked the marked test, `lost_pieces` and the explorer's client. The first gives the same two epochs in the same order, and still allows no `voided`. The
+other two say "latest" where it is false, so they demand what they did before.

@@ -341,7 +341,7 @@ impl Node {
     }
 
     /// Joins late: makes `block` this node's first root, without fetching the blocks before it.
-    /// The node needs [the epochs](Self::add_epoch) from that of the block's slot on, and no earlier one.
+    /// The node needs [the epochs](Self::add_latest_epoch) from that of the block's slot on, and no earlier one.
     ///
     /// The node trusts the caller that `block` is final. It is not ready until it has fetched that
     /// block, and must then fetch all later ones, so name a recent block. On a node that already has
@@ -420,9 +420,9 @@ impl Node {
     /// [`Error::DiskFault`], the node goes on trying to store the epoch. After [`Error::Damaged`] or
     /// [`Error::ArchiveDown`], call again later: a damaged index hides that rooted block for now.
     ///
-    /// An epoch without a last slot runs on until the node knows of the next. If it would void a block that a
-    /// later epoch might allow, it is refused with [`BadCluster::EpochMayEnd`], and nothing changes. Whoever
-    /// gives each epoch as it comes, or past ones newest first, calls [`Self::add_latest_epoch`] instead.
+    /// An epoch without a last slot runs on until the node knows of the next. If it would void a block or a proof
+    /// that a later epoch might allow, it is refused with [`BadCluster::EpochMayEnd`], and nothing changes. Whoever
+    /// gives the ledger's newest epoch, or past ones newest first, calls [`Self::add_latest_epoch`] instead.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
         self.give_epoch(spec, false).await
     }

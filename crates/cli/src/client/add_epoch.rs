@@ -19,7 +19,7 @@ pub struct Args {
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     /// Say that the node lacks no later epoch than these. Without this, an epoch that has no
-    /// `last_slot` is refused if it would void a block that a later one might allow.
+    /// `last_slot` is refused if it would void a block or a proof that a later one might allow.
     #[arg(long)]
     latest: bool,
     #[command(flatten)]

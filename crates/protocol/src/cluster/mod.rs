@@ -134,8 +134,9 @@ pub enum BadCluster {
     EpochTooLate(Slot),
     /// See [`Protocol::check_open_epoch`](crate::Protocol::check_open_epoch).
     #[error(
-        "the epoch has no last slot, and would void a block of slot {0} that may belong to a later \
-         epoch: give the later epochs first, and say that this is the latest one that the node lacks"
+        "the epoch has no last slot, and would void a block or a proof of slot {0} that may belong \
+         to a later epoch: give the later epochs first, and say that this is the latest one that \
+         the node lacks"
     )]
     EpochMayEnd(Slot),
     /// See [`Protocol::add_old_epoch`](crate::Protocol::add_old_epoch). A node never gives this
@@ -393,6 +394,11 @@ impl Cluster {
         let slot = info.block.slot;
         let fits = || info.len as usize <= self.max_block_bytes(slot);
         self.governs(slot) && !(self.may_lead(slot, &info.signer) && fits())
+    }
+
+    /// Whether a known epoch governs `slot`, and `key` cannot have led it.
+    pub(crate) fn rules_out_signer(&self, slot: Slot, key: &PublicKey) -> bool {
+        self.governs(slot) && !self.may_lead(slot, key)
     }
 
     /// Whether a known epoch governs `slot` and allows `key` to lead it. Until the client names the

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 
 use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, Shred, Slot};
 
+use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::versions::{SHOWN_TO, show};
 use crate::equivocation::{Accusation, OLD_AFTER, Source, accused};
@@ -95,15 +96,22 @@ impl Protocol {
         self.server.look_up_leader(&self.env, &mut self.out, from, proof, other, is_vouched)
     }
 
-    /// Voids the proofs of these slots that are known not to accuse their leaders (I8).
-    fn void_proofs(&mut self, slots: RangeInclusive<Slot>) {
-        let is_false = |&(slot, signer): &Accusation| match self.forks.rooted_at(slot) {
+    /// Whether a proof accuses a key that did not lead its slot, by `cluster` and the remembered roots.
+    pub(super) fn seems_false(&self, cluster: &Cluster, (slot, signer): Accusation) -> bool {
+        match self.forks.rooted_at(slot) {
             Some(rooted) => rooted.signer != signer,
             // The store named the signer, and the epoch may be the wrong one.
             None if slot < self.env.first_known_slot && self.forks.is_long_final(slot) => false,
-            None => self.cannot_have_led(slot, signer),
-        };
-        let suspects = self.equivocations.in_slots(slots).filter(is_false);
+            None => cluster.rules_out_signer(slot, &signer),
+        }
+    }
+
+    /// Voids the proofs of these slots that are known not to accuse their leaders (I8).
+    fn void_proofs(&mut self, slots: RangeInclusive<Slot>) {
+        let suspects = self
+            .equivocations
+            .in_slots(slots)
+            .filter(|&it| self.seems_false(&self.env.cluster, it));
         // A rooted block says more than an epoch, even if it has left memory.
         let (old, voided): (Vec<_>, _) = suspects.partition(|it| self.forks.is_long_final(it.0));
         self.ask_for_signers(old.into_iter().map(|(slot, _)| slot).collect());
@@ -126,7 +134,7 @@ impl Protocol {
     }
 
     fn cannot_have_led(&self, slot: Slot, signer: PublicKey) -> bool {
-        self.env.cluster.governs(slot) && !self.env.cluster.may_lead(slot, &signer)
+        self.env.cluster.rules_out_signer(slot, &signer)
     }
 
     /// Voids the proofs of these slots, unless they accuse the signers of the store's rooted blocks, or may.

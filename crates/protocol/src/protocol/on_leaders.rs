@@ -22,15 +22,20 @@ use crate::schedule::openings::nearby;
 use crate::time::Time;
 
 impl Protocol {
-    /// Fails if adding an epoch would void a block on the guess that no later epoch governs its slot. This
-    /// comes before [`add_epoch`](Self::add_epoch), unless the client has said that the node lacks no later one.
+    /// Fails if adding an epoch would void a block or a proof on the guess that no later epoch governs its slot.
+    /// This comes before [`add_epoch`](Self::add_epoch), unless the client has said that the node lacks no later one.
     pub fn check_open_epoch(&self, spec: &EpochSpec) -> Result<(), BadCluster> {
         let first = spec.first_slot;
         let held = || self.forks.in_slots(first..=Slot(u64::MAX));
-        if spec.last_slot.is_some() || first < self.env.cluster.kept_from() || held().count() == 0 {
+        let proofs = || self.equivocations.in_slots(first..=Slot(u64::MAX));
+        let has_nothing = held().next().is_none() && proofs().next().is_none();
+        if spec.last_slot.is_some() || first < self.env.cluster.kept_from() || has_nothing {
             return Ok(());
         }
         let cluster = self.env.cluster.with_epoch(spec.clone())?;
+        if cluster.epochs().len() == self.env.cluster.epochs().len() {
+            return Ok(());
+        }
         let covered = self.finality.covered(&self.forks, &self.vouched_blocks());
         // No later epoch can govern the first slot, and no descendant of a wrong block can be final.
         let mut wrong = BTreeSet::new();
@@ -42,7 +47,9 @@ impl Protocol {
                 return Err(BadCluster::EpochMayEnd(block.slot));
             }
         }
-        Ok(())
+        let is_guessed = |slot| slot > first && cluster.epoch(slot).spec().first_slot == first;
+        let voided = proofs().find(|&it| is_guessed(it.0) && self.seems_false(&cluster, it));
+        voided.map_or(Ok(()), |(slot, _)| Err(BadCluster::EpochMayEnd(slot)))
     }
 
     /// Puts a validator set in force, unless the rooted chain contradicts it. If it has no last slot, it is
