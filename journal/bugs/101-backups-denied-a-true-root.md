@@ -23,3 +23,7 @@ That of bug 93.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix with that of bug 93, and found nothing.

@@ -23,3 +23,7 @@ A leader whose disk has stalled refuses blocks, and drops its peers' sets, soone
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix, and found nothing. It added no test.

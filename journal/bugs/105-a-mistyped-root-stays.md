@@ -27,3 +27,8 @@ None.
 ## Failed tries
 
 A timer was bug 26. Asking two thirds of the stake was bugs 93 and 101.
+
+## Review
+
+An independent review checked the argument. It holds whenever the root's epoch has no `last_slot`, even if the chain goes on past the root's slot: that chain may be a losing fork, or one that replaced validators lead on.
+Under an epoch with `last_slot`, the runs could be told apart if every member denied the root and had been running since before its slot. No message says that, and none was added.

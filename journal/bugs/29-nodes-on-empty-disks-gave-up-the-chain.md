@@ -69,3 +69,7 @@ At first a peer that was uninformed was asked again only in the next survey, and
 An independent review found that above 32 validators a small holder of the only copy was often not in the sample, so nodes on empty disks were ready
 without the chain. They now ask everyone first: `nodes_on_empty_disks_wait_for_one_small_validator_that_has_the_chain_in_a_large_cluster`.
 It found bug 88, and gave the limit that remains a marked test and an entry in the known issues.
+
+A review of the second fix found that a wiped node which lacked only its root told its peers that it was informed. With one liar, a node that had been cut off then said ready without a final block.
+Only having been ready counts now: `a_node_that_lacks_the_root_after_losing_its_disk_is_no_evidence_for_one_that_was_cut_off`. The review read the launcher, which names the root at each connection, the devnet and the Simplex example, and
+found that none depends on the new wait. It checked the `unproved_versions` fixture, which launches after the two minutes with a member missing, and the fuzzer's `Tip`, which still says ready for the same inputs.

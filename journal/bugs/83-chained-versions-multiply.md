@@ -34,3 +34,14 @@ Until the client names a block, a node cannot tell the true chain from a planted
 - Exempting only a parent whose child has another signer. Two keys get round that, and a leader's true blocks in a row are kept out again.
 - Asking twice as many held descendants for each further version. That brings bug 35 back while the chain is halted.
 - Fetching further versions at a fixed rate. The planted chains can then take nearly all the turns of the true one.
+
+## Review
+
+An independent review found two gaps, and both are mended.
+
+- The leader could send the ancestors unasked, as an ancestor wave's shreds, and had 309 blocks stored for 12 slots. Such a wave now brings a fifth version only if the client has named it, or repair may fetch it:
+  `a_leader_gets_only_a_few_versions_of_each_slot_stored_although_it_pushes_their_ancestors`.
+- If slots follow consensus, an awaited block never connected behind four other versions of its parent, unless a wave brought that. So bug 35 was back for an engine that votes on `connected`. The ancestors of the latest 16
+  awaited blocks now count as backed: `…_is_fetched_once_the_client_has_awaited_its_child`. A leader can thus add one chain for each of its proposals that the client awaits.
+
+The test `…_once_the_client_names_its_child` had passed without the client's call, since a wave brought the parent. It now drops that wave, and asserts that the call is needed.

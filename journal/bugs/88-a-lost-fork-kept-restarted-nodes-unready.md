@@ -28,8 +28,14 @@ In the first two the clients now name the root again after the restart. Without 
 
 ## Cost
 
-A hostile leader can take its own stake out of a true chain's third, as it could by not leading. A node that has not restarted, and was last given a root before the fork, needs that root named again too.
+A hostile leader can take its own stake out of a true chain's third, as it could by not leading. A follower that has not restarted, and was last given a root before the fork, needs that root named again, or a later one.
 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review checked the changed tests, and the audit's `a_quarter_of_the_stake`, which gained the same call. The guide asked for that call before, and P50 presumes it. But nodes that were only cut off get no such call, and
+awaited the fork for ever. A member that has been ready has lost nothing, so it now gives a proven claim only the timed wait, and still needs two thirds to be informed:
+`a_lost_fork_does_not_hold_back_nodes_that_were_only_cut_off_and_are_given_no_new_root`.

@@ -31,3 +31,11 @@ A mistyped root needs a call of its own, which is [bug 105](105-a-mistyped-root-
 
 None was built. Demanding that every member deny the root, and that a new block has been broadcast, still refuses a true root if the whole set has been replaced and one of its members leads on.
 At a follower, one hostile upstream would do.
+
+## Review
+
+An independent review read the three ways for one that refuses a true root, also across a step of the clock, and found none. The explorer's model only lost an excuse. The five changed tests of mistyped roots
+no longer show promise P46 as it was worded, which the marked test of bug 105 does. The trial of bug 43 still holds.
+
+`an_operator_takes_a_mistyped_root_back` had failed once, beside a second copy of the tests, and its output was lost. It passed 640 more runs, some on one core and some with random pauses. It failed in 6 of 6
+when two copies began at the same ports, which were checked but not reserved. They now are, and the test checks its commands' exit codes.

@@ -23,7 +23,8 @@ pub const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
 const HANG_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// The first of twenty free ports, which is a multiple of ten. The ports lie below the kernel's
-/// ephemeral range.
+/// ephemeral range. They are not bound until a node starts, so other test processes are kept off them by
+/// one more port, which this process holds until it ends.
 pub fn free_ports() -> u16 {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
     let is_free = |port| {
@@ -32,7 +33,9 @@ pub fn free_ports() -> u16 {
     };
     let own = (std::process::id() % 400) as u16 * 37;
     let next = || Some(10_000 + (own + TAKEN.fetch_add(1, Ordering::Relaxed)) % 400 * 20);
-    std::iter::from_fn(next).find(|&first| (first..first + 20).all(is_free)).unwrap()
+    let reserve = |first| UdpSocket::bind(("127.0.0.1", 9000 + first / 20)).map(std::mem::forget);
+    let is_ours = |&first: &u16| reserve(first).is_ok() && (first..first + 20).all(is_free);
+    std::iter::from_fn(next).find(is_ours).unwrap()
 }
 
 pub async fn patiently<T>(work: impl Future<Output = T>) -> T {

@@ -200,11 +200,11 @@ async fn an_operator_takes_a_mistyped_root_back() {
         assert!(!is_ready().await);
     };
     mistype(Slot(0)).await;
-    net.at(0, "set-root --none");
+    net.at(0, "set-root --none").ok();
     eventually(async || is_ready().await.then_some(())).await;
 
     let block = publish(&client, None, b"a block").await;
     mistype(block.slot.next()).await;
-    net.at(0, &format!("set-root --last {}", block.id));
+    net.at(0, &format!("set-root --last --wait 90 {}", block.id)).ok();
     eventually(async || is_ready().await.then_some(())).await;
 }

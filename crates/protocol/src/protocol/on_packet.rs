@@ -394,9 +394,12 @@ impl Protocol {
         Ok(verified.admit(shred.clone()).expect("the header is the shred's own"))
     }
 
-    /// The blocks of `slot` that this node wants for more than a peer's word.
+    /// The blocks of `slot` that this node wants for more than a peer's word. Anyone can send an ancestor
+    /// wave's shreds, so being the parent of a held block is not enough for a fifth version (T3).
     fn wanted_ancestors(&self, slot: Slot) -> impl Iterator<Item = BlockRef> {
-        let wants = self.repair.wants().iter().filter(|&(_, reason)| reason >= Reason::Ancestor);
+        let has_room = self.forks.versions(slot) < MAX_VERSIONS;
+        let least = if has_room { Reason::Ancestor } else { Reason::Asked };
+        let wants = self.repair.wants().iter().filter(move |&(_, reason)| reason >= least);
         let known = wants.map(|(block, _)| block).chain(self.finality.trail.window());
         known.chain(self.repair.wants().awaited()).filter(move |block| block.slot == slot)
     }

@@ -95,6 +95,7 @@ impl Protocol {
     /// seconds. Returns whether there is nothing more to wait for, because the block is held or can no
     /// longer be rooted.
     pub fn await_block(&mut self, now: Time, block: BlockRef) -> bool {
+        self.repair.note_proposal(block);
         let is_lacking = self.forks.lacks(block);
         if is_lacking {
             self.repair.wait_for(now, block);

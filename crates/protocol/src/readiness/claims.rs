@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | no block | until no shred has come for [`UNSEEN_TIMEOUT`], or ten times that if the node has no chain at all |
 //! | some blocks | for [`PATIENCE`], and for longer with each block |
-//! | blocks of leaders with over a third of the stake | until the client names a root |
+//! | blocks of leaders with over a third of the stake | until the client names a root, unless the node is a member and has been ready |
 //!
 //! A claim outlives its survey, so it stands although its peer falls silent. A leader that is ready without
 //! the chain does not count for it, since it may know that the chain has lost.
@@ -159,7 +159,7 @@ impl Claims {
         self.open.values().any(|claim| claim.is_proven(env, self.root_named_at))
     }
 
-    /// Whether any chain is still waited for. The wait begins with the first call.
+    /// Whether any chain is still within its time. The wait begins with the first call.
     pub(super) fn is_any_awaited(&mut self, env: &Env, has_chain: bool) -> bool {
         let since = *self.since.get_or_insert(env.now);
         let timeout = if has_chain { UNSEEN_TIMEOUT } else { UNSEEN_TIMEOUT_IF_EMPTY };
@@ -168,6 +168,6 @@ impl Claims {
                 !claim.leaders.is_empty() || env.now < claim.heard_at.max(since) + timeout;
             is_coming && env.now < since + PATIENCE + claim.earned
         };
-        self.is_any_proven(env) || self.open.values().any(is_awaited)
+        self.open.values().any(is_awaited)
     }
 }

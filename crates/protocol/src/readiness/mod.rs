@@ -104,6 +104,8 @@ pub(crate) struct Readiness {
     /// What the client was last told.
     told: Result<(), NotReady>,
     may_lead: bool,
+    /// Whether the node has at some time since its start been ready, or has run since before genesis.
+    has_been_ready: bool,
     has_root: bool,
     /// The clock says that genesis is still to come, and no peer has confirmed that yet. One polled
     /// peer without a block is enough, so a cluster that is launched needs no surveys.
@@ -145,6 +147,7 @@ impl Readiness {
             difference: None,
             told: Err(NotReady::Starting),
             may_lead: is_early || !uses_surveys,
+            has_been_ready: is_early,
             has_root: true,
             awaits_first_poll,
             updated_at: env.now,
@@ -189,7 +192,7 @@ impl Readiness {
         match self.state(env.now) {
             Ok(()) => PeerState::Ready,
             // A node that has been ready has lost nothing since, so it never held a root that it lacks.
-            Err(_) if self.may_lead || (self.is_informed(env) && !self.lacks_root) => {
+            Err(_) if self.has_been_ready || (self.is_informed(env) && !self.lacks_root) => {
                 PeerState::Informed
             }
             Err(_) => PeerState::Uninformed,
@@ -199,7 +202,7 @@ impl Readiness {
     /// Whether the node would know if it had lost final blocks with its disk.
     fn is_informed(&self, env: &Env) -> bool {
         let is_launch = !self.has_root && env.now < env.schedule().genesis() + LAUNCH_WINDOW;
-        self.may_lead || self.claims.root_named_at.is_some() || is_launch
+        self.has_been_ready || self.claims.root_named_at.is_some() || is_launch
     }
 
     /// Notes that the client has named the root or a later block, or has said that no block is final.
@@ -481,7 +484,9 @@ impl Readiness {
         tally: &Tally,
         has_ended: bool,
     ) -> Option<Result<(), NotReady>> {
-        if self.claims.is_any_awaited(env, own.tip.is_some()) {
+        // A node that has been ready has lost nothing, and its client has no cause to name the root again.
+        let awaits_proven = !self.has_been_ready && self.claims.is_any_proven(env);
+        if self.claims.is_any_awaited(env, own.tip.is_some()) || awaits_proven {
             return Some(Err(NotReady::Behind));
         }
         let is_informed = self.is_informed(env) && tally.are_two_thirds_informed();
@@ -530,7 +535,8 @@ impl Readiness {
     }
 
     fn judge_claims(&mut self, env: &Env, own: Observed) -> Result<(), NotReady> {
-        let is_behind = self.claims.is_any_awaited(env, own.tip.is_some());
+        let is_behind =
+            self.claims.is_any_awaited(env, own.tip.is_some()) || self.claims.is_any_proven(env);
         if is_behind { Err(NotReady::Behind) } else { Ok(()) }
     }
 
@@ -544,6 +550,7 @@ impl Readiness {
         // A node whose roots come before their blocks always lacks one, however well it keeps up.
         self.may_lead |= state.is_ok();
         let state = state.and(if self.lacks_root { Err(NotReady::Behind) } else { Ok(()) });
+        self.has_been_ready |= state.is_ok();
         if std::mem::replace(&mut self.told, state) != state {
             out.emit(state.map_or_else(Event::NotReady, |()| Event::Ready));
         }

@@ -123,6 +123,11 @@ impl Repair {
         std::mem::take(&mut self.newly_covered)
     }
 
+    /// Notes that the client has awaited `block`, whether or not it is held.
+    pub(crate) fn note_proposal(&mut self, block: BlockRef) {
+        self.wants.note_proposal(block);
+    }
+
     /// Notes that the client is still waiting for `block`.
     pub(crate) fn wait_for(&mut self, now: Time, block: BlockRef) {
         if self.wants.wait_for(now, block) {

@@ -50,7 +50,8 @@ pub(super) fn steps_per_round(env: &Env) -> usize {
 }
 
 /// The most versions of a slot that are fetched without consensus having asked for them. The parent of a
-/// held block is fetched besides if most peers name its chain, or the slot's leader could keep it out with others.
+/// held block is fetched besides if most peers name its chain or the client has awaited it, or the slot's leader
+/// could keep it out with others.
 pub(crate) const MAX_VERSIONS: usize = 4;
 
 /// A slot of which no shred was seen counts as skipped once this many peers have nothing of it
@@ -334,9 +335,11 @@ impl<'a> Round<'a> {
         // Any of these blocks may not exist. They are shuffled, so that none is always first to use
         // the limited request rate.
         self.out.rng.shuffle(&mut wants);
+        let backed = self.wants.lacking_of_proposals(self.held.forks).chain(self.held.backed);
+        let backed = Vec::from_iter(backed);
         for (block, reason) in wants {
             let need = match reason {
-                Reason::Ancestor if self.held.backed == Some(block) => Need::Backed,
+                Reason::Ancestor if backed.contains(&block) => Need::Backed,
                 Reason::Ancestor => Need::Parent,
                 _ => Need::Possible,
             };

@@ -5,7 +5,7 @@
 //! moves on to its first lacking ancestor.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Slot};
@@ -20,6 +20,8 @@ const MAX_HINTS: usize = 8;
 const MAX_ALIKE: usize = 1024;
 /// A wait for a block ends unless it is repeated within this time.
 const WAIT_LIFETIME: Duration = ms(5000);
+/// How many of the blocks that the client has awaited are remembered until they connect.
+const MAX_PROPOSALS: usize = 16;
 
 /// Why a block is wanted, from the weakest reason up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +44,8 @@ pub(crate) struct Wants {
     reasons: BTreeMap<BlockRef, Reason>,
     /// The blocks that the client is waiting for, without their ancestors, and when it last said so.
     awaited: BTreeMap<BlockRef, Time>,
+    /// The latest blocks that the client has awaited and that are not connected, even if they are held.
+    proposals: VecDeque<BlockRef>,
     /// For some of the wanted blocks, the lacking ancestor from which the next walk is to go on.
     resume_at: BTreeMap<BlockRef, BlockRef>,
     /// For each block that the client has asked for or awaits, the time of the first round since.
@@ -109,6 +113,18 @@ impl Wants {
         is_new
     }
 
+    /// Notes that the client has awaited `block`, and so may need it connected before it votes.
+    pub(crate) fn note_proposal(&mut self, block: BlockRef) {
+        self.proposals.retain(|&it| it != block);
+        self.proposals.push_front(block);
+        self.proposals.truncate(MAX_PROPOSALS);
+    }
+
+    /// What those blocks lack to be connected.
+    pub(super) fn lacking_of_proposals(&self, forks: &Forks) -> impl Iterator<Item = BlockRef> {
+        self.proposals.iter().filter_map(|&block| forks.first_lacking(block))
+    }
+
     /// The blocks that the client is waiting for, latest first.
     pub(crate) fn awaited(&self) -> impl Iterator<Item = BlockRef> {
         self.awaited.keys().rev().copied()
@@ -155,6 +171,7 @@ impl Wants {
     pub(super) fn sweep(&mut self, env: &Env, forks: &Forks) {
         let now = env.now;
         self.awaited.retain(|&block, at| now < *at + WAIT_LIFETIME && forks.lacks(block));
+        self.proposals.retain(|&block| forks.first_lacking(block).is_some());
         self.reasons.retain(|&block, reason| match *reason {
             Reason::Hint(until) if now >= until => false,
             Reason::Fill => forks.parent_of_start() == Some(block),
