@@ -43,3 +43,18 @@ its clock stepped. A node keeps its unanswered requests for 5 s. On the clock, a
 
 Taking wall times only if they are not ahead at all would be exact for an empty disk too. It was not built: the driver reads its clock before its socket, so
 on a busy machine timely nonces seem to be ahead.
+
+## Review
+
+An independent review ran the protocol's and the simulator's tests with nodes that take no wall times, as all do once they have restarted with blocks. It found:
+
+- **The fix let a node say that it was ready with its clock an hour out.** Peers used to refuse such a node's polls. Once it knew their process clocks, they answered.
+  It now forgets those when its wall clock steps. Test: `a_node_that_knows_its_peers_process_clocks_is_not_ready_once_its_own_is_an_hour_out`.
+  A cost remains, by reading: such a node still answers probes by its own process clock, so leaders no longer take it for dead. Nor is a slow drift noticed this way.
+- The adversary's floods and leeches still sent wall times. If slots follow consensus, those drew only a `Clock`, so the scenarios had become milder. They now ask by the
+  clocks that their honest node has been told. Test: `a_flood_asks_each_peer_by_the_clock_that_the_honest_node_has_been_told`.
+
+It took out five rules one at a time: the random start of the clock, no wall times with blocks, none after a step, the nonces of forgotten keys, and `Clock`s on a
+spare link. Each time at least one new test failed. `a_restarted_node_takes_no_recorded_answer_although_its_times_come_round` failed for none of them.
+By reading, it found no way to forge or replay a `Clock`, or to draw one that is longer than its cause. It read the changed tests and test peers, and found them as
+strict as before, except that `nonces_from_the_future…` now takes a `Clock` for an answer, which is what T4 asks for.

@@ -87,8 +87,9 @@ impl Leech {
         }
         let count = |until: Micros| until * Micros::from(self.pps) / SECOND;
         for number in count(self.sent_until)..count(now.min(self.span.until)) {
-            let nonce = Nonce(self.genesis.0.saturating_add_signed(now * 1000 + number % 1000));
             let upstream = rng.usize(..self.upstreams().len());
+            let nonce =
+                out.nonce(self.upstreams()[upstream], self.genesis, now * 1000 + number % 1000);
             let packet = self.keys[upstream].seal(self.body(now, nonce, rng));
             out.send(self.upstreams()[upstream], packet);
         }

@@ -31,7 +31,7 @@ mod timetable;
 mod usurp;
 mod withhold;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use kestrel_protocol::{
@@ -126,12 +126,18 @@ impl Adversary {
                 .filter(|slot| slot.leader == node && script.publish_at(slot) >= now)
                 .map(|slot| Usurper::new(script, slot))
                 .collect(),
-            outbox: Outbox { authenticator, sends: VecDeque::new(), cheated: VecDeque::new() },
+            outbox: Outbox {
+                authenticator,
+                sends: VecDeque::new(),
+                cheated: VecDeque::new(),
+                clocks: BTreeMap::new(),
+            },
         })
     }
 
     /// Takes a packet that the honest node wants to send, and drops it, alters it or lets it pass.
     pub fn pass(&mut self, now: Micros, to: usize, packet: Packet) {
+        self.outbox.note_clock(now, to, &packet.body);
         self.noises.iter_mut().for_each(|noise| noise.remember(to, &packet, &mut self.rng));
         let Some(packet) = self.mislead(now, to, packet) else { return };
         let during = |spans: &[Span]| spans.iter().any(|span| span.contains(now));
@@ -179,6 +185,7 @@ impl Adversary {
 
     /// The same for a packet to a follower or an upstream.
     pub fn pass_to_guest(&mut self, now: Micros, to: usize, packet: Packet) {
+        self.outbox.note_clock(now, to, &packet.body);
         let packet = self.leeches.iter_mut().fold(packet, |it, leech| leech.alter(now, to, it));
         let is_hidden = self.withholders.iter().any(|it| it.withholds(now, to, &packet.body))
             || self.hoarders.iter().any(|cheat| cheat.hides(to, &packet.body))

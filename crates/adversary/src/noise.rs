@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Body, KeyPrefix, MAX_DATAGRAM_BYTES, Message, Nonce, Packet, RelayMapId, Request, Route,
-    ShredBitmap, Time, ValidatorIndex, WIRE_VERSION,
+    Body, KeyPrefix, MAX_DATAGRAM_BYTES, Message, Packet, RelayMapId, Request, Route, ShredBitmap,
+    Time, ValidatorIndex, WIRE_VERSION,
 };
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::FaultKind;
@@ -137,8 +137,8 @@ impl Flood {
             // check.
             1 => Body::Shred(Route::Tree(RelayMapId::DEFAULT), self.forge(script, slot, rng)),
             _ => {
-                let nonce = Time(self.genesis.0 + now as u64 * 1_000 + rng.u64(..1_000_000));
-                Message::Request(Nonce::at(nonce), costly_ask(script, slot, rng)).encode()
+                let nonce = out.nonce(to, self.genesis, now * 1_000 + rng.u64(..1_000_000) as i64);
+                Message::Request(nonce, costly_ask(script, slot, rng)).encode()
             }
         };
         if self.outsider {

@@ -1,10 +1,13 @@
 //! The datagrams that a misbehaving node has ready to send.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use kestrel_protocol::{Authenticator, Body, Message, Packet, RelayMapPart, ValidatorIndex};
+use kestrel_protocol::{
+    Authenticator, Body, Message, Nonce, Packet, RelayMapPart, Time, ValidatorIndex,
+};
 use kestrel_scenario::rng::Rng;
+use kestrel_scenario::time::Micros;
 use kestrel_shred::Slot;
 
 /// A datagram for the wire, which need not be a valid packet.
@@ -39,9 +42,30 @@ pub(crate) struct Outbox {
     pub authenticator: Authenticator,
     pub sends: VecDeque<(usize, Datagram)>,
     pub cheated: VecDeque<Slot>,
+    /// What the process clock of each peer showed at genesis, if the honest node asks it by that (T4).
+    pub clocks: BTreeMap<usize, u64>,
 }
 
 impl Outbox {
+    /// Learns the clock of `to` from what the honest node sends it.
+    pub fn note_clock(&mut self, now: Micros, to: usize, body: &Body) {
+        if let Body::Message(bytes) = body
+            && let Ok(
+                Message::Probe(nonce, _) | Message::Request(nonce, _) | Message::Follow(nonce, _),
+            ) = Message::parse(bytes)
+        {
+            match nonce.is_wall_time() {
+                true => self.clocks.remove(&to),
+                false => self.clocks.insert(to, nonce.0.wrapping_add_signed(-now * 1000)),
+            };
+        }
+    }
+
+    /// The nonce that `to` takes for the time so many `nanos` after `genesis`.
+    pub fn nonce(&self, to: usize, genesis: Time, nanos: i64) -> Nonce {
+        Nonce(self.clocks.get(&to).unwrap_or(&genesis.0).wrapping_add_signed(nanos))
+    }
+
     pub fn seal(&mut self, to: usize, body: Body) {
         self.send(to, self.authenticator.seal(ValidatorIndex(to as u32), body));
     }

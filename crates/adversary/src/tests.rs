@@ -150,6 +150,21 @@ fn a_flood_is_authentic_only_from_an_insider() {
     assert!((250..350).contains(&requests) && (250..350).contains(&(bodies.len() - requests)));
 }
 
+// Bug 63.
+#[test]
+fn a_flood_asks_each_peer_by_the_clock_that_the_honest_node_has_been_told() {
+    let mut bench = Bench::new("kind = 'flood'\npps = 900\noutsider = false\ncount = 1");
+    let told = 3 << 62;
+    bench.pass(Message::Probe(Nonce(told), Default::default()).encode());
+    let is_timely = |body: &Body| {
+        let Body::Message(bytes) = body else { return false };
+        matches!(Message::parse(bytes), Ok(Message::Request(it, _)) if it.0.abs_diff(told) < 1 << 30)
+    };
+    // A third of the flood is requests, and a quarter of those is for that peer.
+    let timely = bench.authentic_until(SECOND).into_iter().filter(is_timely).count();
+    assert!((50..100).contains(&timely), "{timely}");
+}
+
 #[test]
 fn every_way_to_equivocate_sends_a_proof_and_says_when_it_is_done() {
     for how in ["split", "tail", "interleave", "victim", "late"] {

@@ -35,6 +35,7 @@ impl Protocol {
             // Under a wrong clock the node may have heard no blocks, and missed many.
             self.env.expect_blocks();
             self.readiness.note_clock_step(&mut self.out);
+            self.out.clocks.forget_clocks();
         }
     }
 

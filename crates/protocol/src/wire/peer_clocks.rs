@@ -89,6 +89,12 @@ impl PeerClocks {
         Some(Message::with_nonce(&bytes, self.convert(env, from, own)))
     }
 
+    /// Goes back to wall times, after a step of the wall clock. Peers refuse those if it is far out, and that is
+    /// what keeps such a node from being ready (D4).
+    pub(crate) fn forget_clocks(&mut self) {
+        self.clocks.clear();
+    }
+
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.clocks.remove(&peer);
         self.unanswered.extract_if((peer, Nonce(0))..=(peer, Nonce(u64::MAX)), |_, _| true).count();

@@ -113,6 +113,28 @@ fn a_node_that_boots_on_a_wrong_clock_works_within_5_s_of_its_being_right() {
     }
 }
 
+// Bug 63.
+#[test]
+fn a_node_that_knows_its_peers_process_clocks_is_not_ready_once_its_own_is_an_hour_out() {
+    for step in [HOUR, -HOUR] {
+        let mut net = Net::of(5);
+        net.chain(0..2, 1000);
+        net.run(500);
+        // Nodes that start with blocks take no wall times.
+        (0..5).for_each(|node| net.restart_with_clock(node, 0));
+        net.run(5000);
+        assert!(net.is_ready(1));
+        net.set_clock(1, step);
+        for _ in 0..10 {
+            net.run(1000);
+            assert!(!net.is_ready(1), "step {step}");
+        }
+        net.set_clock(1, 0);
+        net.run(4000);
+        assert!(net.is_ready(1), "step {step}");
+    }
+}
+
 #[test]
 fn a_node_whose_clock_is_an_hour_out_does_not_say_that_it_is_ready() {
     for step in [HOUR, -HOUR] {
