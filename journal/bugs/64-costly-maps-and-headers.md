@@ -39,3 +39,6 @@ This one was not built: refusing a second header for a remembered slot and set n
 
 An independent review of the relay maps' half checked, by reading, that the caps only grow with the raise and that the last raise is always enough, so the bisection cannot fail.
 The changed test fails if the steps are tried one by one again. It counts only passes that allocate.
+
+A review of the other half found that `headers_of_many_slots…` passed with a bound for each header's slot, too: 2,000 of its 2,048 shreds were malformed, since they
+named a previous set in another slot. All are now well-formed, which the test asserts. With that wrong bound it counts 401 checks, and with the fix 9.
