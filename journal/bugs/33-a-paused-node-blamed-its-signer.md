@@ -36,3 +36,6 @@ An independent review read the fix and its two tests, and found nothing. No exis
 
 P101 has `Publish` fail as `UNAVAILABLE` if the signer is silent, and a node may blame its signer only for the signer's faults. A node that asked a moment
 ago, or was paused, has seen the same of a silent signer as of a sound one. So it cannot name the cause rightly for both. Either way the call ends on time.
+
+An independent review checked that argument. It shows that P101 conflicts with blaming the signer only for its faults, and not that P101 alone cannot hold: a node
+that always said `UNAVAILABLE` would keep it, and have this bug. The 1.25 s is a choice.

@@ -59,3 +59,6 @@ archive took no time. It now also runs with a slower archive, and then fails wit
 P73 keeps a node within its limit while its archive is up, and P50 has it catch up. If the archive takes blocks more slowly than the chain makes them, both cannot
 hold: the node may not delete a rooted block that the archive lacks, so it must either stop following, which is this bug, or go over its limit. And it cannot know
 how long a backlog will last, so it must choose after some wait.
+
+An independent review checked that argument. It holds for an archive that takes less than one block in a slot's time. The fix also goes over the limit if the archive
+takes between one and two, where a node could keep both promises by catching up more slowly. That part of the narrowing is a choice, and is not shown to be needed.
