@@ -30,4 +30,6 @@ With no wall times taken, that test holds, but three fault tests fail, whose lim
 - `eight_tiers_of_followers_that_prefer_three_withholders_have_each_block_within_three_seconds` took 3,035 ms. It fails on one of four streams, with or without the change.
 - `hostile_followers_do_not_make_the_validators_wait_longer` gave 84 ms against 73, where a tenth more is allowed. The cause was not traced.
 
+Before the fix of bug 65, one seed of `a_leader_whose_clock_is_slow_causes_no_repair` also needed repair.
+
 Some fifteen more tests make their own nonces from wall times. They would have to learn the process clock, and so would the benchmark's and the fuzzers' peers.

@@ -81,3 +81,16 @@ at 146 and 170 MB, and the new at 130 and 126 MB. In all four runs the chain har
 
 The cost: a starved node that holds that much fetches some shreds again, and leaves the stragglers of its older blocks to repair. A leader of many slots in a row
 that is handed its blocks early holds that much anyway, so one pause of 25 ms can end its oldest later waves.
+
+## Review of that fix
+
+**The send queue had no bound in bytes while the socket was full,** as it is on a link that is slower than declared. In a network namespace with a link of 100 Mbit/s,
+an outbox that was given about 1 Gbit/s for 2 s had 213 MB waiting. Now bulk datagrams are dropped from 16 MiB on, and the others from 24 MiB, and 25 MB waited. The
+cost: what would have left that late is lost, and left to later waves and repair. Test: `what_a_full_socket_does_not_take_is_bounded_in_bytes_and_bulk_is_dropped_first`.
+It fails without the bound, and the earlier test of the outbox fails without its fix.
+
+An independent review also looked for a livelock, in virtual time, and found none. It ran timers 30 to 200 ms late, at 15% to 60% loss, with five orders of leaders
+and with a node that repairs six blocks while it holds unsigned ones of its own. Blocks completed within 1 ms of when they did without the shared bound, and at 60% loss the same
+ones were missed. With the room forced to nothing, on six random streams, that repair took 3.0 to 4.1 s where it took 2.2 to 2.5 s.
+In those runs a node read every packet that reached it, which a really starved one does not. One case stays as a guard:
+`a_starved_leader_that_holds_unsigned_blocks_still_catches_up`. The changes to the archiver and to the uncoded buffer were only read.

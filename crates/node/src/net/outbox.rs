@@ -36,6 +36,10 @@ const MAX_QUEUED_CHUNKS: usize = 2048;
 /// Otherwise threads that are short of processor time would leave whole blocks waiting in memory.
 const MAX_BACKLOG_BYTES: usize = 4 << 20;
 
+/// Only a full socket lets more than that wait: the link is slower than it is declared to be. Beyond this many
+/// bytes a lane's datagrams are dropped, the bulk lane's first, as a router would drop them.
+const MAX_QUEUED_BYTES: [usize; 2] = [24 << 20, 16 << 20];
+
 /// Another send thread is started when this many chunks are waiting for each running one.
 const CHUNKS_PER_THREAD: usize = 2;
 
@@ -330,10 +334,14 @@ impl Outbox {
         if self.sender.counters.backlog.load(Relaxed) > MAX_BACKLOG_BYTES {
             let sent = self.sender.send(&chunk, &self.addresses);
             chunk.drain(..sent);
-            if chunk.is_empty() {
-                return;
-            }
         }
+        if !chunk.is_empty() {
+            self.enqueue(lane, chunk);
+        }
+    }
+
+    /// Leaves `chunk` to the send threads, if there is room.
+    fn enqueue(&mut self, lane: usize, chunk: Vec<QueuedDatagram>) {
         let (queue, threads) = (&self.lanes[lane].queue, self.threads.len());
         if queue.len() >= CHUNKS_PER_THREAD * threads && threads < self.max_threads {
             let (sender, lanes) =
@@ -342,8 +350,12 @@ impl Outbox {
             self.threads.extend(builder.spawn(move || sender.serve(lanes)));
         }
         let (len, bytes) = (chunk.len(), bytes_of(&chunk));
-        self.sender.counters.backlog.fetch_add(bytes, Relaxed);
-        if self.threads.is_empty() || queue.try_send((chunk, self.addresses.clone())).is_err() {
+        let is_full =
+            self.sender.counters.backlog.fetch_add(bytes, Relaxed) > MAX_QUEUED_BYTES[lane];
+        if is_full
+            || self.threads.is_empty()
+            || queue.try_send((chunk, self.addresses.clone())).is_err()
+        {
             self.sender.counters.backlog.fetch_sub(bytes, Relaxed);
             add(&self.sender.counters.dropped, len);
         }
@@ -398,6 +410,21 @@ mod tests {
         let waiting: usize = outbox.lanes[0].chunks.try_iter().map(|it| bytes_of(&it.0)).sum();
         assert!(waiting <= 7_000_000, "{waiting} bytes wait");
         assert_eq!(outbox.stats().bytes_sent as usize + waiting, 20_000 * 1400);
+    }
+
+    // Bug 48.
+    #[test]
+    fn what_a_full_socket_does_not_take_is_bounded_in_bytes_and_bulk_is_dropped_first() {
+        let mut outbox = Outbox::new(Arc::new(bind()), 1, Duration::ZERO);
+        outbox.threads.push(thread::spawn(|| ()));
+        let (peer, bytes) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1000]));
+        let queued = |_| QueuedDatagram { peer, len: 1000, datagram: Datagram::Raw(bytes.clone()) };
+        // A socket on loopback is never full, so this leaves out the attempt to send.
+        for lane in [1, 0] {
+            (0..100).for_each(|_| outbox.enqueue(lane, (0..1000).map(queued).collect()));
+        }
+        assert_eq!(outbox.lanes.each_ref().map(|lane| lane.chunks.len()), [9, 17], "MB wait");
+        assert_eq!(outbox.sender.counters.dropped.load(Relaxed), (200 - 26) * 1000);
     }
 
     /// Sends `each` datagrams to every one of `count` peers in one turn, and checks what they get.
