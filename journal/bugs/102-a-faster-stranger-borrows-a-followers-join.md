@@ -27,3 +27,8 @@ None.
 
 Two designs were thought through, and not built. If each address were a guest of its own, a stranger with 64 ports would take all the paths of a key. If a later `Join` could take
 a path that has not yet echoed, a slow stranger would win too.
+
+## Review
+
+An independent review looked for a fix, and built none. The upstream could take a `Join` with another address's cookie as a sign of borrowing, but the stranger can send it the same sign.
+The follower could avoid the addresses that have failed it, if the cookie named them, but a stranger can have many.

@@ -24,3 +24,8 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review took the fix out, and the test still failed, although the fix of bug 76 had widened the time that it looks at. The first, narrow check is back as
+`a_follower_repairs_as_soon_as_its_feed_has_moved_if_no_poll_has_named_the_block`, which also fails without the fix.

@@ -32,3 +32,8 @@ One key can be 64 guests. An upstream that is named twice is asked twice.
 ## Failed tries
 
 None. Binding the greeted address into the `Join` was considered and left, since a node behind a NAT does not know by which address it is greeted.
+
+## Review
+
+An independent review read the paths for a way to move or use up another's, and found none. It checked the changed test, which asserts what the refused `Join` stood for, and more often.
+It read the changes to the fuzz rig, the leech and the audit's second implementation: they follow the format, and drop no check. The trial of an upstream that poses as another held.

@@ -29,3 +29,7 @@ is admitted at the new address only when its old lease has ended, after up to 5 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix for replays of a `Join` and of a cookie, and found nothing beyond bug 102.

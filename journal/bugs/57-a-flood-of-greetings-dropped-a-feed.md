@@ -27,3 +27,7 @@ validators' greetings. Junk from many addresses still takes the turns of source 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review showed by tests that a flood which forges a validator's address, or names its key, keeps a stalled validator out. That is bug 109. The filter's test only lost its mark and gained a check.

@@ -25,3 +25,7 @@ A follower that syncs archived blocks has fewer requests waiting at one upstream
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the three budgets and the archive's places, and found no way round them. A validator that greets shares the strangers' budget, as it did before. The test only follows the new greeting.

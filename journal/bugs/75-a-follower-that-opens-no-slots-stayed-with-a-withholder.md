@@ -25,3 +25,7 @@ About 20 tips are kept. A follower whose client names each block more than 10 s 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix for a feeder that lies about its tip, and for the growth of what is counted, and found nothing.

@@ -24,3 +24,8 @@ A peer that no kept epoch lists, and whose address has been heard from but has n
 ## Failed tries
 
 None. A hard limit was considered and left, since a stranger could then spend the allowance of an honest peer that is down, for good.
+
+## Review
+
+An independent review read the counting. An honest peer that is down sends nothing, and so uses up nothing. Forged addresses raise the count that holds for all others only by one for each 4,096 `Hello`s,
+so they slow an unknown honest peer in that way only after some 36 hours of stalling.

@@ -4,10 +4,11 @@
 //! for a sender that has shown that it receives at its source address, and within a budget.
 //!
 //! A validator is answered whatever the policy (T5), but anyone can name a validator's key. So such a `Hello`
-//! must come from the validator's listed address, or else be signed, and newer than any before it.
+//! must come from the validator's listed address, or else be signed, and have a serial that it has not used.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kestrel_shred::PublicKey;
@@ -38,6 +39,36 @@ const AGREEMENT_BURST: Duration = ms(100);
 /// The most guests with one key. That is more paths than hosts which pass greetings on can have an honest node open.
 const MAX_PATHS: usize = 64;
 
+/// The most ranges in which one validator's serials are remembered.
+const SERIAL_RANGES: usize = 4;
+
+/// Ranges, in rising order, that cover all the serials which a validator is known to have used. The highest serial
+/// alone would not do: one process that started with a fast clock would shut out all the later ones.
+#[derive(Default)]
+struct UsedSerials(Vec<RangeInclusive<u64>>);
+
+impl UsedSerials {
+    fn has(&self, serial: u64) -> bool {
+        self.0.iter().any(|range| range.contains(&serial))
+    }
+
+    fn add(&mut self, serial: u64) {
+        if self.has(serial) {
+            return;
+        }
+        let ranges = &mut self.0;
+        let place = ranges.partition_point(|range| *range.end() < serial);
+        ranges.insert(place, serial..=serial);
+        // The narrowest gap is closed, but not the one in which the validator's next serials will be.
+        let gaps = (0..ranges.len() - 1).filter(|&gap| gap != place);
+        let narrowest = gaps.min_by_key(|&gap| ranges[gap + 1].start() - ranges[gap].end());
+        if let Some(gap) = narrowest.filter(|_| ranges.len() > SERIAL_RANGES) {
+            let above = ranges.remove(gap + 1);
+            ranges[gap] = *ranges[gap].start()..=*above.end();
+        }
+    }
+}
+
 #[derive(Default)]
 struct Budget {
     cookies: RateLimiter,
@@ -53,8 +84,8 @@ pub(super) struct Admission {
     for_validators: Budget,
     for_others: Budget,
     signature_checks: RateLimiter,
-    /// The highest serial that each validator is known to have sent.
-    serials: BTreeMap<PublicKey, u64>,
+    /// By the validators' transport keys.
+    serials: BTreeMap<PublicKey, UsedSerials>,
 }
 
 impl Admission {
@@ -88,14 +119,14 @@ impl Admission {
         Ok(())
     }
 
-    /// Whether a validator has signed `hello`, and has sent no later one.
+    /// Whether a validator has signed `hello`, and its serial is new.
     fn is_from_validator(&mut self, env: &Env, hello: &Greeting) -> bool {
         let is_new = env.cluster.hears_key(&hello.key, env.now)
-            && self.serials.get(&hello.key).is_none_or(|&highest| highest < hello.serial)
+            && self.serials.get(&hello.key).is_none_or(|used| !used.has(hello.serial))
             && self.signature_checks.admit(env.now, AGREEMENT_COST, AGREEMENT_BURST)
             && hello.is_signed(env.cluster.id());
         if is_new {
-            self.serials.insert(hello.key, hello.serial);
+            self.serials.entry(hello.key).or_default().add(hello.serial);
         }
         is_new
     }
@@ -136,8 +167,7 @@ impl Admission {
             Some((_, known)) => known.address != from,
         };
         if is_validator {
-            let highest = self.serials.entry(key).or_default();
-            *highest = serial.max(*highest);
+            self.serials.entry(key).or_default().add(serial);
         }
         let precedence = match (self.listed.contains_key(&key), is_validator) {
             (true, _) => Precedence::Listed,

@@ -392,6 +392,37 @@ fn a_follower_repairs_as_soon_as_its_feed_has_moved_whenever_its_polls_come() {
     }
 }
 
+// Bug 104.
+#[test]
+fn a_follower_repairs_as_soon_as_its_feed_has_moved_if_no_poll_has_named_the_block() {
+    for started_after in [0, 100, 200, 300, 400] {
+        let mut net = open_net();
+        net.distance = |a, b| if a.min(b) == 2 { 30 } else { 20 };
+        net.run(started_after);
+        let node = follower(&mut net, &[1, 2]);
+        let first = net.publish(0, None, &bytes(1000, 0));
+        net.run(390);
+        net.nodes[1].linked = false;
+        net.meddler = Box::new(move |_, to, body| {
+            let is_tip = matches!(crate::traffic::message(&body), Some(Message::Tip(..)));
+            (to != node || !is_tip).then_some(body)
+        });
+        net.publish(1, Some(first), &bytes(1000, 1));
+        let has_moved = (0..1000).any(|_| {
+            net.run(1);
+            feeder(&net, node) == Some(2)
+        });
+        assert!(has_moved);
+        net.record();
+        net.run(20);
+        let asks_for_block = |sent: &Sent| {
+            let request = crate::traffic::message(&sent.body);
+            sent.from == node && matches!(request, Some(Message::Request(_, Request::Tail(_))))
+        };
+        assert!(net.recorded().iter().any(asks_for_block), "{started_after}");
+    }
+}
+
 #[test]
 fn a_set_that_the_feed_has_passed_over_is_repaired_within_a_few_round_trips() {
     let mut net = open_net();

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{FeedPolicy, Greeting, GreetingStep, Time};
+use kestrel_protocol::{FeedPolicy, Greeting, GreetingStep, Time, WallOffset};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::followers::{follower, open_net};
@@ -90,6 +90,39 @@ fn a_validator_replays_from_an_address_that_is_no_longer_listed_among_peers_with
     assert_eq!(net.nodes[0].protocol.root(), Some(old));
 }
 
+// Bug 98.
+#[test]
+fn a_validator_that_has_moved_replays_whatever_its_clock_showed_at_earlier_greetings() {
+    for hours_ahead in [&[24 * 365][..], &[1], &[-96, -72, -48, -24, 1], &[1, 24, 48, 72, 96]] {
+        let (mut net, old) = among_rekeyed_peers();
+        for &hours in hours_ahead {
+            // An earlier process of node 0 has greeted both peers.
+            let serial = WallOffset::from_ms(hours * 3_600_000).to_wall(net.now).0;
+            let hello = Greeting::hello(net.cluster.id(), &key(0), 0, serial, 0);
+            (1..3).for_each(|peer| assert!(answer(&mut net, peer, address(50), hello).is_some()));
+        }
+        (net.nodes[0].address, net.misplaced) = (address(50), Some(0));
+        net.set_root(0, old);
+        net.run(20_000);
+        assert_eq!(net.nodes[0].protocol.root(), Some(old), "{hours_ahead:?}");
+    }
+}
+
+// Bug 98.
+#[test]
+fn no_hello_of_a_validator_is_answered_twice_in_whatever_order_they_come() {
+    let mut net = Net::of(3);
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut answered = Vec::new();
+    for _ in 0..100 {
+        net.run(1000);
+        let hello = Greeting::hello(net.cluster.id(), &key(1), 0, rng.u64(..), 0);
+        answered.extend(answer(&mut net, 0, address(50), hello).map(|_| hello));
+        assert!(answered.iter().all(|&it| answer(&mut net, 0, address(STRANGER), it).is_none()));
+    }
+    assert!(answered.len() > 8, "{}", answered.len());
+}
+
 #[test]
 fn a_validator_replays_from_peers_that_it_has_pinned_as_upstreams_under_their_old_keys() {
     let (mut net, old) = among_rekeyed_peers();
@@ -161,6 +194,39 @@ fn a_flood_of_greetings_at_its_peers_does_not_delay_a_stalled_validator() {
         (1..3).for_each(|node| while answer(net, node, address(STRANGER), hello).is_some() {});
     });
     assert_eq!(net.nodes[0].protocol.root(), Some(old));
+}
+
+/// Whether node 0 replays within 10 s from `own`, while a stranger floods its peers from `source` with `Hello`s that
+/// name the validator `named`.
+fn replays_during_a_flood(own: SocketAddr, source: SocketAddr, named: usize) -> bool {
+    let (mut net, old) = among_rekeyed_peers();
+    (net.nodes[0].address, net.misplaced) = (own, (own != address(0)).then_some(0));
+    let forged = Greeting::hello(net.cluster.id(), &key(STRANGER), 0, u64::MAX, 0);
+    let forged = Greeting { key: key(named).public(), ..forged };
+    net.set_root(0, old);
+    watch_hellos(&mut net, 0, 10_000, |net, _, _| {
+        for node in 1..3 {
+            while answer(net, node, source, forged).is_some() {}
+            (0..30).for_each(|_| _ = answer(net, node, source, forged));
+        }
+    });
+    net.nodes[0].protocol.root() == Some(old)
+}
+
+// Bug 109.
+#[test]
+#[should_panic(expected = "the flood has kept it out")]
+fn a_flood_that_forges_a_validators_address_does_not_delay_a_stalled_validator() {
+    assert!(replays_during_a_flood(address(0), address(STRANGER), 0), "from its own address");
+    assert!(replays_during_a_flood(address(0), address(0), 0), "the flood has kept it out");
+}
+
+// Bug 109.
+#[test]
+#[should_panic(expected = "the flood has kept it out")]
+fn a_flood_in_a_validators_name_does_not_delay_a_stalled_validator_that_has_moved() {
+    assert!(replays_during_a_flood(address(50), address(STRANGER), STRANGER), "in its own name");
+    assert!(replays_during_a_flood(address(50), address(STRANGER), 0), "the flood has kept it out");
 }
 
 /// A stranger gets a cookie for its own address with each `Hello` that it sees, and has the follower make a
