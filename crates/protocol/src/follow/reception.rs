@@ -184,6 +184,12 @@ impl Reception {
         overtaken.chain(moved).chain(self.missed_at(env, slot)).min().unwrap_or(Time::NEVER)
     }
 
+    /// Whether an upstream's tip has reached `slot`, and the feed has not.
+    pub(crate) fn is_behind(&self, slot: Slot) -> bool {
+        self.reached.range(slot..).next().is_none()
+            && self.tips.iter().any(|&(.., tip)| tip >= Some(slot))
+    }
+
     /// When the feed should have begun `slot`, if it has not, and an upstream's tip has reached that slot.
     fn missed_at(&self, env: &Env, slot: Slot) -> Option<Time> {
         let &(named_at, ..) = self.tips.iter().find(|&&(.., tip)| tip >= Some(slot))?;

@@ -71,6 +71,9 @@ struct Upstream {
     /// The least round trip lately: a longer sample raises it only slowly, since queues add to it.
     round_trip: Option<Duration>,
     avoided_until: Time,
+    /// Whether it supplied what a feeder last withheld, and has offered a feed ever since. It then goes before those of
+    /// less depth: if it is behind too, its feed passes each set on at once, where repair adds a wait at every tier.
+    is_favoured: bool,
     /// How many blocks it has withheld, and the slot of the last. Only feeding a block once it is no longer
     /// avoided clears that, since time alone says nothing of an upstream that is not tried.
     withheld: Option<(u32, Slot)>,
@@ -85,6 +88,7 @@ struct Rank {
     offers_nothing: bool,
     is_avoided: bool,
     withheld_blocks: u32,
+    is_unfavoured: bool,
     depth: Option<u8>,
 }
 
@@ -122,7 +126,8 @@ impl Upstream {
     fn rank(&self, now: Time) -> Rank {
         let depth = self.live_offer(now).and_then(|offer| offer.depth);
         let (is_avoided, withheld_blocks) = (now < self.avoided_until, self.withheld_blocks());
-        Rank { offers_nothing: depth.is_none(), is_avoided, withheld_blocks, depth }
+        let is_unfavoured = !self.is_favoured;
+        Rank { offers_nothing: depth.is_none(), is_avoided, withheld_blocks, is_unfavoured, depth }
     }
 
     fn withheld_blocks(&self) -> u32 {
@@ -161,6 +166,8 @@ pub(crate) struct Upstreams {
     feeder: Option<usize>,
     /// Whether the feeder has withheld the last block by which it was judged.
     is_withheld: bool,
+    /// Who last sent a shred that was needed, other than the feeder.
+    supplier: Option<ValidatorIndex>,
     /// With the time at which it was chosen.
     successor: Option<(usize, Time)>,
     pub(crate) reception: Reception,
@@ -351,6 +358,7 @@ impl Upstreams {
         slot: Slot,
         other: Option<ValidatorIndex>,
     ) {
+        self.supplier = other.or(self.supplier);
         if self.reception.note_useful(env, slot, other) {
             self.avoid_feeder(env, out, slot);
         }
@@ -364,6 +372,7 @@ impl Upstreams {
             let blocks = feeder.withheld_blocks().saturating_add(is_another.into());
             (feeder.avoided_until, feeder.withheld) = (env.now + AVOIDANCE, Some((blocks, slot)));
             out.count(Counter::FeedsWithheld);
+            self.named.iter_mut().for_each(|it| it.is_favoured = it.peer() == self.supplier);
         }
     }
 
@@ -402,6 +411,7 @@ impl Upstreams {
     ) {
         let now = env.now;
         let mut wake_at = now + PERIOD;
+        self.named.iter_mut().for_each(|it| it.is_favoured &= it.would_feed(now));
         if self.depth(now).is_some() || !self.are_needed(env) {
             self.fed_at = now;
         }

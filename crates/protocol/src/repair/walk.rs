@@ -55,7 +55,7 @@ pub(super) fn steps_per_round(env: &Env) -> usize {
 pub(crate) const MAX_VERSIONS: usize = 4;
 
 /// A slot of which no shred was seen counts as skipped once this many peers have nothing of it
-/// either.
+/// either. Not so while a follower's feed is behind, since its upstreams may be waiting for the block too.
 const REFUSALS_FOR_SKIPPED: u32 = 6;
 
 /// While a long slot runs, its block may still come. So those refusals count for only this long.
@@ -416,7 +416,8 @@ impl<'a> Round<'a> {
             return self.sets_before(slot, visited.unwrap_or(reached));
         }
         let latest = assembly.sets(slot).next_back().map(|set| set.header);
-        let refused = self.requests.refusals(RequestKey::Tail(slot)) >= REFUSALS_FOR_SKIPPED;
+        let refused = self.requests.refusals(RequestKey::Tail(slot)) >= REFUSALS_FOR_SKIPPED
+            && !self.held.feed.is_behind(slot);
         if latest.map_or(!refused && !self.env.is_idle(), |header| !header.last) {
             self.pursue(RequestKey::Tail(slot), Request::Tail(slot));
         }
