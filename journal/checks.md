@@ -2,7 +2,7 @@
 
 The checker, the script and the explorer's model had gained excuses, most of them when a seed had failed. Each is listed here with what became of it.
 An excuse may stay only as far as a promise allows. The stricter checks found bugs [100](bugs/100-an-emptied-archive-was-accepted.md),
-[104](bugs/104-repair-slept-after-a-failover.md) and [107](bugs/107-a-proof-waited-at-a-node-without-stake.md). Nobody but their author has reviewed these changes yet.
+[104](bugs/104-repair-slept-after-a-failover.md) and [107](bugs/107-a-proof-waited-at-a-node-without-stake.md).
 
 ## The checker and the script
 
@@ -69,3 +69,20 @@ The other five passed on seeds 1 to 20. But two newer tests depend on the stream
 - The explorer waits 40 s for each step of a recovery, for which no promise gives a time. Its keeper never loses data, only one state file is ever ruined, and no storm lasts over 22 s.
 - `assert_safe` in the command line's tests leaves out the verdicts on timeliness and equivocation. Both have deadlines, and those tests run on the wall clock.
 - The tests' helpers that publish again after `TooLate` are unchanged, for the same reason. The explorer judges every refusal to lead.
+
+## Review
+
+An independent review read each change above against the code that it replaced. It ran no search. The changes to the checks of proofs, of the leaders that are measured, and
+of the simulator's questions are stricter, and so are the explorer's, but for one.
+
+| change | finding |
+| --- | --- |
+| 1 s for each equivocated slot | The script was wrong: no promise gives that time. But the allowance was too wide. It counted every equivocated slot since the fault began, so with enough equivocators a leader never counted as recovered. It now counts only those that began before the leader had been back for 3 s. A test has that edge. |
+| After a wrong clock, a node has until its root passes the slot. | That is stricter than the end of the run, and T1 allows it for skipped slots. A step of under 400 ms skips none, and no longer has it. A test has that edge. It still covers every slot that a larger fault touches, skipped or not. |
+| `is_outweighed`, and its inverted test | Stricter. It counts some of the withholders that it counted before, against the same third, and the script's test now excuses nobody. |
+| A ruined state file cancelled a request to fill in. | This had become wider, since it also held for a node that kept running. Only the next start cancels it now. |
+| `the_rate_rises…` | The old bound lay inside the spread of a right node: 160 to 166 shreds on 20 streams. But even loss is an easier workload, so random loss is back in a second test, with bounds outside that spread. |
+| `a_feed_has…` | The old bound was too near: 188 to 201 shreds on 20 streams. But the longer warm-up would hide a follower that adapts slowly, so the short one is tested again too, with up to 210. |
+| `blocks_that_come_whole…` | As strict. No promise says which of two nearly equal layouts a leader takes, and the test compares the same two. |
+
+The older allowance of 1 s for each block after a restart of most nodes also counts blocks that came long after the fault. It was left as it is.

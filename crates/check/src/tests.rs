@@ -470,6 +470,27 @@ mod timeliness {
     }
 
     #[test]
+    fn only_a_step_that_can_skip_a_slot_puts_its_answer_off_until_the_root_passes_it() {
+        for (step_ms, silent) in [(300, 1), (2000, 0)] {
+            let fault =
+                format!("kind = 'clock', step_ms = {step_ms}, from_slot = 2, until_slot = 10");
+            let mut record = bystander_suffers(&fault);
+            let node = bystander(&record);
+            let missing = RecordEvent::Missing { slot: Slot(3) };
+            record.parts[0]
+                .entries
+                .retain(|it| it.node != node || !(completes(3)(&it.event) || it.event == missing));
+            for entry in record.parts[0].entries.iter_mut().filter(|it| it.node == node) {
+                if matches!(entry.event, RecordEvent::Rooted { .. }) {
+                    entry.at = entry.at.max(9 * SECOND);
+                }
+            }
+            add(&mut record, 8 * SECOND, missing);
+            assert_eq!(check(&record).silent, silent, "{step_ms}");
+        }
+    }
+
+    #[test]
     fn reporting_a_timely_block_missing_breaks_it() {
         let mut record = quiet();
         add(&mut record, 3 * SECOND, RecordEvent::Missing { slot: Slot(0) });

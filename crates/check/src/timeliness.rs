@@ -11,6 +11,9 @@ use crate::history::Run;
 use crate::pairs::{Measured, Pair};
 use crate::report::Concern::Timeliness;
 
+/// A node adopts a smaller step of its clock at once, and skips no slot (T1).
+const CLOCK_TOLERANCE: Micros = 400 * time::MILLI;
+
 /// Checks the promise, and returns how many times a node said nothing about a slot by its deadline.
 pub(crate) fn check(run: &Run, blocks: &[Measured], findings: &mut Findings) -> usize {
     for block in blocks {
@@ -119,11 +122,21 @@ fn due_at(run: &Run, node: usize, slot: Slot, mut waiting: Span) -> Micros {
         let passes = |event| matches!(event, &RecordEvent::Rooted { root } if root.slot > slot);
         history.entries.iter().find(|it| passes(it.1)).map_or(NEVER, |it| it.0)
     };
+    let steps = history.touches.iter().map(|touch| match touch.kind {
+        FaultKind::Clock { step_ms } => step_ms.abs() * time::MILLI,
+        _ => 0,
+    });
+    let may_skip = steps.sum::<Micros>() >= CLOCK_TOLERANCE;
     loop {
         let touches = history.touches.iter().filter(|it| it.span.overlaps(waiting));
         let resumed = touches.filter_map(|touch| match touch.kind {
-            FaultKind::Clock { .. } => Some(passed_at().max(touch.span.until + ANSWER_TIME)),
-            kind => kind.stops_node().then_some(touch.span.until + ANSWER_TIME),
+            FaultKind::Clock { .. } if may_skip => {
+                Some(passed_at().max(touch.span.until + ANSWER_TIME))
+            }
+            FaultKind::Clock { .. } | FaultKind::Pause {} | FaultKind::Crash { .. } => {
+                Some(touch.span.until + ANSWER_TIME)
+            }
+            _ => None,
         });
         let due = resumed.fold(deadline + clock_lag(run, node, waiting), Micros::max);
         if due <= waiting.until {

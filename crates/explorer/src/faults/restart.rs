@@ -165,10 +165,6 @@ pub fn damage(world: &World, node: usize) {
     let is_ruined = !(stored.damaged_files.insert(path.clone()) && is_one_sector);
     stored.ruined_files.extend(is_ruined.then(|| path.clone()));
     stored.may_lose_last_save |= is_ruined && is_state(&path);
-    if is_ruined && is_state(&path) {
-        // The request to fill in may have been in the save that is lost.
-        stored.fill_from = None;
-    }
     stored.is_state_damaged |= is_ruined && is_state(&path);
     stored.is_epoch_damaged |=
         is_ruined && path.parent().is_some_and(|dir| dir.ends_with("epochs"));

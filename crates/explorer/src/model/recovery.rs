@@ -38,7 +38,10 @@ impl NodeModel {
         stored.epochs = on_disk.map_or_else(|_| epochs.clone(), Iterator::collect);
         stored.epochs_asked = epochs;
         stored.proofs = proofs;
-        stored.may_lose_last_save = false;
+        if std::mem::take(&mut stored.may_lose_last_save) {
+            // The request to fill in may have been in the save that is lost.
+            stored.fill_from = None;
+        }
         // Losing the latest save of the state brings back the start of the save before.
         let awaited = node.start_slot();
         if stored.is_state_damaged && stored.root.is_none() {

@@ -112,19 +112,21 @@ fn a_chain_of_followers_gets_every_block_without_repair_although_each_hop_loses_
 
 #[test]
 fn a_feed_has_as_many_shreds_as_its_own_hop_needs() {
-    for (loss, expected) in [(0.0, 128..=136), (0.2, 175..=200)] {
+    // From four sets in each slot, the loss that the follower sees can be three points off the true one.
+    for (loss, sets, expected) in
+        [(0.0, 4, 128..=136), (0.0, 16, 128..=136), (0.2, 4, 175..=210), (0.2, 16, 175..=200)]
+    {
         let mut net = open_net();
         net.loss = loss;
         follower(&mut net, &[0]);
         let set_bytes = net.cluster.settings().coding.set_bytes();
-        // With fewer shreds, the loss that the follower sees can be several points off the true one.
-        let earlier = net.chain(3..7, 16 * set_bytes);
+        let earlier = net.chain(3..7, sets * set_bytes);
         net.run_to_slot(10);
         let before = net.nodes[0].count(Counter::FedShreds);
         net.publish(10, earlier.last().copied(), &bytes(set_bytes, 1));
         net.run(300);
         let fed = net.nodes[0].count(Counter::FedShreds) - before;
-        assert!(expected.contains(&fed), "{fed} shreds at a loss of {loss}");
+        assert!(expected.contains(&fed), "{fed} shreds at a loss of {loss}, after {sets} sets");
     }
 }
 

@@ -225,12 +225,15 @@ fn recovery_time(script: &Script, slot: &ScriptedSlot, fault: &ScriptedFault) ->
     let mbit =
         f64::from(link_mbit) * (1.0 - script.worst_loss(Span::new(reach.until.min(now), now + 1)));
     let fetching = (8.0 * bytes as f64 / mbit).min(NEVER as f64) as Micros;
+    // An equivocation that comes after the fault is no harder for this node than for any other.
+    let is_hard_to_find = |missed: &&&ScriptedSlot| {
+        missed.equivocation().is_some()
+            && script.span_of(missed.slot).from < reach.until + ANSWER_TIME
+    };
     // With no ready majority to vouch for it, a node also waits for any tip that a few report.
     let searching = match survivors_of_mass_restart(script, fault) {
         Some(_) => ANSWER_TIME + backlog.len() as Micros * SEARCH_TIME,
-        None => {
-            backlog.iter().filter(|it| it.equivocation().is_some()).count() as Micros * SEARCH_TIME
-        }
+        None => backlog.iter().filter(is_hard_to_find).count() as Micros * SEARCH_TIME,
     };
     ANSWER_TIME + fetching + searching
 }

@@ -336,6 +336,21 @@ fn a_restarted_leader_is_relied_on_although_each_root_is_replaced_before_its_blo
 }
 
 #[test]
+fn only_the_equivocations_that_a_leader_has_missed_give_it_longer_to_recover() {
+    let doubted = |cheats: &str| {
+        let script = script(&format!(
+            "validators = {{ count = 4, stake = 'equal' }}
+             fault = [{{ pick = 'nodes:0', until_slot = 2 }}, {{ kind = 'equivocate', {cheats} }}]"
+        ));
+        let its_own = script.slots.iter().filter(|slot| slot.leader == 0);
+        its_own.filter(|slot| !script.has_leader_recovered(slot)).count()
+    };
+    let least = doubted("from_slot = 39");
+    assert!(doubted("until_slot = 12") > least);
+    assert_eq!(doubted("from_slot = 14"), least);
+}
+
+#[test]
 fn an_equivocations_victim_is_a_node_that_has_just_restarted_rather_than_one_that_is_down() {
     let script = script(
         "validators = { count = 4, stake = 'equal' }
