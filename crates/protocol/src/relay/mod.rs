@@ -39,8 +39,9 @@ pub(crate) struct UnknownMap;
 struct WaveRelay {
     /// By set number, which the coding rule bounds: the indices that have been sent or queued.
     relayed: Vec<ShredBitmap>,
-    /// How many have come from a parent.
+    /// How many have come from a parent, and how many have been rebuilt here.
     passed_on: usize,
+    rebuilt: usize,
     queue: RelayQueue,
 }
 
@@ -219,12 +220,15 @@ impl Relay {
         }
         let Some(trees) = maps.trees(env, slot, id) else { return };
         let wave = state.waves.entry(id).or_default();
+        let comparisons = wave.rebuilt / SHREDS_BETWEEN_COMPARISONS;
         for index in trees.first_wave_indices(header) {
             if trees.tree(header.number, index).has_duty(me) && wave.claim(header.number, index) {
                 out.count(Counter::RelayedRebuiltShreds);
+                wave.rebuilt += 1;
                 wave.queue.push(env, coded.shred(index), origin);
             }
         }
+        let is_time_to_compare = wave.rebuilt / SHREDS_BETWEEN_COMPARISONS > comparisons;
         let inflow =
             self.inflows.entry(Account::of(env, Wave { slot, id, trees, me })).or_default();
         let due = wave.queue.send_due(
@@ -235,6 +239,9 @@ impl Relay {
             &mut self.recipients,
         );
         self.resume_at(out, due);
+        if id == RelayMapId::FIRST_WAVE && is_time_to_compare {
+            maps.show_again(env, out, slot);
+        }
     }
 
     /// Notes when a queue that has just grown is to go on, and keeps the queues within their bound.
