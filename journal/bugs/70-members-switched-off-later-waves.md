@@ -32,3 +32,8 @@ That of bug 71.
 ## Failed tries
 
 An earlier try refused map 0 once map 1 was known. That mended only the first test.
+
+## Review
+
+An independent review looked, by reading, for other ways in which members can draw on a slot's later waves, and found none. Hostile heads can pick the shreds that reach one leaf,
+and so pass its rate, but a leaf gets each shred only once under each of the two first-wave maps.

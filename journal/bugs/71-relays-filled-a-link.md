@@ -51,3 +51,15 @@ No block was late in any of them. A relay may always be three packets ahead, so 
 ## Failed tries
 
 An earlier try gave a relay 1.25 times its share of the stake or of the keys, whichever was more. With uneven stakes those shares add up to about twice the spare rate.
+
+## Review
+
+An independent review found that a leader's part of a budget can be too small: [bug 110](110-hostile-neighbours-starve-later-waves.md). It also tried these, and no block was late:
+
+- Six honest leaders in turn, and a node that depends on all their later waves. It waited up to 836 ms, and 816 with the budgets switched off. That is now a test.
+- 100 nodes with steep stakes, the richest ten down, and three that depend on the later waves. No shred was left out. Larger clusters were not tried.
+
+The least burst of three packets is each leader's own, and `docs/protocol.md` now says so. It was not attacked at 10,000 nodes.
+
+Seed 7003, which the review did not rerun, is a false alarm as described above: D4 has a node not be ready while most of the stake names a block that it lacks. The checker was given no excuse for it.
+The test's further seeds had been added only to keep it failing while the bug was open. The test of bug 65 only lost its mark.

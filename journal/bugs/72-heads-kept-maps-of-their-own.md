@@ -33,3 +33,10 @@ Two more copies of the map for every 256 shreds that a node relays in a first wa
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review found a way round the fix. A head counted only the shreds that came from a parent. One that got the sets by another wave sent on all that it rebuilt (R3), and never
+showed its map again. Those shreds now count too, and `a_head_that_relays_only_what_it_has_rebuilt_finds_out_too` fails without that.
+
+The round trip in which a head believes its map can make a block late: [bug 111](111-first-waves-flood-for-a-round-trip.md).
