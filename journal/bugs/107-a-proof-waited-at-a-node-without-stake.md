@@ -1,7 +1,5 @@
 # 107. A proof waited at a node without stake
 
-This bug is open.
-
 ## How it showed
 
 In one of 1,500 runs of the explorer, a member without stake proved an equivocation while the only other running node was down. That node had the
@@ -14,17 +12,19 @@ lacks. Proofs are kept for ever, so a round takes ever longer, and a turn is los
 
 ## Fix
 
-None yet. The node's own `AskStatus` lists the slots of its proofs, so the peer that it polls could ask back for those that it lacks. Two
-followers that each refuse a proof of the other must then not ask each other for ever.
+The node's own `AskStatus` lists the slots of its proofs. A peer that lacks one of them now asks back, with an `AskStatus` of its own, and so gets up to four
+with each poll. It never asks back a node that it polls itself, and no node more than once in 400 ms, so two nodes cannot keep each other asking. The turns remain, for a
+proof against another key in a slot that both list.
 
 ## Tests
 
-`a_proof_that_only_a_member_without_stake_has_does_not_wait_for_all_its_other_proofs` is expected to fail.
+`a_proof_that_only_a_member_without_stake_has_does_not_wait_for_all_its_other_proofs` and `a_proof_that_only_a_follower_has_does_not_wait_for_all_its_other_proofs`.
 
 ## Cost
 
-None.
+A follower answers one kind of request from its upstream. A node that lacks a listed proof sends one more request for each poll, and counts the `Tip` that comes back as a dropped packet.
+A node with more proofs than one request lists still goes through them a page at a time, as validators do.
 
 ## Failed tries
 
-None.
+At first it worked only for members, since a follower took no request from its upstream.

@@ -34,3 +34,4 @@ None.
 An independent review checked the changed tests. The new one counts each proof that is looked at, and its bound is tighter. The removed unit test also asserted
 that 1,000 requests at one instant look at under 10,000 proofs. That no longer holds, since the draw is now made before the budget is asked. But no request looks at more than a few hundred.
 The budget is now asked first, and that bound is back.
+A second review read the restored test, and the order of the budget and the search, and found no fault.

@@ -38,3 +38,9 @@ Two more fields in the API's proof, and one byte in the file of such a proof. A 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review checked the argument. It holds for a node that never knew the leader, but the bug was wider. A node that had noted the leader, and then restarted, still took its peers'
+proof against another key. It no longer does, if it has the slot's epoch and that lists no leaders, so that the note is its client's word. A note that may stem from a wrong epoch
+bars nothing. `with_every_peer_hostile_no_other_key_is_accused_beside_a_noted_leader` shows it. The audit's test only lost its mark. It passes because it has a single hostile key.

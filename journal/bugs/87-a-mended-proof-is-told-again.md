@@ -26,3 +26,8 @@ the same bug. It now waits for a subscriber whose replay met the damage, and dem
 
 Each subscription remembered the proofs that it had given, and skipped a repeat. The test passed, but the explorer's seed 410007116 failed with "skips or reorders live
 events": a subscription must give every live event of the node. The filter was taken out again.
+
+## Review
+
+An independent review read the orders in which a replay, the damage and the mending can come, and changed nothing. It checked the changed test, which asserts of three subscribers what the
+old one did of one, and the explorer's new check, which only adds a refusal.

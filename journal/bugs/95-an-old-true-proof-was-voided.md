@@ -40,3 +40,5 @@ An independent review tried to break the first part, which asks the store before
 - The store was asked before voiding, but not before adopting. A node that lacked the epoch of a rooted block that had left memory adopted a proof against the key that its
   own epoch named, and refused the true one. `a_proof_is_judged_by_a_rooted_block_that_has_left_memory_and_not_by_the_wrong_epoch` shows both.
 - It took no bad sector to void a true proof. The store's reader also gives up while a damaged page is being rebuilt, and that too passed for a skipped slot.
+
+A second review read the handling of an unreadable index, from the store's answer to the next sweep, and found nothing more.

@@ -24,3 +24,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review read the fix and its test, and found no fault. The lock on the counts is fair, so the test's order does not depend on timing.

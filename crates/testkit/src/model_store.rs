@@ -319,8 +319,9 @@ impl StoreReader for ModelStore {
         if self.is_chain_unreadable { Err(Unreadable) } else { Ok(rooted.map(|it| it.0.signer)) }
     }
 
-    fn is_noted_leader(&mut self, slot: Slot, key: PublicKey) -> bool {
-        self.noted_leaders.contains(&(slot, key))
+    fn noted_leaders(&mut self, slot: Slot) -> Vec<PublicKey> {
+        let from_slot = self.noted_leaders.range((slot, PublicKey::default())..);
+        from_slot.take_while(|it| it.0 == slot).map(|it| it.1).collect()
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

@@ -290,7 +290,8 @@ fn a_dropped_block_leaves_a_witness_of_its_last_set(store: &mut dyn Subject) {
 fn a_leader_is_noted_for_one_slot(store: &mut dyn Subject) {
     apply(store, [Write::NoteLeader(Slot(0x1_2345), key(1).public())]);
     store.reopen();
-    let is_noted = |(slot, it)| store.reader().is_noted_leader(Slot(slot), key(it).public());
+    let is_noted =
+        |(slot, it)| store.reader().noted_leaders(Slot(slot)).contains(&key(it).public());
     assert_eq!([(0x1_2345, 1), (0x1_2345, 2), (0x1_2346, 1)].map(is_noted), [true, false, false]);
 }
 

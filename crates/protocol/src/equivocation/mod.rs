@@ -5,8 +5,10 @@
 //! shreds, which do not fit one datagram, so it travels as two *halves*.
 //!
 //! [`versions`] sees to it that the versions of a slot meet. [`vouches`] counts the peers that have a
-//! proof whose leader this node cannot know. The protocol decides whom a proof may accuse.
+//! proof whose leader this node cannot know, and [`notes`] keeps it from forgetting a leader. The protocol
+//! decides whom a proof may accuse.
 
+pub(crate) mod notes;
 pub(crate) mod versions;
 pub(crate) mod vouches;
 
@@ -90,6 +92,17 @@ pub(crate) enum Source {
     Peer(ValidatorIndex),
     /// The node had taken both versions.
     Own,
+}
+
+/// What says that the slot of a peer's proof took place, and that the signer led it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Backing {
+    /// The node knows the slot.
+    Known,
+    /// Enough peers vouch for the proof.
+    Vouched,
+    /// Nothing, unless the store has a note of the signer.
+    Lacking,
 }
 
 #[derive(Default)]

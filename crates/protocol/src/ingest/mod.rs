@@ -16,6 +16,7 @@ mod unopened;
 mod vetting;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Header, SignedHeader, Slot};
 
@@ -28,9 +29,15 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
+use crate::rate_limiter::RateLimiter;
 use crate::relay::maps::RelayMaps;
-use crate::time::Time;
+use crate::time::{Time, ms};
 use crate::wire::packet::{Packet, UnhashedBarePacket};
+
+/// Of the slots that the client has jumped far over, ten a second are taken unasked, and 256 in a burst. A listed
+/// leader can make up a block for each slot of a gap, and each would leave a witness for ever.
+const JUMPED_SLOT_COST: Duration = ms(100);
+const JUMPED_SLOT_BURST: Duration = ms(25_600);
 
 /// What the rest of the node knows of a set whose first shred has come.
 pub(crate) struct Standing {
@@ -50,6 +57,7 @@ pub(crate) struct Ingest {
     pub(crate) unopened: Unopened,
     parked: Parked,
     vetting: Vetting,
+    jumped_slots: RateLimiter,
     /// Packets that were parked or must be vetted. It is empty between two received packets.
     to_handle_again: VecDeque<Packet>,
 }
@@ -79,6 +87,14 @@ impl Ingest {
         } else {
             Ok(())
         }
+    }
+
+    /// Decides whether a verified set that the client has not asked for may be the first of its slot (I2).
+    pub(crate) fn ration_gaps(&mut self, env: &Env, slot: Slot) -> Result<(), DropReason> {
+        let is_admitted = !env.schedule().is_jumped(slot)
+            || self.assembly.sets(slot).next().is_some()
+            || self.jumped_slots.admit(env.now, JUMPED_SLOT_COST, JUMPED_SLOT_BURST);
+        is_admitted.then_some(()).ok_or(DropReason::OverBudget)
     }
 
     /// Deals with a bare shred without authenticating it, if that can do no harm (I7).

@@ -9,6 +9,7 @@ use kestrel_shred::{
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::Precedence;
+use crate::equivocation::Backing;
 use crate::io::compute::Compute;
 use crate::io::storage::{RootedSigner, StoreReader};
 use crate::wire::message::{HEADERS_PER_MESSAGE, Message};
@@ -56,7 +57,7 @@ pub(crate) enum Lookup {
     Leader {
         proof: Box<EquivocationProof>,
         other: Option<PublicKey>,
-        is_vouched: bool,
+        backing: Backing,
     },
     /// Who signed the rooted blocks of these slots, whose proofs the epochs seem to rule out (I8).
     Signers(Vec<Slot>),
@@ -99,8 +100,8 @@ pub(crate) enum Found {
     /// the proof's signer is noted as the slot's leader.
     /// The new shred's signature is still unchecked.
     Conflict(Option<(EquivocationProof, RootedSigner, bool)>),
-    /// Whether peers vouch for the proof of a [`Lookup::Leader`], the proof, and that signer.
-    Leader(bool, EquivocationProof, RootedSigner),
+    /// The proof of a [`Lookup::Leader`], its backing, that signer, and the slot's noted leaders.
+    Leader(EquivocationProof, Backing, RootedSigner, Vec<PublicKey>),
     /// Each slot of a [`Lookup::Signers`], with that signer.
     Signers(Vec<(Slot, RootedSigner)>),
     Versions(Comparison),
@@ -114,7 +115,7 @@ pub(crate) enum Found {
 pub(crate) struct Comparison {
     pub(crate) slot: Slot,
     pub(crate) rooted_signer: RootedSigner,
-    /// The keys that have signed a version, and are noted as the slot's leader.
+    /// The keys that are noted as the slot's leader.
     pub(crate) noted: Vec<PublicKey>,
     /// One for each key that signed twice.
     pub(crate) proofs: Vec<EquivocationProof>,
@@ -206,17 +207,16 @@ impl Query {
             Lookup::Conflict(shred) => {
                 let Header { slot, signer, .. } = **shred.signed_header();
                 let (proof, store) = (reader.conflict(&shred), reader.store);
-                Found::Conflict(
-                    proof.map(|it| {
-                        (it, store.rooted_signer(slot), store.is_noted_leader(slot, signer))
-                    }),
-                )
+                Found::Conflict(proof.map(|it| {
+                    (it, store.rooted_signer(slot), store.noted_leaders(slot).contains(&signer))
+                }))
             }
-            Lookup::Leader { proof, other, is_vouched } => {
+            Lookup::Leader { proof, other, backing } => {
                 let other = other.and_then(|key| reader.store.proof_against(proof.slot(), key));
                 let named = other.filter(|it| !it.is_leader_unknown()).map(|it| it.signer());
                 let rooted_signer = reader.store.rooted_signer(proof.slot());
-                Found::Leader(is_vouched, *proof, rooted_signer.map(|it| it.or(named)))
+                let noted = reader.store.noted_leaders(proof.slot());
+                Found::Leader(*proof, backing, rooted_signer.map(|it| it.or(named)), noted)
             }
             Lookup::Signers(slots) => Found::Signers(
                 slots.into_iter().map(|slot| (slot, reader.store.rooted_signer(slot))).collect(),
@@ -306,13 +306,10 @@ impl Reader<'_> {
                 None => unrivalled.push(of_one_key[0].clone()),
             }
         }
-        let mut noted = Vec::from_iter(shreds.iter().map(signer));
-        noted.dedup();
-        noted.retain(|&key| self.store.is_noted_leader(slot, key));
         Comparison {
             slot,
             rooted_signer: self.store.rooted_signer(slot),
-            noted,
+            noted: self.store.noted_leaders(slot),
             proofs,
             unrivalled,
         }

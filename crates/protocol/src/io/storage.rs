@@ -114,7 +114,7 @@ pub enum Write {
     /// Keep these shreds as witnesses, one for each set, for ever. One may be left out if two of its slot and
     /// signer conflict already. If the write fails, they may be kept all the same.
     Witnesses(Vec<Shred>),
-    /// Remember for ever that this key was known as the leader of this slot, which has a witness of its.
+    /// Remember for ever that this key was known as the leader of this slot, which has no rooted block.
     NoteLeader(Slot, PublicKey),
     /// Keep the proof, in place of any other of its slot and signer, for ever unless it is voided.
     Proof(EquivocationProof),
@@ -196,8 +196,8 @@ pub trait StoreReader {
     /// The signer of the rooted chain's block in this slot.
     fn rooted_signer(&mut self, slot: Slot) -> RootedSigner;
 
-    /// Whether this key has been [noted](Write::NoteLeader) as the leader of this slot.
-    fn is_noted_leader(&mut self, slot: Slot, key: PublicKey) -> bool;
+    /// The keys that have been [noted](Write::NoteLeader) as the leader of this slot.
+    fn noted_leaders(&mut self, slot: Slot) -> Vec<PublicKey>;
 
     /// The witnesses of a slot. A block that is being dropped has its witness before it is gone.
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred>;

@@ -9,10 +9,10 @@ use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, Shred, Slot};
 use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::versions::{SHOWN_TO, show};
-use crate::equivocation::{Accusation, OLD_AFTER, Source, accused};
+use crate::equivocation::{Accusation, Backing, OLD_AFTER, Source, accused};
 use crate::io::outcome::DropReason;
 use crate::io::query::{Comparison, Query};
-use crate::io::storage::{Dropped, RootedSigner, Write};
+use crate::io::storage::{Dropped, RootedSigner};
 use crate::protocol::Protocol;
 use crate::time::Time;
 
@@ -68,32 +68,73 @@ impl Protocol {
             || self.forks.versions(slot) > 0
             || self.following.upstreams.has(from);
         if self.forks.rooted_at(slot).is_some() || (is_real && self.accused(slot).is_some()) {
-            return self.consider_sent(from, proof, false);
+            return self.consider_sent(from, proof, Backing::Known);
         }
         let is_passed = self.forks.is_final(slot) && slot >= self.forks.start_slot();
         let may_have_led = cluster.may_lead(slot, &signer) || slot < cluster.kept_from();
         // A follower hears from nobody but its upstreams, whatever stake they have.
         let is_believed = !self.env.is_member() && self.following.upstreams.has(from);
-        if is_passed && may_have_led && (is_believed || self.vouches.add(&self.env, from, &proof)) {
-            self.consider_sent(from, proof, true)
-        } else {
-            Err(self.env.signer(slot).err().unwrap_or(DropReason::Unsolicited))
+        if is_passed && may_have_led {
+            if is_believed || self.vouches.add(&self.env, from, &proof) {
+                return self.consider_sent(from, proof, Backing::Vouched);
+            }
+            _ = self.consider_sent(from, proof, Backing::Lacking);
         }
+        Err(self.env.signer(slot).err().unwrap_or(DropReason::Unsolicited))
     }
 
     /// Considers a proof that a peer has sent, once the store has said whether its slot has a rooted block
-    /// that has left memory.
+    /// that has left memory, or a note.
     fn consider_sent(
         &mut self,
         from: ValidatorIndex,
         proof: EquivocationProof,
-        is_vouched: bool,
+        backing: Backing,
     ) -> Result<(), DropReason> {
-        if !is_vouched && !self.forks.is_long_final(proof.slot()) {
+        if backing == Backing::Known && !self.forks.is_long_final(proof.slot()) {
             return self.consider(Source::Peer(from), proof, Ok(None), false);
         }
         let other = self.equivocations.signers(proof.slot()).first().copied();
-        self.server.look_up_leader(&self.env, &mut self.out, from, proof, other, is_vouched)
+        self.server.look_up_leader(&self.env, &mut self.out, from, proof, other, backing)
+    }
+
+    /// Considers that proof, now that the store has also listed the `noted` leaders of its slot.
+    pub(super) fn handle_leader(
+        &mut self,
+        from: ValidatorIndex,
+        proof: EquivocationProof,
+        backing: Backing,
+        rooted_signer: RootedSigner,
+        noted: &[PublicKey],
+    ) {
+        let (slot, is_noted) = (proof.slot(), noted.contains(&proof.signer()));
+        // Where the epoch is known and lists no leaders, a note is the client's word, which no peers overrule.
+        let is_named = !noted.is_empty()
+            && slot >= self.env.first_known_slot
+            && rooted_signer == Ok(None)
+            && self.accused(slot).is_none();
+        if is_noted || (backing != Backing::Lacking && !is_named) {
+            let is_backed = is_noted || backing == Backing::Vouched;
+            _ = self.consider(Source::Peer(from), proof, rooted_signer, is_backed);
+        }
+    }
+
+    /// Notes who led the opened slots of this range that the root has passed, and that have no rooted block.
+    pub(super) fn note_skipped(&mut self, slots: RangeInclusive<Slot>) {
+        let (schedule, forks) = (self.env.schedule(), &self.forks);
+        for (slot, leader) in schedule.named_leaders(slots) {
+            if slot >= forks.start_slot() && forks.is_final(slot) && forks.rooted_at(slot).is_none()
+            {
+                self.notes.add(slot, leader);
+            }
+        }
+        self.write_notes();
+    }
+
+    pub(super) fn write_notes(&mut self) {
+        if !self.write_queue.has_fault() {
+            self.notes.write_next(&mut self.out);
+        }
     }
 
     /// Whether a proof accuses a key that did not lead its slot, by `cluster` and the remembered roots.
@@ -351,9 +392,9 @@ impl Protocol {
         if let Some(leader) = accused.filter(|it| answer == Ok(None) && !noted.contains(it))
             && unrivalled.iter().any(|it| it.signed_header().signer == leader)
             && self.may_forget_leader(slot)
-            && !self.write_queue.has_fault()
         {
-            self.out.write(Write::NoteLeader(slot, leader));
+            self.notes.add(slot, leader);
+            self.write_notes();
         }
         let may_have_led = |it: &&Shred| accused.is_none_or(|key| key == it.signed_header().signer);
         for shred in unrivalled.iter().filter(may_have_led).filter(|_| peers > 0) {

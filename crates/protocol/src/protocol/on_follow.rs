@@ -13,6 +13,7 @@ use crate::rate_limiter::Rate;
 use crate::time::Time;
 use crate::wire::greeting::Greeting;
 use crate::wire::message::Flow;
+use crate::wire::message::{Message, Request};
 use crate::wire::packet::{Body, Route};
 
 impl Protocol {
@@ -103,7 +104,7 @@ impl Protocol {
             Flow::Feed => upstreams.has(from),
             _ if !from.is_guest() => true,
             Flow::AmongMembers => false,
-            Flow::Request => leases.has(from),
+            Flow::Request => leases.has(from) || (upstreams.has(from) && asks_for_status(body)),
             Flow::Answer => upstreams.has(from) || self.following.greeter.has(from),
             Flow::Evidence => leases.has(from) || upstreams.has(from),
         }
@@ -148,4 +149,10 @@ impl Protocol {
             self.following.leases.push(env, &mut self.out, coded);
         }
     }
+}
+
+/// An upstream may send this one request, to get the proofs that only its follower has (E3).
+fn asks_for_status(body: &Body) -> bool {
+    matches!(body, Body::Message(bytes)
+        if matches!(Message::parse(bytes), Ok(Message::Request(_, Request::Status { .. }))))
 }

@@ -173,6 +173,7 @@ impl Protocol {
         if is_new {
             self.deadlines.note_opened(&self.env, &mut self.out, &self.forks, slot);
             self.env.expect_blocks();
+            self.note_skipped(slot..=slot);
         }
         self.repair.schedule_round(now);
         self.feedback.probing.note_slot(&self.env, slot);

@@ -13,7 +13,7 @@ use crate::readiness::survey;
 use crate::repair::server::Servable;
 use crate::repair::wants::Reason;
 use crate::time::{Time, ms};
-use crate::wire::message::{Digests, Message, PeerState, Probe};
+use crate::wire::message::{Digests, Message, PeerState, Probe, Request};
 use crate::wire::nonce::Nonce;
 
 /// How long repair tries to fetch a block that only a peer's tip has named.
@@ -52,6 +52,12 @@ impl Protocol {
                 }
             }
             Message::Request(nonce, request) => {
+                if let Request::Status { proofs, .. } = &request
+                    && !out.is_usual(env, from)
+                {
+                    let start = self.forks.start_slot();
+                    self.server.ask_back(env, out, &self.equivocations, start, from, proofs);
+                }
                 let state = self.readiness.peer_state(env);
                 let Self { ingest: Ingest { assembly, .. }, forks, equivocations, .. } = self;
                 let (wants, relay_maps) = (self.repair.wants(), &self.relay_maps);
@@ -168,8 +174,8 @@ impl Protocol {
                 _ = self.consider(Source::Peer(answer.peer), proof, rooted_signer, is_noted)
             }
             Found::Conflict(None) => {}
-            Found::Leader(is_vouched, proof, rooted_signer) => {
-                _ = self.consider(Source::Peer(answer.peer), proof, rooted_signer, is_vouched)
+            Found::Leader(proof, backing, rooted_signer, noted) => {
+                self.handle_leader(answer.peer, proof, backing, rooted_signer, &noted)
             }
             Found::Signers(signers) => self.handle_signers(signers),
             Found::Versions(comparison) => self.handle_comparison(comparison),

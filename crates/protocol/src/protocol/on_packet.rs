@@ -379,6 +379,9 @@ impl Protocol {
         };
         self.ingest.check_new_set(&self.env, header, standing)?;
         let verified = self.signatures.verify_header(&self.env, &mut self.out, from, header)?;
+        if cover.is_none() {
+            self.ingest.ration_gaps(&self.env, slot)?;
+        }
 
         if !route.is_repair() {
             self.note_block_begun(slot, false);

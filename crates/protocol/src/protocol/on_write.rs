@@ -120,8 +120,10 @@ impl Protocol {
             (Write::Witnesses(shreds), _) => {
                 shreds.iter().for_each(|it| self.compare_witnessed(it.signed_header().slot, 0))
             }
-            // If this has failed, it is written again when the slot's witness has its turn.
-            (Write::NoteLeader(..), _) => {}
+            (Write::NoteLeader(slot, leader), _) => {
+                self.notes.written((slot, leader), result);
+                self.write_notes();
+            }
             (Write::Proof(proof), _) => {
                 self.equivocations.handle_write_result(out, proof, result);
                 self.repair.schedule_round(now);

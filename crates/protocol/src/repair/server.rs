@@ -7,13 +7,13 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, EquivocationProof, Header, PublicKey, Shred};
+use kestrel_shred::{BlockRef, EquivocationProof, Header, PublicKey, Shred, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::Precedence;
-use crate::equivocation::{Accusation, Equivocations};
+use crate::equivocation::{Accusation, Backing, Equivocations};
 use crate::ingest::assembly::Assembly;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
@@ -91,6 +91,9 @@ const RELAY_MAP_BURST: Duration = ms(200);
 /// loss. An answer must not overtake the trees when they go on, so none is given for this long after they have.
 const TREES_REACH_ALL: Duration = ms(400);
 
+/// A peer is asked back for its proofs about as often as it can honestly poll.
+const ASKING_BACK_COST: Duration = ms(400);
+
 /// The budgets for one peer.
 #[derive(Default)]
 struct Asker {
@@ -104,6 +107,7 @@ struct Asker {
     /// rate.
     favoured: RateLimiter,
     comparisons: RateLimiter,
+    asked_back: RateLimiter,
     /// The peer's queries that the store has not answered yet.
     open_queries: usize,
     /// The sets from this peer that were last compared with the store, by the first bytes of their
@@ -368,13 +372,13 @@ impl Server {
         peer: ValidatorIndex,
         proof: EquivocationProof,
         other: Option<PublicKey>,
-        is_vouched: bool,
+        backing: Backing,
     ) -> Result<(), DropReason> {
         let comparisons = &mut self.askers.entry(peer).or_default().comparisons;
         let is_admitted = self.open_queries < MAX_OPEN_QUERIES / 2
             && comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST);
         is_admitted.then_some(()).ok_or(DropReason::OverBudget)?;
-        self.query(out, peer, Lookup::Leader { proof: Box::new(proof), other, is_vouched });
+        self.query(out, peer, Lookup::Leader { proof: Box::new(proof), other, backing });
         Ok(())
     }
 
@@ -384,6 +388,28 @@ impl Server {
         // Each call follows a status request of this node's own, which bounds their rate.
         if self.open_queries < MAX_OPEN_QUERIES {
             self.query(out, peer, Lookup::Rival(tip));
+        }
+    }
+
+    /// Asks a peer that this node never polls for the proofs from `start` on that the peer has `listed`, if this
+    /// node lacks any (E3). The peer does poll this node, and so does not ask back in its turn.
+    pub(crate) fn ask_back(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        equivocations: &Equivocations,
+        start: Slot,
+        peer: ValidatorIndex,
+        listed: &[Slot],
+    ) {
+        let asked_back = &mut self.askers.entry(peer).or_default().asked_back;
+        if listed.is_empty() || !asked_back.admit(env.now, ASKING_BACK_COST, Duration::ZERO) {
+            return;
+        }
+        let lacking = listed.iter().filter(|&&slot| slot >= start && !equivocations.has(slot));
+        if let Some(&from) = out.rng.choice(Vec::from_iter(lacking)) {
+            let (nonce, proofs) = (out.nonce(env), equivocations.page(out, from, |_| false));
+            out.send_message(env, peer, &Message::Request(nonce, Request::Status { from, proofs }));
         }
     }
 
@@ -437,7 +463,8 @@ impl Server {
             asker.compared = Default::default();
             let Asker { spent, favoured, comparisons, probes, relay_maps, short_answers, .. } =
                 *asker;
-            let budgets = [spent, favoured, comparisons, probes, relay_maps, short_answers];
+            let budgets =
+                [spent, favoured, comparisons, probes, relay_maps, short_answers, asker.asked_back];
             asker.open_queries > 0
                 || budgets.iter().any(|budget| !budget.backlog(env.now).is_zero())
         });

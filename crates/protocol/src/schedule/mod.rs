@@ -8,7 +8,7 @@
 
 pub(crate) mod openings;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,6 +73,17 @@ impl Schedule {
     /// The leader that the client has named for `slot`.
     pub(crate) fn named_leader(&self, slot: Slot) -> Option<&PublicKey> {
         self.openings.as_ref()?.leader(slot)
+    }
+
+    /// The slots of this range that the client has opened, and their leaders.
+    pub(crate) fn named_leaders(
+        &self,
+        slots: RangeInclusive<Slot>,
+    ) -> impl Iterator<Item = (Slot, PublicKey)> {
+        let (first, last) = slots.into_inner();
+        let opened = self.openings.iter().flat_map(move |it| it.opened_from(first));
+        let opened = opened.take_while(move |&slot| slot <= last);
+        opened.filter_map(|slot| Some((slot, *self.named_leader(slot)?)))
     }
 
     /// The time before which the cluster cannot have any block.

@@ -19,7 +19,7 @@ use crate::time::{LIVE_AFTER_END, Time};
 /// root are live without being opened.
 const NEARBY_SLOTS: u64 = 16;
 /// The most slots that are remembered: over two minutes' worth at 100 slots a second.
-const REMEMBERED_SLOTS: usize = 16_384;
+pub(crate) const REMEMBERED_SLOTS: usize = 16_384;
 
 /// When one slot was at this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -29,7 +29,7 @@ pub fn open_net() -> Net {
     net
 }
 
-fn name_upstreams(net: &mut Net, node: usize, upstreams: &[usize]) {
+pub fn name_upstreams(net: &mut Net, node: usize, upstreams: &[usize]) {
     for &upstream in upstreams {
         net.with(node, |protocol, now| {
             let number = protocol.add_upstream(now, None);

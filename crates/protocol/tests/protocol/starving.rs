@@ -308,8 +308,8 @@ impl StoreReader for CountingDisk<'_> {
         self.0.rooted_signer(slot)
     }
 
-    fn is_noted_leader(&mut self, slot: Slot, key: PublicKey) -> bool {
-        self.0.is_noted_leader(slot, key)
+    fn noted_leaders(&mut self, slot: Slot) -> Vec<PublicKey> {
+        self.0.noted_leaders(slot)
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

@@ -1,4 +1,4 @@
-//! Who led the slots that have a witness and no rooted block, which the protocol forgets sooner or later.
+//! Who led the slots that have no rooted block, which the protocol forgets sooner or later.
 //!
 //! Each note is the name of an empty file, in buckets like those of the blocks.
 
@@ -15,8 +15,11 @@ fn path(folder: &Folder, slot: Slot, key: PublicKey) -> PathBuf {
     folder.bucket_in(LEADERS, Bucket::of(slot)).join(format!("{slot}-{key}"))
 }
 
-pub fn is_noted(folder: &Folder, slot: Slot, key: PublicKey) -> bool {
-    matches!(folder.file(&path(folder, slot, key)), Ok(Some(_)))
+/// The keys that are noted for `slot`; none if its bucket cannot be listed.
+pub fn noted(folder: &Folder, slot: Slot) -> Vec<PublicKey> {
+    let names = folder.names(folder.bucket_in(LEADERS, Bucket::of(slot))).unwrap_or_default();
+    let prefix = format!("{slot}-");
+    names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).collect()
 }
 
 /// Durably notes that `key` led `slot`.

@@ -1,7 +1,7 @@
 //! The latest witnesses: a signed shred of each version that is not held as a block.
 //!
 //! The file has one page for each, so a torn write costs only the witness that was being replaced. It
-//! grows up to [`KEPT_WITNESSES`] pages. After that, or if the disk is full, a new witness takes the place of
+//! grows up to [`KEPT_WITNESSES`] pages. After that, or if it cannot grow, a new witness takes the place of
 //! the earliest slot's, which moves to the [older ones](super::older_witnesses).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,6 +60,13 @@ impl Witnesses {
         self.free.extend(pages);
     }
 
+    /// The witness that would be left without a page if `shred` were added.
+    pub fn displaced_by(&self, shred: &Shred) -> Option<Shred> {
+        let earliest = self.held.first_key_value().filter(|it| *it.0 < key(shred));
+        let displaced = earliest.map_or(shred, |(_, (it, _))| it);
+        (self.free.is_empty() && !self.held.contains_key(&key(shred))).then(|| displaced.clone())
+    }
+
     /// Adds a witness. Returns the number of its page, unless none is free and its slot is the earliest,
     /// and the witness of that set that is kept.
     pub fn add(&mut self, shred: Shred) -> Option<(usize, Shred)> {
@@ -99,7 +106,7 @@ impl Witnesses {
     }
 }
 
-fn key(shred: &Shred) -> (Slot, SetId) {
+pub fn key(shred: &Shred) -> (Slot, SetId) {
     (shred.signed_header().slot, shred.signed_header().id())
 }
 

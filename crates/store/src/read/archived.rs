@@ -246,8 +246,8 @@ impl StoreReader for WithArchived {
         self.local.rooted_signer(slot)
     }
 
-    fn is_noted_leader(&mut self, slot: Slot, key: PublicKey) -> bool {
-        self.local.is_noted_leader(slot, key)
+    fn noted_leaders(&mut self, slot: Slot) -> Vec<PublicKey> {
+        self.local.noted_leaders(slot)
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

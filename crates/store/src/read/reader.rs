@@ -256,8 +256,8 @@ impl StoreReader for Reader {
         Ok(rooted.or(Err(Unreadable))?.map(|info| info.signer))
     }
 
-    fn is_noted_leader(&mut self, slot: Slot, key: PublicKey) -> bool {
-        leaders::is_noted(&self.index.folder, slot, key)
+    fn noted_leaders(&mut self, slot: Slot) -> Vec<PublicKey> {
+        leaders::noted(&self.index.folder, slot)
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

@@ -1,8 +1,9 @@
 //! Space that is set aside, so that a full disk can be freed.
 //!
 //! Freeing a disk takes space first: for the next finalized block or the start's parent, for the pages
-//! of the chain, and for the copy that takes a rival out of a file. Only those writes may take space from
-//! the reserve. New blocks and proofs are refused until it has been given back.
+//! of the chain, for the witnesses of what is pruned, and for the copy that takes a rival out of a file.
+//! Only those writes may take space from the reserve. New blocks and proofs are refused until it has
+//! been given back.
 //!
 //! The reserve is a file whose contents mean nothing, so no crash or damage can harm it. It is no
 //! larger than the blocks above the root have ever been, since only those can need it to be freed.

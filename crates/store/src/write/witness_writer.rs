@@ -2,7 +2,8 @@
 //!
 //! A witness goes only into a page that the file already has, so a full disk can still be pruned. The file
 //! never shrinks, so it does not grow into space that the reserve has lent. A page is used again only once
-//! its witness is among the older ones. If the disk is too full for that, the witness waits in memory.
+//! its witness is among the older ones. If the disk is too full for that, the new witness waits in memory. A
+//! dropped block's cannot wait, so room is taken from the reserve, and dropping the block more than repays it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use kestrel_shred::{BlockRef, CodedSet, Shred};
 use crate::error::{At, Result};
 use crate::format::folder::WITNESSES;
 use crate::format::older_witnesses;
-use crate::format::witnesses::encode;
+use crate::format::witnesses::{encode, key};
 use crate::io::page::{PAGE, Pages};
 use crate::read::index::{Found, Index};
 use crate::write::reserve::is_full;
@@ -34,10 +35,39 @@ impl WitnessWriter {
     /// wrote it may have died before its sync.
     pub fn keep(&mut self, slots: &mut SlotWriter, shreds: Vec<Shred>) -> Result<()> {
         for shred in shreds {
-            self.reserve(slots);
-            self.unsaved.extend(self.index.witnesses.lock().add(shred));
+            self.add(slots, shred, false);
         }
         self.save(slots)
+    }
+
+    /// Gives a witness a page, or else leaves it to [`save`](Self::save), which also reports any failure.
+    fn add(&mut self, slots: &mut SlotWriter, shred: Shred, is_of_block: bool) {
+        self.reserve(slots);
+        let displaced = self.index.witnesses.lock().displaced_by(&shred);
+        let moved = displaced.as_ref().map_or(Ok(()), |it| {
+            let write = |slots: &mut SlotWriter| self.write_older(slots, std::slice::from_ref(it));
+            if is_of_block {
+                slots.with_reserve(write)
+            } else {
+                slots.reserve.refill(&mut slots.files).and_then(|()| write(slots))
+            }
+        });
+        let mut witnesses = self.index.witnesses.lock();
+        if is_full(&moved) && !is_of_block {
+            witnesses.leaving.insert(key(&shred), shred);
+            return;
+        }
+        self.unsaved.extend(witnesses.add(shred));
+        if let Some(displaced) = displaced.filter(|_| moved.is_ok()) {
+            witnesses.leaving.remove(&key(&displaced));
+        }
+    }
+
+    /// Durably adds witnesses of one slot to its file.
+    fn write_older(&self, slots: &mut SlotWriter, shreds: &[Shred]) -> Result<()> {
+        let slot = shreds[0].signed_header().slot;
+        older_witnesses::add(&self.index.folder, &mut slots.files, slot, shreds)?;
+        slots.files.sync_names()
     }
 
     /// Makes the file grow if it has no free page. If that fails, the earliest witness will make room.
@@ -54,7 +84,12 @@ impl WitnessWriter {
 
     /// Durably keeps a shred of the last intact set of each of these blocks.
     pub fn keep_blocks(&mut self, slots: &mut SlotWriter, blocks: &[BlockRef]) -> Result<()> {
-        self.keep(slots, blocks.iter().filter_map(|&block| self.shred_of(block)).collect())
+        for &block in blocks {
+            if let Some(shred) = self.shred_of(block) {
+                self.add(slots, shred, true);
+            }
+        }
+        self.save(slots)
     }
 
     fn shred_of(&self, block: BlockRef) -> Option<Shred> {
@@ -67,14 +102,13 @@ impl WitnessWriter {
         })
     }
 
-    /// Writes the witnesses that have lost their pages to the files of their slots.
-    fn move_leaving(&self, SlotWriter { files, reserve, .. }: &mut SlotWriter) -> Result<()> {
+    /// Writes the witnesses that have no pages to the files of their slots.
+    fn move_leaving(&self, slots: &mut SlotWriter) -> Result<()> {
         let leaving = Vec::from_iter(self.index.witnesses.lock().leaving.values().cloned());
         let slot = |shred: &Shred| shred.signed_header().slot;
         for shreds in leaving.chunk_by(|one, next| slot(one) == slot(next)) {
-            reserve.refill(files)?;
-            older_witnesses::add(&self.index.folder, files, slot(&shreds[0]), shreds)?;
-            files.sync_names()?;
+            slots.reserve.refill(&mut slots.files)?;
+            self.write_older(slots, shreds)?;
             self.index.witnesses.lock().leaving.retain(|key, _| key.0 != slot(&shreds[0]));
         }
         Ok(())

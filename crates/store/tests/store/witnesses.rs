@@ -79,3 +79,44 @@ fn a_witness_that_a_full_disk_has_no_room_for_is_written_once_a_prune_has_made_s
     let mut reader = after_power_cut(&disk, 0).reader();
     assert!([10, 11, 5000, 6000].iter().all(|&slot| reader.witnesses(Slot(slot)).len() == 1));
 }
+
+fn fill(disk: &FrailDisk) {
+    let used = disk.machine().image.bytes_under(Path::new("/"));
+    disk.machine().capacity = Some(used);
+}
+
+// Bug 86.
+#[test]
+fn a_full_disk_and_a_restart_lose_no_witness_that_was_on_the_disk() {
+    let (disk, mut store) = crowded(10);
+    fill(&disk);
+    apply(&mut store, &keep([6000]));
+    assert_eq!(after_power_cut(&disk, 0).reader().witnesses(Slot(10)), [witness(10, 0)]);
+}
+
+// Bug 86.
+#[test]
+fn a_prune_on_a_full_disk_loses_no_witness_although_the_reserve_takes_all_that_it_frees() {
+    let (disk, mut store) = crowded(10);
+    store.keep_reserve(4 << 20);
+    let [loser, large] = [(5000, 100), (5001, 1 << 20)].map(|it| Block::new(it.0, None, it.1));
+    apply(&mut store, &[loser.writes(), large.writes(), keep([6000]).into()].concat());
+    fill(&disk);
+    // The next finalized block borrows from the reserve.
+    let next = Block::new(5002, None, SET);
+    let favour = Write::UseReserve(next.sets.iter().map(|set| set.header().id()).collect());
+    apply(&mut store, &[vec![favour], next.writes(), vec![prune([&loser])]].concat());
+    let mut reader = after_power_cut(&disk, 0).reader();
+    assert_eq!([10, 11, 5000].map(|slot| reader.witnesses(Slot(slot)).len()), [1; 3]);
+}
+
+// Bug 86.
+#[test]
+#[should_panic(expected = "there was no room for it")]
+fn the_witness_of_an_unfinished_version_survives_a_full_disk_and_a_restart() {
+    let (disk, mut store) = crowded(10);
+    fill(&disk);
+    apply(&mut store, &keep([6000]));
+    let found = after_power_cut(&disk, 0).reader().witnesses(Slot(6000));
+    assert_eq!(found, [witness(6000, 0)], "there was no room for it");
+}
