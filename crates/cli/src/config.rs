@@ -21,6 +21,9 @@ use crate::log::Log;
 
 /// One operator's choices for one node. The settings that all nodes must agree on are in the
 /// validator file.
+///
+/// Where a switch is off by default, its field in [`Config`] or in the API's `Options` says what it
+/// gains, why it is off and when to turn it on.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeFile {

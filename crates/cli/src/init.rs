@@ -37,9 +37,11 @@ pub struct Args {
     /// The length of a slot, in milliseconds.
     #[arg(long, default_value_t = 400)]
     slot_ms: u32,
+    // `ScheduleKind::Consensus` has the gain, and why it is off. See journal/consensus-slots.md.
     /// Let each node's consensus engine open the slots, in place of the clock.
     #[arg(long)]
     consensus_slots: bool,
+    // `Config::signer` has the gain, and why it is off. See journal/keys.md.
     /// Give each validator a transport key, and leave its signing key to `kestrel sign`.
     #[arg(long)]
     remote_signers: bool,

@@ -63,12 +63,22 @@ pub struct Config {
     pub key: SecretKey,
     /// What signs this validator's blocks in place of `key`. The signer's public key then names the
     /// validator, and the validator's entry must list `key` as its `transport_key`.
+    ///
+    /// It keeps the key that can equivocate out of the process that reads packets. That gain is not
+    /// one that was measured. It is off because the node cannot lead while its signer is down, and
+    /// each block waits for it once: 5 ms more with a signer that takes 5 ms. Set it if the key
+    /// lives in a hardware module or on another machine. See `journal/keys.md`.
     pub signer: Option<Arc<dyn Signer>>,
     /// Where blocks are kept. Only one node can have it open. It is made if need be, which takes a `mount_file`.
     pub data_dir: PathBuf,
     /// A file in which the node notes where `data_dir` is mounted, so that it refuses to start while
     /// that disk is absent. Put it on another disk. Without it the node cannot tell an empty mount point
     /// from a new disk, and so starts only on a data folder that exists.
+    ///
+    /// With it, nothing is confirmed under an empty mount point; there is no figure for that gain.
+    /// It is off because a library cannot know a place on another disk. Set it whenever there is
+    /// one, as the `kestrel` command does. See
+    /// `journal/bugs/02-blocks-were-confirmed-under-a-mount-point.md`.
     pub mount_file: Option<PathBuf>,
     /// The UDP address to listen on. By default the node uses the port that the running epoch lists
     /// for it, on every interface, or only on the listed address if that is a loopback address.
@@ -78,10 +88,19 @@ pub struct Config {
     /// The nodes through which this one follows whenever the running epoch does not list it, or it
     /// hears from no other member. It takes a
     /// feed from one of them at a time, and fails over to the others.
+    ///
+    /// With them a node that no epoch lists gets every block: 99.7% or more within 1 s, among 300
+    /// followers. There are none by default because only the operator knows who will feed the node.
+    /// Name several for a follower, or for a validator that has yet to join. See
+    /// `journal/followers.md`.
     pub upstreams: Vec<Upstream>,
-    /// The followers that this node feeds. By default there are none.
+    /// The followers that this node feeds. By default there are none; [`FeedPolicy`] says why.
     pub feed: FeedPolicy,
     /// The capacity of this node's link in Mbit/s, for when no running epoch declares it; 0 for no limit.
+    ///
+    /// With it, feeds take only what the link has left. The gain of that alone was not measured. It
+    /// is off because only the operator knows the link. Set it on a follower that feeds others. See
+    /// `journal/followers.md`.
     pub link_mbit: u32,
     /// The size to request for the socket's send and receive buffers. [`Stats`](crate::Stats)
     /// reports the size that the system granted.
@@ -105,11 +124,25 @@ pub struct Config {
     pub cache_bytes: usize,
     /// The call [`allow_signing_from`](crate::Node::allow_signing_from), made as the node starts. It is a
     /// promise about the past, so never give a constant: 0 is true only until the key has first signed.
+    ///
+    /// It lets a node on a new disk lead without that call; there is no figure for that gain. It is
+    /// off because a wrong floor lets the key sign a slot twice. Set it only from a record of what
+    /// the key has signed. See `journal/consensus-slots.md`.
     pub signing_floor: Option<Slot>,
     /// Where a new node begins. By default it fetches the whole chain, from genesis.
+    ///
+    /// A start spares the node the earlier blocks and their epochs. The time that it saves was not
+    /// measured. It is off because only consensus can name a final block, and the node then lacks
+    /// the history. Set it to join a long chain. See `journal/archive.md`.
     pub start: Option<Start>,
     /// Where old rooted blocks move. By default the node keeps every one on its local disk.
+    ///
+    /// An archive bounds the local disk: with a limit of 500 MB, no disk held over 479 MB during
+    /// 3,886 blocks of 1 MB. It is off because the only copy of old blocks then depends on a second
+    /// store. Set it before the chain outgrows the disk. See `journal/archive.md`.
     pub history: Option<History>,
+    // These three gain a real node nothing, and can only disturb it. Turn them on to inject faults.
+    // See journal/cluster-launcher.md.
     /// For test rigs: intercepts the packets between the node and the network.
     pub hook: Option<Box<dyn Hook>>,
     /// For test rigs: shifts the node's wall clock from the system's.

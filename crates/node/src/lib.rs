@@ -47,7 +47,8 @@
 //! - `batched-hashing` hashes 16 shreds at once, through an API that `blake3` does not document.
 //!
 //! Either library may change the interface in question in any release. If you turn a feature on,
-//! keep a lock file; the versions in this project's `Cargo.lock` are the tested ones.
+//! keep a lock file; the versions in this project's `Cargo.lock` are the tested ones. Each saves about
+//! 15 ms of CPU for an 8 MB block, so they are worth it with large blocks. See `journal/dependencies.md`.
 //!
 //! # Threads
 //!

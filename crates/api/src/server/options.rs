@@ -23,12 +23,26 @@ pub struct Options {
     pub listen: Vec<Address>,
     /// The token that a client must send over TCP. Without one, the node can be changed only
     /// through a Unix socket.
+    ///
+    /// It is off because the operator must make and hand out the secret. Set it if consensus or a
+    /// signer connects over TCP. There is no figure for its gain. See `journal/api-limits.md`.
     pub token: Option<Token>,
     /// With this, every TCP listener speaks TLS. It is needed to listen beyond loopback.
+    ///
+    /// It is off because it needs a certificate, and a client on the same machine gains nothing.
+    /// Set it for a client on another machine. Its gain and its cost were not measured. See
+    /// `journal/api-limits.md`.
     pub tls: Option<Tls>,
     /// Where to serve `/metrics`, `/livez` and `/readyz` over plain HTTP.
+    ///
+    /// It is off because it opens a port that asks for no token. Set it for a monitor or a health
+    /// check, on a network that you trust. There is no figure for its gain. See
+    /// `journal/api-limits.md`.
     pub metrics: Option<SocketAddr>,
     /// The node's signer, if that is to be a client of the `Sign` call.
+    ///
+    /// `Config::signer` of `kestrel-node` says what that gains, why it is off and when to set it.
+    /// See `journal/keys.md`.
     pub signer: Option<RemoteSigner>,
 }
 

@@ -35,6 +35,10 @@ pub struct Validator {
     /// The validator's identity, which signs its blocks.
     pub key: PublicKey,
     /// The key that authenticates its packets and signs its relay maps, if that is not `key`.
+    ///
+    /// With one, the key that can equivocate need not be on the node, and a stolen transport key
+    /// can be replaced. That gain is not one that was measured. It is off because it is a second
+    /// key to keep. Give one to a validator that has a separate signer. See `journal/keys.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub transport_key: Option<PublicKey>,
     /// The validator's stake. A member without stake gets every block, and never
@@ -44,6 +48,10 @@ pub struct Validator {
     pub address: SocketAddr,
     /// The capacity of the validator's link in each direction, in Mbit/s; 0 for no limit. Relay duty
     /// is then capped as for 10 Gbit/s.
+    ///
+    /// Declaring it keeps relay duty within the link. The gain of that alone was not measured. It
+    /// is off because only the operator knows the link. Declare it for any link that is slower than
+    /// 10 Gbit/s. See `journal/real-paths.md`.
     #[serde(default)]
     pub link_mbit: u32,
 }

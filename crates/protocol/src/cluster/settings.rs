@@ -15,6 +15,11 @@ pub struct Settings {
     /// The data and recovery shreds in a full set.
     pub coding: CodingRule,
     /// How many shreds of each full set the first wave sends. With 0 that follows the measured loss.
+    ///
+    /// A fixed rate absorbs a sudden crash of relays without later waves. Among 2,000 validators at
+    /// 15% loss, 256 left no node needing one, against 0.14%, and gave a p99 of 176 ms, against
+    /// 179. It is off because it took 2.26 bytes on the wire for each byte, against 1.72. Set it if
+    /// links have room to spare and many nodes may fail at once. See `journal/two-waves.md`.
     pub shreds_per_set: u16,
     /// The sets sent this long before a block's end are given extra shreds, in ms.
     pub tail_ms: u32,
@@ -42,6 +47,12 @@ pub struct Settings {
     /// How many consecutive sets send the shred at one index down the same tree. Above 1, relays
     /// have several packets for one peer at a time, which the kernel sends more cheaply. The leader
     /// then waits until it has the bytes for all those sets.
+    ///
+    /// At 2, the node of most stake took about 600 ms of CPU for a block, against 850, and the
+    /// median node 71, against 79. It is off, at 1, because the wait matters most, and 2 added 3 ms
+    /// to it with version 1 of the protocol. Raise it if the largest validators are short of CPU.
+    /// It may also help where loss comes in bursts, but only one seed showed that. See
+    /// `journal/hot-path.md` and `journal/packet-io.md`.
     pub sets_per_tree: u16,
     /// Whether a node asks peers for what the trees did not bring.
     pub repair: bool,

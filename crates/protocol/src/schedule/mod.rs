@@ -27,6 +27,12 @@ pub enum ScheduleKind {
     #[default]
     Clock,
     /// Each node's client opens the slots and names their leaders, at its engine's own pace.
+    ///
+    /// Under Simplex four nodes finalized about 100 blocks a second with this, against 2.5 on the
+    /// clock, and went on after a halt. It is off because no slot opens until an engine opens it,
+    /// and because leaders that are not known ahead cost more: a median wait of 110 ms, against 46,
+    /// and 2.72 bytes for each byte, against 1.90. Choose it if the engine's rounds are not tied to
+    /// the clock. See `journal/consensus-slots.md`.
     Consensus,
 }
 
