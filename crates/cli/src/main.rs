@@ -4,6 +4,14 @@
 //! a promise was broken, a check failed, or the node refused. It exits with 2 if its input or
 //! set-up is at fault, as when no node answers at the address that it was given.
 
+/// Like `eprintln!`, but a full or closed standard error does not end the command half way.
+macro_rules! say {
+    ($($line:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($line)*);
+    }};
+}
+
 mod allocator;
 mod archive;
 mod client;
@@ -78,17 +86,17 @@ fn main() -> ExitCode {
 fn complain(error: anyhow::Error) -> ExitCode {
     if let Some(status) = error.downcast_ref::<kestrel_api::Status>() {
         if error.is::<client::NotConnected>() {
-            eprintln!("error: {}", status.message());
+            say!("error: {}", status.message());
             return ExitCode::from(2);
         }
-        eprintln!("error: {} ({:?})", status.message(), status.code());
+        say!("error: {} ({:?})", status.message(), status.code());
         return ExitCode::FAILURE;
     }
     // A broken pipe means that the reader of our output, such as `head`, has seen enough.
     if error.downcast_ref::<io::Error>().is_some_and(|io| io.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    eprintln!("error: {error:#}");
+    say!("error: {error:#}");
     ExitCode::from(2)
 }
 

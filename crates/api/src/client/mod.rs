@@ -43,6 +43,11 @@ use crate::token::Token;
 /// spend CPU time on many frames for each set of a block.
 const MAX_FRAME_BYTES: u32 = 512 << 10;
 
+/// How much of its answers a connection may have unread: the most that HTTP/2 allows. Each stream has a
+/// window of 2 MiB, which bounds the memory. If those could fill this one, a few streams that are not
+/// being read would hold up every other answer.
+const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+
 /// How often an idle TCP connection is probed. A stream that only waits, as a signer's does, would
 /// otherwise never learn that the node's machine has restarted.
 const KEEPALIVE: Duration = Duration::from_secs(5);
@@ -93,6 +98,7 @@ impl Target {
         };
         let endpoint =
             endpoint.tcp_keepalive(Some(KEEPALIVE)).tcp_keepalive_interval(Some(KEEPALIVE));
+        let endpoint = endpoint.initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         endpoint.max_frame_size(MAX_FRAME_BYTES).connect().await
     }
 }

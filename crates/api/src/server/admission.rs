@@ -23,6 +23,7 @@ use tonic::transport::server::TlsConnectInfo;
 
 use super::connections::{ConnectionId, Connections, Held};
 use super::options::Access;
+use super::refusal::no_block;
 
 /// The most that a call without the token may send. Only calls that change the node need more, and
 /// the node would otherwise buffer a whole message before it could refuse the call.
@@ -55,7 +56,7 @@ impl Price {
             Some("StreamBytes") => (2, 1, 5),
             Some("Subscribe") => (2, 10, 200),
             Some("ListForks" | "ListPeers" | "ListProofs" | "GetLeaders") => (1, 10, 50),
-            Some("GetStatus") => (1, 2, 50),
+            Some("GetStatus" | "Check" | "Watch") => (1, 2, 50),
             _ => (1, 1, 50),
         };
         Self { places, call: Duration::from_millis(call_ms), byte: Duration::from_nanos(byte_ns) }
@@ -76,7 +77,7 @@ async fn admit(
     let price = Price::of(request.uri().path());
     let call = match connections.begin_call(connection_of(&request), is_trusted, price.places) {
         Ok(call) => call,
-        Err(why) => return Status::resource_exhausted(why.to_string()).into_http(),
+        Err(why) => return no_block(Status::resource_exhausted(why.to_string())).into_http(),
     };
     if is_trusted {
         return next.run(request).await;

@@ -30,11 +30,13 @@ use tonic::Request;
 use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{self, ServerTlsConfig};
+use tonic_health::pb::health_server::HealthServer;
 
 use self::listen::Listener;
 use self::monitor::Monitor;
 use self::options::Access;
 pub use self::options::{Options, ServeError, Tls};
+use self::refusal::no_block;
 pub use self::remote_signer::RemoteSigner;
 use self::service::Service;
 use crate::address::Address;
@@ -143,10 +145,9 @@ impl Server {
 
     /// Answers calls until the node stops.
     pub async fn serve(self, node: Node) {
-        let (reporter, health) = tonic_health::server::health_reporter();
-        let standard = reflection().add_service(health);
+        let monitor = Monitor::new(node.clone());
+        let standard = reflection().add_service(HealthServer::new(monitor.clone()));
         let (mut tasks, mut threads) = (JoinSet::new(), Vec::new());
-        let monitor = Monitor::new(node.clone(), reporter).await;
         tasks.spawn(monitor.clone().follow());
         if let Some((listener, thread)) = self.metrics {
             tasks.spawn_on(monitor.serve_http(listener), &thread.runtime);
@@ -190,7 +191,9 @@ impl GrpcListener {
         let service = Service { node: node.clone(), access: access.clone(), signer };
         let service = TurbineServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let readers = access.clone();
-        let may_read = move |call: Request<()>| readers.check_read(call.metadata()).map(|()| call);
+        let may_read = move |call: Request<()>| {
+            readers.check_read(call.metadata()).map(|()| call).map_err(no_block)
+        };
         let routes = standard.add_service(InterceptedService::new(service, may_read));
         let routes = admission::guard(routes, listener.connections.clone(), access);
         let router = transport.add_routes(routes);

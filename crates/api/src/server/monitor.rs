@@ -1,7 +1,8 @@
 //! Liveness and readiness, over gRPC's health service and over HTTP, where the metrics are too.
 //!
 //! A node is *live* while its packet thread answers. It is *ready* while it also hears its peers,
-//! has caught up with them, and can write to its disk. Only then can its client rely on it.
+//! has caught up with them, and can write to its disk. Only then can its client rely on it. Every
+//! answer comes from the node itself, since one that was kept from before a pause would be wrong.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,11 +13,14 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use futures_util::stream::{self, BoxStream, StreamExt};
 use kestrel_node::{Error, Node, TimedEvent};
 use kestrel_protocol::Event;
-use tokio::sync::Mutex;
-use tonic_health::ServingStatus;
-use tonic_health::server::HealthReporter;
+use tokio::sync::{Mutex, watch};
+use tonic::Status;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_server::Health;
+use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 use super::connections::Connections;
 use super::listen::Listener;
@@ -53,36 +57,32 @@ async fn in_turn(State(connections): State<Connections>, request: Request, next:
 #[derive(Clone)]
 pub(super) struct Monitor {
     node: Node,
-    reporter: HealthReporter,
+    /// Wakes the watchers of the health service, which then ask the node again.
+    may_have_changed: watch::Sender<()>,
     event_counts: Arc<Mutex<EventCounts>>,
 }
 
 impl Monitor {
-    /// Sets the health service's first status before it returns, so that no probe sees a default.
-    pub(super) async fn new(node: Node, reporter: HealthReporter) -> Self {
-        let monitor = Self { node, reporter, event_counts: Arc::default() };
-        monitor.report_health().await;
-        monitor
+    pub(super) fn new(node: Node) -> Self {
+        Self { node, may_have_changed: watch::Sender::default(), event_counts: Arc::default() }
     }
 
-    /// Keeps the event counts and gRPC's health service up to date, until the node stops.
+    /// Keeps the event counts and the health service's watchers up to date, until the node stops.
     pub(super) async fn follow(self) {
         // If the subscription is cut off for being slow, subscribe again.
         while let Ok(mut events) = self.node.subscribe(None).await {
-            self.report_health().await;
+            self.may_have_changed.send_replace(());
             while let Ok(TimedEvent { event, .. }) = events.next().await {
                 self.event_counts.lock().await.count(&event);
                 if matches!(
                     event,
                     Event::Ready | Event::NotReady(_) | Event::DiskFault | Event::DiskRecovered
                 ) {
-                    self.report_health().await;
+                    self.may_have_changed.send_replace(());
                 }
             }
         }
-        for service in ["", SERVICE_NAME] {
-            self.reporter.set_service_status(service, ServingStatus::NotServing).await;
-        }
+        self.may_have_changed.send_replace(());
     }
 
     /// Serves `/metrics`, `/livez` and `/readyz` until the node stops.
@@ -100,12 +100,14 @@ impl Monitor {
         }
     }
 
-    async fn report_health(&self) {
-        let status = match self.readiness().await {
-            Ok(_) => ServingStatus::Serving,
-            Err(_) => ServingStatus::NotServing,
+    async fn health(&self, service: &str) -> Result<HealthCheckResponse, Status> {
+        let probe = match service {
+            "" => self.liveness().await,
+            SERVICE_NAME => self.readiness().await,
+            _ => return Err(Status::not_found("service not registered")),
         };
-        self.reporter.set_service_status(SERVICE_NAME, status).await;
+        let status = if probe.is_ok() { ServingStatus::Serving } else { ServingStatus::NotServing };
+        Ok(HealthCheckResponse { status: status.into() })
     }
 
     async fn liveness(&self) -> Result<&'static str, ProbeFailure> {
@@ -127,6 +129,38 @@ impl Monitor {
             tokio::try_join!(ask(node.status()), ask(node.stats()), ask(node.peers()))?;
         let page = metrics::page(&status, &stats, &peers, &event_counts);
         Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], page))
+    }
+}
+
+#[tonic::async_trait]
+impl Health for Monitor {
+    type WatchStream = BoxStream<'static, Result<HealthCheckResponse, Status>>;
+
+    async fn check(
+        &self,
+        request: tonic::Request<HealthCheckRequest>,
+    ) -> Result<tonic::Response<HealthCheckResponse>, Status> {
+        self.health(&request.get_ref().service).await.map(tonic::Response::new)
+    }
+
+    async fn watch(
+        &self,
+        request: tonic::Request<HealthCheckRequest>,
+    ) -> Result<tonic::Response<Self::WatchStream>, Status> {
+        let (service, wakes) = (request.into_inner().service, self.may_have_changed.subscribe());
+        let first = self.health(&service).await?;
+        let state = (self.clone(), service, wakes, first);
+        let changes = stream::try_unfold(state, async |(monitor, service, mut wakes, told)| {
+            loop {
+                // A packet thread that is stuck sends no event.
+                let _ = tokio::time::timeout(STATUS_TIMEOUT, wakes.changed()).await;
+                let health = monitor.health(&service).await?;
+                if health != told {
+                    return Ok(Some((health, (monitor, service, wakes, health))));
+                }
+            }
+        });
+        Ok(tonic::Response::new(stream::iter([Ok(first)]).chain(changes).boxed()))
     }
 }
 
@@ -152,7 +186,7 @@ mod tests {
         let node = Node::start(config).unwrap();
         node.ready().await.unwrap();
         let mut events = node.subscribe(None).await.unwrap();
-        let monitor = Monitor::new(node.clone(), HealthReporter::new()).await;
+        let monitor = Monitor::new(node.clone());
 
         // A block completes while a scrape waits for the counts.
         let mut counts = monitor.event_counts.lock().await;

@@ -12,9 +12,8 @@ pub(super) fn refusal(error: Error) -> Status {
     Status::new(code(&error), error.to_string())
 }
 
-/// The refusal of a `Publish` whose `finish` the node has not taken, so that no node can complete its block.
-pub(super) fn no_block(error: Error) -> Status {
-    let mut refusal = refusal(error);
+/// Marks the refusal of a call that has made no block which any node can complete.
+pub(super) fn no_block(mut refusal: Status) -> Status {
     refusal.metadata_mut().insert(NO_BLOCK_KEY, MetadataValue::from_static("true"));
     refusal
 }

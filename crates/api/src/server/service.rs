@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use kestrel_node::{Node, RootOutcome, SignerFault};
+use kestrel_node::{Error, Node, Publisher, RootOutcome, SignerFault};
+use kestrel_protocol::PublishError;
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use tonic::{Request, Response, Status, Streaming};
 
@@ -38,6 +39,30 @@ impl Service {
     fn change<T>(&self, request: Request<T>) -> Result<T, Status> {
         self.access.check_change(request.metadata()).map(|()| request.into_inner())
     }
+
+    /// Gives the node all of a `Publish` but its `finish`, without which no last set is signed.
+    async fn publish_until_finish(
+        &self,
+        request: Request<Streaming<proto::PublishRequest>>,
+    ) -> Result<Publisher, Status> {
+        let mut parts = self.change(request)?;
+        let Part::Begin(begin) = next_part(&mut parts).await? else {
+            return Err(Status::invalid_argument("the first message must be `begin`"));
+        };
+        let publisher = self.node.begin_block(Slot(begin.slot), optional(begin.parent)?);
+        let mut publisher = publisher.await.map_err(refusal)?;
+        loop {
+            let part = tokio::select! {
+                part = next_part(&mut parts) => part?,
+                failure = publisher.failed() => return Err(refusal(failure)),
+            };
+            match part {
+                Part::Data(data) => publisher.append(data).await.map_err(refusal)?,
+                Part::Finish(_) => return Ok(publisher),
+                Part::Begin(_) => return Err(Status::invalid_argument("`begin` came twice")),
+            }
+        }
+    }
 }
 
 #[tonic::async_trait]
@@ -52,24 +77,12 @@ impl Turbine for Service {
         &self,
         request: Request<Streaming<proto::PublishRequest>>,
     ) -> Answer<proto::PublishResponse> {
-        let mut parts = self.change(request)?;
-        let Part::Begin(begin) = next_part(&mut parts).await? else {
-            return Err(Status::invalid_argument("the first message must be `begin`"));
-        };
-        let publisher = self.node.begin_block(Slot(begin.slot), optional(begin.parent)?);
-        let mut publisher = publisher.await.map_err(no_block)?;
-        loop {
-            let part = tokio::select! {
-                part = next_part(&mut parts) => part?,
-                failure = publisher.failed() => return Err(no_block(failure)),
-            };
-            match part {
-                Part::Data(data) => publisher.append(data).await.map_err(no_block)?,
-                Part::Finish(_) => break,
-                Part::Begin(_) => return Err(Status::invalid_argument("`begin` came twice")),
-            }
-        }
-        let block = publisher.finish().await.map_err(refusal)?;
+        let publisher = self.publish_until_finish(request).await.map_err(no_block)?;
+        let block = publisher.finish().await.map_err(|error| match error {
+            // The node refused bytes that came before `finish`, however late that became known.
+            Error::Publish(PublishError::TooLarge(_)) => no_block(refusal(error)),
+            _ => refusal(error),
+        })?;
         Ok(Response::new(proto::PublishResponse { block: Some(block.into()) }))
     }
 
@@ -214,7 +227,7 @@ impl Turbine for Service {
             let page = node.proofs(from, PROOFS_PER_READ).await?;
             let next = page.last().map(|proof| proof.slot().next());
             let page = stream::iter(page).map(|proof| Ok(proof.into()));
-            Ok::<_, kestrel_node::Error>(next.map(|next| (page, (node, next))))
+            Ok::<_, Error>(next.map(|next| (page, (node, next))))
         });
         items(pages.try_flatten())
     }
@@ -306,7 +319,7 @@ async fn next_part(parts: &mut Streaming<proto::PublishRequest>) -> Result<Part,
 }
 
 fn items<T>(
-    stream: impl stream::Stream<Item = Result<T, kestrel_node::Error>> + Send + 'static,
+    stream: impl stream::Stream<Item = Result<T, Error>> + Send + 'static,
 ) -> Answer<Items<T>> {
     Ok(Response::new(stream.map_err(refusal).boxed()))
 }

@@ -33,7 +33,7 @@ pub async fn run(args: Args) -> Outcome {
     epochs.sort_by_key(|(spec, _)| Reverse(spec.first_slot));
     let client = args.node.open().await?;
     for (spec, path) in epochs {
-        spec.bad_entries().iter().for_each(|entry| eprintln!("warning: {entry}"));
+        spec.bad_entries().iter().for_each(|entry| say!("warning: {entry}"));
         let (first_slot, members) = (spec.first_slot, spec.validators.len());
         let added = match args.latest {
             true => client.add_latest_epoch(spec).await,

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use kestrel_api::{Client, Code, Status};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::{BlockName, Connection};
+use super::{BlockName, Connection, Deadline};
 use crate::Outcome;
 
 /// Write a block's bytes to standard output, or to a file.
@@ -23,8 +23,8 @@ pub struct Args {
     #[arg(short, long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// If the node lacks the block, wait this long for it to arrive.
-    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
-    wait: u32,
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u32>,
     #[command(flatten)]
     node: Connection,
 }
@@ -32,12 +32,12 @@ pub struct Args {
 const POLL: Duration = Duration::from_millis(50);
 
 pub async fn run(args: Args) -> Outcome {
-    let client = args.node.open().await?;
-    let deadline = Instant::now() + Duration::from_secs(args.wait.into());
+    let deadline = Deadline::after(args.wait);
+    let client = deadline.call(args.node.open()).await?;
     let may_come = |why: &Status| matches!(why.code(), Code::NotFound | Code::Unavailable);
     let bytes = loop {
-        match read(&client, &args.block).await {
-            Err(why) if may_come(&why) && Instant::now() < deadline => sleep(POLL).await,
+        match read(&client, &args.block, deadline).await {
+            Err(why) if may_come(&why) && deadline.has_time_left() => sleep(POLL).await,
             outcome => break outcome?,
         }
     };
@@ -50,7 +50,13 @@ pub async fn run(args: Args) -> Outcome {
 
 /// Reads the whole block before anything is written, so that a failure half way leaves no partial
 /// output.
-async fn read(client: &Client, name: &BlockName) -> Result<Vec<u8>, Status> {
-    let block = name.find(client).await?;
-    client.block(block.slot, Some(block.id)).await?.read_to_end().await
+async fn read(client: &Client, name: &BlockName, deadline: Deadline) -> Result<Vec<u8>, Status> {
+    let block = deadline.call(name.find(client)).await?;
+    let mut reader = deadline.call(client.block(block.slot, Some(block.id))).await?;
+    let mut bytes = Vec::new();
+    // A block that keeps coming may take longer than the wait.
+    while let Some(data) = deadline.call(reader.next()).await? {
+        bytes.extend_from_slice(&data);
+    }
+    Ok(bytes)
 }

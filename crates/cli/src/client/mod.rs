@@ -15,14 +15,17 @@ mod status;
 mod top;
 mod watch;
 
-use std::fmt;
+use std::ffi::OsStr;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
+use std::{env, fmt};
 
 use anyhow::{Context, Result};
 use kestrel_api::{Address, Client, Status, Target};
 use kestrel_shred::{BlockId, BlockRef, Slot};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Outcome;
 use crate::config::{NodeFile, read, read_token};
@@ -64,34 +67,71 @@ pub async fn run(command: Command) -> Outcome {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Which node")]
 struct Connection {
-    /// Take the address and the token from this node's config.
-    #[arg(long, value_name = "FILE", env = "KESTREL_CONFIG")]
+    /// Take the address and the token from this node's config, and none from the environment
+    /// [env: KESTREL_CONFIG].
+    #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// HOST:PORT or unix:PATH, instead of a config [default: 127.0.0.1:7500].
-    #[arg(long, value_name = "ADDRESS", env = "KESTREL_API")]
+    /// HOST:PORT or unix:PATH, instead of a config [env: KESTREL_API] [default: 127.0.0.1:7500].
+    #[arg(long, value_name = "ADDRESS")]
     api: Option<String>,
-    /// The file with the node's token. Over TCP, calls that change the node need it.
-    #[arg(long, value_name = "FILE", env = "KESTREL_TOKEN_FILE")]
+    /// The file with the node's token. Over TCP, calls that change the node need it
+    /// [env: KESTREL_TOKEN_FILE].
+    #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Use TLS, and trust this PEM certificate.
-    #[arg(long, value_name = "FILE", env = "KESTREL_CA_FILE")]
+    /// Use TLS, and trust this PEM certificate [env: KESTREL_CA_FILE].
+    #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
 }
 
 impl Connection {
+    /// The flag, or else its variable. Beside `--config`, a variable may be meant for another node.
+    fn setting(&self, flag: &Option<impl AsRef<OsStr>>, variable: &str) -> Option<PathBuf> {
+        let inherited = || env::var_os(variable).filter(|_| self.config.is_none());
+        flag.as_ref().map(PathBuf::from).or_else(|| inherited().map(PathBuf::from))
+    }
+
     async fn open(&self) -> Result<Client> {
-        let mut target = match (&self.api, &self.config) {
-            (Some(address), _) => Target::new(address),
-            (None, Some(config)) => target(&NodeFile::read(config)?)?,
+        let config = self.setting(&self.config, "KESTREL_CONFIG");
+        let mut target = match (self.setting(&self.api, "KESTREL_API"), config) {
+            (Some(address), _) => Target::new(address.display()),
+            (None, Some(config)) => target(&NodeFile::read(&config)?)?,
             (None, None) => Target::new(Address::default()),
         };
-        if let Some(file) = &self.token_file {
-            target.token = Some(read_token(file)?);
+        if let Some(file) = self.setting(&self.token_file, "KESTREL_TOKEN_FILE") {
+            target.token = Some(read_token(&file)?);
         }
-        if let Some(file) = &self.ca_file {
-            target.authority = Some(read(file)?);
+        if let Some(file) = self.setting(&self.ca_file, "KESTREL_CA_FILE") {
+            target.authority = Some(read(&file)?);
         }
         Client::connect(&target).await.context(NotConnected)
+    }
+}
+
+/// When a command's `--wait` ends, if it has one.
+#[derive(Clone, Copy)]
+struct Deadline(Option<Instant>);
+
+impl Deadline {
+    /// What a call is given however little of the wait is left.
+    const LEAST_PATIENCE: Duration = Duration::from_secs(5);
+
+    fn after(seconds: Option<u32>) -> Self {
+        Self(seconds.map(|seconds| Instant::now() + Duration::from_secs(seconds.into())))
+    }
+
+    fn has_time_left(self) -> bool {
+        self.0.is_some_and(|end| Instant::now() < end)
+    }
+
+    /// Makes a call, and gives it up if the node is paused or stuck beyond the wait.
+    async fn call<T, E: From<Status>>(
+        self,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let Some(end) = self.0 else { return call.await };
+        let answer = timeout_at(end.max(Instant::now() + Self::LEAST_PATIENCE), call).await;
+        let why = "the node does not answer, although it may yet act on the call";
+        answer.map_err(|_| Status::deadline_exceeded(why))?
     }
 }
 

@@ -26,7 +26,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Outcome {
     let proofs = args.node.open().await?.proofs(Slot(args.from)).await?;
     if proofs.is_empty() {
-        eprintln!("the node holds no proofs");
+        say!("the node holds no proofs");
     }
     let slots = proofs.chunk_by(|one, next| one.slot() == next.slot());
     for (proof, is_alone) in slots.flat_map(|all| all.iter().map(|it| (it, all.len() == 1))) {

@@ -80,12 +80,12 @@ impl Args {
         let len = bytes.len();
         match client.publish(slot, parent, bytes).await {
             Ok(block) => {
-                eprintln!("published {len} bytes in slot {slot}, on {}", or_genesis(parent));
+                say!("published {len} bytes in slot {slot}, on {}", or_genesis(parent));
                 Ok(Ok(block))
             }
             Err(refusal) if made_no_block(&refusal) => Ok(Err(refusal)),
             Err(failure) => {
-                eprintln!("look for a block in slot {slot} before you publish these bytes again");
+                say!("look for a block in slot {slot} before you publish these bytes again");
                 Err(failure.into())
             }
         }
@@ -112,7 +112,7 @@ impl Args {
     async fn wait_for_slot(&self, client: &Client) -> Result<Slot, Status> {
         let mut status = client.status().await?;
         if let Some(why) = status.not_ready {
-            eprintln!("waiting, because {why}");
+            say!("waiting, because {why}");
         }
         while !status.ready {
             sleep(POLL).await;
@@ -131,7 +131,7 @@ impl Args {
         // Do not wait for another validator's slot. The node will refuse it at once, and say who
         // leads it.
         if !wait.is_zero() && client.leaders(slot, 1).await? == [status.key] {
-            eprintln!("waiting {:.1} s for slot {slot}", wait.as_secs_f64());
+            say!("waiting {:.1} s for slot {slot}", wait.as_secs_f64());
             sleep(wait).await;
         }
         Ok(slot)

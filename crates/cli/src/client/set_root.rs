@@ -8,7 +8,7 @@ use kestrel_api::client::{Event, Subscription};
 use kestrel_shred::BlockRef;
 use tokio::time::timeout;
 
-use super::{BlockName, Connection};
+use super::{BlockName, Connection, Deadline};
 use crate::Outcome;
 
 /// Finalize a block at one node, which then drops the forks that do not descend from it.
@@ -37,21 +37,22 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Outcome {
-    let client = args.node.open().await?;
+    let deadline = Deadline::after(Some(args.wait));
+    let client = deadline.call(args.node.open()).await?;
     let Some(name) = args.block else {
-        client.set_last_root(None).await?;
+        deadline.call(client.set_last_root(None)).await?;
         return Ok(ExitCode::SUCCESS);
     };
-    let block = name.find(&client).await?;
+    let block = deadline.call(name.find(&client)).await?;
     // The subscription comes first, so that it cannot miss the outcome.
-    let events = client.subscribe(None).await?;
+    let events = deadline.call(client.subscribe(None)).await?;
     let is_rooted = match (args.start, args.last) {
-        (true, _) => client.start_from(block).await?,
-        (_, true) => client.set_last_root(Some(block)).await?,
-        _ => client.set_root(block).await?,
+        (true, _) => deadline.call(client.start_from(block)).await?,
+        (_, true) => deadline.call(client.set_last_root(Some(block))).await?,
+        _ => deadline.call(client.set_root(block)).await?,
     };
     if !is_rooted {
-        eprintln!("the node lacks {block} or an ancestor, and is asking its peers");
+        say!("the node lacks {block} or an ancestor, and is asking its peers");
         if args.no_wait {
             return Ok(ExitCode::SUCCESS);
         }

@@ -5,13 +5,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use kestrel_api::client::NodeStatus;
-use kestrel_api::{Client, Code, Status};
+use kestrel_api::{Code, Status};
 use kestrel_node::{FeedStatus, UNSERVED_ADVICE};
 use kestrel_shred::Slot;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::{Connection, first_wave, in_full, or_genesis};
+use super::{Connection, Deadline, first_wave, in_full, or_genesis};
 use crate::Outcome;
 
 /// Describe a running node.
@@ -30,13 +30,13 @@ pub struct Args {
 const POLL: Duration = Duration::from_millis(50);
 
 pub async fn run(args: Args) -> Outcome {
-    let deadline = Instant::now() + Duration::from_secs(args.wait.unwrap_or(0).into());
+    let deadline = Deadline::after(args.wait);
     let status = loop {
-        let status = ask(args.node.open().await).await;
+        let status = deadline.call(ask(&args.node)).await;
         let starting = status.as_ref().map_or_else(may_pass, |it| !is_fit(it));
         if !starting || args.wait.is_none() {
             break status?;
-        } else if Instant::now() >= deadline {
+        } else if !deadline.has_time_left() {
             // A node that has not started in time fails the check, so this exits with 1 and not 2.
             break status
                 .map_err(|why| why.downcast::<Status>().map_or_else(|why| why, Into::into))?;
@@ -57,8 +57,8 @@ fn is_fit(status: &NodeStatus) -> bool {
     status.ready && !status.signer_down
 }
 
-async fn ask(client: anyhow::Result<Client>) -> anyhow::Result<NodeStatus> {
-    Ok(client?.status().await?)
+async fn ask(node: &Connection) -> anyhow::Result<NodeStatus> {
+    Ok(node.open().await?.status().await?)
 }
 
 /// Whether the node is ready, and what is wrong with it.

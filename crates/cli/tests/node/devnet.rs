@@ -14,7 +14,7 @@ use std::time::Duration;
 use kestrel_api::client::{Event, Subscription};
 use kestrel_api::{Client, Code, Status, Target};
 use kestrel_node::{BlockRef, Slot};
-use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, WaitOptions, kill_process, prlimit, waitpid};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -112,6 +112,16 @@ pub struct Ran {
 }
 
 impl Ran {
+    pub fn of(command: &mut Command) -> Self {
+        let output = command.output().unwrap();
+        let text = |bytes| String::from_utf8_lossy(bytes).into();
+        Self {
+            code: output.status.code(),
+            stdout: text(&output.stdout),
+            stderr: text(&output.stderr),
+        }
+    }
+
     /// Asserts that the command succeeded, and returns its standard output.
     #[track_caller]
     pub fn ok(self) -> String {
@@ -192,13 +202,7 @@ impl Devnet {
     }
 
     pub fn run(&self, line: &str) -> Ran {
-        let output = self.command(line).output().unwrap();
-        let text = |bytes| String::from_utf8_lossy(bytes).into();
-        Ran {
-            code: output.status.code(),
-            stdout: text(&output.stdout),
-            stderr: text(&output.stderr),
-        }
+        Ran::of(&mut self.command(line))
     }
 
     /// Runs a subcommand with the node's config.
@@ -229,6 +233,18 @@ impl Devnet {
         let mut child = self.running.remove(&node).unwrap();
         kill_process(Pid::from_child(&child), signal).unwrap();
         child.wait().unwrap()
+    }
+
+    /// Stops a node, and returns once none of its threads runs.
+    pub async fn pause(&self, node: u16) {
+        let child = &self.running[&node];
+        kill_process(Pid::from_child(child), Signal::STOP).unwrap();
+        let stopped = WaitOptions::UNTRACED | WaitOptions::NOHANG;
+        eventually(async || waitpid(Some(Pid::from_child(child)), stopped).unwrap()).await;
+    }
+
+    pub fn resume(&self, node: u16) {
+        kill_process(Pid::from_child(&self.running[&node]), Signal::CONT).unwrap();
     }
 
     /// The node's TCP listener, with its token.

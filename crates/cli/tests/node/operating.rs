@@ -92,6 +92,45 @@ async fn a_node_is_live_at_once_and_ready_only_when_it_has_caught_up() {
 }
 
 #[tokio::test]
+async fn a_health_check_that_waited_for_a_paused_node_is_not_answered_from_before_the_pause() {
+    let (mut net, clients) = Devnet::init(3, 0).launch().await;
+    let request = HealthCheckRequest { service: "kestrel.v1.Turbine".into() };
+    let mut stub = HealthClient::new(clients[0].channel());
+    let mut changes = stub.watch(request).await.unwrap().into_inner();
+    let mut change_to = async |wanted| {
+        patiently(async { while changes.message().await.unwrap().unwrap().status() != wanted {} })
+            .await
+    };
+    change_to(ServingStatus::Serving).await;
+    net.pause(0).await;
+    (1..3).for_each(|node| _ = net.signal(node, Signal::KILL));
+    let resume = async {
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        net.resume(0);
+    };
+    let (answer, ()) = tokio::join!(health(&clients[0], "kestrel.v1.Turbine"), resume);
+    assert_eq!(answer, ServingStatus::NotServing);
+    change_to(ServingStatus::NotServing).await;
+}
+
+#[tokio::test]
+async fn a_config_on_the_command_line_names_the_node_whatever_the_environment_says() {
+    let (net, clients) = Devnet::init(2, 0).launch().await;
+    let block = publish(&clients[0], None, b"a block").await;
+    let run = |line: &str| {
+        let mut command = net.command(line);
+        command.env("KESTREL_API", net.target(0).address);
+        command.env("KESTREL_CONFIG", CONFIG).env("KESTREL_TOKEN_FILE", "node-0/api.token");
+        Ran::of(&mut command).ok()
+    };
+    let root = async |node: usize| clients[node].status().await.unwrap().root;
+    run(&format!("set-root {} --wait 60 --config node-1/node.toml", block.id));
+    assert_eq!((root(0).await, root(1).await), (None, Some(block)));
+    run(&format!("set-root {} --wait 60", block.id));
+    assert_eq!(root(0).await, Some(block));
+}
+
+#[tokio::test]
 async fn a_node_tells_its_operator_that_no_peer_sends_a_root() {
     let mut net = Devnet::init(2, 0);
     net.start_logging_to(0, fs::File::create(net.path("unserved.log")).unwrap());

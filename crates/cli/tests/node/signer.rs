@@ -1,6 +1,8 @@
 //! A node that does not hold its signing key, and `kestrel sign`.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::{Child, Stdio};
 
 use kestrel_api::client::made_no_block;
@@ -123,6 +125,33 @@ async fn a_node_receives_while_its_signer_is_dead_and_leads_again_once_that_has_
     assert_eq!(pair.publish(2, 0).await.unwrap_err().code(), Code::AlreadyExists);
     pair.publish(4, 0).await.unwrap();
     assert_eq!(pair.clients[0].status().await.unwrap().signer_fault, None);
+}
+
+#[tokio::test]
+async fn a_signer_signs_although_its_log_is_full_or_blocked() {
+    let pair = Pair::launch().await;
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let (_unread, mut blocked) = UnixStream::pair().unwrap();
+    blocked.set_nonblocking(true).unwrap();
+    while blocked.write(&[0]).is_ok() {}
+    blocked.set_nonblocking(false).unwrap();
+    for (node, log) in [OwnedFd::from(full), blocked.into()].into_iter().enumerate() {
+        let mut command = pair.net.command(&pair.sign_command(node));
+        let _signer = Signer(command.stderr(log).spawn().unwrap());
+        pair.await_signer(node, true).await;
+        pair.publish(node as u64 + 1, node).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_command_prints_the_block_that_it_has_published_although_its_log_is_full() {
+    let pair = Pair::launch().await;
+    let _signer = pair.start_signer(0).await;
+    pair.clients[0].open_slot(Slot(1), pair.key(0)).await.unwrap();
+    pair.net.write("block", "once");
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut command = pair.net.command("publish block --config node-0/node.toml");
+    assert!(Ran::of(command.stderr(full)).ok().starts_with("1/"));
 }
 
 #[tokio::test]

@@ -1,8 +1,10 @@
 //! Calls that must end with their answer, whatever their client does.
 
 use kestrel_api::Code;
+use kestrel_api::client::made_no_block;
 use kestrel_api::proto::publish_request::{Begin, Part};
-use kestrel_api::proto::{PublishRequest, turbine_client::TurbineClient};
+use kestrel_api::proto::{Nothing, PublishRequest, turbine_client::TurbineClient};
+use kestrel_node::Slot;
 use tokio_stream::StreamExt;
 
 use crate::devnet::*;
@@ -18,4 +20,59 @@ async fn a_publish_whose_client_stalls_ends_when_its_block_fails() {
     let mut stub = TurbineClient::new(clients[0].channel());
     let failure = patiently(stub.publish(request)).await.unwrap_err();
     assert_eq!(failure.code(), Code::FailedPrecondition, "{failure}");
+}
+
+#[tokio::test]
+async fn a_publish_that_is_refused_before_its_finish_says_that_it_has_made_no_block() {
+    let options = "--nodes 1 --consensus-slots --slot-ms 120000 --max-block-bytes 1000";
+    let (net, clients) = Devnet::with_options(1, options).launch().await;
+    let key = clients[0].status().await.unwrap().key;
+    clients[0].allow_signing_from(Slot(0)).await.unwrap();
+    let (data, finish) = (|len| Part::Data(vec![0; len].into()), Part::Finish(Nothing {}));
+    let mut cases = vec![(Code::Aborted, vec![data(1)]), (Code::Unauthenticated, vec![])];
+    cases.push((Code::InvalidArgument, vec![Part::Begin(Begin::default())]));
+    // Whether the node notices the size before it takes `finish` is a race.
+    cases.extend(vec![(Code::InvalidArgument, vec![data(1001), finish]); 20]);
+    for (slot, (code, mut parts)) in (1..).zip(cases) {
+        clients[0].open_slot(Slot(slot), key).await.unwrap();
+        parts.insert(0, Part::Begin(Begin { slot, parent: None }));
+        let parts = parts.into_iter().map(|part| PublishRequest { part: Some(part) });
+        let mut request = tonic::Request::new(tokio_stream::iter(parts));
+        if code != Code::Unauthenticated {
+            net.target(0).token.unwrap().attach_to(request.metadata_mut());
+        }
+        let failure = TurbineClient::new(clients[0].channel()).publish(request).await.unwrap_err();
+        assert!(failure.code() == code && made_no_block(&failure), "{failure}");
+    }
+}
+
+#[tokio::test]
+async fn blocks_that_a_client_has_yet_to_read_hold_up_none_of_its_other_calls() {
+    let options = "--nodes 1 --consensus-slots --slot-ms 120000";
+    let (_net, clients) = Devnet::with_options(1, options).launch().await;
+    let (client, bytes) = (&clients[0], random_bytes(3_000_000));
+    client.allow_signing_from(Slot(0)).await.unwrap();
+    client.open_slot(Slot(1), client.status().await.unwrap().key).await.unwrap();
+    let block = client.publish(Slot(1), None, bytes.clone()).await.unwrap();
+    let mut unread = Vec::new();
+    for _ in 0..16 {
+        unread.push(patiently(client.block_by_id(block.id)).await.unwrap());
+    }
+    assert!(patiently(client.set_root(block)).await.unwrap());
+    while let Some(last) = unread.pop() {
+        assert!(patiently(last.read_to_end()).await.unwrap() == bytes);
+    }
+}
+
+#[tokio::test]
+async fn a_commands_wait_ends_although_its_node_is_paused() {
+    let (net, _clients) = Devnet::init(1, 0).launch().await;
+    net.pause(0).await;
+    let waits = ["status", "get latest", "set-root latest"].map(|line| {
+        let mut command = net.command(&format!("{line} --wait 1 --config node-0/node.toml"));
+        tokio::task::spawn_blocking(move || Ran::of(&mut command))
+    });
+    for wait in waits {
+        patiently(wait).await.unwrap().says(1, "the node does not answer");
+    }
 }

@@ -4,7 +4,9 @@ mod guard;
 mod records;
 
 use std::convert::Infallible;
+use std::io::{self, Write};
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -16,6 +18,7 @@ use self::records::Records;
 pub use self::records::note_new_key;
 use super::Connection;
 use crate::Outcome;
+use crate::log_queue::LogQueue;
 
 /// Sign the blocks of a node that is configured with `remote_signer`, until stopped.
 ///
@@ -44,6 +47,14 @@ struct Life {
     has_connected: bool,
     /// Why the latest try to connect failed, which is said only once.
     complaint: String,
+    /// Signing must not wait for standard error, nor end with it.
+    log: LogQueue,
+}
+
+impl Life {
+    fn log(&mut self, line: String) {
+        let _ = self.log.write_all((line + "\n").as_bytes());
+    }
 }
 
 pub async fn run(args: Args) -> Outcome {
@@ -51,16 +62,17 @@ pub async fn run(args: Args) -> Outcome {
     let record = args.record.clone().unwrap_or(args.key_file.with_added_extension("signed"));
     let records = Records::open(&args.key_file, key.public(), &record, args.cluster)?;
     let mut guard = Guard::new(records, args.cluster, key.public());
-    let mut life =
-        Life { started: SystemTime::now(), has_connected: false, complaint: String::new() };
+    let (started, log) = (SystemTime::now(), LogQueue::start(io::stderr())?);
+    let mut life = Life { started, has_connected: false, complaint: String::new(), log };
     loop {
         let Err(error) = serve(&args.node, &key, &mut guard, &mut life).await;
         let Some(status) = error.downcast_ref::<Status>().filter(|it| may_pass(it)) else {
-            return Err(error);
+            // Printing the error would block for as long as standard error does.
+            return if life.log.drain() { Err(error) } else { Ok(ExitCode::FAILURE) };
         };
         if life.complaint != status.message() {
             life.complaint = status.message().into();
-            eprintln!("waiting for the node: {}", life.complaint);
+            life.log(format!("waiting for the node: {}", life.complaint));
         }
         tokio::time::sleep(RECONNECT_AFTER).await;
     }
@@ -83,13 +95,14 @@ async fn serve(
 ) -> Result<Infallible> {
     let mut requests =
         node.open().await?.sign_since(key.public(), life.started, life.has_connected).await?;
-    eprintln!("signing as {}", key.public());
+    life.log(format!("signing as {}", key.public()));
     life.has_connected = true;
     life.complaint.clear();
     loop {
         let request = requests.next().await?;
         let answer = guard.admit(&request).map(|()| key.sign(&request.message()));
         let answer = answer.map_err(|why| format!("{why:#}"));
-        requests.answer(&request, answer.inspect_err(|why| eprintln!("refused: {why}"))).await;
+        let answer = answer.inspect_err(|why| life.log(format!("refused: {why}")));
+        requests.answer(&request, answer).await;
     }
 }
