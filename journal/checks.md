@@ -86,3 +86,11 @@ of the simulator's questions are stricter, and so are the explorer's, but for on
 | `blocks_that_come_whole…` | As strict. No promise says which of two nearly equal layouts a leader takes, and the test compares the same two. |
 
 The older allowance of 1 s for each block after a restart of most nodes also counts blocks that came long after the fault. It was left as it is.
+
+## Three tests of the audit that were wrong
+
+| test | what was wrong | now |
+| --- | --- | --- |
+| `test_proofs_travel_down_the_feeds_and_outlast_their_epoch` | It demanded that a true equivocation go unreported once its epoch is forgotten, which was [bug 80](bugs/80-the-leader-of-a-skipped-slot-is-unknown.md). | It demands the report, and that the proof outlasts a kill. |
+| `wait_for_disk_fault` | It read the log once, and could come before the log's thread. | It waits for the same line. |
+| `Cluster.chain` | It copied the record and then read the root, which the copy could lack. The chain was then empty. | It reads the root first. |

@@ -56,14 +56,14 @@ def test_proofs_travel_down_the_feeds_and_outlast_their_epoch(make_cluster):
         assert node.add_epoch(pb.Epoch(first_slot=4, validators=[usurper])).code == "OK"
         assert node.open_slot(4, second.index).code == node.read(old).code == "OK"
         assert node.leaders(4, 1) == [] and list(node.status().epochs) == list(range(36, 101))
+
+    # But the node has noted who led a slot that was skipped, and so still reports that leader.
     equivocate(3)
-    nonce = rogue.nonce()
-    rogue.say(second.index, wire.PROBE, nonce, wire.u64(1))
-    wait_for(lambda: rogue.messages_heard(wire.ALIVE, nonce), "the node to have read the shreds")
+    wait_for(lambda: second.told("equivocation", 3), "the proof of a slot whose epoch is forgotten")
     second.kill()
     second.allow_followers(listed=[stranger.index])
     second.start()
-    assert [slot for slot, _ in second.proofs()] == [1, 2]
+    assert [slot for slot, _ in second.proofs()] == [1, 2, 3]
 
 
 def test_a_signer_never_signs_twice_and_outlives_a_transport_key(make_cluster):

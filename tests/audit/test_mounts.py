@@ -35,7 +35,8 @@ def refusal(node, wrapper=()):
 
 def wait_for_disk_fault(node):
     wait_for(lambda: node.status().disk_fault, "the node to find its folder gone")
-    assert "is no longer at" in (node.folder / "log").read_text()
+    # The log has a thread of its own.
+    wait_for(lambda: "is no longer at" in (node.folder / "log").read_text(), "the log to say why")
 
 
 @pytest.mark.parametrize("mounted", ["disk", "disk/data"])

@@ -140,7 +140,8 @@ class Cluster:
 
     def chain(self):
         """The rooted chain, oldest first."""
-        return sorted(History(self.record).chain(self.root), key=slot_of)
+        root = self.root  # A later one may not be in the record that is read.
+        return sorted(History(self.record).chain(root), key=slot_of)
 
     def slot(self):
         return self.rules.slot_at(time.time())
