@@ -171,7 +171,11 @@ impl Server {
 impl GrpcListener {
     async fn open(options: &Options, address: &Address) -> Result<Self, ServeError> {
         let access = options.access(address)?;
-        let mut transport = transport::Server::builder().max_concurrent_streams(MAX_CALLS);
+        // A client may give up any number of calls while the node is paused. A stranger's cannot pile
+        // up, since its socket is read only a little at a time.
+        let mut transport = transport::Server::builder()
+            .max_concurrent_streams(MAX_CALLS)
+            .http2_max_pending_accept_reset_streams(Some(usize::MAX));
         if let (Address::Tcp(_), Some(Tls(identity))) = (address, &options.tls) {
             let tls = ServerTlsConfig::new().identity(identity.clone()).timeout(KEEPALIVE);
             transport = transport.tls_config(tls).map_err(ServeError::Tls)?;

@@ -1,7 +1,9 @@
 //! A cluster whose slots follow consensus, driven through gRPC.
 
 use kestrel_api::Code;
+use kestrel_api::client::Event;
 use kestrel_node::{BlockRef, NotReady, Slot};
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::devnet::*;
 
@@ -61,4 +63,42 @@ async fn a_node_with_another_validator_file_says_what_to_compare() {
     let differs = |why: &NotReady| *why == NotReady::OtherSettings;
     eventually(async || odd.status().await.unwrap().not_ready.filter(differs)).await;
     net.at(2, "status").says(0, "max_block_bytes, coding");
+}
+
+#[tokio::test]
+async fn a_replay_connects_no_pruned_block_whose_parent_it_has_forgotten() {
+    let options = "--nodes 1 --consensus-slots --slot-ms 120000";
+    let (_net, clients) = Devnet::with_options(1, options).launch().await;
+    let (client, key) = (&clients[0], clients[0].status().await.unwrap().key);
+    client.allow_signing_from(Slot(0)).await.unwrap();
+    let mut slot = Slot(0);
+    let mut build_on = async |parent| {
+        slot = slot.next();
+        client.open_slot(slot, key).await.unwrap();
+        client.publish(slot, parent, "a block").await.unwrap()
+    };
+    let (forgotten, mut tip) = (build_on(None).await, build_on(None).await);
+    for _ in 0..600 {
+        tip = build_on(Some(tip)).await;
+    }
+    let child = build_on(Some(forgotten)).await;
+    build_on(Some(child)).await;
+    let rival = build_on(Some(tip)).await;
+    tip = build_on(Some(tip)).await;
+    client.set_root(tip).await.unwrap();
+
+    let mut events = client.subscribe(Some(Slot(0))).await.unwrap();
+    let (mut parents, mut connected) = (BTreeMap::new(), BTreeSet::from([None]));
+    loop {
+        match patiently(events.next()).await.unwrap().event {
+            Event::Complete { info, .. } => _ = parents.insert(info.block, info.parent),
+            Event::Connected(block) => {
+                assert!(connected.contains(&parents[&block]), "{block} comes before its parent");
+                connected.insert(Some(block));
+            }
+            Event::Rooted(root) if root == tip => break,
+            _ => {}
+        }
+    }
+    assert!(!connected.contains(&Some(forgotten)) && connected.contains(&Some(rival)));
 }

@@ -1,10 +1,13 @@
 //! Calls that must end with their answer, whatever their client does.
 
+use std::time::Duration;
+
 use kestrel_api::Code;
-use kestrel_api::client::made_no_block;
+use kestrel_api::client::{Event, made_no_block};
 use kestrel_api::proto::publish_request::{Begin, Part};
 use kestrel_api::proto::{Nothing, PublishRequest, turbine_client::TurbineClient};
 use kestrel_node::Slot;
+use tokio::time::timeout;
 use tokio_stream::StreamExt;
 
 use crate::devnet::*;
@@ -75,4 +78,21 @@ async fn a_commands_wait_ends_although_its_node_is_paused() {
     for wait in waits {
         patiently(wait).await.unwrap().says(1, "the node does not answer");
     }
+}
+
+#[tokio::test]
+async fn calls_that_are_given_up_while_the_node_is_paused_do_not_end_their_connection() {
+    let options = "--nodes 1 --consensus-slots --slot-ms 120000";
+    let (net, clients) = Devnet::with_options(1, options).launch().await;
+    let client = &clients[0];
+    client.allow_signing_from(Slot(0)).await.unwrap();
+    client.open_slot(Slot(1), client.status().await.unwrap().key).await.unwrap();
+    let mut events = client.subscribe(None).await.unwrap();
+    net.pause(0).await;
+    for _ in 0..300 {
+        timeout(Duration::from_millis(2), client.status()).await.unwrap_err();
+    }
+    net.resume(0);
+    let block = patiently(client.publish(Slot(1), None, "a block")).await.unwrap();
+    wait_for(&mut events, |event| *event == Event::Connected(block)).await;
 }

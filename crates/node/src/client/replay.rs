@@ -12,7 +12,7 @@
 //! Slots may be numbered with gaps of any size, so a page is made of the blocks, proofs and judged
 //! slots that exist, and never by counting through slots.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::ops::Range;
 
 use std::sync::Arc;
@@ -212,6 +212,42 @@ fn remembered_since(
     recent.iter().enumerate().filter(is_wanted).map(|(_, timed)| timed.clone()).collect()
 }
 
+/// Finds each remembered `Connected` that would come without its block's `Complete` or its parent's
+/// `Connected`. Those may be forgotten, and the store cannot make them again for a dropped block.
+struct Orphans {
+    /// The blocks that remembered events connect or build on, until the replay has connected them.
+    untold: HashSet<BlockRef>,
+    /// The parents of those that it has told as complete.
+    parents: HashMap<BlockRef, Option<BlockRef>>,
+}
+
+impl Orphans {
+    fn among(recent: &VecDeque<TimedEvent>, from: Slot) -> Self {
+        let untold = recent.iter().filter_map(|timed| match timed.event {
+            Event::Complete { info, .. } => info.parent.filter(|parent| parent.slot >= from),
+            Event::Connected(block) => Some(block),
+            _ => None,
+        });
+        Self { untold: untold.collect(), parents: HashMap::new() }
+    }
+
+    fn note_told(&mut self, event: &Event) {
+        match *event {
+            Event::Complete { info, .. } if self.untold.contains(&info.block) => {
+                self.parents.insert(info.block, info.parent);
+            }
+            Event::Connected(block) => _ = self.untold.remove(&block),
+            _ => {}
+        }
+    }
+
+    fn contains(&self, event: &Event) -> bool {
+        let Event::Connected(block) = event else { return false };
+        let is_untold = |parent: &Option<_>| parent.is_some_and(|it| self.untold.contains(&it));
+        self.parents.get(block).is_none_or(is_untold)
+    }
+}
+
 fn complete(info: BlockInfo) -> Event {
     Event::Complete { info, repaired: false, later_wave: false }
 }
@@ -231,6 +267,7 @@ pub(crate) struct Replay {
     reading: Option<Reply<Page>>,
     page: VecDeque<TimedEvent>,
     recent: VecDeque<TimedEvent>,
+    orphans: Orphans,
     /// The read of what has been dropped, until its events have become the first page.
     dropped: Option<Reply<VecDeque<TimedEvent>>>,
 }
@@ -273,6 +310,7 @@ impl Replay {
             unread: Some(Slot(0)),
             reading: None,
             page: VecDeque::new(),
+            orphans: Orphans::among(&recent, from),
             recent,
             dropped,
         }
@@ -300,7 +338,10 @@ impl Replay {
             (self.page, self.unread) = (events, next);
             owed.extend(damaged);
         }
-        Ok(self.page.pop_front().or_else(|| self.recent.pop_front()))
+        let mut remembered = std::iter::from_fn(|| self.recent.pop_front());
+        let next = self.page.pop_front();
+        let next = next.or_else(|| remembered.find(|timed| !self.orphans.contains(&timed.event)));
+        Ok(next.inspect(|timed| self.orphans.note_told(&timed.event)))
     }
 
     /// Reads the page that begins at `first`. A lost part of the chain's index is made again from the
