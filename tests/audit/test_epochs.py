@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -122,3 +123,36 @@ def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_clust
     newcomer.start("empty")
     assert newcomer.add_epoch(epoch, settled=True).code == "OK"
     assert newcomer.start_from(cluster.root).code == newcomer.fill_from(0).code == "OK"
+
+
+def test_a_start_on_a_copy_whose_epochs_are_older_than_its_blocks_voids_nothing(make_cluster):
+    """Bug 112. Node 0 is copied while it runs: its epochs before two are added, and the rest afterwards."""
+    cluster = make_cluster([1000] * 4, leaders=[1]).start()
+    node, copy = cluster.nodes[0], cluster.folder / "copy"
+
+    def lead_an_epoch(leader, parent):
+        epoch = cluster.epoch(cluster.slot() + 3, [1000] * 4, leaders=[leader])
+        assert {it.add_epoch(epoch, settled=True).code for it in cluster.nodes} == {"OK"}
+        sleep_until(cluster.rules.start_of(epoch.first_slot + 1))
+        block = cluster.publish(cluster.nodes[leader], parent, [[leader, 9]])
+        cluster.wait_complete(block)
+        return epoch, block
+
+    _, first = lead_an_epoch(1, None)
+    shutil.copytree(node.data / "epochs", copy / "epochs")
+    shutil.copy(node.data / "epoch-list", copy)
+    earlier, second = lead_an_epoch(2, first)
+    later, third = lead_an_epoch(3, second)
+    shutil.copytree(node.data, copy, ignore=shutil.ignore_patterns("epoch*"), dirs_exist_ok=True)
+    cluster.finalize(third)
+
+    node.kill()
+    shutil.rmtree(node.data)
+    shutil.move(copy, node.data)
+    node.cut()
+    node.start("backup")
+    for epoch in earlier, later:
+        assert node.add_epoch(epoch, settled=True).code == "OK"
+    wait_for(lambda: third in node.blocks("connected"), "its own disk to give the blocks back")
+    assert node.blocks("voided") == set()
+    node.heal()

@@ -6,8 +6,7 @@ use std::thread;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BadCluster, Cluster, Dropped, EpochSpec, PeerTable, RootError, RootStatus, SignerFault,
-    Uncached,
+    BadCluster, Cluster, EpochSpec, PeerTable, RootError, RootStatus, SignerFault, Uncached,
 };
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
 use tokio::sync::watch;
@@ -397,12 +396,10 @@ impl Node {
     /// The proofs of equivocation for up to `limit` slots, from the slot `from` on, in order. A slot has more
     /// than one only if its [leader is unknown](EquivocationProof::is_leader_unknown).
     pub async fn proofs(&self, from: Slot, limit: usize) -> Result<Vec<EquivocationProof>, Error> {
-        let voided = self.mailer().call(Command::GetVoided).await?;
+        let hidden = self.mailer().call(Command::GetHiddenProofs).await?;
         let read = self.reads.start(move |reader| {
             let mut held = reader.proofs();
-            held.retain(|&(slot, signer)| {
-                slot >= from && !voided.contains(&Dropped::ProofVoided(slot, signer))
-            });
+            held.retain(|proof| proof.0 >= from && !hidden.contains(proof));
             let read = |&(slot, signer): &_| reader.read_proof(slot, signer).transpose();
             let slots = held
                 .chunk_by(|a, b| a.0 == b.0)

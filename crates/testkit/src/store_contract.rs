@@ -353,6 +353,7 @@ impl History {
             start,
             fill_from,
             vouched: vouched.into(),
+            file_digest: Some(78),
         }
     }
 

@@ -1,9 +1,10 @@
 //! Everything that a client can ask of the packet thread.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, Cluster, Dropped, EpochSpec, PeerTable, RootStatus};
+use kestrel_protocol::{BlockInfo, Cluster, EpochSpec, PeerTable, RootStatus};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 use crate::client::block::Standing;
@@ -66,8 +67,8 @@ pub(crate) enum Command {
     /// These two are answered when the instruction is on disk.
     AllowSigningFrom(Slot, Replier<()>),
     FillFrom(Slot, Replier<()>),
-    /// Asks what has been voided, and may still be in the store.
-    GetVoided(Replier<Vec<Dropped>>),
+    /// Asks which proofs do not count, although they may be in the store.
+    GetHiddenProofs(Replier<BTreeSet<(Slot, PublicKey)>>),
     /// Answered when the epoch is on disk. The block is the epoch's first rooted one, if that has had to be
     /// looked up in the store.
     AddEpoch {

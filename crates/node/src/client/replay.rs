@@ -55,6 +55,8 @@ pub(crate) struct Snapshot {
     /// What the remembered events report. The replay does not reconstruct these from the store as
     /// well.
     remembered: HashSet<Fact>,
+    /// The stored proofs that did not count. If one comes to count, a live event says so.
+    hidden_proofs: BTreeSet<(Slot, PublicKey)>,
 }
 
 /// Something that an event reports, without the event's details.
@@ -117,7 +119,8 @@ impl Snapshot {
         // A slot just before `from` is not missing if it has a rooted block, though that is not replayed.
         let earlier =
             reader.chain(self.judged.start..self.from.max(self.judged.start), usize::MAX)?;
-        let proofs = reader.proofs();
+        let mut proofs = reader.proofs();
+        proofs.retain(|proof| !self.hidden_proofs.contains(proof));
         let proven = proofs.chunk_by(|a, b| a.0 == b.0).map(|proofs| proofs[0].0);
         let proven = Vec::from_iter(proven.filter(|&slot| slot >= first).take(PAGE + 1));
         let judged = self.schedule.judged_from(first.max(self.judged.start));
@@ -300,6 +303,7 @@ impl Replay {
             schedule,
             undecided: protocol.undecided_slots(now).collect(),
             remembered: recent.iter().flat_map(|timed| facts(&timed.event)).collect(),
+            hidden_proofs: protocol.hidden_proofs(),
         });
         let shared = snapshot.clone();
         let dropped = Some(reads.start(move |reader| Ok(shared.dropped(reader))));
@@ -390,6 +394,7 @@ mod tests {
             judged: Slot(0)..Slot(0),
             undecided: BTreeSet::new(),
             remembered: HashSet::new(),
+            hidden_proofs: BTreeSet::new(),
         };
         let disk = Arc::new(FrailDisk::default());
         let (store, _) = Store::open_on(disk, "/node".as_ref(), id).unwrap();

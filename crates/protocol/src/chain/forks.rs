@@ -42,8 +42,8 @@ pub(crate) struct Forks {
     root: Option<BlockRef>,
     /// In slot order, so every parent comes before its children.
     blocks: BTreeMap<BlockRef, Entry>,
-    /// The blocks that an epoch has voided, and whose bytes the store keeps until the root decides. They
-    /// count as not held.
+    /// The blocks that an epoch has voided or that are in doubt, and whose bytes the store keeps until the
+    /// root decides. They count as not held.
     pub(crate) set_aside: BTreeMap<BlockRef, BlockInfo>,
     /// Every loser whose slot is above the root, and the latest [`REMEMBERED_LOSERS`] of the rest.
     losers: BTreeSet<BlockRef>,

@@ -125,6 +125,8 @@ pub(crate) struct Equivocations {
     /// The slots whose proofs the epochs seem to rule out, and whose rooted blocks the store could not read.
     /// Each has a proof. The next sweep asks again.
     pub(crate) unjudged: BTreeSet<Slot>,
+    /// The proofs that the start found ruled out, for no reason that it knew. Only a rooted block voids them (I8).
+    pub(crate) unexplained: BTreeSet<Accusation>,
     /// Proofs whose write failed. The next sweep moves them to `waiting`.
     failed: Vec<EquivocationProof>,
     /// The unpaired halves that each peer has sent, and when each arrived.
@@ -276,6 +278,7 @@ impl Equivocations {
             }
         }
         self.insert((slot, leader));
+        self.unexplained.remove(&(slot, leader));
         self.untold.insert((slot, leader));
         push(env, out, &proof);
         if must_wait {
@@ -358,12 +361,17 @@ impl Equivocations {
         proven.flat_map(|(&slot, signers)| signers.iter().map(move |&it| (slot, it))).chain(damaged)
     }
 
+    /// Counts a proof as not held.
+    pub(crate) fn forget(&mut self, accusation: Accusation) {
+        self.remove(accusation);
+        self.untold.remove(&accusation);
+        self.damaged.remove(&accusation);
+    }
+
     /// Forgets these proofs, which are not against their slots' leaders.
     pub(crate) fn void(&mut self, voided: &[Accusation]) {
         for &accusation in voided {
-            self.remove(accusation);
-            self.untold.remove(&accusation);
-            self.damaged.remove(&accusation);
+            self.forget(accusation);
             self.voiding.push(accusation.0);
         }
         self.waiting.retain(|proof| !voided.contains(&accusation(proof)));

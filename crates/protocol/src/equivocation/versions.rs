@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Shred, Slot};
+use kestrel_shred::{BlockRef, PublicKey, Shred, Slot};
 
-use crate::equivocation::some_peers;
+use crate::equivocation::{Accusation, some_peers};
 use crate::ingest::assembly::Assembly;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
@@ -48,6 +48,8 @@ pub(crate) struct Versions {
     older_turn: Option<Slot>,
     /// A verified last shred that a peer has shown, for each recent slot that is no gap.
     shown: BTreeMap<Slot, Shred>,
+    /// The stored proofs that are in doubt (I8). Their halves count as witnesses until they are adopted again.
+    pub(crate) doubted_proofs: BTreeSet<Accusation>,
     /// The slots that wait to be compared, each with the number of peers to show it to afterwards.
     due: BTreeMap<Slot, usize>,
     /// That number for the comparison that the store is making.
@@ -139,8 +141,14 @@ impl Versions {
             && let Some((slot, peers)) = self.due.pop_last()
         {
             self.comparing = Some(peers);
-            out.query(Query::versions(slot, self.in_memory(assembly, slot)));
+            out.query(Query::versions(slot, self.in_memory(assembly, slot), self.doubted(slot)));
         }
+    }
+
+    /// The keys whose proofs of `slot` are in doubt.
+    pub(crate) fn doubted(&self, slot: Slot) -> Vec<PublicKey> {
+        let from_slot = self.doubted_proofs.range((slot, PublicKey::default())..);
+        from_slot.take_while(|it| it.0 == slot).map(|it| it.1).collect()
     }
 
     /// Ends the comparison that the store was making, and returns how many peers are to be shown the slot.

@@ -61,8 +61,9 @@ pub(crate) enum Lookup {
     },
     /// Who signed the rooted blocks of these slots, whose proofs the epochs seem to rule out (I8).
     Signers(Vec<Slot>),
-    /// How the stored versions of a slot, and these verified shreds of it, compare with each other (E1).
-    Versions(Slot, Vec<Shred>),
+    /// How the stored versions of a slot, these verified shreds of it, and the halves of its stored proofs
+    /// against these keys compare with each other (E1).
+    Versions(Slot, Vec<Shred>, Vec<PublicKey>),
     /// The latest slot up to this one that has a witness (E4).
     LastWitnessed(Slot),
     /// A shred of any stored version of this block's slot, other than this block (E4).
@@ -126,8 +127,8 @@ pub(crate) struct Comparison {
 
 impl Query {
     /// A comparison that the node makes for itself, so that its answer goes to no peer.
-    pub(crate) fn versions(slot: Slot, in_memory: Vec<Shred>) -> Self {
-        Self::own(Lookup::Versions(slot, in_memory))
+    pub(crate) fn versions(slot: Slot, in_memory: Vec<Shred>, doubted: Vec<PublicKey>) -> Self {
+        Self::own(Lookup::Versions(slot, in_memory, doubted))
     }
 
     /// The same for a [`Lookup::Signers`].
@@ -221,7 +222,11 @@ impl Query {
             Lookup::Signers(slots) => Found::Signers(
                 slots.into_iter().map(|slot| (slot, reader.store.rooted_signer(slot))).collect(),
             ),
-            Lookup::Versions(slot, in_memory) => Found::Versions(reader.compare(slot, in_memory)),
+            Lookup::Versions(slot, mut shreds, doubted) => {
+                let proofs = doubted.iter().filter_map(|&it| reader.store.proof_against(slot, it));
+                shreds.extend(proofs.flat_map(|proof| proof.shreds().clone()));
+                Found::Versions(reader.compare(slot, shreds))
+            }
             Lookup::LastWitnessed(until) => {
                 Found::LastWitnessed(reader.store.last_witnessed(until))
             }

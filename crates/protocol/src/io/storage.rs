@@ -35,6 +35,8 @@ pub struct Instructions {
     /// Blocks that a named root covers, and that count although the stored epochs may rule them out. A
     /// restart voids none of them (I8). They are no more than the node holds or is about to fetch.
     pub vouched: BTreeSet<BlockRef>,
+    /// The digest of the validator file's epoch at the last start, by which the next sees a correction (I8).
+    pub file_digest: Option<u64>,
 }
 
 /// Something that is taken out of the store, and why.

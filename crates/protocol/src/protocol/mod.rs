@@ -20,6 +20,7 @@ mod on_write;
 mod timers;
 mod view;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -136,6 +137,7 @@ impl Protocol {
         compute: Arc<dyn Compute>,
         now: Time,
     ) -> Result<Self, StartError> {
+        let file_digest = cluster.epochs()[0].short_digest();
         for spec in recovered.epochs.iter().cloned() {
             cluster = Arc::new(cluster.with_epoch(spec)?);
         }
@@ -190,18 +192,20 @@ impl Protocol {
             env,
             out,
         };
-        this.resume();
+        this.resume(file_digest);
         Ok(this)
     }
 
     /// Finishes whatever a crash may have interrupted.
-    fn resume(&mut self) {
+    fn resume(&mut self, file_digest: u64) {
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         self.forget_old_epochs();
         self.note_first_known_slot();
-        // The validator file may have been corrected, or the store may have lost its marks (I8).
         self.restore_allowed_blocks();
+        // The new digest reaches the disk only after the voiding has.
+        let noted = self.records.instructions.file_digest.replace(file_digest);
+        self.doubt_what_is_ruled_out(noted.is_some_and(|it| it != file_digest));
         self.void_usurpers(Slot(0)..=Slot(u64::MAX), &self.vouched_blocks(), Dropped::SetAside);
         self.want_lacking_parents();
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
@@ -433,10 +437,20 @@ impl Protocol {
         held.all(|it| it.signer == leader).then_some(leader)
     }
 
-    /// The blocks of `slot` that have been voided and no longer count, although the store still has them.
+    /// The blocks of `slot` that have been voided or are in doubt, and do not count although the store still has them.
     pub fn voided_blocks(&self, slot: Slot) -> Vec<BlockRef> {
         let voiding = self.voided().iter().filter_map(Dropped::block).filter(|it| it.slot == slot);
         self.forks.set_aside_in(slot).chain(voiding).collect()
+    }
+
+    /// The slot and the signer of each proof that does not count, although the store may have it. It is
+    /// being voided, or is in doubt (I8).
+    pub fn hidden_proofs(&self) -> BTreeSet<(Slot, PublicKey)> {
+        let voiding = self.voided().iter().filter_map(|dropped| match *dropped {
+            Dropped::ProofVoided(slot, signer) => Some((slot, signer)),
+            _ => None,
+        });
+        voiding.chain(self.versions.doubted_proofs.iter().copied()).collect()
     }
 
     /// What has been voided and no longer counts, although the store has not confirmed that yet.

@@ -156,6 +156,24 @@ impl Protocol {
         // A rooted block says more than an epoch, even if it has left memory.
         let (old, voided): (Vec<_>, _) = suspects.partition(|it| self.forks.is_long_final(it.0));
         self.ask_for_signers(old.into_iter().map(|(slot, _)| slot).collect());
+        let is_certain = |it| self.forks.rooted_at(it).is_some();
+        let voided = Vec::from_iter(voided.into_iter().map(|it| (it, is_certain(it.0))));
+        self.void_or_doubt(voided);
+    }
+
+    /// Voids proofs that seem false, each with whether its slot's rooted block says so. If only the epochs
+    /// do, and did so at the start already, the proof is put in doubt instead.
+    fn void_or_doubt(&mut self, suspects: Vec<(Accusation, bool)>) {
+        let mut voided = Vec::new();
+        for (accusation, is_certain) in suspects {
+            if self.equivocations.unexplained.remove(&accusation) && !is_certain {
+                self.equivocations.forget(accusation);
+                self.versions.doubted_proofs.insert(accusation);
+                self.versions.note_witness(accusation.0);
+            } else {
+                voided.push(accusation);
+            }
+        }
         self.drop_proofs(voided);
     }
 
@@ -189,9 +207,10 @@ impl Protocol {
             let is_false = |&(_, signer): &Accusation| {
                 rooted.map_or_else(|| self.cannot_have_led(slot, signer), |it| it != signer)
             };
-            voided.extend(self.equivocations.in_slots(slot..=slot).filter(is_false));
+            let suspects = self.equivocations.in_slots(slot..=slot).filter(is_false);
+            voided.extend(suspects.map(|it| (it, rooted.is_some())));
         }
-        self.drop_proofs(voided);
+        self.void_or_doubt(voided);
         self.records.open_queries -= 1;
         self.records.write_next(&mut self.out);
     }
@@ -199,6 +218,7 @@ impl Protocol {
     fn drop_proofs(&mut self, voided: Vec<Accusation>) {
         if !voided.is_empty() {
             self.equivocations.void(&voided);
+            voided.iter().for_each(|it| _ = self.versions.doubted_proofs.remove(it));
             self.records
                 .add_voided(voided.into_iter().map(|(slot, key)| Dropped::ProofVoided(slot, key)));
             self.records.write_next(&mut self.out);
@@ -382,11 +402,15 @@ impl Protocol {
             // Whatever conflicts with those witnesses conflicts with the rooted block too.
             self.versions.retire_witnesses(slot);
         }
+        let doubted = self.versions.doubted(slot);
         for proof in proofs {
             // A proof that is refused now is made again when its witness has its turn.
-            let is_noted = noted.contains(&proof.signer());
-            _ = self.consider(Source::Own, proof, answer, is_noted);
+            let signer = proof.signer();
+            let is_cleared = doubted.contains(&signer) && self.env.cluster.may_lead(slot, &signer);
+            _ = self.consider(Source::Own, proof, answer, is_cleared || noted.contains(&signer));
         }
+        let refuted = doubted.into_iter().filter(|&key| rooted_signer.is_some_and(|it| it != key));
+        self.drop_proofs(refuted.map(|key| (slot, key)).collect());
         let (peers, accused) =
             (self.versions.end_comparison(), rooted_signer.or(self.accused(slot)));
         if let Some(leader) = accused.filter(|it| answer == Ok(None) && !noted.contains(it))

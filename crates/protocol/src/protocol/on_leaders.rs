@@ -4,6 +4,9 @@
 //! Every header names its signer, so those are simply found and *voided* (I8). Only the client can know
 //! that no other epoch follows the one that it gives, and it may be mistaken. So an epoch only *sets aside* the
 //! blocks that it voids: their bytes stay until the root decides, and a later epoch or a named root *restores* them.
+//!
+//! A start has no client's word, and its folder may be a copy whose files are of different ages. So what its
+//! epochs rule out is only *in doubt*: it is set aside too, but nothing is said of it, as if the copy had missed it.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -196,6 +199,36 @@ impl Protocol {
     pub(super) fn vouched_blocks(&self) -> Vec<BlockRef> {
         let held = self.records.instructions.vouched.iter().filter_map(|&it| self.forks.info(it));
         held.filter(|info| self.env.rules_out(info)).map(|info| info.block).collect()
+    }
+
+    /// Puts in doubt what a start finds ruled out, unless a correction of the validator file explains that.
+    /// The epoch or the named root that let it in may be missing from the folder, or else the mark of its voiding.
+    pub(super) fn doubt_what_is_ruled_out(&mut self, is_file_corrected: bool) {
+        let (cluster, all) = (&self.env.cluster, Slot(0)..=Slot(u64::MAX));
+        // In a later epoch's slots, the file decides only how long a block may be.
+        let is_explained = |slot, signer| {
+            is_file_corrected
+                && (cluster.epoch(slot).spec().first_slot == Slot(0)
+                    || cluster.may_lead(slot, &signer))
+        };
+        let proofs = self.equivocations.in_slots(all.clone());
+        let proofs =
+            proofs.filter(|&it| self.seems_false(cluster, it) && !is_explained(it.0, it.1));
+        self.equivocations.unexplained = proofs.collect();
+
+        let covered = self.finality.covered(&self.forks, &self.vouched_blocks());
+        let blocks = Vec::from_iter(self.forks.in_slots(all).filter(|info| {
+            cluster.rules_out(info)
+                && !covered.contains(&info.block)
+                && !is_explained(info.block.slot, info.signer)
+        }));
+        self.forks.set_aside.extend(blocks.iter().map(|&info| (info.block, info)));
+        self.forks.void(&Vec::from_iter(blocks.iter().map(|info| info.block)));
+        for slot in blocks.iter().map(|info| info.block.slot) {
+            if self.forks.versions(slot) == 0 {
+                self.deadlines.unsettle(slot);
+            }
+        }
     }
 
     /// Voids whatever the node has of these slots that is ruled out, except for the blocks that a named root

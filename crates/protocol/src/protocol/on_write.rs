@@ -86,6 +86,9 @@ impl Protocol {
         if !matches!(&write, Write::Block(info, _) if is_lost(info)) {
             self.write_queue.handle_write_result(env, out, &write, result);
         }
+        if let (Write::Proof(proof), Ok(())) = (&write, result) {
+            self.versions.doubted_proofs.remove(&(proof.slot(), proof.signer()));
+        }
         match (write, result) {
             (Write::Set(set), Ok(())) if self.repair.wants().is_refetching(set.header().slot) => {}
             (Write::Set(set), Ok(())) => {

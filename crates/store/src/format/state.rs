@@ -41,6 +41,7 @@ pub struct State {
     start: Option<BlockRef>,
     fill_from: Option<Slot>,
     vouched: BTreeSet<BlockRef>,
+    file_digest: Option<u64>,
     pub chain: Chain,
     /// The slots up to the root whose files may hold something besides a rooted block, such as a
     /// fork or loose sets. Opening a folder scans only these slots and those after the root.
@@ -90,13 +91,14 @@ impl State {
 
     pub fn instructions(&self) -> Instructions {
         let (start, fill_from, vouched) = (self.start, self.fill_from, self.vouched.clone());
-        Instructions { signing_floor: self.signing.floor, start, fill_from, vouched }
+        let (signing_floor, file_digest) = (self.signing.floor, self.file_digest);
+        Instructions { signing_floor, start, fill_from, vouched, file_digest }
     }
 
     pub fn instruct(&mut self, instructions: Instructions) {
-        let Instructions { signing_floor, start, fill_from, vouched } = instructions;
+        let Instructions { signing_floor, start, fill_from, vouched, file_digest } = instructions;
         (self.signing.floor, self.start) = (signing_floor, start);
-        (self.fill_from, self.vouched) = (fill_from, vouched);
+        (self.fill_from, self.vouched, self.file_digest) = (fill_from, vouched, file_digest);
     }
 
     /// Durably saves the state. If that fails, the next save goes to the same file.
@@ -150,6 +152,8 @@ impl State {
             bytes.put_u16_le(earliest.len() as u16);
             bytes.put_u16_le(start.is_some().into());
         }
+        // This is too short to pass for a joiner's counts, so a build that does not know it passes over it.
+        bytes.extend(self.file_digest.iter().flat_map(|digest| digest.to_le_bytes()));
         bytes
     }
 
@@ -176,7 +180,9 @@ impl State {
             chain.earliest = chain.recent.split_off(recent);
         }
         (pages == 0 || chain.root().is_some()).then_some(())?;
-        Some(Self { commit, start, fill_from, vouched, chain, unsettled, turn, ..Self::default() })
+        let file_digest = rest.try_get_u64_le().ok();
+        let instructed = Self { start, fill_from, vouched, file_digest, ..Self::default() };
+        Some(Self { commit, chain, unsettled, turn, ..instructed })
     }
 }
 

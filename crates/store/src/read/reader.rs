@@ -169,7 +169,15 @@ impl Reader {
     /// without those that are held again. Only the latest [`Dropped::KEPT`] are remembered. What
     /// was dropped before the first root counts as dropped at slot 0.
     pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
-        self.index.dropped_since(root)
+        let mut dropped = self.index.dropped_since(root);
+        // In a copy of a running store, the log may be older than the root that took a voided block back.
+        dropped.retain(|entry| match *entry {
+            Dropped::Voided(block) | Dropped::SetAside(block) => {
+                !matches!(self.index.is_rooted(block), Ok(true))
+            }
+            Dropped::Pruned(_) | Dropped::ProofVoided(..) => true,
+        });
+        dropped
     }
 
     /// The validator sets that are kept, in order. It is an error if any has been lost.

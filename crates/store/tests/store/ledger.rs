@@ -68,6 +68,7 @@ fn instructions(slot: u64) -> Instructions {
         start,
         fill_from: slot,
         vouched: start.into_iter().collect(),
+        file_digest: slot.map(|slot| slot.0),
     }
 }
 
@@ -179,9 +180,10 @@ impl Ledger {
             assert_eq!(reader.read_proof(*slot, *signer).unwrap(), Some(proof(slot.0)));
         }
         self.check_dropped(recovered, &held, &proven);
-        let Instructions { signing_floor, start, fill_from, ref vouched } = recovered.instructions;
-        let vouched = vouched.last().map(|block| block.slot);
-        for slot in [signing_floor, start.map(|start| start.slot), fill_from, vouched] {
+        let Instructions { signing_floor, start, fill_from, ref vouched, file_digest } =
+            recovered.instructions;
+        let (vouched, digest) = (vouched.last().map(|block| block.slot), file_digest.map(Slot));
+        for slot in [signing_floor, start.map(|start| start.slot), fill_from, vouched, digest] {
             assert!((acknowledged.instructed..=asked.instructed).contains(&slot), "{slot:?}");
         }
         let epochs = recovered.epochs.iter().map(|spec| spec.first_slot).collect();
