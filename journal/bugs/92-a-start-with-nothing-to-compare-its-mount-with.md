@@ -50,6 +50,6 @@ The check now passes over a folder that is on another device than the mount poin
 
 A third review asked whether the first start that is still allowed can lose data or sign twice. Not while the note outlives the mount. But the node made the note's directory
 along with the data folder, so a note beside the folder was hidden with it, and any early start passed. An absent directory now refuses the start
-(`a_node_does_not_start_before_a_disk_that_has_the_directory_of_its_mount_file`). A note directly in the mount point is still hidden unnoticed: the documents forbid that place,
-and before the mount it looks like any other. The guide's remedy would have mixed two folders if the disk had one already, and now says so.
+(`a_node_does_not_start_before_a_disk_that_has_the_directory_of_its_mount_file`). A note directly in the mount point was still hidden unnoticed, which
+is [bug 114](114-a-note-in-the-mount-point-was-hidden.md). The guide's remedy would have mixed two folders if the disk had one already, and now says so.
 The marked test still demands that a start without the file makes no folder under the mount point.

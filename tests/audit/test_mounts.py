@@ -8,6 +8,7 @@ import pytest
 
 from harness import KESTREL, PATIENCE, wait_for
 from harness.ledger import Ledger
+from harness.steps import publish
 
 
 class DataDisk:
@@ -166,3 +167,31 @@ def test_a_disk_that_is_mounted_over_a_running_node_is_neither_changed_nor_used(
         disk.unmount()
 
     node.restart_alone(meanwhile=start_on_the_disk)
+
+
+def test_a_mount_file_in_the_mount_point_lets_no_slot_be_signed_twice(make_cluster):
+    """Bug 114. The mount hides the folder of a start that came too early, and the note of it too."""
+    cluster = make_cluster([1000] * 4, schedule="consensus")
+    node = cluster.nodes[0]
+    disk = DataDisk(cluster, node.folder / "disk")
+    node.configure(before='mount_file = "disk/mount"\n')
+    cluster.start()
+    node.allow_signing_from(0)
+    cluster.finalize(publish(cluster, 1, node))
+    node.kill()
+    disk.mount()
+    assert "is directly in the mount point" in refusal(node)
+    assert not list(disk.point.iterdir()), "the node wrote to the disk"
+    disk.unmount()
+
+
+def test_a_mount_file_may_be_in_the_mount_point_if_the_config_is_there_too(make_cluster):
+    """As in a container with one volume. No start can come before that mount."""
+    cluster = make_cluster([1000] * 4)
+    node = cluster.nodes[0]
+    volume = shutil.move(node.folder, cluster.folder / "volume")
+    node.folder.mkdir()
+    subprocess.run(["mount", "--bind", volume, node.folder], check=True)
+    cluster.mount_points.append(node.folder)
+    cluster.start()
+    assert (volume / "node.toml.mount").exists()

@@ -36,6 +36,9 @@ pub struct NodeFile {
     pub validator_file: PathBuf,
     pub data_dir: PathBuf,
     mount_file: Option<PathBuf>,
+    /// Where this was read from.
+    #[serde(skip)]
+    path: Option<PathBuf>,
     bind: Option<SocketAddr>,
     #[serde(default)]
     upstreams: Vec<Upstream>,
@@ -140,6 +143,7 @@ impl NodeFile {
             *relative = path.parent().unwrap_or(path).join(&*relative);
         }
         file.mount_file.get_or_insert_with(|| path.with_added_extension("mount"));
+        file.path = Some(path.into());
         if let Some(history) = file.history.as_mut().filter(|it| !it.archive.contains("://")) {
             let folder = path.parent().unwrap_or(path).join(&history.archive);
             history.archive = folder.to_str().context("the archive's path is not UTF-8")?.into();
@@ -158,7 +162,7 @@ impl NodeFile {
             (None, Some(remote)) => Some(Arc::new(remote.clone())),
             (Some(_), Some(_)) => bail!("give signing_key_file or remote_signer, and not both"),
         };
-        config.mount_file = self.mount_file.clone();
+        (config.mount_file, config.config_file) = (self.mount_file.clone(), self.path.clone());
         config.bind = self.bind;
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
         config.link_mbit = self.link_mbit;

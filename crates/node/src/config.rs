@@ -80,6 +80,9 @@ pub struct Config {
     /// one, as the `kestrel` command does. See
     /// `journal/bugs/02-blocks-were-confirmed-under-a-mount-point.md`.
     pub mount_file: Option<PathBuf>,
+    /// A file without which the program could not have made this config. If it is on the data disk, no
+    /// start can come before the mount, and only then may `mount_file` be directly in the mount point.
+    pub config_file: Option<PathBuf>,
     /// The UDP address to listen on. By default the node uses the port that the running epoch lists
     /// for it, on every interface, or only on the listed address if that is a loopback address.
     /// With the default, the node also moves when an epoch lists another port. A follower that no
@@ -161,6 +164,7 @@ impl Config {
             signer: None,
             data_dir: data_dir.into(),
             mount_file: None,
+            config_file: None,
             bind: None,
             upstreams: Vec::new(),
             feed: FeedPolicy::default(),

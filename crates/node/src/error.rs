@@ -49,6 +49,13 @@ pub enum StartError {
         .1
     )]
     MountFile(PathBuf, io::Error),
+    #[error(
+        "{} is directly in the mount point of the data disk, so it cannot show a start that came \
+         before the mount: unmount the disk and look for a data folder underneath, which has what \
+         such a start has signed; then set mount_file to a path that is not on that disk",
+        .0.display()
+    )]
+    MountFileInMountPoint(PathBuf),
     #[error("cannot start from the given block and epoch: {0}")]
     Start(Error),
     #[error("cannot listen on UDP {0}: {1}")]

@@ -8,6 +8,7 @@
 //!
 //! No data folder is made without such a file. A first start has yet to write it, and `/etc/fstab` then
 //! still tells of the mounts that it lists. If any other mount hides a new folder, the file shows that.
+//! It cannot if it is directly in the mount point, and is hidden too, so no node uses a disk that way.
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind, Write};
@@ -37,6 +38,32 @@ pub(crate) fn record(file: &Path, data_dir: &Path) -> Result<(), StartError> {
         fs::rename(&scratch, file).and_then(|()| sync_name(file))
     };
     write().map_err(|cause| StartError::MountFile(file.into(), cause))
+}
+
+/// Fails if `file` is directly in a mount point at or above `data_dir`. That directory is there before the
+/// mount too, so an early start would pass, and leave no trace. None can happen if `config_file` is on that mount.
+pub(crate) fn check_apart(
+    file: &Path,
+    data_dir: &Path,
+    config_file: Option<&Path>,
+) -> Result<(), StartError> {
+    let real = |path: &Path| resolved(&std::path::absolute(path).ok()?);
+    let Some(dir) = real(&file.with_file_name(".")).filter(|it| it.exists()) else { return Ok(()) };
+    let is_inside = |path: &Path| real(path).is_some_and(|it| it.starts_with(&dir));
+    if !is_inside(data_dir) || config_file.is_some_and(is_inside) {
+        return Ok(());
+    }
+    match is_mount_point(&dir).map_err(|cause| StartError::MountFile(file.into(), cause))? {
+        true => Err(StartError::MountFileInMountPoint(file.into())),
+        false => Ok(()),
+    }
+}
+
+/// Whether something other than itself is mounted on `dir`, which has no symbolic links.
+fn is_mount_point(dir: &Path) -> io::Result<bool> {
+    let Some((parent, name)) = dir.parent().zip(dir.file_name()) else { return Ok(false) };
+    let [inner, entry] = place(parent)?;
+    Ok(place(dir)? != [inner.join(name), entry])
 }
 
 /// Fails if `/etc/fstab` lists a mount at or above `data_dir` that has yet to be made.
@@ -213,6 +240,21 @@ mod tests {
         {
             assert_eq!(awaited(unused, "", &disk), None);
         }
+    }
+
+    // Bug 114.
+    #[test]
+    fn the_file_may_not_be_directly_in_the_mount_point_unless_the_config_is_on_that_disk() {
+        let is_refused = |file: &str, data_dir: &str, config: Option<&str>| {
+            let checked = check_apart(file.as_ref(), data_dir.as_ref(), config.map(Path::new));
+            matches!(checked, Err(StartError::MountFileInMountPoint(_)))
+        };
+        // Every system has something mounted on `/dev`.
+        assert!(is_refused("/dev/mount", "/dev/kestrel/data", None));
+        assert!(is_refused("/dev/mount", "/dev", Some("/etc/node.toml")));
+        assert!(!is_refused("/dev/mount", "/dev/data", Some("/dev/node.toml")));
+        assert!(!is_refused("/dev/mount", "/srv/data", None));
+        assert!(!is_refused("/mount", "/dev/data", None));
     }
 
     #[test]

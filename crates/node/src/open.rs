@@ -29,7 +29,10 @@ pub(crate) fn open(
 ) -> Result<Opened, StartError> {
     let disk = config.disk.clone().unwrap_or_else(|| Arc::new(OsDisk));
     let (data_dir, mount) = (&config.data_dir, config.mount_file.as_ref());
-    mount.map_or(Ok(()), |file| mount_file::check(file, data_dir))?;
+    if let Some(file) = mount {
+        mount_file::check_apart(file, data_dir, config.config_file.as_deref())?;
+        mount_file::check(file, data_dir)?;
+    }
     if config.disk.is_none() {
         mount_file::check_fstab(data_dir)?;
         if mount.is_none() && kestrel_store::is_vacant(data_dir) {
