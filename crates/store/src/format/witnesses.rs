@@ -1,8 +1,8 @@
 //! The latest witnesses: a signed shred of each version that is not held as a block.
 //!
 //! The file has one page for each, so a torn write costs only the witness that was being replaced. It
-//! grows up to [`KEPT_WITNESSES`] pages. After that, or if it cannot grow, a new witness takes the place of
-//! the earliest slot's, which moves to the [older ones](super::older_witnesses).
+//! keeps some *spare* pages free for a full disk, by growing, and beyond [`KEPT_WITNESSES`] by moving the earliest
+//! slot's to the [older ones](super::older_witnesses). If no page is free, a new witness takes that one's place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -15,8 +15,15 @@ use crate::error::{At, Result};
 use crate::format::folder::{Folder, WITNESSES};
 use crate::io::page::{PAGE, PageReader, Pages, Salt};
 
-/// The file grows by this many pages at a time.
-const GROWTH_PAGES: usize = 8;
+/// The file grows by this many pages more than it must.
+pub const GROWTH_PAGES: usize = 8;
+
+/// There is a spare page for this many bytes of the largest block, since a disk for small blocks may be small.
+const BLOCK_BYTES_PER_SPARE_PAGE: usize = 30_000;
+const MIN_SPARE_PAGES: usize = 8;
+const MAX_SPARE_PAGES: usize = 256;
+
+const MAX_PAGES: usize = KEPT_WITNESSES + MAX_SPARE_PAGES;
 
 /// The contents of the file.
 #[derive(Debug, Default)]
@@ -25,6 +32,8 @@ pub struct Witnesses {
     held: BTreeMap<(Slot, SetId), (Shred, usize)>,
     /// The pages that have no witness.
     free: BTreeSet<usize>,
+    /// The size of the largest block, if the store has been told.
+    block_bytes: usize,
     /// The witnesses that have no page, and are not among the older ones on disk yet. Between writes there
     /// are at most [`KEPT_WITNESSES`].
     pub leaving: BTreeMap<(Slot, SetId), Shred>,
@@ -35,7 +44,7 @@ impl Witnesses {
     pub fn load(folder: &Folder) -> Result<Self> {
         let (mut this, path) = (Self::default(), folder.path.join(WITNESSES));
         let Some(file) = folder.file(&path)? else { return Ok(this) };
-        let pages = (file.size().at(&path)? as usize / PAGE).min(KEPT_WITNESSES);
+        let pages = (file.size().at(&path)? as usize / PAGE).min(MAX_PAGES);
         this.free.extend(0..pages);
         let bytes = Pages::read(&*file, 0, pages * PAGE).or_else(|_| {
             folder.check_drive().map(|()| PageReader::new(&*file).read(0, pages * PAGE))
@@ -50,10 +59,30 @@ impl Witnesses {
         Ok(this)
     }
 
-    /// The pages that the file should grow by, because none is free.
+    /// Has enough pages kept spare for a disk that takes blocks of this size.
+    pub fn allow_for(&mut self, block_bytes: usize) {
+        self.block_bytes = self.block_bytes.max(block_bytes);
+    }
+
+    /// The pages that the file should grow by, because too few are free.
     pub fn growth(&self) -> Range<usize> {
-        let pages = self.held.len();
-        if self.free.is_empty() { pages..(pages + GROWTH_PAGES).min(KEPT_WITNESSES) } else { 0..0 }
+        let spare =
+            (self.block_bytes / BLOCK_BYTES_PER_SPARE_PAGE).clamp(MIN_SPARE_PAGES, MAX_SPARE_PAGES);
+        let wanted = (self.held.len() + GROWTH_PAGES).min(KEPT_WITNESSES) + spare;
+        if self.free.len() < spare { self.held.len() + self.free.len()..wanted } else { 0..0 }
+    }
+
+    /// The earliest witness, if it has to move for the spare pages to be free.
+    pub fn surplus(&self) -> Option<Shred> {
+        let earliest = self.held.values().next().filter(|_| self.held.len() > KEPT_WITNESSES);
+        earliest.map(|(shred, _)| shred.clone())
+    }
+
+    /// Frees the page of a witness that has moved, and returns its number.
+    pub fn release(&mut self, shred: &Shred) -> Option<usize> {
+        let (_, number) = self.held.remove(&key(shred))?;
+        self.free.insert(number);
+        Some(number)
     }
 
     pub fn grow(&mut self, pages: Range<usize>) {

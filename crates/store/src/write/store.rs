@@ -106,9 +106,10 @@ impl Store {
         };
         // Anything that cannot be created now is created when it is first needed.
         let _ = store.drops.reserve(&mut store.slots.files);
-        store.witnesses.reserve(&mut store.slots);
         if commit == 0 {
             let _ = store.create_initial_files();
+            // Any other folder may owe space to its reserve, whose size is not known yet.
+            let _ = store.witnesses.free_spare_pages(&mut store.slots);
         }
         Ok((store, recovered))
     }
@@ -129,8 +130,13 @@ impl Store {
     /// Has the store set aside the space that it takes to free a full disk, if blocks have at most
     /// this size or that of a later epoch. By default it sets nothing aside.
     pub fn keep_reserve(&mut self, largest_block_bytes: usize) {
-        self.slots.reserve.allow_for(largest_block_bytes);
+        self.allow_for(largest_block_bytes);
         self.slots.reserve.follow_forks(&self.index);
+    }
+
+    fn allow_for(&mut self, block_bytes: usize) {
+        self.slots.reserve.allow_for(block_bytes);
+        self.index.witnesses.lock().allow_for(block_bytes);
     }
 
     /// Gives the store its archive, and returns the archiver that keeps the local blocks within
@@ -465,7 +471,7 @@ impl Store {
 
     fn write_epoch(&mut self, spec: &EpochSpec) -> Result<()> {
         if self.slots.reserve.is_kept() {
-            self.slots.reserve.allow_for(spec.max_block_bytes.unwrap_or(0));
+            self.allow_for(spec.max_block_bytes.unwrap_or(0));
         }
         let json = serde_json::to_vec(spec).expect("an epoch is plain data");
         self.write_document(&self.index.folder.numbered(EPOCHS, spec.first_slot), &json)?;

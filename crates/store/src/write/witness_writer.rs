@@ -2,8 +2,9 @@
 //!
 //! A witness goes only into a page that the file already has, so a full disk can still be pruned. The file
 //! never shrinks, so it does not grow into space that the reserve has lent. A page is used again only once
-//! its witness is among the older ones. If the disk is too full for that, the new witness waits in memory. A
-//! dropped block's cannot wait, so room is taken from the reserve, and dropping the block more than repays it.
+//! its witness is among the older ones. If the disk is too full for that, new witnesses take the spare pages,
+//! and after those they wait in memory. A dropped block's cannot wait, so room is then taken from the reserve,
+//! and dropping the block more than repays it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use kestrel_shred::{BlockRef, CodedSet, Shred};
 use crate::error::{At, Result};
 use crate::format::folder::WITNESSES;
 use crate::format::older_witnesses;
-use crate::format::witnesses::{encode, key};
+use crate::format::witnesses::{GROWTH_PAGES, encode, key};
 use crate::io::page::{PAGE, Pages};
 use crate::read::index::{Found, Index};
 use crate::write::reserve::is_full;
@@ -22,8 +23,8 @@ use crate::write::slot_writer::SlotWriter;
 
 pub struct WitnessWriter {
     index: Arc<Index>,
-    /// What is still to be written, by the number of its page.
-    unsaved: BTreeMap<usize, Shred>,
+    /// What is still to be written, by the number of its page; `None` if the page is to be cleared.
+    unsaved: BTreeMap<usize, Option<Shred>>,
 }
 
 impl WitnessWriter {
@@ -42,7 +43,7 @@ impl WitnessWriter {
 
     /// Gives a witness a page, or else leaves it to [`save`](Self::save), which also reports any failure.
     fn add(&mut self, slots: &mut SlotWriter, shred: Shred, is_of_block: bool) {
-        self.reserve(slots);
+        let _ = self.free_spare_pages(slots);
         let displaced = self.index.witnesses.lock().displaced_by(&shred);
         let moved = displaced.as_ref().map_or(Ok(()), |it| {
             let write = |slots: &mut SlotWriter| self.write_older(slots, std::slice::from_ref(it));
@@ -57,7 +58,7 @@ impl WitnessWriter {
             witnesses.leaving.insert(key(&shred), shred);
             return;
         }
-        self.unsaved.extend(witnesses.add(shred));
+        self.unsaved.extend(witnesses.add(shred).map(|(number, kept)| (number, Some(kept))));
         if let Some(displaced) = displaced.filter(|_| moved.is_ok()) {
             witnesses.leaving.remove(&key(&displaced));
         }
@@ -70,14 +71,30 @@ impl WitnessWriter {
         slots.files.sync_names()
     }
 
-    /// Makes the file grow if it has no free page. If that fails, the earliest witness will make room.
-    pub fn reserve(&mut self, SlotWriter { files, reserve, .. }: &mut SlotWriter) {
+    /// Makes the file grow and moves its earliest witnesses, until its spare pages are free.
+    pub fn free_spare_pages(&mut self, slots: &mut SlotWriter) -> Result<()> {
+        self.grow(slots);
+        loop {
+            let Some(earliest) = self.index.witnesses.lock().surplus() else { return Ok(()) };
+            slots.reserve.refill(&mut slots.files)?;
+            self.write_older(slots, std::slice::from_ref(&earliest))?;
+            let page = self.index.witnesses.lock().release(&earliest);
+            self.unsaved.extend(page.map(|number| (number, None)));
+        }
+    }
+
+    /// Makes the file grow as it should, or else by a few pages. If that fails too, the earliest witness
+    /// will make room.
+    fn grow(&mut self, SlotWriter { files, reserve, .. }: &mut SlotWriter) {
         let growth = self.index.witnesses.lock().growth();
-        if !growth.is_empty() && reserve.refill(files).is_ok() {
-            let (mut zeros, path) = (Pages::default(), self.index.folder.path.join(WITNESSES));
-            zeros.push(&vec![0; growth.len() * PAGE]);
-            if files.overwrite(&path, &zeros, (growth.start * PAGE) as u64).is_ok() {
-                self.index.witnesses.lock().grow(growth);
+        if growth.is_empty() || reserve.refill(files).is_err() {
+            return;
+        }
+        let path = self.index.folder.path.join(WITNESSES);
+        let few = Some(GROWTH_PAGES).filter(|&few| few < growth.len());
+        for pages in [growth.len()].into_iter().chain(few) {
+            if files.overwrite(&path, &zeros(pages), (growth.start * PAGE) as u64).is_ok() {
+                return self.index.witnesses.lock().grow(growth.start..growth.start + pages);
             }
         }
     }
@@ -116,7 +133,8 @@ impl WitnessWriter {
 
     /// Writes what is not durable yet.
     pub fn save(&mut self, slots: &mut SlotWriter) -> Result<()> {
-        let (moved, files) = (self.move_leaving(slots), &mut slots.files);
+        let moved = self.move_leaving(slots).and_then(|()| self.free_spare_pages(slots));
+        let files = &mut slots.files;
         let mut witnesses = self.index.witnesses.lock();
         while witnesses.leaving.len() > KEPT_WITNESSES {
             witnesses.leaving.pop_first();
@@ -131,9 +149,16 @@ impl WitnessWriter {
         let (salt, path) = (self.index.folder.salt, self.index.folder.path.join(WITNESSES));
         let file = files.open(&path)?;
         for (&number, shred) in &self.unsaved {
-            file.write_at(&encode(salt, number, shred), (number * PAGE) as u64).at(&path)?;
+            let page = shred.as_ref().map_or_else(|| zeros(1), |it| encode(salt, number, it));
+            file.write_at(&page, (number * PAGE) as u64).at(&path)?;
         }
         file.sync().at(&path)?;
         files.sync_names().map(|()| self.unsaved.clear())
     }
+}
+
+fn zeros(pages: usize) -> Pages {
+    let mut zeros = Pages::default();
+    zeros.push(&vec![0; pages * PAGE]);
+    zeros
 }

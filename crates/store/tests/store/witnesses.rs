@@ -22,7 +22,11 @@ fn keep(slots: impl IntoIterator<Item = u64>) -> [Write; 1] {
     [Write::Witnesses(slots.into_iter().map(|slot| witness(slot, 0)).collect())]
 }
 
-/// A store whose file of the latest witnesses has no free page, and begins with slot `first`.
+/// How many witnesses a full disk can still take, for the smallest blocks and for blocks of 8 MB.
+const LEAST_SPARE: usize = 8;
+const SPARE: usize = 256;
+
+/// A store whose file of the latest witnesses has only its spare pages free, and begins with slot `first`.
 fn crowded(first: u64) -> (FrailDisk, Store) {
     let disk = FrailDisk::default();
     let mut store = open_on(&disk);
@@ -71,8 +75,7 @@ fn a_witness_that_a_full_disk_has_no_room_for_is_written_once_a_prune_has_made_s
     let (disk, mut store) = crowded(10);
     let loser = Block::new(5000, None, SET);
     apply(&mut store, &loser.writes());
-    let used = disk.machine().image.bytes_under(Path::new("/"));
-    disk.machine().capacity = Some(used);
+    fill_with_spare_pages(&disk, &mut store, LEAST_SPARE);
     apply(&mut store, &keep([6000]));
     assert_eq!(store.reader().witnesses(Slot(10)), [witness(10, 0)]);
     apply(&mut store, &[prune([&loser])]);
@@ -85,11 +88,17 @@ fn fill(disk: &FrailDisk) {
     disk.machine().capacity = Some(used);
 }
 
+/// Fills the disk, and then the spare pages with the witnesses of the slots from 2,000 on.
+fn fill_with_spare_pages(disk: &FrailDisk, store: &mut Store, spare: usize) {
+    fill(disk);
+    apply(store, &keep((2000..).take(spare)));
+}
+
 // Bug 86.
 #[test]
 fn a_full_disk_and_a_restart_lose_no_witness_that_was_on_the_disk() {
     let (disk, mut store) = crowded(10);
-    fill(&disk);
+    fill_with_spare_pages(&disk, &mut store, LEAST_SPARE);
     apply(&mut store, &keep([6000]));
     assert_eq!(after_power_cut(&disk, 0).reader().witnesses(Slot(10)), [witness(10, 0)]);
 }
@@ -101,7 +110,7 @@ fn a_prune_on_a_full_disk_loses_no_witness_although_the_reserve_takes_all_that_i
     store.keep_reserve(4 << 20);
     let [loser, large] = [(5000, 100), (5001, 1 << 20)].map(|it| Block::new(it.0, None, it.1));
     apply(&mut store, &[loser.writes(), large.writes(), keep([6000]).into()].concat());
-    fill(&disk);
+    fill_with_spare_pages(&disk, &mut store, SPARE);
     // The next finalized block borrows from the reserve.
     let next = Block::new(5002, None, SET);
     let favour = Write::UseReserve(next.sets.iter().map(|set| set.header().id()).collect());
@@ -112,10 +121,47 @@ fn a_prune_on_a_full_disk_loses_no_witness_although_the_reserve_takes_all_that_i
 
 // Bug 86.
 #[test]
-#[should_panic(expected = "there was no room for it")]
 fn the_witness_of_an_unfinished_version_survives_a_full_disk_and_a_restart() {
     let (disk, mut store) = crowded(10);
     fill(&disk);
+    apply(&mut store, &keep([6000]));
+    let found = after_power_cut(&disk, 0).reader().witnesses(Slot(6000));
+    assert_eq!(found, [witness(6000, 0)], "there was no room for it");
+}
+
+// Bug 86.
+#[test]
+fn the_spare_pages_serve_every_time_that_the_disk_fills_and_take_nothing_from_the_reserve() {
+    let new = FrailDisk::default();
+    for (mut disk, mut store) in [(new.clone(), open_on(&new)), crowded(10)] {
+        for first in [2000, 3000] {
+            store.keep_reserve(8_000_000);
+            // A block makes the reserve grow before the next, and any save frees the spare pages.
+            for slot in [first + 500, first + 501] {
+                apply(&mut store, &Block::new(slot, None, 100).writes());
+            }
+            apply(&mut store, &[Write::Lead(Slot(first))]);
+            let reserve =
+                |disk: &FrailDisk| disk.machine().image.files()[Path::new("/data/reserve")];
+            let whole = reserve(&disk);
+            fill(&disk);
+            apply(&mut store, &keep((first..).take(SPARE + 10)));
+            assert_eq!(reserve(&disk), whole);
+            let image = disk.machine().image.after_power_cut(first);
+            disk = FrailDisk::new(image);
+            store = open_on(&disk);
+            let is_kept = |slot| store.reader().witnesses(Slot(slot)) == [witness(slot, 0)];
+            assert!((first..).take(SPARE).all(is_kept), "from slot {first}");
+        }
+    }
+}
+
+// Bug 86.
+#[test]
+#[should_panic(expected = "there was no room for it")]
+fn a_witness_that_finds_the_spare_pages_used_up_survives_a_full_disk_and_a_restart() {
+    let (disk, mut store) = crowded(10);
+    fill_with_spare_pages(&disk, &mut store, LEAST_SPARE);
     apply(&mut store, &keep([6000]));
     let found = after_power_cut(&disk, 0).reader().witnesses(Slot(6000));
     assert_eq!(found, [witness(6000, 0)], "there was no room for it");
