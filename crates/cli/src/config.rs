@@ -151,6 +151,12 @@ impl NodeFile {
         Ok(file)
     }
 
+    /// The file of the key that signs blocks, unless a remote signer has it.
+    pub fn own_signing_key_file(&self) -> Option<&Path> {
+        let file = self.signing_key_file.as_ref().unwrap_or(&self.key_file);
+        self.remote_signer.is_none().then_some(file)
+    }
+
     /// Reads the keys and the validator file.
     pub fn node(&self) -> Result<Config> {
         let cluster = read_validator_file(&self.validator_file).context("validator_file")?;

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use kestrel_node::Node;
 
 use crate::Outcome;
+use crate::client::sign::note_use_in_node;
 use crate::config::NodeFile;
 
 /// Run one validator or follower, until SIGTERM or Ctrl-C.
@@ -20,6 +21,9 @@ pub fn run(args: Args) -> Outcome {
     crate::allocator::tune_for_a_node();
     let file = NodeFile::read(&args.config)?;
     let (config, api) = (file.node()?, file.api()?);
+    if let Some(key_file) = file.own_signing_key_file() {
+        note_use_in_node(key_file, config.validator_key(), config.cluster.id())?;
+    }
     file.log.around(|| {
         let (node, version) = (Node::start(config)?, env!("CARGO_PKG_VERSION"));
         tracing::info!(version, key = %node.key(), udp = %node.address(), "started");

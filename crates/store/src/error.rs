@@ -7,7 +7,7 @@ use std::sync::Arc;
 use kestrel_shred::{BlockRef, ClusterId, Slot};
 
 use crate::archive_id::WrongArchive;
-use crate::version::FORMAT;
+use crate::version::{FORMAT, FORMER_FORMAT};
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -45,7 +45,9 @@ pub enum Error {
         expected: ClusterId,
     },
     /// The folder was made by another version of this program.
-    #[error("the data folder is in format {0}, and only format {FORMAT} is known")]
+    #[error(
+        "the data folder is in format {0}, and only formats {FORMER_FORMAT} and {FORMAT} are known"
+    )]
     UnknownFormat(u32),
     /// A file that cannot be fetched from peers has no copy left that passes its checksum.
     #[error("{} is damaged beyond repair", .0.display())]

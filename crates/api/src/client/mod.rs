@@ -22,6 +22,7 @@
 mod answers;
 mod streams;
 
+use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -88,6 +89,16 @@ impl Target {
         }
     }
 
+    /// Whether calls would show the token to the network. No node takes such calls.
+    async fn exposes_token(&self) -> bool {
+        let is_plain_tcp = self.authority.is_none() && !self.address.starts_with("unix:");
+        let is_local = |ip: IpAddr| ip.is_loopback() || ip.is_unspecified();
+        self.token.is_some()
+            && is_plain_tcp
+            && (tokio::net::lookup_host(&self.address).await)
+                .is_ok_and(|mut found| found.any(|it| !is_local(it.ip().to_canonical())))
+    }
+
     async fn connect(&self) -> Result<Channel, tonic::transport::Error> {
         let Self { address, authority, .. } = self;
         let endpoint = match authority {
@@ -111,11 +122,16 @@ pub struct Client {
 }
 
 impl Client {
-    /// Connects, on the current tokio runtime. A malformed address gives `INVALID_ARGUMENT`.
+    /// Connects, on the current tokio runtime. A malformed address gives `INVALID_ARGUMENT`, and so does
+    /// a token for an address beyond loopback without TLS.
     pub async fn connect(target: &Target) -> Result<Self, Status> {
         if !target.is_well_formed() {
             let why =
                 format!("{:?} is neither HOST:PORT, with no scheme, nor unix:PATH", target.address);
+            return Err(Status::invalid_argument(why));
+        }
+        if target.exposes_token().await {
+            let why = format!("{} is beyond loopback, where the token needs TLS", target.address);
             return Err(Status::invalid_argument(why));
         }
         let channel = target.connect().await.map_err(|error| {

@@ -8,8 +8,13 @@ use tonic::{Code, Status};
 
 use crate::client::NO_BLOCK_KEY;
 
+/// The longest message. It travels in a header, where it can take three times this, and clients refuse
+/// headers of over 8 kB. An archive's error can hold a whole web page.
+const MAX_MESSAGE_BYTES: usize = 1000;
+
 pub(super) fn refusal(error: Error) -> Status {
-    Status::new(code(&error), error.to_string())
+    let message = error.to_string();
+    Status::new(code(&error), &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)])
 }
 
 /// Marks the refusal of a call that has made no block which any node can complete.
@@ -67,5 +72,18 @@ fn publish_code(error: &PublishError) -> Code {
         | PublishError::NotStored(_) => Code::Unavailable,
         PublishError::NotOpen(_) => Code::Aborted,
         _ => Code::Internal,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_archives_error_page_does_not_make_a_refusal_too_large_for_a_client() {
+        let refusal = refusal(Error::ArchiveDown("<p>€</p>".repeat(5000)));
+        assert_eq!(refusal.code(), Code::Unavailable);
+        let answer = refusal.into_http::<()>();
+        assert!(answer.headers().values().map(|it| it.len()).sum::<usize>() < 4096);
     }
 }

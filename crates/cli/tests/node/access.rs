@@ -79,3 +79,11 @@ async fn beyond_loopback_a_node_needs_tls_and_a_token_and_then_every_call_needs_
     net.run(&format!("{status} --ca-file node-0/tls.crt")).says(1, "Unauthenticated");
     net.run(&format!("{status} --token-file node-0/api.token")).says(1, "error");
 }
+
+#[test]
+fn a_token_is_not_sent_beyond_loopback_without_tls() {
+    let net = Devnet::init(1, 0);
+    // TCP cannot connect to a broadcast address, so no packet leaves even if this fails.
+    let status = "status --api 255.255.255.255:7500 --token-file node-0/api.token";
+    net.run(status).says(2, "the token needs TLS");
+}

@@ -275,3 +275,29 @@ async fn a_node_may_hold_both_its_keys_and_then_takes_no_signer() {
     assert_eq!(clients[0].await_block(block.id).await.unwrap().signer, key);
     assert_eq!(clients[0].sign_for(key).await.unwrap_err().code(), Code::FailedPrecondition);
 }
+
+#[tokio::test]
+async fn a_signer_does_not_take_a_key_that_has_signed_inside_a_node_for_a_new_one() {
+    let mut pair = Pair::launch().await;
+    let remote = format!("remote_signer = \"{}\"", pair.key(0));
+    let local = "signing_key_file = \"signing.key\"";
+    let restart_with = async |pair: &mut Pair, old: &str, new: &str| {
+        pair.net.signal(0, Signal::TERM);
+        pair.net.edit("node-0/node.toml", old, new);
+        pair.net.start(0);
+        pair.clients[0] = pair.net.ready(0).await;
+    };
+    restart_with(&mut pair, &remote, local).await;
+    pair.publish(3, 0).await.unwrap();
+    restart_with(&mut pair, local, &remote).await;
+
+    let mut command = pair.net.command(&pair.sign_command(0));
+    let mut signer = Signer(command.stderr(Stdio::piped()).spawn().unwrap());
+    let said = BufReader::new(signer.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(said.contains("has been used in a node"), "{said}");
+    assert_eq!(signer.0.wait().unwrap().code(), Some(2));
+    let copy = format!("node-0/signing.key.slots/{}/{}", pair.key(0), pair.file.cluster);
+    pair.net.write(&copy, "3\n");
+    let _signer = pair.start_signer(0).await;
+    pair.publish(4, 0).await.unwrap();
+}

@@ -14,8 +14,8 @@ use crate::error::{At, Error, Result, if_found};
 use crate::format::buckets::Bucket;
 use crate::io::disk::{Access, Disk, DiskFile};
 use crate::io::files::Files;
-use crate::io::page::{self, Pages, Salt};
-use crate::version::FORMAT;
+use crate::io::page::{self, PAGE, Pages, Salt};
+use crate::version::{FORMAT, FORMER_FORMAT};
 
 pub const IDENTITY: &str = "identity";
 pub const CHAIN: &str = "chain";
@@ -54,6 +54,10 @@ impl Identity {
         disk.fill_random(&mut salt)?;
         disk.fill_random(&mut manifest_key.0)?;
         Ok(Self { format: FORMAT, cluster, salt: u64::from_le_bytes(salt), manifest_key })
+    }
+
+    fn json(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("an identity is plain data")
     }
 }
 
@@ -95,7 +99,7 @@ impl Folder {
         let json = unsalted.document(&file)?.ok_or_else(|| Error::NoIdentity(path.into()))?;
         let damaged = |_| Error::DamagedFile(file.clone());
         let Version { format } = serde_json::from_slice(&json).map_err(damaged)?;
-        if format != FORMAT {
+        if format != FORMAT && format != FORMER_FORMAT {
             return Err(Error::UnknownFormat(format));
         }
         let Identity { cluster, salt, manifest_key, .. } =
@@ -111,8 +115,7 @@ impl Folder {
         let is_new = || disk.list(&path.join(BLOCKS)).is_err();
         let folder = match Self::open(disk.clone(), path) {
             Err(Error::NoIdentity(_)) if is_new() => {
-                let identity = Identity::random(&*disk, cluster).at(path)?;
-                let json = serde_json::to_vec(&identity).expect("an identity is plain data");
+                let json = Identity::random(&*disk, cluster).at(path)?.json();
                 files.replace(&path.join(IDENTITY), &Pages::twice(Salt::default(), &json))?;
                 Self::open(disk, path)?
             }
@@ -121,7 +124,28 @@ impl Folder {
         if folder.cluster != cluster {
             return Err(Error::OtherCluster { found: folder.cluster, expected: cluster });
         }
+        folder.renumber(files)?;
         Ok(folder)
+    }
+
+    /// Gives a folder of the former format the present number, so that a program which would misread
+    /// what this one writes refuses it. That is done in place, since the disk may be full.
+    fn renumber(&self, files: &mut Files) -> Result<()> {
+        let (path, unsalted) = (self.path.join(IDENTITY), Salt::default());
+        let damaged = || Error::DamagedFile(path.clone());
+        let file = self.file(&path)?.ok_or_else(damaged)?;
+        let read = page::last_record(&*file, unsalted, 0..file.size().at(&path)?).at(&path)?;
+        let read = read.ok_or_else(damaged)?;
+        let identity: Identity = serde_json::from_slice(&read.payload).map_err(|_| damaged())?;
+        if identity.format != FORMAT {
+            let mut copy = Pages::default();
+            copy.push_record(unsalted, &Identity { format: FORMAT, ..identity }.json());
+            // The copy that was read may be the only sound one, so it is written last.
+            let other = if read.extent.start == 0 { PAGE as u64 } else { 0 };
+            files.overwrite(&path, &copy, other)?;
+            files.overwrite(&path, &copy, read.extent.start)?;
+        }
+        Ok(())
     }
 
     /// Fails unless a store that was opened now would find this very folder.

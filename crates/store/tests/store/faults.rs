@@ -345,3 +345,32 @@ fn a_folder_whose_maker_was_killed_before_syncing_its_name_survives_a_later_powe
     let image = disk.machine().image.after_power_cut(0);
     assert_eq!(open(image).2.root, Some(blocks[0].info.block));
 }
+
+/// A program that knows only format 4 would misread what this one writes.
+#[test]
+fn a_folder_of_format_4_is_renumbered_although_its_disk_is_full_and_the_power_fails() {
+    let path = Path::new("/data/identity");
+    let (disk, mut store, _) = open(Image::default());
+    let blocks = crate::blocks::chain(0..2, None, 10);
+    crate::blocks::store_rooted(&mut store, &blocks);
+    drop(store);
+    let json = |page: &[u8]| page.split(|&byte| byte == 0).next().unwrap().to_vec();
+    let new = String::from_utf8(json(disk.machine().image.read(path))).unwrap();
+    let old =
+        crate::damage::identity_page(new.replace(r#""format":5"#, r#""format":4"#).as_bytes());
+    assert_ne!(json(&old), new.as_bytes());
+    let lost = vec![0; old.len()];
+    for copies in [[&old, &old], [&old, &lost], [&lost, &old]] {
+        let mut image = disk.machine().image.clone();
+        image.edit(path, |bytes| *bytes = copies.map(Vec::as_slice).concat());
+        let disk = FrailDisk::new(image);
+        let used = disk.machine().image.bytes_under(Path::new("/"));
+        disk.machine().capacity = Some(used);
+        let instants = record(&disk, || drop(try_open(&disk).unwrap()));
+        let last = instants.last().unwrap().after_power_cut(0);
+        assert!(last.read(path).chunks(old.len()).all(|page| json(page) == new.as_bytes()));
+        for (image, seed) in instants.iter().flat_map(|it| (0..8).map(move |seed| (it, seed))) {
+            assert_eq!(open(image.after_power_cut(seed)).2.root, Some(blocks[1].info.block));
+        }
+    }
+}

@@ -4,7 +4,7 @@
 //! `KEY_FILE.slots/PUBLIC_KEY`, which all its signers share. Only `kestrel keygen` and `kestrel init` make
 //! that directory for a key without a record. So a key that has neither was not merely never used: it has
 //! been parted from them, and is refused. So is a key that lies beside another key's records, and a record
-//! that is not one whole line.
+//! that is not one whole line, and a key that has signed inside a node since.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -21,11 +21,32 @@ const LINE_BYTES: usize = 21;
 const REMEDY: &str = "write one line there, with the highest slot that the key may have signed, \
                       or `none` if it has never signed";
 
+/// What the shared record holds once the key has signed inside a node.
+const IN_A_NODE: &str = "in a node\n";
+
 /// Notes that `key`, which has just been written to `key_file`, has signed nothing.
 pub fn note_new_key(key_file: &Path, key: PublicKey) -> Result<()> {
     let dir = slots_dir(key_file).join(key.to_string());
     let made = fs::create_dir_all(&dir).and_then(|()| sync_name(&dir));
     made.with_context(|| dir.display().to_string())
+}
+
+/// Notes that `key` is about to sign inside a node, so that no signer goes by what its records say.
+pub fn note_use_in_node(key_file: &Path, key: PublicKey, cluster: ClusterId) -> Result<()> {
+    let slots = slots_dir(key_file);
+    let dir = slots.join(key.to_string());
+    let path = dir.join(cluster.to_string());
+    if !dir.is_dir() || fs::read(&path).is_ok_and(|line| line == IN_A_NODE.as_bytes()) {
+        return Ok(());
+    }
+    let written = File::create(&path).and_then(|mut file| {
+        file.write_all(IN_A_NODE.as_bytes())?;
+        file.sync_all()
+    });
+    written.and_then(|()| sync_name(&path)).with_context(|| {
+        let slots = slots.display();
+        format!("{slots} tells `kestrel sign` what this key has signed, and cannot be kept true: remove it")
+    })
 }
 
 fn slots_dir(key_file: &Path) -> PathBuf {
@@ -155,6 +176,9 @@ impl Record {
         match word.parse() {
             Ok(slot) => Ok(Some(Slot(slot))),
             _ if word == "none" => Ok(None),
+            _ if word == IN_A_NODE.trim_end() => {
+                bail!("{} says that the key has been used in a node: {REMEDY}", name(&self.path))
+            }
             _ => bail!("the record {} is empty, cut short or garbled: {REMEDY}", name(&self.path)),
         }
     }
