@@ -110,14 +110,16 @@ fn resolved(path: &Path) -> Option<PathBuf> {
     Some(found.canonicalize().ok()?.iter().chain(path.iter().skip(found.iter().count())).collect())
 }
 
-/// What `file` should hold and does not: a line with the folder's path, and two with its place.
+/// What `file` should hold and does not: a line with the folder's path, two with its place, and one with
+/// its path without symbolic links.
 fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartError> {
     let lost =
         |cause: io::Error| kestrel_store::Error::Io { path: data_dir.into(), cause: cause.into() };
     let path = normalized(data_dir).map_err(lost)?;
     let line = |path: &Path| [path.as_os_str().as_bytes(), b"\n"].concat();
-    let [inner, entry] = place(&path).map_err(lost)?;
-    let lines = [line(&path), line(&inner), line(&entry)].concat();
+    let place = place(&path).map_err(lost)?.map(|it| line(&it)).concat();
+    let (given, real) = (line(&path), line(&resolved(&path).unwrap_or(path.clone())));
+    let lines = [&given[..], &place, &real].concat();
     let recorded = match fs::read(file) {
         // A directory that is absent may be on the data disk, and be made along with the folder.
         Err(error) if error.kind() == ErrorKind::NotFound && file.with_file_name(".").exists() => {
@@ -126,10 +128,13 @@ fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartErro
         recorded => recorded.map_err(|cause| StartError::MountFile(file.into(), cause))?,
     };
     let is_whole = recorded.starts_with(b"/") && recorded.ends_with(b"\n");
+    let old = Vec::from_iter(recorded.split_inclusive(|&byte| byte == b'\n'));
+    let is_same_folder = recorded.starts_with(&given) || old.last() == Some(&&real[..]);
+    let is_same_place = old.get(1..3).is_some_and(|it| it.concat() == place);
     if recorded == lines {
         Ok(None)
-    } else if is_whole && !recorded.starts_with(&line(&path)) {
-        // The operator has named another folder.
+    } else if is_whole && (is_same_place || !is_same_folder) {
+        // The operator has named another folder, or this one by another path.
         Ok(Some(lines))
     } else {
         Err(StartError::OtherMount { data_dir: path, mount_file: file.into() })
@@ -212,6 +217,27 @@ mod tests {
             assert!(matches!(record(&file, &path), Err(StartError::OtherMount { .. })));
         }
         record(&file, &other.join("data")).unwrap();
+    }
+
+    #[test]
+    fn a_folder_that_is_reached_by_another_path_must_still_be_in_its_place() {
+        let dir = tempfile::tempdir().unwrap();
+        let [file, node, link] = ["mount", "node", "link"].map(|name| dir.path().join(name));
+        fs::create_dir(&node).unwrap();
+        std::os::unix::fs::symlink(&node, &link).unwrap();
+        for (first, second) in [(&node, &link), (&link, &node)] {
+            let (first, second) = (first.join("data"), second.join("data"));
+            record(&file, &first).unwrap();
+            check(&file, &second).unwrap();
+
+            // The folder was at the top of a disk, which is not mounted now.
+            let recorded = fs::read_to_string(&file).unwrap();
+            let mut lines = Vec::from_iter(recorded.split('\n'));
+            lines[1] = "/";
+            fs::write(&file, lines.join("\n")).unwrap();
+            assert!(matches!(check(&file, &second), Err(StartError::OtherMount { .. })));
+            fs::remove_file(&file).unwrap();
+        }
     }
 
     #[test]
