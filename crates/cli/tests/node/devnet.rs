@@ -103,6 +103,12 @@ pub fn random_bytes(len: usize) -> Vec<u8> {
     std::iter::repeat_with(|| fastrand::u8(..)).take(len).collect()
 }
 
+pub fn resident_bytes(process: &Child) -> usize {
+    let status = fs::read_to_string(format!("/proc/{}/status", process.id())).unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmRSS:")).unwrap();
+    1024 * line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap()
+}
+
 /// What a command printed, on both its outputs, and how it exited.
 #[derive(Debug)]
 pub struct Ran {
@@ -227,6 +233,10 @@ impl Devnet {
 
     pub fn open_descriptors(&self, node: u16) -> usize {
         fs::read_dir(format!("/proc/{}/fd", self.running[&node].id())).unwrap().count()
+    }
+
+    pub fn resident_bytes(&self, node: u16) -> usize {
+        resident_bytes(&self.running[&node])
     }
 
     pub fn signal(&mut self, node: u16, signal: Signal) -> ExitStatus {
