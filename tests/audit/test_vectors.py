@@ -70,7 +70,7 @@ def test_a_greeting_matches():
         "pair_key": link.pair_key.hex(),
         "hello": hello.hex(),
         "cookie": cookie.hex(),
-        "join": link.join(cookie).hex(),
+        "join": link.join(cookie, [("203.0.113.7", 0), ("2001:db8::1", 9000)]).hex(),
         "nothing_from_the_follower": link.seal(wire.MESSAGE, nothing).hex(),
     }
 

@@ -1,7 +1,7 @@
 //! A node's config file. Its paths are relative to the file, and an unknown key is an error.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +42,7 @@ pub struct NodeFile {
     bind: Option<SocketAddr>,
     #[serde(default)]
     upstreams: Vec<Upstream>,
+    public_ip: Option<IpAddr>,
     #[serde(default)]
     link_mbit: u32,
     socket_buffer_bytes: Option<usize>,
@@ -169,7 +170,7 @@ impl NodeFile {
             (Some(_), Some(_)) => bail!("give signing_key_file or remote_signer, and not both"),
         };
         (config.mount_file, config.config_file) = (self.mount_file.clone(), self.path.clone());
-        config.bind = self.bind;
+        (config.bind, config.public_ip) = (self.bind, self.public_ip);
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
         config.link_mbit = self.link_mbit;
         config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);

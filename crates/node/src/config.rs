@@ -1,7 +1,7 @@
 //! The settings that each node chooses for itself. Those that all nodes must share are in the
 //! validator file.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -97,6 +97,12 @@ pub struct Config {
     /// Name several for a follower, or for a validator that has yet to join. See
     /// `journal/followers.md`.
     pub upstreams: Vec<Upstream>,
+    /// The IP address at which the upstreams see this node.
+    ///
+    /// With it, a stranger that copies the node's greetings cannot take its feed; there is no figure
+    /// for that gain. It is off because only the operator knows it. Set it on a follower that is
+    /// behind NAT or has a private address. See `journal/bugs/102-a-faster-stranger-borrows-a-followers-join.md`.
+    pub public_ip: Option<IpAddr>,
     /// The followers that this node feeds. By default there are none; [`FeedPolicy`] says why.
     pub feed: FeedPolicy,
     /// The capacity of this node's link in Mbit/s, for when no running epoch declares it; 0 for no limit.
@@ -167,6 +173,7 @@ impl Config {
             config_file: None,
             bind: None,
             upstreams: Vec::new(),
+            public_ip: None,
             feed: FeedPolicy::default(),
             link_mbit: 0,
             socket_buffer_bytes: 32 << 20,

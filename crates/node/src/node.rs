@@ -83,7 +83,8 @@ impl Node {
         let bind = config.bind.or_else(|| default_bind(protocol.cluster(), &key, clock.now()));
         let any_port = || (!config.upstreams.is_empty()).then(|| (every_interface(), 0).into());
         let bind = bind.or_else(any_port).ok_or(StartError::Unlisted(key))?;
-        let resolver = Resolver::new(config.upstreams, &mut protocol, clock.now());
+        let resolver =
+            Resolver::new(config.upstreams, config.public_ip, &mut protocol, clock.now());
         let options = SocketOptions {
             buffer_bytes: config.socket_buffer_bytes,
             offloads: config.offloads,

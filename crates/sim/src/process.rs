@@ -81,6 +81,7 @@ impl Process {
         let mut protocol = Protocol::new(cluster, identity, from, meter.clone(), clock)
             .map_err(|error| error.to_string())?;
         configure_feeds(&mut protocol, clock, &script.world.nodes[node]);
+        protocol.locate_self(vec![offline_address(node)]);
         let thread = now * MICRO + rates::START + meter.take();
         let inbox = VecDeque::new();
         Ok(Self {

@@ -1,6 +1,7 @@
 """Sections 5 and 6: datagrams, their tags, and messages."""
 
 import struct
+from ipaddress import IPv6Address
 from collections import namedtuple
 
 from nacl import bindings
@@ -103,12 +104,17 @@ class GuestLink(Link):
         signature = self._signer.sign(HELLO_LABEL + self._cluster + words).signature
         return greeting(HELLO, self.own, words, signature=signature)
 
-    def join(self, answer):
-        """The `Join` that returns the datagram of a `Cookie`."""
+    def join(self, answer, own=()):
+        """The `Join` that returns the datagram of a `Cookie`, bound to the (IP, port)s in `own`."""
         words, cookie = answer[35:59], answer[59:67]
-        text = self._own_sender + words[8:] + cookie + bytes([VERSION, GREETING])
-        tag = bindings.crypto_shorthash_siphash24(text, self._key)
-        return greeting(JOIN, self.own, words, cookie, tag)
+
+        def tag(address=b""):
+            text = self._own_sender + words[8:] + cookie + address + bytes([VERSION, GREETING])
+            return bindings.crypto_shorthash_siphash24(text, self._key)
+
+        ips = [(IPv6Address(ip if ":" in ip else f"::ffff:{ip}"), port) for ip, port in own]
+        bound = b"".join(tag(ip.packed + struct.pack("<H", port)) for ip, port in ips)
+        return greeting(JOIN, self.own, words, cookie, tag(), bound.ljust(64, b"\0"))
 
 
 def greeting(step, key, words, cookie=bytes(8), tag=bytes(8), signature=bytes(64)):

@@ -96,7 +96,7 @@ impl Driver {
         self.watch_link();
         self.follow_addresses();
         let Core { protocol, host, .. } = &mut self.core;
-        host.resolver.poll(protocol, now);
+        host.resolver.poll(protocol, now, &host.listener.socket);
         if host.listener.follow(protocol, now) {
             host.outbox.move_to(host.listener.socket.clone());
             host.flood_filter.move_to(host.listener.socket.clone());

@@ -1,9 +1,11 @@
 //! The names of a follower's upstreams, and resolving them.
 //!
 //! A lookup may block for seconds, so each has a thread of its own, which nobody waits for. A name is
-//! looked up again for as long as its upstream is silent, since the upstream may have moved.
+//! looked up again for as long as its upstream is silent, since the upstream may have moved. Each lookup also
+//! finds the address from which this node would reach the upstream, since this node may have moved too (F1).
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::str::FromStr;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -11,6 +13,8 @@ use std::{fmt, io};
 
 use kestrel_protocol::{Protocol, Time};
 use kestrel_shred::PublicKey;
+
+use crate::net::socket::Socket;
 
 /// The least time between two lookups of one name.
 const LOOKUP_PERIOD: Duration = Duration::from_secs(3);
@@ -73,31 +77,55 @@ struct Name {
     /// The upstream's number at the protocol.
     number: usize,
     address: String,
-    lookup: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
+    lookup: Option<JoinHandle<io::Result<Found>>>,
+    /// This node's addresses, as of the latest lookup that succeeded.
+    own: Vec<SocketAddr>,
     due_at: Time,
     /// Whether the latest lookup failed. Only the first failure of a run is logged.
     has_failed: bool,
 }
 
-pub(crate) struct Resolver(Vec<Name>);
+struct Found {
+    upstream: Vec<SocketAddr>,
+    own: Vec<SocketAddr>,
+}
+
+pub(crate) struct Resolver {
+    names: Vec<Name>,
+    public_ip: Option<IpAddr>,
+}
 
 impl Resolver {
     /// Gives the protocol its upstreams.
-    pub(crate) fn new(upstreams: Vec<Upstream>, protocol: &mut Protocol, now: Time) -> Self {
+    pub(crate) fn new(
+        upstreams: Vec<Upstream>,
+        public_ip: Option<IpAddr>,
+        protocol: &mut Protocol,
+        now: Time,
+    ) -> Self {
         let name = |Upstream { key, address }| {
             let number = protocol.add_upstream(now, key);
-            Name { number, address, lookup: None, due_at: now, has_failed: false }
+            Name { number, address, lookup: None, own: Vec::new(), due_at: now, has_failed: false }
         };
-        Self(upstreams.into_iter().map(name).collect())
+        let this = Self { names: upstreams.into_iter().map(name).collect(), public_ip };
+        protocol.locate_self(this.own_addresses());
+        this
+    }
+
+    fn own_addresses(&self) -> Vec<SocketAddr> {
+        let found = BTreeSet::from_iter(self.names.iter().flat_map(|name| name.own.clone()));
+        // A NAT chooses the port.
+        self.public_ip.map(|ip| SocketAddr::new(ip, 0)).into_iter().chain(found).collect()
     }
 
     /// Passes on the lookups that have finished, and starts those that are due. Call this in every turn.
-    pub(crate) fn poll(&mut self, protocol: &mut Protocol, now: Time) {
-        for name in &mut self.0 {
+    pub(crate) fn poll(&mut self, protocol: &mut Protocol, now: Time, socket: &Socket) {
+        let mut has_found = false;
+        for name in &mut self.names {
             match name.lookup.take_if(|lookup| lookup.is_finished()).and_then(|it| it.join().ok()) {
-                Some(Ok(addresses)) => {
-                    name.has_failed = false;
-                    protocol.locate_upstream(now, name.number, addresses);
+                Some(Ok(Found { upstream, own })) => {
+                    (name.has_failed, name.own, has_found) = (false, own, true);
+                    protocol.locate_upstream(now, name.number, upstream);
                 }
                 // The addresses that the name had before are still tried.
                 Some(Err(error)) if !std::mem::replace(&mut name.has_failed, true) => {
@@ -109,19 +137,62 @@ impl Resolver {
                 && name.lookup.is_none()
                 && protocol.misses_upstream(now, name.number)
             {
-                let address = name.address.clone();
-                let look_up = move || Ok(address.to_socket_addrs()?.collect());
+                let (address, bound) = (name.address.clone(), socket.address());
+                let look_up = move || look_up(&address, bound);
                 name.lookup =
                     thread::Builder::new().name("kestrel-resolve".into()).spawn(look_up).ok();
                 name.due_at = now + LOOKUP_PERIOD;
             }
         }
+        if has_found {
+            protocol.locate_self(self.own_addresses());
+        }
+    }
+}
+
+/// Resolves `name` for a node whose socket is `bound` to that address.
+fn look_up(name: &str, bound: SocketAddr) -> io::Result<Found> {
+    let upstream = Vec::from_iter(name.to_socket_addrs()?);
+    let sources = upstream.iter().filter_map(|&to| source_ip(bound.ip(), to).ok());
+    let own = sources.filter(|&ip| !is_private(ip)).map(|ip| (ip, bound.port()).into()).collect();
+    Ok(Found { upstream, own })
+}
+
+/// The source that the system gives a datagram for `to`. Connecting a UDP socket sends nothing.
+fn source_ip(bound: IpAddr, to: SocketAddr) -> io::Result<IpAddr> {
+    let socket = UdpSocket::bind((bound, 0))?;
+    socket.connect(to)?;
+    Ok(socket.local_addr()?.ip().to_canonical())
+}
+
+/// Such an address is likely to be behind a NAT, and may be another host's in the upstream's network.
+fn is_private(ip: IpAddr) -> bool {
+    match ip {
+        IpAddr::V4(ip) => {
+            let is_of_carrier = matches!(ip.octets(), [100, 64..128, ..]);
+            ip.is_private() || ip.is_link_local() || is_of_carrier
+        }
+        IpAddr::V6(ip) => ip.is_unique_local() || ip.is_unicast_link_local(),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    // Bug 102.
+    #[test]
+    fn a_node_on_every_interface_finds_the_address_from_which_it_reaches_an_upstream() {
+        let found = look_up("127.0.0.1:9000", (crate::net::listener::every_interface(), 7).into());
+        assert_eq!(found.unwrap().own, [SocketAddr::from(([127, 0, 0, 1], 7))]);
+    }
+
+    #[test]
+    fn an_address_that_needs_a_nat_is_not_taken_for_the_nodes_own() {
+        let is_private = |text: &str| is_private(text.parse().unwrap());
+        assert!(["10.0.0.1", "192.168.1.5", "100.127.0.1", "fd00::1"].into_iter().all(is_private));
+        assert!(!["203.0.113.7", "100.128.0.1", "2001:db8::1"].into_iter().any(is_private));
+    }
 
     #[test]
     fn an_upstream_is_a_host_and_a_port_with_or_without_a_key() {

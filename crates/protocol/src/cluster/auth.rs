@@ -4,7 +4,7 @@
 //! therefore authentic, and every handler must be safe against seeing a packet again.
 
 use std::hash::Hasher;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
 
 use kestrel_shred::{PublicKey, Secret, SecretKey};
@@ -216,6 +216,29 @@ impl PathKeys {
         let words = [cookie.serial, cookie.challenge, cookie.cookie].map(u64::to_le_bytes);
         let tag = mac(&self.key, self.own, words.as_flattened(), GREETING);
         Greeting { step: GreetingStep::Join, key, tag, signature: [0; 64], ..*cookie }
+    }
+
+    /// Adds to `join` a tag for each of the first 8 of the follower's `own` addresses. Port 0 stands for any.
+    pub fn bind(&self, mut join: Greeting, own: &[SocketAddr]) -> Greeting {
+        let tags = Vec::from_iter(own.iter().map(|&address| self.address_tag(&join, address)));
+        join.signature.as_chunks_mut().0.iter_mut().zip(tags).for_each(|(place, tag)| *place = tag);
+        join
+    }
+
+    /// Whether the follower has made `join` for `source` as an address of its own.
+    pub(crate) fn is_bound(&self, join: &Greeting, source: SocketAddr) -> bool {
+        let tags = [source, SocketAddr::new(source.ip(), 0)].map(|it| self.address_tag(join, it));
+        join.signature.as_chunks().0.iter().any(|tag| tags.contains(tag))
+    }
+
+    fn address_tag(&self, join: &Greeting, address: SocketAddr) -> [u8; 8] {
+        let words = [join.serial, join.challenge, join.cookie].map(u64::to_le_bytes);
+        let ip = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        let covered = [words.as_flattened(), &ip.octets(), &address.port().to_le_bytes()].concat();
+        mac(&self.key, self.own, &covered, GREETING).to_le_bytes()
     }
 }
 

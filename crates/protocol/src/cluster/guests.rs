@@ -65,9 +65,33 @@ pub(crate) struct Guest {
     pub(crate) path: u64,
     pub(crate) path_keys: PathKeys,
     pub(crate) address: SocketAddr,
-    /// That of the latest greeting on this path.
-    pub(crate) serial: u64,
+    pub(crate) serials: Serials,
     pub(crate) precedence: Precedence,
+}
+
+/// The serials that a `Join` must exceed on one path, by whether it comes from an address to which it is bound.
+///
+/// Whoever sees a `Hello` can get a cookie for its own address, and have the follower tag that too. So an unbound
+/// `Join` never uses up a bound one's serial, and a bound one uses up those of the unbound ones that follow it closely.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Serials {
+    unbound: Option<u64>,
+    bound: Option<u64>,
+}
+
+impl Serials {
+    /// In nanoseconds, as serials are. It is longer than a follower waits between two greetings of a silent upstream.
+    const HELD: u64 = 3_000_000_000;
+
+    /// The serials after one more `Join`; `None` if that comes too late.
+    pub(crate) fn after(self, serial: u64, is_bound: bool) -> Option<Self> {
+        let (held, serial) = (Some(serial.saturating_add(Self::HELD)), Some(serial));
+        match is_bound {
+            true => (serial > self.bound)
+                .then_some(Self { unbound: self.unbound.max(held), bound: serial }),
+            false => (serial > self.unbound).then_some(Self { unbound: serial, ..self }),
+        }
+    }
 }
 
 /// Clones share the table, so that the threads which filter a flood see guests come and go. The

@@ -14,7 +14,7 @@ use std::time::Duration;
 use kestrel_shred::PublicKey;
 
 use crate::cluster::auth::PathKeys;
-use crate::cluster::guests::{Guest, Precedence};
+use crate::cluster::guests::{Guest, Precedence, Serials};
 use crate::follow::Secrets;
 use crate::follow::leases::Leases;
 use crate::io::env::Env;
@@ -155,17 +155,17 @@ impl Admission {
             None => self.agree(env, secrets, from, key).ok_or(DropReason::GuestRefused)?,
         };
         let path_keys = PathKeys::new(&pair_key, &key, &secrets.key.public(), path);
-        if join.tag != path_keys.join(key, &join).tag {
+        let is_bound = path_keys.is_bound(&join, from);
+        if !is_bound && join.tag != path_keys.join(key, &join).tag {
             return Err(DropReason::Unauthenticated);
         }
         let path_keys = path_keys.reversed();
-        // Whoever sees a `Hello` can get a cookie for its own address, and have the follower tag that too.
-        let has_moved = match out.guests().find(path_keys.peer) {
+        let (serials, has_moved) = match out.guests().find(path_keys.peer) {
             None if paths.len() >= MAX_PATHS => return Err(DropReason::GuestRefused),
-            None => true,
-            Some((_, known)) if serial <= known.serial => return Err(DropReason::Replayed),
-            Some((_, known)) => known.address != from,
+            None => (Serials::default(), true),
+            Some((_, known)) => (known.serials, known.address != from),
         };
+        let serials = serials.after(serial, is_bound).ok_or(DropReason::Replayed)?;
         if is_validator {
             self.serials.entry(key).or_default().add(serial);
         }
@@ -174,7 +174,7 @@ impl Admission {
             (false, true) => Precedence::Validator,
             (false, false) => Precedence::Stranger,
         };
-        let guest = Guest { key, pair_key, path, path_keys, address: from, serial, precedence };
+        let guest = Guest { key, pair_key, path, path_keys, address: from, serials, precedence };
         leases.open(env, secrets, (out.guests().admit(guest), key), has_moved);
         Ok(())
     }

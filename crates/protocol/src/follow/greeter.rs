@@ -3,6 +3,9 @@
 //! A `Cookie` proves nothing: whoever has seen the `Hello` can make one up, in any name. So a cookie uses up
 //! nothing that the true one needs. Each is returned, and each key that they name becomes a guest on the path of
 //! that `Hello`. Only the holder of the key can then be heard there.
+//!
+//! A true cookie may be for the address of a stranger that has passed the `Hello` on, and so looks like a NAT. Each
+//! `Join` is therefore *bound* to the addresses that this node knows to be its own, and the upstream prefers those.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -12,7 +15,7 @@ use kestrel_shred::PublicKey;
 
 use crate::cluster::auth::PathKeys;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::cluster::guests::{Guest, Precedence};
+use crate::cluster::guests::{Guest, Precedence, Serials};
 use crate::follow::Secrets;
 use crate::follow::leases::GUEST_LEASE;
 use crate::io::env::Env;
@@ -38,10 +41,18 @@ pub(super) struct Destination {
     pub(super) is_pinned: bool,
 }
 
+impl Destination {
+    pub(super) fn of(&Guest { address, path, key, .. }: &Guest) -> Self {
+        Self { address, path, expected: Some(key), is_pinned: true }
+    }
+}
+
 struct Hello {
     at: Time,
     to: Destination,
     serial: u64,
+    /// Whether its `Join`s are good from any address, and not only from this node's own.
+    allows_nat: bool,
     unexpected_cookies: usize,
     /// The guests that its cookies have made.
     joined: Vec<ValidatorIndex>,
@@ -50,6 +61,8 @@ struct Hello {
 /// The callers' rates of `Hello`s bound both maps.
 #[derive(Default)]
 pub(crate) struct Greeter {
+    /// Where peers see this node, as far as it knows.
+    pub(crate) own_addresses: Vec<SocketAddr>,
     /// By their challenges.
     hellos: BTreeMap<u64, Hello>,
     /// When each guest was last sent a `Join`. It keeps this node as a guest for [`GUEST_LEASE`].
@@ -73,12 +86,38 @@ impl Greeter {
     }
 
     pub(super) fn greet(&mut self, env: &Env, out: &mut Outputs, own: &Secrets, to: Destination) {
+        self.send_hello(env, out, own, to, true);
+    }
+
+    /// Greets a guest that answers, in case that is through a stranger. This can move the path only to an address
+    /// of this node's own.
+    pub(super) fn reclaim(&mut self, env: &Env, out: &mut Outputs, own: &Secrets, guest: &Guest) {
+        if !self.own_addresses.is_empty() {
+            self.send_hello(env, out, own, Destination::of(guest), false);
+        }
+    }
+
+    fn send_hello(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        own: &Secrets,
+        to: Destination,
+        allows_nat: bool,
+    ) {
         // By the wall clock, serials go on rising after a restart.
         let serial = env.cluster.clock().wall.to_wall(out.nonce(env).time()).0;
         let challenge = own.mac(("hello", env.now, serial));
         let hello = Greeting::hello(env.cluster.id(), &own.key, to.path, serial, challenge);
         out.greet(env, to.address, hello);
-        let hello = Hello { at: env.now, to, serial, unexpected_cookies: 0, joined: Vec::new() };
+        let hello = Hello {
+            at: env.now,
+            to,
+            serial,
+            allows_nat,
+            unexpected_cookies: 0,
+            joined: Vec::new(),
+        };
         self.hellos.insert(challenge, hello);
         out.guests().await_cookies(self.hellos.keys().copied());
     }
@@ -104,9 +143,10 @@ impl Greeter {
         let pair_key = known.map_or_else(|| own.pair_key(env, key), |it| it.pair_key.clone());
         let path_keys = PathKeys::new(&pair_key, &own.key.public(), &key, path);
         let join = path_keys.join(own.key.public(), &Greeting { path, serial, ..cookie });
-        out.greet(env, address, join);
-        let precedence = Precedence::Greeted;
-        let guest = Guest { key, pair_key, path, path_keys, address, serial, precedence };
+        let join = if hello.allows_nat { join } else { Greeting { tag: 0, ..join } };
+        out.greet(env, address, path_keys.bind(join, &self.own_addresses));
+        let (serials, precedence) = (Serials::default(), Precedence::Greeted);
+        let guest = Guest { key, pair_key, path, path_keys, address, serials, precedence };
         let peer = out.guests().admit(guest);
         self.joined.insert(peer, env.now);
         let news = Some(peer).filter(|peer| !hello.joined.contains(peer));

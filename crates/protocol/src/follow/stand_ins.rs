@@ -99,10 +99,8 @@ impl StandIns {
         let named = upstreams.destinations().filter(|_| sought.upstreams && !out.is_following());
         let mut all = Vec::from_iter(named);
         let source = sought.source.and_then(|peer| out.guests().get(peer));
-        all.extend(source.filter(|it| all.iter().all(|to| to.path != it.path)).map(|guest| {
-            let (address, path) = (guest.address, guest.path);
-            Destination { address, path, expected: Some(guest.key), is_pinned: true }
-        }));
+        let source = source.map(|guest| Destination::of(&guest));
+        all.extend(source.filter(|it| all.iter().all(|to| to.path != it.path)));
         if let (caller, true) = (self.caller.take(), sought.anyone) {
             let other = |address, expected| Destination {
                 address,

@@ -40,6 +40,10 @@ const PATIENCE: Duration = ms(400);
 const BACKOFF_DIVISOR: u32 = 8;
 const LONGEST_PERIOD: Duration = ms(2000);
 
+/// An upstream that answers again may do so through a stranger. So it is greeted again after this long, and then
+/// after pauses that grow by half.
+const FIRST_RECLAIM: Duration = ms(500);
+
 /// For this long, an upstream that has withheld its feed, or ended it, is chosen only if no other offers one.
 const AVOIDANCE: Duration = ms(30_000);
 
@@ -68,6 +72,9 @@ struct Upstream {
     /// When it was last asked, and when first since its latest answer.
     asked_at: Time,
     awaited_since: Option<Time>,
+    /// When it was last greeted for being silent, and when it is next greeted although it answers.
+    missed_at: Time,
+    reclaim_at: Time,
     /// The least round trip lately: a longer sample raises it only slowly, since queues add to it.
     round_trip: Option<Duration>,
     avoided_until: Time,
@@ -496,10 +503,15 @@ impl Upstreams {
         (secrets, greeter): (&Secrets, &mut Greeter),
         number: usize,
     ) {
-        if self.is_silent(env.now, number) {
-            self.named[number]
-                .destinations(number)
-                .for_each(|to| greeter.greet(env, out, secrets, to));
+        let (now, upstream) = (env.now, &mut self.named[number]);
+        if upstream.live_offer(now).is_none() {
+            upstream.destinations(number).for_each(|to| greeter.greet(env, out, secrets, to));
+            (upstream.missed_at, upstream.reclaim_at) = (now, now + FIRST_RECLAIM);
+        } else if now >= upstream.reclaim_at
+            && let Some(guest) = upstream.peer().and_then(|peer| out.guests().get(peer))
+        {
+            greeter.reclaim(env, out, secrets, &guest);
+            upstream.reclaim_at = now + FIRST_RECLAIM + (now - upstream.missed_at) / 2;
         }
         self.send_follow(env, out, number);
     }

@@ -33,6 +33,12 @@ impl Protocol {
         self.following.upstreams.locate(now, number, addresses);
     }
 
+    /// Gives the addresses at which upstreams see this node, as far as they are known. Port 0 stands for any, and
+    /// the first 8 count. A stranger that copies the node's greetings cannot keep an upstream's traffic from them (F1).
+    pub fn locate_self(&mut self, addresses: Vec<SocketAddr>) {
+        self.following.greeter.own_addresses = addresses;
+    }
+
     /// Whether the node needs this upstream and has no answer from it, so that its name should be
     /// resolved again.
     ///

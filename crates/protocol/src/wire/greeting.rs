@@ -36,7 +36,7 @@ pub struct Greeting {
     pub cookie: u64,
     /// Shows the upstream that the follower holds its key.
     pub tag: u64,
-    /// Shows that a `Hello` is from the holder of its key.
+    /// Shows that a `Hello` is from the holder of its key. A `Join` has the tags of its sender's own addresses here.
     pub signature: Signature,
 }
 

@@ -171,7 +171,8 @@ fn greeting(cluster: &Cluster, follower: &SecretKey, upstream: &PublicKey) -> Va
     let keys = PathKeys::new(&shared, &key, upstream, path);
     let hello = Greeting::hello(cluster.id(), follower, path, serial, challenge);
     let answer = hello.answer(*upstream, cookie);
-    let join = keys.join(key, &answer);
+    let own = ["203.0.113.7:0", "[2001:db8::1]:9000"].map(|it| it.parse().unwrap());
+    let join = keys.bind(keys.join(key, &answer), &own);
     let [up, down] = [keys.clone(), keys.reversed()]
         .map(|keys| hex::encode(keys.seal(Message::Nothing(Nonce(serial)).encode()).to_bytes()));
     let [hello, answer, join] = [hello, answer, join].map(|step| {

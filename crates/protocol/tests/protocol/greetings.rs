@@ -230,11 +230,13 @@ fn a_flood_in_a_validators_name_does_not_delay_a_stalled_validator_that_has_move
 }
 
 /// A stranger gets a cookie for its own address with each `Hello` that it sees, and has the follower make a
-/// `Join` of it. It sends that on `delay_ms` later. Returns whether the follower has its feed from a second later on.
-fn is_fed_beside_a_stranger_that_borrows_its_joins(delay_ms: u64) -> bool {
+/// `Join` of it. It sends that on `delay_ms` later. Returns whether the follower, which takes `own` for its addresses,
+/// has its feed from a second later on.
+fn is_fed_beside_a_stranger_that_borrows_its_joins(delay_ms: u64, own: &[SocketAddr]) -> bool {
     let mut net = open_net();
     net.run_to_slot(1);
     let node = follower(&mut net, &[]);
+    net.nodes[node].protocol.locate_self(own.to_vec());
     name(&mut net, node, Some(1), &[1]);
     let mut joins = Vec::new();
     for step in 0..5000 {
@@ -259,13 +261,98 @@ fn is_fed_beside_a_stranger_that_borrows_its_joins(delay_ms: u64) -> bool {
 #[test]
 fn a_stranger_that_borrows_a_followers_join_does_not_take_its_feed() {
     for delay_ms in [60, 300, 1500] {
-        assert!(is_fed_beside_a_stranger_that_borrows_its_joins(delay_ms), "{delay_ms} ms later");
+        // The follower knows no address of its own, its true one, or the one behind a NAT.
+        for own in [&[][..], &[address(3)], &[address(50)]] {
+            let is_fed = is_fed_beside_a_stranger_that_borrows_its_joins(delay_ms, own);
+            assert!(is_fed, "{delay_ms} ms later, with {own:?}");
+        }
     }
 }
 
 // Bug 102.
 #[test]
-#[should_panic(expected = "the stranger has the feed")]
 fn a_stranger_that_borrows_a_followers_join_and_outruns_it_does_not_take_its_feed() {
-    assert!(is_fed_beside_a_stranger_that_borrows_its_joins(0), "the stranger has the feed");
+    let is_fed = is_fed_beside_a_stranger_that_borrows_its_joins(0, &[address(50), address(3)]);
+    assert!(is_fed, "the stranger has the feed");
+}
+
+// Bug 102.
+#[test]
+#[should_panic(expected = "the stranger has the feed")]
+fn a_faster_stranger_does_not_take_the_feed_of_a_follower_that_does_not_know_its_address() {
+    assert!(is_fed_beside_a_stranger_that_borrows_its_joins(0, &[]), "the stranger has the feed");
+}
+
+/// A follower whose own greetings are lost for a second, while a stranger passes them on. The stranger goes on
+/// passing on all short datagrams, and copying the greetings. Returns where the upstream has the follower 10 s later.
+fn address_beside_a_stranger_that_passes_offers_on(
+    own: SocketAddr,
+    behind: SocketAddr,
+) -> SocketAddr {
+    const PROXY: usize = 3;
+    let mut net = open_net();
+    net.add_node();
+    net.nodes[PROXY].paused = true;
+    net.nodes[PROXY].address = "192.0.2.1:9".parse().unwrap();
+    net.distance = |from, to| if from == PROXY || to == PROXY { 2 } else { 20 };
+    net.run_to_slot(1);
+    let node = follower(&mut net, &[]);
+    net.nodes[node].protocol.locate_self(vec![own]);
+    net.proxy = Some((PROXY, [node, 1]));
+    name(&mut net, node, Some(1), &[1]);
+    let stranger = net.nodes[PROXY].address;
+    let seen_at = |net: &Net| net.nodes[1].protocol.peer_table(net.now).followers[0].address;
+    net.nodes[node].address = behind;
+    net.loses_greetings_of = Some(node);
+    borrow_greetings(&mut net, node, stranger, 1000);
+    assert_eq!(seen_at(&net), Some(stranger));
+    assert!(net.nodes[node].protocol.feed_status().fed_by.is_some(), "the offers are passed on");
+    net.loses_greetings_of = None;
+    borrow_greetings(&mut net, node, stranger, 10_000);
+    seen_at(&net).unwrap()
+}
+
+// Bug 102.
+#[test]
+fn a_follower_takes_its_path_back_from_a_stranger_that_passes_the_offers_on() {
+    let nat: SocketAddr = "203.0.113.7:4567".parse().unwrap();
+    for (own, seen) in [(address(4), address(4)), (SocketAddr::new(nat.ip(), 0), nat)] {
+        assert_eq!(address_beside_a_stranger_that_passes_offers_on(own, seen), seen);
+    }
+}
+
+/// Has a faster stranger borrow each greeting of `node` for `millis`.
+fn borrow_greetings(net: &mut Net, node: usize, stranger: SocketAddr, millis: u64) {
+    watch_hellos(net, node, millis, |net, _, hello| {
+        let cookie = answer(net, 1, stranger, hello).unwrap();
+        let join = answer(net, node, address(1), cookie).unwrap();
+        answer(net, 1, stranger, join);
+    });
+}
+
+// Bug 102.
+#[test]
+fn a_faster_stranger_does_not_keep_a_follower_from_an_upstream_that_has_long_been_down() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[1]);
+    net.nodes[node].protocol.locate_self(vec![address(node)]);
+    net.nodes[1].linked = false;
+    net.run(30_000);
+    (net.nodes[1].linked, net.loss) = (true, 0.15);
+    borrow_greetings(&mut net, node, address(STRANGER), 60_000);
+    net.loss = 0.0;
+    borrow_greetings(&mut net, node, address(STRANGER), 6000);
+    assert!(net.nodes[node].protocol.feed_status().fed_by.is_some());
+}
+
+#[test]
+fn a_follower_that_is_no_longer_at_the_address_that_it_knows_is_fed_again() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[1]);
+    net.nodes[node].protocol.locate_self(vec![address(node)]);
+    net.run_to_slot(0);
+    net.nodes[node].address = address(50);
+    let block = net.publish(10, None, b"behind a NAT");
+    net.run(300);
+    assert_eq!(net.nodes[node].completed(block), Some(false));
 }
