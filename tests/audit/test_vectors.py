@@ -60,12 +60,13 @@ def test_datagrams_match(sets):
 
 def test_a_greeting_matches():
     link, serial = wire.GuestLink(RULES.id, LEADER, RULES.members[11].key, 4), 0x3132333435363738
-    hello, nothing = link.hello(serial, CHALLENGE), wire.message(wire.NOTHING, serial)
+    member = wire.Link(RULES.id, LEADER, link.peer)
+    hello, nothing = link.hello(serial, CHALLENGE, member), wire.message(wire.NOTHING, serial)
     cookie = wire.greeting(wire.COOKIE, link.peer, hello[35:59], wire.u64(COOKIE))
     vector = dict(VECTORS["greeting_of_validator_11_by_the_leader"])
     from_upstream = bytes.fromhex(vector.pop("nothing_from_the_upstream"))
     assert link.open(from_upstream) == (wire.MESSAGE, nothing)
-    assert wire.is_hello(RULES.id, link.own, hello)
+    assert wire.is_hello(RULES.id, link.own, hello, member)
     assert vector == {
         "pair_key": link.pair_key.hex(),
         "hello": hello.hex(),

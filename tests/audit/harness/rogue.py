@@ -87,7 +87,8 @@ class Rogue:
 
     def _is_hello(self, datagram):
         """A node that gets a block from nobody greets the addresses in its epochs (T5)."""
-        return any(wire.is_hello(self.cluster.rules.id, link.peer, datagram) for link in self.links)
+        cluster = self.cluster.rules.id
+        return any(wire.is_hello(cluster, link.peer, datagram, link) for link in self.links)
 
     def _read(self, message, word, rest):
         if message == wire.RELAY_MAP:

@@ -70,6 +70,11 @@ class Link:
         sender = self._own_sender
         return bytes([VERSION, kind]) + sender + self._tag(sender, kind, body) + bytes(body)
 
+    def hello_tag(self, sender, words):
+        """The tag of a `Hello` from the end with the transport key `sender` to the other."""
+        text = sender[:8] + words + bytes([VERSION, GREETING])
+        return bindings.crypto_shorthash_siphash24(text, self.pair_key)
+
     def open(self, datagram):
         """The kind and body of a datagram from the peer."""
         if not 18 < len(datagram) <= MAX_DATAGRAM or datagram[0] != VERSION:
@@ -99,10 +104,12 @@ class GuestLink(Link):
         senders = kdf("kestrel turbine v4 path senders", material)
         self._own_sender, self._peer_sender = senders[:8], senders[8:16]
 
-    def hello(self, serial, challenge):
+    def hello(self, serial, challenge, member=None):
+        """`member` is this end's `Link` to the upstream, if both are validators."""
         words = self._path + u64(serial) + challenge
         signature = self._signer.sign(HELLO_LABEL + self._cluster + words).signature
-        return greeting(HELLO, self.own, words, signature=signature)
+        tag = member.hello_tag(self.own, words) if member else bytes(8)
+        return greeting(HELLO, self.own, words, tag=tag, signature=signature)
 
     def join(self, answer, own=()):
         """The `Join` that returns the datagram of a `Cookie`, bound to the (IP, port)s in `own`."""
@@ -122,10 +129,12 @@ def greeting(step, key, words, cookie=bytes(8), tag=bytes(8), signature=bytes(64
     return bytes([VERSION, GREETING, step]) + key + words + cookie + tag + signature
 
 
-def is_hello(cluster, key, datagram):
-    """Whether `datagram` is exactly a `Hello` that `key` has signed."""
+def is_hello(cluster, key, datagram, member):
+    """Whether `datagram` is exactly a `Hello` that `key` has signed, with no tag or that of the link `member`."""
     words, signature = datagram[35:59], datagram[75:]
-    if len(signature) != 64 or datagram != greeting(HELLO, key, words, signature=signature):
+    tags = bytes(8), member.hello_tag(key, words)
+    hellos = [greeting(HELLO, key, words, tag=tag, signature=signature) for tag in tags]
+    if len(signature) != 64 or datagram not in hellos:
         return False
     try:
         VerifyKey(key).verify(HELLO_LABEL + cluster + words, signature)

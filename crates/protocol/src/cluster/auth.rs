@@ -154,6 +154,36 @@ impl Authenticator {
         }
     }
 
+    /// The tags that `hello` can have between this node and the validators whose transport key is `peer`.
+    fn hello_tags(
+        &self,
+        cluster: &Cluster,
+        now: Time,
+        peer: PublicKey,
+        hello: &Greeting,
+    ) -> impl Iterator<Item = u64> {
+        let words = [hello.path, hello.serial, hello.challenge].map(u64::to_le_bytes);
+        let sender = KeyPrefix::from(&hello.key);
+        let keys = cluster.heard_with(peer, now).filter_map(|peer| self.keys.get(peer.get()));
+        keys.map(move |key| mac(key, sender, words.as_flattened(), GREETING))
+    }
+
+    /// Adds its tag to a `Hello` of this node, if `peer` is a validator's transport key.
+    pub fn tag_hello(
+        &self,
+        cluster: &Cluster,
+        now: Time,
+        peer: PublicKey,
+        hello: Greeting,
+    ) -> Greeting {
+        Greeting { tag: self.hello_tags(cluster, now, peer, &hello).next().unwrap_or(0), ..hello }
+    }
+
+    /// Whether the validator that `hello` names has tagged it for this node. That costs no budget, as a signature does.
+    pub(crate) fn is_tagged(&self, cluster: &Cluster, now: Time, hello: &Greeting) -> bool {
+        self.hello_tags(cluster, now, hello.key, hello).any(|tag| tag == hello.tag)
+    }
+
     fn is_sealed_by(&self, from: ValidatorIndex, packet: &Packet) -> bool {
         let Some(key) = self.keys.get(from.get()) else { return false };
         packet.tag == tag(key, packet.sender, &packet.body)

@@ -4,10 +4,11 @@
 //! for a sender that has shown that it receives at its source address, and within a budget.
 //!
 //! A validator is answered whatever the policy (T5), but anyone can name a validator's key. So such a `Hello`
-//! must come from the validator's listed address, or else be signed, and have a serial that it has not used.
+//! must come from the validator's listed address, or else be tagged or signed, and have a serial that it has not used.
+//! Forged `Hello`s can use up the checks of signatures, but not those of tags, nor the budget of the `Hello`s that pass.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -29,12 +30,15 @@ use crate::wire::packet::PairKey;
 const COOKIE_PERIOD: Duration = ms(2000);
 
 /// Cookies take at most this share of the link for each budget, however many greetings a flood brings.
-const COOKIES_LINK_SHARE: f64 = 0.01;
+const COOKIES_LINK_SHARE: f64 = 0.02 / Standing::ALL.len() as f64;
 const COOKIES_BURST: Duration = ms(100);
 
 /// For each budget a node agrees on 200 keys a second, and on 20 in a burst. It checks as many signatures.
 const AGREEMENT_COST: Duration = ms(5);
 const AGREEMENT_BURST: Duration = ms(100);
+
+/// How long a network counts as a source of forged `Hello`s.
+const FORGER_REMEMBERED: Duration = ms(10_000);
 
 /// The most guests with one key. That is more paths than hosts which pass greetings on can have an honest node open.
 const MAX_PATHS: usize = 64;
@@ -69,6 +73,21 @@ impl UsedSerials {
     }
 }
 
+/// Why a `Hello` is answered. Each reason has a budget of its own, for the cookie and for the `Join` that returns it.
+#[derive(Clone, Copy, Hash)]
+enum Standing {
+    /// A validator has tagged or signed it.
+    Validator,
+    /// It names a validator, and comes from that one's listed address, which anyone can forge.
+    AtListedAddress,
+    /// The policy allows the key that it names.
+    Allowed,
+}
+
+impl Standing {
+    const ALL: [Self; 3] = [Self::Validator, Self::AtListedAddress, Self::Allowed];
+}
+
 #[derive(Default)]
 struct Budget {
     cookies: RateLimiter,
@@ -80,10 +99,11 @@ pub(super) struct Admission {
     /// The pair keys of the listed followers, which therefore need nothing from the budget that
     /// strangers can use up.
     listed: BTreeMap<PublicKey, PairKey>,
-    /// For the validators at their listed addresses, and for everyone else.
-    for_validators: Budget,
-    for_others: Budget,
+    /// By [`Standing`].
+    budgets: [Budget; 3],
     signature_checks: RateLimiter,
+    /// When a forged `Hello` last came from each network. The budget for checks bounds it.
+    forgers: BTreeMap<IpAddr, Time>,
     /// By the validators' transport keys.
     serials: BTreeMap<PublicKey, UsedSerials>,
 }
@@ -91,10 +111,6 @@ pub(super) struct Admission {
 impl Admission {
     pub(super) fn expect(&mut self, env: &Env, secrets: &Secrets, listed: &[PublicKey]) {
         self.listed = listed.iter().map(|&key| (key, secrets.pair_key(env, key))).collect();
-    }
-
-    fn budget(&mut self, is_at_home: bool) -> &mut Budget {
-        if is_at_home { &mut self.for_validators } else { &mut self.for_others }
     }
 
     /// Answers with a cookie, unless the sender would be refused anyway.
@@ -107,28 +123,53 @@ impl Admission {
         from: SocketAddr,
         hello: Greeting,
     ) -> Result<(), DropReason> {
-        let is_at_home = env.cluster.lists_at(&hello.key, from, env.now);
-        let is_welcome =
-            is_at_home || leases.may_follow(&hello.key) || self.is_from_validator(env, &hello);
+        let standing =
+            self.standing(env, out, leases, from, &hello).ok_or(DropReason::GuestRefused)?;
         let cost = env.link_rate.times(COOKIES_LINK_SHARE).time_for(Greeting::BYTES + IP_UDP_BYTES);
-        if !is_welcome || !self.budget(is_at_home).cookies.admit(env.now, cost, COOKIES_BURST) {
+        if !self.budgets[standing as usize].cookies.admit(env.now, cost, COOKIES_BURST) {
             return Err(DropReason::GuestRefused);
         }
-        let cookie = cookie(secrets, from, &hello, env.now);
+        let cookie = cookie(secrets, (from, standing), &hello, env.now);
         out.greet(env, from, hello.answer(secrets.key.public(), cookie));
         Ok(())
     }
 
-    /// Whether a validator has signed `hello`, and its serial is new.
-    fn is_from_validator(&mut self, env: &Env, hello: &Greeting) -> bool {
+    fn standing(
+        &mut self,
+        env: &Env,
+        out: &Outputs,
+        leases: &Leases,
+        from: SocketAddr,
+        hello: &Greeting,
+    ) -> Option<Standing> {
         let is_new = env.cluster.hears_key(&hello.key, env.now)
-            && self.serials.get(&hello.key).is_none_or(|used| !used.has(hello.serial))
-            && self.signature_checks.admit(env.now, AGREEMENT_COST, AGREEMENT_BURST)
-            && hello.is_signed(env.cluster.id());
-        if is_new {
-            self.serials.entry(hello.key).or_default().add(hello.serial);
+            && self.serials.get(&hello.key).is_none_or(|used| !used.has(hello.serial));
+        if !is_new || !out.authenticator().is_tagged(&env.cluster, env.now, hello) {
+            if env.cluster.lists_at(&hello.key, from, env.now) {
+                return Some(Standing::AtListedAddress);
+            } else if leases.may_follow(&hello.key) {
+                return Some(Standing::Allowed);
+            } else if !is_new || !self.is_signed(env, from, hello) {
+                return None;
+            }
         }
-        is_new
+        self.serials.entry(hello.key).or_default().add(hello.serial);
+        Some(Standing::Validator)
+    }
+
+    /// Checks the signature, within the budget. A network that has lately sent a forgery leaves half of the burst to others.
+    fn is_signed(&mut self, env: &Env, from: SocketAddr, hello: &Greeting) -> bool {
+        let network = match from.ip().to_canonical() {
+            IpAddr::V6(ip) => IpAddr::V6((ip.to_bits() >> 64 << 64).into()),
+            ip => ip,
+        };
+        let burst = AGREEMENT_BURST / if self.forgers.contains_key(&network) { 2 } else { 1 };
+        if !self.signature_checks.admit(env.now, AGREEMENT_COST, burst) {
+            return false;
+        }
+        let is_signed = hello.is_signed(env.cluster.id());
+        self.forgers.extend((!is_signed).then_some((network, env.now)));
+        is_signed
     }
 
     /// Admits the sender as a guest at `from`.
@@ -142,17 +183,20 @@ impl Admission {
         join: Greeting,
     ) -> Result<(), DropReason> {
         let Greeting { key, path, serial, .. } = join;
-        let is_its_cookie = |made: Time| join.cookie == cookie(secrets, from, &join, made);
+        let is_its_cookie = |&standing: &Standing| {
+            let made_at = |time| cookie(secrets, (from, standing), &join, time);
+            [env.now, env.now - COOKIE_PERIOD].map(made_at).contains(&join.cookie)
+        };
+        let standing =
+            Standing::ALL.into_iter().find(is_its_cookie).ok_or(DropReason::Unauthenticated)?;
         let is_validator = env.cluster.hears_key(&key, env.now);
-        if !is_its_cookie(env.now) && !is_its_cookie(env.now - COOKIE_PERIOD) {
-            return Err(DropReason::Unauthenticated);
-        } else if !is_validator && !leases.may_follow(&key) {
+        if !is_validator && !leases.may_follow(&key) {
             return Err(DropReason::GuestRefused);
         }
         let paths = out.guests().with_key(key);
         let pair_key = match paths.first().map(|it| &it.pair_key).or(self.listed.get(&key)) {
             Some(pair_key) => pair_key.clone(),
-            None => self.agree(env, secrets, from, key).ok_or(DropReason::GuestRefused)?,
+            None => self.agree(env, secrets, standing, key).ok_or(DropReason::GuestRefused)?,
         };
         let path_keys = PathKeys::new(&pair_key, &key, &secrets.key.public(), path);
         let is_bound = path_keys.is_bound(&join, from);
@@ -183,21 +227,27 @@ impl Admission {
         &mut self,
         env: &Env,
         secrets: &Secrets,
-        from: SocketAddr,
+        standing: Standing,
         key: PublicKey,
     ) -> Option<PairKey> {
-        let budget = &mut self.budget(env.cluster.lists_at(&key, from, env.now)).agreements;
+        let budget = &mut self.budgets[standing as usize].agreements;
         budget.admit(env.now, AGREEMENT_COST, AGREEMENT_BURST).then(|| secrets.pair_key(env, key))
     }
 
     pub(super) fn sweep(&mut self, env: &Env) {
         self.serials.retain(|key, _| env.cluster.hears_key(key, env.now));
+        self.forgers.retain(|_, &mut at| env.now < at + FORGER_REMEMBERED);
     }
 }
 
 /// It covers the challenge, so that nobody can get one for a `Hello` before that has been sent.
-fn cookie(secrets: &Secrets, address: SocketAddr, greeting: &Greeting, now: Time) -> u64 {
+fn cookie(
+    secrets: &Secrets,
+    sender: (SocketAddr, Standing),
+    greeting: &Greeting,
+    now: Time,
+) -> u64 {
     let Greeting { key, path, serial, challenge, .. } = greeting;
     let period = now.0 / COOKIE_PERIOD.as_nanos() as u64;
-    secrets.mac(("cookie", address, key, path, serial, challenge, period))
+    secrets.mac(("cookie", sender, key, path, serial, challenge, period))
 }

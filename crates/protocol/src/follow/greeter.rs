@@ -109,7 +109,9 @@ impl Greeter {
         let serial = env.cluster.clock().wall.to_wall(out.nonce(env).time()).0;
         let challenge = own.mac(("hello", env.now, serial));
         let hello = Greeting::hello(env.cluster.id(), &own.key, to.path, serial, challenge);
-        out.greet(env, to.address, hello);
+        let tagged =
+            to.expected.map(|key| out.authenticator().tag_hello(&env.cluster, env.now, key, hello));
+        out.greet(env, to.address, tagged.unwrap_or(hello));
         let hello = Hello {
             at: env.now,
             to,

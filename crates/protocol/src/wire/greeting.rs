@@ -34,7 +34,7 @@ pub struct Greeting {
     pub challenge: u64,
     /// Shows the upstream that the follower receives at its source address.
     pub cookie: u64,
-    /// Shows the upstream that the follower holds its key.
+    /// Shows the upstream that the follower holds its key. A `Hello` has one only between validators that list each other.
     pub tag: u64,
     /// Shows that a `Hello` is from the holder of its key. A `Join` has the tags of its sender's own addresses here.
     pub signature: Signature,

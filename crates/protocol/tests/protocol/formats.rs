@@ -170,6 +170,8 @@ fn greeting(cluster: &Cluster, follower: &SecretKey, upstream: &PublicKey) -> Va
     let (path, serial) = (4, 0x3132_3334_3536_3738);
     let keys = PathKeys::new(&shared, &key, upstream, path);
     let hello = Greeting::hello(cluster.id(), follower, path, serial, challenge);
+    let auth = Authenticator::new(cluster, follower.clone());
+    let hello = auth.tag_hello(cluster, cluster.clock().genesis, *upstream, hello);
     let answer = hello.answer(*upstream, cookie);
     let own = ["203.0.113.7:0", "[2001:db8::1]:9000"].map(|it| it.parse().unwrap());
     let join = keys.bind(keys.join(key, &answer), &own);

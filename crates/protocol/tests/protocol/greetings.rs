@@ -199,7 +199,15 @@ fn a_flood_of_greetings_at_its_peers_does_not_delay_a_stalled_validator() {
 /// Whether node 0 replays within 10 s from `own`, while a stranger floods its peers from `source` with `Hello`s that
 /// name the validator `named`.
 fn replays_during_a_flood(own: SocketAddr, source: SocketAddr, named: usize) -> bool {
-    let (mut net, old) = among_rekeyed_peers();
+    replays_in(among_rekeyed_peers(), own, source, named)
+}
+
+fn replays_in(
+    (mut net, old): (Net, BlockRef),
+    own: SocketAddr,
+    source: SocketAddr,
+    named: usize,
+) -> bool {
     (net.nodes[0].address, net.misplaced) = (own, (own != address(0)).then_some(0));
     let forged = Greeting::hello(net.cluster.id(), &key(STRANGER), 0, u64::MAX, 0);
     let forged = Greeting { key: key(named).public(), ..forged };
@@ -227,6 +235,42 @@ fn a_flood_that_forges_a_validators_address_does_not_delay_a_stalled_validator()
 fn a_flood_in_a_validators_name_does_not_delay_a_stalled_validator_that_has_moved() {
     assert!(replays_during_a_flood(address(50), address(STRANGER), STRANGER), "in its own name");
     assert!(replays_during_a_flood(address(50), address(STRANGER), 0), "the flood has kept it out");
+}
+
+// Bug 109.
+#[test]
+fn forged_hellos_do_not_delay_a_stalled_validator_that_knows_its_peers_keys() {
+    for (source, anyone_up_to) in [(STRANGER, 0), (STRANGER, 1), (50, 0), (0, 0)] {
+        let (mut net, old, _) = handed_over(3, &[0, 1, 2]);
+        net.restart(0, Disk::default());
+        for node in &mut net.nodes[1..] {
+            node.protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to });
+        }
+        assert!(
+            replays_in((net, old), address(50), address(source), 0),
+            "{source}, {anyone_up_to}"
+        );
+    }
+}
+
+// Bug 109.
+#[test]
+fn a_flood_from_another_network_does_not_delay_a_stalled_validator_that_has_moved() {
+    for source in ["192.0.2.1:9", "[2001:db8::1]:9"] {
+        assert!(replays_during_a_flood(address(50), source.parse().unwrap(), 0), "{source}");
+    }
+}
+
+#[test]
+fn a_tagged_hello_is_answered_once_and_only_by_the_validator_that_it_is_for() {
+    let mut net = Net::of(3);
+    let unsigned =
+        Greeting { signature: [0; 64], ..Greeting::hello(net.cluster.id(), &key(1), 0, 1, 2) };
+    let hello = net.authenticator(1).tag_hello(&net.cluster, net.now, key(0).public(), unsigned);
+    let mut is_answered = |node, hello| answer(&mut net, node, address(50), hello).is_some();
+    assert!(!is_answered(2, hello) && !is_answered(0, Greeting { serial: 2, ..hello }));
+    assert!(!is_answered(1, Greeting { key: key(0).public(), ..hello }), "reflected");
+    assert_eq!([is_answered(0, hello), is_answered(0, hello)], [true, false]);
 }
 
 /// A stranger gets a cookie for its own address with each `Hello` that it sees, and has the follower make a
