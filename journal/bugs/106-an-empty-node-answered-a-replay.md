@@ -1,4 +1,4 @@
-# 106: a node that restarted without blocks answered a recorded request again (open)
+# 106: a node that restarted without blocks answered a recorded request again (open for an empty disk)
 
 ## How it showed
 
@@ -11,15 +11,27 @@ message at once, it can be made to answer one twice. The answer goes to the true
 
 ## Fix
 
-None yet. The only one is to take no wall times, which costs each pair of processes a round trip.
+Only the process that has created its data folder takes wall times. The folder's identity is durable before the node answers anything, so it is the note that a process has run, and nothing more is written.
+That settles every restart on a kept, old or damaged disk.
+
+A process that has created its folder after genesis also tells the time to those whose nonces are from its first second. A predecessor may have answered such nonces, if their askers' clocks were ahead.
+
+## What is left
+
+An empty disk together with a clock that was set back. That process has exactly the inputs of a first one, so either both answer a first message at once, or neither does. If neither does, a fault test
+cannot hold (below). Before genesis the first second is not excepted either, since every pair of nodes at a launch would pay for it.
 
 ## Tests
 
-`on_the_clock_a_restart_without_blocks_makes_nothing_new_either` is expected to fail.
+- `on_the_clock_a_restart_without_blocks_makes_nothing_new_either`, which has only lost its mark
+- `a_quick_restart_on_an_empty_disk_makes_nothing_new_although_the_askers_clock_is_ahead`
+- `only_the_first_process_on_a_disk_answers_a_probe_by_the_wall_clock`, on the real store
+
+`a_restart_on_an_empty_disk_with_the_clock_set_back_makes_nothing_new` is expected to fail.
 
 ## Cost
 
-See below.
+One more round trip for each peer's first probe or request to a node that has restarted without blocks, or that has started on a new disk less than a second ago.
 
 ## Failed tries
 
@@ -33,3 +45,6 @@ With no wall times taken, that test holds, but three fault tests fail, whose lim
 Before the fix of bug 65, one seed of `a_leader_whose_clock_is_slow_causes_no_repair` also needed repair.
 
 Some fifteen more tests make their own nonces from wall times. They would have to learn the process clock, and so would the benchmark's and the fuzzers' peers.
+
+The present fix at first broke `a_proof_that_only_a_follower_has_does_not_wait_for_all_its_other_proofs`, on every random stream. Its restarted follower now tells the time, and an upstream took no `Clock`
+from a follower. That is bug 121.

@@ -59,6 +59,9 @@ pub(crate) fn open(
     let identity = Identity { keys: NodeKeys { key, transport_key: config.key.clone() }, seed };
     let stored_fill = recovered.instructions.fill_from;
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
+    if !store.is_new() {
+        protocol.note_earlier_process();
+    }
     for lost in protocol.cluster().lost_epochs() {
         tracing::error!("{}", kestrel_store::Error::LostEpoch(lost));
     }
@@ -123,5 +126,43 @@ pub(crate) fn warn_of_bad_entries(spec: &EpochSpec) {
     if let bad @ [first, ..] = &spec.bad_entries()[..] {
         let (epoch, count) = (spec.first_slot.0, bad.len());
         tracing::warn!(epoch, count, %first, "a validator set has bad entries");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_protocol::{
+        Authenticator, Cluster, Counter, Message, Nonce, Probe, Uncached, Validator, ValidatorFile,
+        ValidatorIndex,
+    };
+    use kestrel_shred::{ClusterId, SecretKey};
+
+    use super::*;
+
+    // Bug 106.
+    #[test]
+    fn only_the_first_process_on_a_disk_answers_a_probe_by_the_wall_clock() {
+        let [own, peer] = [1, 2].map(|seed| SecretKey::from_seed([seed; 32]));
+        let entry =
+            |key: &SecretKey, port| Validator::new(key.public(), 1, ([127, 0, 0, 1], port).into());
+        let file = ValidatorFile::new(
+            ClusterId([7; 32]),
+            1_000_000,
+            vec![entry(&own, 1), entry(&peer, 2)],
+        );
+        let cluster = Cluster::new(file).unwrap();
+        let (started, now) = (Time::from_unix_ms(2_000_000), Time::from_unix_ms(2_005_000));
+        let probe = Message::Probe(Nonce::at(now), Probe::default()).encode();
+        let probe = Authenticator::new(&cluster, peer).seal(ValidatorIndex(0), probe).to_bytes();
+        let folder = tempfile::tempdir().unwrap();
+        let mut config = Config::new(cluster, own.clone(), folder.path().join("data"));
+        config.disk = Some(Arc::new(OsDisk));
+        let refused = [1, 2].map(|seed| {
+            let clock = || (started, WallOffset(0));
+            let mut opened = open(&config, own.public(), seed, Arc::new(Uncached), clock).unwrap();
+            opened.protocol.receive_datagrams(now, &[&probe]);
+            opened.protocol.counters()[Counter::PacketReplayed]
+        });
+        assert_eq!(refused, [0, 1]);
     }
 }

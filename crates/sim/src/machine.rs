@@ -238,7 +238,8 @@ impl Machine {
         let Peripherals { node, disk, client, .. } = &mut self.peripherals;
         let recovered = disk.store.reopen();
         let epochs = recovered.epochs.len();
-        match Process::start(&self.shared, *node, now, recovered) {
+        let was_opened = std::mem::replace(&mut disk.store.was_opened, true);
+        match Process::start(&self.shared, *node, now, recovered, was_opened) {
             Ok(process) => {
                 self.starting = (process.now(), client.notes.len());
                 client.connect(process.now(), epochs);

@@ -63,6 +63,7 @@ impl Process {
         node: usize,
         now: Micros,
         from: Recovered,
+        was_opened: bool,
     ) -> Result<Self, String> {
         let (script, cluster) = (&shared.script, &shared.cluster);
         let meter = Arc::new(Meter::new(shared.memo.clone()));
@@ -80,6 +81,9 @@ impl Process {
         };
         let mut protocol = Protocol::new(cluster, identity, from, meter.clone(), clock)
             .map_err(|error| error.to_string())?;
+        if was_opened {
+            protocol.note_earlier_process();
+        }
         configure_feeds(&mut protocol, clock, &script.world.nodes[node]);
         protocol.locate_self(vec![offline_address(node)]);
         let thread = now * MICRO + rates::START + meter.take();

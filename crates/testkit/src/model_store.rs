@@ -25,6 +25,8 @@ pub struct ModelStore {
     pub full: bool,
     /// While this is set, the store cannot tell who signed a rooted block.
     pub is_chain_unreadable: bool,
+    /// Whether a process has started on it.
+    pub was_opened: bool,
     /// The sets that were written and have not been claimed since, by slot.
     loose: BTreeMap<Slot, Vec<SetId>>,
     rooted: BTreeSet<BlockRef>,

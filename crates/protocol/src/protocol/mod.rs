@@ -196,6 +196,12 @@ impl Protocol {
         Ok(this)
     }
 
+    /// Says that the store was not new. Call it before any packet, so that nothing which an earlier process has
+    /// answered is answered again (T4).
+    pub fn note_earlier_process(&mut self) {
+        self.freshness.note_earlier_process();
+    }
+
     /// Finishes whatever a crash may have interrupted.
     fn resume(&mut self, file_digest: u64) {
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);

@@ -111,7 +111,8 @@ impl Protocol {
             _ if !from.is_guest() => true,
             Flow::AmongMembers => false,
             Flow::Request => leases.has(from) || (upstreams.has(from) && asks_for_status(body)),
-            Flow::Answer => upstreams.has(from) || self.following.greeter.has(from),
+            Flow::Answer if upstreams.has(from) || self.following.greeter.has(from) => true,
+            Flow::Answer => leases.has(from) && tells_clock(body),
             Flow::Evidence => leases.has(from) || upstreams.has(from),
         }
     }
@@ -155,6 +156,11 @@ impl Protocol {
             self.following.leases.push(env, &mut self.out, coded);
         }
     }
+}
+
+/// A follower may have to send this one answer before it takes its upstream's request (T4).
+fn tells_clock(body: &Body) -> bool {
+    matches!(body, Body::Message(bytes) if matches!(Message::parse(bytes), Ok(Message::Clock(..))))
 }
 
 /// An upstream may send this one request, to get the proofs that only its follower has (E3).

@@ -4,13 +4,13 @@
 //! earlier process answered, and neither its wall clock nor a peer's can rule them out. So nonces are
 //! times on a [`ProcessClock`], which starts at random. A peer that does not know it is told, and asks again.
 //!
-//! Where slots follow the clock, a node that starts without blocks also takes wall times, until its wall
+//! Where slots follow the clock, the first process on a disk also takes wall times, until its wall
 //! clock steps. That saves each pair of nodes a round trip.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_shred::PublicKey;
+use kestrel_shred::{PublicKey, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::epoch::ValidatorIndex;
@@ -82,6 +82,10 @@ impl Freshness {
         }
     }
 
+    pub(crate) fn note_earlier_process(&mut self) {
+        self.takes_wall_times = false;
+    }
+
     /// Lets any message pass but a probe, a request or a `Follow` that may have been answered before.
     pub(crate) fn admit(
         &mut self,
@@ -131,7 +135,10 @@ impl Freshness {
         if !is_fresh(&time) || time < env.started {
             return Err(DropReason::Replayed);
         }
-        Ok(self.takes_wall_times.then_some(time))
+        // A process whose disk is lost may have answered nonces that were ahead of this one's start.
+        let is_after_others = time > env.started + FURTHEST_AHEAD
+            || env.started <= env.cluster.clock().start(Slot(0));
+        Ok((self.takes_wall_times && is_after_others).then_some(time))
     }
 
     fn used(&mut self, env: &Env, out: &Outputs, peer: ValidatorIndex) -> &mut Used {

@@ -107,25 +107,29 @@ impl Folder {
         Ok(Self { cluster, salt: Salt(salt), manifest_key, ..unsalted })
     }
 
-    /// Opens the folder for `cluster`, and gives it an identity if it is new.
-    pub fn open_or_create(files: &mut Files, path: &Path, cluster: ClusterId) -> Result<Self> {
+    /// Opens the folder for `cluster`, and gives it an identity if it is new. Also returns whether it was.
+    pub fn open_or_create(
+        files: &mut Files,
+        path: &Path,
+        cluster: ClusterId,
+    ) -> Result<(Self, bool)> {
         let disk = files.disk().clone();
         // A folder that has blocks is never given a new identity. Its manifests would fail their
         // checks under the new salt, and recovery would delete the blocks.
         let is_new = || disk.list(&path.join(BLOCKS)).is_err();
-        let folder = match Self::open(disk.clone(), path) {
+        let (folder, is_new) = match Self::open(disk.clone(), path) {
             Err(Error::NoIdentity(_)) if is_new() => {
                 let json = Identity::random(&*disk, cluster).at(path)?.json();
                 files.replace(&path.join(IDENTITY), &Pages::twice(Salt::default(), &json))?;
-                Self::open(disk, path)?
+                (Self::open(disk, path)?, true)
             }
-            folder => folder?,
+            folder => (folder?, false),
         };
         if folder.cluster != cluster {
             return Err(Error::OtherCluster { found: folder.cluster, expected: cluster });
         }
         folder.renumber(files)?;
-        Ok(folder)
+        Ok((folder, is_new))
     }
 
     /// Gives a folder of the former format the present number, so that a program which would misread

@@ -50,6 +50,7 @@ pub struct Store {
     commit: u64,
     /// The sets of the blocks that may take their space from the reserve.
     next_block: Vec<SetId>,
+    is_new: bool,
     _lock: Box<dyn Send + Sync>,
 }
 
@@ -78,7 +79,7 @@ impl Store {
             locked => locked.at(&path)?,
         };
         let mut files = Files::new(disk);
-        let folder = Folder::open_or_create(&mut files, &path, cluster)?;
+        let (folder, is_new) = Folder::open_or_create(&mut files, &path, cluster)?;
         let scan = FolderScan::new(folder, Access::Write)?;
         let mut slots = SlotWriter::new(scan.index.clone(), files);
         let cached = scan.clean_up(&mut slots)?;
@@ -102,6 +103,7 @@ impl Store {
             state,
             commit,
             next_block: Vec::new(),
+            is_new,
             _lock: lock,
         };
         // Anything that cannot be created now is created when it is first needed.
@@ -112,6 +114,11 @@ impl Store {
             let _ = store.witnesses.free_spare_pages(&mut store.slots);
         }
         Ok((store, recovered))
+    }
+
+    /// Whether opening has created the folder. Only one store ever says so of it, whatever crashes follow.
+    pub fn is_new(&self) -> bool {
+        self.is_new
     }
 
     /// Makes a new folder's files and directories, so that its first blocks need not wait for them.
