@@ -35,6 +35,9 @@ const STANDBY_PERIOD: Duration = ms(500);
 /// An upstream is *silent* once it has not answered for its round trip and this long.
 const PATIENCE: Duration = ms(400);
 
+/// An upstream offers no depth while its own is silent, which a few lost packets can make it for this long.
+const DEPTH_MAY_LAPSE: Duration = ms(1000);
+
 /// A silent upstream is asked again after this share of the time for which it has been silent, and at
 /// least once in `LONGEST_PERIOD`.
 const BACKOFF_DIVISOR: u32 = 8;
@@ -229,9 +232,10 @@ impl Upstreams {
         env.now - self.offered_at.max(env.started) > LONGEST_RUN_OF_LOSSES
     }
 
-    /// Whether some upstreams answer, and none of them has a way to the validators at present.
+    /// Whether some upstreams answer, and none of them has had a way to the validators of late.
     pub(crate) fn answer_without_depth(&self, now: Time) -> bool {
-        self.answering(now).next().is_some()
+        now - self.offered_at > DEPTH_MAY_LAPSE
+            && self.answering(now).next().is_some()
             && self.named.iter().all(|it| it.settled_depth(now).is_none())
     }
 
