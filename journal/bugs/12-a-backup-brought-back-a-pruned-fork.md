@@ -11,6 +11,7 @@ Readers believed any manifest that they found at a slot's path. Opening scans on
 ## Fix
 
 `blocks_at` and `block_sets` give a block only if it is rooted or is one of the forks. The stray file is left alone, and only takes space: to delete it would be to act on what a damaged state does not say.
+Since bug 143 the archiver removes it, if the rooted chain's own links skip its slot.
 
 ## Tests
 

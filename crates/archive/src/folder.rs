@@ -56,6 +56,19 @@ impl OpenFolder {
         Ok(renameat(&self.0, scratch, &self.0, name)?)
     }
 
+    /// Marks a failure of the medium as such. The store then reads the identity to learn whether the
+    /// whole drive has failed, which the page cache must not hide.
+    fn explain(&self, cause: io::Error) -> io::Error {
+        if !matches!(Errno::from_io_error(&cause), Some(Errno::IO | Errno::BADMSG)) {
+            return cause;
+        }
+        #[cfg(target_os = "linux")]
+        if let Ok(identity) = self.open(kestrel_store::ArchiveId::OBJECT, OFlags::RDONLY) {
+            let _ = rustix::fs::fadvise(&identity, 0, None, rustix::fs::Advice::DontNeed);
+        }
+        io::Error::new(ErrorKind::InvalidData, cause)
+    }
+
     /// Makes an object's name durable, and the names of the directories that lead to it.
     fn sync_names(&self, name: &str) -> io::Result<()> {
         directories(name).try_for_each(|dir| self.open(dir, OFlags::RDONLY)?.sync_all())?;
@@ -87,7 +100,7 @@ impl Archive for OpenFolder {
         };
         let len = file.metadata()?.len().min(range.end).saturating_sub(range.start);
         let mut bytes = vec![0; len as usize];
-        file.read_exact_at(&mut bytes, range.start)?;
+        file.read_exact_at(&mut bytes, range.start).map_err(|cause| self.explain(cause))?;
         // The node that wrote the object may have been killed before it synced the name.
         self.sync_names(name)?;
         Ok(Some(bytes.into()))

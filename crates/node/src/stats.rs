@@ -97,7 +97,7 @@ pub struct HistoryStats {
     /// The space that is left on the data folder's disk.
     pub disk_free_bytes: u64,
     /// Whether less than a tenth of that disk is free, or it will be full within three days at the
-    /// rate of the last hour.
+    /// rate of the last hour. That goes for its inodes as for its bytes.
     pub disk_filling: bool,
     /// The limit on the local blocks; `None` if the node has no archive.
     pub limit_bytes: Option<u64>,

@@ -29,6 +29,8 @@ pub struct Shelf {
     pub objects: BTreeMap<String, Bytes>,
     /// What is wrong with the archive now.
     pub fault: Option<ArchiveFault>,
+    /// The offset of a sector that cannot be read, by its object. Writing the object mends it.
+    pub bad_sectors: BTreeMap<String, u64>,
     /// How many reads have been tried.
     pub gets: usize,
     /// How many bytes they have returned.
@@ -66,6 +68,7 @@ impl Archive for FrailArchive {
             None => object,
         };
         shelf.objects.insert(name.into(), stored);
+        shelf.bad_sectors.remove(name);
         Ok(())
     }
 
@@ -76,6 +79,9 @@ impl Archive for FrailArchive {
             return Err(io::Error::other("refused"));
         }
         let Some(object) = shelf.objects.get(name).cloned() else { return Ok(None) };
+        if shelf.bad_sectors.get(name).is_some_and(|at| range.contains(at)) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a sector cannot be read"));
+        }
         let [start, end] = [range.start, range.end].map(|at| object.len().min(at as usize));
         shelf.bytes_read += end - start;
         Ok(Some(object.slice(start..end)))

@@ -7,13 +7,13 @@
 use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use kestrel_protocol::Cluster;
+use kestrel_protocol::{Cluster, DiskRoom};
 use kestrel_store::{Archiver, Error, Reader, Store};
 
 use crate::config::History;
@@ -36,14 +36,21 @@ const REMINDER: Duration = Duration::from_secs(600);
 /// wait for room that the archiver does not mean to free.
 const HEADROOM_BLOCKS: u64 = 4;
 
-/// The disk counts as filling once less than `1 / LOW_SHARE` of it is free, or if it will be full
-/// within `NOTICE`.
+/// The disk counts as filling once less than `1 / LOW_SHARE` of its bytes or of its inodes is free, or
+/// if either will run out within `NOTICE`.
 const LOW_SHARE: u64 = 10;
 const NOTICE: Duration = Duration::from_secs(3 * 24 * 3600);
 
 /// Old blocks are fetched beyond the limit only while the disk has space for this many of the largest, or
 /// is not filling. That is several seconds of fetching, so the disk is measured again before it is full.
 const SPARE_BLOCKS: u64 = 20;
+
+/// The same for inodes, of which a block takes one however small it is.
+const SPARE_INODES: u64 = 4096;
+
+/// The limit counts only bytes, so blocks also move while less than `1 / FREE_INODES_SHARE` of the inodes
+/// are free. That is more than the share at which the node warns, so a working archive raises no warning.
+const FREE_INODES_SHARE: u64 = LOW_SHARE / 2;
 
 /// The forecast uses one sample of the free space from each minute of the last hour, and needs
 /// five minutes of them.
@@ -66,7 +73,6 @@ impl HistoryThreads {
         reporter: impl Fn() -> Reporter,
     ) -> io::Result<Self> {
         let gauge = mover.as_ref().map(|mover| (mover.gauge.clone(), reporter()));
-        let stats = gauge.as_ref().map_or_else(Arc::default, |(gauge, _)| gauge.stats.clone());
         let (stop, stopped) = crossbeam_channel::bounded(0);
         let (wake_archiver, woken) = crossbeam_channel::bounded(1);
         if let Some(mut mover) = mover {
@@ -74,15 +80,8 @@ impl HistoryThreads {
             let work = move || while rest(&woken, mover.step(&reporter)) {};
             thread::Builder::new().name("kestrel-archive".into()).spawn(work)?;
         }
-        let mut watch = Watch {
-            folder,
-            reader,
-            gauge,
-            stats: stats.clone(),
-            trend: Trend::default(),
-            filling: Warning::default(),
-            over_limit: Warning::default(),
-        };
+        let mut watch = Watch::new(folder, reader, gauge);
+        let stats = watch.stats.clone();
         watch.measure_disk();
         thread::Builder::new().name("kestrel-space".into()).spawn(move || watch.run(&stopped))?;
         Ok(Self { stats, wake_archiver, _stop: stop })
@@ -113,6 +112,8 @@ fn rest(signals: &Receiver<()>, time: Duration) -> bool {
 struct Gauge {
     archiver: Archiver,
     largest_block: LargestBlock,
+    /// While this is set the disk has no room, whatever the limit leaves.
+    is_low_on_inodes: AtomicBool,
     stats: Arc<Mutex<HistoryStats>>,
     /// Both threads measure. They take turns, so that an older figure never replaces a newer one.
     turn: Mutex<()>,
@@ -122,7 +123,10 @@ impl Gauge {
     fn measure(&self, reporter: &Reporter) -> HistoryStats {
         let _turn = self.turn.lock().expect("no measurement panics");
         let measured = self.archiver.measure().ok();
-        measured.inspect(|&(_, room)| reporter.report(DiskResult::Room(room)));
+        if let Some((_, room)) = measured {
+            let free_bytes = if self.is_low_on_inodes.load(Relaxed) { 0 } else { room.free_bytes };
+            reporter.report(DiskResult::Room(DiskRoom { free_bytes, ..room }));
+        }
         update(&self.stats, |stats| {
             stats.local_bytes = measured.map_or(stats.local_bytes, |(local_bytes, _)| local_bytes);
             stats.archive = self.archiver.counts();
@@ -159,7 +163,8 @@ impl Mover {
         let archiver = store.archive_to(history.archive, history.local_limit_bytes);
         let limit_bytes = Some(history.local_limit_bytes);
         let stats = Arc::new(Mutex::new(HistoryStats { limit_bytes, ..HistoryStats::default() }));
-        let gauge = Arc::new(Gauge { archiver, largest_block, stats, turn: Mutex::default() });
+        let (is_low_on_inodes, turn) = Default::default();
+        let gauge = Arc::new(Gauge { archiver, largest_block, is_low_on_inodes, stats, turn });
         let (pause, until_check, failing) = Default::default();
         Self { gauge, reader: store.reader(), pause, until_check, failing }
     }
@@ -211,12 +216,26 @@ struct Watch {
     reader: Reader,
     gauge: Option<(Arc<Gauge>, Reporter)>,
     stats: Arc<Mutex<HistoryStats>>,
-    trend: Trend,
+    byte_trend: Trend,
+    inode_trend: Trend,
     filling: Warning,
     over_limit: Warning,
 }
 
+/// How many bytes or inodes a disk has. Both are 0 for the inodes of a file system that makes them as needed.
+#[derive(Clone, Copy)]
+struct Supply {
+    free: u64,
+    total: u64,
+}
+
 impl Watch {
+    fn new(folder: PathBuf, reader: Reader, gauge: Option<(Arc<Gauge>, Reporter)>) -> Self {
+        let stats = gauge.as_ref().map_or_else(Arc::default, |(gauge, _)| gauge.stats.clone());
+        let (byte_trend, inode_trend, filling, over_limit) = Default::default();
+        Self { folder, reader, gauge, stats, byte_trend, inode_trend, filling, over_limit }
+    }
+
     fn run(mut self, stopped: &Receiver<()>) {
         let period = if self.gauge.is_some() { PERIOD } else { PERIOD_WITHOUT_ARCHIVE };
         self.measure_blocks();
@@ -228,20 +247,37 @@ impl Watch {
 
     fn measure_disk(&mut self) {
         let Ok(disk) = rustix::fs::statvfs(&self.folder) else { return };
-        let (free_bytes, total) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
-        let time_left = self.trend.time_left(Instant::now(), free_bytes);
-        let is_filling = is_filling(free_bytes, total, time_left);
+        let bytes =
+            Supply { free: disk.f_bavail * disk.f_frsize, total: disk.f_blocks * disk.f_frsize };
+        self.note_disk(
+            bytes,
+            Supply { free: disk.f_favail.min(disk.f_files), total: disk.f_files },
+        );
+    }
+
+    fn note_disk(&mut self, bytes: Supply, inodes: Supply) {
+        let now = Instant::now();
+        let times_left = [
+            self.byte_trend.time_left(now, bytes.free),
+            self.inode_trend.time_left(now, inodes.free),
+        ];
+        let time_left = times_left.into_iter().flatten().min();
+        let is_filling = [bytes, inodes].iter().any(|it| is_filling(it.free, it.total, time_left));
         update(&self.stats, |stats| {
-            (stats.disk_free_bytes, stats.disk_filling) = (free_bytes, is_filling);
+            (stats.disk_free_bytes, stats.disk_filling) = (bytes.free, is_filling);
             stats.archived_before = self.reader.archived_before();
         });
         if let Some((gauge, reporter)) = &self.gauge {
-            let largest_block = gauge.largest_block.0.load(Relaxed);
-            reporter.report(DiskResult::Low(is_low(free_bytes, total, largest_block)));
+            gauge.archiver.set_short_of_inodes(inodes.free < inodes.total / FREE_INODES_SHARE);
+            let is_low_on_inodes = inodes.free < SPARE_INODES.min(inodes.total / LOW_SHARE);
+            gauge.is_low_on_inodes.store(is_low_on_inodes, Relaxed);
+            let is_low = is_low(bytes.free, bytes.total, gauge.largest_block.0.load(Relaxed));
+            reporter.report(DiskResult::Low(is_low || is_low_on_inodes));
         }
         if self.filling.is_due(is_filling) {
             let hours_left = time_left.map(|time| time.as_secs() / 3600);
-            tracing::warn!(free_bytes, hours_left, "the disk is filling up");
+            let (free_bytes, free_inodes) = (bytes.free, (inodes.total > 0).then_some(inodes.free));
+            tracing::warn!(free_bytes, free_inodes, hours_left, "the disk is filling up");
         }
     }
 
@@ -260,25 +296,24 @@ fn is_low(free_bytes: u64, total_bytes: u64, largest_block: u64) -> bool {
     free_bytes < (SPARE_BLOCKS * largest_block).min(total_bytes / LOW_SHARE)
 }
 
-fn is_filling(free_bytes: u64, total_bytes: u64, time_left: Option<Duration>) -> bool {
-    free_bytes < total_bytes / LOW_SHARE || time_left.is_some_and(|time| time < NOTICE)
+fn is_filling(free: u64, total: u64, time_left: Option<Duration>) -> bool {
+    free < total / LOW_SHARE || time_left.is_some_and(|time| time < NOTICE)
 }
 
-/// The disk's free bytes over the last hour, oldest first.
+/// The disk's free bytes or inodes over the last hour, oldest first.
 #[derive(Default)]
 struct Trend(VecDeque<(Instant, u64)>);
 
 impl Trend {
     /// Takes a sample, and forecasts when the disk will be full if the free space is falling.
-    fn time_left(&mut self, now: Instant, free_bytes: u64) -> Option<Duration> {
+    fn time_left(&mut self, now: Instant, free: u64) -> Option<Duration> {
         if self.0.back().is_none_or(|&(at, _)| now - at >= SAMPLE_GAP) {
             self.0.drain(..self.0.len().saturating_sub(MAX_SAMPLES - 1));
-            self.0.push_back((now, free_bytes));
+            self.0.push_back((now, free));
         }
         let &(then, free_then) = self.0.front().filter(|&&(at, _)| now - at >= LEAST_TREND)?;
-        let bytes_per_second =
-            free_then.checked_sub(free_bytes)? as f64 / (now - then).as_secs_f64();
-        Duration::try_from_secs_f64(free_bytes as f64 / bytes_per_second).ok()
+        let per_second = free_then.checked_sub(free)? as f64 / (now - then).as_secs_f64();
+        Duration::try_from_secs_f64(free as f64 / per_second).ok()
     }
 }
 
@@ -296,6 +331,10 @@ impl Warning {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_protocol::{BlockInfo, Write};
+    use kestrel_shred::{ClusterId, CodingRule, SecretKey, Shredder, Slot};
+    use kestrel_testkit::{FrailArchive, FrailDisk};
+
     use super::*;
 
     const TERABYTE: u64 = 1_000_000_000_000;
@@ -325,6 +364,52 @@ mod tests {
         assert!(is_low(100_000_000, TERABYTE, 8_000_000));
         assert!(!is_low(100_000_000, 320_000_000, 8_000_000), "a third of a small disk is free");
         assert!(is_low(30_000_000, 320_000_000, 8_000_000));
+    }
+
+    fn store_of_small_blocks(count: u64) -> Store {
+        let (cluster, key, mut parent) = (ClusterId([7; 32]), SecretKey::from_seed([9; 32]), None);
+        let (mut store, _) =
+            Store::open_on(Arc::new(FrailDisk::default()), "/data".as_ref(), cluster).unwrap();
+        for slot in (0..count).map(Slot) {
+            let shredder = Shredder::new(cluster, key.clone(), CodingRule::default(), slot, parent);
+            let set = shredder.sets(b"small").next().unwrap().set();
+            let (block, id) = (set.header().block().unwrap(), set.header().id());
+            let info = BlockInfo { block, parent, len: 5, signer: key.public() };
+            let writes = [Write::Set(set), Write::Block(info, vec![id]), Write::Root(vec![block])];
+            assert!(store.apply(&writes).iter().all(Result::is_ok));
+            parent = Some(block);
+        }
+        store
+    }
+
+    #[test]
+    fn as_inodes_run_out_blocks_move_below_the_limit_then_the_node_warns_then_it_has_no_room() {
+        let mut store = store_of_small_blocks(20);
+        let archive = Arc::new(FrailArchive::new(1));
+        let history = History { archive, local_limit_bytes: TERABYTE / 2 };
+        let mut mover = Mover::new(&mut store, history, LargestBlock(Arc::new(1000.into())));
+        let (reports, reported) = crossbeam_channel::unbounded();
+        let report = Arc::new(move |result| _ = reports.send(result));
+        let gauge = Some((mover.gauge.clone(), Reporter(report.clone())));
+        let (mut watch, reporter) =
+            (Watch::new("/".into(), store.reader(), gauge), Reporter(report));
+        // The inodes that are free and in all; whether blocks move, the node warns, and it has room.
+        for (free, total, expected) in [
+            (0, 0, [false, false, true]),
+            (300_000, 1_000_000, [false, false, true]),
+            (150_000, 1_000_000, [true, false, true]),
+            (50_000, 1_000_000, [true, true, true]),
+            (1_000, 1_000_000, [true, true, false]),
+            (250_000, 1_000_000, [false, false, true]),
+        ] {
+            watch.note_disk(Supply { free: TERABYTE, total: TERABYTE }, Supply { free, total });
+            let has_moved = mover.step(&reporter).is_zero();
+            let reports = Vec::from_iter(reported.try_iter());
+            let [DiskResult::Low(is_low), DiskResult::Room(room)] = reports[..] else { panic!() };
+            let is_filling = watch.stats.lock().unwrap().disk_filling;
+            assert_eq!([has_moved, is_filling, room.free_bytes > 0], expected, "{free} are free");
+            assert_eq!(is_low, room.free_bytes == 0);
+        }
     }
 
     #[test]

@@ -14,6 +14,9 @@ const PREFIX: &str = "kestrel archive ";
 const MAX_BYTES: u64 = 256;
 
 impl ArchiveId {
+    /// The name of the object that holds an archive's identity.
+    pub const OBJECT: &str = NAME;
+
     /// The name and the bytes of the object by which an archive has this identity.
     pub fn to_object(self) -> (&'static str, Bytes) {
         (NAME, format!("{PREFIX}{self}\n").into())

@@ -57,6 +57,10 @@ impl ArchiveRecord {
         has_room
     }
 
+    pub fn exists(folder: &Folder) -> Result<bool> {
+        Ok(folder.file(&folder.path.join(ARCHIVE_RECORD))?.is_some())
+    }
+
     pub fn load(folder: &Folder) -> Result<Self> {
         let path = folder.path.join(ARCHIVE_RECORD);
         let Some(file) = folder.file(&path)? else { return Ok(Self::default()) };

@@ -18,6 +18,9 @@ pub trait Archive: Debug + Send + Sync {
 
     /// Reads as much of `range` as a durably stored object has, which may be nothing. Returns `None`
     /// if the archive works and has no such object. The range is not empty.
+    ///
+    /// An error of the kind `InvalidData` says that the object is there, and that the medium cannot read
+    /// it. The store takes that for damage if it lasts while the archive's identity can be read.
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>>;
 
     /// If the archive's location can come to lead elsewhere, as a mount point can, this returns a

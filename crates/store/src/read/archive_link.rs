@@ -68,8 +68,20 @@ pub struct Visit<'a> {
 }
 
 impl Visit<'_> {
+    /// Reads from an object. One with a bad sector in `range` gives no bytes, and so fails its checks
+    /// like any other damaged object. A drive that cannot read the identity either is down.
     pub fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
-        self.archive.get(name, range).map_err(|cause| self.link.failed(cause))
+        let is_bad_sector = |cause: &io::Error| {
+            cause.kind() == io::ErrorKind::InvalidData && archive_id(&*self.archive).is_ok()
+        };
+        // The drive may have come back between the first try and the read of the identity.
+        for _ in 0..2 {
+            match self.archive.get(name, range.clone()) {
+                Err(cause) if is_bad_sector(&cause) => {}
+                got => return got.map_err(|cause| self.link.failed(cause)),
+            }
+        }
+        Ok(Some(Bytes::new()))
     }
 
     pub fn put(&self, name: &str, object: Bytes) -> Result<()> {

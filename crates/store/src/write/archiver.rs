@@ -6,10 +6,13 @@
 //! chain has moved to it up to that block. Only then is the slot's file removed. A file that is
 //! found before the recorded slot is a *leftover*: a crash came, or the block was fetched again, or
 //! the file held another version too. It goes through the same steps again.
+//!
+//! Only a full disk that lacks the record swaps the last two steps, since nothing else can make room
+//! for it. That loses nothing either: a rooted block without a file is looked for in the archive.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use blake3::hash;
 use bytes::Bytes;
@@ -25,6 +28,7 @@ use crate::io::files::Files;
 use crate::read::archive_link::{ArchiveLink, Visit};
 use crate::read::index::Index;
 use crate::read::reader::Reader;
+use crate::write::reserve::is_full;
 use crate::write::tally::Tally;
 
 /// How many blocks are moved at once, all but one by further threads. One connection to S3 is too slow
@@ -55,6 +59,16 @@ pub struct ArchiveCounts {
     pub damaged: u64,
 }
 
+/// Leftovers whose files can go.
+#[derive(Default, PartialEq)]
+struct Movable {
+    /// The rooted blocks, which must first be verified in the archive.
+    blocks: Vec<BlockInfo>,
+    /// The slots that lie between a rooted block and its parent. A backup that was copied from a running
+    /// node brings back the files of forks that were pruned there.
+    skipped: Vec<Slot>,
+}
+
 /// Keeps a store's blocks within a limit. See [`Store::archive_to`](crate::Store::archive_to).
 ///
 /// It works beside the store's writer, and never makes the writer wait for the archive. Once the
@@ -66,6 +80,7 @@ pub struct Archiver {
     limit_bytes: u64,
     /// How much of the limit it tries to keep free.
     headroom_bytes: AtomicU64,
+    is_short_of_inodes: AtomicBool,
     tally: Mutex<Tally>,
     /// This lock is held for the whole of a step, so steps never overlap.
     files: Mutex<Files>,
@@ -77,7 +92,7 @@ impl Archiver {
     pub(crate) fn new(index: Arc<Index>, link: Arc<ArchiveLink>, limit_bytes: u64) -> Self {
         let record = index.archive_record();
         let mut files = Files::new(index.folder.disk.clone());
-        // This creates the record while the disk has room. If it fails, the first move tries again.
+        // This replaces a lost record while the disk has room. If it fails, the first move tries again.
         let _ = record.save(&index.folder, &mut files);
         let files = Mutex::new(files);
         let (tally, moved_blocks, uploads) = Default::default();
@@ -86,6 +101,7 @@ impl Archiver {
             link,
             limit_bytes,
             headroom_bytes: AtomicU64::new(limit_bytes / HEADROOM_SHARE),
+            is_short_of_inodes: AtomicBool::new(false),
             tally,
             files,
             moved_blocks,
@@ -96,6 +112,11 @@ impl Archiver {
     /// Makes it keep at least this much of the limit free, as far as the rooted blocks allow.
     pub fn set_headroom(&self, bytes: u64) {
         self.headroom_bytes.store(bytes.max(self.limit_bytes / HEADROOM_SHARE), Ordering::Relaxed);
+    }
+
+    /// Says whether the disk is short of inodes. While it is, blocks move whatever the limit.
+    pub fn set_short_of_inodes(&self, is_short: bool) {
+        self.is_short_of_inodes.store(is_short, Ordering::Relaxed);
     }
 
     /// The size of the block files on the local disk. This never waits for a step. The first call
@@ -118,7 +139,8 @@ impl Archiver {
             if waiting < MAX_LEFTOVERS { limit_bytes.saturating_sub(local_bytes) } else { 0 };
         let prompt = self.reader.prompt();
         let can_move = || -> Result<bool> {
-            Ok(!oldest(&prompt, 1)?.is_empty() || !self.movable(&prompt, &leftovers, 1)?.is_empty())
+            Ok(!oldest(&prompt, 1)?.is_empty()
+                || self.movable(&prompt, &leftovers, 1)? != Movable::default())
         };
         let is_freeing = match can_move() {
             // A step rebuilds the page, and then moves its blocks.
@@ -139,24 +161,44 @@ impl Archiver {
         }
         // An earlier block that cannot be moved must not hold up the rest of the chain.
         let earlier = self.move_earlier(&mut files);
-        let oldest = self.move_blocks(&mut files, &self.oldest_over_limit()?)?;
-        Ok(oldest || earlier?)
+        let oldest = self.oldest_to_move().and_then(|it| self.move_blocks(&mut files, &it));
+        let recorded = self.make_missing_record(&mut files);
+        if oldest? || earlier? { Ok(true) } else { recorded.map(|()| false) }
+    }
+
+    /// Records the moves that were made while the disk had no room for the record.
+    fn make_missing_record(&self, files: &mut Files) -> Result<()> {
+        let (index, is_open) = (self.index(), self.index().is_open.lock());
+        let record = index.archive_record();
+        if *is_open && record.before > Slot(0) && !ArchiveRecord::exists(&index.folder)? {
+            record.save(&index.folder, files)?;
+        }
+        Ok(())
     }
 
     /// Moves a few leftovers, and the owed blocks that have been mended.
     fn move_earlier(&self, files: &mut Files) -> Result<bool> {
         let record = self.index().archive_record();
-        let mut blocks =
+        let Movable { mut blocks, skipped } =
             self.movable(&self.reader, &self.leftover_slots(record.before)?, BATCH_BLOCKS)?;
         for &slot in &record.owed {
             blocks.extend(self.reader.rooted(slot)?);
         }
-        let moves = blocks.chunks(BATCH_BLOCKS).map(|batch| self.move_blocks(files, batch));
-        let moves = Vec::from_iter(moves);
+        let mut moves = vec![self.remove_skipped(files, &skipped)];
+        moves.extend(blocks.chunks(BATCH_BLOCKS).map(|batch| self.move_blocks(files, batch)));
         if moves.iter().any(|it| matches!(it, Ok(true))) {
             return Ok(true);
         }
         moves.into_iter().find(Result::is_err).unwrap_or(Ok(false))
+    }
+
+    /// Removes the files of slots that the rooted chain skips, and returns whether there were any.
+    fn remove_skipped(&self, files: &mut Files, slots: &[Slot]) -> Result<bool> {
+        slots.iter().try_fold(false, |has_removed, &slot| {
+            let is_open = self.index().is_open.lock();
+            let may_remove = *is_open && !self.index().lock().is_root_in_doubt;
+            Ok(may_remove && self.remove_if_settled(files, slot)? || has_removed)
+        })
     }
 
     /// Checks that the archive answers, and is this folder's own. A step does so only if it has
@@ -192,16 +234,31 @@ impl Archiver {
         Ok(slots)
     }
 
-    /// The first rooted blocks of `slots` that are not owed, and whose files can be removed.
-    fn movable(&self, reader: &Reader, slots: &[Slot], most: usize) -> Result<Vec<BlockInfo>> {
-        let owed = self.index().archive_record().owed;
-        let settled = slots.iter().filter(|&&slot| self.is_settled(slot) && !owed.contains(&slot));
-        settled.filter_map(|&slot| reader.rooted(slot).transpose()).take(most).collect()
+    /// The first of `slots` that are not owed, and whose files can be removed, up to `most` rooted blocks.
+    fn movable(&self, reader: &Reader, slots: &[Slot], most: usize) -> Result<Movable> {
+        let (owed, mut found) = (self.index().archive_record().owed, Movable::default());
+        for &slot in slots.iter().filter(|&&slot| self.is_settled(slot) && !owed.contains(&slot)) {
+            match reader.chain(slot.., 1)?.pop() {
+                Some(info) if info.block.slot == slot => found.blocks.push(info),
+                // That the chain lacks the slot proves nothing, since it may begin later.
+                Some(next) if next.parent.is_none_or(|parent| parent.slot < slot) => {
+                    found.skipped.push(slot);
+                }
+                _ => {}
+            }
+            if found.blocks.len() == most {
+                break;
+            }
+        }
+        Ok(found)
     }
 
-    /// The oldest blocks that must go for the headroom to be free, or that have no file: those have
+    /// The oldest blocks that must go to free the headroom or inodes, or that have no file: those have
     /// most likely moved already, and the record of it was lost.
-    fn oldest_over_limit(&self) -> Result<Vec<BlockInfo>> {
+    fn oldest_to_move(&self) -> Result<Vec<BlockInfo>> {
+        if self.is_short_of_inodes.load(Ordering::Relaxed) {
+            return oldest(&self.reader, BATCH_BLOCKS);
+        }
         let target = self.limit_bytes.saturating_sub(self.headroom_bytes.load(Ordering::Relaxed));
         let mut excess = self.local_bytes()?.saturating_sub(target);
         let mut blocks = Vec::new();
@@ -322,23 +379,34 @@ impl Archiver {
         let mut has_moved = (record.before, &record.owed, &record.last_moved)
             != (old.before, &old.owed, &old.last_moved);
         if has_moved {
-            record.save(&index.folder, files)?;
+            let saved = record.save(&index.folder, files);
+            if !is_full(&saved) || ArchiveRecord::exists(&index.folder)? {
+                saved?;
+            }
             index.lock().archived = record;
         }
         for &slot in slots {
-            let path = index.folder.slot_file(slot);
-            // The file stays open, so the slow part of removing it happens after the lock is
-            // released. The removal needs no sync: a file that comes back is only a leftover.
-            let _file = index.folder.file(&path)?;
-            let mut tables = index.lock();
-            if tables.is_settled(slot) {
-                files.remove(&path)?;
-                tables.uncache(slot);
+            if self.remove_if_settled(files, slot)? {
                 self.moved_blocks.fetch_add(1, Ordering::Relaxed);
                 has_moved = true;
             }
         }
         Ok(has_moved)
+    }
+
+    /// Removes a slot's file if the slot is settled, and returns whether it was. The caller holds `is_open`.
+    fn remove_if_settled(&self, files: &mut Files, slot: Slot) -> Result<bool> {
+        let path = self.index().folder.slot_file(slot);
+        // The file stays open, so the slow part of removing it happens after the lock is
+        // released. The removal needs no sync: a file that comes back is only a leftover.
+        let _file = self.index().folder.file(&path)?;
+        let mut tables = self.index().lock();
+        let is_settled = tables.is_settled(slot);
+        if is_settled {
+            files.remove(&path)?;
+            tables.uncache(slot);
+        }
+        Ok(is_settled)
     }
 
     fn is_settled(&self, slot: Slot) -> bool {

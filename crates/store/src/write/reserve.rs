@@ -3,7 +3,8 @@
 //! Freeing a disk takes space first: for the next finalized block or the start's parent, for the pages
 //! of the chain, for the witnesses of what is pruned, and for the copy that takes a rival out of a file.
 //! Only those writes may take space from the reserve. New blocks and proofs are refused until it has
-//! been given back.
+//! been given back. The copy comes last, and is the one that frees space, so the writes before it leave
+//! it its share.
 //!
 //! The reserve is a file whose contents mean nothing, so no crash or damage can harm it. It is no
 //! larger than the blocks above the root have ever been, since only those can need it to be freed.
@@ -35,12 +36,14 @@ pub struct Reserve {
     wanted_bytes: u64,
     /// Whether it is known to have that size.
     is_whole: bool,
+    /// How much of the file the present write may not take.
+    kept_bytes: u64,
 }
 
 impl Reserve {
     pub fn new(index: &Index) -> Self {
         let path = index.folder.path.join(RESERVE);
-        Self { path, most_bytes: 0, wanted_bytes: 0, is_whole: true }
+        Self { path, most_bytes: 0, wanted_bytes: 0, is_whole: true, kept_bytes: 0 }
     }
 
     /// Lets the reserve grow to suit blocks of this size.
@@ -76,20 +79,41 @@ impl Reserve {
         if self.is_whole {
             return Ok(());
         }
-        let grown = self.grow(files);
+        let grown = self.grow(files, self.wanted_bytes);
         self.is_whole = grown.is_ok();
         if is_full(&grown) { grown } else { Ok(()) }
     }
 
-    fn grow(&self, files: &mut Files) -> Result<()> {
+    /// Keeps half of the reserve from being spent, until [`Self::release`]. That is room for the copy of
+    /// one block, and for the witnesses of [`Self::slots_pruned_at_once`].
+    pub fn keep_half(&mut self, files: &mut Files) {
+        self.kept_bytes = whole_pages(self.wanted_bytes / 2);
+        if !self.is_whole {
+            // What an earlier write was lent and did not use is free for any write to take.
+            let _ = self.grow(files, self.kept_bytes);
+        }
+    }
+
+    pub fn release(&mut self) {
+        self.kept_bytes = 0;
+    }
+
+    /// How many slots may have their losers' witnesses written before any is pruned. A witness may
+    /// take a page, and another for its directory.
+    pub fn slots_pruned_at_once(&self) -> usize {
+        let spare_bytes = self.most_bytes / 2 - self.most_bytes / RESERVED_BLOCKS;
+        if self.is_kept() { (spare_bytes as usize / (2 * PAGE)).max(1) } else { usize::MAX }
+    }
+
+    fn grow(&self, files: &mut Files, bytes: u64) -> Result<()> {
         let file = files.open(&self.path)?;
         let size = whole_pages(file.size().at(&self.path)?);
         let (mut noise, mut pages) = ([0; PAGE], Pages::default());
         // A file system that compresses would give zeros no space.
         let mut source = blake3::Hasher::new().update(&size.to_le_bytes()).finalize_xof();
-        for offset in (size..self.wanted_bytes).step_by(STEP_BYTES as usize) {
+        for offset in (size..bytes).step_by(STEP_BYTES as usize) {
             pages.clear();
-            while (pages.len() as u64) < STEP_BYTES.min(self.wanted_bytes - offset) {
+            while (pages.len() as u64) < STEP_BYTES.min(bytes - offset) {
                 source.fill(&mut noise);
                 pages.push(&noise);
             }
@@ -107,13 +131,14 @@ impl Reserve {
     fn shrink(&mut self, files: &mut Files) -> Result<bool> {
         let file = files.open(&self.path)?;
         let size = file.size().at(&self.path)?;
-        if size > 0 {
+        let left = whole_pages(size.saturating_sub(STEP_BYTES)).max(self.kept_bytes);
+        if left < size {
             self.is_whole = false;
-            file.truncate(whole_pages(size.saturating_sub(STEP_BYTES))).at(&self.path)?;
+            file.truncate(left).at(&self.path)?;
             // Some file systems hand out the space again only once its release is durable.
             file.sync().at(&self.path)?;
         }
-        Ok(size > 0)
+        Ok(left < size)
     }
 }
 

@@ -125,7 +125,9 @@ impl Store {
     fn create_initial_files(&mut self) -> Result<()> {
         self.slots.files.create_dir(&self.index.folder.bucket(Bucket::TOP))?;
         self.commit += 1;
-        self.save(self.state.clone())
+        self.save(self.state.clone())?;
+        // An operator may think of an archive only once the disk is full.
+        self.index.archive_record().save(&self.index.folder, &mut self.slots.files)
     }
 
     /// Sets the size of the cache that serves the sets written in the last second. The default is
@@ -390,10 +392,15 @@ impl Store {
         self.commit += 1;
         self.drops.erase(&mut self.slots.files, &newly_rooted)?;
         self.drops.carry_over(&mut self.slots.files, root.unwrap_or_default())?;
+        // A root that fails is tried again shorter, and after the prunes that are due.
+        if newly_rooted.len() > 1 || self.has_losers() {
+            self.slots.reserve.keep_half(&mut self.slots.files);
+        }
         let saved = self.slots.with_reserve(|slots| {
             state.chain.spill(&self.index.folder, &mut slots.files)?;
             state.save(&self.index.folder, &mut slots.files)
         });
+        self.slots.reserve.release();
         // A save that goes to both files may have failed at the second, which is then the torn one.
         self.state.turn = state.turn;
         saved?;
@@ -403,6 +410,16 @@ impl Store {
         tables.chain = Arc::new(state.chain.clone());
         self.state = state;
         Ok(())
+    }
+
+    /// Whether the rooted chain has passed a fork that has not been pruned yet.
+    fn has_losers(&self) -> bool {
+        let (start, root) = (self.state.chain.start, self.state.chain.root());
+        let is_passed = |fork: &BlockRef| {
+            start.is_none_or(|start| start.block.slot <= fork.slot)
+                && root.is_some_and(|root| fork.slot <= root.slot)
+        };
+        self.index.lock().forks.keys().any(is_passed)
     }
 
     /// Reclaims the space that refetched blocks and failed writes have left in the slots up to the
@@ -444,7 +461,6 @@ impl Store {
                 self.index.lock().proofs.remove(&(slot, signer));
             }
         }
-        self.witnesses.keep_blocks(&mut self.slots, &forks)?;
         // This also makes the removals above durable.
         self.prune(forks)?;
         self.drops.confirm(entries);
@@ -453,12 +469,17 @@ impl Store {
         Ok(())
     }
 
+    /// Keeps the witnesses of these forks, and then removes the forks.
     fn prune(&mut self, mut forks: Vec<BlockRef>) -> Result<()> {
         forks.sort();
-        // Go on after a failure. On a full disk, a file that needs copying fails, but removing the
-        // other files makes room for the next try.
-        let slots = forks.chunk_by(|a, b| a.slot == b.slot);
-        let pruned = Vec::from_iter(slots.map(|forks| self.slots.prune(forks[0].slot, forks)));
+        let (slots, mut pruned) = (Vec::from_iter(forks.chunk_by(|a, b| a.slot == b.slot)), vec![]);
+        // On a full disk, the witnesses of a whole batch could take the room for the first copy.
+        for slots in slots.chunks(self.slots.reserve.slots_pruned_at_once()) {
+            self.witnesses.keep_blocks(&mut self.slots, &slots.concat())?;
+            // Go on after a failure. On a full disk, a file that needs copying fails, but removing the
+            // other files makes room for the next try.
+            pruned.extend(slots.iter().map(|forks| self.slots.prune(forks[0].slot, forks)));
+        }
         self.slots.files.sync_names()?;
         pruned.into_iter().collect()
     }

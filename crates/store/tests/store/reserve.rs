@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::Write;
-use kestrel_shred::CodedSet;
+use kestrel_protocol::{StoreReader, Write};
+use kestrel_shred::{CodedSet, Slot};
 use kestrel_store::Store;
 use kestrel_testkit::FrailDisk;
 
@@ -106,4 +106,47 @@ fn witnesses_do_not_take_the_space_that_the_reserve_has_lent() {
     }
     assert!(!is_refused(&mut store, &next));
     apply(&mut store, &[root([&next]), prune(&losers)]);
+}
+
+/// Roots `blocks` and prunes `rivals` as the protocol does: after a failure it roots one block, then
+/// two, then four. It prunes only when a root has failed or all are done, which is as late as can be.
+fn root_and_prune(store: &mut Store, blocks: &[Block], rivals: &[Block]) {
+    let (mut rooted, mut pruned, mut longest) = (0, 0, blocks.len());
+    for _ in 0..1000 {
+        let path = &blocks[rooted..blocks.len().min(rooted + longest)];
+        if !path.is_empty() && store.apply(&[root(path)])[0].is_ok() {
+            (rooted, longest) = (rooted + path.len(), 2 * longest);
+            continue;
+        }
+        longest = 1;
+        if store.apply(&[prune(&rivals[pruned..rooted])])[0].is_ok() {
+            pruned = rooted;
+        }
+        if pruned == rivals.len() {
+            return;
+        }
+    }
+    panic!("the disk stays full, with {rooted} blocks rooted and {pruned} rivals pruned");
+}
+
+/// Beyond 1,024 rivals, each one's witness takes space too.
+#[test]
+fn a_long_root_and_the_witnesses_of_its_rivals_leave_room_to_take_those_out_of_their_files() {
+    for (slots, largest) in [(500, 1000), (1300, 1000), (1300, 40_000)] {
+        let blocks = chain(0..slots, None, 500);
+        let parents = [None].into_iter().chain(blocks.iter().map(Some));
+        let rivals = Vec::from_iter((0..slots).zip(parents).map(|it| Block::new(it.0, it.1, 400)));
+        let disk = FrailDisk::default();
+        let (mut store, _) =
+            Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER).unwrap();
+        store.keep_reserve(largest);
+        blocks.iter().chain(&rivals).for_each(|block| apply(&mut store, &block.writes()));
+        let used = used_bytes(&disk);
+        disk.machine().capacity = Some(used);
+
+        root_and_prune(&mut store, &blocks, &rivals);
+        apply(&mut store, &Block::new(slots, blocks.last(), 500).writes());
+        let mut reader = store.reader();
+        assert!((0..slots).all(|slot| !reader.witnesses(Slot(slot)).is_empty()));
+    }
 }

@@ -1,0 +1,176 @@
+//! What must not keep an archiver from freeing the disk.
+
+use std::path::Path;
+
+use kestrel_shred::Slot;
+use kestrel_store::{Access, Disk, Error};
+use kestrel_testkit::{FrailArchive, FrailDisk, Image};
+
+use crate::archive::{
+    archived, assert_readable, is_local, name_of, open_frail, read, serve, settle,
+};
+use crate::blocks::{Block, SET, apply, chain, prune, store_rooted};
+use crate::joining::start;
+
+const RECORD: &str = "/data/archive/before";
+
+fn fill(disk: &FrailDisk) {
+    let used = disk.machine().image.bytes_under(Path::new("/"));
+    disk.machine().capacity = Some(used);
+}
+
+#[test]
+fn an_archive_that_is_first_given_to_a_full_disk_frees_it_and_every_removal_is_on_record() {
+    let (disk, mut store) = open_frail(Image::default());
+    let blocks = chain(0..9, None, 5000);
+    store_rooted(&mut store, &blocks);
+    disk.machine().is_full = true;
+    settle(&serve(&FrailArchive::new(1), &mut store, 0));
+    assert_readable(&store, &blocks);
+    let (_, store) = open_frail(disk.machine().image.after_power_cut(0));
+    assert_eq!(store.reader().archived_before(), Slot(8));
+}
+
+#[test]
+fn a_full_disk_that_has_lost_the_record_of_moves_is_freed_and_a_power_cut_loses_nothing() {
+    let ((disk, mut store), archive) = (open_frail(Image::default()), FrailArchive::new(1));
+    let blocks = chain(0..9, None, 5000);
+    store_rooted(&mut store, &blocks);
+    disk.machine().image.lose(Path::new(RECORD));
+    fill(&disk);
+    let archiver = serve(&archive, &mut store, 0);
+    disk.machine().history = Some(Vec::new());
+    assert!(archiver.step().unwrap());
+    assert!(disk.machine().image.files().contains_key(Path::new(RECORD)));
+
+    let images = disk.machine().history.take().unwrap();
+    for image in images.iter().flat_map(|it| (0..4).map(|seed| it.after_power_cut(seed))) {
+        let (disk, mut store) = open_frail(image);
+        fill(&disk);
+        let archiver = serve(&archive, &mut store, 0);
+        assert_readable(&store, &blocks);
+        settle(&archiver);
+        assert_eq!(store.reader().archived_before(), Slot(8));
+    }
+}
+
+#[test]
+fn the_record_of_moves_is_made_later_if_other_writes_take_the_room_that_was_freed() {
+    let (disk, mut store) = open_frail(Image::default());
+    store_rooted(&mut store, &chain(0..9, None, 5000));
+    disk.machine().image.lose(Path::new(RECORD));
+    disk.machine().is_full = true;
+    let archiver = serve(&FrailArchive::new(1), &mut store, 0);
+    while archiver.step().is_ok_and(|has_moved| has_moved) {}
+    assert_eq!(archiver.counts().moved_blocks, 8);
+    assert!(archiver.step().is_err(), "the operator is told that the record is missing");
+
+    disk.machine().is_full = false;
+    settle(&archiver);
+    let (_, store) = open_frail(disk.machine().image.after_power_cut(0));
+    assert_eq!(store.reader().archived_before(), Slot(8));
+}
+
+fn spoil(archive: &FrailArchive, block: &Block, offset: u64) {
+    let name = name_of(archive, block);
+    archive.shelf().bad_sectors.insert(name, offset);
+}
+
+#[test]
+fn an_object_with_a_bad_sector_is_damaged_and_is_replaced_once_the_block_is_fetched_again() {
+    let blocks = chain(0..3, None, SET + 100);
+    for (victim, offset) in [(&blocks[0], 0), (&blocks[0], 100_000), (&blocks[1], 0)] {
+        let (mut store, archiver, archive) = archived(&blocks);
+        spoil(&archive, victim, offset);
+        assert!(matches!(read(&store.reader(), victim), Err(Error::Damaged(_))));
+        assert_eq!(store.reader().take_damaged(), [victim.info.block]);
+        assert_eq!(archiver.counts().damaged, 1);
+
+        apply(&mut store, &victim.writes());
+        settle(&archiver);
+        assert!(!is_local(&store.reader(), victim));
+        assert_readable(&store, &blocks);
+    }
+}
+
+#[test]
+fn a_bad_sector_in_an_object_that_another_node_wrote_or_that_moved_last_stops_no_move() {
+    let blocks = chain(0..9, None, 5000);
+    let (mut first, first_archiver, archive) = archived(&blocks[..4]);
+    blocks[..3].iter().for_each(|block| spoil(&archive, block, 0));
+    store_rooted(&mut first, &blocks[4..]);
+    settle(&first_archiver);
+    assert_eq!(first.reader().archived_before(), Slot(8));
+
+    let (_, mut second) = open_frail(Image::default());
+    store_rooted(&mut second, &blocks);
+    settle(&serve(&archive, &mut second, 0));
+    assert_eq!(second.reader().archived_before(), Slot(8));
+    assert_readable(&first, &blocks);
+}
+
+#[test]
+fn an_archive_whose_drive_reads_nothing_is_down_and_has_lost_nothing() {
+    let blocks = chain(0..4, None, 5000);
+    let (mut store, archiver, archive) = archived(&blocks[..3]);
+    let names = Vec::from_iter(archive.shelf().objects.keys().cloned());
+    archive.shelf().bad_sectors.extend(names.into_iter().map(|name| (name, 0)));
+    assert!(matches!(read(&store.reader(), &blocks[0]), Err(Error::Archive(_))));
+    assert_eq!(store.reader().take_damaged(), []);
+    store_rooted(&mut store, &blocks[3..]);
+    assert!(matches!(archiver.step(), Err(Error::Archive(_))));
+    assert!(is_local(&store.reader(), &blocks[2]));
+}
+
+/// Adds the files that a live copy took before the rest of the folder.
+fn with_files_of(earlier: &Image, later: Image) -> Image {
+    let disk = FrailDisk::new(later);
+    for path in earlier.files().keys().filter(|path| path.starts_with("/data/blocks")) {
+        disk.open(path, Access::Write).unwrap();
+        disk.machine().image.edit(path, |bytes| *bytes = earlier.read(path).to_vec());
+    }
+    disk.machine().image.clone()
+}
+
+fn slot_files(disk: &FrailDisk) -> Vec<u64> {
+    let files = disk.machine().image.files().into_keys();
+    let files = files.filter(|path| path.starts_with("/data/blocks"));
+    let mut slots = Vec::from_iter(files.filter_map(|it| it.file_name()?.to_str()?.parse().ok()));
+    slots.sort();
+    slots
+}
+
+#[test]
+fn the_files_of_pruned_forks_that_a_live_backup_brings_back_are_removed() {
+    let (disk, mut store) = open_frail(Image::default());
+    let blocks = chain((1..=300).map(|it| 2 * it), None, 100);
+    let losers = chain((0..299).map(|it| 2 * it + 1), None, 100);
+    losers.iter().for_each(|loser| apply(&mut store, &loser.writes()));
+    let earlier = disk.machine().image.clone();
+    store_rooted(&mut store, &blocks[..299]);
+    apply(&mut store, &[prune(&losers)]);
+    store_rooted(&mut store, &blocks[299..]);
+
+    let (disk, mut store) = open_frail(with_files_of(&earlier, disk.machine().image.clone()));
+    let archiver = serve(&FrailArchive::new(1), &mut store, 20_000);
+    settle(&archiver);
+    assert_eq!(slot_files(&disk), [600]);
+    assert_eq!(archiver.counts().moved_blocks, 299);
+    assert!(archiver.measure().unwrap().1.free_bytes > 0);
+    assert_readable(&store, &blocks);
+}
+
+#[test]
+fn a_stray_file_stays_unless_the_rooted_chain_is_seen_to_skip_its_slot() {
+    let blocks = chain(0..8, None, 100);
+    let (whole, mut store) = open_frail(Image::default());
+    store_rooted(&mut store, &blocks[..3]);
+    let (joiner, mut store) = open_frail(Image::default());
+    apply(&mut store, &start(&blocks[4]));
+    store_rooted(&mut store, &blocks[5..]);
+
+    let image = with_files_of(&whole.machine().image, joiner.machine().image.clone());
+    let (disk, mut store) = open_frail(image);
+    settle(&serve(&FrailArchive::new(1), &mut store, 0));
+    assert_eq!(slot_files(&disk), [0, 1, 2, 7]);
+}
