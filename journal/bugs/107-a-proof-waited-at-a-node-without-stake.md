@@ -27,4 +27,4 @@ A node with more proofs than one request lists still goes through them a page at
 
 ## Failed tries
 
-At first it worked only for members, since a follower took no request from its upstream.
+At first it worked only for members, since a follower took no request from its upstream. Then it did nothing for most followers: see [bug 121](121-a-follower-was-never-asked-back.md).

@@ -183,7 +183,8 @@ impl Equivocations {
     }
 
     /// The slots from `from` on that have a proof, as many as a status request holds. One of those whose
-    /// leader `is_unknown` is left out, since the peer may have its proof against another key (E3).
+    /// leader `is_unknown` may be left out, since the peer may have its proof against another key (E3).
+    /// None is always left out, since a peer asks back only for what is listed.
     pub(crate) fn page(
         &self,
         out: &mut Outputs,
@@ -192,7 +193,7 @@ impl Equivocations {
     ) -> Vec<Slot> {
         let slots = || self.proven.range(from..).map(|(&slot, _)| slot);
         let unknown = slots().take(PROOF_SLOTS_PER_MESSAGE).filter(|&slot| is_unknown(slot));
-        let left_out = out.rng.choice(Vec::from_iter(unknown));
+        let left_out = out.rng.choice(Vec::from_iter(unknown)).filter(|_| out.rng.bool());
         slots().filter(|&slot| Some(slot) != left_out).take(PROOF_SLOTS_PER_MESSAGE).collect()
     }
 
