@@ -14,13 +14,14 @@ And a slot had room for one proof.
 
 ## Fix
 
-All three cases are fixed, and two smaller ones are open.
+All three cases are fixed, and so are two that were found later. A smaller one is open.
 
 - Proofs are kept, told and voided by slot and signer. A status request lists only slots, so each one leaves out a random slot whose leader is unknown, and the peer
   offers its proof of that slot again.
 - The signer has shown that it is not honest, so its stake is part of the third that may be hostile. If the peers that vouch have over a third together with it, one of them is honest.
 - A node that is left with only witnesses of a slot notes on disk who led it. The note admits a later proof against that key, and against no other.
-- So does a node whose root passes an opened slot without a block. With a note, one peer's proof is enough.
+- So does a node whose client opens a slot, [at once](128-a-stop-lost-the-notes-of-skipped-slots.md), so that no restart forgets it. With a note, one peer's proof is enough.
+- A proof against a listed leader is taken from any one peer but that leader, once the root has passed its slot, and within the ration of old proofs.
 
 ## What is left
 
@@ -32,11 +33,13 @@ Let the peers `V` that have the proof and its signer `S` hold a third of the sta
 The node gets the same calls and the same packets in both. If it reports in the first, it reports in the second, and under a third of the stake can then have a key accused that
 did not lead, and can fill every gap with proofs that are kept for ever. So the rule reports in exactly the cases in which that cannot happen.
 
-An engine that skips a view only on the votes of two thirds of the stake has had over a third of honest stake open it. Each of them notes the leader once its root has passed the slot, and then
+An engine that skips a view only on the votes of two thirds of the stake has had over a third of honest stake open it. Each of them notes the leader, and then
 takes the proof from one peer. So does a node whose client opens the slot later.
 
-The argument does not cover a slot that many opened, if they restarted before their roots passed it, and their clients did not open it again. One fix is left to try for that: to note
-every opening at once, and remove the note when the slot's block is rooted. That would cost two syncs or more in every slot.
+The argument holds only where the node cannot tell the leader. For listed leaders it protected a bound that did not exist: an independent tester, on real processes, had a leader with 1/3001 of the stake
+get 200 proofs kept in a gap on its own word, by making up ancestors. So the ration is the only bound there, and the report no longer gives way to it.
+
+A note can still be lost with a restart: within a sync of its opening, or if it waits in memory because the disk has been full since before the first note, or for over 3,500 skipped slots.
 
 ## Tests
 
@@ -46,7 +49,8 @@ In `unproved_versions.rs`: `the_proof_of_a_skipped_slot_that_few_nodes_have_open
 
 `the_proof_of_a_skipped_slot_that_one_node_of_seven_has_opened_reaches_every_node` is expected to fail. It is the first run, and
 `under_a_third_of_the_stake_has_no_proof_adopted_for_a_slot_whose_leader_is_unknown` is the second.
-`a_skipped_slot_is_reported_although_every_node_restarted_before_its_root_passed_it` is expected to fail too.
+`a_skipped_slot_is_reported_although_every_node_restarted_before_its_root_passed_it` has lost its mark. Listed leaders have
+`the_proof_against_a_listed_leader_reaches_every_node_although_one_has_opened_its_slot` and `a_listed_leader_and_an_accomplice_fill_the_gaps_no_faster_than_the_ration`.
 The notes of skipped slots have `a_skipped_slot_is_reported_although_one_node_had_a_version_and_all_have_forgotten_the_opening` and
 `a_slot_that_was_opened_after_the_root_had_passed_it_or_on_a_full_disk_is_noted_too`.
 
@@ -54,9 +58,9 @@ The store's contract had a rule that a proof replaces that of another signer. It
 
 ## Cost
 
-`proof_voided` names a signer. A node that has a proof of a slot whose leader it cannot tell is sent one proof that it has with each poll, twice a second.
-A note is an empty file for ever, and takes two syncs or more. It is written only if slots follow consensus, or the node has several epochs.
-If one view in ten is skipped at 400 ms each, that is 21,600 files a day. A proof of a passed slot that lacks enough vouchers now costs a query of the store, within its sender's budget.
+`proof_voided` names a signer. A node that has a proof of a slot whose leader it cannot tell is sent one proof that it has about once a second.
+Bug 128 gives the cost of the notes. A proof of a passed slot that lacks enough vouchers now costs a query of the store, within its sender's budget.
+A listed leader with an accomplice, which may be a second key of its own, can have ten true proofs against itself kept each second, at 8 kB each, without making up blocks.
 
 ## Failed tries
 
@@ -73,4 +77,4 @@ that was left to try, the note of every skipped slot's leader. A note did not ye
 
 The argument of the two runs holds. What it shows is that a report cannot be had together with a bound on the proofs that are kept, and with "only against a leader". If leaders are
 listed, only the bound is at stake. The known issue spoke of a leader whom the node cannot tell, but it holds for a listed leader of an unopened slot too, and says so now.
-The review also found the restart before the root, which is left open. It checked the changed rule of the store's contract: the old one demanded the very loss that was the bug, and the new one is stricter.
+The review also found the restart before the root, which was fixed later. It checked the changed rule of the store's contract: the old one demanded the very loss that was the bug, and the new one is stricter.

@@ -77,7 +77,7 @@ pub use io::errors::{
 };
 pub use io::query::{Answer, Query};
 pub use io::storage::{
-    BlockInfo, Dropped, Instructions, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader,
+    BlockInfo, Dropped, Instructions, KEPT_WITNESSES, Note, Recovered, RootedSigner, StoreReader,
     Unreadable, Write, WriteFailed,
 };
 pub use leader::forecast;

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochDigest, EpochSpec, Instructions, KEPT_WITNESSES, LedSlots, Recovered,
-    RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
+    BlockInfo, Dropped, EpochDigest, EpochSpec, Instructions, KEPT_WITNESSES, LedSlots, Note,
+    Recovered, RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
 };
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
@@ -32,7 +32,7 @@ pub struct ModelStore {
     rooted: BTreeSet<BlockRef>,
     proofs: BTreeMap<(Slot, PublicKey), EquivocationProof>,
     witnesses: BTreeMap<(Slot, SetId), Shred>,
-    noted_leaders: BTreeSet<(Slot, PublicKey)>,
+    notes: BTreeMap<Slot, Option<Note>>,
     /// What was dropped, oldest first, each with the slot of the root at that moment.
     dropped: VecDeque<(Slot, Dropped)>,
     led: LedSlots,
@@ -58,6 +58,7 @@ impl ModelStore {
             }
             Write::Discard(slot) => self.discard(slot),
             Write::UseReserve(_) => {}
+            Write::NoteLeader(slot, note) => _ = self.notes.insert(slot, note),
 
             _ if self.full => return Err(WriteFailed),
             Write::Set(set) => self.put(set),
@@ -72,7 +73,6 @@ impl ModelStore {
                 self.rooted.insert(block);
             }
             Write::Witnesses(shreds) => shreds.into_iter().for_each(|it| self.keep_witness(it)),
-            Write::NoteLeader(slot, key) => _ = self.noted_leaders.insert((slot, key)),
             Write::Proof(proof) => _ = self.proofs.insert((proof.slot(), proof.signer()), proof),
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
             Write::Instructions(instructions) => self.instructions = instructions,
@@ -321,9 +321,8 @@ impl StoreReader for ModelStore {
         if self.is_chain_unreadable { Err(Unreadable) } else { Ok(rooted.map(|it| it.0.signer)) }
     }
 
-    fn noted_leaders(&mut self, slot: Slot) -> Vec<PublicKey> {
-        let from_slot = self.noted_leaders.range((slot, PublicKey::default())..);
-        from_slot.take_while(|it| it.0 == slot).map(|it| it.1).collect()
+    fn note(&mut self, slot: Slot) -> Option<Note> {
+        *self.notes.get(&slot)?
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochSpec, Instructions, KEPT_WITNESSES, Recovered, StoreReader, Validator,
-    Write,
+    BlockInfo, Dropped, EpochSpec, Instructions, KEPT_WITNESSES, Note, Recovered, StoreReader,
+    Validator, Write,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Set, Shredder, Slot,
@@ -76,7 +76,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         a_proof_keeps_the_mark_that_its_leader_is_unknown,
         the_proofs_of_a_slot_are_kept_and_voided_by_their_signers,
         a_dropped_block_leaves_a_witness_of_its_last_set,
-        a_leader_is_noted_for_one_slot,
+        a_slot_has_its_latest_note,
         every_witness_is_kept_and_the_latest_slots_are_listed,
     ];
     for rule in rules {
@@ -287,12 +287,15 @@ fn a_dropped_block_leaves_a_witness_of_its_last_set(store: &mut dyn Subject) {
     assert_eq!(store.reader().rooted_signer(Slot(3)), Ok(Some(key(1).public())));
 }
 
-fn a_leader_is_noted_for_one_slot(store: &mut dyn Subject) {
-    apply(store, [Write::NoteLeader(Slot(0x1_2345), key(1).public())]);
-    store.reopen();
-    let is_noted =
-        |(slot, it)| store.reader().noted_leaders(Slot(slot)).contains(&key(it).public());
-    assert_eq!([(0x1_2345, 1), (0x1_2345, 2), (0x1_2346, 1)].map(is_noted), [true, false, false]);
+fn a_slot_has_its_latest_note(store: &mut dyn Subject) {
+    let note = |it, is_sure| Some(Note { leader: key(it).public(), is_sure });
+    for notes in [[note(1, true), note(2, false)], [note(2, true), None], [None, note(1, false)]] {
+        let slots = [0x1_2345, 0x1_2346].map(Slot);
+        apply(store, [0, 1].map(|it| Write::NoteLeader(slots[it], notes[it])));
+        store.reopen();
+        assert_eq!(slots.map(|slot| store.reader().note(slot)), notes);
+        assert_eq!(store.reader().note(Slot(0x1_2347)), None);
+    }
 }
 
 fn every_witness_is_kept_and_the_latest_slots_are_listed(store: &mut dyn Subject) {

@@ -4,13 +4,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kestrel_shred::{Set, SetId};
+use kestrel_shred::{Set, SetId, Slot};
 
 use crate::chain::patience::Patience;
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::io::storage::{Write, WriteFailed};
+use crate::io::storage::{Note, Write, WriteFailed};
 use crate::time::{Time, ms};
 
 /// The most block bytes that may wait for the disk. Further sets are dropped, and fetched again
@@ -24,6 +24,9 @@ const STALLED_AFTER: Duration = ms(1500);
 /// Repair asks for no more while this many wait. The rest of the queue is for the sets that it has
 /// asked for already, and for the blocks that the trees bring.
 const MAX_QUEUED_FOR_REPAIR: usize = 16 << 20;
+
+/// The most notes that may wait for a stalled disk. Further ones are lost.
+const MAX_QUEUED_NOTES: usize = 1 << 16;
 
 /// After a failed write, repair fetches nothing for this long. The disk fault lasts at least as long, so
 /// that a nearly full disk does not make it come and go with every write.
@@ -79,6 +82,7 @@ pub(crate) struct WriteQueue {
     /// Whether the disk itself is nearly full, whatever its limit.
     pub(crate) is_disk_low: bool,
     queued_bytes: usize,
+    queued_notes: usize,
     /// When each set and each record of a led slot that still waits was queued, the oldest first.
     queued_at: VecDeque<Time>,
     /// When the latest write failed; `None` unless there is a disk fault.
@@ -218,6 +222,14 @@ impl WriteQueue {
         taken
     }
 
+    /// Hands a note to the store at once, so that it is ahead of any later root.
+    pub(crate) fn offer_note(&mut self, out: &mut Outputs, slot: Slot, note: Option<Note>) {
+        if self.queued_notes < MAX_QUEUED_NOTES {
+            self.queued_notes += 1;
+            out.write(Write::NoteLeader(slot, note));
+        }
+    }
+
     pub(crate) fn handle_write_result(
         &mut self,
         env: &Env,
@@ -225,6 +237,11 @@ impl WriteQueue {
         write: &Write,
         result: Result<(), WriteFailed>,
     ) {
+        if let Write::NoteLeader(..) = write {
+            // Nothing waits for a note, so its failure is no disk fault.
+            self.queued_notes = self.queued_notes.saturating_sub(1);
+            return;
+        }
         if matches!(write, Write::Set(_) | Write::Lead(_)) {
             self.queued_at.pop_front();
         }
@@ -242,7 +259,6 @@ impl WriteQueue {
                 | Write::Restore(_)
                 | Write::Discard(_)
                 | Write::Witnesses(_)
-                | Write::NoteLeader(..)
                 | Write::UseReserve(_)
         );
         if result.is_err() {

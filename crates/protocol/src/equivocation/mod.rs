@@ -5,10 +5,9 @@
 //! shreds, which do not fit one datagram, so it travels as two *halves*.
 //!
 //! [`versions`] sees to it that the versions of a slot meet. [`vouches`] counts the peers that have a
-//! proof whose leader this node cannot know, and [`notes`] keeps it from forgetting a leader. The protocol
-//! decides whom a proof may accuse.
+//! proof whose leader this node cannot know. The protocol decides whom a proof may accuse, and has the
+//! store keep a [note](crate::Note) of each leader that it may forget.
 
-pub(crate) mod notes;
 pub(crate) mod versions;
 pub(crate) mod vouches;
 
@@ -99,7 +98,7 @@ pub(crate) enum Source {
 pub(crate) enum Backing {
     /// The node knows the slot.
     Known,
-    /// Enough peers vouch for the proof.
+    /// Enough peers vouch for the proof, or one does and the epoch lists the signer as the leader.
     Vouched,
     /// Nothing, unless the store has a note of the signer.
     Lacking,

@@ -11,7 +11,7 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::Precedence;
 use crate::equivocation::Backing;
 use crate::io::compute::Compute;
-use crate::io::storage::{RootedSigner, StoreReader};
+use crate::io::storage::{Note, RootedSigner, StoreReader};
 use crate::wire::message::{HEADERS_PER_MESSAGE, Message};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, Route};
@@ -97,12 +97,11 @@ pub struct Answer {
 #[derive(Debug)]
 pub(crate) enum Found {
     Reply(Vec<Body>),
-    /// A conflict with a stored version, if there is one, the signer of the slot's rooted block, and whether
-    /// the proof's signer is noted as the slot's leader.
+    /// A conflict with a stored version, if there is one, the signer of the slot's rooted block, and the slot's note.
     /// The new shred's signature is still unchecked.
-    Conflict(Option<(EquivocationProof, RootedSigner, bool)>),
-    /// The proof of a [`Lookup::Leader`], its backing, that signer, and the slot's noted leaders.
-    Leader(EquivocationProof, Backing, RootedSigner, Vec<PublicKey>),
+    Conflict(Option<(EquivocationProof, RootedSigner, Option<Note>)>),
+    /// The proof of a [`Lookup::Leader`], its backing, that signer, and the slot's note.
+    Leader(EquivocationProof, Backing, RootedSigner, Option<Note>),
     /// Each slot of a [`Lookup::Signers`], with that signer.
     Signers(Vec<(Slot, RootedSigner)>),
     Versions(Comparison),
@@ -116,8 +115,7 @@ pub(crate) enum Found {
 pub(crate) struct Comparison {
     pub(crate) slot: Slot,
     pub(crate) rooted_signer: RootedSigner,
-    /// The keys that are noted as the slot's leader.
-    pub(crate) noted: Vec<PublicKey>,
+    pub(crate) note: Option<Note>,
     /// One for each key that signed twice.
     pub(crate) proofs: Vec<EquivocationProof>,
     /// A shred of the highest set of each other key. Only these may be shown to peers, who take two
@@ -206,18 +204,16 @@ impl Query {
                 Found::Ancestor(of, headers.iter().map_while(code).collect())
             }
             Lookup::Conflict(shred) => {
-                let Header { slot, signer, .. } = **shred.signed_header();
+                let slot = shred.signed_header().slot;
                 let (proof, store) = (reader.conflict(&shred), reader.store);
-                Found::Conflict(proof.map(|it| {
-                    (it, store.rooted_signer(slot), store.noted_leaders(slot).contains(&signer))
-                }))
+                Found::Conflict(proof.map(|it| (it, store.rooted_signer(slot), store.note(slot))))
             }
             Lookup::Leader { proof, other, backing } => {
                 let other = other.and_then(|key| reader.store.proof_against(proof.slot(), key));
                 let named = other.filter(|it| !it.is_leader_unknown()).map(|it| it.signer());
                 let rooted_signer = reader.store.rooted_signer(proof.slot());
-                let noted = reader.store.noted_leaders(proof.slot());
-                Found::Leader(*proof, backing, rooted_signer.map(|it| it.or(named)), noted)
+                let note = reader.store.note(proof.slot());
+                Found::Leader(*proof, backing, rooted_signer.map(|it| it.or(named)), note)
             }
             Lookup::Signers(slots) => Found::Signers(
                 slots.into_iter().map(|slot| (slot, reader.store.rooted_signer(slot))).collect(),
@@ -314,7 +310,7 @@ impl Reader<'_> {
         Comparison {
             slot,
             rooted_signer: self.store.rooted_signer(slot),
-            noted: self.store.noted_leaders(slot),
+            note: self.store.note(slot),
             proofs,
             unrivalled,
         }

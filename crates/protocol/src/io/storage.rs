@@ -82,6 +82,16 @@ impl Dropped {
 /// dropped, invalid or never finished (E1).
 pub const KEPT_WITNESSES: usize = 1024;
 
+/// Who led a slot, as the node once knew it. It outlives the slot's opening and its epoch (E1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Note {
+    /// The leader.
+    pub leader: PublicKey,
+    /// Whether that does not rest on the guess that no later epoch governs the slot. Only such a note
+    /// bars the proofs against other keys (E2).
+    pub is_sure: bool,
+}
+
 /// One change to the store. Every write except `Set`, `Discard` and `UseReserve` must be durable
 /// before it is acknowledged. Any write may be repeated, and a write that fails must leave everything
 /// else as it was.
@@ -116,8 +126,9 @@ pub enum Write {
     /// Keep these shreds as witnesses, one for each set, for ever. One may be left out if two of its slot and
     /// signer conflict already. If the write fails, they may be kept all the same.
     Witnesses(Vec<Shred>),
-    /// Remember for ever that this key was known as the leader of this slot, which has no rooted block.
-    NoteLeader(Slot, PublicKey),
+    /// Replace this slot's note, or take it back. It is kept for ever, unless the slot's block is rooted. A full
+    /// disk has room for it. If the write fails, the store goes on trying, and does so before each root.
+    NoteLeader(Slot, Option<Note>),
     /// Keep the proof, in place of any other of its slot and signer, for ever unless it is voided.
     Proof(EquivocationProof),
     /// Remember that this node may have signed this slot.
@@ -198,8 +209,8 @@ pub trait StoreReader {
     /// The signer of the rooted chain's block in this slot.
     fn rooted_signer(&mut self, slot: Slot) -> RootedSigner;
 
-    /// The keys that have been [noted](Write::NoteLeader) as the leader of this slot.
-    fn noted_leaders(&mut self, slot: Slot) -> Vec<PublicKey>;
+    /// The latest [note](Write::NoteLeader) of this slot.
+    fn note(&mut self, slot: Slot) -> Option<Note>;
 
     /// The witnesses of a slot. A block that is being dropped has its witness before it is gone.
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred>;

@@ -37,7 +37,6 @@ use crate::cluster::Cluster;
 use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
-use crate::equivocation::notes::Notes;
 use crate::equivocation::versions::Versions;
 use crate::equivocation::vouches::Vouches;
 use crate::feedback::Feedback;
@@ -114,7 +113,6 @@ pub struct Protocol {
     is_extending: bool,
     equivocations: Equivocations,
     versions: Versions,
-    notes: Notes,
     vouches: Vouches,
     repair: Repair,
     server: Server,
@@ -179,7 +177,6 @@ impl Protocol {
             is_extending: false,
             equivocations: Equivocations::new(recovered.proofs),
             versions: Versions::new(recovered.witnessed, recovered.older_witnesses_until),
-            notes: Notes::default(),
             vouches: Vouches::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),

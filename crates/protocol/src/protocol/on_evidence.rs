@@ -12,9 +12,19 @@ use crate::equivocation::versions::{SHOWN_TO, show};
 use crate::equivocation::{Accusation, Backing, OLD_AFTER, Source, accused};
 use crate::io::outcome::DropReason;
 use crate::io::query::{Comparison, Query};
-use crate::io::storage::{Dropped, RootedSigner};
+use crate::io::storage::{Dropped, Note, RootedSigner};
 use crate::protocol::Protocol;
 use crate::time::Time;
+
+/// What `cluster` says of the leader of `slot`. The client's word rests on no epoch. An epoch's own list
+/// does, unless no later epoch can govern the slot.
+fn note_by(cluster: &Cluster, slot: Slot) -> Option<Note> {
+    let (&leader, epoch) = (cluster.signer(slot)?, cluster.epoch(slot));
+    Some(Note {
+        leader,
+        is_sure: !cluster.lists_leaders(epoch) || epoch.spec().last_slot.is_some(),
+    })
+}
 
 /// Whom a proof may accuse.
 impl Protocol {
@@ -72,8 +82,10 @@ impl Protocol {
         }
         let is_passed = self.forks.is_final(slot) && slot >= self.forks.start_slot();
         let may_have_led = cluster.may_lead(slot, &signer) || slot < cluster.kept_from();
-        // A follower hears from nobody but its upstreams, whatever stake they have.
-        let is_believed = !self.env.is_member() && self.following.upstreams.has(from);
+        // A follower hears from nobody but its upstreams, whatever stake they have. A proof against a
+        // listed leader is true even in a gap, so any peer but the signer is believed, within the ration.
+        let is_believed = (!self.env.is_member() && self.following.upstreams.has(from))
+            || (self.accused(slot).is_some() && cluster.index_of(&signer) != Some(from));
         if is_passed && may_have_led {
             if is_believed || self.vouches.add(&self.env, from, &proof) {
                 return self.consider_sent(from, proof, Backing::Vouched);
@@ -98,42 +110,40 @@ impl Protocol {
         self.server.look_up_leader(&self.env, &mut self.out, from, proof, other, backing)
     }
 
-    /// Considers that proof, now that the store has also listed the `noted` leaders of its slot.
+    /// Considers that proof, now that the store has also given its slot's `note`.
     pub(super) fn handle_leader(
         &mut self,
         from: ValidatorIndex,
         proof: EquivocationProof,
         backing: Backing,
         rooted_signer: RootedSigner,
-        noted: &[PublicKey],
+        note: Option<Note>,
     ) {
-        let (slot, is_noted) = (proof.slot(), noted.contains(&proof.signer()));
-        // Where the epoch is known and lists no leaders, a note is the client's word, which no peers overrule.
-        let is_named = !noted.is_empty()
-            && slot >= self.env.first_known_slot
-            && rooted_signer == Ok(None)
-            && self.accused(slot).is_none();
-        if is_noted || (backing != Backing::Lacking && !is_named) {
-            let is_backed = is_noted || backing == Backing::Vouched;
-            _ = self.consider(Source::Peer(from), proof, rooted_signer, is_backed);
+        // An epoch that came after the note says more, for as long as the node has it.
+        let note = note.filter(|it| !self.cannot_have_led(proof.slot(), it.leader));
+        let is_noted = note.is_some_and(|it| it.leader == proof.signer());
+        if is_noted || backing != Backing::Lacking {
+            let is_vouched = backing == Backing::Vouched && note.is_none_or(|it| !it.is_sure);
+            _ = self.consider(Source::Peer(from), proof, rooted_signer, is_noted || is_vouched);
         }
     }
 
-    /// Notes who led the opened slots of this range that the root has passed, and that have no rooted block.
-    pub(super) fn note_skipped(&mut self, slots: RangeInclusive<Slot>) {
-        let (schedule, forks) = (self.env.schedule(), &self.forks);
-        for (slot, leader) in schedule.named_leaders(slots) {
-            if slot >= forks.start_slot() && forks.is_final(slot) && forks.rooted_at(slot).is_none()
-            {
-                self.notes.add(slot, leader);
+    /// Has the store keep who leads `slot`, unless its rooted block says that.
+    pub(super) fn note_leader(&mut self, slot: Slot) {
+        if self.forks.rooted_at(slot).is_none() {
+            self.write_queue.offer_note(&mut self.out, slot, note_by(&self.env.cluster, slot));
+        }
+    }
+
+    /// Corrects the notes of the remembered openings, before the epoch that `cluster` has at `first` is added.
+    pub(super) fn correct_notes(&mut self, cluster: &Cluster, first: Slot) {
+        let before = &self.env.cluster;
+        for slot in cluster.schedule().opened_from(first).filter(|&slot| cluster.governs(slot)) {
+            let note = note_by(cluster, slot);
+            let is_changed = !before.governs(slot) || note_by(before, slot) != note;
+            if is_changed && self.forks.rooted_at(slot).is_none() {
+                self.write_queue.offer_note(&mut self.out, slot, note);
             }
-        }
-        self.write_notes();
-    }
-
-    pub(super) fn write_notes(&mut self) {
-        if !self.write_queue.has_fault() {
-            self.notes.write_next(&mut self.out);
         }
     }
 
@@ -396,7 +406,7 @@ impl Protocol {
     }
 
     pub(super) fn handle_comparison(&mut self, comparison: Comparison) {
-        let Comparison { slot, rooted_signer: answer, noted, proofs, unrivalled } = comparison;
+        let Comparison { slot, rooted_signer: answer, note, proofs, unrivalled } = comparison;
         let rooted_signer = answer.unwrap_or_default();
         if rooted_signer.is_some_and(|signer| proofs.iter().all(|it| it.signer() != signer)) {
             // Whatever conflicts with those witnesses conflicts with the rooted block too.
@@ -407,18 +417,19 @@ impl Protocol {
             // A proof that is refused now is made again when its witness has its turn.
             let signer = proof.signer();
             let is_cleared = doubted.contains(&signer) && self.env.cluster.may_lead(slot, &signer);
-            _ = self.consider(Source::Own, proof, answer, is_cleared || noted.contains(&signer));
+            let is_noted = note.is_some_and(|it| it.leader == signer);
+            _ = self.consider(Source::Own, proof, answer, is_cleared || is_noted);
         }
         let refuted = doubted.into_iter().filter(|&key| rooted_signer.is_some_and(|it| it != key));
         self.drop_proofs(refuted.map(|key| (slot, key)).collect());
         let (peers, accused) =
             (self.versions.end_comparison(), rooted_signer.or(self.accused(slot)));
-        if let Some(leader) = accused.filter(|it| answer == Ok(None) && !noted.contains(it))
+        if let Some(leader) = accused.filter(|_| answer == Ok(None))
+            && note.is_none_or(|it| it.leader != leader)
             && unrivalled.iter().any(|it| it.signed_header().signer == leader)
             && self.may_forget_leader(slot)
         {
-            self.notes.add(slot, leader);
-            self.write_notes();
+            self.note_leader(slot);
         }
         let may_have_led = |it: &&Shred| accused.is_none_or(|key| key == it.signed_header().signer);
         for shred in unrivalled.iter().filter(may_have_led).filter(|_| peers > 0) {

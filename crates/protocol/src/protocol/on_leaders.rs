@@ -95,6 +95,7 @@ impl Protocol {
                 _ => {}
             }
             let vouched = self.vouched_blocks();
+            self.correct_notes(&cluster, first);
             self.adopt_cluster(Arc::new(cluster));
             self.enter_epoch(spec, &vouched);
         } else {
@@ -176,7 +177,7 @@ impl Protocol {
         if is_new {
             self.deadlines.note_opened(&self.env, &mut self.out, &self.forks, slot);
             self.env.expect_blocks();
-            self.note_skipped(slot..=slot);
+            self.note_leader(slot);
         }
         self.repair.schedule_round(now);
         self.feedback.probing.note_slot(&self.env, slot);

@@ -170,12 +170,13 @@ impl Protocol {
                 bodies.into_iter().for_each(|b| self.out.send(&self.env, answer.peer, b))
             }
             // The packet has had its outcome counted, and a forgery is charged to the peer.
-            Found::Conflict(Some((proof, rooted_signer, is_noted))) => {
+            Found::Conflict(Some((proof, rooted_signer, note))) => {
+                let is_noted = note.is_some_and(|it| it.leader == proof.signer());
                 _ = self.consider(Source::Peer(answer.peer), proof, rooted_signer, is_noted)
             }
             Found::Conflict(None) => {}
-            Found::Leader(proof, backing, rooted_signer, noted) => {
-                self.handle_leader(answer.peer, proof, backing, rooted_signer, &noted)
+            Found::Leader(proof, backing, rooted_signer, note) => {
+                self.handle_leader(answer.peer, proof, backing, rooted_signer, note)
             }
             Found::Signers(signers) => self.handle_signers(signers),
             Found::Versions(comparison) => self.handle_comparison(comparison),

@@ -162,14 +162,12 @@ impl Protocol {
     /// Moves the root along a path that the store has made durable.
     pub(super) fn rooted(&mut self, path: &[BlockRef]) {
         let root = path.last().expect("a root was written").slot;
-        let passed = self.forks.root().map_or(Slot(0), |old| old.slot.next())..=root;
         self.deadlines.pass_root(&self.env, &mut self.out, &self.forks, root);
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, path);
         if self.finality.latest_waiting().is_some() {
             self.repair.schedule_round(self.env.now);
         }
         self.follow_roots();
-        self.note_skipped(passed);
         self.records.forget_vouched(&mut self.out, root);
         path.iter().for_each(|block| self.judge_versions(block.slot..=block.slot));
         self.feedback.probing.note_slot(&self.env, root);

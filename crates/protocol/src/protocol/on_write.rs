@@ -123,10 +123,8 @@ impl Protocol {
             (Write::Witnesses(shreds), _) => {
                 shreds.iter().for_each(|it| self.compare_witnessed(it.signed_header().slot, 0))
             }
-            (Write::NoteLeader(slot, leader), _) => {
-                self.notes.written((slot, leader), result);
-                self.write_notes();
-            }
+            // It does the same for a note.
+            (Write::NoteLeader(..), _) => {}
             (Write::Proof(proof), _) => {
                 self.equivocations.handle_write_result(out, proof, result);
                 self.repair.schedule_round(now);

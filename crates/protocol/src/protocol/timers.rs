@@ -253,7 +253,6 @@ impl Protocol {
         self.equivocations.sweep(&self.env, &mut self.out);
         self.judge_proofs_again();
         self.sweep_versions();
-        self.write_notes();
         self.pass_up_proof();
         self.server.sweep(&self.env);
         self.freshness.sweep(now);

@@ -8,7 +8,7 @@
 
 pub(crate) mod openings;
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -81,15 +81,9 @@ impl Schedule {
         self.openings.as_ref()?.leader(slot)
     }
 
-    /// The slots of this range that the client has opened, and their leaders.
-    pub(crate) fn named_leaders(
-        &self,
-        slots: RangeInclusive<Slot>,
-    ) -> impl Iterator<Item = (Slot, PublicKey)> {
-        let (first, last) = slots.into_inner();
-        let opened = self.openings.iter().flat_map(move |it| it.opened_from(first));
-        let opened = opened.take_while(move |&slot| slot <= last);
-        opened.filter_map(|slot| Some((slot, *self.named_leader(slot)?)))
+    /// The slots from `first` on that the client has opened, as far as they are remembered.
+    pub(crate) fn opened_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
+        self.openings.iter().flat_map(move |it| it.opened_from(first))
     }
 
     /// The time before which the cluster cannot have any block.

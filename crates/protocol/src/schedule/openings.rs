@@ -19,7 +19,7 @@ use crate::time::{LIVE_AFTER_END, Time};
 /// root are live without being opened.
 const NEARBY_SLOTS: u64 = 16;
 /// The most slots that are remembered: over two minutes' worth at 100 slots a second.
-pub(crate) const REMEMBERED_SLOTS: usize = 16_384;
+const REMEMBERED_SLOTS: usize = 16_384;
 
 /// When one slot was at this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,13 +74,15 @@ impl Openings {
         let passed = if self.is_rooted(slot) { now } else { Time::NEVER };
         let times = SlotTimes { opened: now, start: now, passed };
         self.pass(now, slot);
-        self.recent.insert(slot);
-        self.slots.insert(slot, Opened { times, leader, has_block_begun: false });
-        if self.slots.len() > REMEMBERED_SLOTS
+        // Room is made first, so that even the lowest slot is remembered while its opening takes effect.
+        if self.slots.len() == REMEMBERED_SLOTS
+            && !self.slots.contains_key(&slot)
             && let Some((lowest, _)) = self.slots.pop_first()
         {
             self.recent.remove(&lowest);
         }
+        self.recent.insert(slot);
+        self.slots.insert(slot, Opened { times, leader, has_block_begun: false });
         true
     }
 

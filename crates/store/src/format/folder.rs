@@ -24,6 +24,7 @@ pub const BLOCKS: &str = "blocks";
 pub const PROOFS: &str = "proofs";
 pub const WITNESSES: &str = "witnesses";
 pub const OLDER_WITNESSES: &str = "older-witnesses";
+pub const LATEST_LEADERS: &str = "latest-leaders";
 pub const LEADERS: &str = "leaders";
 pub const DROPPED: &str = "dropped";
 pub const RESERVE: &str = "reserve";

@@ -1,31 +1,167 @@
-//! Who led the slots that have no rooted block, which the protocol forgets sooner or later.
+//! The notes of who led each slot, which the protocol forgets sooner or later.
 //!
-//! Each note is the name of an empty file, in buckets like those of the blocks.
+//! A note first goes into the table of the latest, whose file has room set aside, so that a full disk
+//! still takes it. Most end there, when their slots' blocks are rooted. The others move to the files of
+//! their buckets, which are only appended to, and kept for ever.
+//!
+//! Both kinds of file are made of cells. Each cell has its own checksum and lies within one sector, so
+//! rewriting a page puts none of its other cells at risk.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
+use bytes::{Buf, BufMut};
+use kestrel_protocol::Note;
 use kestrel_shred::{PublicKey, Slot};
 
 use crate::error::{At, Result};
 use crate::format::buckets::Bucket;
-use crate::format::folder::{Folder, LEADERS};
+use crate::format::folder::{Folder, LATEST_LEADERS, LEADERS};
 use crate::io::files::Files;
+use crate::io::page::{PAGE, PageReader, Pages, Salt};
 
-fn path(folder: &Folder, slot: Slot, key: PublicKey) -> PathBuf {
-    folder.bucket_in(LEADERS, Bucket::of(slot)).join(format!("{slot}-{key}"))
+const CELL_BYTES: usize = 64;
+const PAGE_CELLS: usize = PAGE / CELL_BYTES;
+
+/// The table's file has room for 4,096 notes from the start.
+const LEAST_PAGES: usize = 4096 / PAGE_CELLS;
+
+/// The most notes in the table. It has more than at the start only while they cannot move.
+pub const MOST_NOTES: usize = 1 << 16;
+
+/// A slot and its note; `None` takes back an earlier note.
+pub type Cell = (Slot, Option<Note>);
+
+/// The table of the latest notes. It has one cell for a slot, which overrules the slot's bucket.
+#[derive(Debug, Default)]
+pub struct LatestNotes {
+    /// In the order of the file, up to the last cell that has been used; at most [`MOST_NOTES`].
+    cells: Vec<Option<Cell>>,
+    places: BTreeMap<Slot, usize>,
+    free: BTreeSet<usize>,
+    /// The pages that may differ on disk.
+    pub unsaved: BTreeSet<usize>,
 }
 
-/// The keys that are noted for `slot`; none if its bucket cannot be listed.
-pub fn noted(folder: &Folder, slot: Slot) -> Vec<PublicKey> {
-    let names = folder.names(folder.bucket_in(LEADERS, Bucket::of(slot))).unwrap_or_default();
-    let prefix = format!("{slot}-");
-    names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).collect()
+impl LatestNotes {
+    /// Reads the table. A damaged cell is left out, and so are the cells of one page that cannot be read.
+    pub fn load(folder: &Folder) -> Result<Self> {
+        let (mut table, path) = (Self::default(), folder.path.join(LATEST_LEADERS));
+        let Some(file) = folder.file(&path)? else { return Ok(table) };
+        let pages = (file.size().at(&path)? as usize / PAGE).min(MOST_NOTES / PAGE_CELLS);
+        let mut reader = PageReader::new(&*file);
+        let bytes = reader.read(0, pages * PAGE);
+        if reader.has_failed_from(0) {
+            folder.check_drive()?;
+        }
+        reader.allow_one_unreadable().at(&path)?;
+        for (place, mut cell) in decode(folder.salt, &bytes).enumerate() {
+            // A torn write may have filled a slot's new cell, and not have freed its old one.
+            if cell.take_if(|(slot, _)| table.places.contains_key(slot)).is_some() {
+                table.unsaved.insert(place / PAGE_CELLS);
+            }
+            table.places.extend(cell.map(|(slot, _)| (slot, place)));
+            table.free.extend(cell.is_none().then_some(place));
+            table.cells.push(cell);
+        }
+        Ok(table)
+    }
+
+    pub fn get(&self, slot: Slot) -> Option<Cell> {
+        self.cells[*self.places.get(&slot)?]
+    }
+
+    /// How many slots have a cell.
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    /// Gives a slot this cell, and returns whether there was room.
+    pub fn put(&mut self, cell @ (slot, _): Cell) -> bool {
+        let place = self.places.get(&slot).copied().or_else(|| self.free.pop_first());
+        let place = place.unwrap_or(self.cells.len());
+        if place < MOST_NOTES {
+            self.cells.resize(self.cells.len().max(place + 1), None);
+            self.cells[place] = Some(cell);
+            self.places.insert(slot, place);
+            self.unsaved.insert(place / PAGE_CELLS);
+        }
+        place < MOST_NOTES
+    }
+
+    pub fn remove(&mut self, slot: Slot) {
+        if let Some(place) = self.places.remove(&slot) {
+            self.cells[place] = None;
+            self.free.insert(place);
+            self.unsaved.insert(place / PAGE_CELLS);
+        }
+    }
+
+    /// The first cells from `first` on, as long as their slots are in one bucket.
+    pub fn run_from(&self, first: Slot) -> Vec<Cell> {
+        let mut cells = self.places.range(first..).filter_map(|(_, &at)| self.cells[at]).peekable();
+        let bucket = cells.peek().map(|&(slot, _)| Bucket::of(slot));
+        cells.take_while(|&(slot, _)| Some(Bucket::of(slot)) == bucket).collect()
+    }
+
+    /// How many pages the file should have.
+    pub fn pages(&self) -> usize {
+        self.cells.len().div_ceil(PAGE_CELLS).max(LEAST_PAGES)
+    }
+
+    /// The encoding of these pages of the file, which follow each other.
+    pub fn encode(&self, salt: Salt, numbers: &[usize]) -> Pages {
+        let (first, count) = (numbers[0] * PAGE_CELLS, numbers.len() * PAGE_CELLS);
+        encode(salt, first, (first..first + count).map(|place| *self.cells.get(place)?))
+    }
 }
 
-/// Durably notes that `key` led `slot`.
-pub fn note(folder: &Folder, files: &mut Files, slot: Slot, key: PublicKey) -> Result<()> {
-    let path = path(folder, slot, key);
-    files.open(&path)?.sync().at(&path)?;
-    folder.adopt_way_to(files, LEADERS, slot);
-    files.sync_names()
+/// The file of a slot's bucket. It is in the directory of the bucket's parent.
+fn path(folder: &Folder, slot: Slot) -> PathBuf {
+    let bucket = Bucket::of(slot);
+    let parent = bucket.parent().unwrap_or(Bucket::TOP);
+    folder.bucket_in(LEADERS, parent).join(bucket.first().to_string())
+}
+
+/// The last sound cell that a slot has in its bucket's file.
+pub fn read_older(folder: &Folder, slot: Slot) -> Option<Cell> {
+    let file = folder.file(&path(folder, slot)).ok()??;
+    let bytes = PageReader::new(&*file).read(0, file.size().ok()? as usize / PAGE * PAGE);
+    decode(folder.salt, &bytes).flatten().filter(|cell| cell.0 == slot).last()
+}
+
+/// Durably appends the cells of one bucket to its file, in pages of their own.
+pub fn append_older(folder: &Folder, files: &mut Files, cells: &[Cell]) -> Result<()> {
+    let path = path(folder, cells[0].0);
+    let file = files.open(&path)?;
+    let end = file.size().at(&path)? as usize / PAGE * PAGE;
+    let pages = encode(folder.salt, end / CELL_BYTES, cells.iter().copied().map(Some));
+    folder.adopt_way_to(files, LEADERS, cells[0].0);
+    let written = file.write_at(&pages, end as u64).and_then(|()| file.sync()).at(&path);
+    // The file must not grow with each try.
+    written.and_then(|()| files.sync_names()).inspect_err(|_| _ = file.truncate(end as u64))
+}
+
+/// Encodes the cells of a file from the place `first` on.
+fn encode(salt: Salt, first: usize, cells: impl Iterator<Item = Option<Cell>>) -> Pages {
+    let seal = |(cell, place): (Option<Cell>, u64)| {
+        let Some((slot, note)) = cell else { return vec![0; CELL_BYTES] };
+        let mut bytes = vec![note.map_or(3, |it| if it.is_sure { 2 } else { 1 })];
+        bytes.put_u64_le(slot.0);
+        bytes.extend(note.into_iter().flat_map(|it| it.leader.0));
+        salt.at(place).seal(bytes, CELL_BYTES)
+    };
+    let mut pages = Pages::default();
+    pages.push(&Vec::from_iter(cells.zip(first as u64..).flat_map(seal)));
+    pages
+}
+
+/// The cells of a whole file; `None` for one that is free or damaged.
+fn decode(salt: Salt, file: &[u8]) -> impl Iterator<Item = Option<Cell>> {
+    file.chunks(CELL_BYTES).zip(0..).map(move |(cell, place)| {
+        let kind = *cell.first().filter(|kind| (1..=3).contains(*kind))?;
+        let mut bytes = &salt.at(place).unseal(cell)?[1..];
+        let (slot, leader) = (Slot(bytes.get_u64_le()), PublicKey(*bytes.first_chunk()?));
+        Some((slot, (kind != 3).then_some(Note { leader, is_sure: kind == 2 })))
+    })
 }

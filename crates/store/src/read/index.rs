@@ -17,6 +17,7 @@ use crate::format::archive_record::ArchiveRecord;
 use crate::format::chain::Chain;
 use crate::format::dropped::DropLog;
 use crate::format::folder::Folder;
+use crate::format::leaders::LatestNotes;
 use crate::format::manifest::{Entry, Manifest};
 use crate::format::witnesses::Witnesses;
 use crate::io::disk::Access;
@@ -165,6 +166,7 @@ pub struct Index {
     /// The proofs that were found damaged, up to [`MAX_DAMAGED`].
     damaged_proofs: Mutex<BTreeSet<(Slot, PublicKey)>>,
     pub witnesses: Mutex<Witnesses>,
+    pub notes: Mutex<LatestNotes>,
     pub recent_sets: Mutex<RecentSets>,
     pub archive: OnceLock<Arc<ArchiveLink>>,
     /// Whether the store still has the folder's lock. The archiver holds this while it changes the
@@ -176,7 +178,7 @@ impl Index {
     pub fn new(folder: Folder, access: Access, chain: Chain) -> Self {
         let tables = Mutex::new(Tables { chain: Arc::new(chain), ..Tables::default() });
         let (damaged, dropped, recent_sets, archive) = Default::default();
-        let (damaged_proofs, witnesses) = Default::default();
+        let (damaged_proofs, witnesses, notes) = Default::default();
         let is_open = Mutex::new(access == Access::Write);
         Self {
             folder,
@@ -186,6 +188,7 @@ impl Index {
             dropped,
             damaged_proofs,
             witnesses,
+            notes,
             recent_sets,
             archive,
             is_open,

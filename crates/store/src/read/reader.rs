@@ -7,7 +7,9 @@ use std::ops::{Bound, Range, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, RootedSigner, StoreReader, Unreadable};
+use kestrel_protocol::{
+    BlockInfo, Dropped, EpochSpec, Note, RootedSigner, StoreReader, Unreadable,
+};
 use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
     Slot,
@@ -264,8 +266,10 @@ impl StoreReader for Reader {
         Ok(rooted.or(Err(Unreadable))?.map(|info| info.signer))
     }
 
-    fn noted_leaders(&mut self, slot: Slot) -> Vec<PublicKey> {
-        leaders::noted(&self.index.folder, slot)
+    fn note(&mut self, slot: Slot) -> Option<Note> {
+        // The table is read first, since a note may move from there to its bucket at any moment.
+        let latest = self.index.notes.lock().get(slot);
+        latest.or_else(|| leaders::read_older(&self.index.folder, slot))?.1
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

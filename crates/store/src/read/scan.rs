@@ -14,6 +14,7 @@ use crate::format::buckets::Bucket;
 use crate::format::dropped::DropLog;
 use crate::format::epochs::EpochList;
 use crate::format::folder::{Folder, Listing};
+use crate::format::leaders::LatestNotes;
 use crate::format::older_witnesses;
 use crate::format::state::State;
 use crate::format::witnesses::Witnesses;
@@ -53,6 +54,7 @@ impl FolderScan {
         index.lock().proofs = index.folder.proofs()?.into_iter().collect();
         *index.dropped.lock() = DropLog::load(&index.folder)?;
         *index.witnesses.lock() = Witnesses::load(&index.folder)?;
+        *index.notes.lock() = LatestNotes::load(&index.folder)?;
         let (mut slots, mut pruned, mut is_in_doubt) = (Vec::new(), Vec::new(), false);
         let dropped = BTreeSet::from_iter(index.dropped.lock().since(Slot(0)));
         for &slot in state.unsettled.iter().chain(&above) {

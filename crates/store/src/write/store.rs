@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Recovered, Write};
-use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Slot};
+use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, SetId, Slot};
 
 use crate::archive_id::ArchiveId;
 use crate::error::{At, Error, Result};
@@ -15,8 +15,8 @@ use crate::format::archive_record::ArchiveRecord;
 use crate::format::buckets::Bucket;
 use crate::format::epochs;
 use crate::format::folder::{EPOCHS, Folder};
+use crate::format::proof;
 use crate::format::state::State;
-use crate::format::{leaders, proof};
 use crate::io::archive::Archive;
 use crate::io::disk::{Access, Disk, OsDisk};
 use crate::io::files::Files;
@@ -26,6 +26,7 @@ use crate::read::reader::Reader;
 use crate::read::scan::FolderScan;
 use crate::write::archiver::Archiver;
 use crate::write::drop_writer::DropWriter;
+use crate::write::note_writer::NoteWriter;
 use crate::write::recovery::CachedFiles;
 use crate::write::slot_writer::{Sealed, SlotWriter};
 use crate::write::witness_writer::WitnessWriter;
@@ -41,6 +42,7 @@ pub struct Store {
     slots: SlotWriter,
     drops: DropWriter,
     witnesses: WitnessWriter,
+    notes: NoteWriter,
     /// What opening could not make durable, because the disk took no writes.
     cached: CachedFiles,
     /// The state as it was last saved.
@@ -94,11 +96,13 @@ impl Store {
         let FolderScan { index, state, .. } = scan;
         let drops = DropWriter::new(index.clone());
         let witnesses = WitnessWriter::new(index.clone());
+        let notes = NoteWriter::new(index.clone());
         let mut store = Self {
             index,
             slots,
             drops,
             witnesses,
+            notes,
             cached,
             state,
             commit,
@@ -201,7 +205,7 @@ impl Store {
                     vec![self.drops.erase(&mut self.slots.files, &blocks.iter().copied().collect())]
                 }
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
-                Write::NoteLeader(slot, key) => vec![self.note_leader(*slot, *key)],
+                Write::NoteLeader(..) => self.commit_notes(writes),
                 Write::Proof(proof) => vec![self.write_proof(proof)],
                 Write::Witnesses(shreds) => {
                     vec![self.witnesses.keep(&mut self.slots, shreds.clone())]
@@ -333,6 +337,8 @@ impl Store {
             }
             _ => None,
         }));
+        // A root does not wait for notes that the disk still refuses.
+        let _ = self.notes.catch_up(&mut self.slots);
         let saved = self.save(state);
         if saved.is_ok() {
             self.tidy_behind_root();
@@ -405,6 +411,7 @@ impl Store {
         self.state.turn = state.turn;
         saved?;
 
+        newly_rooted.iter().for_each(|block| self.index.notes.lock().remove(block.slot));
         let mut tables = self.index.lock();
         tables.forks.retain(|block, _| !rooted.contains(block));
         tables.chain = Arc::new(state.chain.clone());
@@ -484,9 +491,13 @@ impl Store {
         pruned.into_iter().collect()
     }
 
-    fn note_leader(&mut self, slot: Slot, key: PublicKey) -> Result<()> {
-        self.refill_reserve()?;
-        leaders::note(&self.index.folder, &mut self.slots.files, slot, key)
+    /// Applies the notes that `writes` starts with.
+    fn commit_notes(&mut self, writes: &[Write]) -> Vec<Result<()>> {
+        let cells = Vec::from_iter(writes.iter().map_while(|write| match *write {
+            Write::NoteLeader(slot, note) => Some((slot, note)),
+            _ => None,
+        }));
+        vec![self.notes.keep(&mut self.slots, &cells); cells.len()]
     }
 
     fn write_proof(&mut self, proof: &EquivocationProof) -> Result<()> {

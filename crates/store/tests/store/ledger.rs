@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::{Dropped, Instructions, Recovered, Write};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_protocol::{Dropped, Instructions, Note, Recovered, StoreReader, Write};
+use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::{Error, Store};
 
 use crate::blocks::{Block, SET, chain, epoch, proof, prune, root};
@@ -34,14 +34,14 @@ impl Script {
 
         let batches = vec![
             vec![Write::Lead(Slot(0)), Write::Epoch(epoch(100))],
-            first.writes(),
+            [vec![note(0), note(4)], first.writes()].concat(),
             vec![Write::Instructions(instructions(2))],
             [empty.writes(), vec![root([&first])]].concat(),
             long.set_writes(),
             vec![long.claim()],
             [twin.writes(), loser.writes(), winner.writes(), vec![Write::Proof(proof(3))]].concat(),
             unfinished.set_writes(),
-            vec![root([&empty]), Write::Lead(Slot(5)), root([&long, &winner])],
+            vec![note(6), root([&empty]), Write::Lead(Slot(5)), root([&long, &winner])],
             vec![prune([&twin, &loser])],
             vec![Write::Discard(Slot(3))],
             vec![Write::Instructions(instructions(7)), Write::Lead(Slot(7))],
@@ -58,6 +58,14 @@ impl Script {
             [first, empty, long, winner, twin, loser, late, tip, voided].into_iter().chain(many);
         Self { batches, blocks: blocks.map(|block| (block.info.block, block)).collect() }
     }
+}
+
+fn note_of(slot: Slot) -> Option<Note> {
+    Some(Note { leader: PublicKey([slot.0 as u8; 32]), is_sure: slot.0.is_multiple_of(4) })
+}
+
+fn note(slot: u64) -> Write {
+    Write::NoteLeader(Slot(slot), note_of(Slot(slot)))
 }
 
 /// Instructions whose every field is in this slot.
@@ -82,6 +90,7 @@ struct Effects {
     epochs: BTreeSet<Slot>,
     epochs_kept_from: Slot,
     led: BTreeSet<Slot>,
+    noted: BTreeSet<Slot>,
     dropped: BTreeSet<Dropped>,
     voided_proofs: BTreeSet<Slot>,
     /// The slot of the latest [`instructions`].
@@ -91,17 +100,14 @@ struct Effects {
 impl Effects {
     fn add(&mut self, write: &Write) {
         match write {
-            Write::Set(_)
-            | Write::Discard(_)
-            | Write::Witnesses(_)
-            | Write::NoteLeader(..)
-            | Write::UseReserve(_) => {}
+            Write::Set(_) | Write::Discard(_) | Write::Witnesses(_) | Write::UseReserve(_) => {}
             Write::Block(info, _) => self.blocks.extend([info.block]),
             Write::Root(blocks) | Write::Start(blocks) => self.rooted.extend(blocks),
             Write::Extend(block) => self.rooted.extend([block]),
             Write::Drop(entries) => entries.iter().for_each(|&entry| self.drop(entry)),
             Write::Instructions(instructions) => self.instructed = instructions.signing_floor,
             Write::Proof(proof) => self.proofs.extend([proof.slot()]),
+            Write::NoteLeader(slot, _) => self.noted.extend([slot]),
             Write::Lead(slot) => self.led.extend([slot]),
             Write::Epoch(spec) => self.epochs.extend([spec.first_slot]),
             Write::ForgetEpochs(slot) => self.epochs_kept_from = *slot,
@@ -195,6 +201,13 @@ impl Ledger {
         assert!(recovered.epochs.iter().all(|spec| *spec == epoch(spec.first_slot.0)));
         let led = recovered.led.ranges().iter().flat_map(|range| range.start().0..=range.end().0);
         assert_between(&acknowledged.led, &led.map(Slot).collect(), &asked.led);
+
+        let slots = (0..10).map(Slot).filter(|&slot| rooted.iter().all(|it| it.slot != slot));
+        for slot in slots {
+            let [least, most] =
+                [acknowledged, asked].map(|it| note_of(slot).filter(|_| it.noted.contains(&slot)));
+            assert!([least, most].contains(&store.reader().note(slot)), "the note of {slot}");
+        }
     }
 
     /// Checks that whatever has gone is in the log, even if its drop was not acknowledged.
