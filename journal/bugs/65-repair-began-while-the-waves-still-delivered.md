@@ -18,13 +18,14 @@ A node cannot tell a paused leader from loss, so it still asks for the tail. A p
 
 ## Tests
 
-`on_time::a_block_that_is_begun_after_its_slot_needs_no_repair`, `…_streamed_for_two_seconds_…` and `…_whose_leader_pauses_…`, and `late_blocks::a_leader_whose_clock_is_slow_causes_no_repair`.
-The one with pauses is new, and has not been run without the fix. The scenario's seed was late at `073ddc1`, but no longer once the fix of bug 63 had moved the random draws.
+`on_time::a_block_that_is_begun_after_its_slot_needs_no_repair`, `…_streamed_for_two_seconds_…` and `…_whose_leader_pauses_…`, and
+`on_time::a_node_leaves_the_block_of_a_leader_whose_clock_is_slow_to_the_last_resort`. A review saw each fail with the fix switched off. The first had come to pass without it, and was given a later block too.
+`late_blocks::a_leader_whose_clock_is_slow_causes_no_repair` reruns the scenario, but no longer fails without the fix: its seed was late at `073ddc1`, until the fix of bug 63 moved the random draws.
 
 ## Cost
 
-A node whose waves have really failed starts repair up to 900 ms after their last shred, instead of 150. A leader or member that keeps the last set from a node, and sends it the others
-a shred at a time, can put off its repair of that block until 3.8 s after the slot, instead of 1.3 s, unless its client names the block. The slot is still reported on time.
+A node whose waves have really failed starts repair up to 900 ms after their last shred, instead of 150. The fix also let a trickle of shreds put off repair, which is
+[bug 138](138-a-trickle-of-shreds-put-off-repair.md).
 
 ## Failed tries
 

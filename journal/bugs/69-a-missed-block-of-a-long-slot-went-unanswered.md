@@ -27,3 +27,7 @@ While a long slot has no block, each member sends up to about fifteen small requ
 
 None was built for the rest. A node that hears nothing cannot know whether the block has left, so it would have to report a slot that may still be running. T1 asks for that, but section 9, the audit
 and the simulator's checker all hold it to be wrong. Reporting only after 2.6 s without a peer's word that the block is still to come would satisfy all but the audit.
+
+No rule at the receiver can keep both promises. Take a slot of over 2.2 s, and a node that is cut off from just before its start for 3 s. In one run the block leaves at the start, and P7 wants a report
+within 3 s. In another it leaves at the slot's end, and P27 forbids a report until the slot has had its time, 0.8 s later. The node sees the same in both. A client votes to skip a missing
+slot, so the late report is the lesser harm. A leader could make P7 true by holding back its last shred until 2.2 s before the slot's end. That would delay every node, and tell this one nothing sooner.

@@ -58,7 +58,7 @@ pub(crate) const MAX_VERSIONS: usize = 4;
 /// either. Not so while a follower's feed is behind, since its upstreams may be waiting for the block too.
 const REFUSALS_FOR_SKIPPED: u32 = 6;
 
-/// While a long slot runs, its block may still come. So those refusals count for only this long.
+/// While a long slot runs, or the trees still deliver, the block may yet come. So those refusals count for only this long.
 const EARLY_TAIL_PAUSE: Duration = ms(400);
 
 /// Any member can send a node genuine shreds one at a time. So however long they go on coming, they put off
@@ -361,16 +361,11 @@ impl<'a> Round<'a> {
     /// Whether the trees of `slot` are unlikely to bring more shreds (T2). If they still may, this
     /// schedules a round for when they will be done. A slot that is not opened is timed from when it
     /// became final or the client asked for its block, if either has happened.
-    ///
-    /// A leader may send until long after its slot, and its clock may be slow. So the wait also counts
-    /// from the last useful shred. A block has been signed by the time that it is `named_at`, or its last
-    /// set is seen, and its waves end soon after that.
     fn trees_are_done(&mut self, slot: Slot, final_since: Time, named_at: Time) -> bool {
         let (assembly, end) = (self.held.assembly, self.env.schedule().end(slot));
         let ended = end.min(final_since + self.env.cluster.clock().slot_len);
-        let sent_by = named_at.min(assembly.last_set_seen(slot)).clamp(ended, end + SEND_BY);
         let (fed, passed) = (assembly.fed_by_tree(slot), self.held.feed.passed_at(self.env, slot));
-        let by_trees = fed.clamp(ended, sent_by + LONGEST_EXTENSION) + self.delay;
+        let by_trees = self.quiet_at(slot, ended, named_at);
         // A feed has no later waves to wait for.
         let feed_due = passed.min(ended + self.delay);
         let by_feed = (fed + FEED_SILENCE).clamp(feed_due, feed_due + LONGEST_EXTENSION);
@@ -384,6 +379,21 @@ impl<'a> Round<'a> {
             self.wake_at = self.wake_at.min(quiet);
         }
         done
+    }
+
+    /// When a member stops waiting for the trees of `slot`, whose block may have been sent `since` then.
+    ///
+    /// A leader may send until long after its slot, and its clock may be slow. So the wait also counts
+    /// from the last useful shred. A block has been signed by the time that it is `named_at`, or its last
+    /// set is seen, and its waves end soon after that. They are over if that set had to be asked for.
+    fn quiet_at(&self, slot: Slot, since: Time, named_at: Time) -> Time {
+        let assembly = self.held.assembly;
+        if assembly.sets(slot).next_back().is_some_and(|set| set.header.last && set.repaired) {
+            return since + self.delay;
+        }
+        let latest = self.env.schedule().end(slot) + SEND_BY;
+        let sent_by = named_at.min(assembly.last_set_seen(slot)).clamp(since, latest);
+        assembly.fed_by_tree(slot).clamp(since, sent_by + LONGEST_EXTENSION) + self.delay
     }
 
     /// Whether the broadcast of `slot` is meant for this node. It is not if the node is a newcomer
@@ -405,8 +415,9 @@ impl<'a> Round<'a> {
         if pointless || !is_known || self.steps == 0 {
             return;
         } else if !self.trees_are_done(slot, Time::NEVER, Time::NEVER) {
-            if self.may_have_left_early(slot) {
-                return self.look_for_early_block(slot);
+            let is_own = self.env.signer(slot) == Ok(self.env.public_key);
+            if !self.out.is_following() && !is_own && self.is_recipient(slot) {
+                self.look_for_passed_block(slot);
             }
             // A follower need not wait for the sets that later ones of its feed have overtaken (F6).
             let Some(reached) = self.held.feed.reached_set(slot) else { return };
@@ -424,30 +435,21 @@ impl<'a> Round<'a> {
         self.sets_before(slot, u16::MAX);
     }
 
-    /// Whether `slot` is so long that its block may have passed this node by, well before the slot's end.
-    /// If it is too soon to suspect that, this schedules a round for when it will not be.
-    fn may_have_left_early(&mut self, slot: Slot) -> bool {
-        let env = self.env;
-        let is_own = env.signer(slot) == Ok(env.public_key);
-        if !env.cluster.clock().has_long_slots() || is_own || self.out.is_following() {
-            return false;
-        }
-        let quiet =
-            env.schedule().start(slot).max(self.held.assembly.fed_by_tree(slot)) + self.delay;
-        if env.now < quiet {
-            self.wake_at = self.wake_at.min(quiet);
-        }
-        env.now >= quiet && self.is_recipient(slot)
-    }
-
-    /// Repairs the block of a long slot if its last set is known, and otherwise asks for that now and then.
-    fn look_for_early_block(&mut self, slot: Slot) {
-        if self.held.assembly.last_set_seen(slot) != Time::NEVER {
-            return self.sets_before(slot, u16::MAX);
-        }
-        let key = RequestKey::Tail(slot);
-        if self.requests.refusals(key) >= REFUSALS_FOR_SKIPPED
-            && let Some(again) = self.requests.rest(self.env.now, key, EARLY_TAIL_PAUSE)
+    /// Finds out whether the block of `slot` has passed this node by while it still waits for the trees: in a long
+    /// slot, or because a member feeds it shreds one at a time. Only a peer that has the block gives the tail.
+    fn look_for_passed_block(&mut self, slot: Slot) {
+        let (env, key) = (self.env, RequestKey::Tail(slot));
+        let is_long = env.cluster.clock().has_long_slots();
+        let since = if is_long { env.schedule().start(slot) } else { env.schedule().end(slot) };
+        let has_tail = self.held.assembly.last_set_seen(slot) != Time::NEVER;
+        let due =
+            if has_tail { self.quiet_at(slot, since, Time::NEVER) } else { since + self.delay };
+        if env.now < due {
+            self.wake_at = self.wake_at.min(due);
+        } else if has_tail {
+            self.sets_before(slot, u16::MAX);
+        } else if self.requests.refusals(key) >= REFUSALS_FOR_SKIPPED
+            && let Some(again) = self.requests.rest(env.now, key, EARLY_TAIL_PAUSE)
         {
             self.wake_at = self.wake_at.min(again);
         } else {

@@ -1,0 +1,29 @@
+# 138: A trickle of shreds put off repair
+
+Found by a review of the fixes of bugs 65 and 69.
+
+## How it showed
+
+A node missed the waves of a block, and a member then sent it one genuine shred twice a second. The node did not repair the block while that went on. In a slot of 12 s it
+neither had the block nor reported it within 3 s, which breaks promise 3. In a slot of 400 ms the report came on time, but repair could be put off until 3.8 s after the slot.
+
+## Cause
+
+Since bug 65, repair waits for `repair_delay_ms` after the last useful shred, since a leader may still be sending. The node could not tell a slow leader from a member that fed it a block which had long been sent.
+
+## Fix
+
+It asks. From `repair_delay_ms` after the slot's end, or a long slot's start, a member asks its peers for the tail whether or not shreds still come. A peer gives the tail only 400 ms
+after it got the whole block, so repair then starts at once. If the trickle itself shows the last set, it puts off repair by at most 400 ms from then, now in a long slot too.
+
+## Tests
+
+`on_time::a_trickle_of_shreds_does_not_put_off_the_repair_of_a_block` fails without the fix. `…_short_of_a_late_block_leaves_it_to_the_last_resort` and the tests of bug 65 guard against repairing too soon.
+
+## Cost
+
+While a block arrives over 0.9 s after its slot, each member sends up to about fifteen small requests a second. A hostile peer can answer one with the last set before the trees have brought it, and so make that node repair such a block.
+
+## Failed tries
+
+None.
