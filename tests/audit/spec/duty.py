@@ -14,17 +14,19 @@ UNLIMITED = 2**128
 Zone = namedtuple("Zone", "members able relays leaves")
 
 
+def _by_link(rules, link):
+    bits = rules.slot_ms * 10 * rules.protocol["link_cap_percent"]
+    per_mbit = bits * ONE // (16 * rules.max_block_bytes)
+    return min((10_000 if link == NOT_LIMITED else link) * per_mbit, len(rules.members) * ONE)
+
+
 def _limits(rules):
     """Each member's limit by its link, and by its stake."""
     whole = len(rules.members) * ONE
-    bits = rules.slot_ms * 10 * rules.protocol["link_cap_percent"]
-    per_mbit = bits * ONE // (16 * rules.max_block_bytes)
 
     def limits(member):
-        link = rules.credible_link(member)
-        by_link = (10_000 if link == NOT_LIMITED else link) * per_mbit
         by_stake = max(1, 256 * whole * member.stake // rules.total_stake) if member.stake else 0
-        return min(by_link, whole), by_stake
+        return _by_link(rules, rules.credible_link(member)), by_stake
 
     return [limits(member) for member in rules.members]
 
@@ -93,14 +95,16 @@ class Duty:
     def _budgets(self):
         willing = self._may(MAY_RELAY | MAY_BE_HEAD, self._others)
         needed = (self._copies + sum(zone.leaves for zone in self.zones.values())) * ONE * 9 // 8
-        limits, most = _limits(self._rules), needed * self._share(max(1, len(willing))) // ONE
+        limits, share = _limits(self._rules), needed * self._share(max(1, len(willing))) // ONE
+        common = _by_link(self._rules, self._rules.common_link()) * 3 // 2
 
         def usable(lift):
+            most = share if lift < 4 * ONE else max(share, common)
             return sum(min(limits[i][0] * 3 // 2, limits[i][1] * lift // ONE, most) for i in willing)
 
-        lift = UNLIMITED if self._map.shape.ignores_stake else ONE
+        lift, least = ONE, 16 * ONE if self._map.shape.ignores_stake else ONE
         wanted = min(needed, usable(UNLIMITED))
-        while usable(lift) < wanted:
+        while lift < least or usable(lift) < wanted:
             lift += lift // 16
         budget = budgets(self._rules, lift)
         offered = sum(budget[i] for i in willing)

@@ -22,6 +22,12 @@ pub const LARGEST_DIRECT_ZONE: usize = 3;
 /// all relaying. So keys with no real stake get no real duty, as long as the others can do without them.
 const MOST_DUTY_FOR_STAKE: u128 = 256;
 
+/// That limit is lifted at most this many times to keep the others within their shares, and further only to
+/// spare their links. Many keys make every share small, and could otherwise buy their duty for nothing.
+const MOST_LIFT_FOR_SHARES: u128 = 4;
+/// A wave that ignores stake lifts it at least this many times.
+const LEAST_LIFT_WITHOUT_STAKE: u128 = 16;
+
 /// The size of one zone, and of its part in each tree.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Zone {
@@ -138,6 +144,8 @@ struct Capacity<'a> {
     spare: [u64; Assignment::ZONES],
     /// The `duty_cap_percent` setting, out of [`ONE`].
     set_share: u64,
+    /// The load that the common link may be given.
+    common_budget: u64,
 }
 
 impl<'a> Capacity<'a> {
@@ -156,6 +164,7 @@ impl<'a> Capacity<'a> {
             budgets: Vec::new(),
             spare: [ONE; Assignment::ZONES],
             set_share: cluster.settings().duty_cap(),
+            common_budget: limit_by_link(cluster, epoch, epoch.common_link_mbit()),
         };
         room.size_zones();
         room.set_budgets(&limits(cluster, epoch));
@@ -192,19 +201,20 @@ impl<'a> Capacity<'a> {
         }
     }
 
-    /// How far the limits by stake must be lifted for the `willing` members to carry the `needed` load, if
-    /// none takes more than the largest share of it, and no link is stretched by over a half.
+    /// How far the limits by stake must be lifted for the `willing` members to carry the `needed` load, if no link is
+    /// stretched by over a half. None takes more than the largest share, or for a large lift more than the common link could.
     fn lift(&self, limits: &[Limits], willing: &[usize], needed: u128) -> Raise {
-        if self.map.shape.ignores_stake {
-            return Raise::FULL;
-        }
-        let most = needed * u128::from(self.largest_share(willing.len().max(1))) / u128::from(ONE);
+        let share = needed * u128::from(self.largest_share(willing.len().max(1))) / u128::from(ONE);
         let usable = |lift: Raise| -> u128 {
+            let is_large = lift.0 >= MOST_LIFT_FOR_SHARES * Raise::NONE.0;
+            let most =
+                if is_large { share.max((self.common_budget * 3 / 2).into()) } else { share };
             let of = |it: &Limits| (it.by_link * 3 / 2).min(lift.of(it.by_stake));
             willing.iter().map(|&rank| most.min(of(&limits[rank]).into())).sum()
         };
+        let least = if self.map.shape.ignores_stake { LEAST_LIFT_WITHOUT_STAKE } else { 1 };
         let wanted = needed.min(usable(Raise::FULL));
-        Raise::least(|lift| usable(lift) >= wanted)
+        Raise::least(|lift| lift.0 >= least * Raise::NONE.0 && usable(lift) >= wanted)
     }
 
     /// Makes the budgets large enough for the wave, and finds what each zone has spare. The limits by stake
@@ -297,18 +307,26 @@ impl Limits {
     }
 }
 
-/// By rank. A declared link is only a claim, so it counts for no more than [`Epoch::credible_link`].
-fn limits(cluster: &Cluster, epoch: &Epoch) -> Vec<Limits> {
-    let whole_job = epoch.members().len() as u128 * u128::from(ONE);
+/// One copy of every shred for each member, out of [`ONE`].
+fn whole_job(epoch: &Epoch) -> u128 {
+    epoch.members().len() as u128 * u128::from(ONE)
+}
+
+/// The load that a link of `mbit` may be given, out of [`ONE`].
+fn limit_by_link(cluster: &Cluster, epoch: &Epoch, mbit: Option<u32>) -> u64 {
     let slot_ms = cluster.clock().slot_len.as_millis();
     let bits_per_mbit = slot_ms * 10 * u128::from(cluster.settings().link_cap_percent);
     let per_mbit = bits_per_mbit * u128::from(ONE) / u128::from(stream_bits_per_slot(epoch));
+    (per_mbit * u128::from(mbit.unwrap_or(UNDECLARED_LINK_MBIT))).min(whole_job(epoch)) as u64
+}
+
+/// By rank. A declared link is only a claim, so it counts for no more than [`Epoch::credible_link`].
+fn limits(cluster: &Cluster, epoch: &Epoch) -> Vec<Limits> {
     let limits = epoch.members().iter().map(|member| {
-        let by_link =
-            per_mbit * u128::from(epoch.credible_link(member).unwrap_or(UNDECLARED_LINK_MBIT));
-        let by_stake = MOST_DUTY_FOR_STAKE * whole_job * member.stake as u128 / epoch.total_stake();
+        let by_stake =
+            MOST_DUTY_FOR_STAKE * whole_job(epoch) * member.stake as u128 / epoch.total_stake();
         Limits {
-            by_link: by_link.min(whole_job) as u64,
+            by_link: limit_by_link(cluster, epoch, epoch.credible_link(member)),
             by_stake: (by_stake as u64).max(member.stake.min(1)),
         }
     });

@@ -75,12 +75,18 @@ fn example_maps(cluster: &Cluster) -> Vec<(&'static str, u8, RelayMap)> {
     });
     let strained = map(first, |rank| (Some(rank % 2), matches!(rank, 3 | 6 | 13 | 37), rank == 10));
     let to_a_few = map(later, |rank| ((rank % 6 == 3).then_some(0), false, rank % 4 > 0));
+    let to_all = map(later, |_| (Some(0), false, true));
+    let lifted = map(WaveShape { ignores_stake: false, ..later }, |rank| {
+        (matches!(rank, 3 | 9 | 15).then_some(0), false, matches!(rank, 2 | 37))
+    });
     let headless = map(first, |_| (Some(0), true, false));
     vec![
         ("the default map", 0, default_map(cluster, SLOT)),
         ("two zones with relays, two direct zones, and members in none", 1, zoned),
         ("budgets that must be stretched, and caps that must be raised", 1, strained),
         ("a later wave, whose heads are drawn equally", 3, to_a_few),
+        ("the same, but a key has too little stake for an equal share", 3, to_all),
+        ("a limit by stake that is lifted only as far as spares a link", 2, lifted),
         ("nobody may be a head, so the leader is", 31, headless),
     ]
 }

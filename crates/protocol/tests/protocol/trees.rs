@@ -291,18 +291,41 @@ fn keys_with_no_real_stake_get_no_real_duty() {
 }
 
 #[test]
+fn keys_with_no_real_stake_get_no_real_duty_however_many_they_are() {
+    let stakes = Vec::from_iter((0..60).map(|n| if n < 20 { 1_000_000_000 } else { 100 }));
+    let cluster = cluster(&stakes, 200, |_| 10_000);
+    let mut map = default_map(&cluster, Slot(0));
+    for ignores_stake in [false, true] {
+        map.shape.ignores_stake = ignores_stake;
+        let chances = Duty::new(&cluster, Slot(0), &map).head_chance;
+        let share = chances[20..].iter().sum::<u64>() as f64 / ONE as f64;
+        assert!(share < 0.01, "2e-7 of the stake has {:.0}% of the duty", 100.0 * share);
+    }
+}
+
+#[test]
 fn no_link_is_overfilled_while_those_of_members_with_little_stake_stand_idle() {
     let stakes = Vec::from_iter((1..=60u64).map(|rank| 1_000_000_000_000 / rank.pow(6)));
     let cluster = cluster(&stakes, 200, |_| 1000);
     let stream_mbit = stream_bits_per_slot(cluster.epoch(Slot(0))) as f64 / 0.4e6;
     let mut map = default_map(&cluster, Slot(0));
-    let busiest = Duty::new(&cluster, Slot(0), &map).load.into_iter().max().unwrap();
-    let mbit = busiest as f64 / ONE as f64 * stream_mbit;
-    assert!(mbit <= 601.0, "one link is given {mbit} Mbit/s");
+    for ignores_stake in [false, true] {
+        map.shape.ignores_stake = ignores_stake;
+        let busiest = Duty::new(&cluster, Slot(0), &map).load.into_iter().max().unwrap();
+        let mbit = busiest as f64 / ONE as f64 * stream_mbit;
+        assert!(mbit <= 601.0, "one link is given {mbit} Mbit/s");
+    }
+}
 
+#[test]
+fn a_wave_that_ignores_stake_draws_equally_from_keys_with_a_little_of_it() {
+    // The last has 7e-6 of the stake.
+    let stakes = Vec::from_iter((1..=50u64).map(|rank| 1_000_000_000_000 / rank.pow(3)));
+    let cluster = cluster(&stakes, 200, |_| 1000);
+    let mut map = default_map(&cluster, Slot(0));
     map.shape.ignores_stake = true;
     let chances = Duty::new(&cluster, Slot(0), &map).head_chance;
-    assert!(chances[1..].iter().all(|chance| chance.abs_diff(ONE / 59) <= 1), "{chances:?}");
+    assert!(chances[1..].iter().all(|chance| chance.abs_diff(ONE / 49) <= 1), "{chances:?}");
 }
 
 #[test]

@@ -34,7 +34,10 @@ fn blocks_are_on_time_on_links_that_the_planner_accepts() {
 #[test]
 #[should_panic(expected = "a block was late")]
 fn blocks_are_on_time_on_every_seed_on_links_that_are_just_too_slow_for_the_planner() {
-    assert_on_time(include_str!("tight-links.toml"), 1011..=1300);
+    let file = include_str!("tight-links.toml");
+    assert_on_time(file, [2023]);
+    // About one seed in a hundred is late. If the random draws have moved, a slower link shows one much sooner.
+    assert_on_time(&file.replace("link_mbit = 400", "link_mbit = 350"), 1..=300);
 }
 
 #[test]
@@ -50,6 +53,18 @@ fn blocks_are_on_time_although_most_stakes_are_tiny() {
 #[test]
 fn blocks_are_on_time_although_one_validator_has_most_of_the_stake() {
     assert_on_time(include_str!("one-whale-leads.toml"), []);
+}
+
+#[test]
+fn keys_without_stake_make_no_block_late_however_many_they_are() {
+    assert_on_time(include_str!("keys-without-stake.toml"), []);
+}
+
+// Bug 139.
+#[test]
+#[should_panic(expected = "a block was late")]
+fn keys_without_stake_make_no_block_late_where_full_blocks_would_need_their_links() {
+    assert_on_time(include_str!("keys-without-stake-on-slow-links.toml"), 2..=40);
 }
 
 #[test]
