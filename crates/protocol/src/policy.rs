@@ -72,13 +72,14 @@ pub(crate) const STREAM_QUEUES_ONE_IN: usize = 8;
 /// Bound: a block is promised within this time of the end of its first wave.
 pub(crate) const PROMISED_WITHIN: Duration = ms(1000);
 /// Bound: the most acknowledgements that a node sends for one slot.
-const MOST_ACKS: usize = 10;
+pub(crate) const MOST_ACKS: usize = 10;
 /// Tuned (`crash-at-peak`): an unfinished block is acknowledged this often in the length of a slot.
 pub(crate) const PARTIAL_ACKS_PER_SLOT: u32 = 6;
 /// Tuned (`promise`): a whole block is acknowledged at once, and again after each of these pauses.
 pub(crate) const ACK_REPEATS: [Duration; 3] = [ms(8), ms(16), ms(70)];
-/// Derived: whatever is left for acknowledging an unfinished block.
-pub(crate) const MOST_PARTIAL_ACKS: usize = MOST_ACKS - 1 - ACK_REPEATS.len();
+/// Tuned (`tight-links`): a block that is still unfinished after the length of a slot is acknowledged once more, this
+/// many periods later. The first wave has arrived by then, so the later waves can leave out its last sets too.
+pub(crate) const PERIODS_TO_LAST_PARTIAL_ACK: u32 = 2;
 /// Derived: a leader takes silence for an answer once three acknowledgements should have come.
 pub(crate) const MISSED_ACKS: u32 = 3;
 pub(crate) const WHOLE_ACKS_TAKE: Duration = ACK_REPEATS[0].saturating_add(ACK_REPEATS[1]);
@@ -124,6 +125,7 @@ const _: () = {
     const fn in_ms(time: Duration) -> u128 {
         time.as_millis()
     }
+    assert!(PARTIAL_ACKS_PER_SLOT as usize + 1 + MISSED_ACKS as usize <= MOST_ACKS);
     assert!(MINORITY > 0.1 && STAKE_TO_DEMOTE > 1.0 / 3.0);
     assert!(
         in_ms(CLOSE_PROBE_GAP) + in_ms(UNKNOWN_ROUND_TRIP) + in_ms(UNRESPONSIVE_AFTER)

@@ -5,6 +5,7 @@
 //! acknowledgement. While the block is still arriving it says now and then which sets it has, so
 //! that a later wave can leave those out.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use crate::ingest::assembly::Assembly;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::policy::{ACK_REPEATS, MOST_PARTIAL_ACKS, PARTIAL_ACKS_PER_SLOT};
+use crate::policy::{ACK_REPEATS, MOST_ACKS, PARTIAL_ACKS_PER_SLOT, PERIODS_TO_LAST_PARTIAL_ACK};
 use crate::time::{Time, ms};
 use crate::wire::feedback::Ack;
 use crate::wire::message::Message;
@@ -30,8 +31,26 @@ const NEARLY_CONNECTED_SLOTS: u64 = 4;
 struct Schedule {
     due: Time,
     is_whole: bool,
-    /// The acknowledgements sent since `is_whole` last changed.
-    sent: usize,
+    /// How many acknowledgements have been sent of the unfinished block, and of the whole.
+    partial: u32,
+    whole: usize,
+}
+
+impl Schedule {
+    /// Notes that an acknowledgement has been sent. Returns the pause until the next, if there is one.
+    fn advance(&mut self, period: Duration) -> Option<Duration> {
+        if self.is_whole {
+            self.whole += 1;
+            let has_room = self.partial as usize + self.whole < MOST_ACKS;
+            return ACK_REPEATS.get(self.whole - 1).copied().filter(|_| has_room);
+        }
+        self.partial += 1;
+        match self.partial.cmp(&PARTIAL_ACKS_PER_SLOT) {
+            Ordering::Less => Some(period),
+            Ordering::Equal => Some(period * PERIODS_TO_LAST_PARTIAL_ACK),
+            Ordering::Greater => None,
+        }
+    }
 }
 
 /// Holds an entry for each live slot of which a set has been seen.
@@ -54,9 +73,14 @@ impl Acknowledger {
             return;
         }
         let due = env.now + partial_ack_period(env);
-        let schedule = self.slots.entry(slot).or_insert(Schedule { due, is_whole: false, sent: 0 });
+        let schedule = self.slots.entry(slot).or_insert(Schedule {
+            due,
+            is_whole: false,
+            partial: 0,
+            whole: 0,
+        });
         if !schedule.is_whole && assembly.has_every_set(slot) {
-            *schedule = Schedule { due: env.now, is_whole: true, sent: 0 };
+            (schedule.due, schedule.is_whole) = (env.now, true);
         }
     }
 
@@ -77,13 +101,7 @@ impl Acknowledger {
             ack.lacking_ancestor = lacking_ancestor(assembly, forks, slot);
             out.send_message(env, env.cluster.leader(slot), &Message::Ack(slot, ack));
             out.count(Counter::AcksSent);
-            schedule.sent += 1;
-            let most = if schedule.is_whole { 1 + ACK_REPEATS.len() } else { MOST_PARTIAL_ACKS };
-            debug_assert!(schedule.sent <= most, "A1: too many acknowledgements");
-            let pause = match schedule.is_whole {
-                true => ACK_REPEATS.get(schedule.sent - 1).copied(),
-                false => (schedule.sent < MOST_PARTIAL_ACKS).then(|| partial_ack_period(env)),
-            };
+            let pause = schedule.advance(partial_ack_period(env));
             schedule.due = pause.map_or(Time::NEVER, |pause| env.now + pause);
         }
     }

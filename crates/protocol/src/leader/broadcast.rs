@@ -17,7 +17,7 @@ use super::publication::{Feed, Publication};
 use super::routing::FirstWavePlan;
 use super::send::ancestor_wave;
 use super::send::announcement::Announcement;
-use super::send::audience::Audience;
+use super::send::audience::{Audience, Urgency};
 use super::send::batch::Wave;
 use super::send::first_wave::FirstWave;
 use super::send::later_waves::LaterWaves;
@@ -106,14 +106,13 @@ impl Broadcast {
         Self { slot, stage: Stage::FirstWave, first_wave, later_waves }
     }
 
-    /// Whether the later waves of the slot's own block are over.
-    pub(super) fn is_past_own_block(&self) -> bool {
-        !matches!(self.stage, Stage::FirstWave | Stage::LaterWaves(_))
-    }
-
-    /// Whether the block's second is running, and members that are up still wait for its later waves.
-    pub(super) fn is_urgent(&self) -> bool {
-        matches!(self.stage, Stage::LaterWaves(_)) && self.later_waves.is_urgent
+    /// How the waves other than the first rank. They are urgent only while the block's second is running.
+    pub(super) fn urgency(&self) -> Urgency {
+        match self.stage {
+            Stage::FirstWave => Urgency::Usual,
+            Stage::LaterWaves(_) => self.later_waves.urgency,
+            _ => Urgency::Ancestor,
+        }
     }
 
     pub(super) fn is_later_wave_behind(&self, now: Time) -> bool {

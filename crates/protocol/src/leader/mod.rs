@@ -33,6 +33,7 @@ use self::broadcast::{Broadcast, Shared};
 use self::outlook::RecentBlocks;
 use self::publication::{Feed, Publication};
 use self::send::announcement::Announcement;
+use self::send::audience::Urgency;
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::feedback::outcome::SlotOutcome;
@@ -48,6 +49,10 @@ use crate::rate_limiter::RateLimiter;
 use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
 use crate::wire::feedback::Ack;
+
+/// Later waves go first only while the waiting sets would take the link no longer than this. Otherwise a
+/// leader with slots in a row would fall further behind in each, and its first wave would run into the next slot's.
+const LONGEST_BACKLOG: Duration = ms(40);
 
 /// How long after its slot a block may still be begun.
 const BEGIN_BY: Duration = ms(1000);
@@ -422,10 +427,16 @@ impl Leader {
         };
         let mut led = Led { forgotten, ..Led::default() };
         self.send_at = Time::NEVER;
-        // A block's second counts from the end of its first wave, so a first wave can wait, and these cannot.
-        // They take no more than the spare rate, and are asked below when to go on.
-        for broadcast in self.broadcasts.values_mut().filter(|it| it.is_urgent()) {
-            broadcast.tick_other_waves(env, out, &mut shared, &mut led);
+        // A block's second counts from the end of its first wave, so a first wave can wait a little, and urgent
+        // later waves cannot. Those of older slots share their rate, and so go too. All are asked below when to go on.
+        let urgent = self.broadcasts.iter().rfind(|(_, it)| it.urgency() == Urgency::Urgent);
+        let begun = self.publications.iter().filter(|&(&slot, _)| now >= schedule.start(slot));
+        let backlog: Duration = begun.map(|(_, it)| it.backlog(env)).sum();
+        if let Some((&newest, _)) = urgent.filter(|_| backlog <= LONGEST_BACKLOG) {
+            let older = self.broadcasts.range_mut(..=newest).map(|(_, it)| it);
+            for broadcast in older.filter(|it| it.urgency() <= Urgency::Usual) {
+                broadcast.tick_other_waves(env, out, &mut shared, &mut led);
+            }
         }
         for slot in slots {
             let (start, usual) = (schedule.start(slot), self.recent_blocks.outlook(env, slot));
@@ -454,9 +465,9 @@ impl Leader {
             self.send_at = self.send_at.min(go_on.unwrap_or(otherwise).min(otherwise));
         }
         // The other waves get what the first waves leave of the link, and share the spare rate. The oldest slot's
-        // second runs out first, so its later waves go first. Ancestors go last.
+        // second runs out first, so its later waves go first, unless their urgency is low.
         let mut in_turn = Vec::from_iter(self.broadcasts.values_mut());
-        in_turn.sort_by_key(|broadcast| broadcast.is_past_own_block());
+        in_turn.sort_by_key(|broadcast| broadcast.urgency().max(Urgency::Usual));
         for broadcast in in_turn {
             let go_on = broadcast.tick_other_waves(env, out, &mut shared, &mut led);
             self.send_at = self.send_at.min(go_on.unwrap_or(Time::NEVER));

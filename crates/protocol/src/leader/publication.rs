@@ -145,6 +145,12 @@ impl Publication {
         self.requested.len() + self.uncoded_bytes() / env.cluster.settings().coding.set_bytes()
     }
 
+    /// How long the link would take for those sets, at a nominal two bytes for each of theirs.
+    pub(super) fn backlog(&self, env: &Env) -> Duration {
+        let sets = if self.feed == Feed::Over { 0 } else { self.waiting_sets(env) };
+        env.link_rate.time_for(2 * sets * env.cluster.settings().coding.set_bytes())
+    }
+
     /// Codes the next few sets and asks for their signatures, if they are due. Returns when to go on.
     ///
     /// Coding takes time from sending. So for a signer that answers at once, sets are due only when the

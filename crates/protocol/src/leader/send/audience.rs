@@ -37,8 +37,19 @@ pub(super) struct Demand {
     pub ranks: Vec<usize>,
     /// By set number.
     pub sets: Vec<bool>,
-    /// Whether one of them is up, and has said that it is short of the block.
-    pub is_urgent: bool,
+    pub urgency: Urgency,
+}
+
+/// How a slot's waves rank against the leader's others, the most urgent first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::leader) enum Urgency {
+    /// The first wave has failed widely, and a member that is up has said that it is short of the block.
+    Urgent,
+    Usual,
+    /// The spare rate is scarce, and only members that are down lack the block.
+    Low,
+    /// The later waves of the slot's own block are over.
+    Ancestor,
 }
 
 pub(in crate::leader) struct Audience {
@@ -123,30 +134,41 @@ impl Audience {
             observations[rank].is_up && lacking.any(|it| self.is_due(rank, moment(rank), sets, it))
         };
         let round = sets.iter().map(|set| shreds_for(set.coded.header().shape.data() / 2));
-        let is_rationed =
-            round.sum::<usize>() > budget(env, self.slot) && others.clone().any(is_waiting);
-        let candidates =
-            others.filter(|&rank| is_reachable(rank) && (observations[rank].is_up || !is_rationed));
+        let is_scarce = round.sum::<usize>() > budget(env, self.slot);
+        let is_rationed = is_scarce && others.clone().any(is_waiting);
+        let candidates = others
+            .clone()
+            .filter(|&rank| is_reachable(rank) && (observations[rank].is_up || !is_rationed));
         let mut wanted = vec![false; sets.len()];
         let (mut ranks, content): (Vec<_>, Vec<_>) = candidates.partition(|&rank| {
             let lacking = self.progress[rank].lacking(sets.len());
             let due = lacking.filter(|&number| self.is_due(rank, moment(rank), sets, number));
             due.inspect(|&number| wanted[number] = true).count() > 0
         });
-        // The near members' acknowledgements tell what the distant ones need, so those are sent the same.
+        // The near members' acknowledgements tell what the distant ones need, so those are sent the same. So is
+        // a member that has only just fallen silent: that costs the leader nothing, and a round of its own would.
         if self.has_failed_widely {
             ranks.extend(content.into_iter().filter(|&rank| {
                 let progress = &self.progress[rank];
-                let may_share = |number: usize| {
-                    wanted[number] && progress.may_have_more(moment(rank), sets, number)
-                };
+                let mut moment = moment(rank);
+                moment.is_up |= observations[rank].was_up;
+                let may_share =
+                    |number: usize| wanted[number] && progress.may_have_more(moment, sets, number);
                 progress.lacking(sets.len()).any(may_share)
             }));
             ranks.sort_unstable();
         }
         let is_known_short =
             |&rank: &usize| observations[rank].is_up && self.progress[rank].ack.is_some();
-        Demand { is_urgent: ranks.iter().any(is_known_short), ranks, sets: wanted }
+        let mut short = others.filter(|&it| self.progress[it].lacking(sets.len()).next().is_some());
+        let urgency = if self.has_failed_widely && ranks.iter().any(is_known_short) {
+            Urgency::Urgent
+        } else if is_scarce && short.all(|rank| !observations[rank].is_up) {
+            Urgency::Low
+        } else {
+            Urgency::Usual
+        };
+        Demand { urgency, ranks, sets: wanted }
     }
 
     /// How the waves of a block with this many `sets` went, by the word of the members that acknowledged any of it.

@@ -6,7 +6,7 @@
 
 use kestrel_shred::SecretKey;
 
-use super::audience::{Audience, Demand};
+use super::audience::{Audience, Demand, Urgency};
 use super::batch::{Run, Wave, spare_time_per_shred};
 use super::first_wave::SentSet;
 use super::progress::shreds_for;
@@ -46,8 +46,8 @@ pub(in crate::leader) struct LaterWaves {
     /// How many have been begun.
     waves: usize,
     current: Option<Current>,
-    /// Whether the last review found an [urgent](Demand::is_urgent) demand.
-    pub(in crate::leader) is_urgent: bool,
+    /// As of the last review.
+    pub(in crate::leader) urgency: Urgency,
 }
 
 impl LaterWaves {
@@ -58,7 +58,7 @@ impl LaterWaves {
             sent_by: Time(0),
             waves: 0,
             current: None,
-            is_urgent: false,
+            urgency: Urgency::Usual,
         }
     }
 
@@ -103,9 +103,9 @@ impl LaterWaves {
         let current = self.current.as_ref().map_or(&[][..], |it| &it.recipients);
         let is_reachable = |rank| may_sign || current.binary_search(&rank).is_ok();
         let observations = out.peers.observations(env.now, env.cluster.epoch(slot));
-        let Demand { ranks, sets: wanted, is_urgent } =
+        let Demand { ranks, sets: wanted, urgency } =
             self.audience.review(env, &observations, sets, is_reachable);
-        self.is_urgent = is_urgent;
+        self.urgency = urgency;
         if ranks.is_empty() {
             self.review_at = env.now + REVIEW_PERIOD;
             // The last resort pauses between its rounds.
