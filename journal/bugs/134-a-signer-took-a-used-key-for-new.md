@@ -22,7 +22,7 @@ A node that has only a copy of the key, or that embeds the library, cannot reach
 
 ## Cost
 
-Where a node's key lies on a read-only path, the operator must remove `KEY_FILE.slots` once. The error says so.
+Where a node's key lies on a read-only path, the operator must write the note once. The error has the command. At first it asked for `KEY_FILE.slots` to be removed, which was [bug 154](154-a-signer-went-by-a-stale-record.md).
 
 ## Failed tries
 

@@ -21,11 +21,13 @@ pub fn run(args: Args) -> Outcome {
     crate::allocator::tune_for_a_node();
     let file = NodeFile::read(&args.config)?;
     let (config, api) = (file.node()?, file.api()?);
-    if let Some(key_file) = file.own_signing_key_file() {
-        note_use_in_node(key_file, config.validator_key(), config.cluster.id())?;
-    }
+    let cluster = config.cluster.id();
     file.log.around(|| {
         let (node, version) = (Node::start(config)?, env!("CARGO_PKG_VERSION"));
+        // The node signs nothing until its API is served.
+        if let Some(key_file) = file.own_signing_key_file() {
+            note_use_in_node(key_file, node.key(), cluster)?;
+        }
         tracing::info!(version, key = %node.key(), udp = %node.address(), "started");
         kestrel_api::server::run(node, &api)?;
         Ok(ExitCode::SUCCESS)

@@ -110,8 +110,8 @@ fn resolved(path: &Path) -> Option<PathBuf> {
     Some(found.canonicalize().ok()?.iter().chain(path.iter().skip(found.iter().count())).collect())
 }
 
-/// What `file` should hold and does not: a line with the folder's path, two with its place, and one with
-/// its path without symbolic links.
+/// What `file` should hold and does not: a line with the folder's path, two with its place, one with
+/// its path without symbolic links, and two with [the way to it](way_from) from `file`.
 fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartError> {
     let lost =
         |cause: io::Error| kestrel_store::Error::Io { path: data_dir.into(), cause: cause.into() };
@@ -119,7 +119,8 @@ fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartErro
     let line = |path: &Path| [path.as_os_str().as_bytes(), b"\n"].concat();
     let place = place(&path).map_err(lost)?.map(|it| line(&it)).concat();
     let (given, real) = (line(&path), line(&resolved(&path).unwrap_or(path.clone())));
-    let lines = [&given[..], &place, &real].concat();
+    let [way, has_own_mount] = way_from(file, &path).map_err(lost)?.map(|it| line(&it));
+    let lines = [&given[..], &place, &real, &way, &has_own_mount].concat();
     let recorded = match fs::read(file) {
         // A directory that is absent may be on the data disk, and be made along with the folder.
         Err(error) if error.kind() == ErrorKind::NotFound && file.with_file_name(".").exists() => {
@@ -129,16 +130,32 @@ fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartErro
     };
     let is_whole = recorded.starts_with(b"/") && recorded.ends_with(b"\n");
     let old = Vec::from_iter(recorded.split_inclusive(|&byte| byte == b'\n'));
-    let is_same_folder = recorded.starts_with(&given) || old.last() == Some(&&real[..]);
+    let is_same_folder = recorded.starts_with(&given) || old.get(3) == Some(&&real[..]);
     let is_same_place = old.get(1..3).is_some_and(|it| it.concat() == place);
+    // If the node's whole directory has moved, its folder must have come along.
+    let has_changed_mounts = old
+        .get(4..)
+        .is_some_and(|it| matches!(it, [old_way, had] if *old_way == way && *had != has_own_mount));
     if recorded == lines {
         Ok(None)
-    } else if is_whole && (is_same_place || !is_same_folder) {
+    } else if is_whole && (is_same_place || !(is_same_folder || has_changed_mounts)) {
         // The operator has named another folder, or this one by another path.
         Ok(Some(lines))
     } else {
         Err(StartError::OtherMount { data_dir: path, mount_file: file.into() })
     }
+}
+
+/// The folder's path from the directory of `file`, or else the absolute `data_dir`, and whether that leads
+/// out of the directory's own place.
+fn way_from(file: &Path, data_dir: &Path) -> io::Result<[PathBuf; 2]> {
+    let dir = normalized(&file.with_file_name("."))?;
+    let Ok(way) = data_dir.strip_prefix(&dir) else {
+        return Ok([data_dir.into(), "outside".into()]);
+    };
+    let [inner, entry] = place(&dir)?;
+    let is_inside = place(data_dir)? == [inner.join(way), entry];
+    Ok([way.into(), if is_inside { "inside" } else { "outside" }.into()])
 }
 
 /// An absolute path without `..`, so that it is the same from whichever directory the node is started.
@@ -238,6 +255,26 @@ mod tests {
             assert!(matches!(check(&file, &second), Err(StartError::OtherMount { .. })));
             fs::remove_file(&file).unwrap();
         }
+    }
+
+    #[test]
+    fn a_nodes_directory_may_move_but_its_folder_may_not_lose_its_own_mount_meanwhile() {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, new] = ["old", "new"].map(|name| dir.path().join(name));
+        let check_in = |node: &Path| check(&node.join("mount"), &node.join("data"));
+        fs::create_dir(&old).unwrap();
+        record(&old.join("mount"), &old.join("data")).unwrap();
+        fs::rename(&old, &new).unwrap();
+        check_in(&new).unwrap();
+
+        // The folder is elsewhere, as on a disk of its own, and then is not.
+        std::os::unix::fs::symlink(dir.path(), new.join("data")).unwrap();
+        fs::remove_file(new.join("mount")).unwrap();
+        record(&new.join("mount"), &new.join("data")).unwrap();
+        fs::rename(&new, &old).unwrap();
+        check_in(&old).unwrap();
+        fs::remove_file(old.join("data")).unwrap();
+        assert!(matches!(check_in(&old), Err(StartError::OtherMount { .. })));
     }
 
     #[test]

@@ -28,6 +28,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, EpochSpec, PeerTable};
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
+use tokio::net::lookup_host;
 use tokio_stream::StreamExt;
 use tonic::codegen::http::uri::Authority;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
@@ -89,14 +90,25 @@ impl Target {
         }
     }
 
-    /// Whether calls would show the token to the network. No node takes such calls.
-    async fn exposes_token(&self) -> bool {
-        let is_plain_tcp = self.authority.is_none() && !self.address.starts_with("unix:");
+    /// Fails unless calls would keep the token off the network. No node takes one in the clear there.
+    async fn check_token_is_hidden(&self) -> Result<(), Status> {
+        let Self { address, token, authority } = self;
+        if token.is_none() || authority.is_some() || address.starts_with("unix:") {
+            return Ok(());
+        }
         let is_local = |ip: IpAddr| ip.is_loopback() || ip.is_unspecified();
-        self.token.is_some()
-            && is_plain_tcp
-            && (tokio::net::lookup_host(&self.address).await)
-                .is_ok_and(|mut found| found.any(|it| !is_local(it.ip().to_canonical())))
+        let mut found = lookup_host(address).await.map_err(|why| self.unreachable(&why))?;
+        let why = format!("{address} is beyond loopback, where the token needs TLS");
+        found
+            .all(|it| is_local(it.ip().to_canonical()))
+            .then_some(())
+            .ok_or(Status::invalid_argument(why))
+    }
+
+    fn unreachable(&self, error: &dyn std::error::Error) -> Status {
+        let cause = std::iter::successors(Some(error), |error| error.source()).last();
+        let (address, cause) = (&self.address, cause.unwrap_or(error));
+        Status::unavailable(format!("cannot reach a node at {address}: {cause}"))
     }
 
     async fn connect(&self) -> Result<Channel, tonic::transport::Error> {
@@ -130,16 +142,8 @@ impl Client {
                 format!("{:?} is neither HOST:PORT, with no scheme, nor unix:PATH", target.address);
             return Err(Status::invalid_argument(why));
         }
-        if target.exposes_token().await {
-            let why = format!("{} is beyond loopback, where the token needs TLS", target.address);
-            return Err(Status::invalid_argument(why));
-        }
-        let channel = target.connect().await.map_err(|error| {
-            let error: &dyn std::error::Error = &error;
-            let cause = std::iter::successors(Some(error), |error| error.source()).last();
-            let (address, cause) = (&target.address, cause.unwrap_or(error));
-            Status::unavailable(format!("cannot reach a node at {address}: {cause}"))
-        })?;
+        target.check_token_is_hidden().await?;
+        let channel = target.connect().await.map_err(|why| target.unreachable(&why))?;
         Ok(Self { channel, token: target.token.clone() })
     }
 

@@ -86,4 +86,10 @@ fn a_token_is_not_sent_beyond_loopback_without_tls() {
     // TCP cannot connect to a broadcast address, so no packet leaves even if this fails.
     let status = "status --api 255.255.255.255:7500 --token-file node-0/api.token";
     net.run(status).says(2, "the token needs TLS");
+    // The transport understands this spelling, and the resolver does not.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("[127.0.0.1]:{}", listener.local_addr().unwrap().port());
+    net.run(&format!("status --wait 0 --api {address} --token-file node-0/api.token"));
+    listener.set_nonblocking(true).unwrap();
+    assert!(listener.accept().is_err(), "it connected to an address that it could not check");
 }

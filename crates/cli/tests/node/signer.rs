@@ -301,3 +301,16 @@ async fn a_signer_does_not_take_a_key_that_has_signed_inside_a_node_for_a_new_on
     let _signer = pair.start_signer(0).await;
     pair.publish(4, 0).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_signer_does_not_go_by_its_own_record_after_the_key_has_been_in_a_node() {
+    let mut pair = Pair::launch().await;
+    drop(pair.start_signer(0).await);
+    std::fs::remove_dir_all(pair.net.path("node-0/signing.key.slots")).unwrap();
+    pair.net.signal(0, Signal::TERM);
+    let remote = format!("remote_signer = \"{}\"", pair.key(0));
+    pair.net.edit("node-0/node.toml", &remote, "signing_key_file = \"signing.key\"");
+    pair.net.start(0);
+    pair.net.ready(0).await;
+    pair.net.run(&pair.sign_command(0)).says(2, "has been used in a node");
+}

@@ -14,7 +14,7 @@ use kestrel_api::{Code, Status};
 use kestrel_node::{ClusterId, SecretKey, read_key_file};
 
 use self::guard::Guard;
-use self::records::Records;
+use self::records::{Records, default_record};
 pub use self::records::{note_new_key, note_use_in_node};
 use super::Connection;
 use crate::Outcome;
@@ -59,7 +59,7 @@ impl Life {
 
 pub async fn run(args: Args) -> Outcome {
     let key = read_key_file(&args.key_file)?;
-    let record = args.record.clone().unwrap_or(args.key_file.with_added_extension("signed"));
+    let record = args.record.clone().unwrap_or(default_record(&args.key_file));
     let records = Records::open(&args.key_file, key.public(), &record, args.cluster)?;
     let mut guard = Guard::new(records, args.cluster, key.public());
     let (started, log) = (SystemTime::now(), LogQueue::start(io::stderr())?);

@@ -33,20 +33,29 @@ pub fn note_new_key(key_file: &Path, key: PublicKey) -> Result<()> {
 
 /// Notes that `key` is about to sign inside a node, so that no signer goes by what its records say.
 pub fn note_use_in_node(key_file: &Path, key: PublicKey, cluster: ClusterId) -> Result<()> {
-    let slots = slots_dir(key_file);
-    let dir = slots.join(key.to_string());
+    let dir = slots_dir(key_file).join(key.to_string());
     let path = dir.join(cluster.to_string());
-    if !dir.is_dir() || fs::read(&path).is_ok_and(|line| line == IN_A_NODE.as_bytes()) {
+    let has_records = dir.is_dir() || default_record(key_file).exists();
+    if !has_records || fs::read(&path).is_ok_and(|line| line == IN_A_NODE.as_bytes()) {
         return Ok(());
     }
-    let written = File::create(&path).and_then(|mut file| {
-        file.write_all(IN_A_NODE.as_bytes())?;
-        file.sync_all()
-    });
-    written.and_then(|()| sync_name(&path)).with_context(|| {
-        let slots = slots.display();
-        format!("{slots} tells `kestrel sign` what this key has signed, and cannot be kept true: remove it")
+    let write = || {
+        fs::create_dir_all(&dir)?;
+        let mut file = File::create(&path)?;
+        file.write_all(IN_A_NODE.as_bytes()).and_then(|()| file.sync_all())?;
+        sync_name(&path)
+    };
+    write().with_context(|| {
+        let (word, dir, path) = (IN_A_NODE.trim_end(), name(&dir), name(&path));
+        format!(
+            "the node cannot note that it signs with this key, which `kestrel sign` must know: \
+             run `mkdir -p {dir} && echo {word} >{path}`, and let the node read that file"
+        )
     })
+}
+
+pub(super) fn default_record(key_file: &Path) -> PathBuf {
+    key_file.with_added_extension("signed")
 }
 
 fn slots_dir(key_file: &Path) -> PathBuf {
