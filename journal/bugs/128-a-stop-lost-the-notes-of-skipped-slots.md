@@ -29,4 +29,6 @@ The empty files of an earlier folder are not read.
 
 ## Failed tries
 
+At first a page of the table that a start could not read counted as free, and the next note overwrote it. The store's test of failed writes and reads in any order found that. Such a page is now left alone.
+
 Two designs were weighed, and not built. Taking room from the reserve would let the notes of a long halt spend what it takes to free the disk. Failing a root whose notes cannot be written would halt a node for the sake of data that peers can mostly replace.

@@ -45,13 +45,15 @@ pub struct LatestNotes {
 
 impl LatestNotes {
     /// Reads the table. A damaged cell is left out, and so are the cells of one page that cannot be read.
+    /// That page may be sound, so none of its cells is free, and it is not written.
     pub fn load(folder: &Folder) -> Result<Self> {
         let (mut table, path) = (Self::default(), folder.path.join(LATEST_LEADERS));
         let Some(file) = folder.file(&path)? else { return Ok(table) };
         let pages = (file.size().at(&path)? as usize / PAGE).min(MOST_NOTES / PAGE_CELLS);
         let mut reader = PageReader::new(&*file);
         let bytes = reader.read(0, pages * PAGE);
-        if reader.has_failed_from(0) {
+        let unread = (0..pages).rfind(|page| reader.has_failed_from((page * PAGE) as u64));
+        if unread.is_some() {
             folder.check_drive()?;
         }
         reader.allow_one_unreadable().at(&path)?;
@@ -61,7 +63,8 @@ impl LatestNotes {
                 table.unsaved.insert(place / PAGE_CELLS);
             }
             table.places.extend(cell.map(|(slot, _)| (slot, place)));
-            table.free.extend(cell.is_none().then_some(place));
+            let is_free = cell.is_none() && Some(place / PAGE_CELLS) != unread;
+            table.free.extend(is_free.then_some(place));
             table.cells.push(cell);
         }
         Ok(table)
