@@ -33,6 +33,8 @@ are ready in both or in neither, and a cluster must be able to start with a memb
 since every client of the present API would then hang at its launch. At most two minutes of a new ledger are at stake.
 `nodes_that_lose_their_disks_during_the_launch_wait_for_a_holder_that_never_answers` is expected to fail.
 
+[Bug 130](130-founders-were-ready-without-the-chain.md) has since confined "every member has answered" to those two minutes, and left a second marked test for them.
+
 A client is believed. If two thirds name an old root because consensus has lost its own records too, only the timed wait for claims is left.
 
 ## Tests

@@ -98,6 +98,7 @@ pub fn run(args: Args) -> Outcome {
     println!("    kestrel status {} --wait 60", config(0));
     println!("    kestrel publish {} {dir}/validators.toml", config(0));
     println!("    kestrel watch {} --from 0 --blocks 1 --quiet", config(last));
+    println!("\nNodes that start over two minutes from now first need `kestrel set-root --none`.");
     Ok(ExitCode::SUCCESS)
 }
 

@@ -114,7 +114,7 @@ fn join_late(
         }
     }
     if !protocol.has_root() {
-        protocol.start_from(now, start.block)?;
+        protocol.recall_start(now, start.block)?;
     }
     if let Some(slot) = start.fill_from {
         protocol.fill_from(now, slot);

@@ -211,7 +211,10 @@ class Cluster:
             unread[node] = {block for block in unread[node] if node.read(block).code != "OK"}
             for block in node.blocks("complete") - chain:
                 node.read(block)
-            node.forks(), node.proofs(), node.status(), node.epoch_files()
+            node.forks(), node.proofs(), node.epoch_files()
+            # After the launch, nodes that have restarted together wait to be told the root.
+            if node.status().not_ready == pb.NOT_READY_UNCONFIRMED and self.root:
+                node.set_root(self.root)
 
         each(self.nodes, question)
         while liveness.outstanding(self.record) and time.monotonic() < deadline:

@@ -66,6 +66,7 @@ impl Publisher {
     /// If the root passes the slot first, it fails with [`TooLate`](kestrel_protocol::PublishError::TooLate).
     /// If the disk is failing, or a part of the block could not be written and no peer has given it back 2.5 s
     /// after the slot's end, it fails with [`NotStored`](kestrel_protocol::PublishError::NotStored). The peers may have the block all the same.
+    /// A disk that hangs is given 10 s more.
     pub async fn finish(mut self) -> Result<BlockRef, Error> {
         self.send(Command::FinishBlock(self.attempt)).await?;
         (&mut self.outcome).await

@@ -169,7 +169,7 @@ pub enum NotReady {
     #[error("the node's entry lists another transport key than it holds, so no peer hears it")]
     WrongTransportKey,
     #[error(
-        "no node is ready, and one that is silent or slow may hold the only copy of the chain; give two thirds \
+        "too few nodes are ready, and one that this node does not hear may hold the only copy of the chain; give two thirds \
          of the validators the last final block (`kestrel set-root`), or say that there is none (`--none`)"
     )]
     Unconfirmed,

@@ -219,8 +219,14 @@ impl Leader {
 
     /// Gives up the blocks below a new signing floor that still have a set to be signed (S3).
     pub(crate) fn raise_floor(&mut self, out: &mut Outputs, lowest: Slot) {
+        self.give_up_below(out, lowest, |it| {
+            matches!(it.feed, Feed::Open | Feed::Closed | Feed::Requested)
+        });
+    }
+
+    fn give_up_below(&mut self, out: &mut Outputs, lowest: Slot, doomed: fn(&Publication) -> bool) {
         for (&slot, publication) in self.publications.range_mut(..lowest) {
-            if matches!(publication.feed, Feed::Open | Feed::Closed | Feed::Requested) {
+            if doomed(publication) {
                 publication.give_up();
                 let why = PublishError::BelowSigningFloor { slot, lowest };
                 out.emit(Event::PublishFailed(slot, why));
@@ -438,6 +444,9 @@ impl Leader {
                 broadcast.tick_other_waves(env, out, &mut shared, &mut led);
             }
         }
+        // If slots follow consensus, a whole block is signed before any later one, and any other of which
+        // nothing is signed gives way to that (S3).
+        let must_rise = schedule.is_opened_by_client();
         for slot in slots {
             let (start, usual) = (schedule.start(slot), self.recent_blocks.outlook(env, slot));
             let plan_at = start - Announcement::lead_time(env, slot);
@@ -457,8 +466,11 @@ impl Leader {
                         (outlook.unwrap_or(usual), !self.planned.insert(slot));
                     Broadcast::new(env, out, slot, outlook, is_second, &mut shared)
                 });
+                let is_in_turn = !must_rise
+                    || !self.publications.range(..slot).any(|(_, it)| it.is_whole_and_unsigned());
+                let publication = self.publications.get_mut(&slot);
                 let publication =
-                    self.publications.get_mut(&slot).filter(|it| it.is_recorded && now >= start);
+                    publication.filter(|it| it.is_recorded && now >= start && is_in_turn);
                 broadcast.tick_first_wave(env, out, &mut shared, publication, &mut led)
             };
             let otherwise = if now < start { start } else { schedule.end(slot) + SEND_BY };
@@ -471,6 +483,9 @@ impl Leader {
         for broadcast in in_turn {
             let go_on = broadcast.tick_other_waves(env, out, &mut shared, &mut led);
             self.send_at = self.send_at.min(go_on.unwrap_or(Time::NEVER));
+        }
+        if let Some(&latest) = led.requested.last().filter(|_| must_rise) {
+            self.give_up_below(out, latest, |it| !it.may_have_signed());
         }
         led
     }

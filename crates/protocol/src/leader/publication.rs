@@ -110,6 +110,11 @@ impl Publication {
         self.len > self.uncoded_bytes() || !matches!(self.feed, Feed::Open | Feed::Closed)
     }
 
+    /// Whether the client has given all the bytes, and the signer has not been asked for any.
+    pub(super) fn is_whole_and_unsigned(&self) -> bool {
+        self.feed == Feed::Closed && !self.may_have_signed()
+    }
+
     /// Whether a request is still unanswered.
     pub(super) fn awaits_signer(&self) -> bool {
         self.unanswered_since().is_some()

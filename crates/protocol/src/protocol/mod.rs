@@ -97,6 +97,9 @@ pub struct Protocol {
     leader: Leader,
     /// The slots that this process has signed, and those that an earlier one may have.
     led: LedSlots,
+    /// The blocks that this node has sent and is still writing, each with when its slot was forgotten. They are
+    /// those of a few seconds.
+    unstored: Vec<(BlockRef, Time)>,
     /// The slot clock as it stood when this process started.
     clock_at_start: SlotClock,
     relay_maps: RelayMaps,
@@ -164,6 +167,7 @@ impl Protocol {
             }),
             leader: Leader::new(keys.transport_key.clone()),
             led: recovered.led.clone(),
+            unstored: Vec::new(),
             clock_at_start: *env.cluster.clock(),
             relay_maps: RelayMaps::default(),
             relay: Relay::default(),
@@ -173,7 +177,7 @@ impl Protocol {
             deadlines: Deadlines::new(&env, &recovered),
             forks: Forks::new(&recovered),
             finality: Finality::default(),
-            records: Records::new(recovered.instructions.clone()),
+            records: Records::new(&recovered),
             is_extending: false,
             equivocations: Equivocations::new(recovered.proofs),
             versions: Versions::new(recovered.witnessed, recovered.older_witnesses_until),
@@ -214,7 +218,7 @@ impl Protocol {
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
             // Only a clock that has been set back can refuse the start, and the client then names
             // it again.
-            _ = self.start_from(self.env.now, start);
+            _ = self.recall_start(self.env.now, start);
         }
         self.follow_roots();
     }

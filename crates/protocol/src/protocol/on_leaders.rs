@@ -172,7 +172,7 @@ impl Protocol {
         let is_new = self.env.change_openings(|it| it.open(now, slot, leader)) == Some(true);
         self.follow_running_epoch();
         if known.is_none() {
-            self.void_usurpers(slot..=slot, &[], Dropped::Voided);
+            self.void_usurpers(slot..=slot, &self.vouched_blocks(), Dropped::Voided);
         }
         if is_new {
             self.deadlines.note_opened(&self.env, &mut self.out, &self.forks, slot);
@@ -275,10 +275,11 @@ impl Protocol {
             let is_damaged = self.repair.cancel_want(block) == Some(Reason::Damaged);
             let is_sound = self.forks.holds(block) && !is_damaged;
             let dropped = if is_sound { fate(block) } else { Dropped::Voided(block) };
-            match dropped {
-                Dropped::SetAside(_) => self.forks.set_aside.insert(block, info),
-                _ => self.forks.set_aside.remove(&block),
-            };
+            if dropped == Dropped::SetAside(block) {
+                self.forks.set_aside.insert(block, info);
+            } else if self.forks.set_aside.remove(&block).is_some() {
+                self.records.note_stale_mark(block);
+            }
             if !self.records.voided().contains(&dropped) {
                 self.records.add_voided([dropped]);
             }

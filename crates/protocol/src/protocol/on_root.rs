@@ -11,10 +11,21 @@ use crate::protocol::Protocol;
 use crate::repair::wants::Reason;
 use crate::time::Time;
 
+/// What is known of a block that is named as a root.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Naming {
+    /// The client says now that it is final.
+    Root,
+    /// The client also says that no later block is.
+    LastRoot,
+    /// It was final at some time in the past, which shows nothing of how far the chain has got since.
+    Recalled,
+}
+
 impl Protocol {
     /// Finalizes `block`, after fetching it and its ancestors if need be.
     pub fn set_root(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
-        self.name_root(now, Some(block), false)
+        self.name_root(now, Some(block), Naming::Root)
     }
 
     /// Like [`set_root`](Self::set_root), and says too that no later block is known to be final. That takes
@@ -24,14 +35,14 @@ impl Protocol {
         now: Time,
         block: Option<BlockRef>,
     ) -> Result<RootStatus, RootError> {
-        self.name_root(now, block, true)
+        self.name_root(now, block, Naming::LastRoot)
     }
 
     fn name_root(
         &mut self,
         now: Time,
         block: Option<BlockRef>,
-        is_last: bool,
+        naming: Naming,
     ) -> Result<RootStatus, RootError> {
         self.advance_to(now);
         let status = match block {
@@ -43,9 +54,9 @@ impl Protocol {
             self.repair.hasten_round(now);
         }
         // A client that names an ancestor of the root is behind the node, and tells it nothing.
-        if status.is_ok() && block >= self.forks.root() {
+        if status.is_ok() && naming != Naming::Recalled && block >= self.forks.root() {
             self.readiness.note_root(now);
-            if is_last {
+            if naming == Naming::LastRoot {
                 self.finality.take_back_after(&mut self.out, &self.forks, block);
             }
         }
@@ -58,25 +69,40 @@ impl Protocol {
     /// come yet. On a node that already has a root, this is the same as [`set_root`](Self::set_root),
     /// because a chain has no gaps.
     pub fn start_from(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
+        self.name_start(now, block, Naming::Root)
+    }
+
+    /// Like [`start_from`](Self::start_from), for a start that was written down earlier, as in a config.
+    /// That does not inform the node (D4).
+    pub fn recall_start(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
+        self.name_start(now, block, Naming::Recalled)
+    }
+
+    fn name_start(
+        &mut self,
+        now: Time,
+        block: BlockRef,
+        naming: Naming,
+    ) -> Result<RootStatus, RootError> {
         if self.has_root()
             || !block.is_consistent()
             || self.env.schedule().is_premature(block.slot, now)
         {
-            return self.set_root(now, block);
+            return self.name_root(now, Some(block), naming);
         }
         if let Some(replaced) = self.forks.await_start(Some(block)).filter(|&it| it != block) {
             self.finality.refuse(&mut self.out, replaced);
         }
         self.records.instructions.start = Some(block);
         self.records.write_next(&mut self.out);
-        self.set_root(now, block)
+        self.name_root(now, Some(block), naming)
     }
 
     /// Starts at a named root instead, if its ancestors have shown that the awaited start is not among
     /// them. A mistyped start would otherwise hold up every root (D7).
     pub(super) fn replace_false_start(&mut self) {
         if let Some(root) = self.finality.trail.passes_start.take() {
-            _ = self.start_from(self.env.now, root);
+            _ = self.recall_start(self.env.now, root);
         }
     }
 

@@ -187,8 +187,9 @@ impl Protocol {
             // The voiding follows this write, and removes the block again.
             return;
         }
-        if self.forks.set_aside.remove(&info.block).is_some() {
-            // The client has asked for the block, and it has been fetched again.
+        let has_stale_mark = self.records.take_stale_mark(info.block);
+        if self.forks.set_aside.remove(&info.block).is_some() || has_stale_mark {
+            // The block was set aside, and has been fetched again.
             self.records.add_restored([info.block]);
             self.records.write_next(&mut self.out);
         }

@@ -16,6 +16,8 @@ use crate::wire::packet::MAX_DATAGRAM_BYTES;
 
 /// How often old state is dropped, and failed writes are tried again.
 const SWEEP_PERIOD: Duration = ms(500);
+/// How long a publisher waits for the disk, beyond the time by which its block must be sent.
+const STORE_PATIENCE: Duration = ms(10_000);
 /// A node that is run late makes up for at most this much of its link's time at once.
 const MOST_LATENESS: Duration = ms(25);
 /// A node that is run later than that keeps this many bytes of blocks in flight, or nine largest blocks if that is more.
@@ -158,16 +160,21 @@ impl Protocol {
             self.feed(&coded);
             self.store_set(&coded);
         }
-        forgotten.into_iter().for_each(|block| self.fail_unless_stored(block));
+        forgotten.into_iter().for_each(|block| self.fail_unless_stored(block, self.env.now));
     }
 
     /// Tells the publisher if a block that this node sent is neither on its disk nor on the way there. Only
-    /// repair brings back a set that failed to be written, and there may be no peer to ask.
-    fn fail_unless_stored(&mut self, block: BlockRef) {
+    /// repair brings back a set that failed to be written, and there may be no peer to ask. The wait
+    /// for a disk that hangs counts from `since`, or from the end of a pause.
+    fn fail_unless_stored(&mut self, block: BlockRef, since: Time) {
         let is_lacking =
             self.forks.lacks(block) && !self.env.is_usurper(block.slot, self.env.public_key);
         let mut writing = self.ingest.assembly.blocks_being_written(|it| it == block);
-        if is_lacking && !self.finality.is_closing(block.slot) && writing.next().is_none() {
+        let awaits_disk = self.finality.is_closing(block.slot) || writing.next().is_some();
+        let is_overdue = self.env.now - since.max(self.env.awake_since) >= STORE_PATIENCE;
+        if is_lacking && awaits_disk && !is_overdue {
+            self.unstored.push((block, since));
+        } else if is_lacking {
             self.out.emit(Event::PublishFailed(block.slot, PublishError::NotStored(block.slot)));
         }
     }
@@ -244,6 +251,9 @@ impl Protocol {
         self.free_released_indices();
         self.follow_roots();
         self.write_queue.end_fault_if_over(&self.env, &mut self.out);
+        for (block, since) in std::mem::take(&mut self.unstored) {
+            self.fail_unless_stored(block, since);
+        }
         self.ingest.sweep(
             &self.env,
             &mut self.out,

@@ -23,7 +23,8 @@
 //!
 //! A node cannot know whether it has come back with an old or empty disk, and nor can its peers. So it is
 //! *uninformed* until its client has named the root, or it has been ready. Uninformed nodes are no evidence
-//! for each other, unless every member has answered.
+//! for each other, even if all answer, since the epoch that lists the present members may be lost too. Only
+//! during the launch is the word of every member enough.
 //!
 //! Requirements D4 to D6 and D10 of `docs/protocol.md` state the rules.
 
@@ -201,8 +202,9 @@ impl Readiness {
 
     /// Whether the node would know if it had lost final blocks with its disk.
     fn is_informed(&self, env: &Env) -> bool {
-        let is_launch = !self.has_root && env.now < env.schedule().genesis() + LAUNCH_WINDOW;
-        self.has_been_ready || self.claims.root_named_at.is_some() || is_launch
+        self.has_been_ready
+            || self.claims.root_named_at.is_some()
+            || (!self.has_root && is_launch(env))
     }
 
     /// Notes that the client has named the root or a later block, or has said that no block is final.
@@ -475,8 +477,8 @@ impl Readiness {
     }
 
     /// The same when nobody who can be believed is ready, as when the whole cluster has restarted. Then the node
-    /// must hear nearly everyone, and fetch every chain that any of them has. Unless two thirds are informed, any
-    /// member that is silent or slow may hold the only copy of final blocks, and is waited for without limit.
+    /// must hear nearly everyone, and fetch every chain that any of them has. Unless two thirds are informed, the
+    /// only copy of final blocks may be at a member that is silent or slow, or that joined in an epoch which is lost.
     fn judge_without_vouchers(
         &mut self,
         env: &Env,
@@ -490,7 +492,7 @@ impl Readiness {
             return Some(Err(NotReady::Behind));
         }
         let is_informed = self.is_informed(env) && tally.are_two_thirds_informed();
-        let may_be_unanimous = tally.is_complete && self.claims.is_empty();
+        let may_be_unanimous = is_launch(env) && tally.is_complete && self.claims.is_empty();
         let awaits_informed = self.is_informed(env) && !is_informed;
         let survey = self.survey.as_mut()?;
         survey.awaits_informed = awaits_informed;
@@ -555,6 +557,10 @@ impl Readiness {
             out.emit(state.map_or_else(Event::NotReady, |()| Event::Ready));
         }
     }
+}
+
+fn is_launch(env: &Env) -> bool {
+    env.now < env.schedule().genesis() + LAUNCH_WINDOW
 }
 
 /// The state that a survey puts a ready node in; `None` if it is too early to say. Staying ready

@@ -1,0 +1,97 @@
+//! Nodes that come back without the epochs that have replaced their validator file's set (D4).
+
+use kestrel_protocol::{EpochSpec, Event, Message, NotReady};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::consensus_slots::publish;
+use crate::net::*;
+use crate::traffic::message;
+
+/// A slot long after the launch.
+const LATER: u64 = 1000;
+
+/// The `founders` are all that the validator file lists. An epoch gives nearly all the stake to four others, who
+/// finalize a block. Then the founders come back on empty disks, or on backups. Returns that block, which is of `slot`.
+fn founders_come_back(founders: usize, slot: u64, from_backups: bool) -> (Net, BlockRef) {
+    let mut net = Net::of(founders);
+    let first = net.publish(0, None, b"first");
+    net.run(300);
+    (0..founders).for_each(|node| net.set_root(node, first));
+    let backups = Vec::from_iter(net.nodes.iter().map(|node| node.disk.clone()));
+    net.run_to_slot(slot - 50);
+    let all = 0..founders + 4;
+    let entry = |node| validator(node, if node < founders { 1 } else { 30 });
+    let spec = EpochSpec::new(Slot(slot - 40), all.clone().map(entry).collect());
+    let spec = EpochSpec { leaders: vec![key(founders).public()], ..spec };
+    (founders..all.end).for_each(|_| net.add_node());
+    for node in all.clone() {
+        net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+        net.set_root(node, first);
+    }
+    net.run_to_slot(slot);
+    let last = publish(&mut net, founders, slot, Some(first), 1000);
+    net.run(300);
+    all.for_each(|node| net.set_root(node, last));
+    for (node, backup) in backups.into_iter().enumerate() {
+        net.restart(node, if from_backups { backup } else { Disk::default() });
+    }
+    (net, last)
+}
+
+fn assert_founders_wait(founders: usize, slot: u64, from_backups: bool) {
+    let (mut net, last) = founders_come_back(founders, slot, from_backups);
+    net.run(100_000);
+    for node in &net.nodes[..founders] {
+        assert!(!node.saw(&Event::Ready), "it was ready without {last}");
+        assert_eq!(node.protocol.readiness(net.now), Err(NotReady::Unconfirmed));
+    }
+    let spec = net.nodes[founders].protocol.cluster().epoch(Slot(slot)).spec().clone();
+    for node in 0..founders {
+        net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+    }
+    net.run(30_000);
+    for node in &net.nodes[..founders] {
+        assert_eq!((node.protocol.readiness(net.now), node.protocol.tip()), (Ok(()), Some(last)));
+    }
+}
+
+// Bug 130.
+#[test]
+fn founders_that_have_become_a_minority_are_not_ready_on_empty_disks() {
+    [1, 3].into_iter().for_each(|founders| assert_founders_wait(founders, LATER, false));
+}
+
+// Bug 130.
+#[test]
+fn founders_that_have_become_a_minority_are_not_ready_on_old_disks() {
+    [1, 3].into_iter().for_each(|founders| assert_founders_wait(founders, LATER, true));
+}
+
+// Bug 29.
+#[test]
+#[should_panic(expected = "it was ready without")]
+fn founders_that_have_become_a_minority_during_the_launch_are_not_ready_on_old_disks() {
+    assert_founders_wait(3, 60, true);
+}
+
+// Bug 130.
+#[test]
+fn a_start_that_was_written_down_earlier_does_not_inform_a_node() {
+    let mut net = Net::of(4);
+    let start = net.publish(LATER, None, b"the start");
+    net.run(300);
+    (1..4).for_each(|node| net.restart(node, Disk::default()));
+    for node in 1..4 {
+        net.with(node, |it, now| it.recall_start(now, start)).unwrap();
+    }
+    // The holder serves the start, and is cut off before it says anything else.
+    net.meddler = Box::new(|from, _, body| match message(&body) {
+        Some(Message::Tip(..)) if from == 0 => None,
+        _ => Some(body),
+    });
+    net.run(30_000);
+    for node in &net.nodes[1..] {
+        assert_eq!(node.protocol.root(), Some(start));
+        assert_eq!(node.protocol.readiness(net.now), Err(NotReady::Unconfirmed));
+    }
+}
