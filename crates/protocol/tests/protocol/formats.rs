@@ -387,3 +387,11 @@ proptest! {
         }
     }
 }
+
+/// Such a node would take some of this format's messages, and never get an answer to its own.
+#[test]
+fn a_datagram_of_wire_format_4_is_refused_for_its_version() {
+    let probe = [&[4, 0x20][..], &[0; 32]].concat();
+    let refusal = kestrel_protocol::Packet::parse(&probe).map(drop).unwrap_err();
+    assert!(refusal.to_string().starts_with("wire version 4 is unknown"), "{refusal}");
+}
