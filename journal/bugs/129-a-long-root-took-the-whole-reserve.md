@@ -17,12 +17,13 @@ witnesses fit in that half beside one copy. Pages that a failed root has left in
 
 ## Tests
 
-`a_long_root_and_the_witnesses_of_its_rivals_leave_room_to_take_those_out_of_their_files`. The tester's trials were run again, with 500 and with 2,600 slots, and passed.
+`a_long_root_and_the_witnesses_of_its_rivals_leave_room_to_take_those_out_of_their_files`, and for the prune's part
+`the_witnesses_of_a_batch_of_rivals_leave_room_for_the_first_copy`. The tester's trials were run again, with 500 and with 2,600 slots, and passed.
 
 ## Cost
 
 On a full disk a long path takes more tries. If the largest block is small, a prune syncs its witnesses more often: once for each slot at 1 kB, and once for 550 slots at 8 MB.
-A long path without rivals frees nothing by itself, so it still needs an archive that has blocks to move.
+A long path without rivals frees nothing by itself, and a rival of one page gives back only what its witness takes. Such a disk still needs an archive that has blocks to move.
 
 ## Failed tries
 

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use kestrel_protocol::{StoreReader, Write};
 use kestrel_shred::{CodedSet, Slot};
 use kestrel_store::Store;
-use kestrel_testkit::FrailDisk;
+use kestrel_testkit::{FrailArchive, FrailDisk};
 
+use crate::archive::{serve, settle};
 use crate::blocks::*;
 
 const LARGEST: usize = 3 * SET;
@@ -149,4 +150,26 @@ fn a_long_root_and_the_witnesses_of_its_rivals_leave_room_to_take_those_out_of_t
         let mut reader = store.reader();
         assert!((0..slots).all(|slot| !reader.witnesses(Slot(slot)).is_empty()));
     }
+}
+
+/// These files have no waste for a root to free, and each rival gives back only what its witness takes.
+#[test]
+fn the_witnesses_of_a_batch_of_rivals_leave_room_for_the_first_copy() {
+    let disk = FrailDisk::default();
+    let (mut store, _) =
+        Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER).unwrap();
+    store.keep_reserve(1000);
+    let blocks = chain(0..500, None, 500);
+    let parents = [None].into_iter().chain(blocks.iter().map(Some));
+    let rivals = Vec::from_iter((0..500).zip(parents).map(|it| Block::new(it.0, it.1, 400)));
+    for (block, rival) in blocks.iter().zip(&rivals) {
+        let discard = Write::Discard(block.info.block.slot);
+        apply(&mut store, &[block.writes(), rival.writes(), vec![discard]].concat());
+    }
+    let used = used_bytes(&disk);
+    disk.machine().capacity = Some(used);
+
+    root_and_prune(&mut store, &blocks, &rivals);
+    settle(&serve(&FrailArchive::new(1), &mut store, 0));
+    apply(&mut store, &Block::new(500, blocks.last(), 500).writes());
 }
