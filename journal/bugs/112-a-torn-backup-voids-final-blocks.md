@@ -39,13 +39,13 @@ The three other tests `a_corrected_validator_file_voids_…`, the two `…_when_
 
 ## Cost
 
-The state has 8 more bytes, which earlier builds pass over, and a first start saves it once more.
+The state has 8 more bytes, and a first start saves it once more. That is part of disk format 5, which earlier builds refuse.
 
 If damage or a torn copy has lost the record of a voiding, the start no longer says `voided` again. The block does not count, and is reported `pruned`. The same holds if the
 validator file is corrected at the very start that first notes its digest. A false proof of a skipped slot that is in doubt keeps its file, which only `kestrel inspect` lists.
 
-A correction is taken as the operator's word that the file governs its slots up to the next epoch on the disk. So correct the file and restore a backup in separate starts:
-together they still set aside, with `voided`, the blocks of a first later epoch that the backup lacks, as a mistaken `is_latest` does.
+A correction is taken as the operator's word that the file governs its slots up to the next epoch on the disk. With a backup that lacks
+the first later epoch that is still a wrong answer, and is [bug 149](149-a-correction-on-a-torn-backup-voids-right-blocks.md). With a mistyped file it deleted proofs, which was [bug 145](145-a-mistyped-validator-file-deleted-proofs.md).
 
 ## Failed tries
 

@@ -73,7 +73,11 @@ impl ModelStore {
                 self.rooted.insert(block);
             }
             Write::Witnesses(shreds) => shreds.into_iter().for_each(|it| self.keep_witness(it)),
-            Write::Proof(proof) => _ = self.proofs.insert((proof.slot(), proof.signer()), proof),
+            Write::Proof(proof) => {
+                let (slot, signer) = (proof.slot(), proof.signer());
+                self.dropped.retain(|&(_, it)| it != Dropped::ProofSetAside(slot, signer));
+                self.proofs.insert((slot, signer), proof);
+            }
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
             Write::Instructions(instructions) => self.instructions = instructions,
             Write::Epoch(spec) if self.epochs.contains(&spec) => {}
@@ -115,7 +119,7 @@ impl ModelStore {
             self.dropped.drain(..self.dropped.len().saturating_sub(Dropped::KEPT));
             match entry {
                 Dropped::Pruned(block) | Dropped::Voided(block) => self.remove(block),
-                Dropped::SetAside(_) => {}
+                Dropped::SetAside(_) | Dropped::ProofSetAside(..) => {}
                 Dropped::ProofVoided(slot, signer) => _ = self.proofs.remove(&(slot, signer)),
             }
         }
@@ -216,6 +220,7 @@ impl ModelStore {
         let is_held = |entry: &Dropped| match *entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.holds(block),
             Dropped::SetAside(block) => self.is_rooted(block),
+            Dropped::ProofSetAside(..) => false,
             Dropped::ProofVoided(slot, signer) => self.proofs.contains_key(&(slot, signer)),
         };
         let since =

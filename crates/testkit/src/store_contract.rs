@@ -72,6 +72,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time,
         what_is_held_again_is_not_listed_as_dropped,
         a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned,
+        a_proof_that_is_set_aside_is_kept_and_is_marked_until_it_is_written_again,
         only_the_latest_drops_are_remembered,
         a_proof_keeps_the_mark_that_its_leader_is_unknown,
         the_proofs_of_a_slot_are_kept_and_voided_by_their_signers,
@@ -240,6 +241,17 @@ fn a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned(
     let pruned = Dropped::Pruned(block.id());
     apply(store, [mark, pruned].map(|entry| Write::Drop(vec![entry])));
     assert_eq!(counts(store.reopen()), (0, 0, vec![mark, pruned]));
+}
+
+fn a_proof_that_is_set_aside_is_kept_and_is_marked_until_it_is_written_again(
+    store: &mut dyn Subject,
+) {
+    let mark = Dropped::ProofSetAside(Slot(3), key(1).public());
+    apply(store, [Write::Proof(proof(3)), Write::Drop(vec![mark])]);
+    assert_eq!(store.reopen().dropped, [mark]);
+    assert_eq!(store.reader().proof_against(Slot(3), key(1).public()), Some(proof(3)));
+    apply(store, [Write::Proof(proof(3))]);
+    assert_eq!(store.reopen().dropped, []);
 }
 
 fn only_the_latest_drops_are_remembered(store: &mut dyn Subject) {

@@ -124,8 +124,9 @@ pub(crate) struct Equivocations {
     /// The slots whose proofs the epochs seem to rule out, and whose rooted blocks the store could not read.
     /// Each has a proof. The next sweep asks again.
     pub(crate) unjudged: BTreeSet<Slot>,
-    /// The proofs that the start found ruled out, for no reason that it knew. Only a rooted block voids them (I8).
-    pub(crate) unexplained: BTreeSet<Accusation>,
+    /// The proofs that the start found ruled out, each with whether a change of the validator file explains
+    /// that. Only a rooted block has them deleted (I8).
+    pub(crate) ruled_out_at_start: BTreeMap<Accusation, bool>,
     /// Proofs whose write failed. The next sweep moves them to `waiting`.
     failed: Vec<EquivocationProof>,
     /// The unpaired halves that each peer has sent, and when each arrived.
@@ -278,7 +279,7 @@ impl Equivocations {
             }
         }
         self.insert((slot, leader));
-        self.unexplained.remove(&(slot, leader));
+        self.ruled_out_at_start.remove(&(slot, leader));
         self.untold.insert((slot, leader));
         push(env, out, &proof);
         if must_wait {

@@ -48,7 +48,7 @@ pub(crate) struct Versions {
     older_turn: Option<Slot>,
     /// A verified last shred that a peer has shown, for each recent slot that is no gap.
     shown: BTreeMap<Slot, Shred>,
-    /// The stored proofs that are in doubt (I8). Their halves count as witnesses until they are adopted again.
+    /// The stored proofs that are in doubt or set aside (I8). Their halves count as witnesses until they are adopted again.
     pub(crate) doubted_proofs: BTreeSet<Accusation>,
     /// The slots that wait to be compared, each with the number of peers to show it to afterwards.
     due: BTreeMap<Slot, usize>,
@@ -64,14 +64,19 @@ impl Versions {
 
     /// Whether the store may have a witness of `slot`.
     pub(crate) fn is_witnessed(&self, slot: Slot) -> bool {
-        self.witnessed.contains(&slot) || Some(slot) <= self.older_until
+        self.witnessed.contains(&slot)
+            || !self.doubted(slot).is_empty()
+            || Some(slot) <= self.older_until
     }
 
     /// The slots of this range that may have a witness. Of the older ones it has only the range's first,
     /// and leaves the rest to their turns.
     pub(crate) fn witnessed(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = Slot> {
         let first = Some(*slots.start()).filter(|&first| Some(first) <= self.older_until);
-        first.into_iter().chain(self.witnessed.range(slots).copied())
+        let doubted = self.doubted_proofs.range((*slots.start(), PublicKey::default())..);
+        let last = *slots.end();
+        let doubted = doubted.map(|it| it.0).take_while(move |&slot| slot <= last);
+        first.into_iter().chain(self.witnessed.range(slots).copied()).chain(doubted)
     }
 
     pub(crate) fn note_witness(&mut self, slot: Slot) {
@@ -87,9 +92,12 @@ impl Versions {
 
     /// The witnessed slot whose turn it is, going backwards and round again.
     pub(crate) fn next_turn(&mut self, is_proven: impl Fn(Slot) -> bool) -> Option<Slot> {
-        let (earlier, later) =
-            (self.witnessed.range(..self.turn), self.witnessed.range(self.turn..));
-        self.turn = *earlier.rev().chain(later.rev()).find(|&&slot| !is_proven(slot))?;
+        let last_before = |end: Slot| {
+            let witnessed = self.witnessed.range(..end).copied().rfind(|&slot| !is_proven(slot));
+            let doubted = self.doubted_proofs.range(..(end, PublicKey::default()));
+            witnessed.max(doubted.map(|it| it.0).rfind(|&slot| !is_proven(slot)))
+        };
+        self.turn = last_before(self.turn).or_else(|| last_before(Slot(u64::MAX)))?;
         Some(self.turn)
     }
 

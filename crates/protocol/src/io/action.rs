@@ -117,7 +117,9 @@ impl From<Dropped> for Event {
         match dropped {
             Dropped::Pruned(block) => Self::Pruned(block),
             Dropped::Voided(block) | Dropped::SetAside(block) => Self::Voided(block),
-            Dropped::ProofVoided(slot, signer) => Self::ProofVoided(slot, signer),
+            Dropped::ProofVoided(slot, signer) | Dropped::ProofSetAside(slot, signer) => {
+                Self::ProofVoided(slot, signer)
+            }
         }
     }
 }

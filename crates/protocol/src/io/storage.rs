@@ -51,6 +51,9 @@ pub enum Dropped {
     SetAside(BlockRef),
     /// The proof for this slot against this key, which does not lead it.
     ProofVoided(Slot, PublicKey),
+    /// A proof that a changed validator file has voided. The change may be a mistake, so the store only marks
+    /// the proof, and keeps it. [Writing it again](Write::Proof) erases the mark.
+    ProofSetAside(Slot, PublicKey),
 }
 
 impl Dropped {
@@ -61,7 +64,7 @@ impl Dropped {
     pub fn block(&self) -> Option<BlockRef> {
         match *self {
             Self::Pruned(block) | Self::Voided(block) | Self::SetAside(block) => Some(block),
-            Self::ProofVoided(..) => None,
+            Self::ProofVoided(..) | Self::ProofSetAside(..) => None,
         }
     }
 

@@ -193,6 +193,13 @@ impl Protocol {
             env,
             out,
         };
+        for dropped in recovered.dropped {
+            if let Dropped::ProofSetAside(slot, signer) = dropped
+                && this.equivocations.holds((slot, signer))
+            {
+                this.hide_proof((slot, signer));
+            }
+        }
         this.resume(file_digest);
         Ok(this)
     }
@@ -451,7 +458,7 @@ impl Protocol {
     }
 
     /// The slot and the signer of each proof that does not count, although the store may have it. It is
-    /// being voided, or is in doubt (I8).
+    /// being voided, is set aside, or is in doubt (I8).
     pub fn hidden_proofs(&self) -> BTreeSet<(Slot, PublicKey)> {
         let voiding = self.voided().iter().filter_map(|dropped| match *dropped {
             Dropped::ProofVoided(slot, signer) => Some((slot, signer)),

@@ -172,19 +172,29 @@ impl Protocol {
     }
 
     /// Voids proofs that seem false, each with whether its slot's rooted block says so. If only the epochs
-    /// do, and did so at the start already, the proof is put in doubt instead.
+    /// do, and did so at the start already, the proof stays on disk: set aside if the validator file has
+    /// changed, and otherwise in doubt.
     fn void_or_doubt(&mut self, suspects: Vec<(Accusation, bool)>) {
         let mut voided = Vec::new();
         for (accusation, is_certain) in suspects {
-            if self.equivocations.unexplained.remove(&accusation) && !is_certain {
-                self.equivocations.forget(accusation);
-                self.versions.doubted_proofs.insert(accusation);
-                self.versions.note_witness(accusation.0);
-            } else {
+            let at_start = self.equivocations.ruled_out_at_start.remove(&accusation);
+            let Some(is_file_changed) = at_start.filter(|_| !is_certain) else {
                 voided.push(accusation);
+                continue;
+            };
+            self.hide_proof(accusation);
+            if is_file_changed {
+                self.equivocations.void(&[accusation]);
+                self.records.add_voided([Dropped::ProofSetAside(accusation.0, accusation.1)]);
             }
         }
         self.drop_proofs(voided);
+    }
+
+    /// Counts a stored proof as not held, until a comparison of its halves has it adopted again.
+    pub(super) fn hide_proof(&mut self, accusation: Accusation) {
+        self.equivocations.forget(accusation);
+        self.versions.doubted_proofs.insert(accusation);
     }
 
     fn ask_for_signers(&mut self, slots: BTreeSet<Slot>) {

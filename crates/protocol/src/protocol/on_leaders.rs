@@ -213,9 +213,9 @@ impl Protocol {
                     || cluster.may_lead(slot, &signer))
         };
         let proofs = self.equivocations.in_slots(all.clone());
-        let proofs =
-            proofs.filter(|&it| self.seems_false(cluster, it) && !is_explained(it.0, it.1));
-        self.equivocations.unexplained = proofs.collect();
+        let proofs = proofs.filter(|&it| self.seems_false(cluster, it));
+        self.equivocations.ruled_out_at_start =
+            proofs.map(|it| (it, is_explained(it.0, it.1))).collect();
 
         let covered = self.finality.covered(&self.forks, &self.vouched_blocks());
         let blocks = Vec::from_iter(self.forks.in_slots(all).filter(|info| {

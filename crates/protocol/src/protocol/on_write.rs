@@ -171,7 +171,7 @@ impl Protocol {
         }
         for dropped in dropped {
             match dropped {
-                Dropped::ProofVoided(slot, _) => {
+                Dropped::ProofVoided(slot, _) | Dropped::ProofSetAside(slot, _) => {
                     self.equivocations.voiding_done(&mut self.out, slot)
                 }
                 Dropped::Voided(block) | Dropped::SetAside(block) | Dropped::Pruned(block) => {

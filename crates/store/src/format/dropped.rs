@@ -66,9 +66,9 @@ impl DropLog {
         new.map(|&entry| self.put(Cell { sequence: self.next, root, entry })).collect()
     }
 
-    /// Erases the entries that name these blocks, and returns the pages that have changed.
-    pub fn erase(&mut self, blocks: &BTreeSet<BlockRef>) -> BTreeSet<usize> {
-        let is_named = |cell: &mut Cell| cell.entry.block().is_some_and(|it| blocks.contains(&it));
+    /// Erases the entries that are `stale`, and returns the pages that have changed.
+    pub fn erase(&mut self, stale: impl Fn(&Dropped) -> bool) -> BTreeSet<usize> {
+        let is_named = |cell: &mut Cell| stale(&cell.entry);
         let erased = self.cells.iter_mut().map(|cell| cell.take_if(is_named)).enumerate();
         erased.filter_map(|(place, cell)| cell.map(|_| place / PAGE_CELLS)).collect()
     }
@@ -112,6 +112,7 @@ impl Cell {
             Dropped::Voided(block) => (2, block.slot, block.id),
             Dropped::ProofVoided(slot, signer) => (3, slot, BlockId(signer.0)),
             Dropped::SetAside(block) => (4, block.slot, block.id),
+            Dropped::ProofSetAside(slot, signer) => (5, slot, BlockId(signer.0)),
         };
         let mut bytes = vec![kind];
         [self.sequence, self.root.0, slot.0].into_iter().for_each(|it| bytes.put_u64_le(it));
@@ -130,6 +131,7 @@ impl Cell {
             2 => Dropped::Voided(block),
             3 => Dropped::ProofVoided(block.slot, PublicKey(block.id.0)),
             4 => Dropped::SetAside(block),
+            5 => Dropped::ProofSetAside(block.slot, PublicKey(block.id.0)),
             _ => return None,
         };
         Some(Self { sequence, root: Slot(root), entry })

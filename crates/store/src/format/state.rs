@@ -152,7 +152,7 @@ impl State {
             bytes.put_u16_le(earliest.len() as u16);
             bytes.put_u16_le(start.is_some().into());
         }
-        // This is too short to pass for a joiner's counts, so a build that does not know it passes over it.
+        // This is too short to pass for a joiner's counts.
         bytes.extend(self.file_digest.iter().flat_map(|digest| digest.to_le_bytes()));
         bytes
     }

@@ -214,7 +214,7 @@ impl Index {
         let (mut dropped, tables) = (log.since(root), self.lock());
         dropped.retain(|entry| match entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => !tables.forks.contains_key(block),
-            Dropped::SetAside(_) => true,
+            Dropped::SetAside(_) | Dropped::ProofSetAside(..) => true,
             // Earlier versions recorded no signer, and kept one proof for each slot.
             Dropped::ProofVoided(slot, signer) if *signer == PublicKey::default() => {
                 tables.proofs.range((*slot, *signer)..).next().is_none_or(|it| it.0 != *slot)

@@ -177,7 +177,7 @@ impl Reader {
             Dropped::Voided(block) | Dropped::SetAside(block) => {
                 !matches!(self.index.is_rooted(block), Ok(true))
             }
-            Dropped::Pruned(_) | Dropped::ProofVoided(..) => true,
+            Dropped::Pruned(_) | Dropped::ProofVoided(..) | Dropped::ProofSetAside(..) => true,
         });
         dropped
     }

@@ -69,8 +69,13 @@ impl DropWriter {
         if blocks.is_empty() {
             return Ok(());
         }
-        self.unconfirmed.retain(|entry| entry.block().is_none_or(|it| !blocks.contains(&it)));
-        self.unsaved.extend(self.index.dropped.lock().erase(blocks));
+        self.erase_if(files, |entry| entry.block().is_some_and(|it| blocks.contains(&it)))
+    }
+
+    /// Durably erases the entries that are `stale`.
+    pub fn erase_if(&mut self, files: &mut Files, stale: impl Fn(&Dropped) -> bool) -> Result<()> {
+        self.unconfirmed.retain(|entry| !stale(entry));
+        self.unsaved.extend(self.index.dropped.lock().erase(stale));
         self.save(files)
     }
 

@@ -505,7 +505,7 @@ impl Store {
         self.refill_reserve()?;
         self.write_document(&self.index.folder.proof_file(slot, signer), &proof::encode(proof))?;
         self.index.lock().proofs.insert((slot, signer));
-        Ok(())
+        self.drops.erase_if(&mut self.slots.files, |it| *it == Dropped::ProofSetAside(slot, signer))
     }
 
     fn write_epoch(&mut self, spec: &EpochSpec) -> Result<()> {

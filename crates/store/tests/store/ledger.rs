@@ -120,7 +120,9 @@ impl Effects {
         match entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.pruned.insert(block),
             Dropped::ProofVoided(slot, _) => self.voided_proofs.insert(slot),
-            Dropped::SetAside(_) => unreachable!("the ledger sets nothing aside"),
+            Dropped::SetAside(_) | Dropped::ProofSetAside(..) => {
+                unreachable!("the ledger sets nothing aside")
+            }
         };
     }
 }
@@ -220,7 +222,9 @@ impl Ledger {
         let (mut least, mut most) = (BTreeSet::new(), BTreeSet::new());
         for &entry in &self.asked.dropped {
             let (was_held, is_held) = match entry {
-                Dropped::SetAside(_) => unreachable!("the ledger sets nothing aside"),
+                Dropped::SetAside(_) | Dropped::ProofSetAside(..) => {
+                    unreachable!("the ledger sets nothing aside")
+                }
                 Dropped::Pruned(block) | Dropped::Voided(block) => {
                     (self.acknowledged.blocks.contains(&block), held.contains(&block))
                 }
