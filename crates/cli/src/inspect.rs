@@ -1,13 +1,14 @@
 //! `kestrel inspect`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use kestrel_protocol::{BlockInfo, Cluster};
+use kestrel_protocol::{BlockInfo, Cluster, Dropped};
 use kestrel_shred::Slot;
-use kestrel_store::Reader;
+use kestrel_store::{Error, Reader, is_vacant};
 
 use crate::Outcome;
 
@@ -38,11 +39,17 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Outcome {
-    let reader = Reader::open(&args.folder)?;
+    let reader = match Reader::open(&args.folder) {
+        Err(flaw @ (Error::DamagedFile(_) | Error::NoIdentity(_))) if !is_vacant(&args.folder) => {
+            say!("error: {flaw}");
+            return Ok(ExitCode::FAILURE);
+        }
+        reader => reader?,
+    };
     if let Some(location) = &args.archive {
         reader.set_archive(kestrel_archive::open(location)?);
     }
-    let cluster = args.validators.map(|file| read_cluster(&file, &reader)).transpose()?;
+    let cluster = args.validators.map(|file| read_cluster(&file, &reader)).transpose()?.flatten();
     let out = &mut io::stdout().lock();
     let listed = list(out, &reader, args.from)?;
     let verified = !args.verify || verify(out, &reader, cluster.as_ref())?;
@@ -50,13 +57,14 @@ pub fn run(args: Args) -> Outcome {
 }
 
 /// The cluster as the folder's node knew it: the validator file, plus the epochs that are stored in
-/// the folder.
-fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Cluster> {
+/// the folder. `None` if one of those is lost or damaged, which verifying reports.
+fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Option<Cluster>> {
     let cluster = kestrel_node::read_validator_file(file)?;
     let (given, found) = (cluster.id(), reader.cluster());
     ensure!(given == found, "the validator file is for cluster {given}, the folder for {found}");
-    let cluster = reader.epochs()?.into_iter().try_fold(cluster, |it, spec| it.with_epoch(spec))?;
-    Ok(cluster.keeping_epochs_from(reader.epochs_kept_from()?))
+    let Ok(epochs) = reader.epochs() else { return Ok(None) };
+    let cluster = epochs.into_iter().try_fold(cluster, |it, spec| it.with_epoch(spec))?;
+    Ok(Some(cluster.keeping_epochs_from(reader.epochs_kept_from()?)))
 }
 
 /// Prints the folder's contents, and returns whether the rooted chain could be read to its end.
@@ -79,9 +87,13 @@ fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Res
         writeln!(out, "{}", info.map_or_else(|error| error.to_string(), describe))?;
     }
 
+    let marks = BTreeSet::from_iter(reader.dropped_since(Slot(0)));
+    let note = |mark| if marks.contains(&mark) { "  (voided, and set aside)" } else { "" };
     let forks = reader.forks();
     writeln!(out, "\nblocks off the rooted chain: {}", forks.len())?;
-    forks.into_iter().try_for_each(|info| writeln!(out, "{}", describe(info)))?;
+    for info in forks {
+        writeln!(out, "{}{}", describe(info), note(Dropped::SetAside(info.block)))?;
+    }
 
     let proofs = reader.proofs();
     writeln!(out, "\nproofs of equivocation: {}", proofs.len())?;
@@ -91,7 +103,8 @@ fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Res
             .ok()
             .flatten()
             .map(|proof| proof.conflict().to_string());
-        writeln!(out, "{slot:>10}  {}", conflict.as_deref().unwrap_or("damaged"))?;
+        let note = note(Dropped::ProofSetAside(slot, signer));
+        writeln!(out, "{slot:>10}  {}{note}", conflict.as_deref().unwrap_or("damaged"))?;
     }
     Ok(is_whole)
 }
@@ -113,7 +126,9 @@ fn verify(out: &mut impl Write, reader: &Reader, cluster: Option<&Cluster>) -> i
         reader.verify(&|slot| cluster.filter(|it| is_sure(it, slot))?.signer(slot).copied());
     let signatures = match cluster {
         Some(_) => "and their signatures",
-        None => "and their signatures, but not who leads (give --validators for that)",
+        None => {
+            "and their signatures, but not who leads (that takes --validators, and sound epochs)"
+        }
     };
     let (blocks, bytes, proofs) = (verdict.blocks, verdict.bytes, verdict.proofs);
     writeln!(out, "\nchecked {blocks} blocks ({bytes} bytes) and {proofs} proofs, {signatures}")?;

@@ -3,9 +3,14 @@
 use std::fs;
 use std::process::Command;
 
-use kestrel_protocol::{BlockInfo, Validator, ValidatorFile, Write};
-use kestrel_shred::{BlockRef, ClusterId, CodingRule, SecretKey, Shredder, Slot};
-use kestrel_store::Store;
+use kestrel_protocol::{
+    BlockInfo, Dropped, EpochSpec, Instructions, KEPT_WITNESSES, Note, Validator, ValidatorFile,
+    Write,
+};
+use kestrel_shred::{
+    BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Shred, Shredder, Slot,
+};
+use kestrel_store::{Error, Store};
 use tempfile::TempDir;
 
 const CLUSTER: ClusterId = ClusterId([1; 32]);
@@ -72,4 +77,81 @@ fn a_rooted_block_whose_epoch_may_be_lacking_draws_only_a_warning() {
     let text = fs::read_to_string(dir.path().join("wrong.toml")).unwrap();
     fs::write(dir.path().join("closed.toml"), format!("last_slot = 9\n{text}")).unwrap();
     expect(&dir, "data --verify --validators closed.toml", 1, "not signed by the slot's leader");
+}
+
+fn write(dir: &TempDir, writes: &[Write]) {
+    let (mut store, _) = loop {
+        match Store::open(&dir.path().join("data"), CLUSTER) {
+            // A child that another test is starting has the last store's lock until it runs its program.
+            Err(Error::Locked(_)) => std::thread::yield_now(),
+            opened => break opened.unwrap(),
+        }
+    };
+    assert!(store.apply(writes).iter().all(Result::is_ok));
+}
+
+/// A shred of a block by the fixture's leader.
+fn shred(slot: u64, bytes: &[u8]) -> Shred {
+    let leader = SecretKey::from_seed([2; 32]);
+    let mut cut = Shredder::new(CLUSTER, leader, CodingRule::default(), Slot(slot), None);
+    cut.next_set(bytes).shred(0).into()
+}
+
+fn proof(slot: u64) -> EquivocationProof {
+    EquivocationProof::new(shred(slot, b"a"), shred(slot, b"b")).unwrap()
+}
+
+// Bug 133.
+#[test]
+fn it_fails_a_folder_with_any_page_damaged_or_any_file_lost() {
+    let (dir, [_, fork]) = fixture([4, 5]);
+    let (proof, address) = (proof(3), "127.0.0.1:7000".parse().unwrap());
+    let epoch = EpochSpec::new(Slot(9), vec![Validator::new(proof.signer(), 1, address)]);
+    let note = Some(Note { leader: proof.signer(), is_sure: true });
+    write(&dir, &Vec::from_iter((10..1000).map(|slot| Write::NoteLeader(Slot(slot), note))));
+    // The next note makes the earliest move to their bucket.
+    write(&dir, &[Write::NoteLeader(Slot(1000), note)]);
+    let proof_file = format!("proofs/3-{}", proof.signer());
+    // The earliest of these has to move to the older ones.
+    let witnesses = (0..=KEPT_WITNESSES as u64).map(|slot| shred(10 + slot, b"a")).collect();
+    let prune = Write::Drop(vec![Dropped::Pruned(fork)]);
+    write(&dir, &[Write::Proof(proof), Write::Epoch(epoch), prune, Write::Witnesses(witnesses)]);
+    let args = "data --verify --validators right.toml";
+    expect(&dir, args, 0, "flaws: 0");
+
+    let known =
+        ["witnesses", "dropped", "epoch-list", "epochs/9", "identity", "state-a", "blocks/4"];
+    for name in
+        known.into_iter().chain([&*proof_file, "older-witnesses/5", "latest-leaders", "leaders/0"])
+    {
+        let file = dir.path().join("data").join(name);
+        let sound = fs::read(&file).unwrap();
+        for damaged in [0..4096, sound.len() - 4096..sound.len(), 0..sound.len()] {
+            println!("{name}, {damaged:?}");
+            let mut bytes = sound.clone();
+            bytes[damaged].fill(0x55);
+            fs::write(&file, bytes).unwrap();
+            expect(&dir, args, 1, "");
+        }
+        // Nothing else in a folder tells that it had a proof, an older witness or a note.
+        if known.contains(&name) {
+            fs::remove_file(&file).unwrap();
+            expect(&dir, args, 1, "");
+        }
+        fs::write(&file, sound).unwrap();
+    }
+    expect(&dir, args, 0, "flaws: 0");
+}
+
+// Bug 133.
+#[test]
+fn it_passes_what_is_set_aside_or_vouched_for_although_another_key_leads() {
+    let (dir, [_, voided, vouched]) = fixture([4, 5, 6]);
+    let (args, proof) = ("data --verify --validators wrong.toml", proof(7));
+    let marks = vec![Dropped::SetAside(voided), Dropped::ProofSetAside(Slot(7), proof.signer())];
+    write(&dir, &[Write::Proof(proof)]);
+    expect(&dir, args, 1, "flaws: 3");
+    let instructions = Instructions { vouched: [vouched].into(), ..Instructions::default() };
+    write(&dir, &[Write::Drop(marks), Write::Instructions(instructions)]);
+    expect(&dir, args, 0, "(voided, and set aside)");
 }

@@ -57,6 +57,13 @@ impl DropLog {
         Ok(log)
     }
 
+    /// Whether a page of the file has only cells that are sound or unused.
+    pub fn is_sound(salt: Salt, number: usize, page: &[u8]) -> bool {
+        page.chunks(CELL_BYTES).zip((number * PAGE_CELLS) as u64..).all(|(cell, place)| {
+            cell.iter().all(|&byte| byte == 0) || Cell::decode(salt.at(place), cell).is_some()
+        })
+    }
+
     /// Adds entries, and returns the pages that have changed. A write that is tried again adds
     /// nothing, so that it cannot push the other entries out.
     pub fn record(&mut self, root: Slot, entries: &[Dropped]) -> BTreeSet<usize> {

@@ -11,10 +11,11 @@ use kestrel_shred::{ClusterId, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{At, Error, Result, if_found};
+use crate::format::archive_record::ARCHIVE_RECORD;
 use crate::format::buckets::Bucket;
 use crate::io::disk::{Access, Disk, DiskFile};
 use crate::io::files::Files;
-use crate::io::page::{self, PAGE, Pages, Salt};
+use crate::io::page::{self, PAGE, PageReader, Pages, Salt};
 use crate::version::{FORMAT, FORMER_FORMAT};
 
 pub const IDENTITY: &str = "identity";
@@ -89,13 +90,16 @@ pub struct Folder {
     pub cluster: ClusterId,
     pub salt: Salt,
     pub manifest_key: ManifestKey,
+    /// The format that the folder had when it was opened.
+    pub format: u32,
 }
 
 impl Folder {
     /// Reads the identity of an existing folder.
     pub fn open(disk: Arc<dyn Disk>, path: &Path) -> Result<Self> {
         let (cluster, salt, manifest_key) = Default::default();
-        let unsalted = Self { disk, path: path.into(), cluster, salt, manifest_key };
+        let unsalted =
+            Self { disk, path: path.into(), cluster, salt, manifest_key, format: FORMAT };
         let file = path.join(IDENTITY);
         let json = unsalted.document(&file)?.ok_or_else(|| Error::NoIdentity(path.into()))?;
         let damaged = |_| Error::DamagedFile(file.clone());
@@ -105,7 +109,7 @@ impl Folder {
         }
         let Identity { cluster, salt, manifest_key, .. } =
             serde_json::from_slice(&json).map_err(damaged)?;
-        Ok(Self { cluster, salt: Salt(salt), manifest_key, ..unsalted })
+        Ok(Self { cluster, salt: Salt(salt), manifest_key, format, ..unsalted })
     }
 
     /// Opens the folder for `cluster`, and gives it an identity if it is new. Also returns whether it was.
@@ -224,9 +228,14 @@ impl Folder {
 
     /// Lists the buckets that may hold a slot of `range`, and no others.
     pub fn list(&self, range: impl RangeBounds<Slot>) -> Result<Listing> {
+        self.list_in(BLOCKS, range)
+    }
+
+    /// The same in any of the folder's trees.
+    pub fn list_in(&self, tree: &str, range: impl RangeBounds<Slot>) -> Result<Listing> {
         let (mut slots, mut buckets, mut listed) = (Vec::new(), vec![Bucket::TOP], 0);
         while let Some(&bucket) = buckets.get(listed) {
-            let names = self.names(self.bucket(bucket))?;
+            let names = self.names(self.bucket_in(tree, bucket))?;
             let files = names.iter().filter_map(|name| name.parse().ok().map(Slot));
             slots.extend(files.filter(|slot| range.contains(slot)));
             let inner = names.iter().filter_map(|name| Bucket::named(name));
@@ -264,6 +273,20 @@ impl Folder {
         let read = || page::last_record(&*file, self.salt, 0..size);
         let record = read().or_else(|_| self.check_drive().map(|()| read().unwrap_or(None)))?;
         Ok(record.map(|record| record.payload))
+    }
+
+    /// The files that hold two copies of one record, apart from the proofs, each with its salt. Some may be absent.
+    pub fn documents(&self) -> Result<Vec<(PathBuf, Salt)>> {
+        let epochs = self.numbers(EPOCHS)?.into_iter().map(|slot| self.numbered(EPOCHS, slot));
+        let salted = epochs.chain([EPOCH_LIST, ARCHIVE_RECORD].map(|name| self.path.join(name)));
+        let identity = (self.path.join(IDENTITY), Salt::default());
+        Ok(salted.map(|path| (path, self.salt)).chain([identity]).collect())
+    }
+
+    /// The sound copies of a document's record, if it has a file.
+    pub fn copies(&self, path: &Path, salt: Salt) -> Result<Option<Vec<Bytes>>> {
+        let Some(file) = self.file(path)? else { return Ok(None) };
+        Ok(Some(PageReader::new(&*file).records(salt, 0..file.size().at(path)?)))
     }
 
     /// Reads a *document*, which is a file that holds two copies of one record. Returns `None` if

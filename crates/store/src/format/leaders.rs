@@ -159,6 +159,13 @@ fn encode(salt: Salt, first: usize, cells: impl Iterator<Item = Option<Cell>>) -
     pages
 }
 
+/// Whether a page of either kind of file has only cells that are sound or free.
+pub fn is_sound(salt: Salt, number: usize, page: &[u8]) -> bool {
+    page.chunks(CELL_BYTES).zip((number * PAGE_CELLS) as u64..).all(|(cell, place)| {
+        cell.iter().all(|&byte| byte == 0) || salt.at(place).unseal(cell).is_some()
+    })
+}
+
 /// The cells of a whole file; `None` for one that is free or damaged.
 fn decode(salt: Salt, file: &[u8]) -> impl Iterator<Item = Option<Cell>> {
     file.chunks(CELL_BYTES).zip(0..).map(move |(cell, place)| {

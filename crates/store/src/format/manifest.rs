@@ -136,6 +136,12 @@ impl Manifest {
         PageReader::new(file).records(folder.salt.at(slot.0), self.start..self.end).len() == 2
     }
 
+    /// Whether a copy that was written is no longer sound. Older folders were written with only one.
+    pub fn has_lost_a_copy(&self, file: &dyn DiskFile, folder: &Folder, slot: Slot) -> bool {
+        let copies = PageReader::new(file).records(folder.salt.at(slot.0), self.start..self.end);
+        matches!(&copies[..], [only] if page::record_bytes(only.len()) < self.end - self.start)
+    }
+
     /// The last valid manifest in a slot's file, or an empty one if the file has none. `None` if
     /// there is no such file.
     pub fn load(folder: &Folder, slot: Slot) -> Result<Option<Self>> {

@@ -15,7 +15,7 @@ use crate::format::witnesses::{decode, encode};
 use crate::io::files::Files;
 use crate::io::page::{PAGE, PageReader};
 
-fn path(folder: &Folder, slot: Slot) -> PathBuf {
+pub fn path(folder: &Folder, slot: Slot) -> PathBuf {
     folder.bucket_in(OLDER_WITNESSES, Bucket::of(slot)).join(slot.to_string())
 }
 

@@ -55,6 +55,8 @@ impl State {
     /// little older.
     pub fn load(folder: &Folder) -> Result<Self> {
         let [(a, signing_a), (b, signing_b)] = [Self::read(folder, 0)?, Self::read(folder, 1)?];
+        let [signing_a, signing_b] =
+            [signing_a, signing_b].map(|copies| copies.into_iter().max_by_key(|it| it.sequence));
         let is_damaged = [a.is_empty() || signing_a.is_none(), b.is_empty() || signing_b.is_none()];
         let mut state = match a.into_iter().chain(b).max_by_key(|state| state.commit) {
             Some(state) => state,
@@ -71,10 +73,15 @@ impl State {
         Ok(state)
     }
 
-    /// Every intact state in one of the two files, and its latest intact signing record.
-    fn read(folder: &Folder, index: usize) -> Result<(Vec<Self>, Option<Signing>)> {
+    /// How many times one of the two files has both a sound state and a sound signing record.
+    pub fn copies(folder: &Folder, index: usize) -> Result<usize> {
+        Self::read(folder, index).map(|(states, signing)| states.len().min(signing.len()))
+    }
+
+    /// Every intact state and signing record in one of the two files.
+    fn read(folder: &Folder, index: usize) -> Result<(Vec<Self>, Vec<Signing>)> {
         let path = folder.path.join(STATE_FILES[index]);
-        let Some(file) = folder.file(&path)? else { return Ok((Vec::new(), None)) };
+        let Some(file) = folder.file(&path)? else { return Ok((Vec::new(), Vec::new())) };
         let (end, mut reader) = (file.size().at(&path)?, PageReader::new(&*file));
         let start = (end as usize / PAGE).min(SIGNING_PAGES) * PAGE;
         let pages = reader.read(0, start);
@@ -86,7 +93,7 @@ impl State {
         let states = records.iter().filter_map(|record| Self::decode(record, 1 - index)).collect();
         // Two pages could be both copies of the latest save, which the next save would overwrite.
         reader.allow_one_unreadable().at(&path)?;
-        Ok((states, copies.max_by_key(|signing| signing.sequence)))
+        Ok((states, copies.collect()))
     }
 
     pub fn instructions(&self) -> Instructions {

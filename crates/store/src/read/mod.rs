@@ -9,3 +9,4 @@ pub(crate) mod recent_sets;
 pub(crate) mod scan;
 pub(crate) mod scrub;
 pub(crate) mod verify;
+pub(crate) mod verify_files;

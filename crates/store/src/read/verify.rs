@@ -1,13 +1,16 @@
 //! Checking everything in a folder against what its leaders signed, not just against checksums.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use kestrel_protocol::BlockInfo;
+use kestrel_protocol::{BlockInfo, Dropped};
 use kestrel_shred::{BlockRef, CodedSet, PublicKey, Set, Slot};
 
 use crate::error::Error;
+use crate::format::state::State;
 use crate::io::disk::Access;
 use crate::read::reader::Reader;
+use crate::read::verify_files;
 
 /// Something wrong with a data folder.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -26,6 +29,12 @@ pub enum Flaw {
         .0.display()
     )]
     State(PathBuf),
+    /// A file that a node can do without is absent, cut short, or has a page that is not sound.
+    #[error("{} is lost, damaged or torn; docs/storage.md says what that costs", .0.display())]
+    File(PathBuf),
+    /// A file has only one sound copy of a record that was written twice.
+    #[error("{} has lost one of the two copies of a record, and the other is sound", .0.display())]
+    OneCopy(PathBuf),
     /// The chain's index and the block's own headers disagree.
     #[error("block {0} is not the child of the rooted block before it")]
     BrokenChain(BlockRef),
@@ -53,7 +62,7 @@ pub struct VerifyReport {
     pub archived: u64,
     /// The number of proofs checked.
     pub proofs: u64,
-    /// What is wrong, with at most one flaw for each block or proof. If this is empty, the folder
+    /// What is wrong, with at most one flaw for each block. If this is empty, the folder
     /// is intact.
     pub flaws: Vec<Flaw>,
 }
@@ -63,18 +72,23 @@ type Leaders<'a> = &'a dyn Fn(Slot) -> Option<PublicKey>;
 
 impl Reader {
     /// Reads every block, codes each set again to check it against its Merkle root, follows the
-    /// rooted chain from its start, and checks the state files, the proofs and the validator sets.
+    /// rooted chain from its start, and checks every other file that has a checksum.
     /// If the reader has an archive, that must be one that the node would accept.
     ///
     /// Every signature is checked against its header's signer, and that signer against the slot's
-    /// leader where `leaders` knows it.
+    /// leader where `leaders` knows it, unless the folder itself records that the epochs rule the signer out.
     pub fn verify(&self, leaders: Leaders<'_>) -> VerifyReport {
         let mut report = VerifyReport::default();
         let chain = self.verify_chain(leaders, &mut report);
+        let marks = BTreeSet::from_iter(self.dropped_since(Slot(0)));
+        let vouched = self.vouched_forks();
         for info in self.forks() {
-            self.verify_block(info, leaders, &mut report);
+            let is_explained =
+                marks.contains(&Dropped::SetAside(info.block)) || vouched.contains(&info.block);
+            self.verify_block(info, if is_explained { &|_| None } else { leaders }, &mut report);
         }
-        self.verify_proofs(leaders, &mut report);
+        self.verify_proofs(leaders, &marks, &mut report);
+        report.flaws.extend(verify_files::flaws(&self.index.folder));
         // A store has since written over the state files that it found.
         if self.index.access == Access::Read {
             report.flaws.extend(self.damaged_states().into_iter().map(Flaw::State));
@@ -86,6 +100,18 @@ impl Reader {
         let rebuilt_pages = self.index.lock().rebuilt_pages.len();
         report.flaws.extend((rebuilt_pages > 0).then_some(Flaw::Index(rebuilt_pages)));
         report
+    }
+
+    /// The forks that a named root has let in, whatever the epochs say, with their ancestors.
+    fn vouched_forks(&self) -> BTreeSet<BlockRef> {
+        let state = State::load(&self.index.folder);
+        let mut vouched = state.map(|it| it.instructions().vouched).unwrap_or_default();
+        for info in self.forks().into_iter().rev() {
+            if vouched.contains(&info.block) {
+                vouched.extend(info.parent);
+            }
+        }
+        vouched
     }
 
     fn verify_chain(&self, leaders: Leaders<'_>, report: &mut VerifyReport) -> Result<(), Error> {
@@ -118,7 +144,7 @@ impl Reader {
                 }
                 CodedSet::encode(&set).map_err(|_| Flaw::WrongData(block, header.number))?;
             }
-            Ok(())
+            verify_files::manifest_flaw(&self.index.folder, block.slot)?.map_or(Ok(()), Err)
         };
         match check() {
             Err(Flaw::Unreadable(Error::Archived(_))) => report.archived += 1,
@@ -130,10 +156,17 @@ impl Reader {
         }
     }
 
-    fn verify_proofs(&self, leaders: Leaders<'_>, report: &mut VerifyReport) {
+    fn verify_proofs(
+        &self,
+        leaders: Leaders<'_>,
+        marks: &BTreeSet<Dropped>,
+        report: &mut VerifyReport,
+    ) {
         for (slot, signer) in self.proofs() {
+            let leader =
+                leaders(slot).filter(|_| !marks.contains(&Dropped::ProofSetAside(slot, signer)));
             let is_valid = self.read_proof(slot, signer).ok().flatten().is_some_and(|proof| {
-                proof.verify(self.cluster(), &leaders(slot).unwrap_or(proof.signer())).is_ok()
+                proof.verify(self.cluster(), &leader.unwrap_or(signer)).is_ok()
             });
             report.proofs += 1;
             report.flaws.extend((!is_valid).then_some(Flaw::BadProof(slot)));

@@ -10,12 +10,12 @@ use kestrel_shred::Slot;
 
 use crate::error::{At, Error, Result};
 use crate::format::archive_record::ARCHIVE_RECORD;
-use crate::format::folder::{DROPPED, EPOCH_LIST, EPOCHS, IDENTITY, PROOFS, WITNESSES};
+use crate::format::folder::{DROPPED, EPOCHS, PROOFS, WITNESSES};
 use crate::format::manifest::Manifest;
 use crate::format::state::STATE_FILES;
 use crate::io::disk::Access;
 use crate::io::files::Files;
-use crate::io::page::{PAGE, PageReader, Pages, Salt};
+use crate::io::page::{PAGE, Pages};
 use crate::read::index::{Index, RUN_BYTES};
 use crate::read::scan::FolderScan;
 use crate::write::slot_writer::SlotWriter;
@@ -96,13 +96,8 @@ impl FolderScan {
     /// written otherwise, and would in time lose the other.
     fn mend_copies(&self, files: &mut Files) -> Result<()> {
         let folder = &self.index.folder;
-        let epochs = folder.numbers(EPOCHS)?.into_iter().map(|slot| folder.numbered(EPOCHS, slot));
-        let salted = epochs.chain([EPOCH_LIST, ARCHIVE_RECORD].map(|name| folder.path.join(name)));
-        let identity = (folder.path.join(IDENTITY), Salt::default());
-        for (path, salt) in salted.map(|path| (path, folder.salt)).chain([identity]) {
-            let Some(file) = folder.file(&path)? else { continue };
-            let copies = PageReader::new(&*file).records(salt, 0..file.size().at(&path)?);
-            if let [copy] = &copies[..] {
+        for (path, salt) in folder.documents()? {
+            if let Some([copy]) = folder.copies(&path, salt)?.as_deref() {
                 files.replace(&path, &Pages::twice(salt, copy))?;
             }
         }

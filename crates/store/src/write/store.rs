@@ -14,7 +14,7 @@ use crate::format::archive_identity::archive_id;
 use crate::format::archive_record::ArchiveRecord;
 use crate::format::buckets::Bucket;
 use crate::format::epochs;
-use crate::format::folder::{EPOCHS, Folder};
+use crate::format::folder::{EPOCHS, Folder, WITNESSES};
 use crate::format::proof;
 use crate::format::state::State;
 use crate::io::archive::Archive;
@@ -112,6 +112,11 @@ impl Store {
         };
         // Anything that cannot be created now is created when it is first needed.
         let _ = store.drops.reserve(&mut store.slots.files);
+        // Only damage then leaves a folder of the present format without this file.
+        if let Ok(None) = store.index.folder.file(&path.join(WITNESSES)) {
+            let files = &mut store.slots.files;
+            let _ = files.open(&path.join(WITNESSES)).and_then(|_| files.sync_names());
+        }
         if commit == 0 {
             let _ = store.create_initial_files();
             // Any other folder may owe space to its reserve, whose size is not known yet.
