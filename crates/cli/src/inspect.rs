@@ -11,6 +11,7 @@ use kestrel_shred::Slot;
 use kestrel_store::{Error, Reader, is_vacant};
 
 use crate::Outcome;
+use crate::verdict::Output;
 
 /// How many of the rooted chain's latest slots are listed when `--from` is not given.
 const RECENT_SLOTS: u64 = 20;
@@ -50,7 +51,7 @@ pub fn run(args: Args) -> Outcome {
         reader.set_archive(kestrel_archive::open(location)?);
     }
     let cluster = args.validators.map(|file| read_cluster(&file, &reader)).transpose()?.flatten();
-    let out = &mut io::stdout().lock();
+    let out = &mut Output;
     let listed = list(out, &reader, args.from)?;
     let verified = !args.verify || verify(out, &reader, cluster.as_ref())?;
     Ok(if listed && verified { ExitCode::SUCCESS } else { ExitCode::FAILURE })

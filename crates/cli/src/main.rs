@@ -27,6 +27,7 @@ mod log;
 mod log_queue;
 mod node;
 mod plan;
+mod verdict;
 mod verify_proof;
 
 use std::io;
@@ -92,7 +93,8 @@ fn complain(error: anyhow::Error) -> ExitCode {
         say!("error: {} ({:?})", status.message(), status.code());
         return ExitCode::FAILURE;
     }
-    // A broken pipe means that the reader of our output, such as `head`, has seen enough.
+    // A broken pipe means that the reader of our output, such as `head`, has seen enough. A command that
+    // has a verdict to give never ends here, since it writes to `verdict::Output`.
     if error.downcast_ref::<io::Error>().is_some_and(|io| io.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }

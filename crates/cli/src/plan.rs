@@ -1,6 +1,6 @@
 //! `kestrel plan`: the bandwidth and the risks of a ledger that is about to be launched.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -10,6 +10,7 @@ use kestrel_scenario::scenario::{Scenario, Size, Stake, Validators};
 use kestrel_sizing::{Conditions, Plan};
 
 use crate::Outcome;
+use crate::verdict::Output;
 
 /// Work out a ledger's bandwidth, the chance of a late block, and what withholding it survives
 ///
@@ -67,7 +68,7 @@ pub fn run(args: Args) -> Outcome {
     let block_bytes = file.max_block_bytes;
     let plan = Plan::new(file, Conditions { block_bytes, loss, down, withholding, target })?;
     let text = if args.json { serde_json::to_string_pretty(&plan)? } else { plan.to_string() };
-    writeln!(io::stdout(), "{}", text.trim_end())?;
+    writeln!(Output, "{}", text.trim_end())?;
     Ok(if plan.feasible { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

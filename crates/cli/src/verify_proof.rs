@@ -1,5 +1,6 @@
 //! `kestrel verify-proof`.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -10,6 +11,7 @@ use kestrel_shred::EquivocationProof;
 
 use crate::Outcome;
 use crate::config::{read, with_epochs};
+use crate::verdict::Output;
 
 /// Check a proof of equivocation, without a running node. Exits with 1 if the proof is not valid.
 #[derive(clap::Args)]
@@ -33,7 +35,7 @@ pub fn run(args: Args) -> Outcome {
         Ok(finding) => (format!("valid: {finding}"), ExitCode::SUCCESS),
         Err(why) => (format!("not valid: {why:#}"), ExitCode::FAILURE),
     };
-    println!("{verdict}");
+    writeln!(Output, "{verdict}")?;
     Ok(code)
 }
 

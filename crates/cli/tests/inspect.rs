@@ -155,3 +155,21 @@ fn it_passes_what_is_set_aside_or_vouched_for_although_another_key_leads() {
     write(&dir, &[Write::Drop(marks), Write::Instructions(instructions)]);
     expect(&dir, args, 0, "(voided, and set aside)");
 }
+
+// Bug 150.
+#[test]
+fn a_verdict_does_not_depend_on_whether_the_output_is_read() {
+    let (dir, _) = fixture([4, 5]);
+    fs::write(dir.path().join("proof"), proof(3).to_bytes()).unwrap();
+    for (args, code) in [
+        ("inspect data --verify --validators right.toml", 0),
+        ("inspect data --verify --validators wrong.toml", 1),
+        ("verify-proof proof --validators right.toml", 0),
+        ("verify-proof proof --validators wrong.toml", 1),
+    ] {
+        let (_, unread) = std::io::pipe().unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+        let status = command.current_dir(&dir).args(args.split(' ')).stdout(unread).status();
+        assert_eq!(status.unwrap().code(), Some(code), "{args}");
+    }
+}

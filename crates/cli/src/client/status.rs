@@ -1,6 +1,6 @@
 //! `kestrel status`.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::{Connection, Deadline, first_wave, in_full, or_genesis};
 use crate::Outcome;
+use crate::verdict::Output;
 
 /// Describe a running node.
 #[derive(clap::Args)]
@@ -44,7 +45,7 @@ pub async fn run(args: Args) -> Outcome {
         sleep(POLL).await;
     };
     let text = if args.json { format!("{}\n", as_json(&status)) } else { as_text(&status) };
-    io::stdout().write_all(text.as_bytes())?;
+    Output.write_all(text.as_bytes())?;
     Ok(if is_fit(&status) || args.wait.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

@@ -7,6 +7,7 @@ mod machine;
 mod peers;
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -17,6 +18,7 @@ use kestrel_store::{Error, Reader, archive_id};
 
 use crate::Outcome;
 use crate::config::{NodeFile, with_epochs};
+use crate::verdict::Output;
 
 /// Check that a node can run well on this machine, and print the fix for whatever is wrong.
 ///
@@ -50,9 +52,9 @@ impl Finding {
             Self::Warning(seen, fix) => ("warn", seen, Some(fix)),
             Self::Failure(seen, fix) => ("FAIL", seen, Some(fix)),
         };
-        println!("{label:4} {check:7} {seen}");
+        let _ = writeln!(Output, "{label:4} {check:7} {seen}");
         if let Some(fix) = fix {
-            println!("{:12} fix: {fix}", "");
+            let _ = writeln!(Output, "{:12} fix: {fix}", "");
         }
         !matches!(self, Self::Failure(..))
     }
