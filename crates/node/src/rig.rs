@@ -230,7 +230,7 @@ impl SteppedNode {
         }
     }
 
-    /// Checks one block for damage, and returns how long the scrub then rests.
+    /// Checks a few blocks for damage, and returns how long the scrub then rests.
     pub fn scrub(&mut self) -> Duration {
         self.scrub.step(&self.reporter)
     }

@@ -13,8 +13,14 @@ use crate::disk::reporter::{DiskResult, Reporter};
 /// done.
 const WRITES_AT_ONCE: usize = 64;
 
-/// The least time between two blocks that the scrub checks, so that an idle node uses little CPU.
+/// The least time between two rounds of the scrub, so that a node with few blocks uses little CPU.
 pub(crate) const SCRUB_PAUSE: Duration = Duration::from_secs(2);
+
+/// The scrub's pace counts a smaller block as this large, since opening its file costs as much.
+const SCRUB_MIN_BYTES: u64 = 64 << 10;
+
+/// A step of the scrub ends once it has counted this much, because clients' reads wait for it.
+const SCRUB_STEP_BYTES: u64 = 1 << 20;
 
 /// The most queries of peers that may wait for the archive. A peer may have twice as many open, so
 /// a slow archive never keeps a peer from being served recent blocks.
@@ -97,11 +103,66 @@ impl Scrub {
         Self { scrubber: Scrubber::new(reader.clone()), reader, bytes_per_second }
     }
 
-    /// Checks one block, and returns how long to wait before the next. The pace must not be 0.
+    /// Checks a few blocks, and returns how long to wait before the next. The pace must not be 0.
     pub(crate) fn step(&mut self, reporter: &Reporter) -> Duration {
-        let bytes = self.scrubber.step();
+        let (mut bytes, mut counted) = (0, 0);
+        while counted < SCRUB_STEP_BYTES.min(self.bytes_per_second) {
+            let read = self.scrubber.step();
+            (bytes, counted) = (bytes + read, counted + read.max(SCRUB_MIN_BYTES));
+            if self.scrubber.is_between_rounds() {
+                break;
+            }
+        }
         reporter.report(DiskResult::Scrubbed { bytes });
         reporter.report_damage(&self.reader);
-        Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64).max(SCRUB_PAUSE)
+        let rest = Duration::from_secs_f64(counted as f64 / self.bytes_per_second as f64);
+        if self.scrubber.is_between_rounds() { rest.max(SCRUB_PAUSE) } else { rest }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kestrel_protocol::BlockInfo;
+    use kestrel_shred::{ClusterId, CodingRule, SecretKey, Shredder, Slot};
+    use kestrel_testkit::FrailDisk;
+
+    use super::*;
+
+    /// The rests that the scrub takes in its first round of 200 small blocks.
+    fn rests(bytes_per_second: u64) -> Vec<Duration> {
+        let (id, key) = (ClusterId([1; 32]), SecretKey::from_seed([1; 32]));
+        let disk = Arc::new(FrailDisk::default());
+        let (mut store, _) = Store::open_on(disk, "/node".as_ref(), id).unwrap();
+        let mut parent = None;
+        for slot in (0..200).map(Slot) {
+            let mut cut = Shredder::new(id, key.clone(), CodingRule::default(), slot, parent);
+            let set = cut.next_set(b"bytes").set();
+            let block = set.header().block().unwrap();
+            let info = BlockInfo { block, parent, len: 5, signer: key.public() };
+            let claim = Write::Block(info, vec![block.id.into()]);
+            let writes = [Write::Set(set), claim, Write::Root(vec![block])];
+            assert!(store.apply(&writes).iter().all(Result::is_ok));
+            parent = Some(block);
+        }
+        let (mut scrub, reporter) =
+            (Scrub::new(store.reader(), bytes_per_second), Reporter(Arc::new(drop)));
+        let mut rests = vec![scrub.step(&reporter)];
+        while !scrub.scrubber.is_between_rounds() {
+            rests.push(scrub.step(&reporter));
+        }
+        rests
+    }
+
+    // Bug 132.
+    #[test]
+    fn the_scrub_keeps_its_pace_in_short_steps_and_rests_after_a_round() {
+        for (pace, seconds) in [(100_000, 130..135), (2_000_000, 6..9), (1_000_000_000, 2..3)] {
+            let rests = rests(pace);
+            let round: Duration = rests.iter().sum();
+            assert!(seconds.contains(&round.as_secs()), "a round takes {round:?} at {pace} B/s");
+            assert!(rests.len() >= 200 / 16 && rests.last() >= Some(&SCRUB_PAUSE), "{rests:?}");
+        }
     }
 }

@@ -56,6 +56,11 @@ impl Scrubber {
         u64::from(info.len) + PAGE as u64
     }
 
+    /// Whether the next step begins a new round.
+    pub fn is_between_rounds(&self) -> bool {
+        self.queue.is_empty() && self.pages_left.is_empty()
+    }
+
     fn check_next_proof(&mut self) {
         let tables = self.reader.index.lock();
         let earlier = tables.proofs.range(..self.proof).next_back();
