@@ -20,6 +20,7 @@ A config that is on the same disk is allowed, as in a container with one volume,
 
 A note deeper in the disk is refused before the mount, since its directory is absent. That does not hold if somebody makes the same directory under the mount point too, and `/etc/fstab` does not
 list the mount. The node cannot tell that layout from a safe one, in which the note and the folder are both under a `/var` or `/home` that is always there.
+That is [bug 151](151-a-mount-file-deeper-in-the-data-disk.md).
 
 ## Tests
 

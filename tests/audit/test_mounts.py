@@ -185,6 +185,23 @@ def test_a_mount_file_in_the_mount_point_lets_no_slot_be_signed_twice(make_clust
     disk.unmount()
 
 
+def test_a_mount_file_deeper_in_the_disk_lets_no_slot_be_signed_twice(make_cluster):
+    """Bug 151. Its directory is under the mount point too."""
+    cluster = make_cluster([1000] * 4, schedule="consensus")
+    node = cluster.nodes[0]
+    disk = DataDisk(cluster, node.folder / "disk")
+    (disk.point / "notes").mkdir(), (disk.store / "notes").mkdir()
+    node.configure(before='mount_file = "disk/notes/mount"\n')
+    cluster.start()
+    node.allow_signing_from(0)
+    cluster.finalize(publish(cluster, 1, node))
+    node.kill()
+    disk.mount()
+    assert "is on the data disk" in refusal(node)
+    assert not (disk.point / "data").exists(), "the node wrote to the disk"
+    disk.unmount()
+
+
 def test_a_mount_file_may_be_in_the_mount_point_if_the_config_is_there_too(make_cluster):
     """As in a container with one volume. No start can come before that mount."""
     cluster = make_cluster([1000] * 4)

@@ -56,6 +56,15 @@ pub enum StartError {
         .0.display()
     )]
     MountFileInMountPoint(PathBuf),
+    #[error(
+        "{} is on the data disk, which /etc/fstab does not list, so it cannot show a start that came \
+         before {} was mounted: unmount the disk and look for a data folder underneath, which has \
+         what such a start has signed; then set mount_file to a path that is not on that disk, or \
+         list the mount",
+        mount_file.display(),
+        point.display()
+    )]
+    MountFileOnDataDisk { mount_file: PathBuf, point: PathBuf },
     #[error("cannot start from the given block and epoch: {0}")]
     Start(Error),
     #[error("cannot listen on UDP {0}: {1}")]

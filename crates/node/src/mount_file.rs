@@ -8,7 +8,7 @@
 //!
 //! No data folder is made without such a file. A first start has yet to write it, and `/etc/fstab` then
 //! still tells of the mounts that it lists. If any other mount hides a new folder, the file shows that.
-//! It cannot if it is directly in the mount point, and is hidden too, so no node uses a disk that way.
+//! It cannot if that mount hides the file too, so such a layout is refused wherever it can be told from a safe one.
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind, Write};
@@ -22,6 +22,9 @@ use rustix::fs::{Mode, OFlags};
 
 use crate::error::StartError;
 use crate::files::sync_name;
+
+/// A system mounts these before any service, often without `/etc/fstab`. The systemd unit has the folder and the file in them.
+const SYSTEM_MOUNTS: [&str; 2] = ["/var", "/var/lib"];
 
 /// Fails if `file` has another place for `data_dir`.
 pub(crate) fn check(file: &Path, data_dir: &Path) -> Result<(), StartError> {
@@ -40,8 +43,11 @@ pub(crate) fn record(file: &Path, data_dir: &Path) -> Result<(), StartError> {
     write().map_err(|cause| StartError::MountFile(file.into(), cause))
 }
 
-/// Fails if `file` is directly in a mount point at or above `data_dir`. That directory is there before the
-/// mount too, so an early start would pass, and leave no trace. None can happen if `config_file` is on that mount.
+/// Fails if a mount at or above `data_dir` would hide `file` too. An early start would then pass, and leave no
+/// trace. None can happen if `config_file` is on that mount.
+///
+/// The mount point itself is always there before the mount, but a deeper directory need not be. So that is refused
+/// only if the config is known to be elsewhere, and nothing else makes the start wait for the mount.
 pub(crate) fn check_apart(
     file: &Path,
     data_dir: &Path,
@@ -49,13 +55,27 @@ pub(crate) fn check_apart(
 ) -> Result<(), StartError> {
     let real = |path: &Path| resolved(&std::path::absolute(path).ok()?);
     let Some(dir) = real(&file.with_file_name(".")).filter(|it| it.exists()) else { return Ok(()) };
-    let is_inside = |path: &Path| real(path).is_some_and(|it| it.starts_with(&dir));
-    if !is_inside(data_dir) || config_file.is_some_and(is_inside) {
-        return Ok(());
+    let (data_dir, config_file) = (real(data_dir), config_file.and_then(real));
+    let may_be_late = |point: &Path| {
+        let is_inside =
+            |path: &Option<PathBuf>| path.as_ref().is_some_and(|it| it.starts_with(point));
+        is_inside(&data_dir) && !is_inside(&config_file)
+    };
+    let failed = |cause| StartError::MountFile(file.into(), cause);
+    if may_be_late(&dir) && is_mount_point(&dir).map_err(failed)? {
+        return Err(StartError::MountFileInMountPoint(file.into()));
     }
-    match is_mount_point(&dir).map_err(|cause| StartError::MountFile(file.into(), cause))? {
-        true => Err(StartError::MountFileInMountPoint(file.into())),
-        false => Ok(()),
+    let fstab = fs::read("/etc/fstab").unwrap_or_default();
+    let waited_for =
+        Vec::from_iter(automatic_mounts(&fstab).chain(SYSTEM_MOUNTS.map(PathBuf::from)));
+    let mut above =
+        dir.ancestors().filter(|&it| may_be_late(it) && !waited_for.contains(&it.into()));
+    // This user need not be allowed to read the directories above.
+    match above.find(|it| config_file.is_some() && is_mount_point(it).unwrap_or(false)) {
+        Some(point) => {
+            Err(StartError::MountFileOnDataDisk { mount_file: file.into(), point: point.into() })
+        }
+        None => Ok(()),
     }
 }
 
@@ -77,19 +97,22 @@ pub(crate) fn check_fstab(data_dir: &Path) -> Result<(), StartError> {
 fn awaited_mount(fstab: &[u8], mountinfo: &[u8], data_dir: &Path) -> Option<PathBuf> {
     let data_dir = resolved(&std::path::absolute(data_dir).ok()?)?;
     let mounted = Vec::from_iter(rows(mountinfo).filter_map(|row| Some(unescaped(row.get(4)?))));
-    rows(fstab).find_map(|row| {
-        let [source, point, kind, options, ..] = row[..] else { return None };
-        let is_manual = options.split(|&byte| byte == b',').any(|option| option == b"noauto");
-        // A mount that is there is not looked at: one whose server is down would hang the start.
-        let is_mounted = mounted.contains(&unescaped(point));
-        if source.starts_with(b"#") || kind == b"swap" || is_manual || is_mounted {
-            return None;
-        }
+    // A mount that is there is not looked at: one whose server is down would hang the start.
+    automatic_mounts(fstab).filter(|point| !mounted.contains(point)).find_map(|point| {
         // In a chroot the top directory is not listed as mounted.
-        let point = resolved(&unescaped(point)).filter(|it| it.parent().is_some())?;
+        let point = resolved(&point).filter(|it| it.parent().is_some())?;
         let is_awaited = data_dir.starts_with(&point) && !mounted.contains(&point);
         // A container may show a table that is not its own, and be given the folder by another mount.
         (is_awaited && device(&data_dir) == device(&point)).then_some(point)
+    })
+}
+
+/// The points at which `fstab` mounts something by itself.
+fn automatic_mounts(fstab: &[u8]) -> impl Iterator<Item = PathBuf> {
+    rows(fstab).filter_map(|row| {
+        let [source, point, kind, options, ..] = row[..] else { return None };
+        let is_manual = options.split(|&byte| byte == b',').any(|option| option == b"noauto");
+        (!source.starts_with(b"#") && kind != b"swap" && !is_manual).then(|| unescaped(point))
     })
 }
 
@@ -318,6 +341,15 @@ mod tests {
         assert!(!is_refused("/dev/mount", "/dev/data", Some("/dev/node.toml")));
         assert!(!is_refused("/dev/mount", "/srv/data", None));
         assert!(!is_refused("/mount", "/dev/data", None));
+    }
+
+    // Bug 151.
+    #[test]
+    #[should_panic(expected = "a mount can hide the file")]
+    fn a_program_that_names_no_config_may_not_keep_the_file_deeper_in_the_data_disk() {
+        // Linux has this directory in what it mounts on `/dev`.
+        let checked = check_apart("/dev/pts/mount".as_ref(), "/dev/data".as_ref(), None);
+        assert!(checked.is_err(), "a mount can hide the file");
     }
 
     #[test]
