@@ -46,6 +46,7 @@ validator file is corrected at the very start that first notes its digest. A fal
 
 A correction is taken as the operator's word that the file governs its slots up to the next epoch on the disk. With a backup that lacks
 the first later epoch that is still a wrong answer, and is [bug 149](149-a-correction-on-a-torn-backup-voids-right-blocks.md). With a mistyped file it deleted proofs, which was [bug 145](145-a-mistyped-validator-file-deleted-proofs.md).
+This fix also caused bugs [153](153-a-proof-in-doubt-counted-once-its-epoch-was-forgotten.md) and [156](156-an-edit-of-the-validator-file-voided-what-was-in-doubt.md).
 
 ## Failed tries
 

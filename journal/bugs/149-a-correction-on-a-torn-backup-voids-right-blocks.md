@@ -4,7 +4,7 @@ This bug is open.
 
 ## How it shows
 
-A backup has the blocks of a later epoch, and no epoch but the validator file's. The operator also corrects that file. The start says `voided` of those blocks, and `proof_voided` of true
+A backup has the blocks of a later epoch, and no epoch but the validator file's. That file's leaders or largest block are corrected after the backup was made, and before any start on it. The start says `voided` of those blocks, and `proof_voided` of true
 proofs in their slots. Nothing is deleted, and each is told again once its epoch is added. Found by the developer who fixed [bug 112](112-a-torn-backup-voids-final-blocks.md), of which it is left.
 
 ## Cause
@@ -23,4 +23,5 @@ byte for byte. The first block must be voided, since the client was told that it
 
 ## Test
 
-`a_corrected_validator_file_voids_no_block_of_an_epoch_that_a_torn_copy_lacks` in `missing_epochs.rs` is expected to fail.
+`a_torn_copy_that_is_older_than_a_correction_has_no_rightly_signed_block_voided` in `missing_epochs.rs` is expected to fail. The first test of this bug started on the copy before it
+corrected the file. That case is fixed, as [bug 156](156-an-edit-of-the-validator-file-voided-what-was-in-doubt.md), and its test passes unchanged.

@@ -31,6 +31,7 @@ pub struct ModelStore {
     loose: BTreeMap<Slot, Vec<SetId>>,
     rooted: BTreeSet<BlockRef>,
     proofs: BTreeMap<(Slot, PublicKey), EquivocationProof>,
+    doubted_proofs: BTreeSet<(Slot, PublicKey)>,
     witnesses: BTreeMap<(Slot, SetId), Shred>,
     notes: BTreeMap<Slot, Option<Note>>,
     /// What was dropped, oldest first, each with the slot of the root at that moment.
@@ -76,8 +77,10 @@ impl ModelStore {
             Write::Proof(proof) => {
                 let (slot, signer) = (proof.slot(), proof.signer());
                 self.dropped.retain(|&(_, it)| it != Dropped::ProofSetAside(slot, signer));
+                self.doubted_proofs.remove(&(slot, signer));
                 self.proofs.insert((slot, signer), proof);
             }
+            Write::DoubtProofs(proofs) => self.doubted_proofs.extend(proofs),
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
             Write::Instructions(instructions) => self.instructions = instructions,
             Write::Epoch(spec) if self.epochs.contains(&spec) => {}
@@ -243,6 +246,9 @@ impl ModelStore {
             blocks,
             set_aside,
             proofs: self.proofs.keys().copied().collect(),
+            doubted_proofs: Vec::from_iter(
+                self.doubted_proofs.iter().copied().filter(|it| self.proofs.contains_key(it)),
+            ),
             witnessed: Vec::from_iter(BTreeSet::from_iter(witnessed.by_ref().take(KEPT_WITNESSES))),
             older_witnesses_until: witnessed.next(),
             dropped: self.dropped_since(Slot(0)),

@@ -73,6 +73,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         what_is_held_again_is_not_listed_as_dropped,
         a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned,
         a_proof_that_is_set_aside_is_kept_and_is_marked_until_it_is_written_again,
+        a_proof_is_in_doubt_until_it_is_written_again_or_voided,
         only_the_latest_drops_are_remembered,
         a_proof_keeps_the_mark_that_its_leader_is_unknown,
         the_proofs_of_a_slot_are_kept_and_voided_by_their_signers,
@@ -254,6 +255,20 @@ fn a_proof_that_is_set_aside_is_kept_and_is_marked_until_it_is_written_again(
     assert_eq!(store.reopen().dropped, []);
 }
 
+fn a_proof_is_in_doubt_until_it_is_written_again_or_voided(store: &mut dyn Subject) {
+    let all = [3, 4, 5].map(|slot| (Slot(slot), key(1).public()));
+    apply(store, [3, 4, 5].map(|slot| Write::Proof(proof(slot))));
+    apply(store, [Write::DoubtProofs(all.into()), Write::DoubtProofs(all.into())]);
+    let recovered = store.reopen();
+    assert_eq!((recovered.proofs, recovered.doubted_proofs), (all.into(), all.into()));
+    assert_eq!(store.reader().proof_against(all[0].0, all[0].1), Some(proof(3)));
+    let voided = Write::Drop(vec![Dropped::ProofVoided(all[1].0, all[1].1)]);
+    apply(store, [Write::Proof(proof(3)), voided]);
+    assert_eq!(store.reopen().doubted_proofs, all[2..]);
+    apply(store, [Write::Proof(proof(4))]);
+    assert_eq!(store.reopen().doubted_proofs, all[2..]);
+}
+
 fn only_the_latest_drops_are_remembered(store: &mut dyn Subject) {
     let slots = (0..Dropped::KEPT as u64 + 100).map(Slot);
     let entries = Vec::from_iter(slots.map(|slot| Dropped::Pruned(BlockRef::made_up(slot, 0))));
@@ -369,6 +384,7 @@ impl History {
             fill_from,
             vouched: vouched.into(),
             file_digest: Some(78),
+            doubted_from: Some(Slot(79)),
         }
     }
 

@@ -11,6 +11,7 @@ use kestrel_shred::{BlockRef, Slot};
 use crate::chain::forks::Forks;
 use crate::cluster::MAX_WAITING_EPOCHS;
 use crate::cluster::epoch::EpochSpec;
+use crate::equivocation::Accusation;
 use crate::io::action::Event;
 use crate::io::outputs::Outputs;
 use crate::io::storage::{Dropped, Instructions, Recovered, Write, WriteFailed};
@@ -28,6 +29,8 @@ pub(crate) struct Records {
     /// The blocks that the store may still mark as set aside, although it has lost or removed them. They are
     /// no more than it has marks.
     stale_marks: BTreeSet<BlockRef>,
+    /// The stored proofs that the store is still to mark as in doubt.
+    pub(crate) doubted: BTreeSet<Accusation>,
     /// At most [`MAX_WAITING_EPOCHS`], in the order in which they were given.
     epochs: VecDeque<EpochSpec>,
     /// Whether the instructions have been written since the first of those was given. It then goes ahead of
@@ -58,6 +61,7 @@ impl Records {
             voided,
             restored: BTreeSet::new(),
             stale_marks,
+            doubted: BTreeSet::new(),
             epochs,
             is_epochs_turn: false,
             open_queries: 0,
@@ -117,9 +121,10 @@ impl Records {
     }
 
     /// The slot before which the store is to forget the epochs now. The oldest epoch that stays must
-    /// be on disk first, and no older one may follow.
+    /// be on disk first, and no older one may follow. The proofs that they rule out must have been judged.
     fn due_forgetting(&self) -> Option<Slot> {
-        self.forget_before.filter(|&slot| self.epochs.iter().all(|epoch| epoch.first_slot > slot))
+        let before = self.forget_before.filter(|_| self.open_queries == 0);
+        before.filter(|&slot| self.epochs.iter().all(|epoch| epoch.first_slot > slot))
     }
 
     pub(crate) fn add_voided(&mut self, voided: impl IntoIterator<Item = Dropped>) {
@@ -162,6 +167,8 @@ impl Records {
         } else if !self.has_saved_instructions() && !self.is_epochs_turn {
             (self.saved, self.is_epochs_turn) = (None, !self.epochs.is_empty());
             Write::Instructions(self.instructions.clone())
+        } else if !self.doubted.is_empty() {
+            Write::DoubtProofs(self.doubted.iter().copied().collect())
         } else if let Some(slot) = self.due_forgetting() {
             Write::ForgetEpochs(slot)
         } else if let Some(epoch) = self.epochs.front() {
@@ -196,6 +203,7 @@ impl Records {
                 self.voided.drain(..dropped.len()).for_each(|dropped| out.emit(dropped.into()));
             }
             Write::Restore(blocks) => blocks.iter().for_each(|it| _ = self.restored.remove(it)),
+            Write::DoubtProofs(proofs) => proofs.iter().for_each(|it| _ = self.doubted.remove(it)),
             Write::Instructions(instructions) => {
                 self.vouched_on_disk.clone_from(&instructions.vouched);
                 self.saved = Some(instructions);

@@ -257,6 +257,7 @@ impl WriteQueue {
             write,
             Write::Drop(_)
                 | Write::Restore(_)
+                | Write::DoubtProofs(_)
                 | Write::Discard(_)
                 | Write::Witnesses(_)
                 | Write::UseReserve(_)

@@ -1,6 +1,8 @@
 //! Short digests of what nodes must agree on, by which a node finds out that it was set up otherwise than
 //! its peers (D10). They cover the values that decide the coding and the trees, and nothing else.
 
+use std::collections::BTreeMap;
+
 use kestrel_shred::PublicKey;
 
 use crate::cluster::ValidatorFile;
@@ -39,6 +41,22 @@ pub(super) fn of_epoch(
     }
     bytes.extend(leaders.iter().flat_map(|key| key.0));
     digest("kestrel turbine v4 epoch digest", &bytes)
+}
+
+/// The digest of what decides which blocks a validator file allows in its epoch's slots, and of nothing else (I8).
+/// It leaves out the last slot, since the file has let in nothing after that.
+pub(super) fn of_leaders(file: &ValidatorFile) -> u64 {
+    let values = [file.max_block_bytes, file.schedule.is_clock().into(), file.leaders.len()];
+    let mut bytes = values.map(|it| (it as u64).to_le_bytes()).concat();
+    bytes.extend(file.leaders.iter().flat_map(|key| key.0));
+    // Of several entries of one key, the first with stake counts.
+    let drawn = file.validators.iter().rev().filter(|it| it.stake > 0 && file.leaders.is_empty());
+    for (key, stake) in BTreeMap::from_iter(drawn.map(|it| (it.key, it.stake))) {
+        bytes.extend(key.0);
+        // If slots follow consensus, any key with stake may lead.
+        bytes.extend(if file.schedule.is_clock() { stake } else { 1 }.to_le_bytes());
+    }
+    digest("kestrel turbine v4 leaders digest", &bytes)
 }
 
 fn digest(context: &str, bytes: &[u8]) -> u64 {

@@ -159,6 +159,8 @@ pub struct Cluster {
     largest_block_bytes: usize,
     settings: Settings,
     settings_digest: u64,
+    /// The digest of what decides which blocks the validator file allows.
+    pub(crate) file_digest: u64,
     /// The epochs that are kept, in order. There is always one.
     epochs: Vec<Arc<Epoch>>,
     /// The epochs of the slots before this one have been forgotten.
@@ -188,6 +190,7 @@ impl Cluster {
             usual_block_bytes: file.max_block_bytes,
             largest_block_bytes: 0,
             settings_digest: digests::of_settings(&file),
+            file_digest: digests::of_leaders(&file),
             settings: file.protocol,
             epochs: Vec::new(),
             lost: Vec::new(),

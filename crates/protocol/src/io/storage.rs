@@ -35,8 +35,11 @@ pub struct Instructions {
     /// Blocks that a named root covers, and that count although the stored epochs may rule them out. A
     /// restart voids none of them (I8). They are no more than the node holds or is about to fetch.
     pub vouched: BTreeSet<BlockRef>,
-    /// The digest of the validator file's epoch at the last start, by which the next sees a correction (I8).
+    /// The digest of the validator file's leaders at the last start, by which the next sees a correction (I8).
     pub file_digest: Option<u64>,
+    /// The first slot in which the last start put something in doubt. The folder may lack an epoch from there on,
+    /// so no correction explains what is ruled out there. It is kept only with a `file_digest`.
+    pub doubted_from: Option<Slot>,
 }
 
 /// Something that is taken out of the store, and why.
@@ -134,6 +137,8 @@ pub enum Write {
     NoteLeader(Slot, Option<Note>),
     /// Keep the proof, in place of any other of its slot and signer, for ever unless it is voided.
     Proof(EquivocationProof),
+    /// Remember that the proofs of these slots and signers do not count, until each is written again or voided.
+    DoubtProofs(Vec<(Slot, PublicKey)>),
     /// Remember that this node may have signed this slot.
     Lead(Slot),
     /// Replace the client's instructions. A crash may leave some fields old and others new.
@@ -165,6 +170,8 @@ pub struct Recovered {
     pub set_aside: Vec<BlockInfo>,
     /// The slot and the signer of each proof, in order.
     pub proofs: Vec<(Slot, PublicKey)>,
+    /// Those of them that are [in doubt](Write::DoubtProofs), in order.
+    pub doubted_proofs: Vec<(Slot, PublicKey)>,
     /// The latest slots that have a witness, in order and each once.
     pub witnessed: Vec<Slot>,
     /// No later slot than this has a witness that `witnessed` leaves out.

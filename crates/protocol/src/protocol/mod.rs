@@ -138,7 +138,6 @@ impl Protocol {
         compute: Arc<dyn Compute>,
         now: Time,
     ) -> Result<Self, StartError> {
-        let file_digest = cluster.epochs()[0].short_digest();
         for spec in recovered.epochs.iter().cloned() {
             cluster = Arc::new(cluster.with_epoch(spec)?);
         }
@@ -193,6 +192,11 @@ impl Protocol {
             env,
             out,
         };
+        for accusation in recovered.doubted_proofs {
+            this.equivocations.forget(accusation);
+            this.versions.doubted_proofs.insert(accusation);
+        }
+        // A crash may have come between the voiding of a proof and its doubt.
         for dropped in recovered.dropped {
             if let Dropped::ProofSetAside(slot, signer) = dropped
                 && this.equivocations.holds((slot, signer))
@@ -200,7 +204,7 @@ impl Protocol {
                 this.hide_proof((slot, signer));
             }
         }
-        this.resume(file_digest);
+        this.resume();
         Ok(this)
     }
 
@@ -211,15 +215,15 @@ impl Protocol {
     }
 
     /// Finishes whatever a crash may have interrupted.
-    fn resume(&mut self, file_digest: u64) {
+    fn resume(&mut self) {
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
+        let stored = self.env.cluster.clone();
         self.forget_old_epochs();
+        self.doubt_proofs_of_forgotten_epochs(&stored);
         self.note_first_known_slot();
         self.restore_allowed_blocks();
-        // The new digest reaches the disk only after the voiding has.
-        let noted = self.records.instructions.file_digest.replace(file_digest);
-        self.doubt_what_is_ruled_out(noted.is_some_and(|it| it != file_digest));
+        self.doubt_what_is_ruled_out();
         self.void_usurpers(Slot(0)..=Slot(u64::MAX), &self.vouched_blocks(), Dropped::SetAside);
         self.want_lacking_parents();
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {

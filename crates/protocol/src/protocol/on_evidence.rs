@@ -60,7 +60,11 @@ impl Protocol {
         let is_rationed =
             (is_old && source != Source::Own) || (schedule.may_be_gap(slot) && !is_rooted);
         let Self { env, out, signatures, equivocations, .. } = self;
-        equivocations.adopt(env, out, signatures, source, proof, is_rationed)
+        let accusation = (slot, proof.signer());
+        equivocations.adopt(env, out, signatures, source, proof, is_rationed)?;
+        // Writing the proof ends its doubt, so no mark may follow that write.
+        self.records.doubted.remove(&accusation);
+        Ok(())
     }
 
     /// Handles a proof of which a peer has sent both halves.
@@ -191,8 +195,10 @@ impl Protocol {
         self.drop_proofs(voided);
     }
 
-    /// Counts a stored proof as not held, until a comparison of its halves has it adopted again.
+    /// Counts a stored proof as not held, until a comparison of its halves has it adopted again. The store
+    /// marks it, since a start cannot judge it once its epoch is forgotten.
     pub(super) fn hide_proof(&mut self, accusation: Accusation) {
+        self.records.doubted.insert(accusation);
         self.equivocations.forget(accusation);
         self.versions.doubted_proofs.insert(accusation);
     }
@@ -224,8 +230,13 @@ impl Protocol {
                 self.equivocations.unjudged.insert(slot);
                 continue;
             };
-            let is_false = |&(_, signer): &Accusation| {
-                rooted.map_or_else(|| self.cannot_have_led(slot, signer), |it| it != signer)
+            let is_false = |accusation @ &(_, signer): &Accusation| match rooted {
+                Some(rooted) => rooted != signer,
+                // The root may have moved on while the store was asked.
+                None if slot < self.env.cluster.kept_from() => {
+                    self.equivocations.ruled_out_at_start.contains_key(accusation)
+                }
+                None => self.cannot_have_led(slot, signer),
             };
             let suspects = self.equivocations.in_slots(slot..=slot).filter(is_false);
             voided.extend(suspects.map(|it| (it, rooted.is_some())));
@@ -426,8 +437,11 @@ impl Protocol {
         for proof in proofs {
             // A proof that is refused now is made again when its witness has its turn.
             let signer = proof.signer();
-            let is_cleared = doubted.contains(&signer) && self.env.cluster.may_lead(slot, &signer);
-            let is_noted = note.is_some_and(|it| it.leader == signer);
+            let is_doubted = doubted.contains(&signer);
+            let is_cleared = is_doubted && self.env.cluster.may_lead(slot, &signer);
+            // A note that rests on a guess may be older than the epoch which ruled the proof out.
+            let is_noted =
+                note.is_some_and(|it| it.leader == signer && (it.is_sure || !is_doubted));
             _ = self.consider(Source::Own, proof, answer, is_cleared || is_noted);
         }
         let refuted = doubted.into_iter().filter(|&key| rooted_signer.is_some_and(|it| it != key));

@@ -18,7 +18,7 @@ use kestrel_shred::{BlockRef, PublicKey, Slot};
 use crate::cluster::epoch::EpochSpec;
 use crate::cluster::{BadCluster, Cluster};
 use crate::io::errors::OpenError;
-use crate::io::storage::{BlockInfo, Dropped, Write};
+use crate::io::storage::{BlockInfo, Dropped, Instructions, Write};
 use crate::protocol::Protocol;
 use crate::repair::wants::Reason;
 use crate::schedule::openings::nearby;
@@ -202,13 +202,28 @@ impl Protocol {
         held.filter(|info| self.env.rules_out(info)).map(|info| info.block).collect()
     }
 
+    /// Puts in doubt the proofs that are ruled out by the `stored` epochs which a start has just forgotten, other
+    /// than the validator file's. The root may have reached the disk before their marks.
+    pub(super) fn doubt_proofs_of_forgotten_epochs(&mut self, stored: &Cluster) {
+        let kept_from = self.env.cluster.kept_from();
+        let proofs =
+            self.equivocations.in_slots(stored.kept_from()..=kept_from).filter(|(slot, signer)| {
+                (Slot(1)..kept_from).contains(&stored.epoch(*slot).spec().first_slot)
+                    && stored.rules_out_signer(*slot, signer)
+                    && self.forks.rooted_at(*slot).is_none_or(|it| it.signer != *signer)
+            });
+        Vec::from_iter(proofs).into_iter().for_each(|it| self.hide_proof(it));
+    }
+
     /// Puts in doubt what a start finds ruled out, unless a correction of the validator file explains that.
     /// The epoch or the named root that let it in may be missing from the folder, or else the mark of its voiding.
-    pub(super) fn doubt_what_is_ruled_out(&mut self, is_file_corrected: bool) {
+    pub(super) fn doubt_what_is_ruled_out(&mut self) {
         let (cluster, all) = (&self.env.cluster, Slot(0)..=Slot(u64::MAX));
+        let Instructions { file_digest, doubted_from, .. } = self.records.instructions;
         // In a later epoch's slots, the file decides only how long a block may be.
         let is_explained = |slot, signer| {
-            is_file_corrected
+            file_digest.is_some_and(|it| it != cluster.file_digest)
+                && doubted_from.is_none_or(|first| slot < first)
                 && (cluster.epoch(slot).spec().first_slot == Slot(0)
                     || cluster.may_lead(slot, &signer))
         };
@@ -223,6 +238,12 @@ impl Protocol {
                 && !covered.contains(&info.block)
                 && !is_explained(info.block.slot, info.signer)
         }));
+        // The new digest reaches the disk only after the voiding has.
+        let proofs = self.equivocations.ruled_out_at_start.iter().filter(|it| !it.1);
+        let slots = proofs.map(|(it, _)| it.0).chain(blocks.iter().map(|info| info.block.slot));
+        self.records.instructions.doubted_from = slots.min();
+        self.records.instructions.file_digest = Some(cluster.file_digest);
+
         self.forks.set_aside.extend(blocks.iter().map(|&info| (info.block, info)));
         self.forks.void(&Vec::from_iter(blocks.iter().map(|info| info.block)));
         for slot in blocks.iter().map(|info| info.block.slot) {

@@ -146,6 +146,7 @@ impl Protocol {
             (
                 record @ (Write::Drop(_)
                 | Write::Restore(_)
+                | Write::DoubtProofs(_)
                 | Write::Instructions(_)
                 | Write::Epoch(_)
                 | Write::ForgetEpochs(_)),

@@ -1,6 +1,7 @@
 //! A data folder: the path of each file in it, and the identity that ties it to a cluster and a
 //! format.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
@@ -23,6 +24,7 @@ pub const CHAIN: &str = "chain";
 pub const EARLIER_CHAIN: &str = "earlier-chain";
 pub const BLOCKS: &str = "blocks";
 pub const PROOFS: &str = "proofs";
+const DOUBT: &str = "doubted-";
 pub const WITNESSES: &str = "witnesses";
 pub const OLDER_WITNESSES: &str = "older-witnesses";
 pub const LATEST_LEADERS: &str = "latest-leaders";
@@ -198,13 +200,20 @@ impl Folder {
         self.path.join(PROOFS).join(format!("{slot}-{signer}"))
     }
 
-    /// The slot and the signer of each proof that has a file.
-    pub fn proofs(&self) -> Result<Vec<(Slot, PublicKey)>> {
-        let parse = |name: &String| {
+    /// The empty file that marks a proof as in doubt.
+    pub fn doubt_file(&self, slot: Slot, signer: PublicKey) -> PathBuf {
+        self.path.join(PROOFS).join(format!("{DOUBT}{slot}-{signer}"))
+    }
+
+    /// The slot and the signer of each proof that has a file, and of each that is marked as in doubt.
+    pub fn proofs(&self) -> Result<[BTreeSet<(Slot, PublicKey)>; 2]> {
+        let parse = |name: &str| {
             let (slot, signer) = name.split_once('-')?;
             Some((Slot(slot.parse().ok()?), signer.parse().ok()?))
         };
-        Ok(self.names(PROOFS)?.iter().filter_map(parse).collect())
+        let names = self.names(PROOFS)?;
+        let with = |prefix| names.iter().filter_map(|it| parse(it.strip_prefix(prefix)?)).collect();
+        Ok([with(""), with(DOUBT)])
     }
 
     /// The entries of one of the folder's directories; none if it does not exist.

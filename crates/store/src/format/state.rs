@@ -42,6 +42,7 @@ pub struct State {
     fill_from: Option<Slot>,
     vouched: BTreeSet<BlockRef>,
     file_digest: Option<u64>,
+    doubted_from: Option<Slot>,
     pub chain: Chain,
     /// The slots up to the root whose files may hold something besides a rooted block, such as a
     /// fork or loose sets. Opening a folder scans only these slots and those after the root.
@@ -99,11 +100,20 @@ impl State {
     pub fn instructions(&self) -> Instructions {
         let (start, fill_from, vouched) = (self.start, self.fill_from, self.vouched.clone());
         let (signing_floor, file_digest) = (self.signing.floor, self.file_digest);
-        Instructions { signing_floor, start, fill_from, vouched, file_digest }
+        Instructions {
+            signing_floor,
+            start,
+            fill_from,
+            vouched,
+            file_digest,
+            doubted_from: self.doubted_from,
+        }
     }
 
     pub fn instruct(&mut self, instructions: Instructions) {
-        let Instructions { signing_floor, start, fill_from, vouched, file_digest } = instructions;
+        let Instructions { signing_floor, start, fill_from, vouched, file_digest, doubted_from } =
+            instructions;
+        self.doubted_from = doubted_from;
         (self.signing.floor, self.start) = (signing_floor, start);
         (self.fill_from, self.vouched, self.file_digest) = (fill_from, vouched, file_digest);
     }
@@ -159,8 +169,11 @@ impl State {
             bytes.put_u16_le(earliest.len() as u16);
             bytes.put_u16_le(start.is_some().into());
         }
-        // This is too short to pass for a joiner's counts.
-        bytes.extend(self.file_digest.iter().flat_map(|digest| digest.to_le_bytes()));
+        // These take a multiple of 8 bytes, and a joiner's counts do not.
+        if let Some(digest) = self.file_digest {
+            bytes.put_u64_le(digest);
+            bytes.extend(self.doubted_from.iter().flat_map(|slot| slot.0.to_le_bytes()));
+        }
         bytes
     }
 
@@ -179,7 +192,7 @@ impl State {
         let vouched = (0..vouched).map(|_| get_block(&mut bytes)).collect::<Option<_>>()?;
         let mut chain = Chain { pages, recent: chain::decode(bytes), ..Chain::default() };
         let mut rest = bytes.as_chunks::<{ chain::BLOCK_BYTES }>().1;
-        if rest.len() >= JOINER_COUNTS_BYTES {
+        if rest.len() % 8 == JOINER_COUNTS_BYTES % 8 {
             chain.earlier_pages = rest.try_get_u64_le().ok()?;
             let (earliest, has_start) = (rest.try_get_u16_le().ok()?, rest.try_get_u16_le().ok()?);
             chain.start = chain.recent.pop_if(|_| has_start == 1);
@@ -188,7 +201,9 @@ impl State {
         }
         (pages == 0 || chain.root().is_some()).then_some(())?;
         let file_digest = rest.try_get_u64_le().ok();
-        let instructed = Self { start, fill_from, vouched, file_digest, ..Self::default() };
+        let doubted_from = rest.try_get_u64_le().ok().map(Slot);
+        let instructed =
+            Self { start, fill_from, vouched, file_digest, doubted_from, ..Self::default() };
         Some(Self { commit, chain, unsettled, turn, ..instructed })
     }
 }

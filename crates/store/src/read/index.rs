@@ -71,6 +71,8 @@ pub struct Tables {
     pub forks: BTreeMap<BlockRef, BlockInfo>,
     /// The slot and the signer of each proof. Each proof takes a leader's equivocation.
     pub proofs: BTreeSet<(Slot, PublicKey)>,
+    /// The proofs that may have a mark of doubt.
+    pub doubted_proofs: BTreeSet<(Slot, PublicKey)>,
     /// The slots that are being written. The protocol bounds these too, because it ends each slot
     /// with a block or a discard.
     pub open: BTreeMap<Slot, OpenSlot>,

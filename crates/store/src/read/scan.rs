@@ -51,7 +51,9 @@ impl FolderScan {
         index.lock().damaged_states =
             state.damaged_files.iter().map(|name| index.folder.path.join(name)).collect();
         index.lock().archived = ArchiveRecord::load(&index.folder)?;
-        index.lock().proofs = index.folder.proofs()?.into_iter().collect();
+        let [proofs, doubted] = index.folder.proofs()?;
+        index.lock().proofs = proofs;
+        index.lock().doubted_proofs = doubted;
         *index.dropped.lock() = DropLog::load(&index.folder)?;
         *index.witnesses.lock() = Witnesses::load(&index.folder)?;
         *index.notes.lock() = LatestNotes::load(&index.folder)?;
@@ -102,6 +104,7 @@ impl FolderScan {
             blocks,
             set_aside,
             proofs: tables.proofs.iter().copied().collect(),
+            doubted_proofs: tables.proofs.intersection(&tables.doubted_proofs).copied().collect(),
             witnessed: self.index.witnesses.lock().slots(),
             // A directory that cannot be listed now may have any slot.
             older_witnesses_until: older_witnesses::last_slot(folder, Slot(u64::MAX))

@@ -38,8 +38,9 @@ pub fn manifest_flaw(folder: &Folder, slot: Slot) -> Result<Option<Flaw>> {
 
 /// Whoever reads one of these files reports the loss of both copies.
 fn check_copies(folder: &Folder, flaws: &mut Vec<Flaw>) -> Result<()> {
-    let proofs = folder.proofs()?.into_iter();
-    let proofs = proofs.map(|(slot, signer)| (folder.proof_file(slot, signer), folder.salt));
+    let [proofs, _] = folder.proofs()?;
+    let proofs =
+        proofs.into_iter().map(|(slot, signer)| (folder.proof_file(slot, signer), folder.salt));
     for (path, salt) in folder.documents()?.into_iter().chain(proofs) {
         if folder.copies(&path, salt)?.is_some_and(|copies| copies.len() == 1) {
             flaws.push(Flaw::OneCopy(path));

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Recovered, Write};
-use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, SetId, Slot};
+use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Slot};
 
 use crate::archive_id::ArchiveId;
 use crate::error::{At, Error, Result};
@@ -212,6 +212,7 @@ impl Store {
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::NoteLeader(..) => self.commit_notes(writes),
                 Write::Proof(proof) => vec![self.write_proof(proof)],
+                Write::DoubtProofs(proofs) => vec![self.doubt_proofs(proofs)],
                 Write::Witnesses(shreds) => {
                     vec![self.witnesses.keep(&mut self.slots, shreds.clone())]
                 }
@@ -471,6 +472,7 @@ impl Store {
             if let Dropped::ProofVoided(slot, signer) = *entry {
                 self.slots.files.remove(&self.index.folder.proof_file(slot, signer))?;
                 self.index.lock().proofs.remove(&(slot, signer));
+                self.end_doubt(slot, signer)?;
             }
         }
         // This also makes the removals above durable.
@@ -510,7 +512,30 @@ impl Store {
         self.refill_reserve()?;
         self.write_document(&self.index.folder.proof_file(slot, signer), &proof::encode(proof))?;
         self.index.lock().proofs.insert((slot, signer));
+        self.end_doubt(slot, signer)?;
         self.drops.erase_if(&mut self.slots.files, |it| *it == Dropped::ProofSetAside(slot, signer))
+    }
+
+    fn doubt_proofs(&mut self, proofs: &[(Slot, PublicKey)]) -> Result<()> {
+        for &(slot, signer) in proofs {
+            if self.index.lock().proofs.contains(&(slot, signer)) {
+                self.index.lock().doubted_proofs.insert((slot, signer));
+                self.slots.files.open(&self.index.folder.doubt_file(slot, signer))?;
+            }
+        }
+        self.slots.files.sync_names()
+    }
+
+    /// Durably removes a proof's mark of doubt, if it has one.
+    fn end_doubt(&mut self, slot: Slot, signer: PublicKey) -> Result<()> {
+        if self.index.lock().doubted_proofs.contains(&(slot, signer)) {
+            // A crash must not bring back a voided proof without its mark.
+            self.slots.files.sync_names()?;
+            self.slots.files.remove(&self.index.folder.doubt_file(slot, signer))?;
+            self.slots.files.sync_names()?;
+            self.index.lock().doubted_proofs.remove(&(slot, signer));
+        }
+        Ok(())
     }
 
     fn write_epoch(&mut self, spec: &EpochSpec) -> Result<()> {

@@ -77,6 +77,7 @@ fn instructions(slot: u64) -> Instructions {
         fill_from: slot,
         vouched: start.into_iter().collect(),
         file_digest: slot.map(|slot| slot.0),
+        doubted_from: slot,
     }
 }
 
@@ -111,7 +112,9 @@ impl Effects {
             Write::Lead(slot) => self.led.extend([slot]),
             Write::Epoch(spec) => self.epochs.extend([spec.first_slot]),
             Write::ForgetEpochs(slot) => self.epochs_kept_from = *slot,
-            Write::Restore(_) => unreachable!("the ledger sets nothing aside"),
+            Write::Restore(_) | Write::DoubtProofs(_) => {
+                unreachable!("the ledger sets nothing aside")
+            }
         }
     }
 
@@ -188,10 +191,17 @@ impl Ledger {
             assert_eq!(reader.read_proof(*slot, *signer).unwrap(), Some(proof(slot.0)));
         }
         self.check_dropped(recovered, &held, &proven);
-        let Instructions { signing_floor, start, fill_from, ref vouched, file_digest } =
-            recovered.instructions;
+        let Instructions {
+            signing_floor,
+            start,
+            fill_from,
+            ref vouched,
+            file_digest,
+            doubted_from,
+        } = recovered.instructions;
         let (vouched, digest) = (vouched.last().map(|block| block.slot), file_digest.map(Slot));
-        for slot in [signing_floor, start.map(|start| start.slot), fill_from, vouched, digest] {
+        let start = start.map(|start| start.slot);
+        for slot in [signing_floor, start, fill_from, vouched, digest, doubted_from] {
             assert!((acknowledged.instructed..=asked.instructed).contains(&slot), "{slot:?}");
         }
         let epochs = recovered.epochs.iter().map(|spec| spec.first_slot).collect();
