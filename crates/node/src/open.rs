@@ -79,7 +79,10 @@ pub(crate) fn open(
     if let Some(history) = &config.history {
         // No old block is fetched until the room has been measured.
         let limit_bytes = history.local_limit_bytes;
-        protocol.set_disk_room(now, DiskRoom { limit_bytes, free_bytes: 0, is_freeing: true });
+        protocol.set_disk_room(
+            now,
+            DiskRoom { limit_bytes, free_bytes: 0, excess_bytes: 0, is_freeing: true },
+        );
     }
     if let Some(lowest) = config.signing_floor {
         protocol.allow_signing_from(lowest);

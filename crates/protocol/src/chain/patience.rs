@@ -44,6 +44,12 @@ impl Patience {
         self.waited = self.waited.saturating_sub(half_slot(env));
     }
 
+    /// Cuts short what is left of both graces.
+    pub(crate) fn run_out(&mut self) {
+        self.waited = self.waited.max(GRACE);
+        self.short_for = self.short_for.max(LONG_GRACE);
+    }
+
     pub(crate) fn has_waited_long(&self) -> bool {
         self.short_for >= LONG_GRACE
     }

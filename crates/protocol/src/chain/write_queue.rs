@@ -7,6 +7,7 @@ use std::time::Duration;
 use kestrel_shred::{Set, SetId, Slot};
 
 use crate::chain::patience::Patience;
+use crate::ingest::assembly::Assembly;
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
@@ -45,6 +46,8 @@ pub struct DiskRoom {
     pub limit_bytes: u64,
     /// How far below the limit it is.
     pub free_bytes: u64,
+    /// How far over the limit it is.
+    pub excess_bytes: u64,
     /// Whether more room is going to be freed without any further write, unless there is room for
     /// a few of the largest blocks already.
     pub is_freeing: bool,
@@ -52,25 +55,35 @@ pub struct DiskRoom {
 
 /// How much of a disk's limit is taken by blocks that do not connect to the root (D8). No archive can
 /// free those, so if they filled the disk, the node could never fetch the blocks that connect them.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Crowding {
-    None,
-    OverHalf,
-    OverThreeQuarters,
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Crowding {
+    loose_bytes: u64,
+    limit_bytes: u64,
+    /// How far the disk is over its limit; 0 while the disk itself is nearly full.
+    excess_bytes: u64,
+    /// The oldest slot that the trees have fed lately. Earlier blocks belong to a gap, which must not take
+    /// the room of the new ones.
+    first_new_slot: Option<Slot>,
 }
 
 impl Crowding {
-    pub(crate) fn of(loose_bytes: u64, limit_bytes: u64) -> Self {
-        match loose_bytes {
-            bytes if bytes > limit_bytes / 4 * 3 => Self::OverThreeQuarters,
-            bytes if bytes > limit_bytes / 2 => Self::OverHalf,
-            _ => Self::None,
-        }
+    pub(crate) fn is_over_half(self) -> bool {
+        self.loose_bytes > self.limit_bytes / 2
     }
 
-    /// Whether there is room for another such block, which the client may have asked for.
-    pub(crate) fn has_room(self, is_asked: bool) -> bool {
-        self == Self::None || (self == Self::OverHalf && is_asked)
+    /// Whether there is room for another such block in `slot`, which the client may have asked for.
+    ///
+    /// A disk that is over its limit keeps every block of the chain in the end, so refusing a new one
+    /// would only make it late. So new blocks get their share of all that the disk holds.
+    pub(crate) fn has_room(self, slot: Slot, is_asked: bool) -> bool {
+        let is_new = self.first_new_slot.is_some_and(|first| slot >= first);
+        let whole = self.limit_bytes.saturating_add(if is_new { self.excess_bytes } else { 0 });
+        self.loose_bytes <= if is_asked { whole / 4 * 3 } else { whole / 2 }
+    }
+
+    /// Whether both the blocks that connect and those that do not take over half of the limit.
+    fn are_both_halves_full(self) -> bool {
+        self.is_over_half() && self.loose_bytes - self.limit_bytes / 2 < self.excess_bytes
     }
 }
 
@@ -142,6 +155,23 @@ impl WriteQueue {
         Some(self.room?.limit_bytes)
     }
 
+    /// How crowded the disk is, if the blocks that do not connect take `loose_bytes`.
+    pub(crate) fn crowding(
+        &self,
+        env: &Env,
+        assembly: &Assembly,
+        loose_bytes: impl FnOnce() -> u64,
+    ) -> Crowding {
+        let lately = env.cluster.clock().missing_after();
+        let is_new = |&slot: &Slot| env.now < assembly.fed_by_tree(slot) + lately;
+        self.room.map_or_else(Crowding::default, |room| Crowding {
+            loose_bytes: loose_bytes(),
+            limit_bytes: room.limit_bytes,
+            excess_bytes: if self.is_disk_low { 0 } else { room.excess_bytes },
+            first_new_slot: assembly.slots().find(is_new),
+        })
+    }
+
     /// Whether less room is left than a block of the largest size takes.
     pub(crate) fn is_at_limit(&self, env: &Env) -> bool {
         self.room.is_some_and(|room| room.free_bytes < largest_block(env))
@@ -162,9 +192,13 @@ impl WriteQueue {
 
     /// How many old blocks may be fetched although they do not fit the limit (D8). That must not fill the
     /// disk itself. But if it has filled, only the next block can free it.
-    pub(crate) fn overdue_blocks(&mut self, env: &Env) -> usize {
+    pub(crate) fn overdue_blocks(&mut self, env: &Env, crowding: Crowding) -> usize {
         let is_short = self.is_short(env);
         self.patience.pass_time(env, is_short);
+        if crowding.are_both_halves_full() {
+            // More waiting would not keep the limit, and the new blocks would use up their share meanwhile.
+            self.patience.run_out();
+        }
         let may_exceed = is_short && (!self.is_disk_low || self.has_fault());
         if may_exceed { self.patience.overdue_blocks(env) } else { 0 }
     }

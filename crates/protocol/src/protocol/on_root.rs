@@ -254,8 +254,8 @@ impl Protocol {
 
     /// How many old blocks may be fetched although they do not fit the limit (D8). That is for keeping up
     /// with the chain, so a history that is larger than the whole limit waits longer while the chain stands still.
-    pub(super) fn overdue_blocks(&mut self) -> usize {
-        let overdue = self.write_queue.overdue_blocks(&self.env);
+    pub(super) fn overdue_blocks(&mut self, crowding: Crowding) -> usize {
+        let overdue = self.write_queue.overdue_blocks(&self.env, crowding);
         let may_wait = overdue > 0 && !self.write_queue.has_waited_long();
         let limit = self.write_queue.limit_bytes().filter(|_| may_wait);
         if limit.is_some_and(|it| self.finality.is_far_behind_a_halt(it)) { 0 } else { overdue }
@@ -265,13 +265,13 @@ impl Protocol {
     /// leaves out `offered` bytes, which have been rebuilt and not yet stored. If they counted, repair
     /// could find room for a set that the store then had none for, and fetch it for ever.
     pub(super) fn crowding(&self, offered: u32) -> Crowding {
-        self.write_queue.limit_bytes().map_or(Crowding::None, |limit| {
+        self.write_queue.crowding(&self.env, &self.ingest.assembly, || {
             let loose = self.forks.iter().filter(|(_, is_connected)| !is_connected);
             let coming = self.ingest.assembly.blocks_being_written(|block| self.forks.lacks(block));
             let blocks = loose.map(|(info, _)| info).chain(coming);
             let bytes: u64 = blocks.map(|info| u64::from(info.len) + BLOCK_OVERHEAD_BYTES).sum();
             let unclaimed = self.ingest.assembly.unclaimed_bytes().saturating_sub(offered.into());
-            Crowding::of(bytes + unclaimed, limit)
+            bytes + unclaimed
         })
     }
 }

@@ -183,7 +183,8 @@ impl Protocol {
         if self.env.cluster.settings().repair {
             let delay = ms(self.env.cluster.settings().repair_delay_ms.into());
             self.repair.set_guests(self.following.greeter.all());
-            let overdue_blocks = self.overdue_blocks();
+            let crowding = self.crowding(0);
+            let overdue_blocks = self.overdue_blocks(crowding);
             let may_use_reserve = self.write_queue.may_use_reserve(self.env.now)
                 && self.finality.waits_only_for_blocks(&self.forks);
             let freeing_fill = self.freeing_fill().filter(|_| may_use_reserve);
@@ -200,7 +201,7 @@ impl Protocol {
                 freeing_fill,
                 overdue_blocks,
                 catch_up_bytes: self.write_queue.catch_up_bytes(&self.env),
-                crowding: self.crowding(0),
+                crowding,
                 is_at_limit: self.write_queue.is_at_limit(&self.env) && overdue_blocks == 0,
                 left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),
             };

@@ -578,7 +578,7 @@ impl<'a> Round<'a> {
     /// Whether the disk would take a block of `slot` even if it does not connect.
     fn has_room_for(&self, slot: Slot) -> bool {
         self.priority == Priority::Asked(Cover::Final)
-            || self.held.crowding.has_room(self.wants.is_asked(slot))
+            || self.held.crowding.has_room(slot, self.wants.is_asked(slot))
     }
 
     /// Asks for what one set lacks. Returns the set's header, unless the walk cannot or should not

@@ -86,7 +86,8 @@ fn a_node_syncs_blocks_larger_than_its_epochs_allow_even_onto_a_disk_with_little
     net.restart(3, Disk::default());
     net.run(3000);
     assert_eq!(net.nodes[3].protocol.tip(), None, "a peer's word is not enough");
-    let room = DiskRoom { limit_bytes: 2_000_000, free_bytes: 400_000, is_freeing: true };
+    let room =
+        DiskRoom { limit_bytes: 2_000_000, free_bytes: 400_000, excess_bytes: 0, is_freeing: true };
     net.set_root(3, chain[1]);
     for _ in 0..30 {
         net.with(3, |protocol, now| protocol.set_disk_room(now, room));

@@ -147,7 +147,8 @@ impl Archiver {
             Err(Error::Rebuilding { .. }) => true,
             can_move => can_move?,
         };
-        Ok((local_bytes, DiskRoom { limit_bytes, free_bytes, is_freeing }))
+        let excess_bytes = local_bytes.saturating_sub(limit_bytes);
+        Ok((local_bytes, DiskRoom { limit_bytes, free_bytes, excess_bytes, is_freeing }))
     }
 
     /// Moves a few blocks to the archive, if any need to go, and returns whether it moved any. After
