@@ -115,6 +115,15 @@ impl Witnesses {
         Some((number?, shred))
     }
 
+    /// Lets these witnesses wait without pages, for as many as there is room.
+    pub fn postpone(&mut self, shreds: &[Shred]) {
+        for shred in shreds {
+            if !self.held.contains_key(&key(shred)) && self.leaving.len() < KEPT_WITNESSES {
+                self.leaving.insert(key(shred), shred.clone());
+            }
+        }
+    }
+
     pub fn of_slot(&self, slot: Slot) -> Vec<Shred> {
         let keys = (slot, SetId::default())..=last_key(slot);
         let held = self.held.range(keys.clone()).map(|(_, (it, _))| it);

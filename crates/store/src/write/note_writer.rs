@@ -22,7 +22,7 @@ const KEPT_IN_TABLE: usize = 512;
 
 pub struct NoteWriter {
     index: Arc<Index>,
-    /// Whether a note is not durable, because the last write failed.
+    /// Whether a note is not durable, because its write failed or the folder was away.
     is_behind: bool,
 }
 
@@ -34,11 +34,16 @@ impl NoteWriter {
     /// Durably keeps these notes, with one sync unless older ones move.
     pub fn keep(&mut self, slots: &mut SlotWriter, cells: &[Cell]) -> Result<()> {
         self.move_older(slots, cells.len() + 1);
-        let lost = cells.iter().filter(|&&cell| !self.index.notes.lock().put(cell)).count();
-        self.is_behind = true;
+        let lost = self.hold(cells);
         self.catch_up(slots)?;
         let path = self.index.folder.path.join(LATEST_LEADERS);
         if lost == 0 { Ok(()) } else { Err(io::Error::from(ErrorKind::FileTooLarge)).at(&path) }
+    }
+
+    /// Keeps these notes in memory for [`catch_up`](Self::catch_up), and returns how many found no room.
+    pub fn hold(&mut self, cells: &[Cell]) -> usize {
+        self.is_behind = true;
+        cells.iter().filter(|&&cell| !self.index.notes.lock().put(cell)).count()
     }
 
     /// Moves the lowest notes to their buckets, with so many `tries`. Those that cannot move stay.

@@ -52,6 +52,8 @@ pub struct Store {
     commit: u64,
     /// The sets of the blocks that may take their space from the reserve.
     next_block: Vec<SetId>,
+    /// Whether the last prune failed. Then only a later root may be able to free the disk.
+    has_prune_failed: bool,
     is_new: bool,
     _lock: Box<dyn Send + Sync>,
 }
@@ -107,6 +109,7 @@ impl Store {
             state,
             commit,
             next_block: Vec::new(),
+            has_prune_failed: false,
             is_new,
             _lock: lock,
         };
@@ -188,12 +191,7 @@ impl Store {
     /// turn out to be on disk after a restart.
     pub fn apply(&mut self, mut writes: &[Write]) -> Vec<Result<()>> {
         if let Err(error) = self.index.folder.check_place() {
-            // A discard promises nothing, and frees memory.
-            let refuse = |write: &Write| match write {
-                Write::Discard(slot) => self.slots.discard(*slot),
-                _ => Err(error.clone()),
-            };
-            return writes.iter().map(refuse).collect();
+            return writes.iter().map(|write| self.apply_while_away(write, &error)).collect();
         }
         let mut results = Vec::with_capacity(writes.len());
         while let Some(first) = writes.first() {
@@ -229,6 +227,22 @@ impl Store {
             results.extend(group);
         }
         results
+    }
+
+    /// Refuses a write because the folder is away. One that the protocol never repeats is kept in memory.
+    fn apply_while_away(&mut self, write: &Write, error: &Error) -> Result<()> {
+        match write {
+            // A discard promises nothing, and frees memory.
+            Write::Discard(slot) => return self.slots.discard(*slot),
+            Write::UseReserve(sets) => {
+                self.next_block.clone_from(sets);
+                return Ok(());
+            }
+            Write::NoteLeader(slot, note) => _ = self.notes.hold(&[(*slot, *note)]),
+            Write::Witnesses(shreds) => self.index.witnesses.lock().postpone(shreds),
+            _ => {}
+        }
+        Err(error.clone())
     }
 
     /// Applies the sets and blocks that `writes` starts with. All are written before any is synced.
@@ -405,7 +419,7 @@ impl Store {
         self.drops.erase(&mut self.slots.files, &newly_rooted)?;
         self.drops.carry_over(&mut self.slots.files, root.unwrap_or_default())?;
         // A root that fails is tried again shorter, and after the prunes that are due.
-        if newly_rooted.len() > 1 || self.has_losers() {
+        if newly_rooted.len() > 1 || (self.has_losers() && !self.has_prune_failed) {
             self.slots.reserve.keep_half(&mut self.slots.files);
         }
         let saved = self.slots.with_reserve(|slots| {
@@ -476,7 +490,9 @@ impl Store {
             }
         }
         // This also makes the removals above durable.
-        self.prune(forks)?;
+        let pruned = self.prune(forks);
+        self.has_prune_failed = pruned.is_err();
+        pruned?;
         self.drops.confirm(entries);
         // A witness may have been waiting for the space that has just been freed.
         let _ = self.witnesses.save(&mut self.slots);

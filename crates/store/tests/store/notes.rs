@@ -10,6 +10,7 @@ use kestrel_store::Store;
 use kestrel_testkit::{FrailDisk, Image};
 
 use crate::blocks::*;
+use crate::mishaps::apply_while_away;
 
 fn open_on(disk: &FrailDisk) -> Store {
     Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER).unwrap().0
@@ -114,4 +115,17 @@ fn the_note_of_a_slot_that_is_rooted_costs_one_sync_and_no_space() {
         store_rooted(&mut store, blocks);
     }
     assert_eq!(image(&disk).bytes_under(Path::new("/data/leaders")), 0);
+}
+
+#[test]
+fn a_note_that_is_made_changed_or_taken_back_while_the_folder_is_away_is_saved_with_the_next_root()
+{
+    let disk = FrailDisk::default();
+    let mut store = open_on(&disk);
+    apply(&mut store, &notes([2, 3], 1));
+    let later = [(1, 1), (2, 2), (3, 0)];
+    apply_while_away(&disk, &mut store, &later.map(|(slot, key)| notes([slot], key)).concat());
+    assert!(later.iter().all(|&(slot, key)| store.reader().note(Slot(slot)) == note_by(key)));
+    store_rooted(&mut store, &chain(4..5, None, 10));
+    assert!(later.iter().all(|&(slot, key)| has_notes(&image(&disk), 0, slot..=slot, &[key])));
 }

@@ -10,6 +10,7 @@ use kestrel_testkit::{FrailArchive, FrailDisk};
 
 use crate::archive::{serve, settle};
 use crate::blocks::*;
+use crate::mishaps::apply_while_away;
 
 const LARGEST: usize = 3 * SET;
 
@@ -172,4 +173,48 @@ fn the_witnesses_of_a_batch_of_rivals_leave_room_for_the_first_copy() {
     root_and_prune(&mut store, &blocks, &rivals);
     settle(&serve(&FrailArchive::new(1), &mut store, 0));
     apply(&mut store, &Block::new(500, blocks.last(), 500).writes());
+}
+
+fn favour(block: &Block) -> Write {
+    Write::UseReserve(block.sets.iter().map(|set| set.header().id()).collect())
+}
+
+/// The protocol names each block only once.
+#[test]
+fn a_block_that_is_named_while_the_folder_is_away_may_take_the_reserve_when_it_is_back() {
+    let (disk, mut store) = filled_with(&chain(1..7, None, LARGEST));
+    let next = Block::new(7, None, LARGEST);
+    apply_while_away(&disk, &mut store, &[favour(&next)]);
+    assert!(!is_refused(&mut store, &next));
+}
+
+#[test]
+fn a_rival_whose_copy_does_not_fit_does_not_stop_the_root_that_would_free_the_disk() {
+    let large = chain(0..4, None, LARGEST);
+    let (lacking, winner) = (&large[..3], &large[3]);
+    let rival = Block::new(3, lacking.last(), 9);
+    let small = chain(4..100, Some(winner), 9);
+    let losers = chain(100..106, small.last(), LARGEST);
+    let tip = Block::new(106, small.last(), 9);
+    let held = [&[winner.clone(), rival.clone(), tip.clone()], &small[..], &losers[..]].concat();
+    for is_restarted in [false, true] {
+        let (disk, mut store) = filled_with(&held);
+        for block in lacking {
+            apply(&mut store, &[vec![favour(block)], block.writes(), vec![root([block])]].concat());
+        }
+        apply(&mut store, &[root([winner])]);
+        if is_restarted {
+            drop(store);
+            store = open_with_reserve(&disk);
+        }
+        assert!(store.apply(&[prune([&rival])])[0].is_err(), "the copy fits");
+        // A real disk gives a write that does not fit all that is free, so the reserve takes that back.
+        let (used, capacity) = (used_bytes(&disk), disk.machine().capacity.unwrap());
+        let take_back = |bytes: &mut Vec<u8>| bytes.resize(bytes.len() + capacity - used, 1);
+        disk.machine().image.edit(Path::new("/data/reserve"), take_back);
+
+        small.iter().chain([&tip]).for_each(|block| apply(&mut store, &[root([block])]));
+        apply(&mut store, &[prune(&losers), prune([&rival])]);
+        apply(&mut store, &Block::new(107, Some(&tip), LARGEST).writes());
+    }
 }
