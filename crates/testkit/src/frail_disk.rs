@@ -232,6 +232,8 @@ pub struct Machine {
     pub crashed: Option<Image>,
     /// The most bytes that the files may take. A write that would go beyond this fails.
     pub capacity: Option<usize>,
+    /// The most files that there may be, as on a disk with few inodes.
+    pub most_files: Option<usize>,
     /// The virtual time, for a test that does not run in real time.
     pub now: Option<Instant>,
     /// The source of a new folder's secrets, which a test may seed.
@@ -282,8 +284,11 @@ impl Disk for FrailDisk {
         self.machine().lookups += 1;
         if access == Access::Write && self.machine().image.find(path).is_err() {
             self.has_room(0)?;
-            let image = &mut self.step()?.image;
+            let Machine { image, most_files, .. } = &mut *self.step()?;
             image.find(path.parent().unwrap())?;
+            if most_files.is_some_and(|most| image.files().len() >= most) {
+                return Err(ErrorKind::StorageFull.into());
+            }
             image.name(path, Some(Name::File(image.inodes.len())));
             image.inodes.push(Inode::default());
         }

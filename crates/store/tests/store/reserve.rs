@@ -218,3 +218,18 @@ fn a_rival_whose_copy_does_not_fit_does_not_stop_the_root_that_would_free_the_di
         apply(&mut store, &Block::new(107, Some(&tip), LARGEST).writes());
     }
 }
+
+// Bug 172.
+#[test]
+#[should_panic(expected = "the next finalized block finds no inode")]
+fn the_next_finalized_block_is_stored_although_later_ones_have_taken_the_last_inodes() {
+    let blocks = chain(0..20, None, 1000);
+    let disk = FrailDisk::default();
+    let mut store = open_with_reserve(&disk);
+    store_rooted(&mut store, &blocks[..1]);
+    let files = disk.machine().image.files().len();
+    disk.machine().most_files = Some(files + 10);
+    assert!(blocks[2..].iter().any(|block| is_refused(&mut store, block)));
+    apply(&mut store, &[favour(&blocks[1])]);
+    assert!(!is_refused(&mut store, &blocks[1]), "the next finalized block finds no inode");
+}
