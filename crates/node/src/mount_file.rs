@@ -169,16 +169,16 @@ fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartErro
     }
 }
 
-/// The folder's path from the directory of `file`, or else the absolute `data_dir`, and whether that leads
-/// out of the directory's own place.
+/// The folder's path from the directory of `file`, and whether it leads out of the place of the
+/// lowest directory that holds both.
 fn way_from(file: &Path, data_dir: &Path) -> io::Result<[PathBuf; 2]> {
     let dir = normalized(&file.with_file_name("."))?;
-    let Ok(way) = data_dir.strip_prefix(&dir) else {
-        return Ok([data_dir.into(), "outside".into()]);
-    };
-    let [inner, entry] = place(&dir)?;
-    let is_inside = place(data_dir)? == [inner.join(way), entry];
-    Ok([way.into(), if is_inside { "inside" } else { "outside" }.into()])
+    let mut ways = dir.ancestors().enumerate();
+    let way = ways.find_map(|(ups, top)| Some((ups, top, data_dir.strip_prefix(top).ok()?)));
+    let (ups, top, down) = way.expect("both paths are absolute");
+    let [inner, entry] = place(top)?;
+    let side = if place(data_dir)? == [inner.join(down), entry] { "inside" } else { "outside" };
+    Ok([PathBuf::from("../".repeat(ups)).join(down), side.into()])
 }
 
 /// An absolute path without `..`, so that it is the same from whichever directory the node is started.
@@ -298,6 +298,20 @@ mod tests {
         check_in(&old).unwrap();
         fs::remove_file(old.join("data")).unwrap();
         assert!(matches!(check_in(&old), Err(StartError::OtherMount { .. })));
+    }
+
+    #[test]
+    fn a_tree_that_moves_must_bring_the_mount_of_a_folder_beside_the_nodes_directory() {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, new] = ["old", "new"].map(|name| dir.path().join(name));
+        let check_in = |tree: &Path| check(&tree.join("node/mount"), &tree.join("node/../data"));
+        fs::create_dir_all(old.join("node")).unwrap();
+        std::os::unix::fs::symlink(dir.path(), old.join("data")).unwrap();
+        record(&old.join("node/mount"), &old.join("node/../data")).unwrap();
+        fs::rename(&old, &new).unwrap();
+        check_in(&new).unwrap();
+        fs::remove_file(new.join("data")).unwrap();
+        assert!(matches!(check_in(&new), Err(StartError::OtherMount { .. })));
     }
 
     #[test]

@@ -102,7 +102,15 @@ impl Records {
             || fs::create_dir_all(&dir).and_then(|()| create(&shared_path, highest));
         let shared = match shared.is_none().then(create_shared) {
             None => shared,
-            Some(Err(error)) if own.is_some() && is_read_only(&error) => None,
+            Some(Err(error)) if own.is_some() && is_read_only(&error) => {
+                // Without it, a node would sign with this key file and leave no note.
+                ensure!(
+                    dir.is_dir(),
+                    "{} is absent, and cannot be made here: make that directory",
+                    name(&dir)
+                );
+                None
+            }
             Some(created) => Some(Record::open_created(&shared_path, created)?),
         };
         let own = match own {
@@ -219,4 +227,20 @@ fn line(slot: Option<Slot>) -> String {
 
 fn name(path: &Path) -> String {
     path.display().to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_key_on_a_read_only_path_needs_the_directory_by_which_a_node_would_know_of_its_signer() {
+        let dir = tempfile::tempdir().unwrap();
+        let (record, key) = (dir.path().join("record"), kestrel_node::generate_key().public());
+        fs::write(&record, "7\n").unwrap();
+        // Not even root can make a directory there.
+        let refusal = Records::open("/sys/key".as_ref(), key, &record, ClusterId([1; 32])).err();
+        assert!(refusal.is_some_and(|it| it.to_string().contains("make that directory")));
+    }
 }
