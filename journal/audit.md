@@ -112,3 +112,16 @@ Its other new tests have not been run against nodes that are broken on purpose.
 A node keeps the epochs of the slots that are still live (D9). At 40 epochs a second that is up to 260 of them, and the first 100 heights were over before that level was reached.
 In 16 runs each, the node of `cfd07c8` and the present one gave the same curve, which flattens at 32 to 36 MB. So the test measured the machine's speed. It now waits every 40 heights
 until the old epochs are gone. Its heights, its members and both its limits are the same.
+
+## The promises at `b8901cb`
+
+The check was repeated on the release build, with the 207 earlier runs and 73 runs of 34 new trials, which have a checker of their own. Every promise now has a trial. 99 held and 19 were broken.
+The records hold 86,461 blocks, 3,771 kills, 552 wiped disks, 326 power cuts and 102 restarts of a whole cluster. None shows a wrong byte, a lost block or a slot that an honest node signed twice.
+
+All 43 trials that failed at `cfd07c8` held. The check found bugs 147, 148 and 152, and showed the open bugs 29, 69, 80, 85, 105, 106 and 112 on plain processes, each with a control that held.
+It did not try bugs 66, 67, 86, 102 and 109 to 111, hostile relay maps, garbling relays, limited links or narrow routes.
+
+The machine was not quiet: its load average was 100 to 380. Seventeen old trials raised an alarm or ran out of time. The records of sixteen show a client that lagged or saturated cores, and they held in a second or third run.
+The other showed bug 152. So this check says little about timeliness.
+
+Four more testers attacked the same build at the same time, and six the fixes that followed. They found most of the bugs from 113 on. "Held" above means only that those trials saw no breach.

@@ -94,3 +94,5 @@ The older allowance of 1 s for each block after a restart of most nodes also cou
 | `test_proofs_travel_down_the_feeds_and_outlast_their_epoch` | It demanded that a true equivocation go unreported once its epoch is forgotten, which was [bug 80](bugs/80-the-leader-of-a-skipped-slot-is-unknown.md). | It demands the report, and that the proof outlasts a kill. |
 | `wait_for_disk_fault` | It read the log once, and could come before the log's thread. | It waits for the same line. |
 | `Cluster.chain` | It copied the record and then read the root, which the copy could lack. The chain was then empty. | It reads the root first. |
+
+An independent review found all three as strict as before. The first no longer shows that an unbacked proof of a forgotten slot is refused.

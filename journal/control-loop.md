@@ -186,3 +186,23 @@ worth of the spare rate could go behind the newer ones.
 
 Three smaller things were seen and left. One seed of `rough-links` in 200, 6097, has a block that is late at one node, and has not been traced. The loss estimate ages by samples and not by time, so among five validators a
 leader that seldom leads still sent 12 to 15% more shreds a minute after a storm. And where the largest allowed block exceeds what the links carry, one large block lowers the rate of the next 16 first waves.
+
+## What the fixes since `cfd07c8` have cost
+
+Each cell has the seeds 7101, 7102 and 7103 of `kestrel sim`. At both commits every block was on time at every node, with no repair. The wait is the p99 after the leader's last byte.
+
+| scenario | wait at `cfd07c8`, ms | at `c98a642` | bytes for each byte at `cfd07c8` | at `c98a642` |
+| --- | --- | --- | --- | --- |
+| `promise` | 141, 163, 195 | 141, 164, 207 | 1.66, 1.67, 1.68 | 1.66, 1.66, 1.69 |
+| `ambush` | 618, 281, 309 | 521, 261, 258 | 1.62, 1.39, 1.60 | 1.58, 1.34, 1.59 |
+| `crash-at-peak` | 201, 170, 187 | 174, 180, 197 | 1.84, 1.72, 1.79 | 1.86, 1.73, 1.79 |
+| `withholding` | 229, 232, 237 | 227, 236, 237 | about 2.27 | 2.22, 2.27, 2.29 |
+| `small-ledger` | 205, 202, 198 | 205, 200, 196 | about 1.41 | 1.42, 1.41, 1.41 |
+| `home-links` | 367, 371, 375 | 367, 371, 375 | 1.49, 1.54, 1.55 | 1.59, 1.65, 1.65 |
+| `rough-links` | 581, 550, 546 | 557, 510, 590 | 2.82, 2.70, 2.65 | 2.79, 2.88, 2.71 |
+| `broken-paths` | 187, 160, 165 | 182, 162, 162 | 1.31, 1.30, 1.30 | 1.31, 1.30, 1.30 |
+
+So the one clear cost is 7% more bytes on `home-links`. Seed 6097 of `rough-links`, which was once late, is on time at `c98a642`.
+
+At that commit the nine scenarios behind bugs 65 to 74 ran on their own seeds and on 8001 to 8020. Of those 189 runs one had a late block: `tight-links` on seed 8020, by 260 ms, which is
+[bug 66](bugs/66-a-first-wave-starved-the-last-slots-later-waves.md). The nearest others were `one-whale-leads` at 972 ms and `whole-blocks-in-a-row` at 954. No run had 10,000 nodes.

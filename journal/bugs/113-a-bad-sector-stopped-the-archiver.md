@@ -28,3 +28,7 @@ Three more reads for a bad sector. A bad sector in `identity` itself, in an inod
 ## Failed tries
 
 None. Taking any error for damage while the identity can be read was not tried: a store that throttles would then have sound blocks called lost.
+
+## Review
+
+An independent tester reran the case on real processes at `c98a642`, and attacked the fix. What it found there is bugs 163, 164 and 172.

@@ -25,3 +25,7 @@ The signer has a second thread. It drops lines once 4,096 wait, and `kill -9` ca
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `7680d06`, attacked the fix, and found no fault.

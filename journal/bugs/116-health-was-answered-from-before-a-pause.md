@@ -24,3 +24,7 @@ A check now takes some of the packet thread's time, so a listener lets through 5
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `7680d06`, attacked the fix, and found no fault.

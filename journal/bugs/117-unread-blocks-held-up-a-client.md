@@ -24,3 +24,7 @@ A client holds up to 2 MiB for each stream that it leaves unread, where it held 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester read the fix at `7680d06`, and found no fault. It did not run it.

@@ -24,3 +24,7 @@ Whoever combined `--config` with `KESTREL_TOKEN_FILE` or `KESTREL_CA_FILE` must 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `7680d06`, attacked the fix, and found no fault.

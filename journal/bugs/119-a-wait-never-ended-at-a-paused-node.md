@@ -24,3 +24,7 @@ A command with `--wait` gives up a node that takes longer than both over one ans
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `7680d06`, attacked the fix, and found no fault.

@@ -25,3 +25,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `7680d06`, attacked the fix, and found no fault.

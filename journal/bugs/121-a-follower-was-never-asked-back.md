@@ -27,3 +27,7 @@ A node asks half as often for other keys' proofs of a slot whose leader it canno
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `c98a642`, and attacked the fix. What it found there is bugs 163, 164 and 172.

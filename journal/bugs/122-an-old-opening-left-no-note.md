@@ -24,3 +24,7 @@ That of bug 128. A proof that rests on a note alone is told with `leader_unknown
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `c98a642`, and attacked the fix. What it found there is bugs 163, 164 and 172.

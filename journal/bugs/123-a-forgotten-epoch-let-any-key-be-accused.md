@@ -29,3 +29,7 @@ A client that names a wrong leader, and never corrects that, keeps its node from
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `c98a642`, and attacked the fix. What it found there is bugs 163, 164 and 172.

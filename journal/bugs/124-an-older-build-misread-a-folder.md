@@ -25,3 +25,7 @@ There is no going back to `cfd07c8` on the same folder. A node does not start on
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester upgraded folders of `cfd07c8` on a full disk and with either copy lost, at `7680d06`, and found no fault.

@@ -24,3 +24,7 @@ A cluster of `cfd07c8` cannot be upgraded one node at a time. To let it, the new
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `c98a642`, and found no fault.

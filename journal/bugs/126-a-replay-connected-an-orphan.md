@@ -25,3 +25,7 @@ A subscription with a replay makes one more pass over the 2,048 remembered event
 ## Failed tries
 
 The first try went by the remembered `pruned` events. The test still failed, since a loser leaves the forks some time before it is pruned.
+
+## Review
+
+An independent tester reran the case on real processes at `7680d06`, attacked the fix, and found no fault.

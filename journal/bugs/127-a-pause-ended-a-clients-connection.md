@@ -25,3 +25,7 @@ A stranger who cancels its calls at once keeps its connection, and waits in the 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `7680d06`, attacked the fix, and found no fault.

@@ -24,3 +24,7 @@ An engine must hand over the first sets of its blocks in the order of their slot
 ## Failed tries
 
 The first try gave up every unfinished block, even if partly signed. It was dropped since the `finish` of a streamed block can race with the first set of the next.
+
+## Review
+
+An independent tester attacked the fix on real processes at `c98a642`, and found no fault.

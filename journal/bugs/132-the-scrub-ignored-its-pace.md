@@ -27,3 +27,7 @@ The explorer takes 3% more CPU, and its seeds draw other runs. A client's read m
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `479d88d`, attacked the fix, and found no new fault.

@@ -30,3 +30,7 @@ Nothing in a folder lists its forks, proofs, older witnesses or notes of leaders
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `479d88d`, attacked the fix, and found no new fault.

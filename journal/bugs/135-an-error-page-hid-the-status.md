@@ -24,3 +24,7 @@ A caller sees only the start of a long error.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester read the fix at `7680d06`, and found no fault. It did not run it.

@@ -24,3 +24,7 @@ A proxy that adds TLS for the client must be reached over loopback. A host name 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester found [bug 160](160-a-failed-lookup-let-the-token-out.md).

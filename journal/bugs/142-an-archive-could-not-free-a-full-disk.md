@@ -28,3 +28,7 @@ the removals and the record knows no more than it did without the file: it accep
 ## Failed tries
 
 None. Taking the room from the reserve was not tried, since a disk that has filled under load has spent that on finalized blocks.
+
+## Review
+
+An independent tester reran the case on real processes at `c98a642`, and attacked the fix. What it found there is bugs 163, 164 and 172.

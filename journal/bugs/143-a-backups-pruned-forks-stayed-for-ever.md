@@ -25,3 +25,7 @@ No witness is made of such a file, so the node has one only if the backup does. 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `c98a642`, and attacked the fix. What it found there is bugs 163, 164 and 172.

@@ -24,3 +24,7 @@ The mount file has a fourth line.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester found [bug 155](155-a-moved-directory-started-without-its-disk.md).

@@ -31,3 +31,7 @@ If the node forgets the first epoch before the file is put right, it can no long
 ## Failed tries
 
 None was built. Hiding the proof without a word needs no mark, but after a true correction the client would never hear that a proof which it was given is false.
+
+## Review
+
+An independent tester reran the case on real processes at `479d88d`, attacked the fix, and found no new fault.

@@ -24,3 +24,7 @@ Those five commands write through `verdict::Output`, which drops what nobody rea
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `479d88d`, attacked the fix, and found no new fault.

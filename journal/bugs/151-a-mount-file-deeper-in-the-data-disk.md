@@ -33,3 +33,7 @@ A safe layout is refused too if it looks the same, such as a container with both
 ## Failed tries
 
 None was built.
+
+## Review
+
+An independent tester reran the case on real processes at `479d88d`, attacked the fix, and found no new fault.

@@ -28,6 +28,7 @@ A true proof of a skipped slot stays hidden if the node is not given its epoch b
 
 A start can only mark what it can judge. It cannot if the copy's `proofs` is older than the forgetting of the slot's epoch, or for as long as the store cannot look the slot up in the chain (bug 95).
 Nor can it if the slot is in the validator file's epoch, and a root that ends the keeping of that epoch reaches the disk just before a crash and the mark does not. That looks like a store which has lost its note of what was forgotten.
+So the bug is open for those cases. `a_false_proof_does_not_count_although_its_copy_is_older_than_the_forgetting_of_its_epoch` shows the first, and is expected to fail.
 
 ## Failed tries
 

@@ -24,3 +24,7 @@ A vouched block stays even if its slot is opened with another leader, as it does
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester read the fix, and found no fault. Neither the bug nor the fix has been shown on real processes.

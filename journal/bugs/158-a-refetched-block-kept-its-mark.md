@@ -24,3 +24,7 @@ One more write for such a block, and at most 4,096 ids in memory.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester read the fix, and found no fault. Neither the bug nor the fix has been shown on real processes.

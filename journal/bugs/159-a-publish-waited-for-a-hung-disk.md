@@ -23,3 +23,7 @@ If the disk comes back later, the block completes although its `Publish` has fai
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `c98a642`, and found no fault.

@@ -24,3 +24,7 @@ Such spellings no longer work with a token and without TLS, even on loopback.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `479d88d`, attacked the fix, and found no new fault.

@@ -40,8 +40,7 @@ can send that round only by falling behind. At 400 Mbit/s the first wave takes 3
 Each of these has one cause, and was seen to fail with that part of the fix switched off: in `slots_in_a_row`, `…_do_not_wait_for_the_next_first_wave`, `a_dead_members_last_resort_…` and
 `second_copies_…`; `link_budgets::a_first_wave_that_runs_on_…`; and `later_waves::…_is_acknowledged_once_more_…`. Cause 2 has no test of its own.
 
-`slots_in_a_row::a_lone_member_that_is_short_…` is expected to fail too. A member that alone lacks half of a block is late on such a link, beside a dead one and the leader's next two slots. Lacking a quarter, it
-was late on two of four random streams. The likely cause is that its waves no longer go before the next first wave. Dropping that condition of bug 140, and keeping only the 40 ms, is the next thing to try.
+An independent review refused a fallback of that test to 350 Mbit/s, which would have gone on failing after a fix. It now tries the old seeds after 2023 and 8020. A lone member that is late is [bug 175](175-a-lone-short-member-is-late.md).
 
 ## Cost
 

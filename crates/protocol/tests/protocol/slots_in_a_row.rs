@@ -99,7 +99,7 @@ fn the_later_waves_of_a_wide_failure_do_not_wait_for_the_next_first_wave() {
     assert!(blocks.iter().all(|&block| wait(&net, block, 1..20) <= ms(1000)));
 }
 
-// Bug 66.
+// Bug 175.
 #[test]
 #[should_panic(expected = "the block was late")]
 fn a_lone_member_that_is_short_is_on_time_on_links_that_the_next_first_wave_nearly_fills() {

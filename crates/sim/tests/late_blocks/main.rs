@@ -35,9 +35,8 @@ fn blocks_are_on_time_on_links_that_the_planner_accepts() {
 #[should_panic(expected = "a block was late")]
 fn blocks_are_on_time_on_every_seed_on_links_that_are_just_too_slow_for_the_planner() {
     let file = include_str!("tight-links.toml");
-    assert_on_time(file, [2023]);
-    // About one seed in a hundred is late. If the random draws have moved, a slower link shows one much sooner.
-    assert_on_time(&file.replace("link_mbit = 400", "link_mbit = 350"), 1..=300);
+    // About one seed in a hundred is late. The first two were when they were found.
+    assert_on_time(file, [2023, 8020].into_iter().chain(1011..=1300));
 }
 
 #[test]
