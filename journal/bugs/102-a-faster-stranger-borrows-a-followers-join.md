@@ -27,6 +27,7 @@ win without any race. There, and behind NAT, the operator sets `public_ip`.
   So the two can only try the addresses in turn, or send to all, and a stranger has 65,535 on one host. It can also behave well for as long as it is on trial.
 - With `public_ip`, a stranger that has the same IP address, since the NAT chooses the port.
 - A validator that is not at its listed address, at a node whose policy does not admit it. Its `Hello` is answered once (bug 98), so a faster copy uses that up.
+- A stranger that goes through a dead address of the upstream, which is [bug 162](162-a-stranger-took-the-feed-through-a-dead-address.md).
 
 ## Tests
 
@@ -43,6 +44,7 @@ The attack was also run on two real processes, with a stranger 40 ms ahead. A fo
 ## Cost
 
 A setting. About 30 more greetings of each upstream in the first day after a silence. A follower that moves to an address that it does not know, within 3 s of a greeting, waits for the rest of that time.
+On real processes, at `7c28a44`, one whose NAT changed its IP address had no feed for 1.4 to 2.9 s, against 0 to 0.4 s without `public_ip`.
 If `public_ip` is wrong, the upstream counts those greetings as unauthenticated, and a host at that address can take the path without a race.
 
 ## Failed tries
@@ -56,3 +58,7 @@ a path that has not yet echoed, or lots were drawn, a slow stranger would win to
 
 Before the fix, an independent review looked for one that needs no address, and built none. The upstream could take a `Join` with another address's cookie as a sign of borrowing, but the stranger can send it the same sign.
 The follower could avoid the addresses that have failed it, if the cookie named them, but a stranger can have many.
+
+After the fix, an independent tester attacked it on real processes, and found bug 162. The tester also reviewed the changed tests, and found them as strict, with two remarks.
+`a_stranger_that_borrows_a_followers_join_and_outruns_it_does_not_take_its_feed` is easier, since its follower is told its address, but the original remains as the marked test.
+And no golden vector pinned an unbound `Join` any more. `join_that_is_not_bound` now does.

@@ -48,3 +48,7 @@ Some fifteen more tests make their own nonces from wall times. They would have t
 
 The present fix at first broke `a_proof_that_only_a_follower_has_does_not_wait_for_all_its_other_proofs`, on every random stream. Its restarted follower now tells the time, and an upstream took no `Clock`
 from a follower. That is bug 121.
+
+## Review
+
+An independent tester attacked the fix on real processes, and reviewed the changed tests. All are as strict as before.

@@ -43,3 +43,7 @@ The networks of up to 2,000 forgeries are remembered.
 These were thought through, and not built. A budget for each validator fails to a flood in the stalled one's name. A queue from which `Hello`s are drawn at random would pass both open tests, whose
 floods are short bursts, but gives no better odds than now under a steady one. A proof of work that a stalled node can afford costs a stranger less than one core to outbid. If peers sent their keys unasked,
 a stranger could send the validator false ones.
+
+## Review
+
+An independent tester attacked the fix on real processes, and reviewed the changed tests. All are as strict as before, but no golden vector pinned an untagged `Hello` any more. `hello_without_a_tag` now does.

@@ -24,3 +24,7 @@ A follower that is cut off in a halt says so up to 1 s later.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester found that a failover in a halt still did it. That is [bug 161](161-a-failover-in-a-halt-isolated-followers.md).

@@ -72,6 +72,8 @@ def test_a_greeting_matches():
         "hello": hello.hex(),
         "cookie": cookie.hex(),
         "join": link.join(cookie, [("203.0.113.7", 0), ("2001:db8::1", 9000)]).hex(),
+        "hello_without_a_tag": link.hello(serial, CHALLENGE).hex(),
+        "join_that_is_not_bound": link.join(cookie).hex(),
         "nothing_from_the_follower": link.seal(wire.MESSAGE, nothing).hex(),
     }
 

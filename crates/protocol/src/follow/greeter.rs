@@ -89,11 +89,11 @@ impl Greeter {
         self.send_hello(env, out, own, to, true);
     }
 
-    /// Greets a guest that answers, in case that is through a stranger. This can move the path only to an address
+    /// Greets an upstream that answers, in case that is through a stranger. This can move the path only to an address
     /// of this node's own.
-    pub(super) fn reclaim(&mut self, env: &Env, out: &mut Outputs, own: &Secrets, guest: &Guest) {
+    pub(super) fn reclaim(&mut self, env: &Env, out: &mut Outputs, own: &Secrets, to: Destination) {
         if !self.own_addresses.is_empty() {
-            self.send_hello(env, out, own, Destination::of(guest), false);
+            self.send_hello(env, out, own, to, false);
         }
     }
 

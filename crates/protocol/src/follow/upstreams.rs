@@ -5,7 +5,8 @@
 //! the *successor*, and both are asked for a feed until the successor confirms its own.
 //!
 //! Each address of an upstream is a path of its own. A silent upstream is whichever guest on those paths first
-//! makes an offer, since that is the first proof of a key.
+//! makes an offer, since that is the first proof of a key. That path may lead through a stranger, so the others are
+//! tried again if the feed is withheld.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -75,9 +76,11 @@ struct Upstream {
     /// When it was last asked, and when first since its latest answer.
     asked_at: Time,
     awaited_since: Option<Time>,
-    /// When it was last greeted for being silent, and when it is next greeted although it answers.
+    /// When it was last greeted for being silent, or began to withhold, and when it is next greeted although it answers.
     missed_at: Time,
     reclaim_at: Time,
+    /// When its other paths were greeted for its withholding, unless it has changed paths or been silent since.
+    others_tried_at: Option<Time>,
     /// The least round trip lately: a longer sample raises it only slowly, since queues add to it.
     round_trip: Option<Duration>,
     avoided_until: Time,
@@ -90,6 +93,8 @@ struct Upstream {
     /// The last depth that it offered, and from when that shows a way to the validators.
     last_depth: Option<u8>,
     settles_at: Time,
+    /// Whether that depth grew as in a failover: just once, and soon after a settled one.
+    has_failed_over: bool,
 }
 
 /// How undesirable an upstream's feed is, the weightiest reason first.
@@ -119,6 +124,11 @@ impl Upstream {
 
     fn settled_depth(&self, now: Time) -> Option<u8> {
         self.live_offer(now)?.depth.filter(|_| now >= self.settles_at)
+    }
+
+    fn may_have_way(&self, now: Time) -> bool {
+        let has_depth = self.live_offer(now).is_some_and(|it| it.depth.is_some());
+        has_depth && (self.has_failed_over || now >= self.settles_at)
     }
 
     /// A node asks its upstreams nothing while it is a member, and then does not know whether they are up.
@@ -236,7 +246,7 @@ impl Upstreams {
     pub(crate) fn answer_without_depth(&self, now: Time) -> bool {
         now - self.offered_at > DEPTH_MAY_LAPSE
             && self.answering(now).next().is_some()
-            && self.named.iter().all(|it| it.settled_depth(now).is_none())
+            && !self.named.iter().any(|it| it.may_have_way(now))
     }
 
     /// This node's depth, if it has a live feed.
@@ -298,9 +308,20 @@ impl Upstreams {
         is_missed.then_some((number, guest.key))
     }
 
-    /// Asks a guest that has just been sent a `Join` for an offer, if it may be a silent upstream.
+    /// The same if `peer` is that upstream on another path, and those were being tried `at` that time.
+    fn tried(&self, at: Time, out: &Outputs, peer: ValidatorIndex) -> Option<(usize, PublicKey)> {
+        let guest = out.guests().get(peer)?;
+        let number = usize::try_from(guest.path).ok()? / UPSTREAM_PATHS;
+        let upstream = self.named.get(number)?;
+        let (present, key) = upstream.guest?;
+        let is_tried = upstream.others_tried_at? <= at && peer != present && guest.key == key;
+        is_tried.then_some((number, key))
+    }
+
+    /// Asks a guest that has just been sent a `Join` for an offer, if it may be a silent or withholding upstream.
     pub(super) fn note_joined(&mut self, env: &Env, out: &mut Outputs, peer: ValidatorIndex) {
-        if let Some((number, key)) = self.missed(env.now, out, peer) {
+        let now = env.now;
+        if let Some((number, key)) = self.missed(now, out, peer).or(self.tried(now, out, peer)) {
             self.named[number].guest.get_or_insert((peer, key));
             self.send_follow_to(env, out, number, peer);
         }
@@ -315,8 +336,10 @@ impl Upstreams {
         (nonce, offer): (Nonce, Offer),
     ) -> Result<(), DropReason> {
         let now = env.now;
-        if let Some((number, key)) = self.missed(now, out, from) {
-            self.named[number].guest = Some((from, key));
+        let tried = self.tried(nonce.time(), out, from);
+        if let Some((number, key)) = self.missed(now, out, from).or(tried) {
+            let upstream = &mut self.named[number];
+            (upstream.guest, upstream.others_tried_at) = (Some((from, key)), None);
         }
         let is_news = |it: &Upstream| it.answered < nonce && nonce.time() <= now + PERIOD;
         let number = self.named.iter().position(|it| it.peer() == Some(from) && is_news(it));
@@ -328,6 +351,8 @@ impl Upstreams {
         (upstream.round_trip, upstream.heard_at) = (Some(round_trip), Some(now));
         if let Some(depth) = offer.depth {
             if upstream.last_depth.replace(depth).is_some_and(|last| depth > last) {
+                upstream.has_failed_over =
+                    now >= upstream.settles_at && now - self.offered_at <= DEPTH_MAY_LAPSE;
                 upstream.settles_at = now + DEPTH_SETTLES_AFTER;
             } else if now >= upstream.settles_at {
                 self.offered_at = now;
@@ -379,6 +404,9 @@ impl Upstreams {
         if let Some(feeder) = self.feeder {
             (self.wake_at, self.is_withheld) = (Some(env.now), true);
             let feeder = &mut self.named[feeder];
+            if feeder.withheld.is_none() && feeder.addresses.len() > 1 {
+                (feeder.missed_at, feeder.reclaim_at) = (env.now, env.now);
+            }
             let is_another = feeder.withheld.is_none_or(|(_, last)| last != slot);
             let blocks = feeder.withheld_blocks().saturating_add(is_another.into());
             (feeder.avoided_until, feeder.withheld) = (env.now + AVOIDANCE, Some((blocks, slot)));
@@ -511,10 +539,17 @@ impl Upstreams {
         if upstream.live_offer(now).is_none() {
             upstream.destinations(number).for_each(|to| greeter.greet(env, out, secrets, to));
             (upstream.missed_at, upstream.reclaim_at) = (now, now + FIRST_RECLAIM);
+            upstream.others_tried_at = None;
         } else if now >= upstream.reclaim_at
             && let Some(guest) = upstream.peer().and_then(|peer| out.guests().get(peer))
         {
-            greeter.reclaim(env, out, secrets, &guest);
+            greeter.reclaim(env, out, secrets, Destination::of(&guest));
+            if self.feeder == Some(number) && self.is_withheld {
+                for to in upstream.destinations(number).filter(|to| to.path != guest.path) {
+                    greeter.reclaim(env, out, secrets, Destination { is_pinned: true, ..to });
+                }
+                upstream.others_tried_at = Some(now);
+            }
             upstream.reclaim_at = now + FIRST_RECLAIM + (now - upstream.missed_at) / 2;
         }
         self.send_follow(env, out, number);

@@ -175,19 +175,22 @@ fn greeting(cluster: &Cluster, follower: &SecretKey, upstream: &PublicKey) -> Va
     let shared = guest_pair_key(cluster.id(), follower, upstream);
     let (path, serial) = (4, 0x3132_3334_3536_3738);
     let keys = PathKeys::new(&shared, &key, upstream, path);
-    let hello = Greeting::hello(cluster.id(), follower, path, serial, challenge);
+    let untagged = Greeting::hello(cluster.id(), follower, path, serial, challenge);
     let auth = Authenticator::new(cluster, follower.clone());
-    let hello = auth.tag_hello(cluster, cluster.clock().genesis, *upstream, hello);
+    let hello = auth.tag_hello(cluster, cluster.clock().genesis, *upstream, untagged);
     let answer = hello.answer(*upstream, cookie);
     let own = ["203.0.113.7:0", "[2001:db8::1]:9000"].map(|it| it.parse().unwrap());
-    let join = keys.bind(keys.join(key, &answer), &own);
+    let unbound = keys.join(key, &answer);
+    let join = keys.bind(unbound, &own);
     let [up, down] = [keys.clone(), keys.reversed()]
         .map(|keys| hex::encode(keys.seal(Message::Nothing(Nonce(serial)).encode()).to_bytes()));
-    let [hello, answer, join] = [hello, answer, join].map(|step| {
+    let steps = [untagged, hello, answer, unbound, join];
+    let [untagged, hello, answer, unbound, join] = steps.map(|step| {
         assert_eq!(Greeting::parse(&step.to_bytes()), Some(step));
         hex::encode(step.to_bytes())
     });
     json!({"pair_key": hex::encode(shared.expose()), "hello": hello, "cookie": answer, "join": join,
+        "hello_without_a_tag": untagged, "join_that_is_not_bound": unbound,
         "nothing_from_the_follower": up, "nothing_from_the_upstream": down})
 }
 

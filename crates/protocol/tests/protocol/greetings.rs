@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{FeedPolicy, Greeting, GreetingStep, Time, WallOffset};
+use kestrel_protocol::{
+    Body, Counter, FeedPolicy, Greeting, GreetingStep, Route, Time, WallOffset,
+};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::followers::{follower, open_net};
@@ -363,6 +365,73 @@ fn a_follower_takes_its_path_back_from_a_stranger_that_passes_the_offers_on() {
     for (own, seen) in [(address(4), address(4)), (SocketAddr::new(nat.ip(), 0), nat)] {
         assert_eq!(address_beside_a_stranger_that_passes_offers_on(own, seen), seen);
     }
+}
+
+/// A follower knows its address, and its upstream has a second one that is dead. A faster stranger passes on the datagrams
+/// of that path that are shorter than `limit`, except the feed. The follower must have its feed from slot 20 on.
+fn assert_is_fed_beside_a_dead_address(pinned: Option<usize>, limit: usize) {
+    const PROXY: usize = 3;
+    let mut net = open_net();
+    net.add_node();
+    net.nodes[PROXY].paused = true;
+    net.distance = |from, to| if from == PROXY || to == PROXY { 2 } else { 30 };
+    let node = follower(&mut net, &[]);
+    net.nodes[node].protocol.locate_self(vec![address(node)]);
+    (net.proxy, net.proxy_limit) = (Some((PROXY, [node, 1])), limit);
+    net.meddler = Box::new(|_, to, body| {
+        Some(body).filter(|body| to != PROXY || !matches!(body, Body::Shred(Route::Feed, _)))
+    });
+    name(&mut net, node, pinned, &[1, PROXY]);
+    let fed_at = |net: &Net| {
+        let followers = net.nodes[1].protocol.peer_table(net.now).followers;
+        followers.iter().find(|it| it.has_feed).and_then(|it| it.address)
+    };
+    net.run_to_slot(0);
+    assert_eq!(fed_at(&net), Some(address(PROXY)));
+    let mut tip = net.chain(0..20, 1000)[19];
+    for slot in 20..120 {
+        tip = net.publish(slot, Some(tip), b"block");
+        assert_eq!(fed_at(&net), Some(address(node)), "the stranger has the feed");
+    }
+    net.run(300);
+    assert_eq!(net.nodes[node].completed(tip), Some(false));
+}
+
+// Bug 162.
+#[test]
+fn a_stranger_at_an_upstreams_dead_address_does_not_keep_the_feed_of_a_follower() {
+    [Some(1), None].into_iter().for_each(|pinned| assert_is_fed_beside_a_dead_address(pinned, 300));
+}
+
+// Bug 162.
+#[test]
+#[should_panic(expected = "the stranger has the feed")]
+fn a_stranger_at_an_upstreams_dead_address_does_not_keep_the_feed_by_passing_repairs_on() {
+    assert_is_fed_beside_a_dead_address(Some(1), usize::MAX);
+}
+
+#[test]
+fn a_follower_changes_between_two_live_paths_only_if_they_withhold_and_ever_more_rarely() {
+    let mut net = open_net();
+    // The other upstream has no room for a feed, and only serves repair.
+    net.nodes[2].protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 1 });
+    follower(&mut net, &[2]);
+    net.run(1000);
+    let node = follower(&mut net, &[2]);
+    net.nodes[node].protocol.locate_self(vec![address(node)]);
+    name(&mut net, node, Some(1), &[1, 1]);
+    let mut tip = net.chain(0..50, 1000)[49];
+    assert_eq!(net.nodes[node].count(Counter::FeedsTaken), 1);
+    net.meddler = Box::new(move |from, to, body| {
+        Some(body).filter(|body| (from, to) != (1, node) || matches!(body, Body::Message(_)))
+    });
+    for slot in 50..350 {
+        tip = net.publish(slot, Some(tip), b"block");
+    }
+    net.run(3000);
+    assert!(net.nodes[node].completed(tip).is_some());
+    let feeds = net.nodes[node].count(Counter::FeedsTaken);
+    assert!((2..=15).contains(&feeds), "{feeds}");
 }
 
 /// Has a faster stranger borrow each greeting of `node` for `millis`.
