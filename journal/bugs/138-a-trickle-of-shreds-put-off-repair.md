@@ -1,6 +1,6 @@
 # 138: A trickle of shreds put off repair
 
-Found by a review of the fixes of bugs 65 and 69.
+Found by a review of the fixes of bugs 65 and 69. It is open again in long slots on slow links, since its fix caused [bug 165](165-a-slow-first-wave-was-repaired.md) there.
 
 ## How it showed
 

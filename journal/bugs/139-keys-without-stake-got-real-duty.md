@@ -1,6 +1,7 @@
 # 139: Keys without stake got real duty
 
 Found by a review of the fix of bug 67, which caused it. It is fixed where the validators with real stake can carry full blocks to all the keys, and open where they cannot.
+Its fix caused [bug 166](166-two-members-carried-every-wave.md), and since then it is also open where they are under six, or a ninth of the keys.
 
 ## How it showed
 

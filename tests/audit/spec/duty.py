@@ -97,9 +97,10 @@ class Duty:
         needed = (self._copies + sum(zone.leaves for zone in self.zones.values())) * ONE * 9 // 8
         limits, share = _limits(self._rules), needed * self._share(max(1, len(willing))) // ONE
         common = _by_link(self._rules, self._rules.common_link()) * 3 // 2
+        carried = min(common, needed * 9 // max(54, len(willing)))
 
         def usable(lift):
-            most = share if lift < 4 * ONE else max(share, common)
+            most = share if lift < 4 * ONE else max(share, carried)
             return sum(min(limits[i][0] * 3 // 2, limits[i][1] * lift // ONE, most) for i in willing)
 
         lift, least = ONE, 16 * ONE if self._map.shape.ignores_stake else ONE

@@ -487,6 +487,11 @@ impl Assembly {
         state.entry(&coded.shred(0)).stage = Stage::Writing;
     }
 
+    /// Notes that this node's own sets of `slot` are still leaving, which takes seconds on a slow link.
+    pub(crate) fn note_sent(&mut self, now: Time, slot: Slot) {
+        self.slots.entry(slot).and_modify(|state| state.fed_by_tree = now);
+    }
+
     /// Hands to the store each block of `slot` that has become whole, if it is `welcome`.
     pub(crate) fn commit(
         &mut self,

@@ -115,6 +115,11 @@ impl Broadcast {
         }
     }
 
+    /// Whether signed sets are still leaving in the first wave.
+    pub(super) fn is_sending(&self) -> bool {
+        self.first_wave.sets.last().is_some_and(|set| set.sent_at == Time::NEVER)
+    }
+
     pub(super) fn is_later_wave_behind(&self, now: Time) -> bool {
         self.later_waves.is_behind(now)
     }

@@ -118,6 +118,11 @@ impl Leader {
         self.send_at
     }
 
+    /// The slots whose signed sets are still leaving in the first wave.
+    pub(crate) fn sending(&self) -> impl Iterator<Item = Slot> {
+        self.broadcasts.iter().filter(|(_, it)| it.is_sending()).map(|(&slot, _)| slot)
+    }
+
     pub(crate) fn begin(
         &mut self,
         env: &Env,

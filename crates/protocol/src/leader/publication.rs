@@ -19,9 +19,7 @@ use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
-
-/// How many sets' shreds are mixed on the leader's link, when it has the bytes for that many.
-const MIXED_SETS: usize = 8;
+use crate::tree::pace::largest_batch;
 
 /// While sets are coded ahead of the first wave, the node does its other work for this long between
 /// two batches.
@@ -223,5 +221,5 @@ impl Publication {
 fn batch_of(env: &Env, available: usize, ends_block: bool) -> usize {
     let shared = usize::from(env.cluster.settings().sets_per_tree);
     let whole = if ends_block { available } else { available / shared * shared };
-    whole.min(MIXED_SETS.next_multiple_of(shared))
+    whole.min(largest_batch(&env.cluster))
 }

@@ -160,6 +160,7 @@ impl Protocol {
             self.feed(&coded);
             self.store_set(&coded);
         }
+        self.leader.sending().for_each(|slot| self.ingest.assembly.note_sent(self.env.now, slot));
         forgotten.into_iter().for_each(|block| self.fail_unless_stored(block, self.env.now));
     }
 

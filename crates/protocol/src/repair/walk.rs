@@ -29,6 +29,7 @@ use crate::policy::SEND_BY;
 use crate::repair::requests::{Need, RequestKey, Requests};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
+use crate::tree::pace::time_for_a_batch;
 use crate::wire::message::Request;
 use crate::wire::shred_bitmap::ShredBitmap;
 
@@ -385,14 +386,16 @@ impl<'a> Round<'a> {
     ///
     /// A leader may send until long after its slot, and its clock may be slow. So the wait also counts
     /// from the last useful shred. A block has been signed by the time that it is `named_at`, or its last
-    /// set is seen, and its waves end soon after that. They are over if that set had to be asked for.
+    /// set is seen, and its waves end soon after its last batch has crossed a link. They are over if that set
+    /// had to be asked for.
     fn quiet_at(&self, slot: Slot, since: Time, named_at: Time) -> Time {
         let assembly = self.held.assembly;
         if assembly.sets(slot).next_back().is_some_and(|set| set.header.last && set.repaired) {
             return since + self.delay;
         }
         let latest = self.env.schedule().end(slot) + SEND_BY;
-        let sent_by = named_at.min(assembly.last_set_seen(slot)).clamp(since, latest);
+        let signed_by = named_at.min(assembly.last_set_seen(slot));
+        let sent_by = (signed_by + time_for_a_batch(&self.env.cluster, slot)).clamp(since, latest);
         assembly.fed_by_tree(slot).clamp(since, sent_by + LONGEST_EXTENSION) + self.delay
     }
 

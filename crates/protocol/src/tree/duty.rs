@@ -25,6 +25,10 @@ const MOST_DUTY_FOR_STAKE: u128 = 256;
 /// That limit is lifted at most this many times to keep the others within their shares, and further only to
 /// spare their links. Many keys make every share small, and could otherwise buy their duty for nothing.
 const MOST_LIFT_FOR_SHARES: u128 = 4;
+/// However fast their links, it is lifted until it takes this many members to carry a wave, and one in so many of
+/// all. A tenth may crash at once, and those may be the richest.
+const FEWEST_CARRIERS: u128 = 6;
+const ONE_CARRIER_IN: u128 = 9;
 /// A wave that ignores stake lifts it at least this many times.
 const LEAST_LIFT_WITHOUT_STAKE: u128 = 16;
 
@@ -202,13 +206,15 @@ impl<'a> Capacity<'a> {
     }
 
     /// How far the limits by stake must be lifted for the `willing` members to carry the `needed` load, if no link is
-    /// stretched by over a half. None takes more than the largest share, or for a large lift more than the common link could.
+    /// stretched by over a half. None takes more than the largest share, or for a large lift more than the common link could
+    /// and one of the fewest carriers would.
     fn lift(&self, limits: &[Limits], willing: &[usize], needed: u128) -> Raise {
         let share = needed * u128::from(self.largest_share(willing.len().max(1))) / u128::from(ONE);
+        let members = (willing.len() as u128).max(FEWEST_CARRIERS * ONE_CARRIER_IN);
+        let carried = (needed * ONE_CARRIER_IN / members).min((self.common_budget * 3 / 2).into());
         let usable = |lift: Raise| -> u128 {
             let is_large = lift.0 >= MOST_LIFT_FOR_SHARES * Raise::NONE.0;
-            let most =
-                if is_large { share.max((self.common_budget * 3 / 2).into()) } else { share };
+            let most = if is_large { share.max(carried) } else { share };
             let of = |it: &Limits| (it.by_link * 3 / 2).min(lift.of(it.by_stake));
             willing.iter().map(|&rank| most.min(of(&limits[rank]).into())).sum()
         };

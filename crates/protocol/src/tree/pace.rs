@@ -3,7 +3,9 @@
 //! A leader paces its waves by these rates, and every relay holds the leader to them. They follow
 //! from the link that most validators declare, so all nodes agree on them.
 
-use kestrel_shred::Slot;
+use std::time::Duration;
+
+use kestrel_shred::{Shred, Slot};
 
 use super::duty::stream_bits_per_slot;
 use crate::cluster::Cluster;
@@ -18,6 +20,22 @@ pub const USABLE_SHARE: f64 = 0.9;
 
 /// The share of a link that is left for earlier slots, however large the running slot's block is.
 const LEAST_SPARE_SHARE: f64 = 0.35;
+
+/// How many sets' shreds are mixed on the leader's link, when it has the bytes for that many.
+const MIXED_SETS: usize = 8;
+
+/// The most sets in one batch of a first wave. Sets that share trees go together (L2).
+pub(crate) fn largest_batch(cluster: &Cluster) -> usize {
+    MIXED_SETS.next_multiple_of(cluster.settings().sets_per_tree.into())
+}
+
+/// The longest that a batch takes at the leader's pace. A node sees all its sets when it begins.
+pub(crate) fn time_for_a_batch(cluster: &Cluster, slot: Slot) -> Duration {
+    let coding = cluster.settings().coding;
+    let sets = largest_batch(cluster).min(coding.sets(cluster.max_block_bytes(slot)));
+    let bytes = sets * coding.full().total() * Shred::MAX_BYTES;
+    common_link(cluster, slot).times(USABLE_SHARE).time_for(bytes)
+}
 
 /// The capacity of an ordinary validator's link, which no slot may exceed while it is running.
 pub(crate) fn common_link(cluster: &Cluster, slot: Slot) -> Rate {

@@ -318,6 +318,21 @@ fn no_link_is_overfilled_while_those_of_members_with_little_stake_stand_idle() {
 }
 
 #[test]
+fn the_richest_tenth_does_not_carry_a_wave_alone_however_fast_its_links() {
+    for count in [20, 40, 120] {
+        let stake = |rank: u64| (1e15 / (rank as f64).powi(7)) as u64 + 1;
+        let cluster = cluster(&Vec::from_iter((1..=count).map(stake)), 200, |_| 0);
+        let mut map = default_map(&cluster, Slot(0));
+        for ignores_stake in [false, true] {
+            map.shape.ignores_stake = ignores_stake;
+            let chances = Duty::new(&cluster, Slot(0), &map).head_chance;
+            let share = chances[1..=count as usize / 10].iter().sum::<u64>() as f64 / ONE as f64;
+            assert!(share < 0.9, "a tenth of {count} has {:.0}% of the duty", 100.0 * share);
+        }
+    }
+}
+
+#[test]
 fn a_wave_that_ignores_stake_draws_equally_from_keys_with_a_little_of_it() {
     // The last has 7e-6 of the stake.
     let stakes = Vec::from_iter((1..=50u64).map(|rank| 1_000_000_000_000 / rank.pow(3)));

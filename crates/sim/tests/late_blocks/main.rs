@@ -50,6 +50,11 @@ fn blocks_are_on_time_although_most_stakes_are_tiny() {
 }
 
 #[test]
+fn blocks_are_on_time_although_the_few_with_stake_crash() {
+    assert_on_time(include_str!("steep-stakes-and-a-crash.toml"), [2, 6, 8]);
+}
+
+#[test]
 fn blocks_are_on_time_although_one_validator_has_most_of_the_stake() {
     assert_on_time(include_str!("one-whale-leads.toml"), []);
 }
@@ -69,6 +74,20 @@ fn keys_without_stake_make_no_block_late_where_full_blocks_would_need_their_link
 #[test]
 fn a_missed_block_of_a_long_slot_is_answered_for_within_3_s() {
     assert_on_time(include_str!("long-slots.toml"), [2, 3]);
+}
+
+#[test]
+fn a_first_wave_that_takes_seconds_on_slow_links_causes_no_repair() {
+    assert_on_time(include_str!("long-slots-on-slow-links.toml"), [2, 3]);
+    assert_on_time(include_str!("two-batches-on-slow-links.toml"), [5]);
+}
+
+// Bug 171.
+#[test]
+#[should_panic(expected = "a block was late")]
+fn a_node_that_its_leader_cannot_reach_is_on_time_on_links_that_the_planner_accepts() {
+    // About one seed in five is late. The further ones run only if the random draws have moved.
+    assert_on_time(include_str!("broken-paths-on-tight-links.toml"), 1..=60);
 }
 
 // Bug 71.
