@@ -37,7 +37,15 @@ Some older tests demanded the wrong answer, since their nodes could not tell the
 - The five tests of `the_only_holder_falls_silent` and `assert_awaits_the_holder` ended by demanding readiness. They now demand that the node has fetched the chain with no call and says `Unconfirmed`, and that it
   is ready 1 s after the root is named.
 - Two tests of replays in the node's `streams.rs` start a sole validator on an empty disk four minutes after genesis. They first say that nothing is final.
-- When the audit settles, it names the root to a node that says `Unconfirmed`.
+- When the audit settles, it names the root to a node that says `Unconfirmed`, within the limits below.
+
+An independent review found the changes to `the_only_holder_falls_silent`, `assert_awaits_the_holder` and `streams.rs` as strict as before. It faulted two things, both mended since:
+
+- The audit named the root to any node that said `Unconfirmed`. That was an excuse, since it would have rescued a node that was wrongly stuck. It now makes the call only from two minutes after genesis,
+  to a node that has been neither ready nor told since it started, while at most a third of the stake is ready.
+- No test was left of every member's answer under loss. `nodes_that_all_answer_each_other_during_the_launch_need_no_word_from_their_clients` is that test. Its nodes restart with a root, since without one they would count as informed.
+
+An independent tester of the fix found [bug 167](167-an-unset-clock-passed-for-the-launch.md) and [bug 170](170-the-guides-left-nodes-unconfirmed.md).
 
 ## Cost
 

@@ -19,6 +19,7 @@ a list of [seed, length] pieces. A *life* is one process of a node, counted from
     awaited    node, life, began, asked, code, block, parent, length, signer
     ask_root   node, block, start              `start` is set if the call is StartFrom
     set_root   node, life, began, block, start, code, rooted
+    no_root    node, life, began, code         the node is told that no block is final
     open, floor, fill, add_epoch     node, life, began, slot, code; each has its ask_ entry before
     leader     slot, key                       who leads a slot that follows consensus
     epoch      slot, last, stakes, leaders     an epoch is settled; a stake is None if not listed

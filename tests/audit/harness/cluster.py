@@ -25,6 +25,8 @@ from spec.cluster import Rules
 
 _WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
 _BASE_PORTS = itertools.cycle(range(10_000 + 1000 * _WORKER, 11_000 + 1000 * _WORKER, 100))
+# For this many seconds after genesis, nodes that restart together need no call.
+_LAUNCH = 120
 
 
 def each(items, action):
@@ -212,14 +214,22 @@ class Cluster:
             for block in node.blocks("complete") - chain:
                 node.read(block)
             node.forks(), node.proofs(), node.epoch_files()
-            # After the launch, nodes that have restarted together wait to be told the root.
-            if node.status().not_ready == pb.NOT_READY_UNCONFIRMED and self.root:
-                node.set_root(self.root)
+            return node.status()
 
-        each(self.nodes, question)
+        self._inform(each(self.nodes, question))
         while liveness.outstanding(self.record) and time.monotonic() < deadline:
             time.sleep(0.5)
-            each(self.nodes, question)
+            self._inform(each(self.nodes, question))
+
+    def _inform(self, statuses):
+        """Names the root where D4 has a node wait for that. Any other must get ready by itself."""
+        is_launch = time.time() < self.rules.start_of(0) + _LAUNCH
+        ready_stake = sum(status.stake for status in statuses if status.ready)
+        if is_launch or 3 * ready_stake > sum(status.stake for status in statuses):
+            return
+        for node, status in zip(self.nodes, statuses):
+            if status.not_ready == pb.NOT_READY_UNCONFIRMED and not node.was_ready_or_told():
+                node.set_root(self.root) if self.root else node.set_no_root()
 
     def stop(self):
         for companion in self.companions:

@@ -195,6 +195,12 @@ class Node:
     def told(self, kind, slot=None):
         return [e for e in list(self.events) if e.kind == kind and slot in (None, e.slot)]
 
+    def was_ready_or_told(self):
+        """Whether it has been ready, or has taken a call that names the root."""
+        life = [e for e in list(self.cluster.record) if (e.node, e.life) == (self.index, self.life)]
+        was_told = any(e.op in ("set_root", "no_root") and e.code == "OK" for e in life)
+        return was_told or any(e.ready or e.kind == "ready" for e in life)
+
     def diagnosis(self):
         """Its state and its latest doings, for whoever has only a failed test's output."""
         lines = [f"node {self.index}, in life {self.life} on disk {self.disk}"]
@@ -287,6 +293,10 @@ class Node:
 
     def set_root(self, block):
         return self._name_root("SetRoot", pb.SetRootRequest, block=block)
+
+    def set_no_root(self):
+        fields, _ = self._call("SetRoot", pb.SetRootRequest(last=True))
+        return self.note("no_root", **fields)
 
     def start_from(self, block):
         return self._name_root("StartFrom", pb.StartFromRequest, block=block, start=True)

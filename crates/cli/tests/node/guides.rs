@@ -60,7 +60,12 @@ async fn the_integration_guide_works() {
 
 #[tokio::test]
 async fn the_guide_to_changing_the_wire_format_works() {
-    follow(include_str!("../../../../docs/stability.md")).await;
+    // A ledger moves long after its genesis, which the new cluster keeps (bug 170).
+    let (guide, copy) = (include_str!("../../../../docs/stability.md"), "cp -r old new\n");
+    assert!(guide.contains(copy));
+    let an_hour_ago = "$(($(date +%s) - 3600))000";
+    let age = format!("sed -i \"/^genesis_unix_ms/s/=.*/= {an_hour_ago}/\" new/validators.toml\n");
+    follow(&guide.replace(copy, &format!("{copy}{age}"))).await;
 }
 
 #[tokio::test]

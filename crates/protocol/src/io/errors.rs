@@ -169,8 +169,8 @@ pub enum NotReady {
     #[error("the node's entry lists another transport key than it holds, so no peer hears it")]
     WrongTransportKey,
     #[error(
-        "too few nodes are ready, and one that this node does not hear may hold the only copy of the chain; give two thirds \
-         of the validators the last final block (`kestrel set-root`), or say that there is none (`--none`)"
+        "too few nodes are ready, and one that this node does not hear may hold the only copy of the chain; give every \
+         node the last final block (`kestrel set-root`), or say that there is none (`--none`)"
     )]
     Unconfirmed,
     /// No node gives this reason. A client reads it in place of one that a later release added.

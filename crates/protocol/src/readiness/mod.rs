@@ -107,6 +107,10 @@ pub(crate) struct Readiness {
     may_lead: bool,
     /// Whether the node has at some time since its start been ready, or has run since before genesis.
     has_been_ready: bool,
+    /// When it became so, if its clock then showed the launch.
+    launched_at: Option<Time>,
+    /// Whether it started with stored blocks.
+    held_blocks: bool,
     has_root: bool,
     /// The clock says that genesis is still to come, and no peer has confirmed that yet. One polled
     /// peer without a block is enough, so a cluster that is launched needs no surveys.
@@ -149,6 +153,8 @@ impl Readiness {
             told: Err(NotReady::Starting),
             may_lead: is_early || !uses_surveys,
             has_been_ready: is_early,
+            launched_at: is_early.then_some(env.now),
+            held_blocks: holds_blocks,
             has_root: true,
             awaits_first_poll,
             updated_at: env.now,
@@ -164,7 +170,11 @@ impl Readiness {
     }
 
     /// The wall clock has stepped. The node may have been deaf to blocks before, or may be now.
-    pub(crate) fn note_clock_step(&mut self, out: &mut Outputs) {
+    pub(crate) fn note_clock_step(&mut self, env: &Env, out: &mut Outputs) {
+        if self.launched_at.is_some_and(|at| !self.is_launch(env, at)) {
+            // The launch was only a wrong clock's, so having been ready shows nothing.
+            self.has_been_ready = false;
+        }
         self.start_over(out, Err(NotReady::ClockStepped));
     }
 
@@ -204,7 +214,14 @@ impl Readiness {
     fn is_informed(&self, env: &Env) -> bool {
         self.has_been_ready
             || self.claims.root_named_at.is_some()
-            || (!self.has_root && is_launch(env))
+            || (!self.has_root && self.is_launch(env, env.now))
+    }
+
+    /// Whether the clock, as it is set now, puts `at` in the launch. A stored block shows that genesis has passed.
+    fn is_launch(&self, env: &Env, at: Time) -> bool {
+        let genesis = env.schedule().genesis();
+        let from = if self.held_blocks { genesis } else { genesis - LAUNCH_WINDOW };
+        (from..genesis + LAUNCH_WINDOW).contains(&at)
     }
 
     /// Notes that the client has named the root or a later block, or has said that no block is final.
@@ -325,6 +342,9 @@ impl Readiness {
         }
         (self.updated_at, self.lacks_root) = (now, own.lacks_root);
         self.has_root = own.forks.root().is_some();
+        if !self.has_been_ready {
+            self.launched_at = self.is_launch(env, now).then_some(now);
+        }
         self.backed = self.backed.and_then(|block| own.forks.first_lacking(block));
         self.difference = self.agreement.judge(env, out.is_following());
         let is_early = now < env.schedule().genesis();
@@ -492,7 +512,8 @@ impl Readiness {
             return Some(Err(NotReady::Behind));
         }
         let is_informed = self.is_informed(env) && tally.are_two_thirds_informed();
-        let may_be_unanimous = is_launch(env) && tally.is_complete && self.claims.is_empty();
+        let may_be_unanimous =
+            self.is_launch(env, env.now) && tally.is_complete && self.claims.is_empty();
         let awaits_informed = self.is_informed(env) && !is_informed;
         let survey = self.survey.as_mut()?;
         survey.awaits_informed = awaits_informed;
@@ -557,10 +578,6 @@ impl Readiness {
             out.emit(state.map_or_else(Event::NotReady, |()| Event::Ready));
         }
     }
-}
-
-fn is_launch(env: &Env) -> bool {
-    env.now < env.schedule().genesis() + LAUNCH_WINDOW
 }
 
 /// The state that a survey puts a ready node in; `None` if it is too early to say. Staying ready

@@ -23,13 +23,13 @@ const STEPS: [i64; 10] =
 const HOUR_SLOTS: u64 = 9000;
 
 impl Net {
-    fn set_clock(&mut self, node: usize, ahead_ms: i64) {
+    pub fn set_clock(&mut self, node: usize, ahead_ms: i64) {
         self.with(node, |protocol, now| {
             protocol.set_wall_offset(now, WallOffset::from_ms(ahead_ms))
         });
     }
 
-    fn restart_with_clock(&mut self, node: usize, ahead_ms: i64) {
+    pub fn restart_with_clock(&mut self, node: usize, ahead_ms: i64) {
         let wrong = Cluster::clone(&self.cluster).with_wall_offset(WallOffset::from_ms(ahead_ms));
         let right = std::mem::replace(&mut self.cluster, Arc::new(wrong));
         self.restart(node, self.nodes[node].disk.clone());

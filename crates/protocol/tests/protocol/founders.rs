@@ -40,12 +40,16 @@ fn founders_come_back(founders: usize, slot: u64, from_backups: bool) -> (Net, B
 
 fn assert_founders_wait(founders: usize, slot: u64, from_backups: bool) {
     let (mut net, last) = founders_come_back(founders, slot, from_backups);
+    assert_wait_for_the_epoch(&mut net, founders, last);
+}
+
+fn assert_wait_for_the_epoch(net: &mut Net, founders: usize, last: BlockRef) {
     net.run(100_000);
     for node in &net.nodes[..founders] {
         assert!(!node.saw(&Event::Ready), "it was ready without {last}");
         assert_eq!(node.protocol.readiness(net.now), Err(NotReady::Unconfirmed));
     }
-    let spec = net.nodes[founders].protocol.cluster().epoch(Slot(slot)).spec().clone();
+    let spec = net.nodes[founders].protocol.cluster().epoch(last.slot).spec().clone();
     for node in 0..founders {
         net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap();
     }
@@ -65,6 +69,67 @@ fn founders_that_have_become_a_minority_are_not_ready_on_empty_disks() {
 #[test]
 fn founders_that_have_become_a_minority_are_not_ready_on_old_disks() {
     [1, 3].into_iter().for_each(|founders| assert_founders_wait(founders, LATER, true));
+}
+
+/// The founders come back with clocks that read `clock_ms` after genesis, and are set 10 s later. Returns whether any
+/// was ready meanwhile. None may be afterwards.
+fn founders_have_their_clocks_set(founders: usize, from_backups: bool, clock_ms: i64) -> bool {
+    let (mut net, last) = founders_come_back(founders, LATER, from_backups);
+    let elapsed = net.now - net.cluster.clock().start(Slot(0));
+    let ahead_ms = clock_ms - elapsed.as_millis() as i64;
+    (0..founders).for_each(|node| net.restart_with_clock(node, ahead_ms));
+    net.run(10_000);
+    let was_ready = net.nodes[..founders].iter().any(|node| node.saw(&Event::Ready));
+    for node in 0..founders {
+        net.set_clock(node, 0);
+        net.nodes[node].events.clear();
+    }
+    assert_wait_for_the_epoch(&mut net, founders, last);
+    was_ready
+}
+
+// Bug 167.
+#[test]
+fn founders_whose_clocks_are_long_before_genesis_are_never_ready() {
+    for (founders, from_backups) in [(1, false), (1, true), (3, false), (3, true)] {
+        assert!(!founders_have_their_clocks_set(founders, from_backups, -365 * 86_400_000));
+    }
+}
+
+// Bug 167.
+#[test]
+fn founders_that_hold_blocks_are_never_ready_with_clocks_shortly_before_genesis() {
+    for founders in [1, 3] {
+        assert!(!founders_have_their_clocks_set(founders, true, -60_000));
+    }
+}
+
+// Bug 167.
+#[test]
+fn founders_whose_clocks_showed_the_launch_stop_being_ready_once_those_are_set() {
+    for clock_ms in [-60_000, 30_000, 115_000] {
+        for (founders, from_backups) in [(1, false), (1, true), (3, false), (3, true)] {
+            founders_have_their_clocks_set(founders, from_backups, clock_ms);
+        }
+    }
+}
+
+#[test]
+fn a_small_step_of_the_clocks_does_not_take_a_launch_back() {
+    let mut net = Net::of(3);
+    net.run_to_slot(LATER);
+    (0..3).for_each(|node| net.set_clock(node, 5000));
+    net.run(10_000);
+    net.nodes.iter().for_each(|node| assert_eq!(node.protocol.readiness(net.now), Ok(())));
+}
+
+#[test]
+fn a_cluster_that_starts_long_before_genesis_is_ready_for_it_without_a_call() {
+    let mut net = Net::of(3);
+    net.now = net.now - ms(300_000);
+    (0..3).for_each(|node| net.restart(node, Disk::default()));
+    net.run(200_000);
+    net.nodes.iter().for_each(|node| assert_eq!(node.protocol.readiness(net.now), Ok(())));
 }
 
 // Bug 29.
