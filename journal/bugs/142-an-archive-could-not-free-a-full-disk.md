@@ -22,7 +22,7 @@ a rooted block without a file is looked for in the archive.
 
 ## Cost
 
-8 kB and a directory in every folder. Damage to both copies of the file now keeps a node without an archive from starting too, until the file is removed. A node that crashes between
+8 kB and a directory in every folder. At first, damage to both copies of the file kept a node without an archive from starting too, which was bug 174. A node that crashes between
 the removals and the record knows no more than it did without the file: it accepts any archive with an identity, and starts without one.
 
 ## Failed tries

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kestrel_shred::{Set, SetId, Slot};
 
+use crate::BlockInfo;
 use crate::chain::patience::Patience;
 use crate::ingest::assembly::Assembly;
 use crate::io::action::Event;
@@ -39,6 +40,9 @@ const IDLE_AFTER_FAILURE: Duration = ms(2000);
 /// About what a block takes on disk beyond its bytes: two copies of its manifest, and padding to whole pages.
 pub const BLOCK_OVERHEAD_BYTES: u64 = 3 * 4096;
 
+/// About what each set adds to those two copies.
+const SET_ENTRY_BYTES: u64 = 400;
+
 /// The room for blocks on a disk that has a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskRoom {
@@ -58,6 +62,9 @@ pub struct DiskRoom {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Crowding {
     loose_bytes: u64,
+    /// The most that those blocks' sets take on the disk besides. `excess_bytes` includes that, so without it
+    /// blocks of small sets would make room for each other.
+    padding_bytes: u64,
     limit_bytes: u64,
     /// How far the disk is over its limit; 0 while the disk itself is nearly full.
     excess_bytes: u64,
@@ -77,8 +84,10 @@ impl Crowding {
     /// would only make it late. So new blocks get their share of all that the disk holds.
     pub(crate) fn has_room(self, slot: Slot, is_asked: bool) -> bool {
         let is_new = self.first_new_slot.is_some_and(|first| slot >= first);
-        let whole = self.limit_bytes.saturating_add(if is_new { self.excess_bytes } else { 0 });
-        self.loose_bytes <= if is_asked { whole / 4 * 3 } else { whole / 2 }
+        let share = |whole: u64| if is_asked { whole / 4 * 3 } else { whole / 2 };
+        let held = self.limit_bytes.saturating_add(self.excess_bytes);
+        self.loose_bytes <= share(self.limit_bytes)
+            || (is_new && self.loose_bytes + self.padding_bytes <= share(held))
     }
 
     /// Whether both the blocks that connect and those that do not take over half of the limit.
@@ -160,16 +169,27 @@ impl WriteQueue {
         &self,
         env: &Env,
         assembly: &Assembly,
-        loose_bytes: impl FnOnce() -> u64,
+        loose: impl Iterator<Item = BlockInfo>,
+        offered: u32,
     ) -> Crowding {
         let lately = env.cluster.clock().missing_after();
         let is_new = |&slot: &Slot| env.now < assembly.fed_by_tree(slot) + lately;
-        self.room.map_or_else(Crowding::default, |room| Crowding {
-            loose_bytes: loose_bytes(),
+        let Some(room) = self.room else { return Crowding::default() };
+        let set_bytes = env.cluster.settings().coding.set_bytes() as u64;
+        let mut loose_bytes = assembly.unclaimed_bytes().saturating_sub(offered.into());
+        let mut full_sets = loose_bytes / set_bytes;
+        for len in loose.map(|info| u64::from(info.len)) {
+            loose_bytes += len + BLOCK_OVERHEAD_BYTES;
+            full_sets += len / set_bytes;
+        }
+        Crowding {
+            loose_bytes,
+            padding_bytes: full_sets
+                * (set_bytes.next_multiple_of(4096) - set_bytes + SET_ENTRY_BYTES),
             limit_bytes: room.limit_bytes,
             excess_bytes: if self.is_disk_low { 0 } else { room.excess_bytes },
             first_new_slot: assembly.slots().find(is_new),
-        })
+        }
     }
 
     /// Whether less room is left than a block of the largest size takes.

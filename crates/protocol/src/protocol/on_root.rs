@@ -3,7 +3,7 @@
 
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::chain::write_queue::{BLOCK_OVERHEAD_BYTES, Crowding, DiskRoom};
+use crate::chain::write_queue::{Crowding, DiskRoom};
 use crate::io::action::Event;
 use crate::io::errors::{RootError, RootStatus};
 use crate::io::storage::{BlockInfo, Write};
@@ -265,13 +265,10 @@ impl Protocol {
     /// leaves out `offered` bytes, which have been rebuilt and not yet stored. If they counted, repair
     /// could find room for a set that the store then had none for, and fetch it for ever.
     pub(super) fn crowding(&self, offered: u32) -> Crowding {
-        self.write_queue.crowding(&self.env, &self.ingest.assembly, || {
-            let loose = self.forks.iter().filter(|(_, is_connected)| !is_connected);
-            let coming = self.ingest.assembly.blocks_being_written(|block| self.forks.lacks(block));
-            let blocks = loose.map(|(info, _)| info).chain(coming);
-            let bytes: u64 = blocks.map(|info| u64::from(info.len) + BLOCK_OVERHEAD_BYTES).sum();
-            let unclaimed = self.ingest.assembly.unclaimed_bytes().saturating_sub(offered.into());
-            bytes + unclaimed
-        })
+        let assembly = &self.ingest.assembly;
+        let loose = self.forks.iter().filter(|(_, is_connected)| !is_connected);
+        let coming = assembly.blocks_being_written(|block| self.forks.lacks(block));
+        let blocks = loose.map(|(info, _)| info).chain(coming);
+        self.write_queue.crowding(&self.env, assembly, blocks, offered)
     }
 }

@@ -13,6 +13,9 @@ use crate::io::page::{PAGE, PageReader, Pages};
 /// store's writer.
 pub const ARCHIVE_RECORD: &str = "archive/before";
 
+/// An empty file which says that the record has only been made ahead, so that its loss loses nothing.
+const UNUSED: &str = "archive/unused";
+
 /// An archive must have one of this many blocks that moved last. With one, the loss of a single
 /// object would need an operator. With more, an older copy of the archive would pass.
 const LAST_MOVED: usize = 2;
@@ -69,7 +72,19 @@ impl ArchiveRecord {
         // A page that cannot be read is passed over only for a sound copy.
         reader.allow_unreadable(records.len()).at(&path)?;
         let copies = records.iter().filter_map(|record| Self::decode(record));
-        copies.max_by_key(|copy| copy.before).ok_or(Error::DamagedFile(path))
+        match copies.max_by_key(|copy| copy.before) {
+            None if folder.file(&folder.path.join(UNUSED))?.is_some() => Ok(Self::default()),
+            copy => copy.ok_or(Error::DamagedFile(path)),
+        }
+    }
+
+    /// Makes the record of a new folder. An operator may think of an archive only once the disk is full.
+    pub fn make_ahead(folder: &Folder, files: &mut Files) -> Result<()> {
+        if !Self::exists(folder)? {
+            files.open(&folder.path.join(UNUSED))?;
+            Self::default().save(folder, files)?;
+        }
+        Ok(())
     }
 
     /// Makes the record durable. Once the file exists this needs no free space, so that a disk which
@@ -77,6 +92,10 @@ impl ArchiveRecord {
     /// overwritten in turn, and one that is not sound goes first, so at most one is ever torn.
     pub fn save(&self, folder: &Folder, files: &mut Files) -> Result<()> {
         let (path, payload) = (folder.path.join(ARCHIVE_RECORD), self.encode());
+        let unused = folder.path.join(UNUSED);
+        if self.before > Slot(0) && folder.file(&unused)?.is_some() {
+            files.remove(&unused).and_then(|()| files.sync_names())?;
+        }
         let Some(file) = folder.file(&path)? else {
             return files.replace(&path, &Pages::twice(folder.salt, &payload));
         };

@@ -138,8 +138,7 @@ impl Store {
         self.slots.files.create_dir(&self.index.folder.bucket(Bucket::TOP))?;
         self.commit += 1;
         self.save(self.state.clone())?;
-        // An operator may think of an archive only once the disk is full.
-        self.index.archive_record().save(&self.index.folder, &mut self.slots.files)
+        ArchiveRecord::make_ahead(&self.index.folder, &mut self.slots.files)
     }
 
     /// Sets the size of the cache that serves the sets written in the last second. The default is
