@@ -20,8 +20,7 @@ low and has no room, so catching up waits for the archive. A file system that re
 
 ## Cost
 
-On a disk of which something else has taken four fifths of the inodes, only the root and the blocks above it stay local. The reserve still holds no inode, so only the archive and prunes that remove whole
-files can free a disk that has none.
+On a disk of which something else has taken four fifths of the inodes, only the root and the blocks above it stay local. The reserve held no inode, which was bug 172.
 
 ## Failed tries
 

@@ -8,6 +8,7 @@
 //!
 //! The reserve is a file whose contents mean nothing, so no crash or damage can harm it. It is no
 //! larger than the blocks above the root have ever been, since only those can need it to be freed.
+//! A few empty files beside it do the same for a disk that runs out of inodes.
 
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::PathBuf;
@@ -26,6 +27,9 @@ const RESERVED_BLOCKS: u64 = 3;
 
 /// The file grows and shrinks by this much at a time.
 const STEP_BYTES: u64 = 1 << 20;
+
+/// The empty files hold the inodes for the next block's file, a new bucket's directories, and a copy.
+const EMPTY_FILES: usize = 8;
 
 #[derive(Debug)]
 pub struct Reserve {
@@ -79,7 +83,8 @@ impl Reserve {
         if self.is_whole {
             return Ok(());
         }
-        let grown = self.grow(files, self.wanted_bytes);
+        let made = self.empty_files().try_for_each(|path| files.open(&path).map(drop));
+        let grown = if is_full(&made) { made } else { self.grow(files, self.wanted_bytes) };
         self.is_whole = grown.is_ok();
         if is_full(&grown) { grown } else { Ok(()) }
     }
@@ -125,7 +130,20 @@ impl Reserve {
     /// Gives up some of the reserve if `result` failed for want of space. Returns whether it did, so
     /// that the write is worth another try.
     pub fn spend_on<T>(&mut self, result: &Result<T>, files: &mut Files) -> bool {
-        self.is_kept() && is_full(result) && self.shrink(files).unwrap_or(false)
+        // The disk does not say whether it lacks bytes or inodes.
+        self.is_kept()
+            && is_full(result)
+            && (self.free_inode(files) | self.shrink(files).unwrap_or(false))
+    }
+
+    fn empty_files(&self) -> impl Iterator<Item = PathBuf> {
+        (0..EMPTY_FILES).map(|number| self.path.with_extension(number.to_string()))
+    }
+
+    fn free_inode(&mut self, files: &Files) -> bool {
+        let is_freed = self.empty_files().any(|path| files.disk().remove(&path).is_ok());
+        self.is_whole &= !is_freed;
+        is_freed
     }
 
     fn shrink(&mut self, files: &mut Files) -> Result<bool> {

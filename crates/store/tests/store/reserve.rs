@@ -219,9 +219,7 @@ fn a_rival_whose_copy_does_not_fit_does_not_stop_the_root_that_would_free_the_di
     }
 }
 
-// Bug 172.
 #[test]
-#[should_panic(expected = "the next finalized block finds no inode")]
 fn the_next_finalized_block_is_stored_although_later_ones_have_taken_the_last_inodes() {
     let blocks = chain(0..20, None, 1000);
     let disk = FrailDisk::default();
@@ -232,4 +230,8 @@ fn the_next_finalized_block_is_stored_although_later_ones_have_taken_the_last_in
     assert!(blocks[2..].iter().any(|block| is_refused(&mut store, block)));
     apply(&mut store, &[favour(&blocks[1])]);
     assert!(!is_refused(&mut store, &blocks[1]), "the next finalized block finds no inode");
+
+    // An inode that comes free goes back to the reserve, and not to a later block.
+    disk.machine().most_files = Some(files + 11);
+    assert!(is_refused(&mut store, &blocks[19]));
 }
