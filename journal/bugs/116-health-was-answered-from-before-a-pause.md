@@ -28,3 +28,5 @@ None.
 ## Review
 
 An independent tester reran the case on real processes at `7680d06`, attacked the fix, and found no fault.
+
+The test has failed twice with a reset connection, in runs of the whole suite on a machine with a load of 150 to 200. The node's log showed nothing. Over 500 further runs under load passed, and the cause has not been found.

@@ -35,3 +35,7 @@ So the bug is open for those cases. `a_false_proof_does_not_count_although_its_c
 The first version let a root reach the disk before the marks, and a start after a crash then forgot the epoch unasked. The second test showed it, and a start now judges by the epochs that it is about to forget.
 
 Two others were not built. Voiding the proof with its epoch would delete a true one whose own epoch the copy lacks. Marking it `leader_unknown` would tell and spread a proof that the node had reason to think false.
+
+## Review
+
+An independent tester made 113 starts on torn copies at `84e0ec9`, with kills and edited validator files, and found no fault.

@@ -277,10 +277,11 @@ impl Devnet {
 impl Drop for Devnet {
     fn drop(&mut self) {
         for (node, mut child) in std::mem::take(&mut self.running) {
+            let exit = child.try_wait();
             let _ = child.kill().and_then(|()| child.wait());
             if std::thread::panicking() {
                 let log = fs::read_to_string(self.path(&format!("node-{node}/log")));
-                eprintln!("node {node}'s log:\n{}", log.unwrap_or_default());
+                eprintln!("node {node}'s exit, if any: {exit:?}; its log:\n{}", log.unwrap_or_default());
             }
         }
     }
