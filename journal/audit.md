@@ -125,3 +125,18 @@ The machine was not quiet: its load average was 100 to 380. Seventeen old trials
 The other showed bug 152. So this check says little about timeliness.
 
 Four more testers attacked the same build at the same time, and six the fixes that followed. They found most of the bugs from 113 on. "Held" above means only that those trials saw no breach.
+
+## The promises at `84e0ec9`
+
+The check was repeated after the fixes of bugs 112 to 160: 323 runs, of which 300 held, at a load average of 100 to 500. No record shows a wrong byte, a lost final block or a slot that an honest node signed twice.
+Twelve alarms were the open bugs 29, 69, 80, 85, 105 and 148, and two new ones that fixes had caused, 174 and 177. These are the other eleven.
+
+| trial | alarms | what the record shows |
+| --- | --- | --- |
+| `bigcatch` | 1 | Ready after 31.5 s, where 30 are allowed. It took 17 s on quieter cores. |
+| `views_kills` | 2 | Slots without a verdict. The client read events up to 2.4 s late, and the node was killed meanwhile. That is put down to the client, but no run of this trial held. |
+| `chaos_followers`, torn backups | 4 | `AddEpoch` gave the documented `DATA_LOSS`. They held once the client called again, as the .proto says. |
+| `chaos_stakes`, `chaos_archives` | 2 | Epochs without `last_slot` that come oldest first are refused, as documented, and the client never takes the remedy. |
+| `upgrade` | 2 | A mistake in the trial. They held once it was corrected. |
+
+One lead was not followed: if slots follow consensus, a restarted node can say `ready` for up to 3 ms before it says `not_ready`.

@@ -27,3 +27,7 @@ None.
 ## Failed tries
 
 A slot counted as current only from its start to 850 ms after its end, so that fewer compete. The node that missed the first wave was still late on all four streams.
+
+## Review
+
+It was found by an independent review of the fixes of bugs 70 to 72, in virtual time.

@@ -28,3 +28,7 @@ None.
 ## Failed tries
 
 None was made, for lack of time.
+
+## Review
+
+It was found by an independent review of the fixes of bugs 70 to 72, in virtual time.

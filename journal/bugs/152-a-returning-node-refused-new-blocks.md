@@ -28,7 +28,7 @@ A disk that is within its limit, or is itself nearly full, is treated as before.
 ## Cost
 
 While a node catches up without its archive, its disk grows by three blocks in each slot and not two, for half as long. The new ones cannot move until the gap has closed. So if the
-archive comes back first, the node can stay over its limit until then, and fetches one block at a time. A hostile leader can double what a disk holds over its limit, or quadruple it if the client awaits its blocks, until the root passes its blocks.
+archive comes back first, the node can stay over its limit until then. At first it also fetched one block at a time, which was bug 177. A hostile leader can double what a disk holds over its limit, or quadruple it if the client awaits its blocks, until the root passes its blocks.
 
 ## What is left
 

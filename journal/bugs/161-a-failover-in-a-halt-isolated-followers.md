@@ -28,3 +28,7 @@ A second fault within the 1.5 s, such as a second failover to a deeper feeder, c
 ## Failed tries
 
 None was built. A wait long enough for a failover and the 1.5 s would have come out of bug 32's 5 s, of which about 0.5 s are spare.
+
+## Review
+
+An independent tester reran the case on real processes at `dc5bd0c`, attacked the fix, and found no new fault in it.

@@ -36,3 +36,7 @@ If an upstream with two live addresses itself withholds, the follower changes be
 
 These were thought through, and not built. If every repaired block were cause to change paths, ordinary loss would interrupt the feeds of followers whose upstreams have two addresses.
 If a bound `Join` took all the key's paths at the upstream, the follower's own requests would still go through the stranger.
+
+## Review
+
+An independent tester reran the case on real processes at `dc5bd0c`, attacked the fix, and found no new fault in it.

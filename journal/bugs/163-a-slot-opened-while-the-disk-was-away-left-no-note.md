@@ -24,3 +24,7 @@ None. A restart that comes before the next note or root still loses the note, as
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `dc5bd0c`, attacked the fix, and found no new fault in it.

@@ -25,3 +25,7 @@ None measured. If the forks lie after a further block that the node lacks, the s
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `dc5bd0c`, attacked the fix, and found no new fault in it.

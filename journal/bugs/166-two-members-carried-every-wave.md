@@ -28,3 +28,7 @@ The trees change where stakes are that steep, and all nodes must agree on them. 
 - A bound on one member's share in those waves alone left 1 seed of 12 late at an eighth or a sixth, and 2 at a quarter.
 - An eighth in all waves mended this, but gave the 52 keys enough duty to make blocks late.
 - A sixth, whatever the number of members, was late on 5 seeds of 5 when 12 of 120 crashed.
+
+## Review
+
+An independent tester reran the case on real processes at `dc5bd0c`, attacked the fix, and found no new fault in it.

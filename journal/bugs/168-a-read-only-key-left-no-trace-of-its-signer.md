@@ -24,3 +24,7 @@ Whoever keeps a key on a read-only volume must put one empty directory there too
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `dc5bd0c`, attacked the fix, and found no new fault in it.

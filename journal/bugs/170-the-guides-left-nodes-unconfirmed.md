@@ -28,3 +28,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `dc5bd0c`, attacked the fix, and found no new fault in it.

@@ -24,3 +24,7 @@ None. At most 1,024 witnesses wait, and a restart loses them (bug 86).
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `dc5bd0c`, attacked the fix, and found no new fault in it.

@@ -134,16 +134,20 @@ fn resolved(path: &Path) -> Option<PathBuf> {
 }
 
 /// What `file` should hold and does not: a line with the folder's path, two with its place, one with
-/// its path without symbolic links, and two with [the way to it](way_from) from `file`.
+/// its path without symbolic links, and two each for [the way to it](way_from) from `file`, with and without them.
 fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartError> {
     let lost =
         |cause: io::Error| kestrel_store::Error::Io { path: data_dir.into(), cause: cause.into() };
     let path = normalized(data_dir).map_err(lost)?;
     let line = |path: &Path| [path.as_os_str().as_bytes(), b"\n"].concat();
     let place = place(&path).map_err(lost)?.map(|it| line(&it)).concat();
-    let (given, real) = (line(&path), line(&resolved(&path).unwrap_or(path.clone())));
-    let [way, has_own_mount] = way_from(file, &path).map_err(lost)?.map(|it| line(&it));
-    let lines = [&given[..], &place, &real, &way, &has_own_mount].concat();
+    let unlinked =
+        |path: &Path| normalized(path).map(|it| resolved(&it).unwrap_or(it)).map_err(lost);
+    let (dir, real) = (file.with_file_name("."), unlinked(&path)?);
+    let ways =
+        [way_from(&dir, &path).map_err(lost)?, way_from(&unlinked(&dir)?, &real).map_err(lost)?];
+    let (given, real, ways) = (line(&path), line(&real), ways.map(|way| way.map(|it| line(&it))));
+    let lines = [&given[..], &place, &real, &ways.concat().concat()].concat();
     let recorded = match fs::read(file) {
         // A directory that is absent may be on the data disk, and be made along with the folder.
         Err(error) if error.kind() == ErrorKind::NotFound && file.with_file_name(".").exists() => {
@@ -156,9 +160,8 @@ fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartErro
     let is_same_folder = recorded.starts_with(&given) || old.get(3) == Some(&&real[..]);
     let is_same_place = old.get(1..3).is_some_and(|it| it.concat() == place);
     // If the node's whole directory has moved, its folder must have come along.
-    let has_changed_mounts = old
-        .get(4..)
-        .is_some_and(|it| matches!(it, [old_way, had] if *old_way == way && *had != has_own_mount));
+    let has_changed_mounts = iter::zip(old.chunks_exact(2).skip(2), &ways)
+        .any(|(old, [way, side])| old[0] == way && old[1] != side);
     if recorded == lines {
         Ok(None)
     } else if is_whole && (is_same_place || !(is_same_folder || has_changed_mounts)) {
@@ -169,10 +172,10 @@ fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartErro
     }
 }
 
-/// The folder's path from the directory of `file`, and whether it leads out of the place of the
+/// The folder's path from `dir`, and whether it leads out of the place of the
 /// lowest directory that holds both.
-fn way_from(file: &Path, data_dir: &Path) -> io::Result<[PathBuf; 2]> {
-    let dir = normalized(&file.with_file_name("."))?;
+fn way_from(dir: &Path, data_dir: &Path) -> io::Result<[PathBuf; 2]> {
+    let dir = normalized(dir)?;
     let mut ways = dir.ancestors().enumerate();
     let way = ways.find_map(|(ups, top)| Some((ups, top, data_dir.strip_prefix(top).ok()?)));
     let (ups, top, down) = way.expect("both paths are absolute");
@@ -312,6 +315,22 @@ mod tests {
         check_in(&new).unwrap();
         fs::remove_file(new.join("data")).unwrap();
         assert!(matches!(check_in(&new), Err(StartError::OtherMount { .. })));
+    }
+
+    #[test]
+    fn a_tree_that_moves_must_bring_the_mount_of_a_folder_that_a_link_leads_to() {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, new] = ["old", "new"].map(|name| dir.path().join(name));
+        ["node", "data"].iter().for_each(|name| fs::create_dir_all(old.join(name)).unwrap());
+        std::os::unix::fs::symlink("../data", old.join("node/data")).unwrap();
+        record(&old.join("node/mount"), &old.join("node/data")).unwrap();
+        fs::rename(&old, &new).unwrap();
+        let (file, data_dir) = (new.join("node/mount"), new.join("node/data"));
+        check(&file, &data_dir).unwrap();
+
+        // The link led to a disk of its own, which is not mounted now.
+        fs::write(&file, fs::read_to_string(&file).unwrap().replace("inside", "outside")).unwrap();
+        assert!(matches!(check(&file, &data_dir), Err(StartError::OtherMount { .. })));
     }
 
     #[test]

@@ -281,7 +281,10 @@ impl Drop for Devnet {
             let _ = child.kill().and_then(|()| child.wait());
             if std::thread::panicking() {
                 let log = fs::read_to_string(self.path(&format!("node-{node}/log")));
-                eprintln!("node {node}'s exit, if any: {exit:?}; its log:\n{}", log.unwrap_or_default());
+                eprintln!(
+                    "node {node}'s exit, if any: {exit:?}; its log:\n{}",
+                    log.unwrap_or_default()
+                );
             }
         }
     }

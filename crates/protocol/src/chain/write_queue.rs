@@ -90,6 +90,12 @@ impl Crowding {
             || (is_new && self.loose_bytes + self.padding_bytes <= share(held))
     }
 
+    /// What is free of the half of the limit that is kept for the chain, if new blocks have taken the disk over it.
+    pub(crate) fn room_for_the_chain(self) -> u64 {
+        let beyond_half = self.loose_bytes.saturating_sub(self.limit_bytes / 2);
+        if self.excess_bytes > 0 { beyond_half.saturating_sub(self.excess_bytes) } else { 0 }
+    }
+
     /// Whether both the blocks that connect and those that do not take over half of the limit.
     fn are_both_halves_full(self) -> bool {
         self.is_over_half() && self.loose_bytes - self.limit_bytes / 2 < self.excess_bytes

@@ -201,7 +201,10 @@ impl Protocol {
                 may_use_reserve,
                 freeing_fill,
                 overdue_blocks,
-                catch_up_bytes: self.write_queue.catch_up_bytes(&self.env),
+                catch_up_bytes: self
+                    .write_queue
+                    .catch_up_bytes(&self.env)
+                    .max(self.crowding(0).room_for_the_chain()),
                 crowding,
                 is_at_limit: self.write_queue.is_at_limit(&self.env) && overdue_blocks == 0,
                 left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),

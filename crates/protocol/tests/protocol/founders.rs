@@ -160,3 +160,17 @@ fn a_start_that_was_written_down_earlier_does_not_inform_a_node() {
         assert_eq!(node.protocol.readiness(net.now), Err(NotReady::Unconfirmed));
     }
 }
+
+// Bug 183.
+#[test]
+#[should_panic(expected = "the step has taken its launch back")]
+fn a_launched_cluster_is_ready_again_once_its_stepped_clocks_are_right() {
+    let mut net = Net::of(3);
+    net.run_to_slot(LATER);
+    for ahead_ms in [180_000, 0] {
+        (0..3).for_each(|node| net.set_clock(node, ahead_ms));
+        net.run(10_000);
+    }
+    let is_ready = net.nodes.iter().all(|node| node.protocol.readiness(net.now).is_ok());
+    assert!(is_ready, "the step has taken its launch back");
+}

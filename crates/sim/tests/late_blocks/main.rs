@@ -100,3 +100,23 @@ fn hostile_slots_together_make_no_honest_block_late() {
 fn a_node_that_its_leader_does_not_hear_is_on_time_among_garblers() {
     assert_on_time(include_str!("mute-among-garblers.toml"), [54, 185]);
 }
+
+// Bug 181.
+#[test]
+#[should_panic(expected = "others than the slow member needed repair")]
+fn the_first_wave_of_a_leader_on_a_slow_link_is_not_repaired() {
+    let scenario = Scenario::parse(include_str!("one-slow-link.toml")).unwrap();
+    for seed in 1..=4 {
+        let scenario = Scenario { seed, ..scenario.clone() };
+        let report =
+            check(&kestrel_sim::run(scenario, &Options::default(), |_, _| {}).unwrap().record);
+        assert!(report.repaired <= 4, "others than the slow member needed repair:\n{report}");
+    }
+}
+
+// Bug 182.
+#[test]
+#[should_panic(expected = "a block was late")]
+fn a_member_on_a_much_slower_link_than_the_others_is_on_time() {
+    assert_on_time(include_str!("one-slow-link.toml"), 1..=4);
+}

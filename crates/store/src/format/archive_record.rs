@@ -87,6 +87,16 @@ impl ArchiveRecord {
         Ok(())
     }
 
+    /// Gives an unused record its two pages again, if it has lost them.
+    pub fn mend_unused(folder: &Folder, files: &mut Files) -> Result<()> {
+        let path = folder.path.join(ARCHIVE_RECORD);
+        let size = folder.file(&path)?.map(|file| file.size()).transpose().at(&path)?;
+        if size < Some(2 * PAGE as u64) && folder.file(&folder.path.join(UNUSED))?.is_some() {
+            Self::load(folder)?.save(folder, files)?;
+        }
+        Ok(())
+    }
+
     /// Makes the record durable. Once the file exists this needs no free space, so that a disk which
     /// has filled during an outage of the archive can still be emptied. The two copies are
     /// overwritten in turn, and one that is not sound goes first, so at most one is ever torn.

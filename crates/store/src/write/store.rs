@@ -120,6 +120,7 @@ impl Store {
             let files = &mut store.slots.files;
             let _ = files.open(&path.join(WITNESSES)).and_then(|_| files.sync_names());
         }
+        let _ = ArchiveRecord::mend_unused(&store.index.folder, &mut store.slots.files);
         if commit == 0 {
             let _ = store.create_initial_files();
             // Any other folder may owe space to its reserve, whose size is not known yet.

@@ -174,3 +174,16 @@ fn a_stray_file_stays_unless_the_rooted_chain_is_seen_to_skip_its_slot() {
     settle(&serve(&FrailArchive::new(1), &mut store, 0));
     assert_eq!(slot_files(&disk), [0, 1, 2, 7]);
 }
+
+#[test]
+fn an_unused_record_that_was_cut_short_gets_its_room_back_before_the_disk_fills() {
+    let (disk, mut store) = open_frail(Image::default());
+    store_rooted(&mut store, &chain(0..9, None, 5000));
+    let mut image = disk.machine().image.clone();
+    image.edit(Path::new(RECORD), Vec::clear);
+    let (disk, mut store) = open_frail(image);
+    disk.machine().is_full = true;
+    settle(&serve(&FrailArchive::new(1), &mut store, 0));
+    let (_, store) = open_frail(disk.machine().image.after_power_cut(0));
+    assert_eq!(store.reader().archived_before(), Slot(8));
+}

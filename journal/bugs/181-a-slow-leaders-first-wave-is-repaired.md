@@ -1,0 +1,26 @@
+# 181. A slow leader's first wave is repaired (open)
+
+## How it showed
+
+An independent tester of the fix of bug 165 found it on real processes, at `dc5bd0c`.
+With slots of 4 s, a leader had a link of 8 Mbit/s and the others 100. Four to eight of nine nodes repaired its block before its last shred. The block was no slower. `b8901cb` did not do that.
+
+## Cause
+
+It is what is left of bug 165, and so comes from the fix of bug 138. Repair waits for the time that a batch takes on the common link, and not on the leader's.
+
+## Fix
+
+None yet. Left to try: go by the slower of the two.
+
+## Tests
+
+`the_first_wave_of_a_leader_on_a_slow_link_is_not_repaired` is expected to fail.
+
+## Cost
+
+None.
+
+## Failed tries
+
+None was built.
