@@ -96,3 +96,10 @@ The older allowance of 1 s for each block after a restart of most nodes also cou
 | `Cluster.chain` | It copied the record and then read the root, which the copy could lack. The chain was then empty. | It reads the root first. |
 
 An independent review found all three as strict as before. The first no longer shows that an unbacked proof of a forgotten slot is refused.
+
+## A test of the audit that failed now and then
+
+`test_another_keys_block_is_voided_unless_a_root_covers_it` failed in 3 of 36 runs on a busy machine. A node waited 33 to 59 s for a block that only the rogue has. The rogue is Python, and
+read the engine's shreds more slowly than they came, so the requests queued behind them, or were probably dropped by its full socket. In that test it now reads and checks the shreds as it stops. The wait was then 0.6 to 1.0 s in 16 runs.
+A shorter switch interval for Python's threads did not help.
+An independent review found the test as strict as before, and no fault of the node behind it. No test has a slow sole holder on purpose.

@@ -155,6 +155,7 @@ def test_another_keys_block_is_voided_unless_a_root_covers_it(make_cluster):
     cluster = make_cluster([1000] * 5, rogue=True, schedule="consensus").start()
     rogue, resumers = cluster.rogue, [Resumer(node) for node in cluster.nodes]
     informed, late, restarted, trusting = cluster.nodes
+    rogue.put_off_shreds()
 
     def usurp():
         """The dishonest validator signs a round of node 0's, which the engines went past."""

@@ -36,7 +36,8 @@ class Rogue:
         self._socket.settimeout(0.1)
         # The source address means nothing, so it sends from elsewhere; replies must not follow.
         self.outlet = socket.socket(type=socket.SOCK_DGRAM)
-        self._listening = True
+        self._senders = {link.peer[:8]: index for index, link in enumerate(self.links)}
+        self._listening, self._put_off = True, None
         self._listener = threading.Thread(target=self._listen)
         self._listener.start()
 
@@ -53,27 +54,40 @@ class Rogue:
 
     # Hearing
 
+    def put_off_shreds(self):
+        """From now on it reads shreds only as it stops. An engine can send them faster than it reads
+        them, and requests would then queue behind them, or be dropped by its full socket."""
+        self._put_off = []
+
     def _listen(self):
-        senders = {link.peer[:8]: index for index, link in enumerate(self.links)}
         while self._listening:
             try:
                 datagram = self._socket.recv(65536)
-                if self._is_hello(datagram):
-                    continue
-                sender = senders[datagram[2:10]]
-                kind, body = self.links[sender].open(datagram)
-                if kind == wire.MESSAGE:
-                    self._read(*wire.split_message(body))
             except TimeoutError:
                 continue
-            except (KeyError, shreds.Malformed) as flaw:
-                self._flaws[f"not as specified: {flaw}"] += 1
-                continue
+            if self._put_off is None or datagram[1:2] == bytes([wire.MESSAGE]):
+                self._hear(datagram)
+            else:
+                self._put_off.append(datagram)
+        for datagram in self._put_off or ():
+            self._hear(datagram)
+
+    def _hear(self, datagram):
+        try:
+            if self._is_hello(datagram):
+                return
+            sender = self._senders[datagram[2:10]]
+            kind, body = self.links[sender].open(datagram)
             if kind == wire.MESSAGE:
-                body = self._follow_clock(sender, *wire.split_message(body))
-            self.heard.append(Heard(sender, kind, body, datagram))
-            if kind == wire.MESSAGE:
-                self.answer(sender, *wire.split_message(body))
+                self._read(*wire.split_message(body))
+        except (KeyError, shreds.Malformed) as flaw:
+            self._flaws[f"not as specified: {flaw}"] += 1
+            return
+        if kind == wire.MESSAGE:
+            body = self._follow_clock(sender, *wire.split_message(body))
+        self.heard.append(Heard(sender, kind, body, datagram))
+        if kind == wire.MESSAGE:
+            self.answer(sender, *wire.split_message(body))
 
     def _follow_clock(self, sender, message, word, rest):
         """Asks again when told the time. Returns the message under the nonce that was first used."""
