@@ -1,4 +1,4 @@
-# 148. Blocks that do not connect pass their share of the limit by one set (open)
+# 148. Blocks that do not connect passed their share of the limit by one set
 
 ## How it showed
 
@@ -7,20 +7,20 @@ With a limit of 2,000,000 bytes, awaited blocks on a parent that never came took
 
 ## Cause
 
-A set is stored if the bytes before it are within the share. Repair must decide before it knows a set's size, and if the store then refused the set, it would be fetched for ever.
+A set was stored if the bytes before it were within the share. Repair must decide before it knows a set's size, and if the store then refused the set, it would be fetched for ever.
 
 ## Fix
 
-None yet. Left to try: have both keep room for the largest set, unless nothing is loose. Two tests count the blocks that are stored today, and would have to be replaced.
+A set is stored only if it fits the share. Repair asks only if the largest would fit, so it is never the more generous of the two. The first set is let in whatever its size.
 
 ## Tests
 
-`loose_blocks_do_not_pass_half_of_the_limit_even_by_one_set` is expected to fail.
+`loose_blocks_do_not_pass_half_of_the_limit_even_by_one_set` has only lost its mark. Three tests of `joining.rs` had pinned the block too many, and now want 75, 5, and 15 or 5, where they wanted 76, 6, and 16 or 6.
 
 ## Cost
 
-None.
+Repair leaves up to one set of the share unused.
 
 ## Failed tries
 
-None was built.
+Counting the largest set against every share was simpler. But under a small limit it refused blocks that fitted, and a leader's own too, and four tests failed.

@@ -1,4 +1,4 @@
-# 180. Blocks of small sets that do not connect take more than their share of the limit (open)
+# 180. Blocks of small sets that do not connect took more than their share of the limit
 
 ## How it showed
 
@@ -7,15 +7,15 @@ With the coding `1:1`, such blocks took 4.4 MB under a limit of 2 MB, as they di
 
 ## Cause
 
-The share of the limit counts a block's bytes, and the store pads each set to a page.
+The share of the limit counted a block's bytes, and the store pads each set to a page.
 
 ## Fix
 
-None yet. Left to try: count the padding there too, as [bug 176](176-loose-blocks-raised-their-own-share.md)'s fix does for the other share.
+The padding counts against every share, and not only against that of [bug 176](176-loose-blocks-raised-their-own-share.md).
 
 ## Tests
 
-`loose_blocks_of_small_sets_take_about_half_of_the_limit_on_the_disk` is expected to fail.
+`loose_blocks_of_small_sets_take_about_half_of_the_limit_on_the_disk` has only lost its mark.
 
 ## Cost
 
@@ -23,4 +23,4 @@ None.
 
 ## Failed tries
 
-None was built.
+None.

@@ -101,7 +101,9 @@ impl Archive for OpenFolder {
         let len = file.metadata()?.len().min(range.end).saturating_sub(range.start);
         let mut bytes = vec![0; len as usize];
         file.read_exact_at(&mut bytes, range.start).map_err(|cause| self.explain(cause))?;
-        // The node that wrote the object may have been killed before it synced the name.
+        // An operator may just have copied the object, or the node that wrote it may have been killed
+        // before it synced the name.
+        file.sync_data().map_err(|cause| self.explain(cause))?;
         self.sync_names(name)?;
         Ok(Some(bytes.into()))
     }

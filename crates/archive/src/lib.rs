@@ -143,6 +143,16 @@ mod tests {
     }
 
     #[test]
+    fn an_object_that_was_copied_into_a_folder_is_durable_once_it_has_been_read() -> io::Result<()>
+    {
+        let dir = tempfile::tempdir()?;
+        let archive = folder(dir.path())?;
+        let read = || assert!(archive.get("a", 0..1).unwrap().is_some());
+        assert!(!kestrel_testkit::stays_unsynced(&dir.path().join("a"), read));
+        Ok(())
+    }
+
+    #[test]
     fn a_pinned_folder_writes_nothing_into_a_folder_that_takes_its_place() -> io::Result<()> {
         let dir = tempfile::tempdir()?;
         let [path, moved] = ["mount-point", "moved"].map(|name| dir.path().join(name));

@@ -92,6 +92,17 @@ pub fn sync_name(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Makes everything durable that has been written to the file system of `dir`, if that exists.
+pub(crate) fn sync_file_system(dir: &Path) -> io::Result<()> {
+    match File::open(dir) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        #[cfg(target_os = "linux")]
+        dir => Ok(rustix::fs::syncfs(dir?)?),
+        #[cfg(not(target_os = "linux"))]
+        dir => dir.map(|_| rustix::fs::sync()),
+    }
+}
+
 /// Reads a key that [`write_key_file`] wrote. It refuses one that other users can access.
 pub fn read_key_file(path: &Path) -> Result<SecretKey, FileError> {
     with_file(path, || {

@@ -21,14 +21,21 @@ use std::{fs, iter};
 use rustix::fs::{Mode, OFlags};
 
 use crate::error::StartError;
-use crate::files::sync_name;
+use crate::files::{random, sync_name};
 
 /// A system mounts these before any service, often without `/etc/fstab`. The systemd unit has the folder and the file in them.
 const SYSTEM_MOUNTS: [&str; 2] = ["/var", "/var/lib"];
 
-/// Fails if `file` has another place for `data_dir`.
+/// Fails if `file` has another place for `data_dir`, or if it has to be written and cannot be. That must
+/// be known before the folder is opened, after which an earlier release may refuse it.
 pub(crate) fn check(file: &Path, data_dir: &Path) -> Result<(), StartError> {
-    unrecorded(file, data_dir).map(drop)
+    if unrecorded(file, data_dir)?.is_none() {
+        return Ok(());
+    }
+    let trial = file.with_added_extension(format!("{:x}", u64::from_le_bytes(random())));
+    let written = fs::write(&trial, "trial");
+    let _ = fs::remove_file(&trial);
+    written.map_err(|cause| StartError::MountFile(file.into(), cause))
 }
 
 /// Like [`check`], and then durably records the place, unless `file` has it already.
@@ -172,16 +179,23 @@ fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartErro
     }
 }
 
-/// The folder's path from `dir`, and whether it leads out of the place of the
-/// lowest directory that holds both.
+/// The folder's path from `dir`, and where it last leads into another mount or through a link,
+/// below the lowest directory that holds both.
 fn way_from(dir: &Path, data_dir: &Path) -> io::Result<[PathBuf; 2]> {
     let dir = normalized(dir)?;
     let mut ways = dir.ancestors().enumerate();
     let way = ways.find_map(|(ups, top)| Some((ups, top, data_dir.strip_prefix(top).ok()?)));
     let (ups, top, down) = way.expect("both paths are absolute");
-    let [inner, entry] = place(top)?;
-    let side = if place(data_dir)? == [inner.join(down), entry] { "inside" } else { "outside" };
-    Ok([PathBuf::from("../".repeat(ups)).join(down), side.into()])
+    let mut last_step_out = PathBuf::from("inside");
+    for step in down.ancestors() {
+        let Some((parent, name)) = step.parent().zip(step.file_name()) else { break };
+        let [inner, entry] = place(&top.join(parent))?;
+        if place(&top.join(step))? != [inner.join(name), entry] {
+            last_step_out = Path::new("outside").join(step);
+            break;
+        }
+    }
+    Ok([PathBuf::from("../".repeat(ups)).join(down), last_step_out])
 }
 
 /// An absolute path without `..`, so that it is the same from whichever directory the node is started.
@@ -331,6 +345,22 @@ mod tests {
         // The link led to a disk of its own, which is not mounted now.
         fs::write(&file, fs::read_to_string(&file).unwrap().replace("inside", "outside")).unwrap();
         assert!(matches!(check(&file, &data_dir), Err(StartError::OtherMount { .. })));
+    }
+
+    #[test]
+    fn a_tree_that_moves_must_bring_a_mount_that_is_inside_another() {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, new, outer, disk] = ["old", "new", "outer", "disk"].map(|it| dir.path().join(it));
+        let check_in = |tree: &Path| check(&tree.join("mount"), &tree.join("vol/data"));
+        [&old, &outer, &disk].iter().for_each(|it| fs::create_dir(it).unwrap());
+        // Links stand in for the mounts.
+        std::os::unix::fs::symlink(&outer, old.join("vol")).unwrap();
+        std::os::unix::fs::symlink(&disk, outer.join("data")).unwrap();
+        record(&old.join("mount"), &old.join("vol/data")).unwrap();
+        fs::rename(&old, &new).unwrap();
+        check_in(&new).unwrap();
+        fs::remove_file(outer.join("data")).unwrap();
+        assert!(matches!(check_in(&new), Err(StartError::OtherMount { .. })));
     }
 
     #[test]

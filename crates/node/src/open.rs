@@ -10,6 +10,7 @@ use kestrel_store::{OsDisk, Reader, Store};
 
 use crate::config::{Config, Start};
 use crate::error::{Error, StartError};
+use crate::files::sync_file_system;
 use crate::mount_file;
 
 /// A node that has no socket or threads yet.
@@ -38,6 +39,11 @@ pub(crate) fn open(
         if mount.is_none() && kestrel_store::is_vacant(data_dir) {
             return Err(StartError::NoData(data_dir.clone()));
         }
+        // The folder may just have been moved or restored, and opening it syncs only the latest blocks.
+        sync_file_system(data_dir).map_err(|cause| kestrel_store::Error::Io {
+            path: data_dir.clone(),
+            cause: cause.into(),
+        })?;
     }
     let (mut store, recovered) = Store::open_on(disk, data_dir, config.cluster.id())?;
     mount.map_or(Ok(()), |file| mount_file::record(file, data_dir))?;

@@ -5,9 +5,11 @@ mod filling_disk;
 mod frail_archive;
 mod frail_disk;
 mod model_store;
+mod page_cache;
 pub mod store_contract;
 
 pub use filling_disk::FillingDisk;
 pub use frail_archive::{ArchiveFault, FrailArchive, Shelf, flipped};
 pub use frail_disk::{FrailDisk, Image, Machine};
 pub use model_store::ModelStore;
+pub use page_cache::stays_unsynced;

@@ -17,6 +17,7 @@ mod remote_signer;
 mod service;
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ use futures_util::stream;
 use kestrel_node::Node;
 use kestrel_protocol::MAX_BLOCK_BYTES;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tonic::Request;
 use tonic::service::Routes;
@@ -38,7 +39,7 @@ use self::options::Access;
 pub use self::options::{Options, ServeError, Tls};
 use self::refusal::no_block;
 pub use self::remote_signer::RemoteSigner;
-use self::service::Service;
+use self::service::{MAX_READING_AHEAD, Service};
 use crate::address::Address;
 use crate::proto::turbine_server::TurbineServer;
 
@@ -192,7 +193,8 @@ impl GrpcListener {
 
     async fn serve(self, node: Node, standard: Routes) {
         let Self { listener, access, signer, mut transport, .. } = self;
-        let service = Service { node: node.clone(), access: access.clone(), signer };
+        let reading_ahead = Arc::new(Semaphore::new(MAX_READING_AHEAD));
+        let service = Service { node: node.clone(), access: access.clone(), signer, reading_ahead };
         let service = TurbineServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let readers = access.clone();
         let may_read = move |call: Request<()>| {

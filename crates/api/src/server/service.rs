@@ -1,4 +1,4 @@
-//! Implements each call of the .proto by calling the node. The service has no state of its own.
+//! Implements each call of the .proto by calling the node.
 
 use std::sync::Arc;
 
@@ -7,6 +7,7 @@ use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kestrel_node::{Error, Node, Publisher, RootOutcome, SignerFault};
 use kestrel_protocol::PublishError;
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
+use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::connections::Held;
@@ -25,6 +26,10 @@ const MAX_LEADERS: u32 = 10_000;
 /// How many proofs are read from disk at a time.
 const PROOFS_PER_READ: usize = 64;
 
+/// How many `GetBlock` calls of a listener's trusted clients may read ahead. Each holds 2 MiB while it is
+/// left unread, so the others read a set at a time. Those of strangers are limited by their admission.
+pub(super) const MAX_READING_AHEAD: usize = 8;
+
 type Answer<T> = Result<Response<T>, Status>;
 type Items<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -32,6 +37,7 @@ pub(super) struct Service {
     pub(super) node: Node,
     pub(super) access: Access,
     pub(super) signer: Option<RemoteSigner>,
+    pub(super) reading_ahead: Arc<Semaphore>,
 }
 
 impl Service {
@@ -119,6 +125,10 @@ impl Turbine for Service {
         &self,
         request: Request<proto::GetBlockRequest>,
     ) -> Answer<Self::GetBlockStream> {
+        let places = match request.extensions().get::<Arc<Held>>() {
+            Some(_without_token) => Arc::new(Semaphore::new(1)),
+            None => self.reading_ahead.clone(),
+        };
         let proto::GetBlockRequest { slot, id } = request.into_inner();
         let reader = match slot {
             Some(slot) if id.is_empty() => self.node.block(Slot(slot), None).await,
@@ -128,10 +138,16 @@ impl Turbine for Service {
         let reader = reader.map_err(refusal)?;
         let (info, rooted) = (Some(reader.info().into()), reader.is_rooted());
         let first = proto::GetBlockResponse { info, rooted, data: Bytes::new() };
-        let rest = stream::try_unfold(reader, async |mut reader| {
-            let data = reader.next().await?;
-            Ok(data.map(|data| (proto::GetBlockResponse { data, ..Default::default() }, reader)))
-        });
+        let rest =
+            stream::try_unfold((reader, places, None), async |(mut reader, places, place)| {
+                let place = place.or_else(|| places.clone().try_acquire_owned().ok());
+                let data = match place {
+                    Some(_) => reader.next().await?,
+                    None => reader.next_without_reading_ahead().await?,
+                };
+                let part = data.map(|data| proto::GetBlockResponse { data, ..Default::default() });
+                Ok(part.map(|part| (part, (reader, places, place))))
+            });
         items(stream::iter([Ok(first)]).chain(rest))
     }
 

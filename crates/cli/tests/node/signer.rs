@@ -172,6 +172,24 @@ async fn a_signer_finds_its_restarted_node_and_keeps_it_from_signing_a_slot_twic
     assert!(refusal.message().contains("what has been signed of slot 5"), "{refusal}");
 }
 
+#[tokio::test]
+async fn a_signer_outlasts_a_mistake_in_the_config_of_its_stopped_node() {
+    let mut pair = Pair::launch().await;
+    let mut command = pair.net.command(&pair.sign_command(0));
+    let mut signer = Signer(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(signer.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    said.find(|line| line.starts_with("signing as")).unwrap();
+
+    let config = pair.net.text("node-0/node.toml");
+    pair.net.write("node-0/node.toml", "a typo");
+    pair.net.signal(0, Signal::TERM);
+    let complaint = said.find(|line| line.contains("node.toml")).unwrap();
+    assert!(complaint.starts_with("waiting for the node"), "{complaint}");
+    pair.net.write("node-0/node.toml", config);
+    pair.net.start(0);
+    said.find(|line| line.starts_with("signing as")).unwrap();
+}
+
 /// Asserts that the signer says `why` first, and exits.
 async fn assert_refuses(pair: &Pair, command: &str, why: &str) {
     let mut signer = Signer(pair.net.command(command).stderr(Stdio::piped()).spawn().unwrap());

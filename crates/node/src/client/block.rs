@@ -42,8 +42,17 @@ pub struct BlockReader {
     ahead: Ahead,
 }
 
-/// The read of the following sets, which is started in advance.
+/// How much one read takes from the store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Amount {
+    Run,
+    OneSet,
+}
+
+/// The read of the following sets.
 enum Ahead {
+    /// It has not been started. There are no sets if the block has moved to the archive.
+    Idle(Option<BlockSets>),
     /// The reply is `None` if the block has moved to the archive meanwhile.
     Local(Reply<Option<(Vec<Set>, BlockSets)>>),
     Archived(Reply<Vec<Set>>),
@@ -61,11 +70,11 @@ impl BlockReader {
         let can_deny = standing.can_deny;
         let found = reads.search(move |reader| find(reader, slot, id, &standing)).await;
         let (info, sets, rooted) = found.map_err(|error| claim(error, can_deny))?;
-        let (run, ahead) = match sets {
-            Some(sets) => (Vec::new(), read_next(reads, sets)),
+        let (ahead, run) = match sets {
+            Some(sets) => (Ahead::Idle(Some(sets)), Vec::new()),
             None => {
-                let run = reads.start_archived(info.block, 0).await?;
-                follow_archived(reads, info.block, run)
+                let run = reads.start_archived(info.block, 0, 1).await?;
+                (after_archived(&run), run)
             }
         };
         let (run, reads) = (run.into_iter(), reads.clone());
@@ -91,30 +100,59 @@ impl BlockReader {
     /// [`Error::NotFound`] or [`Error::NotYetKnown`] if the block is pruned during the read. After
     /// an error, every later call returns the same error.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+        let part = self.next_of(Amount::Run).await;
+        self.start_read(Amount::Run);
+        part
+    }
+
+    /// Like [`Self::next`], which keeps up to 2 MiB that it has read ahead. This is slower, and reads nothing ahead.
+    pub async fn next_without_reading_ahead(&mut self) -> Result<Option<Bytes>, Error> {
+        self.next_of(Amount::OneSet).await
+    }
+
+    async fn next_of(&mut self, amount: Amount) -> Result<Option<Bytes>, Error> {
         loop {
             if let Some(set) = self.run.next() {
                 self.returned += 1;
                 return Ok(Some(set.data().clone()));
             }
             let read = match &mut self.ahead {
-                Ahead::Local(reply) => reply.await.map(|read| match read {
-                    Some((run, _)) if run.is_empty() => (run, Ahead::Finished),
-                    Some((run, sets)) => (run, read_next(&self.reads, sets)),
-                    None => {
-                        let rest = self.reads.start_archived(self.info.block, self.returned);
-                        (Vec::new(), Ahead::Archived(rest))
-                    }
-                }),
-                Ahead::Archived(reply) => {
-                    reply.await.map(|run| follow_archived(&self.reads, self.info.block, run))
+                Ahead::Idle(_) => {
+                    self.start_read(amount);
+                    continue;
                 }
+                Ahead::Local(reply) => reply.await.map(|read| match read {
+                    Some((run, _)) if run.is_empty() => (Ahead::Finished, run),
+                    Some((run, sets)) => (Ahead::Idle(Some(sets)), run),
+                    None => (Ahead::Idle(None), Vec::new()),
+                }),
+                Ahead::Archived(reply) => reply.await.map(|run| (after_archived(&run), run)),
                 Ahead::Finished => return Ok(None),
                 Ahead::Failed(error) => return Err(error.clone()),
             };
-            let failed = |error| (Vec::new(), Ahead::Failed(claim(error, self.can_deny)));
-            let (run, ahead) = read.unwrap_or_else(failed);
+            let failed = |error| (Ahead::Failed(claim(error, self.can_deny)), Vec::new());
+            let (ahead, run) = read.unwrap_or_else(failed);
             (self.run, self.ahead) = (run.into_iter(), ahead);
         }
+    }
+
+    /// Starts the read of the sets after `run`, unless that has been done.
+    fn start_read(&mut self, amount: Amount) {
+        let Ahead::Idle(sets) = &mut self.ahead else { return };
+        self.ahead = match sets.take() {
+            Some(mut sets) => Ahead::Local(self.reads.start(move |_| {
+                let run = match amount {
+                    Amount::Run => sets.next_run(),
+                    Amount::OneSet => sets.next().into_iter().collect(),
+                };
+                Ok(if_local(run)?.map(|run| (run, sets)))
+            })),
+            None => {
+                let most = if amount == Amount::Run { usize::MAX } else { 1 };
+                let first = self.returned + self.run.len();
+                Ahead::Archived(self.reads.start_archived(self.info.block, first, most))
+            }
+        };
     }
 
     /// All the bytes that are left.
@@ -163,15 +201,9 @@ fn find(
     }
 }
 
-fn read_next(reads: &Reads, mut sets: BlockSets) -> Ahead {
-    Ahead::Local(reads.start(move |_| Ok(if_local(sets.next_run())?.map(|run| (run, sets)))))
-}
-
-/// Gives back a run from the archive, with the read of the run after it.
-fn follow_archived(reads: &Reads, block: BlockRef, run: Vec<Set>) -> (Vec<Set>, Ahead) {
-    let unfinished = run.last().map(Set::header).filter(|header| !header.last);
-    let next = unfinished.map(|header| reads.start_archived(block, usize::from(header.number) + 1));
-    (run, next.map_or(Ahead::Finished, Ahead::Archived))
+/// What follows a run from the archive.
+fn after_archived(run: &[Set]) -> Ahead {
+    if run.last().is_none_or(|set| set.header().last) { Ahead::Finished } else { Ahead::Idle(None) }
 }
 
 /// Turns "moved to the archive" into `None`.

@@ -48,8 +48,9 @@ const SPARE_BLOCKS: u64 = 20;
 /// The same for inodes, of which a block takes one however small it is.
 const SPARE_INODES: u64 = 4096;
 
-/// The limit counts only bytes, so blocks also move while less than `1 / FREE_INODES_SHARE` of the inodes
+/// The limit counts only the blocks' bytes, so blocks also move while less than `1 / FREE_INODES_SHARE` of the inodes
 /// are free. That is more than the share at which the node warns, so a working archive raises no warning.
+/// They also move while the disk has under twice the bytes at which it [is low](is_low).
 const FREE_INODES_SHARE: u64 = LOW_SHARE / 2;
 
 /// The forecast uses one sample of the free space from each minute of the last hour, and needs
@@ -268,10 +269,14 @@ impl Watch {
             stats.archived_before = self.reader.archived_before();
         });
         if let Some((gauge, reporter)) = &self.gauge {
-            gauge.archiver.set_short_of_inodes(inodes.free < inodes.total / FREE_INODES_SHARE);
+            let largest_block = gauge.largest_block.0.load(Relaxed);
+            gauge.archiver.set_short_of_room(
+                inodes.free < inodes.total / FREE_INODES_SHARE
+                    || is_low(bytes.free / 2, bytes.total, largest_block),
+            );
             let is_low_on_inodes = inodes.free < SPARE_INODES.min(inodes.total / LOW_SHARE);
             gauge.is_low_on_inodes.store(is_low_on_inodes, Relaxed);
-            let is_low = is_low(bytes.free, bytes.total, gauge.largest_block.0.load(Relaxed));
+            let is_low = is_low(bytes.free, bytes.total, largest_block);
             reporter.report(DiskResult::Low(is_low || is_low_on_inodes));
         }
         if self.filling.is_due(is_filling) {
@@ -382,17 +387,31 @@ mod tests {
         store
     }
 
-    #[test]
-    fn as_inodes_run_out_blocks_move_below_the_limit_then_the_node_warns_then_it_has_no_room() {
+    /// A node whose blocks are far below its limit, and what it reports.
+    fn below_the_limit() -> (Store, Mover, Watch, Reporter, Receiver<DiskResult>) {
         let mut store = store_of_small_blocks(20);
         let archive = Arc::new(FrailArchive::new(1));
         let history = History { archive, local_limit_bytes: TERABYTE / 2 };
-        let mut mover = Mover::new(&mut store, history, LargestBlock(Arc::new(1000.into())));
+        let mover = Mover::new(&mut store, history, LargestBlock(Arc::new(1000.into())));
         let (reports, reported) = crossbeam_channel::unbounded();
         let report = Arc::new(move |result| _ = reports.send(result));
         let gauge = Some((mover.gauge.clone(), Reporter(report.clone())));
-        let (mut watch, reporter) =
-            (Watch::new("/".into(), store.reader(), gauge), Reporter(report));
+        let watch = Watch::new("/".into(), store.reader(), gauge);
+        (store, mover, watch, Reporter(report), reported)
+    }
+
+    #[test]
+    fn blocks_move_below_the_limit_before_other_files_have_filled_the_disk() {
+        let (_store, mut mover, mut watch, reporter, _reported) = below_the_limit();
+        for (free, moves) in [(40_000, false), (39_000, true), (0, true), (40_000, false)] {
+            watch.note_disk(Supply { free, total: TERABYTE }, Supply { free: 0, total: 0 });
+            assert_eq!(mover.step(&reporter).is_zero(), moves, "{free} are free");
+        }
+    }
+
+    #[test]
+    fn as_inodes_run_out_blocks_move_below_the_limit_then_the_node_warns_then_it_has_no_room() {
+        let (_store, mut mover, mut watch, reporter, reported) = below_the_limit();
         // The inodes that are free and in all; whether blocks move, the node warns, and it has room.
         for (free, total, expected) in [
             (0, 0, [false, false, true]),

@@ -69,9 +69,16 @@ impl Reads {
         })));
     }
 
-    /// Queues the read of a run of a block that has moved to the archive, from set number `first`.
-    pub(crate) fn start_archived(&self, block: BlockRef, first: usize) -> Reply<Vec<Set>> {
-        Self::enqueue(&self.archived, move |reader| Ok(reader.read_archived_run(block, first)?))
+    /// Queues the read of at most `most` sets of a block that has moved to the archive, from set number `first`.
+    pub(crate) fn start_archived(
+        &self,
+        block: BlockRef,
+        first: usize,
+        most: usize,
+    ) -> Reply<Vec<Set>> {
+        Self::enqueue(&self.archived, move |reader| {
+            Ok(reader.read_archived_sets(block, first, most)?)
+        })
     }
 
     fn enqueue<T: Send + 'static>(

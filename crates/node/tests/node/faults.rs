@@ -15,7 +15,7 @@ use kestrel_node::store::{OsDisk, Reader};
 use kestrel_node::{
     BlockRef, Bytes, Error, Event, Hook, Node, Slot, StartError, Time, Wire, generate_key,
 };
-use kestrel_testkit::FillingDisk;
+use kestrel_testkit::{FillingDisk, stays_unsynced};
 
 use crate::rig::{
     Rig, block_writes, contents, pause, publish, read, run, signed, store, told, until,
@@ -169,6 +169,34 @@ fn a_node_does_not_start_before_a_disk_that_has_the_directory_of_its_mount_file(
     (config.data_dir, config.mount_file) = (absent.join("data"), Some(absent.join("mount")));
     assert!(matches!(Node::start(config), Err(StartError::MountFile(..))));
     assert!(!absent.exists(), "the mount would hide both the folder and the note of it");
+}
+
+#[test]
+fn a_node_that_cannot_write_its_mount_file_does_not_touch_its_folder() {
+    let rig = Rig::new(1);
+    let mut config = rig.config(0);
+    // Not even the superuser can make a file there.
+    config.mount_file = Some("/proc/self/mount".into());
+    let data_dir = config.data_dir.clone();
+    assert!(matches!(Node::start(config), Err(StartError::MountFile(..))));
+    assert!(
+        !data_dir.exists(),
+        "the folder was opened, which renumbers that of an earlier release"
+    );
+}
+
+#[test]
+fn a_folder_that_has_just_been_copied_is_durable_once_its_node_has_started() {
+    let rig = Rig::new(1);
+    let start_and_stop = || {
+        run(async {
+            rig.start(0).shutdown().await;
+            Ok(())
+        })
+    };
+    start_and_stop();
+    // It stands for an old block's file, which a start does not read.
+    assert!(!stays_unsynced(&rig.config(0).data_dir.join("copied"), start_and_stop));
 }
 
 #[test]

@@ -61,10 +61,10 @@ pub struct DiskRoom {
 /// free those, so if they filled the disk, the node could never fetch the blocks that connect them.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Crowding {
+    /// What those blocks take, with the padding of their sets.
     loose_bytes: u64,
-    /// The most that those blocks' sets take on the disk besides. `excess_bytes` includes that, so without it
-    /// blocks of small sets would make room for each other.
-    padding_bytes: u64,
+    /// The most that the next set can add to that. The first is let in whatever its size.
+    next_bytes: u64,
     limit_bytes: u64,
     /// How far the disk is over its limit; 0 while the disk itself is nearly full.
     excess_bytes: u64,
@@ -86,8 +86,12 @@ impl Crowding {
         let is_new = self.first_new_slot.is_some_and(|first| slot >= first);
         let share = |whole: u64| if is_asked { whole / 4 * 3 } else { whole / 2 };
         let held = self.limit_bytes.saturating_add(self.excess_bytes);
-        self.loose_bytes <= share(self.limit_bytes)
-            || (is_new && self.loose_bytes + self.padding_bytes <= share(held))
+        self.loose_bytes + self.next_bytes <= share(if is_new { held } else { self.limit_bytes })
+    }
+
+    /// Whether those blocks have used up their half of the limit.
+    pub(crate) fn is_crowded(self) -> bool {
+        self.loose_bytes + self.next_bytes > self.limit_bytes / 2
     }
 
     /// What is free of the half of the limit that is kept for the chain, if new blocks have taken the disk over it.
@@ -96,9 +100,10 @@ impl Crowding {
         if self.excess_bytes > 0 { beyond_half.saturating_sub(self.excess_bytes) } else { 0 }
     }
 
-    /// Whether both the blocks that connect and those that do not take over half of the limit.
+    /// Whether both the blocks that connect and those that do not have used up half of the limit.
     fn are_both_halves_full(self) -> bool {
-        self.is_over_half() && self.loose_bytes - self.limit_bytes / 2 < self.excess_bytes
+        self.is_crowded()
+            && self.loose_bytes.saturating_sub(self.limit_bytes / 2) < self.excess_bytes
     }
 }
 
@@ -170,28 +175,32 @@ impl WriteQueue {
         Some(self.room?.limit_bytes)
     }
 
-    /// How crowded the disk is, if the blocks that do not connect take `loose_bytes`.
+    /// How crowded the disk is with the `loose` blocks. The next set has `offered` bytes, if that is known.
     pub(crate) fn crowding(
         &self,
         env: &Env,
         assembly: &Assembly,
         loose: impl Iterator<Item = BlockInfo>,
-        offered: u32,
+        offered: Option<u32>,
     ) -> Crowding {
         let lately = env.cluster.clock().missing_after();
         let is_new = |&slot: &Slot| env.now < assembly.fed_by_tree(slot) + lately;
         let Some(room) = self.room else { return Crowding::default() };
         let set_bytes = env.cluster.settings().coding.set_bytes() as u64;
-        let mut loose_bytes = assembly.unclaimed_bytes().saturating_sub(offered.into());
+        let mut loose_bytes =
+            assembly.unclaimed_bytes().saturating_sub(offered.unwrap_or(0).into());
         let mut full_sets = loose_bytes / set_bytes;
         for len in loose.map(|info| u64::from(info.len)) {
             loose_bytes += len + BLOCK_OVERHEAD_BYTES;
             full_sets += len / set_bytes;
         }
+        let padding = set_bytes.next_multiple_of(4096) - set_bytes + SET_ENTRY_BYTES;
+        let largest_set = set_bytes.min(env.cluster.largest_block_bytes() as u64);
+        let next = offered.map_or(largest_set, |len| largest_set.min(len.into()));
+        let next_bytes = next + next / set_bytes * padding + BLOCK_OVERHEAD_BYTES;
         Crowding {
-            loose_bytes,
-            padding_bytes: full_sets
-                * (set_bytes.next_multiple_of(4096) - set_bytes + SET_ENTRY_BYTES),
+            loose_bytes: loose_bytes + full_sets * padding,
+            next_bytes: if loose_bytes > 0 { next_bytes } else { 0 },
             limit_bytes: room.limit_bytes,
             excess_bytes: if self.is_disk_low { 0 } else { room.excess_bytes },
             first_new_slot: assembly.slots().find(is_new),

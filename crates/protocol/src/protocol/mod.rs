@@ -301,7 +301,7 @@ impl Protocol {
             Err(PublishError::AlreadySigned(slot))
         } else if self.may_precede_start(slot) {
             Err(PublishError::BeforeStart(slot))
-        } else if !self.forks.is_connected(parent) && self.crowding(0).is_over_half() {
+        } else if !self.forks.is_connected(parent) && self.crowding(None).is_over_half() {
             // A node stores its own blocks whatever the limit, and no archive could free this one (D8).
             Err(PublishError::DiskCrowded)
         } else if !self

@@ -264,7 +264,7 @@ impl Protocol {
     /// How much of a disk with a limit is taken by blocks that do not connect to the root (D8). That
     /// leaves out `offered` bytes, which have been rebuilt and not yet stored. If they counted, repair
     /// could find room for a set that the store then had none for, and fetch it for ever.
-    pub(super) fn crowding(&self, offered: u32) -> Crowding {
+    pub(super) fn crowding(&self, offered: Option<u32>) -> Crowding {
         let assembly = &self.ingest.assembly;
         let loose = self.forks.iter().filter(|(_, is_connected)| !is_connected);
         let coming = assembly.blocks_being_written(|block| self.forks.lacks(block));

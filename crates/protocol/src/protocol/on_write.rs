@@ -67,7 +67,7 @@ impl Protocol {
             || self.repair.wants().is_refetching(header.slot)
             || self.finality.trail.is_next(header.slot)
             || self
-                .crowding(header.len)
+                .crowding(Some(header.len))
                 .has_room(header.slot, self.repair.wants().is_asked(header.slot))
     }
 
@@ -200,7 +200,7 @@ impl Protocol {
         if self.forks.parent_of_start() == Some(info.block) {
             return self.filled(info);
         }
-        let is_crowded = self.crowding(0).is_over_half();
+        let is_crowded = self.crowding(None).is_crowded();
         let (block, env, out) = (info.block, &self.env, &mut self.out);
         // A block can be written more than once, and may have been rooted between the writes (D2,
         // I6).

@@ -184,7 +184,7 @@ impl Protocol {
         if self.env.cluster.settings().repair {
             let delay = ms(self.env.cluster.settings().repair_delay_ms.into());
             self.repair.set_guests(self.following.greeter.all());
-            let crowding = self.crowding(0);
+            let crowding = self.crowding(None);
             let overdue_blocks = self.overdue_blocks(crowding);
             let may_use_reserve = self.write_queue.may_use_reserve(self.env.now)
                 && self.finality.waits_only_for_blocks(&self.forks);
@@ -204,7 +204,7 @@ impl Protocol {
                 catch_up_bytes: self
                     .write_queue
                     .catch_up_bytes(&self.env)
-                    .max(self.crowding(0).room_for_the_chain()),
+                    .max(self.crowding(None).room_for_the_chain()),
                 crowding,
                 is_at_limit: self.write_queue.is_at_limit(&self.env) && overdue_blocks == 0,
                 left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),

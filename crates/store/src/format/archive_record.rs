@@ -65,17 +65,22 @@ impl ArchiveRecord {
     }
 
     pub fn load(folder: &Folder) -> Result<Self> {
+        let Some(copies) = Self::sound_copies(folder)? else { return Ok(Self::default()) };
+        match copies.into_iter().max_by_key(|copy| copy.before) {
+            None if folder.file(&folder.path.join(UNUSED))?.is_some() => Ok(Self::default()),
+            copy => copy.ok_or_else(|| Error::DamagedFile(folder.path.join(ARCHIVE_RECORD))),
+        }
+    }
+
+    /// `None` if there is no such file.
+    fn sound_copies(folder: &Folder) -> Result<Option<Vec<Self>>> {
         let path = folder.path.join(ARCHIVE_RECORD);
-        let Some(file) = folder.file(&path)? else { return Ok(Self::default()) };
+        let Some(file) = folder.file(&path)? else { return Ok(None) };
         let mut reader = PageReader::new(&*file);
         let records = reader.records(folder.salt, 0..file.size().at(&path)?);
         // A page that cannot be read is passed over only for a sound copy.
         reader.allow_unreadable(records.len()).at(&path)?;
-        let copies = records.iter().filter_map(|record| Self::decode(record));
-        match copies.max_by_key(|copy| copy.before) {
-            None if folder.file(&folder.path.join(UNUSED))?.is_some() => Ok(Self::default()),
-            copy => copy.ok_or(Error::DamagedFile(path)),
-        }
+        Ok(Some(records.iter().filter_map(|record| Self::decode(record)).collect()))
     }
 
     /// Makes the record of a new folder. An operator may think of an archive only once the disk is full.
@@ -87,12 +92,15 @@ impl ArchiveRecord {
         Ok(())
     }
 
-    /// Gives an unused record its two pages again, if it has lost them.
+    /// Makes an unused record anew if it has lost a copy, and so perhaps its room. A full disk is then left
+    /// with no record, which does not keep blocks from moving.
     pub fn mend_unused(folder: &Folder, files: &mut Files) -> Result<()> {
-        let path = folder.path.join(ARCHIVE_RECORD);
-        let size = folder.file(&path)?.map(|file| file.size()).transpose().at(&path)?;
-        if size < Some(2 * PAGE as u64) && folder.file(&folder.path.join(UNUSED))?.is_some() {
-            Self::load(folder)?.save(folder, files)?;
+        let copies = Self::sound_copies(folder)?.unwrap_or_default();
+        let is_unused = copies.iter().all(|copy| copy.before == Slot(0))
+            && folder.file(&folder.path.join(UNUSED))?.is_some();
+        if is_unused && copies.len() < 2 {
+            files.remove(&folder.path.join(ARCHIVE_RECORD)).and_then(|()| files.sync_names())?;
+            Self::make_ahead(folder, files)?;
         }
         Ok(())
     }

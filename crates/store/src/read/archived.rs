@@ -93,13 +93,13 @@ impl Object<'_> {
         })
     }
 
-    /// The sets from `first` to the end of its run.
-    fn sets_from(&self, first: usize) -> Result<Vec<Set>> {
+    /// The sets from `first` to the end of its run, but no more than `most`.
+    fn sets_from(&self, first: usize, most: usize) -> Result<Vec<Set>> {
         let headers = self.headers()?;
         if first >= headers.all().len() {
             return Ok(Vec::new());
         }
-        let numbers = first..run_of(&headers, first).end;
+        let numbers = first..run_of(&headers, first).end.min(first.saturating_add(most));
         let place = headers.place(numbers.clone());
         let run = self.read_run(&numbers, place.clone())?;
         numbers.map(|it| headers.set(it, &run, place.start).ok_or_else(|| self.lost())).collect()
@@ -187,10 +187,20 @@ impl Reader {
     /// Like [`Self::read_archived`], but reads at most 1 MiB of sets, from set number `first` on.
     /// The result is empty after the last set.
     pub fn read_archived_run(&self, block: BlockRef, first: usize) -> Result<Vec<Set>> {
+        self.read_archived_sets(block, first, usize::MAX)
+    }
+
+    /// Like [`Self::read_archived_run`], but reads no more than `most` sets.
+    pub fn read_archived_sets(
+        &self,
+        block: BlockRef,
+        first: usize,
+        most: usize,
+    ) -> Result<Vec<Set>> {
         if !self.is_rooted(block)? {
             return Err(Error::NotHeld(block));
         }
-        self.index.read_object(block, |object| object.sets_from(first))
+        self.index.read_object(block, |object| object.sets_from(first, most))
     }
 
     /// A reader for one query of a peer, which finds rooted blocks in the archive if they are not on

@@ -80,7 +80,7 @@ pub struct Archiver {
     limit_bytes: u64,
     /// How much of the limit it tries to keep free.
     headroom_bytes: AtomicU64,
-    is_short_of_inodes: AtomicBool,
+    is_short_of_room: AtomicBool,
     tally: Mutex<Tally>,
     /// This lock is held for the whole of a step, so steps never overlap.
     files: Mutex<Files>,
@@ -101,7 +101,7 @@ impl Archiver {
             link,
             limit_bytes,
             headroom_bytes: AtomicU64::new(limit_bytes / HEADROOM_SHARE),
-            is_short_of_inodes: AtomicBool::new(false),
+            is_short_of_room: AtomicBool::new(false),
             tally,
             files,
             moved_blocks,
@@ -114,9 +114,9 @@ impl Archiver {
         self.headroom_bytes.store(bytes.max(self.limit_bytes / HEADROOM_SHARE), Ordering::Relaxed);
     }
 
-    /// Says whether the disk is short of inodes. While it is, blocks move whatever the limit.
-    pub fn set_short_of_inodes(&self, is_short: bool) {
-        self.is_short_of_inodes.store(is_short, Ordering::Relaxed);
+    /// Says whether the disk itself is short of bytes or inodes. While it is, blocks move whatever the limit.
+    pub fn set_short_of_room(&self, is_short: bool) {
+        self.is_short_of_room.store(is_short, Ordering::Relaxed);
     }
 
     /// The size of the block files on the local disk. This never waits for a step. The first call
@@ -254,10 +254,10 @@ impl Archiver {
         Ok(found)
     }
 
-    /// The oldest blocks that must go to free the headroom or inodes, or that have no file: those have
+    /// The oldest blocks that must go to free the headroom or the disk, or that have no file: those have
     /// most likely moved already, and the record of it was lost.
     fn oldest_to_move(&self) -> Result<Vec<BlockInfo>> {
-        if self.is_short_of_inodes.load(Ordering::Relaxed) {
+        if self.is_short_of_room.load(Ordering::Relaxed) {
             return oldest(&self.reader, BATCH_BLOCKS);
         }
         let target = self.limit_bytes.saturating_sub(self.headroom_bytes.load(Ordering::Relaxed));

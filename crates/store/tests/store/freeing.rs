@@ -1,15 +1,16 @@
 //! What must not keep an archiver from freeing the disk.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use kestrel_shred::Slot;
-use kestrel_store::{Access, Disk, Error};
+use kestrel_store::{Access, Disk, Error, Store};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
 use crate::archive::{
     archived, assert_readable, is_local, name_of, open_frail, read, serve, settle,
 };
-use crate::blocks::{Block, SET, apply, chain, prune, store_rooted};
+use crate::blocks::{Block, CLUSTER, SET, apply, chain, prune, store_rooted};
 use crate::joining::start;
 
 const RECORD: &str = "/data/archive/before";
@@ -186,4 +187,22 @@ fn an_unused_record_that_was_cut_short_gets_its_room_back_before_the_disk_fills(
     settle(&serve(&FrailArchive::new(1), &mut store, 0));
     let (_, store) = open_frail(disk.machine().image.after_power_cut(0));
     assert_eq!(store.reader().archived_before(), Slot(8));
+}
+
+#[test]
+fn an_unused_record_that_is_cut_short_does_not_keep_a_disk_full_that_has_filled_already() {
+    for pages in [0, 1] {
+        let (disk, mut store) = open_frail(Image::default());
+        store_rooted(&mut store, &chain(0..9, None, 5000));
+        let mut image = disk.machine().image.clone();
+        image.edit(Path::new(RECORD), |bytes| bytes.truncate(pages * 4096));
+        let disk = FrailDisk::new(image);
+        disk.machine().is_full = true;
+        let (mut store, _) =
+            Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER).unwrap();
+        let archiver = serve(&FrailArchive::new(1), &mut store, 0);
+        // This disk stays full, so the record cannot be made afterwards either.
+        while let Ok(true) = archiver.step() {}
+        assert_eq!(slot_files(&disk), [8]);
+    }
 }

@@ -93,8 +93,14 @@ async fn serve(
     guard: &mut Guard,
     life: &mut Life,
 ) -> Result<Infallible> {
-    let mut requests =
-        node.open().await?.sign_since(key.public(), life.started, life.has_connected).await?;
+    let client = match node.open().await {
+        // Files that have been right once may be wrong for a moment, while someone edits them.
+        Err(error) if life.has_connected && !error.is::<Status>() => {
+            Err(Status::unavailable(format!("{error:#}")))?
+        }
+        client => client?,
+    };
+    let mut requests = client.sign_since(key.public(), life.started, life.has_connected).await?;
     life.log(format!("signing as {}", key.public()));
     life.has_connected = true;
     life.complaint.clear();
