@@ -139,4 +139,4 @@ Twelve alarms were the open bugs 29, 69, 80, 85, 105 and 148, and two new ones t
 | `chaos_stakes`, `chaos_archives` | 2 | Epochs without `last_slot` that come oldest first are refused, as documented, and the client never takes the remedy. |
 | `upgrade` | 2 | A mistake in the trial. They held once it was corrected. |
 
-One lead was not followed: if slots follow consensus, a restarted node can say `ready` for up to 3 ms before it says `not_ready`.
+One lead was followed later, and gave [bug 190](bugs/190-ready-before-the-configs-start.md): if slots follow consensus, a restarted node could say `ready` for up to 3 ms before it said `not_ready`.

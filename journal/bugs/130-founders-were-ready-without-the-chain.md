@@ -23,9 +23,7 @@ since those disks were copied. They get the same bytes in both. A `last_slot` do
 
 ## What remains
 
-In the first two minutes after genesis the exception stands, as part of bug 29. On empty disks no rule can do better unless every launch needs a call. On old disks one could, by demanding a call
-after any restart of a whole cluster in those minutes. That was not done: many tests on real processes restart a new cluster without one.
-`founders_that_have_become_a_minority_during_the_launch_are_not_ready_on_old_disks` is expected to fail.
+At first the exception stood in the two minutes after genesis. The third fix of bug 29 has since removed it, and confined the launch to a node's very first start.
 
 ## Tests
 

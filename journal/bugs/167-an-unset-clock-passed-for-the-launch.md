@@ -21,7 +21,7 @@ having been ready no longer informs it.
 ## What remains
 
 While a wrong clock reads within the launch, the node cannot tell that from the launch, which is part of [bug 29](29-nodes-on-empty-disks-gave-up-the-chain.md).
-Once the clock is set, such a node says that it is not ready. But like any that has been ready, it still publishes if its client asks.
+Since that bug's third fix, this takes a node that has lost its mount file too, and once the clock is set the node no longer publishes. This fix caused [bug 183](183-a-clock-step-takes-a-launch-back.md).
 
 ## Tests
 

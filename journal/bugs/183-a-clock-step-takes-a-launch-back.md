@@ -1,4 +1,4 @@
-# 183. A step of the clocks takes a true launch back (open)
+# 183. A step of the clocks takes a true launch back
 
 ## How it showed
 
@@ -11,16 +11,20 @@ The fix of bug 167 forgets for good that a node has been ready, once a step puts
 
 ## Fix
 
-None yet. Left to try: keep that moment, and judge it by the present clock, with some slack at the launch's edges.
+The node keeps that moment, and judges it anew by the clock as it is set now (`readiness/launch.rs`). So a clock that is put right gives the launch back. The moment may lie two minutes before the launch's
+beginning, since a node that starts early is ready at its very edge. Once the node has been ready with its client's word, no step takes anything back.
+
+The launch's end has no such slack. It would let a clock that was slow pass for right, after the launch had really ended.
 
 ## Tests
 
-`a_launched_cluster_is_ready_again_once_its_stepped_clocks_are_right` is expected to fail.
+`a_launched_cluster_is_ready_again_once_its_stepped_clocks_are_right`, which was marked, and `a_small_step_back_does_not_take_an_early_launch_back`.
+`no_step_takes_a_launch_back_once_the_clients_have_named_a_root` bounds the cost.
 
 ## Cost
 
-None.
+None of its own. A step that is never undone, as after a machine's suspend, still looks just like the setting of a wrong clock. If no root was ever named, a node that no peer vouches for then needs the call.
 
 ## Failed tries
 
-None was built.
+None.

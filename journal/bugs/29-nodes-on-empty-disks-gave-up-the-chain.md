@@ -1,6 +1,6 @@
 # 29. Nodes on empty disks gave up the only copy of the chain
 
-This bug is open in a ledger's first two minutes: see "What remains".
+This bug is open for nodes that lose every trace of having run, in a ledger's first two minutes: see "What remains".
 
 ## How it showed
 
@@ -25,15 +25,23 @@ has named the root, or has said that there is none, or it has been ready, and `T
 every member has answered and it lacks nothing that any has named. Until then it waits without limit, and says `Unconfirmed`. An uninformed node also needs vouchers with a third of
 all stake, and not only of that which answers.
 
+That left the *launch*, the two minutes on either side of genesis, in which any node without a root counted as informed, and the word of every member was enough. Nodes on old disks
+went by that, and so did nodes whose wrong clocks showed it. Those could still publish after the clocks were set ([bug 167](167-an-unset-clock-passed-for-the-launch.md)). The third fix has three parts:
+
+- Only a node's very first start takes part in the launch. An old disk shows that it has run before, even without a block, and so does its mount file, which outlives a disk that is wiped or replaced.
+- The rule that every member's answer is enough is gone. Nodes in their first start count as informed anyway, so it served only those that had run before.
+- A step of the clock that takes a launch back takes the right to lead with it (`readiness/launch.rs`).
+
 ## What remains
 
-For two minutes after genesis, a node without a root counts as informed. Take two runs of four equal validators, in which three start on empty disks 5 s after genesis, hear nothing
-from the fourth, and get no call. In one the fourth has not been started yet. In the other all four ran until then, and it holds blocks. The three get the same bytes in both, so they
-are ready in both or in neither, and a cluster must be able to start with a member missing. Only a call at every such launch could tell the runs apart. That was not demanded,
-since every client of the present API would then hang at its launch. At most two minutes of a new ledger are at stake.
-`nodes_that_lose_their_disks_during_the_launch_wait_for_a_holder_that_never_answers` is expected to fail.
+A node that has lost its mount file too has nothing left that a new one lacks. Take two runs of four equal validators, in which three start so, with clocks that read 5 s after genesis, hear nothing
+from the fourth, and get no call. In one the fourth has not been started yet. In the other all four ran before, and it holds blocks. The three have the same files, clocks and datagrams in both, so they
+are ready in both or in neither. Waiting for every member does not help: let the three be the whole validator file, and the fourth have joined in an epoch. Nor does a setting or a token that is used up at the first start,
+since a machine that is set up again from the same files has it again.
 
-[Bug 130](130-founders-were-ready-without-the-chain.md) has since confined "every member has answered" to those two minutes, and left a second marked test for them.
+So no fix is possible while a cluster can be launched without a call. The one fix left is to demand `set-root --none` at every launch, and it has not been made. Every program that starts a new
+cluster and waits for `ready`, as the README's does, would then hang. At stake are at most two minutes of a new ledger, unless the clocks of those machines are also wrong and read within two minutes of genesis.
+`nodes_that_lose_their_disks_during_the_launch_wait_for_a_holder_that_never_answers` is expected to fail.
 
 A client is believed. If two thirds name an old root because consensus has lost its own records too, only the timed wait for claims is left.
 
@@ -50,6 +58,22 @@ The second fix has `a_chain_that_only_a_minority_has_signed_is_not_given_up_whil
 `…_wait_for_a_holder_that_names_its_tip_and_sends_nothing`, `a_node_that_has_been_ready_does_not_go_by_peers_that_have_lost_their_disks` and `a_liar_does_not_vouch_for_nodes_that_have_lost_their_disks`.
 Three more show that nodes do become ready: when given the root, when told that there is none, and when all answer.
 
+The third has `founders_that_have_become_a_minority_during_the_launch_are_not_ready_on_old_disks`, which was marked, `nodes_on_backups_from_before_the_first_root_wait_for_a_holder_that_never_answers`,
+`a_node_that_has_lost_its_disk_and_kept_its_mount_file_does_not_launch_again`, `founders_on_old_disks_are_never_ready_with_clocks_that_show_the_launch` and
+`a_founder_whose_clock_showed_the_launch_does_not_lead_once_that_is_set`.
+
+Older tests restarted most of a new cluster and demanded readiness with no call, which is this bug's wrong answer: their nodes could not tell their disks from backups. They keep their faults, limits and checks, and gain the
+call that the guide asks of a client after a restart:
+
+- In `readiness.rs`, `those_with_nearly_all_the_stake_…`, `with_the_largest_tenth_down_…` and `liars_…_cannot_hold_back_a_node_or_a_whole_cluster`. In `false_readiness.rs`, `a_leader_that_serves_half_a_chain_…`.
+- In `followers.rs`, both `the_only_staked_validator_leads_…`, `validators_that_all_began_to_follow_…`, and `random_networks_of_followers_…` after a restart on a kept disk. In `block_limits.rs`, `a_leader_is_held_to_the_limit_…`.
+- In `clocks.rs`, `a_node_that_knows_its_peers_process_clocks_…` and `a_slot_that_was_signed_and_given_up_…`. The two tests that sign under a fast clock make the call before the step, so that the leader still may.
+- On real sockets, `the_root_survives_a_restart_…`, `the_configurations_start_is_ignored_…`, `with_no_token_only_the_unix_socket_…` and `a_running_node_is_given_its_start_…`.
+- The clients of the simulator, the launcher and the explorer say that nothing is final to a node that restarts before the first root. When the audit settles, it now also names the root during the launch, to a node that has restarted.
+
+`nodes_that_all_answer_each_other_during_the_launch_need_no_word_from_their_clients` demanded the opposite of the marked test. It is now `nodes_that_all_restart_soon_after_the_launch_are_ready_only_once_given_the_root`.
+The fixture of `transport_keys.rs` restarted its nodes only to give them their keys, and now does so on new disks.
+
 ## Cost
 
 After a restart of the whole cluster with a member down or lying, the clients of two thirds must name the root. A node that has it asks the uninformed in its sample again and again meanwhile. A launch over two minutes after genesis with a
@@ -58,6 +82,10 @@ member missing needs `kestrel set-root --none`. `Tip` has a third state, and the
 When no node is ready, a liar can hold back a cluster without blocks for 30 s, where it was 3 s. One that serves old blocks of its
 own gains a few seconds for each, beyond 60 s. Such a restart costs each node a request to every member, and 1 s if one outside its sample is down. If the only holder of a proven chain
 never returns, the others are not ready until they are given the root. See also [bug 88](88-a-lost-fork-kept-restarted-nodes-unready.md).
+
+Since the third fix, nodes that restart together need the call before genesis and in the first two minutes too. So do nodes whose first start failed after it had made the folder, as on a port that was taken, and
+a new ledger whose nodes keep the mount files of an old one. Until a root has been named, a step of the clock by minutes keeps a node of a true launch from leading, until the clock is right or the node is ready again.
+No format changed.
 
 ## Failed tries
 

@@ -99,6 +99,7 @@ pub fn run(args: Args) -> Outcome {
     println!("    kestrel publish {} {dir}/validators.toml", config(0));
     println!("    kestrel watch {} --from 0 --blocks 1 --quiet", config(last));
     println!("\nNodes that start over two minutes from now first need `kestrel set-root --none`.");
+    println!("Nodes that all restart need that too, or the last final block.");
     Ok(ExitCode::SUCCESS)
 }
 

@@ -45,6 +45,8 @@ pub(crate) fn open(
             cause: cause.into(),
         })?;
     }
+    // The file outlives a disk that is wiped or replaced.
+    let has_mount_file = mount.is_some_and(|file| file.exists());
     let (mut store, recovered) = Store::open_on(disk, data_dir, config.cluster.id())?;
     mount.map_or(Ok(()), |file| mount_file::record(file, data_dir))?;
     store.set_cache_bytes(config.cache_bytes);
@@ -65,7 +67,7 @@ pub(crate) fn open(
     let identity = Identity { keys: NodeKeys { key, transport_key: config.key.clone() }, seed };
     let stored_fill = recovered.instructions.fill_from;
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
-    if !store.is_new() {
+    if !store.is_new() || has_mount_file {
         protocol.note_earlier_process();
     }
     for lost in protocol.cluster().lost_epochs() {
@@ -107,6 +109,10 @@ fn join_late(
     now: Time,
     start: Start,
 ) -> Result<(), Error> {
+    // The start comes first, or the epoch could make the node ready without it.
+    if !protocol.has_root() {
+        protocol.recall_start(now, start.block)?;
+    }
     if let Some(epoch) = start.epoch {
         warn_of_bad_entries(&epoch);
         let checked = protocol.check_open_epoch(&epoch);
@@ -121,9 +127,6 @@ fn join_late(
             }
             answer => answer?,
         }
-    }
-    if !protocol.has_root() {
-        protocol.recall_start(now, start.block)?;
     }
     if let Some(slot) = start.fill_from {
         protocol.fill_from(now, slot);
@@ -140,13 +143,19 @@ pub(crate) fn warn_of_bad_entries(spec: &EpochSpec) {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+    use std::pin::pin;
+    use std::task::{Context, Poll, Waker};
+    use std::time::Duration;
+
     use kestrel_protocol::{
-        Authenticator, Cluster, Counter, Message, Nonce, Probe, Uncached, Validator, ValidatorFile,
-        ValidatorIndex,
+        Authenticator, Cluster, Counter, Message, Nonce, Probe, ScheduleKind, Uncached, Validator,
+        ValidatorFile, ValidatorIndex,
     };
-    use kestrel_shred::{ClusterId, SecretKey};
+    use kestrel_shred::{BlockRef, ClusterId, SecretKey};
 
     use super::*;
+    use crate::rig::SteppedNode;
 
     // Bug 106.
     #[test]
@@ -173,5 +182,51 @@ mod tests {
             opened.protocol.counters()[Counter::PacketReplayed]
         });
         assert_eq!(refused, [0, 1]);
+    }
+
+    const GENESIS_MS: u64 = 1_000_000;
+
+    fn sole_validator(schedule: ScheduleKind, folder: &Path) -> Config {
+        let key = SecretKey::from_seed([1; 32]);
+        let entry = Validator::new(key.public(), 1, ([127, 0, 0, 1], 1).into());
+        let file = ValidatorFile::new(ClusterId([7; 32]), GENESIS_MS, vec![entry]);
+        let cluster = Cluster::new(ValidatorFile { schedule, ..file }).unwrap();
+        let mut config = Config::new(cluster, key, folder.join("data"));
+        config.mount_file = Some(folder.join("mount"));
+        config
+    }
+
+    /// Whether a node that starts 5 s after genesis says within 10 s that it is ready, if only in passing.
+    fn says_ready(config: Config) -> bool {
+        let (now, wall) = (Time::from_unix_ms(GENESIS_MS + 5000), WallOffset(0));
+        let (handle, mut node) =
+            SteppedNode::start(config, 0, Arc::new(Uncached), now, wall).unwrap();
+        let (mut ready, mut context) = (pin!(handle.ready()), Context::from_waker(Waker::noop()));
+        (0..100).any(|turn| {
+            let answer = ready.as_mut().poll(&mut context);
+            node.turn(now + Duration::from_millis(100 * turn), wall, &[]);
+            answer == Poll::Ready(Ok(()))
+        })
+    }
+
+    // Bug 29, on a disk that was wiped.
+    #[test]
+    fn a_node_that_has_lost_its_disk_and_kept_its_mount_file_does_not_launch_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = || sole_validator(ScheduleKind::Clock, folder.path());
+        assert!(says_ready(config()));
+        std::fs::remove_dir_all(config().data_dir).unwrap();
+        assert!(!says_ready(config()), "it was ready without its chain");
+    }
+
+    // Bug 190.
+    #[test]
+    fn a_node_is_not_ready_between_taking_its_configs_epoch_and_its_start() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut config = sole_validator(ScheduleKind::Consensus, folder.path());
+        let validators = config.cluster.epoch(Slot(0)).spec().validators.clone();
+        let epoch = Some(EpochSpec::new(Slot(5), validators));
+        config.start = Some(Start { block: BlockRef::made_up(Slot(9), 1), epoch, fill_from: None });
+        assert!(!says_ready(config), "it was ready without its start");
     }
 }

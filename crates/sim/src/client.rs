@@ -34,6 +34,7 @@ enum Call {
     OpenSlots,
     AllowSigningFrom(Slot),
     SetRoot(BlockRef),
+    NothingIsFinal,
     Begin(Slot, Option<BlockRef>),
     Append(Slot, Bytes),
     Finish(Slot),
@@ -167,6 +168,13 @@ impl Client {
         self.schedule(now, Call::SetRoot(root));
     }
 
+    /// Tells a node that has restarted before the first root that there is none (D4).
+    pub fn say_if_nothing_is_final(&mut self, now: Micros) {
+        if self.shared.script.root_at(now).is_none() {
+            self.schedule(now, Call::NothingIsFinal);
+        }
+    }
+
     /// Hands the node its block, piece by piece.
     pub fn publish(&mut self, now: Micros, scripted: &ScriptedSlot) {
         let (script, slot) = (self.shared.script.clone(), scripted.slot);
@@ -220,6 +228,10 @@ impl Client {
                     if protocol.set_root(clock, root).is_err() {
                         self.note(now, RecordEvent::RootRefused { root });
                     }
+                    continue;
+                }
+                Call::NothingIsFinal => {
+                    _ = protocol.set_last_root(clock, None);
                     continue;
                 }
                 Call::Begin(slot, parent) => {

@@ -25,7 +25,7 @@ from spec.cluster import Rules
 
 _WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
 _BASE_PORTS = itertools.cycle(range(10_000 + 1000 * _WORKER, 11_000 + 1000 * _WORKER, 100))
-# For this many seconds after genesis, nodes that restart together need no call.
+# For this many seconds after genesis, a node that starts for the first time needs no call.
 _LAUNCH = 120
 
 
@@ -225,9 +225,11 @@ class Cluster:
         """Names the root where D4 has a node wait for that. Any other must get ready by itself."""
         is_launch = time.time() < self.rules.start_of(0) + _LAUNCH
         ready_stake = sum(status.stake for status in statuses if status.ready)
-        if is_launch or 3 * ready_stake > sum(status.stake for status in statuses):
+        if 3 * ready_stake > sum(status.stake for status in statuses):
             return
         for node, status in zip(self.nodes, statuses):
+            if is_launch and node.life == 1:
+                continue
             if status.not_ready == pb.NOT_READY_UNCONFIRMED and not node.was_ready_or_told():
                 node.set_root(self.root) if self.root else node.set_no_root()
 

@@ -53,6 +53,8 @@ async fn with_no_token_only_the_unix_socket_changes_the_node() {
     // A crash leaves the socket's file behind.
     net.signal(0, Signal::KILL);
     net.start(0);
+    net.up(0).await;
+    net.run("set-root --none --api unix:node-0/api.sock").ok();
     net.ready(0).await;
     net.run("publish validators.toml --api unix:node-0/api.sock").ok();
     net.signal(0, Signal::TERM);

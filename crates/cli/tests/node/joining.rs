@@ -18,6 +18,7 @@ async fn a_running_node_is_given_its_start_and_then_fills_in_what_came_before() 
     let joiner = net.up(1).await;
     net.at(1, &format!("set-root --start --no-wait {}", second.id)).says(0, "asking its peers");
     net.start(0);
+    net.up(0).await.set_root(second).await.unwrap();
     net.ready(1).await;
     assert_eq!(joiner.status().await.unwrap().start, Some(second));
     assert_eq!(joiner.block(first.slot, None).await.unwrap_err().code(), Code::OutOfRange);

@@ -26,6 +26,15 @@ pub fn start(client: &Client) {
     });
 }
 
+/// Tells a node that has restarted before the first root that there is none (D4).
+pub fn say_if_nothing_is_final(client: &Client) {
+    client.spawn(async |client| {
+        if client.world.plan.is_clock() && client.ledger().tip().is_none() {
+            _ = client.call("set_last_root none".into(), client.node.set_last_root(None)).await;
+        }
+    });
+}
+
 /// Waits for a moment, or with this probability for seconds.
 async fn lag(client: &Client, probability: f64) {
     let is_late = client.me != KEEPER && client.world.mishap(probability);

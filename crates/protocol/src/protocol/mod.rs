@@ -157,6 +157,7 @@ impl Protocol {
         let mut out = Outputs::new(now, auth, peers, seed);
         let env = Env::new(now, cluster, keys.key, compute);
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
+        let is_first_start = !holds_blocks && recovered.instructions.start.is_none();
         let mut this = Self {
             server: Server::default(),
             freshness: Freshness::new(&env, out.peers.process_clock(now), holds_blocks),
@@ -183,7 +184,7 @@ impl Protocol {
             vouches: Vouches::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
-            readiness: Readiness::new(&env, holds_blocks),
+            readiness: Readiness::new(&env, is_first_start),
             sweep_at: now,
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             signatures: SignatureBudget::default(),
@@ -208,10 +209,11 @@ impl Protocol {
         Ok(this)
     }
 
-    /// Says that the store was not new. Call it before any packet, so that nothing which an earlier process has
-    /// answered is answered again (T4).
+    /// Says that this node has run before, as a store that was not new shows. Call it first of all. Nothing which an
+    /// earlier process has answered is then answered again (T4), and the node takes no part in a launch (D4).
     pub fn note_earlier_process(&mut self) {
         self.freshness.note_earlier_process();
+        self.readiness.note_earlier_process(&self.env);
     }
 
     /// Finishes whatever a crash may have interrupted.
@@ -286,7 +288,7 @@ impl Protocol {
         let [parent_slot, root_slot] = [parent, self.root()].map(|block| block.map(|b| b.slot));
         if leader != self.env.public_key {
             Err(PublishError::NotLeader { slot, leader })
-        } else if !self.readiness.may_lead() {
+        } else if !self.readiness.may_lead(&self.env) {
             Err(PublishError::NotReady)
         } else if !(root_slot..Some(slot)).contains(&parent_slot)
             || parent.is_some_and(|it| !it.is_consistent())

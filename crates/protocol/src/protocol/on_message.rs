@@ -116,7 +116,7 @@ impl Protocol {
         let is_polled = self.status_poller.answered(now, from, nonce, tip_slot);
         if is_polled {
             self.readiness.note_digests(&self.env, &mut self.out, from, digests);
-            self.readiness.note_poll(&mut self.out, now, tip, answer);
+            self.readiness.note_poll(&self.env, &mut self.out, tip, answer);
             self.repair.timed(from, now - nonce.time());
             if answer.is_ready() && from.is_guest() {
                 let tip = tip.map(|tip| tip.slot);

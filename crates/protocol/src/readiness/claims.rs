@@ -151,10 +151,6 @@ impl Claims {
         *self = Self { root_named_at: self.root_named_at, ..Self::default() };
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.open.is_empty()
-    }
-
     pub(super) fn is_any_proven(&self, env: &Env) -> bool {
         self.open.values().any(|claim| claim.is_proven(env, self.root_named_at))
     }

@@ -23,13 +23,14 @@
 //!
 //! A node cannot know whether it has come back with an old or empty disk, and nor can its peers. So it is
 //! *uninformed* until its client has named the root, or it has been ready. Uninformed nodes are no evidence
-//! for each other, even if all answer, since the epoch that lists the present members may be lost too. Only
-//! during the launch is the word of every member enough.
+//! for each other, even if all answer, since the epoch that lists the present members may be lost too. The one
+//! exception is the [`launch`].
 //!
 //! Requirements D4 to D6 and D10 of `docs/protocol.md` state the rules.
 
 mod agreement;
 mod claims;
+mod launch;
 pub(crate) mod survey;
 
 use std::time::Duration;
@@ -46,6 +47,7 @@ use crate::io::outputs::Outputs;
 use crate::policy::PROMISED_WITHIN;
 use crate::readiness::agreement::{Agreement, Difference};
 use crate::readiness::claims::Claims;
+use crate::readiness::launch::Reached;
 use crate::readiness::survey::{Answer, Survey, Tally};
 use crate::time::{Time, ms};
 use crate::wire::message::{Digests, PeerState};
@@ -53,11 +55,6 @@ use crate::wire::nonce::Nonce;
 
 /// The protocol runs at least twice a second, so a gap this long means that it was suspended.
 pub(crate) const PAUSE_THRESHOLD: Duration = ms(2000);
-
-/// A node that starts with no blocks this shortly before genesis is taken to be part of the launch,
-/// and is ready at once. A time that is earlier still more likely comes from a clock that was reset.
-/// For as long after genesis, a node without a root counts as informed, since a launch waits for nobody.
-const LAUNCH_WINDOW: Duration = ms(120_000);
 
 /// How long one survey lasts. It is the time that repair is promised to need, so a ready node that
 /// has not reached a reported tip by the end is really behind.
@@ -104,13 +101,11 @@ pub(crate) struct Readiness {
     difference: Option<Difference>,
     /// What the client was last told.
     told: Result<(), NotReady>,
-    may_lead: bool,
+    may_lead: Reached,
     /// Whether the node has at some time since its start been ready, or has run since before genesis.
-    has_been_ready: bool,
-    /// When it became so, if its clock then showed the launch.
-    launched_at: Option<Time>,
-    /// Whether it started with stored blocks.
-    held_blocks: bool,
+    has_been_ready: Reached,
+    /// Whether no earlier process of this node has left a trace.
+    is_first_start: bool,
     has_root: bool,
     /// The clock says that genesis is still to come, and no peer has confirmed that yet. One polled
     /// peer without a block is enough, so a cluster that is launched needs no surveys.
@@ -135,11 +130,11 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
-    pub(crate) fn new(env: &Env, holds_blocks: bool) -> Self {
-        // Before genesis there is nothing to catch up with. But a stored block shows that genesis
-        // has passed, whatever the clock says.
+    pub(crate) fn new(env: &Env, is_first_start: bool) -> Self {
+        // Before genesis there is nothing to catch up with.
         let genesis = env.schedule().genesis();
-        let is_early = (genesis - LAUNCH_WINDOW..genesis).contains(&env.now) && !holds_blocks;
+        let is_early = is_first_start && launch::is_running(env) && env.now < genesis;
+        let early = if is_early { Reached::AtLaunch(env.now) } else { Reached::Never };
         let has_peers =
             env.cluster.epoch_at(env.now).staked().iter().any(|it| Some(it.index) != env.me);
         let awaits_first_poll = is_early && has_peers;
@@ -151,10 +146,9 @@ impl Readiness {
             agreement: Agreement::default(),
             difference: None,
             told: Err(NotReady::Starting),
-            may_lead: is_early || !uses_surveys,
-            has_been_ready: is_early,
-            launched_at: is_early.then_some(env.now),
-            held_blocks: holds_blocks,
+            may_lead: if uses_surveys { early } else { Reached::Firmly },
+            has_been_ready: early,
+            is_first_start,
             has_root: true,
             awaits_first_poll,
             updated_at: env.now,
@@ -169,28 +163,31 @@ impl Readiness {
         }
     }
 
+    /// The node has run before, so it may have lost blocks, whatever its clock says. Nothing may have been noted yet.
+    pub(crate) fn note_earlier_process(&mut self, env: &Env) {
+        if self.is_first_start {
+            *self = Self::new(env, false);
+        }
+    }
+
     /// The wall clock has stepped. The node may have been deaf to blocks before, or may be now.
     pub(crate) fn note_clock_step(&mut self, env: &Env, out: &mut Outputs) {
-        if self.launched_at.is_some_and(|at| !self.is_launch(env, at)) {
-            // The launch was only a wrong clock's, so having been ready shows nothing.
-            self.has_been_ready = false;
-        }
-        self.start_over(out, Err(NotReady::ClockStepped));
+        self.start_over(env, out, Err(NotReady::ClockStepped));
     }
 
     /// An epoch has come after its start. The node may have refused true blocks, taken a false one
     /// for its tip, and asked the wrong validators.
-    pub(crate) fn note_late_epoch(&mut self, out: &mut Outputs) {
+    pub(crate) fn note_late_epoch(&mut self, env: &Env, out: &mut Outputs) {
         if self.uses_surveys {
-            self.start_over(out, Err(NotReady::LateEpoch));
+            self.start_over(env, out, Err(NotReady::LateEpoch));
         }
     }
 
     /// Enters `state`, and discards the survey's answers.
-    fn start_over(&mut self, out: &mut Outputs, state: Result<(), NotReady>) {
+    fn start_over(&mut self, env: &Env, out: &mut Outputs, state: Result<(), NotReady>) {
         (self.survey, self.resting_since) = (None, None);
         self.claims.restart_wait();
-        self.enter(out, state);
+        self.enter(env, out, state);
     }
 
     /// The state at `now`. It allows for a pause that [`Self::update`] has yet to notice.
@@ -203,7 +200,10 @@ impl Readiness {
         match self.state(env.now) {
             Ok(()) => PeerState::Ready,
             // A node that has been ready has lost nothing since, so it never held a root that it lacks.
-            Err(_) if self.has_been_ready || (self.is_informed(env) && !self.lacks_root) => {
+            Err(_)
+                if self.has_been_ready.counts(env)
+                    || (self.is_informed(env) && !self.lacks_root) =>
+            {
                 PeerState::Informed
             }
             Err(_) => PeerState::Uninformed,
@@ -212,16 +212,9 @@ impl Readiness {
 
     /// Whether the node would know if it had lost final blocks with its disk.
     fn is_informed(&self, env: &Env) -> bool {
-        self.has_been_ready
+        self.has_been_ready.counts(env)
             || self.claims.root_named_at.is_some()
-            || (!self.has_root && self.is_launch(env, env.now))
-    }
-
-    /// Whether the clock, as it is set now, puts `at` in the launch. A stored block shows that genesis has passed.
-    fn is_launch(&self, env: &Env, at: Time) -> bool {
-        let genesis = env.schedule().genesis();
-        let from = if self.held_blocks { genesis } else { genesis - LAUNCH_WINDOW };
-        (from..genesis + LAUNCH_WINDOW).contains(&at)
+            || (self.is_first_start && !self.has_root && launch::is_running(env))
     }
 
     /// Notes that the client has named the root or a later block, or has said that no block is final.
@@ -259,8 +252,8 @@ impl Readiness {
 
     /// Whether the node started before genesis, or has at any time since it started been ready, or lacked
     /// only a root.
-    pub(crate) fn may_lead(&self) -> bool {
-        self.may_lead
+    pub(crate) fn may_lead(&self, env: &Env) -> bool {
+        self.may_lead.counts(env)
     }
 
     /// When [`Self::update`] is next needed, besides the status poller's two ticks a second.
@@ -282,15 +275,15 @@ impl Readiness {
     /// Notes the answer to one of the status poller's requests.
     pub(crate) fn note_poll(
         &mut self,
+        env: &Env,
         out: &mut Outputs,
-        now: Time,
         tip: Option<BlockRef>,
         answer: Answer,
     ) {
         if std::mem::take(&mut self.awaits_first_poll) && tip.is_none() {
-            self.enter(out, Ok(()));
+            self.enter(env, out, Ok(()));
         }
-        self.unreached = self.unreached.or(answer.lacking.map(|block| (block, now)));
+        self.unreached = self.unreached.or(answer.lacking.map(|block| (block, env.now)));
         self.doubts_upstream |= out.is_following() && !answer.is_ready();
     }
 
@@ -304,7 +297,7 @@ impl Readiness {
     ) {
         self.agreement.note(env, from, digests);
         self.difference = self.agreement.judge(env, out.is_following());
-        self.enter(out, self.state);
+        self.enter(env, out, self.state);
     }
 
     /// Notes that repair has brought a verified shred of `slot`.
@@ -338,13 +331,10 @@ impl Readiness {
         let now = env.now;
         if self.was_paused(now) {
             // Whatever peers said before the pause is out of date, even if it is read only now.
-            self.start_over(out, self.state.and(Err(NotReady::Paused)));
+            self.start_over(env, out, self.state.and(Err(NotReady::Paused)));
         }
         (self.updated_at, self.lacks_root) = (now, own.lacks_root);
         self.has_root = own.forks.root().is_some();
-        if !self.has_been_ready {
-            self.launched_at = self.is_launch(env, now).then_some(now);
-        }
         self.backed = self.backed.and_then(|block| own.forks.first_lacking(block));
         self.difference = self.agreement.judge(env, out.is_following());
         let is_early = now < env.schedule().genesis();
@@ -361,7 +351,7 @@ impl Readiness {
             Some(state) => {
                 self.resting_since = Some(now);
                 self.claims.restart_wait();
-                self.enter(out, state);
+                self.enter(env, out, state);
             }
             None => self.go_by_survey(env, out, own),
         }
@@ -402,7 +392,7 @@ impl Readiness {
     }
 
     fn go_by_survey(&mut self, env: &Env, out: &mut Outputs, own: Observed) {
-        self.enter(out, self.state);
+        self.enter(env, out, self.state);
         if self.is_survey_due(env, out, own) {
             self.survey = Some(Survey::draw(env, out));
             self.resting_since = None;
@@ -425,7 +415,7 @@ impl Readiness {
             Err(_) => self.judge_unready_node(env, own, &tally, age),
         };
         if let Some(state) = verdict {
-            self.enter(out, state);
+            self.enter(env, out, state);
         }
         if verdict == Some(Ok(())) {
             (self.resting_since, self.unreached) = (Some(env.now), None);
@@ -507,19 +497,15 @@ impl Readiness {
         has_ended: bool,
     ) -> Option<Result<(), NotReady>> {
         // A node that has been ready has lost nothing, and its client has no cause to name the root again.
-        let awaits_proven = !self.has_been_ready && self.claims.is_any_proven(env);
+        let awaits_proven = !self.has_been_ready.counts(env) && self.claims.is_any_proven(env);
         if self.claims.is_any_awaited(env, own.tip.is_some()) || awaits_proven {
             return Some(Err(NotReady::Behind));
         }
         let is_informed = self.is_informed(env) && tally.are_two_thirds_informed();
-        let may_be_unanimous =
-            self.is_launch(env, env.now) && tally.is_complete && self.claims.is_empty();
         let awaits_informed = self.is_informed(env) && !is_informed;
         let survey = self.survey.as_mut()?;
         survey.awaits_informed = awaits_informed;
-        let has_asked =
-            (is_informed || may_be_unanimous) && survey.ask_everyone(env, SLOW_PEER_TIMEOUT);
-        if has_asked && (is_informed || survey.tally().is_complete) {
+        if is_informed && survey.ask_everyone(env, SLOW_PEER_TIMEOUT) {
             Some(Ok(()))
         } else {
             (has_ended && !is_informed).then_some(Err(NotReady::Unconfirmed))
@@ -563,17 +549,22 @@ impl Readiness {
         if is_behind { Err(NotReady::Behind) } else { Ok(()) }
     }
 
-    fn enter(&mut self, out: &mut Outputs, state: Result<(), NotReady>) {
+    fn enter(&mut self, env: &Env, out: &mut Outputs, state: Result<(), NotReady>) {
         self.state = state;
         // A difference comes first, because it may be the cause of any other reason. Peers that all
         // differ cannot vouch for a node, however soon they answer.
         let is_vouched_for = self.uses_surveys && state.is_ok();
         let difference = self.difference.filter(|it| !it.is_premature || is_vouched_for);
         let state = difference.map_or(state, |it| Err(it.reason));
+        let has_clients_word = self.claims.root_named_at.is_some();
         // A node whose roots come before their blocks always lacks one, however well it keeps up.
-        self.may_lead |= state.is_ok();
+        if state.is_ok() {
+            self.may_lead.note(env, has_clients_word);
+        }
         let state = state.and(if self.lacks_root { Err(NotReady::Behind) } else { Ok(()) });
-        self.has_been_ready |= state.is_ok();
+        if state.is_ok() {
+            self.has_been_ready.note(env, has_clients_word);
+        }
         if std::mem::replace(&mut self.told, state) != state {
             out.emit(state.map_or_else(Event::NotReady, |()| Event::Ready));
         }

@@ -31,6 +31,7 @@ fn with_changing_limits() -> Net {
 fn a_leader_is_held_to_the_limit_of_its_slots_epoch_which_is_not_inherited() {
     let mut net = with_changing_limits();
     net.restart(0, net.nodes[0].disk.clone());
+    net.say_nothing_is_final(0..1);
     for (slot, limit) in [(1, USUAL), (2, 10 * USUAL), (4, USUAL), (6, USUAL / 10)] {
         net.run_until(net.cluster.clock().start(Slot(slot)) - ms(100));
         let refusal = net.with(0, |protocol, now| {

@@ -122,6 +122,7 @@ fn a_node_that_knows_its_peers_process_clocks_is_not_ready_once_its_own_is_an_ho
         net.run(500);
         // Nodes that start with blocks take no wall times.
         (0..5).for_each(|node| net.restart_with_clock(node, 0));
+        net.say_nothing_is_final(0..5);
         net.run(5000);
         assert!(net.is_ready(1));
         net.set_clock(1, step);
@@ -182,6 +183,7 @@ fn a_slot_signed_under_a_fast_clock_bars_only_that_slot() {
         // The whole cluster is wrong, so that the leader is ready and has peers to send to.
         let mut net = Net::of(3);
         net.run_to_slot(5);
+        net.say_nothing_is_final(0..3);
         (0..3).for_each(|node| net.set_clock(node, HOUR));
         net.run_to_slot(15);
         (1..3).for_each(|node| net.nodes[node].linked = false);
@@ -191,6 +193,7 @@ fn a_slot_signed_under_a_fast_clock_bars_only_that_slot() {
         net.nodes[0].disk.blocks.clear();
         if restart {
             net.restart_with_clock(0, HOUR);
+            net.say_nothing_is_final(0..1);
         }
         (0..3).for_each(|node| net.set_clock(node, 0));
         (1..3).for_each(|node| net.nodes[node].linked = true);
@@ -222,6 +225,7 @@ fn a_slot_that_was_signed_and_given_up_is_not_signed_again_after_a_step_back() {
         net.run_to_slot(200);
         if restart {
             net.restart_with_clock(0, 0);
+            net.say_nothing_is_final(0..1);
         }
         (0..3).for_each(|node| net.set_clock(node, -200 * 400));
         net.run_to_slot(205);
@@ -357,6 +361,7 @@ fn a_block_signed_under_a_fast_clock_does_not_hide_that_its_leader_is_behind() {
     let mut net = Net::new(ValidatorFile { leaders, ..file([1; 4]) });
     net.run_to_slot(4);
     net.run(600);
+    net.say_nothing_is_final(0..1);
     net.set_clock(0, HOUR);
     net.lead_now(HOUR_SLOTS + 6).unwrap();
     net.run(500);

@@ -967,6 +967,7 @@ fn validators_that_all_began_to_follow_in_an_outage_find_each_other_again() {
             allow(&mut net, node, &[], 2);
             name_upstreams(&mut net, node, &[(node + 1) % VALIDATORS]);
         }
+        net.say_nothing_is_final(0..VALIDATORS);
         net.run(10_000);
         net.nodes.iter_mut().for_each(|node| node.linked = true);
         net.run(10_000);
@@ -1019,6 +1020,7 @@ fn the_only_staked_validator_leads_after_a_restart_while_its_unstaked_member_is_
         net.run(1000);
         net.nodes[1].linked = false;
         net.restart(0, net.nodes[0].disk.clone());
+        net.say_nothing_is_final(0..1);
         allow(&mut net, 0, &[], 2);
         if names_an_upstream {
             name_upstreams(&mut net, 0, &[rpc]);
@@ -1036,6 +1038,7 @@ fn the_only_staked_validator_leads_once_it_has_its_epoch_while_its_unstaked_memb
         net.run_to_slot(10);
         net.nodes[1].linked = false;
         net.restart(0, net.nodes[0].disk.clone());
+        net.say_nothing_is_final(0..1);
         allow(&mut net, 0, &[], 2);
         if names_an_upstream {
             name_upstreams(&mut net, 0, &[rpc]);
@@ -1084,6 +1087,7 @@ fn random_networks_of_followers_recover_from_random_faults() {
                 match rng.u8(..8) {
                     0 => {
                         net.restart(node, net.nodes[node].disk.clone());
+                        net.set_last_root(node, None);
                         set_up(&mut net, node);
                     }
                     1 => {

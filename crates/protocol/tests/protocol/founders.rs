@@ -1,6 +1,6 @@
 //! Nodes that come back without the epochs that have replaced their validator file's set (D4).
 
-use kestrel_protocol::{EpochSpec, Event, Message, NotReady};
+use kestrel_protocol::{EpochSpec, Event, Message, NotReady, PublishError};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::consensus_slots::publish;
@@ -132,11 +132,39 @@ fn a_cluster_that_starts_long_before_genesis_is_ready_for_it_without_a_call() {
     net.nodes.iter().for_each(|node| assert_eq!(node.protocol.readiness(net.now), Ok(())));
 }
 
-// Bug 29.
+// Bug 29, on old disks.
 #[test]
-#[should_panic(expected = "it was ready without")]
 fn founders_that_have_become_a_minority_during_the_launch_are_not_ready_on_old_disks() {
-    assert_founders_wait(3, 60, true);
+    [1, 3].into_iter().for_each(|founders| assert_founders_wait(founders, 60, true));
+}
+
+// Bug 29, with wrong clocks.
+#[test]
+fn founders_on_old_disks_are_never_ready_with_clocks_that_show_the_launch() {
+    for (founders, clock_ms) in [(1, 30_000), (3, 30_000), (3, 115_000)] {
+        assert!(!founders_have_their_clocks_set(founders, true, clock_ms));
+    }
+}
+
+// Bug 29, with wrong clocks.
+#[test]
+fn a_founder_whose_clock_showed_the_launch_does_not_lead_once_that_is_set() {
+    for clock_ms in [-60_000, 30_000] {
+        let (mut net, _) = founders_come_back(1, LATER, false);
+        let elapsed = net.now - net.cluster.clock().start(Slot(0));
+        net.nodes[0].disk = Disk::default();
+        net.restart_with_clock(0, clock_ms - elapsed.as_millis() as i64);
+        net.run(10_000);
+        assert!(net.nodes[0].saw(&Event::Ready), "it cannot tell this from a launch");
+        net.set_clock(0, 0);
+        net.run(10_000);
+        assert_eq!(begin_next_slot(&mut net), Err(PublishError::NotReady));
+    }
+}
+
+fn begin_next_slot(net: &mut Net) -> Result<(), PublishError> {
+    let slot = net.cluster.clock().next_after(net.now);
+    net.with(0, |it, now| it.begin_block(now, slot, None))
 }
 
 // Bug 130.
@@ -163,7 +191,6 @@ fn a_start_that_was_written_down_earlier_does_not_inform_a_node() {
 
 // Bug 183.
 #[test]
-#[should_panic(expected = "the step has taken its launch back")]
 fn a_launched_cluster_is_ready_again_once_its_stepped_clocks_are_right() {
     let mut net = Net::of(3);
     net.run_to_slot(LATER);
@@ -173,4 +200,28 @@ fn a_launched_cluster_is_ready_again_once_its_stepped_clocks_are_right() {
     }
     let is_ready = net.nodes.iter().all(|node| node.protocol.readiness(net.now).is_ok());
     assert!(is_ready, "the step has taken its launch back");
+    assert_eq!(begin_next_slot(&mut net), Ok(()));
+}
+
+// Bug 183.
+#[test]
+fn a_small_step_back_does_not_take_an_early_launch_back() {
+    let mut net = Net::of(3);
+    net.now = net.now - ms(121_000);
+    (0..3).for_each(|node| net.restart(node, Disk::default()));
+    net.run_to_slot(LATER);
+    (0..3).for_each(|node| net.set_clock(node, -5000));
+    net.run(10_000);
+    net.nodes.iter().for_each(|node| assert_eq!(node.protocol.readiness(net.now), Ok(())));
+}
+
+#[test]
+fn no_step_takes_a_launch_back_once_the_clients_have_named_a_root() {
+    let mut net = Net::of(3);
+    let root = net.publish(0, None, b"final");
+    net.run(300);
+    (0..3).for_each(|node| net.set_root(node, root));
+    (0..3).for_each(|node| net.set_clock(node, 400_000));
+    let slot = Slot(LATER + 2);
+    assert_eq!(net.with(0, |it, now| it.begin_block(now, slot, Some(root))), Ok(()));
 }

@@ -178,6 +178,7 @@ fn those_with_nearly_all_the_stake_restart_and_lead_while_most_heads_are_down() 
     net.run_to_slot(5);
     link(&mut net, 3..10, false);
     restart(&mut net, 0..3);
+    net.say_nothing_is_final(0..3);
     net.run(1200);
     (0..3).for_each(|node| assert_eq!(readiness(&net, node), Ok(())));
     let block = net.publish(9, Some(chain[2]), b"the chain goes on");
@@ -195,6 +196,7 @@ fn with_the_largest_tenth_down_the_rest_stay_ready_and_can_all_restart_at_once()
     net.run(40_000);
     (0..135).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
     restart(&mut net, 0..135);
+    net.say_nothing_is_final(0..135);
     net.run(5000);
     (0..135).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
 }
@@ -228,6 +230,7 @@ fn liars_with_under_a_third_of_the_stake_cannot_hold_back_a_node_or_a_whole_clus
     (0..3).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
 
     restart(&mut net, 0..3);
+    net.say_nothing_is_final(0..3);
     net.run(5000);
     (0..3).for_each(|node| assert_eq!(readiness(&net, node), Ok(())));
 }

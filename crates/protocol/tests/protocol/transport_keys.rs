@@ -7,7 +7,7 @@ use kestrel_protocol::{
 use kestrel_shred::{PublicKey, SecretKey, Slot};
 
 use crate::consensus_slots;
-use crate::net::{Net, bytes, file, key, validator};
+use crate::net::{Disk, Net, bytes, file, key, validator};
 
 /// The transport key that `node` takes as its `nth`.
 fn transport_key(node: usize, nth: usize) -> SecretKey {
@@ -22,7 +22,10 @@ fn entry(node: usize, nth: usize) -> Validator {
 fn net(nodes: usize) -> Net {
     let validators = (0..nodes).map(|node| entry(node, 0)).collect();
     let mut net = Net::new(ValidatorFile { validators, ..file([1]) });
-    (0..nodes).for_each(|node| restart_with(&mut net, node, 0));
+    for node in 0..nodes {
+        net.transport_keys.insert(node, transport_key(node, 0));
+        net.restart(node, Disk::default());
+    }
     net
 }
 

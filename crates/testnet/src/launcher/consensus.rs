@@ -172,6 +172,11 @@ impl Consensus {
         }
     }
 
+    /// Tells the node that there is no root yet. If that fails, the first root makes up for it.
+    pub async fn say_nothing_is_final(self) {
+        _ = self.calls.set_last_root(None).await;
+    }
+
     /// Records the node's events, and reads back each block that the node completes, for ever.
     pub async fn follow(self, seen_events: Arc<watch::Sender<SeenEvents>>) {
         // This queue is bounded by the script: it holds at most every version of every slot.

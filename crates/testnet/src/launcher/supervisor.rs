@@ -39,6 +39,7 @@ pub(super) struct NodeSupervisor {
     node: usize,
     seen_events: Arc<watch::Sender<SeenEvents>>,
     process: Option<NodeProcess>,
+    has_restarted: bool,
     /// A copy that is under way, and when it began.
     copying: Option<(SystemTime, JoinHandle<io::Result<()>>)>,
 }
@@ -50,6 +51,7 @@ impl NodeSupervisor {
             node,
             seen_events: Arc::new(watch::Sender::new(seen_events)),
             process: None,
+            has_restarted: false,
             copying: None,
         }
     }
@@ -230,7 +232,10 @@ impl NodeSupervisor {
         self.run.note(self.node, RecordEvent::FaultEnded { fault });
         match (self.run.script.faults[fault].kind, &mut self.process) {
             (FaultKind::Pause {}, Some(process)) => process.resume(),
-            (FaultKind::Crash { .. }, _) => self.spawn()?,
+            (FaultKind::Crash { .. }, _) => {
+                self.has_restarted = true;
+                self.spawn()?
+            }
             _ => {}
         }
         Ok(())
@@ -303,6 +308,8 @@ impl NodeSupervisor {
         process.call(|consensus| consensus.read_each(held, ReadReason::Restarted));
         if let Some(root) = script.root_at(self.run.clock.now()) {
             process.call(|consensus| consensus.set_root(root));
+        } else if self.has_restarted {
+            process.call(|consensus| consensus.say_nothing_is_final());
         }
         process.call(|consensus| consensus.follow(self.seen_events.clone()));
         Ok(())
