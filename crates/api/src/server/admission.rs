@@ -63,6 +63,11 @@ impl Price {
     }
 }
 
+/// Whether a call stays open until something happens, however promptly its client reads.
+fn waits(path: &str) -> bool {
+    matches!(path.rsplit('/').next(), Some("AwaitBlock" | "Subscribe" | "StreamBytes" | "Watch"))
+}
+
 /// Puts the middleware in front of `routes`.
 pub(super) fn guard(routes: Routes, connections: Connections, access: Access) -> Routes {
     routes.into_axum_router().layer(from_fn_with_state((connections, access), admit)).into()
@@ -75,12 +80,17 @@ async fn admit(
 ) -> Response {
     let is_trusted = access.trusts(&MetadataMap::from_headers(request.headers().clone()));
     let price = Price::of(request.uri().path());
-    let call = match connections.begin_call(connection_of(&request), is_trusted, price.places) {
+    let places = if is_trusted { waits(request.uri().path()).into() } else { price.places };
+    let call = match connections.begin_call(connection_of(&request), is_trusted, places) {
         Ok(call) => call,
         Err(why) => return no_block(Status::resource_exhausted(why.to_string())).into_http(),
     };
     if is_trusted {
-        return next.run(request).await;
+        let keep_open = move |frame| {
+            let _open = &call;
+            frame
+        };
+        return next.run(request).await.map(|answer| Body::new(answer.map_frame(keep_open)));
     }
     let (mut request, call) = (request.map(read_ahead), Arc::new(call));
     // The service counts what an answer holds before it has become frames.

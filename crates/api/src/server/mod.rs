@@ -43,8 +43,9 @@ use self::service::{MAX_READING_AHEAD, Service};
 use crate::address::Address;
 use crate::proto::turbine_server::TurbineServer;
 
-/// The most calls that one connection may have open.
-const MAX_CALLS: u32 = 256;
+/// The most calls that one connection may have open. Its client holds further ones back, so the calls
+/// that wait must not be able to take them all.
+const MAX_CALLS: u32 = connections::MAX_WAITING_CALLS as u32 + 16;
 
 /// The largest gRPC message. It is a little over the largest block, so that a client that sends a
 /// slightly oversized block gets the node's clear error, and not the transport's.

@@ -266,12 +266,30 @@ async fn only_the_tokens_holder_with_the_validators_key_takes_the_signers_place(
 #[tokio::test]
 async fn a_signer_that_was_replaced_unawares_does_not_throw_out_its_replacement() {
     let mut pair = Pair::launch().await;
-    let mut signer = pair.start_signer(0).await;
+    let signer = pair.start_signer(0).await;
     // It must have heard that it is the signer.
     pair.publish(1, 0).await.unwrap();
-    let pid = Pid::from_child(&signer.0);
-    kill_process(pid, Signal::STOP).unwrap();
+    kill_process(Pid::from_child(&signer.0), Signal::STOP).unwrap();
     pair.net.signal(0, Signal::KILL);
+    assert_gives_way(pair, signer).await;
+}
+
+#[tokio::test]
+async fn a_signer_that_has_never_reached_its_node_does_not_throw_out_its_replacement() {
+    let mut pair = Pair::launch().await;
+    pair.net.signal(0, Signal::KILL);
+    let mut command = pair.net.command(&pair.sign_command(0));
+    let mut signer = Signer(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(signer.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    said.find(|line| line.starts_with("waiting for the node")).unwrap();
+    kill_process(Pid::from_child(&signer.0), Signal::STOP).unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    assert_gives_way(pair, signer).await;
+}
+
+/// Starts the node and gives it another signer, and then lets the paused `signer` go on.
+async fn assert_gives_way(mut pair: Pair, mut signer: Signer) {
+    let pid = Pid::from_child(&signer.0);
     pair.net.start(0);
     let client = pair.net.ready(0).await;
     let mut newer = client.sign_for(pair.key(0)).await.unwrap();

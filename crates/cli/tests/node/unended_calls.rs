@@ -6,7 +6,7 @@ use kestrel_api::Code;
 use kestrel_api::client::{Event, made_no_block};
 use kestrel_api::proto::publish_request::{Begin, Part};
 use kestrel_api::proto::{Nothing, PublishRequest, turbine_client::TurbineClient};
-use kestrel_node::Slot;
+use kestrel_node::{BlockRef, Slot};
 use tokio::time::timeout;
 use tokio_stream::StreamExt;
 
@@ -95,4 +95,22 @@ async fn calls_that_are_given_up_while_the_node_is_paused_do_not_end_their_conne
     net.resume(0);
     let block = patiently(client.publish(Slot(1), None, "a block")).await.unwrap();
     wait_for(&mut events, |event| *event == Event::Connected(block)).await;
+}
+
+#[tokio::test]
+async fn calls_that_wait_do_not_hold_up_the_other_calls_of_their_connection() {
+    let net = Devnet::with_options(1, "--nodes 1 --consensus-slots");
+    let (_net, clients) = net.launch().await;
+    let mut waits = tokio::task::JoinSet::new();
+    for number in 0..300_u16 {
+        let (client, mut id) = (clients[0].clone(), BlockRef::made_up(Slot(5), 0).id);
+        id.0[..2].copy_from_slice(&number.to_le_bytes());
+        waits.spawn(async move { client.await_block(id).await });
+    }
+    for _ in 256..300 {
+        let refusal = patiently(waits.join_next()).await.unwrap().unwrap().unwrap_err();
+        assert_eq!(refusal.code(), Code::ResourceExhausted, "{refusal}");
+    }
+    patiently(clients[0].status()).await.unwrap();
+    assert!(waits.try_join_next().is_none(), "one of the 256 has ended");
 }

@@ -40,6 +40,9 @@ const MAX_ANONYMOUS_UNSENT_BYTES: usize = 16 << 20;
 /// The most connections that have shown the token, or that came through the Unix socket.
 const MAX_TRUSTED: usize = 128;
 
+/// The most calls of one such connection that may wait for as long as it takes something to happen.
+pub(super) const MAX_WAITING_CALLS: usize = 256;
+
 /// The least time that a new connection gets for its handshakes and its first call. It also limits
 /// a flood of idle connections to `MAX_NEW` accepts in this time.
 const FIRST_CALL_GRACE: Duration = Duration::from_millis(500);
@@ -103,6 +106,8 @@ pub(super) struct ConnectionId(u64);
 pub(super) enum Overloaded {
     #[error("this listener already has {MAX_TRUSTED} connections from trusted clients")]
     TrustedConnections,
+    #[error("this connection already has {MAX_WAITING_CALLS} calls that wait for blocks or events")]
+    WaitingCalls,
     #[error("clients without the node's token have as many calls open as they may")]
     AnonymousCalls,
     #[error("the connection was closed to make room for another")]
@@ -190,6 +195,9 @@ impl Connections {
         }
         let before = entry.standing;
         let standing = match before {
+            Standing::Trusted if places > 0 && entry.open_calls >= MAX_WAITING_CALLS => {
+                return Err(Overloaded::WaitingCalls);
+            }
             Standing::Trusted => Standing::Trusted,
             _ if is_trusted && table.with(Standing::Trusted).count() >= MAX_TRUSTED => {
                 return Err(Overloaded::TrustedConnections);

@@ -100,7 +100,10 @@ async fn serve(
         }
         client => client?,
     };
-    let mut requests = client.sign_since(key.public(), life.started, life.has_connected).await?;
+    // One that has had to wait for the node may have been replaced meanwhile, even if it has never signed.
+    let is_returning =
+        life.has_connected || life.started.elapsed().is_ok_and(|it| it >= RECONNECT_AFTER);
+    let mut requests = client.sign_since(key.public(), life.started, is_returning).await?;
     life.log(format!("signing as {}", key.public()));
     life.has_connected = true;
     life.complaint.clear();
