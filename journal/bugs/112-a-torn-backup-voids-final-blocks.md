@@ -45,7 +45,7 @@ If damage or a torn copy has lost the record of a voiding, the start no longer s
 validator file is corrected at the very start that first notes its digest. A false proof of a skipped slot that is in doubt keeps its file, which only `kestrel inspect` lists.
 
 A correction is taken as the operator's word that the file governs its slots up to the next epoch on the disk. With a backup that lacks
-the first later epoch that is still a wrong answer, and is [bug 149](149-a-correction-on-a-torn-backup-voids-right-blocks.md). With a mistyped file it deleted proofs, which was [bug 145](145-a-mistyped-validator-file-deleted-proofs.md).
+the first later epoch that was still a wrong answer, [bug 149](149-a-correction-on-a-torn-backup-voids-right-blocks.md). With a mistyped file it deleted proofs, which was [bug 145](145-a-mistyped-validator-file-deleted-proofs.md).
 This fix also caused bugs [153](153-a-proof-in-doubt-counted-once-its-epoch-was-forgotten.md) and [156](156-an-edit-of-the-validator-file-voided-what-was-in-doubt.md).
 
 ## Failed tries

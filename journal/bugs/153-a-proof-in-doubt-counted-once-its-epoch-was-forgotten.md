@@ -26,15 +26,28 @@ One empty file for each such proof, as part of disk format 5. While the disk can
 
 A true proof of a skipped slot stays hidden if the node is not given its epoch before it forgets that far, unless a sure note or the peers back it. Its file is kept.
 
-A start can only mark what it can judge. It cannot if the copy's `proofs` is older than the forgetting of the slot's epoch, or for as long as the store cannot look the slot up in the chain (bug 95).
-Nor can it if the slot is in the validator file's epoch, and a root that ends the keeping of that epoch reaches the disk just before a crash and the mark does not. That looks like a store which has lost its note of what was forgotten.
-So the bug is open for those cases. `a_false_proof_does_not_count_although_its_copy_is_older_than_the_forgetting_of_its_epoch` shows the first, and is expected to fail.
+## What the first fix left
+
+A start could only mark what it could judge. The first of these cases had a test, and the others were known by reading. All three have since been shown by tests, and fixed.
+
+| case | fix | test in `missing_epochs.rs` |
+| --- | --- | --- |
+| The copy's `proofs` is older than the voiding, and the rest has forgotten the epoch. | `epoch-list`, which says what is forgotten, also names each proof that was voided or put in doubt. A start hides those. | `a_false_proof_does_not_count_although_its_copy_is_older_than_the_forgetting_of_its_epoch` |
+| The slot is in the validator file's epoch, and a root that ends the keeping of that reaches the disk before a crash, ahead of the mark. | A start judges by that epoch too, but only the proofs whose [ground](149-a-correction-on-a-torn-backup-voids-right-blocks.md) it is. So a store that has lost its note of what was forgotten hides no later epoch's proof. | `no_crash_forgets_the_validator_files_epoch_before_the_doubt_of_its_false_proof_is_on_disk` |
+| The epoch is forgotten while the store cannot look the slot up in the chain (bug 95). | The proof is put in doubt first. Its rooted block brings a true one back. | `a_proof_whose_epoch_is_forgotten_while_the_chain_cannot_be_read_counts_only_if_it_is_true` |
+
+Each fails without its fix. The first test used to put the proof back by writing it, which to a store means that the node has adopted it again. It now has a late epoch void the proof, and restores the older `proofs`.
+The real store has `an_old_copy_of_a_proof_that_has_been_voided_or_doubted_is_in_doubt_after_its_epoch_is_forgotten`.
+
+`epoch-list` grows by about 80 bytes for each such proof, for ever, and is written again when proofs are voided or such a proof comes back. A true proof that was hidden while the chain could not be read is told a second time.
+If `epoch-list` is itself older than the late epoch, and that epoch's file is gone too, the node is like one that was never given the epoch, and cannot know the proof to be false.
 
 ## Failed tries
 
 The first version let a root reach the disk before the marks, and a start after a crash then forgot the epoch unasked. The second test showed it, and a start now judges by the epochs that it is about to forget.
 
 Two others were not built. Voiding the proof with its epoch would delete a true one whose own epoch the copy lacks. Marking it `leader_unknown` would tell and spread a proof that the node had reason to think false.
+Nor was marking every true proof before its epoch is forgotten, and hiding the unmarked: an old copy of `proofs` would then lose true ones.
 
 ## Review
 

@@ -16,7 +16,7 @@ The digest now covers only what decides which blocks the file allows: the kind o
 nothing after that. The state also notes the first slot in which a start has put something in doubt. The folder may lack an epoch from there on, so no later correction voids anything there.
 The fix of [bug 145](145-a-mistyped-validator-file-deleted-proofs.md) had already ended the deleting.
 
-A real change of leaders between a torn backup and the first start on it is left, as [bug 149](149-a-correction-on-a-torn-backup-voids-right-blocks.md).
+A real change of leaders between a torn backup and the first start on it was left, as [bug 149](149-a-correction-on-a-torn-backup-voids-right-blocks.md).
 
 ## Tests
 

@@ -4,8 +4,8 @@ use std::fs;
 use std::process::Command;
 
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochSpec, Instructions, KEPT_WITNESSES, Note, Validator, ValidatorFile,
-    Write,
+    BlockInfo, Dropped, EpochSpec, Ground, Instructions, KEPT_WITNESSES, Note, Validator,
+    ValidatorFile, Write,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Shred, Shredder, Slot,
@@ -115,7 +115,15 @@ fn it_fails_a_folder_with_any_page_damaged_or_any_file_lost() {
     // The earliest of these has to move to the older ones.
     let witnesses = (0..=KEPT_WITNESSES as u64).map(|slot| shred(10 + slot, b"a")).collect();
     let prune = Write::Drop(vec![Dropped::Pruned(fork)]);
-    write(&dir, &[Write::Proof(proof), Write::Epoch(epoch), prune, Write::Witnesses(witnesses)]);
+    write(
+        &dir,
+        &[
+            Write::Proof(proof, Ground::File),
+            Write::Epoch(epoch),
+            prune,
+            Write::Witnesses(witnesses),
+        ],
+    );
     let args = "data --verify --validators right.toml";
     expect(&dir, args, 0, "flaws: 0");
 
@@ -149,7 +157,7 @@ fn it_passes_what_is_set_aside_or_vouched_for_although_another_key_leads() {
     let (dir, [_, voided, vouched]) = fixture([4, 5, 6]);
     let (args, proof) = ("data --verify --validators wrong.toml", proof(7));
     let marks = vec![Dropped::SetAside(voided), Dropped::ProofSetAside(Slot(7), proof.signer())];
-    write(&dir, &[Write::Proof(proof)]);
+    write(&dir, &[Write::Proof(proof, Ground::File)]);
     expect(&dir, args, 1, "flaws: 3");
     let instructions = Instructions { vouched: [vouched].into(), ..Instructions::default() };
     write(&dir, &[Write::Drop(marks), Write::Instructions(instructions)]);

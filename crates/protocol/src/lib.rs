@@ -77,8 +77,8 @@ pub use io::errors::{
 };
 pub use io::query::{Answer, Query};
 pub use io::storage::{
-    BlockInfo, Dropped, Instructions, KEPT_WITNESSES, Note, Recovered, RootedSigner, StoreReader,
-    Unreadable, Write, WriteFailed,
+    BlockInfo, Dropped, Ground, Instructions, KEPT_WITNESSES, Note, Recovered, RootedSigner,
+    StoreReader, Unreadable, Write, WriteFailed,
 };
 pub use leader::forecast;
 pub use led_slots::LedSlots;

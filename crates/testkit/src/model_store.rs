@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochDigest, EpochSpec, Instructions, KEPT_WITNESSES, LedSlots, Note,
-    Recovered, RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
+    BlockInfo, Dropped, EpochDigest, EpochSpec, Ground, Instructions, KEPT_WITNESSES, LedSlots,
+    Note, Recovered, RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
 };
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
@@ -19,8 +19,8 @@ use rustc_hash::FxHashMap;
 pub struct ModelStore {
     /// Every set, whether or not a block has claimed it.
     pub sets: FxHashMap<SetId, Set>,
-    /// Every completed block, with its sets in order.
-    pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>)>,
+    /// Every completed block, with its sets in order and its ground.
+    pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>, Ground)>,
     /// While this is set, every write that needs space fails.
     pub full: bool,
     /// While this is set, the store cannot tell who signed a rooted block.
@@ -30,7 +30,9 @@ pub struct ModelStore {
     /// The sets that were written and have not been claimed since, by slot.
     loose: BTreeMap<Slot, Vec<SetId>>,
     rooted: BTreeSet<BlockRef>,
-    proofs: BTreeMap<(Slot, PublicKey), EquivocationProof>,
+    /// Every proof, with its ground. This is all that a copy of the proofs has.
+    pub proofs: BTreeMap<(Slot, PublicKey), (EquivocationProof, Ground)>,
+    /// The proofs that have been put in doubt or voided, and not written since.
     doubted_proofs: BTreeSet<(Slot, PublicKey)>,
     witnesses: BTreeMap<(Slot, SetId), Shred>,
     notes: BTreeMap<Slot, Option<Note>>,
@@ -74,11 +76,11 @@ impl ModelStore {
                 self.rooted.insert(block);
             }
             Write::Witnesses(shreds) => shreds.into_iter().for_each(|it| self.keep_witness(it)),
-            Write::Proof(proof) => {
+            Write::Proof(proof, ground) => {
                 let (slot, signer) = (proof.slot(), proof.signer());
                 self.dropped.retain(|&(_, it)| it != Dropped::ProofSetAside(slot, signer));
                 self.doubted_proofs.remove(&(slot, signer));
-                self.proofs.insert((slot, signer), proof);
+                self.proofs.insert((slot, signer), (proof, ground));
             }
             Write::DoubtProofs(proofs) => self.doubted_proofs.extend(proofs),
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
@@ -109,8 +111,17 @@ impl ModelStore {
         if self.precedes_chain(info.block) {
             self.rooted.insert(info.block);
         }
-        self.blocks.insert(info.block, (info, sets));
+        let earlier = self.blocks.get(&info.block).map_or(Ground::File, |held| held.2);
+        self.blocks.insert(info.block, (info, sets, self.ground(info.block).max(earlier)));
         Ok(())
+    }
+
+    fn ground(&self, block: BlockRef) -> Ground {
+        if self.instructions.vouched.contains(&block) || block.slot < self.epochs_kept_from {
+            return Ground::Other;
+        }
+        let firsts = self.epochs.iter().map(|spec| spec.first_slot);
+        Ground::of_epoch(firsts.filter(|&first| first <= block.slot).max().unwrap_or_default())
     }
 
     fn drop_all(&mut self, entries: &[Dropped]) -> Result<(), WriteFailed> {
@@ -123,14 +134,17 @@ impl ModelStore {
             match entry {
                 Dropped::Pruned(block) | Dropped::Voided(block) => self.remove(block),
                 Dropped::SetAside(_) | Dropped::ProofSetAside(..) => {}
-                Dropped::ProofVoided(slot, signer) => _ = self.proofs.remove(&(slot, signer)),
+                Dropped::ProofVoided(slot, signer) => {
+                    self.proofs.remove(&(slot, signer));
+                    self.doubted_proofs.insert((slot, signer));
+                }
             }
         }
         Ok(())
     }
 
     fn remove(&mut self, block: BlockRef) {
-        let sets = self.blocks.remove(&block).map(|(_, sets)| sets).unwrap_or_default();
+        let sets = self.blocks.remove(&block).map(|(_, sets, _)| sets).unwrap_or_default();
         let last = sets.iter().rfind(|id| self.is_sound(id));
         if let Some(coded) = last.and_then(|id| CodedSet::encode(&self.sets[id]).ok()) {
             self.keep_witness(coded.shred(0).into());
@@ -151,13 +165,13 @@ impl ModelStore {
     /// Drops each of a slot's `sets` that is not part of a completed block.
     fn release(&mut self, slot: Slot, sets: Vec<SetId>) {
         for id in sets {
-            if !self.blocks_at(slot).any(|(_, claimed)| claimed.contains(&id)) {
+            if !self.blocks_at(slot).any(|(_, claimed, _)| claimed.contains(&id)) {
                 self.sets.remove(&id);
             }
         }
     }
 
-    fn blocks_at(&self, slot: Slot) -> impl Iterator<Item = &(BlockInfo, Vec<SetId>)> {
+    fn blocks_at(&self, slot: Slot) -> impl Iterator<Item = &(BlockInfo, Vec<SetId>, Ground)> {
         let from_slot = self.blocks.range(BlockRef { slot, id: BlockId([0; 32]) }..);
         from_slot.take_while(move |(block, _)| block.slot == slot).map(|(_, held)| held)
     }
@@ -215,7 +229,7 @@ impl ModelStore {
     /// A proof for `slot`, against any key.
     pub fn proof(&self, slot: Slot) -> Option<EquivocationProof> {
         let from_slot = self.proofs.range((slot, PublicKey::default())..);
-        from_slot.map(|(_, proof)| proof).next().filter(|proof| proof.slot() == slot).cloned()
+        from_slot.map(|(_, (proof, _))| proof).next().filter(|proof| proof.slot() == slot).cloned()
     }
 
     /// What was dropped and is replayed from `root`, oldest first, unless it is held again.
@@ -233,11 +247,13 @@ impl ModelStore {
 
     /// What a new process would find in the store.
     pub fn recovered(&self) -> Recovered {
-        let infos = self.blocks.values().map(|&(info, _)| info);
+        let infos = self.blocks.values().map(|&(info, ..)| info);
         let (mut rooted, blocks): (Vec<_>, Vec<_>) =
             infos.partition(|info| self.is_rooted(info.block));
         let (set_aside, blocks) = blocks.into_iter().partition(|it| self.is_set_aside(it.block));
         rooted.drain(..rooted.len().saturating_sub(Recovered::RECENTLY_ROOTED));
+        let grounds = self.blocks.iter().map(|(&block, held)| (block, held.2));
+        let beyond_file = self.proofs.iter().filter(|(_, held)| held.1 != Ground::File);
         let mut witnessed = self.witnesses.keys().rev().map(|it| it.0);
         Recovered {
             root: self.root(),
@@ -245,6 +261,8 @@ impl ModelStore {
             recently_rooted: rooted,
             blocks,
             set_aside,
+            grounds: grounds.filter(|it| it.1 != Ground::File && !self.is_rooted(it.0)).collect(),
+            proofs_beyond_file: beyond_file.map(|(&accusation, _)| accusation).collect(),
             proofs: self.proofs.keys().copied().collect(),
             doubted_proofs: Vec::from_iter(
                 self.doubted_proofs.iter().copied().filter(|it| self.proofs.contains_key(it)),
@@ -313,8 +331,8 @@ impl StoreReader for ModelStore {
         if self.is_sound(&id) {
             return Some(set.clone());
         }
-        let owners = self.blocks_at(slot).filter(|(_, sets)| sets.contains(&id));
-        let owners = Vec::from_iter(owners.map(|(info, _)| info.block));
+        let owners = self.blocks_at(slot).filter(|(_, sets, _)| sets.contains(&id));
+        let owners = Vec::from_iter(owners.map(|(info, ..)| info.block));
         self.found_damaged.extend(owners);
         None
     }
@@ -324,11 +342,11 @@ impl StoreReader for ModelStore {
     }
 
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
-        self.blocks_at(slot).map(|(info, _)| info.block.id).collect()
+        self.blocks_at(slot).map(|(info, ..)| info.block.id).collect()
     }
 
     fn rooted_signer(&mut self, slot: Slot) -> RootedSigner {
-        let rooted = self.blocks_at(slot).find(|(info, _)| self.is_rooted(info.block));
+        let rooted = self.blocks_at(slot).find(|(info, ..)| self.is_rooted(info.block));
         if self.is_chain_unreadable { Err(Unreadable) } else { Ok(rooted.map(|it| it.0.signer)) }
     }
 
@@ -346,7 +364,7 @@ impl StoreReader for ModelStore {
     }
 
     fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof> {
-        self.proofs.get(&(slot, signer)).cloned()
+        self.proofs.get(&(slot, signer)).map(|(proof, _)| proof.clone())
     }
 }
 

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochSpec, Instructions, KEPT_WITNESSES, Note, Recovered, StoreReader,
-    Validator, Write,
+    BlockInfo, Dropped, EpochSpec, Ground, Instructions, KEPT_WITNESSES, Note, Recovered,
+    StoreReader, Validator, Write,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Set, Shredder, Slot,
@@ -74,6 +74,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned,
         a_proof_that_is_set_aside_is_kept_and_is_marked_until_it_is_written_again,
         a_proof_is_in_doubt_until_it_is_written_again_or_voided,
+        what_let_a_block_or_a_proof_in_is_kept_with_it,
         only_the_latest_drops_are_remembered,
         a_proof_keeps_the_mark_that_its_leader_is_unknown,
         the_proofs_of_a_slot_are_kept_and_voided_by_their_signers,
@@ -203,7 +204,7 @@ fn what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time(
         Dropped::Voided(voided.id()),
     ];
     let late = vec![Dropped::Pruned(pruned.id()), Dropped::Pruned(absent.id())];
-    apply(store, [Write::Proof(proof(8)), Write::Drop(vec![rootless])]);
+    apply(store, [Write::Proof(proof(8), Ground::File), Write::Drop(vec![rootless])]);
     apply(store, [Write::Root(vec![root.id()]), Write::Drop([&early[1..], &late].concat())]);
     let all = [early.clone(), late].concat();
     for _ in 0..2 {
@@ -218,7 +219,7 @@ fn what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time(
 
 fn what_is_held_again_is_not_listed_as_dropped(store: &mut dyn Subject) {
     let block = Block::new(3, None, b"end");
-    let writes = [block.writes(), vec![Write::Proof(proof(3))]].concat();
+    let writes = [block.writes(), vec![Write::Proof(proof(3), Ground::File)]].concat();
     let drop = Write::Drop(vec![
         Dropped::Voided(block.id()),
         Dropped::ProofVoided(Slot(3), key(1).public()),
@@ -248,25 +249,46 @@ fn a_proof_that_is_set_aside_is_kept_and_is_marked_until_it_is_written_again(
     store: &mut dyn Subject,
 ) {
     let mark = Dropped::ProofSetAside(Slot(3), key(1).public());
-    apply(store, [Write::Proof(proof(3)), Write::Drop(vec![mark])]);
+    apply(store, [Write::Proof(proof(3), Ground::File), Write::Drop(vec![mark])]);
     assert_eq!(store.reopen().dropped, [mark]);
     assert_eq!(store.reader().proof_against(Slot(3), key(1).public()), Some(proof(3)));
-    apply(store, [Write::Proof(proof(3))]);
+    apply(store, [Write::Proof(proof(3), Ground::File)]);
     assert_eq!(store.reopen().dropped, []);
 }
 
 fn a_proof_is_in_doubt_until_it_is_written_again_or_voided(store: &mut dyn Subject) {
     let all = [3, 4, 5].map(|slot| (Slot(slot), key(1).public()));
-    apply(store, [3, 4, 5].map(|slot| Write::Proof(proof(slot))));
+    apply(store, [3, 4, 5].map(|slot| Write::Proof(proof(slot), Ground::File)));
     apply(store, [Write::DoubtProofs(all.into()), Write::DoubtProofs(all.into())]);
     let recovered = store.reopen();
     assert_eq!((recovered.proofs, recovered.doubted_proofs), (all.into(), all.into()));
     assert_eq!(store.reader().proof_against(all[0].0, all[0].1), Some(proof(3)));
     let voided = Write::Drop(vec![Dropped::ProofVoided(all[1].0, all[1].1)]);
-    apply(store, [Write::Proof(proof(3)), voided]);
+    apply(store, [Write::Proof(proof(3), Ground::File), voided]);
     assert_eq!(store.reopen().doubted_proofs, all[2..]);
-    apply(store, [Write::Proof(proof(4))]);
+    apply(store, [Write::Proof(proof(4), Ground::File)]);
     assert_eq!(store.reopen().doubted_proofs, all[2..]);
+}
+
+fn what_let_a_block_or_a_proof_in_is_kept_with_it(store: &mut dyn Subject) {
+    let [by_file, by_epoch, by_root, rival] =
+        [(3, b"a"), (6, b"a"), (6, b"b"), (6, b"c")].map(|(slot, end)| Block::new(slot, None, end));
+    let vouching = Instructions { vouched: [by_root.id()].into(), ..Instructions::default() };
+    apply(
+        store,
+        [Write::Epoch(epoch(5, 1)), Write::Epoch(epoch(7, 1)), Write::Instructions(vouching)],
+    );
+    store.reopen();
+    apply(store, [&by_file, &by_epoch, &by_root, &rival].into_iter().flat_map(Block::writes));
+    // Neither mending a block nor pruning its rival changes its ground.
+    apply(store, [Write::Instructions(Instructions::default()), by_root.claim(), rival.prune()]);
+    let grounds = [(by_epoch.id(), Ground::Epoch(Slot(5))), (by_root.id(), Ground::Other)];
+    assert_eq!(store.reopen().grounds, grounds.into());
+
+    apply(store, [1, 2, 3].map(|slot| Write::Proof(proof(slot), Ground::Other)));
+    apply(store, [2, 4].map(|slot| Write::Proof(proof(slot), Ground::File)));
+    apply(store, [Write::Drop(vec![Dropped::ProofVoided(Slot(3), key(1).public())])]);
+    assert_eq!(store.reopen().proofs_beyond_file, [(Slot(1), key(1).public())].into());
 }
 
 fn only_the_latest_drops_are_remembered(store: &mut dyn Subject) {
@@ -281,7 +303,7 @@ fn only_the_latest_drops_are_remembered(store: &mut dyn Subject) {
 
 fn a_proof_keeps_the_mark_that_its_leader_is_unknown(store: &mut dyn Subject) {
     let proofs = [proof(3).with_leader_unknown(true), proof(4)];
-    apply(store, proofs.clone().map(Write::Proof));
+    apply(store, proofs.clone().map(|it| Write::Proof(it, Ground::File)));
     store.reopen();
     assert_eq!(
         [3, 4].map(|slot| store.reader().proof_against(Slot(slot), key(1).public())),
@@ -291,7 +313,7 @@ fn a_proof_keeps_the_mark_that_its_leader_is_unknown(store: &mut dyn Subject) {
 
 fn the_proofs_of_a_slot_are_kept_and_voided_by_their_signers(store: &mut dyn Subject) {
     let [one, other] = [1, 2].map(|signer| key(signer).public());
-    apply(store, [proof_by(1, 3), proof_by(2, 3)].map(Write::Proof));
+    apply(store, [proof_by(1, 3), proof_by(2, 3)].map(|it| Write::Proof(it, Ground::File)));
     assert_eq!(store.reopen().proofs, [(Slot(3), one.min(other)), (Slot(3), one.max(other))]);
     assert_eq!(store.reader().proof_against(Slot(3), one), Some(proof_by(1, 3)));
     let voided = vec![Dropped::ProofVoided(Slot(3), one)];
@@ -363,7 +385,7 @@ impl History {
         let others = [
             Write::Root(self.rooted.iter().map(Block::id).collect()),
             self.pruned.prune(),
-            Write::Proof(proof(5)),
+            Write::Proof(proof(5), Ground::File),
             Write::Lead(Slot(9)),
             Write::Instructions(self.instructions()),
             Write::Epoch(epoch(50, 3)),

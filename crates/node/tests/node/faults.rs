@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_node::protocol::{
-    Body, Counter, RelayMapId, Route, ScheduleKind, Transmit, ValidatorIndex, WIRE_VERSION, Write,
+    Body, Counter, Ground, RelayMapId, Route, ScheduleKind, Transmit, ValidatorIndex, WIRE_VERSION,
+    Write,
 };
 use kestrel_node::shred::{EquivocationProof, Shredder};
 use kestrel_node::store::{OsDisk, Reader};
@@ -232,7 +233,7 @@ fn a_proof_that_cannot_be_read_for_a_while_is_an_error_and_is_not_left_out() {
     let rig = Rig::new(1);
     let [first, second] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
     let proof = EquivocationProof::new(first, second).unwrap();
-    store(&rig, 0, &[Write::Proof(proof.clone())]);
+    store(&rig, 0, &[Write::Proof(proof.clone(), Ground::File)]);
     let (node, folder) = (rig.start(0), rig.config(0).data_dir);
     let (proofs, aside) = (folder.join("proofs"), folder.join("aside"));
     run(async {
@@ -255,7 +256,7 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
         let rig = Rig::new(2);
         let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
         let proof = EquivocationProof::new(one, other).unwrap();
-        (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone())]));
+        (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone(), Ground::File)]));
         let mut config = rig.config(1);
         config.scrub_bytes_per_second = scrub;
         let folder = config.data_dir.clone();
@@ -285,7 +286,7 @@ fn a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended() {
     let rig = Rig::new(2);
     let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
     let proof = EquivocationProof::new(one, other).unwrap();
-    (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone())]));
+    (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone(), Ground::File)]));
     let (_peer, node, event) = (rig.start(0), rig.start(1), Event::Equivocation(proof));
     run(async {
         let mut early = node.subscribe(Some(Slot(0))).await?;

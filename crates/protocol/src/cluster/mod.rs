@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::directory::Directory;
 use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Validator, ValidatorIndex};
 use crate::cluster::settings::{BadSettings, Settings};
-use crate::io::storage::BlockInfo;
+use crate::io::storage::{BlockInfo, Ground};
 use crate::schedule::{Schedule, ScheduleKind};
 use crate::time::{SlotClock, Time, WallOffset, ms};
 use crate::wire::message::Digests;
@@ -367,6 +367,11 @@ impl Cluster {
     /// `None`. The oldest epoch that is kept stands in for the forgotten ones in the same way.
     pub fn epoch(&self, slot: Slot) -> &Arc<Epoch> {
         &self.epochs[self.place_of(slot)]
+    }
+
+    /// The epoch by which `slot` is judged.
+    pub(crate) fn ground(&self, slot: Slot) -> Ground {
+        Ground::of_epoch(self.epoch(slot).spec().first_slot)
     }
 
     fn place_of(&self, slot: Slot) -> usize {

@@ -26,7 +26,7 @@ use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::io::query;
-use crate::io::storage::{Write, WriteFailed};
+use crate::io::storage::{Ground, Write, WriteFailed};
 use crate::rate_limiter::RateLimiter;
 use crate::signature_budget::SignatureBudget;
 use crate::time::{Time, ms};
@@ -109,8 +109,8 @@ pub(crate) struct Equivocations {
     /// Every slot that has a proof, and who signed it twice, in order. The proofs themselves are on disk. A
     /// slot has several only if its leader is unknown, and over a third of the stake is hostile.
     proven: BTreeMap<Slot, Vec<PublicKey>>,
-    /// Those of them that are not on disk yet, so that the client has not been told.
-    untold: BTreeSet<Accusation>,
+    /// Those of them that are not on disk yet, so that the client has not been told, each with what let it in.
+    untold: BTreeMap<Accusation, Ground>,
     /// The proofs whose files are damaged. They are not in `proven` until they are adopted again.
     damaged: BTreeSet<Accusation>,
     /// Old proofs, and proofs whose write is to be tried again. They go to the store one at a time,
@@ -121,8 +121,8 @@ pub(crate) struct Equivocations {
     /// The slots whose voided proofs are still on disk, once for each voiding. A new proof of such a slot
     /// waits, since the store might drop it along with the old one.
     voiding: Vec<Slot>,
-    /// The slots whose proofs the epochs seem to rule out, and whose rooted blocks the store could not read.
-    /// Each has a proof. The next sweep asks again.
+    /// The slots whose proofs the epochs seem to rule out, and whose rooted blocks the store has yet to name.
+    /// Each has a proof. If the store could not read one, the next sweep asks again.
     pub(crate) unjudged: BTreeSet<Slot>,
     /// The proofs that the start found ruled out, each with whether a change of the validator file explains
     /// that. Only a rooted block has them deleted (I8).
@@ -157,6 +157,10 @@ impl Equivocations {
 
     pub(crate) fn holds(&self, (slot, signer): Accusation) -> bool {
         self.signers(slot).binary_search(&signer).is_ok()
+    }
+
+    pub(crate) fn is_untold(&self, accusation: Accusation) -> bool {
+        self.untold.contains_key(&accusation)
     }
 
     fn insert(&mut self, (slot, signer): Accusation) {
@@ -280,7 +284,11 @@ impl Equivocations {
         }
         self.insert((slot, leader));
         self.ruled_out_at_start.remove(&(slot, leader));
-        self.untold.insert((slot, leader));
+        let ground = match env.cluster.may_lead(slot, &leader) {
+            true => env.cluster.ground(slot),
+            false => Ground::Other,
+        };
+        self.untold.insert((slot, leader), ground);
         push(env, out, &proof);
         if must_wait {
             // Only now is the proof charged for, so that forgeries cannot use up the budget.
@@ -289,7 +297,7 @@ impl Equivocations {
             self.waiting.push_back(proof);
             self.write_next(out);
         } else {
-            out.write(Write::Proof(proof));
+            out.write(Write::Proof(proof, ground));
         }
         Ok(())
     }
@@ -309,7 +317,8 @@ impl Equivocations {
             && let Some(proof) = self.waiting.pop_front_if(|it| !self.voiding.contains(&it.slot()))
         {
             self.writing = Some(accusation(&proof));
-            out.write(Write::Proof(proof));
+            let ground = self.untold.get(&accusation(&proof)).copied();
+            out.write(Write::Proof(proof, ground.unwrap_or(Ground::Other)));
         }
     }
 
@@ -327,7 +336,7 @@ impl Equivocations {
         }
         self.writing.take_if(|it| *it == written);
         match result {
-            _ if !self.untold.contains(&written) => {}
+            _ if !self.untold.contains_key(&written) => {}
             Ok(()) => {
                 self.untold.remove(&written);
                 match self.damaged.remove(&written) {
@@ -347,7 +356,7 @@ impl Equivocations {
 
     /// Sets aside a stored proof that the store has found damaged, so that it is adopted again (E3).
     pub(crate) fn note_damaged(&mut self, accusation: Accusation) {
-        if self.holds(accusation) && !self.untold.contains(&accusation) {
+        if self.holds(accusation) && !self.untold.contains_key(&accusation) {
             self.remove(accusation);
             self.damaged.insert(accusation);
         }
@@ -396,7 +405,7 @@ impl Equivocations {
     /// Tries the failed writes again, and drops the halves whose second half never came.
     pub(crate) fn sweep(&mut self, env: &Env, out: &mut Outputs) {
         debug_assert!(
-            self.unsaved() <= MAX_UNSAVED && self.untold.iter().all(|&it| self.holds(it))
+            self.unsaved() <= MAX_UNSAVED && self.untold.keys().all(|&it| self.holds(it))
         );
         self.waiting.extend(self.failed.drain(..));
         self.write_next(out);

@@ -1,7 +1,7 @@
 //! The contract between the protocol and the store that keeps its blocks.
 //! `kestrel_testkit::store_contract` checks every implementation against it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_shred::{
     BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
@@ -21,6 +21,24 @@ pub struct BlockInfo {
     pub len: u32,
     /// Who signed all its sets.
     pub signer: PublicKey,
+}
+
+/// What let a block or a proof in. It is stored with that, since the rest of a copied folder may be older (I8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ground {
+    /// The validator file's epoch. So it is taken to be for whatever an earlier build has stored.
+    File,
+    /// The later epoch that begins at this slot.
+    Epoch(Slot),
+    /// No epoch that is kept, but a root or, for a proof, a note or the peers.
+    Other,
+}
+
+impl Ground {
+    /// The epoch that begins at `first`.
+    pub fn of_epoch(first: Slot) -> Self {
+        if first == Slot(0) { Self::File } else { Self::Epoch(first) }
+    }
 }
 
 /// What the client has told the node, and a restart must not undo.
@@ -109,6 +127,7 @@ pub enum Write {
     /// Make a block of these sets, given in order. The write fails if any of the sets is not held.
     /// If the block is already held, this replaces its damaged sets, and a rooted block stays
     /// rooted. If it is the parent of the rooted chain's first block, the chain now begins with it.
+    /// Its [`Ground`] is the latest epoch that the store has of its slot, unless the block is vouched for.
     Block(BlockInfo, Vec<SetId>),
     /// Append these held blocks, oldest first, to the rooted chain. The last is the new root.
     Root(Vec<BlockRef>),
@@ -136,8 +155,9 @@ pub enum Write {
     /// disk has room for it. If the write fails, the store goes on trying, and does so before each root.
     NoteLeader(Slot, Option<Note>),
     /// Keep the proof, in place of any other of its slot and signer, for ever unless it is voided.
-    Proof(EquivocationProof),
-    /// Remember that the proofs of these slots and signers do not count, until each is written again or voided.
+    Proof(EquivocationProof, Ground),
+    /// Remember that the proofs of these slots and signers do not count, until each is written again.
+    /// The store remembers the same of a proof that is voided, in case an old copy of it comes back.
     DoubtProofs(Vec<(Slot, PublicKey)>),
     /// Remember that this node may have signed this slot.
     Lead(Slot),
@@ -168,10 +188,14 @@ pub struct Recovered {
     pub blocks: Vec<BlockInfo>,
     /// The held blocks that are [set aside](Dropped::SetAside).
     pub set_aside: Vec<BlockInfo>,
+    /// The ground of each block of those two lists, unless that is the validator file.
+    pub grounds: BTreeMap<BlockRef, Ground>,
     /// The slot and the signer of each proof, in order.
     pub proofs: Vec<(Slot, PublicKey)>,
     /// Those of them that are [in doubt](Write::DoubtProofs), in order.
     pub doubted_proofs: Vec<(Slot, PublicKey)>,
+    /// The proofs whose [`Ground`] is not the validator file.
+    pub proofs_beyond_file: BTreeSet<(Slot, PublicKey)>,
     /// The latest slots that have a witness, in order and each once.
     pub witnessed: Vec<Slot>,
     /// No later slot than this has a witness that `witnessed` leaves out.

@@ -21,6 +21,7 @@ mod timers;
 mod view;
 
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -134,7 +135,7 @@ impl Protocol {
     pub fn new(
         mut cluster: Arc<Cluster>,
         identity: Identity,
-        recovered: Recovered,
+        mut recovered: Recovered,
         compute: Arc<dyn Compute>,
         now: Time,
     ) -> Result<Self, StartError> {
@@ -179,8 +180,11 @@ impl Protocol {
             finality: Finality::default(),
             records: Records::new(&recovered),
             is_extending: false,
-            equivocations: Equivocations::new(recovered.proofs),
-            versions: Versions::new(recovered.witnessed, recovered.older_witnesses_until),
+            equivocations: Equivocations::new(take(&mut recovered.proofs)),
+            versions: Versions::new(
+                take(&mut recovered.witnessed),
+                recovered.older_witnesses_until,
+            ),
             vouches: Vouches::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
@@ -193,19 +197,19 @@ impl Protocol {
             env,
             out,
         };
-        for accusation in recovered.doubted_proofs {
+        for &accusation in &recovered.doubted_proofs {
             this.equivocations.forget(accusation);
             this.versions.doubted_proofs.insert(accusation);
         }
         // A crash may have come between the voiding of a proof and its doubt.
-        for dropped in recovered.dropped {
+        for &dropped in &recovered.dropped {
             if let Dropped::ProofSetAside(slot, signer) = dropped
                 && this.equivocations.holds((slot, signer))
             {
                 this.hide_proof((slot, signer));
             }
         }
-        this.resume();
+        this.resume(&recovered);
         Ok(this)
     }
 
@@ -217,15 +221,15 @@ impl Protocol {
     }
 
     /// Finishes whatever a crash may have interrupted.
-    fn resume(&mut self) {
+    fn resume(&mut self, recovered: &Recovered) {
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         let stored = self.env.cluster.clone();
         self.forget_old_epochs();
-        self.doubt_proofs_of_forgotten_epochs(&stored);
+        self.doubt_proofs_of_forgotten_epochs(&stored, recovered);
         self.note_first_known_slot();
         self.restore_allowed_blocks();
-        self.doubt_what_is_ruled_out();
+        self.doubt_what_is_ruled_out(recovered);
         self.void_usurpers(Slot(0)..=Slot(u64::MAX), &self.vouched_blocks(), Dropped::SetAside);
         self.want_lacking_parents();
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {

@@ -206,6 +206,7 @@ impl Protocol {
     fn ask_for_signers(&mut self, slots: BTreeSet<Slot>) {
         if !slots.is_empty() {
             self.records.open_queries += 1;
+            self.equivocations.unjudged.extend(&slots);
             self.out.query(Query::signers(Vec::from_iter(slots)));
         }
     }
@@ -213,8 +214,21 @@ impl Protocol {
     /// Asks again about the proofs that the store could not help to judge, unless that would keep an epoch waiting.
     pub(super) fn judge_proofs_again(&mut self) {
         if self.records.open_queries == 0 {
-            let slots = std::mem::take(&mut self.equivocations.unjudged);
-            self.ask_for_signers(slots);
+            self.ask_for_signers(self.equivocations.unjudged.clone());
+        }
+    }
+
+    /// Puts in doubt the proofs that still wait for the store's word, before the epochs that rule them out are
+    /// forgotten. Their rooted blocks bring the true ones back.
+    pub(super) fn doubt_unjudged_proofs(&mut self, before: Slot) {
+        for slot in Vec::from_iter(self.equivocations.unjudged.extract_if(..before, |_| true)) {
+            let proofs = self.equivocations.in_slots(slot..=slot);
+            let suspects = Vec::from_iter(proofs.filter(|it| self.cannot_have_led(slot, it.1)));
+            // One that is not on disk yet cannot be marked there, and nobody has been told of it.
+            let (untold, stored): (_, Vec<_>) =
+                suspects.into_iter().partition(|&it| self.equivocations.is_untold(it));
+            stored.into_iter().for_each(|it| self.hide_proof(it));
+            self.drop_proofs(untold);
         }
     }
 
@@ -226,16 +240,10 @@ impl Protocol {
     pub(super) fn handle_signers(&mut self, signers: Vec<(Slot, RootedSigner)>) {
         let mut voided = Vec::new();
         for (slot, rooted) in signers {
-            let Ok(rooted) = rooted else {
-                self.equivocations.unjudged.insert(slot);
-                continue;
-            };
-            let is_false = |accusation @ &(_, signer): &Accusation| match rooted {
+            let Ok(rooted) = rooted else { continue };
+            self.equivocations.unjudged.remove(&slot);
+            let is_false = |&(_, signer): &Accusation| match rooted {
                 Some(rooted) => rooted != signer,
-                // The root may have moved on while the store was asked.
-                None if slot < self.env.cluster.kept_from() => {
-                    self.equivocations.ruled_out_at_start.contains_key(accusation)
-                }
                 None => self.cannot_have_led(slot, signer),
             };
             let suspects = self.equivocations.in_slots(slot..=slot).filter(is_false);

@@ -18,7 +18,7 @@ use kestrel_shred::{BlockRef, PublicKey, Slot};
 use crate::cluster::epoch::EpochSpec;
 use crate::cluster::{BadCluster, Cluster};
 use crate::io::errors::OpenError;
-use crate::io::storage::{BlockInfo, Dropped, Instructions, Write};
+use crate::io::storage::{BlockInfo, Dropped, Ground, Instructions, Recovered, Write};
 use crate::protocol::Protocol;
 use crate::repair::wants::Reason;
 use crate::schedule::openings::nearby;
@@ -140,6 +140,7 @@ impl Protocol {
         let (Some(root), now) = (self.root(), self.env.now) else { return };
         let needed_from = self.env.cluster.needed_from(root.slot, now);
         if needed_from > self.env.cluster.kept_from() {
+            self.doubt_unjudged_proofs(needed_from);
             self.env.set_cluster(Arc::new(self.env.cluster.keeping_epochs_from(needed_from)));
             self.forget_waves(|slot| slot < needed_from);
             self.leader.forget_before(&self.env, &mut self.out, needed_from);
@@ -202,13 +203,20 @@ impl Protocol {
         held.filter(|info| self.env.rules_out(info)).map(|info| info.block).collect()
     }
 
-    /// Puts in doubt the proofs that are ruled out by the `stored` epochs which a start has just forgotten, other
-    /// than the validator file's. The root may have reached the disk before their marks.
-    pub(super) fn doubt_proofs_of_forgotten_epochs(&mut self, stored: &Cluster) {
+    /// Puts in doubt the proofs that are ruled out by the `stored` epochs which a start has just forgotten. The
+    /// root may have reached the disk before their marks. The validator file's epoch judges only what it let in,
+    /// since it also seems to govern the slots of epochs whose forgetting the store has lost its note of.
+    pub(super) fn doubt_proofs_of_forgotten_epochs(
+        &mut self,
+        stored: &Cluster,
+        recovered: &Recovered,
+    ) {
         let kept_from = self.env.cluster.kept_from();
         let proofs =
             self.equivocations.in_slots(stored.kept_from()..=kept_from).filter(|(slot, signer)| {
-                (Slot(1)..kept_from).contains(&stored.epoch(*slot).spec().first_slot)
+                *slot < kept_from
+                    && (stored.ground(*slot) != Ground::File
+                        || !recovered.proofs_beyond_file.contains(&(*slot, *signer)))
                     && stored.rules_out_signer(*slot, signer)
                     && self.forks.rooted_at(*slot).is_none_or(|it| it.signer != *signer)
             });
@@ -217,26 +225,28 @@ impl Protocol {
 
     /// Puts in doubt what a start finds ruled out, unless a correction of the validator file explains that.
     /// The epoch or the named root that let it in may be missing from the folder, or else the mark of its voiding.
-    pub(super) fn doubt_what_is_ruled_out(&mut self) {
+    pub(super) fn doubt_what_is_ruled_out(&mut self, recovered: &Recovered) {
         let (cluster, all) = (&self.env.cluster, Slot(0)..=Slot(u64::MAX));
         let Instructions { file_digest, doubted_from, .. } = self.records.instructions;
         // In a later epoch's slots, the file decides only how long a block may be.
-        let is_explained = |slot, signer| {
+        let is_explained = |slot, signer, ground: Option<Ground>| {
             file_digest.is_some_and(|it| it != cluster.file_digest)
                 && doubted_from.is_none_or(|first| slot < first)
-                && (cluster.epoch(slot).spec().first_slot == Slot(0)
-                    || cluster.may_lead(slot, &signer))
+                && ground.is_none_or(|it| it <= cluster.ground(slot))
+                && (cluster.ground(slot) == Ground::File || cluster.may_lead(slot, &signer))
         };
         let proofs = self.equivocations.in_slots(all.clone());
         let proofs = proofs.filter(|&it| self.seems_false(cluster, it));
+        let ground = |it| recovered.proofs_beyond_file.contains(&it).then_some(Ground::Other);
         self.equivocations.ruled_out_at_start =
-            proofs.map(|it| (it, is_explained(it.0, it.1))).collect();
+            proofs.map(|it| (it, is_explained(it.0, it.1, ground(it)))).collect();
 
         let covered = self.finality.covered(&self.forks, &self.vouched_blocks());
         let blocks = Vec::from_iter(self.forks.in_slots(all).filter(|info| {
+            let ground = recovered.grounds.get(&info.block).copied();
             cluster.rules_out(info)
                 && !covered.contains(&info.block)
-                && !is_explained(info.block.slot, info.signer)
+                && !is_explained(info.block.slot, info.signer, ground)
         }));
         // The new digest reaches the disk only after the voiding has.
         let proofs = self.equivocations.ruled_out_at_start.iter().filter(|it| !it.1);

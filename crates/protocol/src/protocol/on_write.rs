@@ -88,7 +88,7 @@ impl Protocol {
         if !matches!(&write, Write::Block(info, _) if is_lost(info)) {
             self.write_queue.handle_write_result(env, out, &write, result);
         }
-        if let (Write::Proof(proof), Ok(())) = (&write, result) {
+        if let (Write::Proof(proof, _), Ok(())) = (&write, result) {
             self.versions.doubted_proofs.remove(&(proof.slot(), proof.signer()));
         }
         match (write, result) {
@@ -127,7 +127,7 @@ impl Protocol {
             }
             // It does the same for a note.
             (Write::NoteLeader(..), _) => {}
-            (Write::Proof(proof), _) => {
+            (Write::Proof(proof, _), _) => {
                 self.equivocations.handle_write_result(out, proof, result);
                 self.repair.schedule_round(now);
             }

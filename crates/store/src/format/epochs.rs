@@ -7,11 +7,14 @@
 //!
 //! The list also says before which slot the epochs have been forgotten on purpose. That is written
 //! before their files are removed, and a file that a crash has left behind is ignored.
+//!
+//! A forgotten epoch can no longer speak against a false proof that an old copy brings back. So the same
+//! record names the proofs that do not count, and no copy has it forget an epoch without them.
 
 use std::collections::BTreeSet;
 
 use kestrel_protocol::{EpochDigest, EpochSpec};
-use kestrel_shred::Slot;
+use kestrel_shred::{PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
@@ -25,6 +28,9 @@ pub struct EpochList {
     /// The epochs that begin before this slot have been forgotten.
     pub kept_from: Slot,
     epochs: BTreeSet<EpochDigest>,
+    /// The proofs that have been voided or put in doubt, and not written since. Each was once stored.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub barred_proofs: BTreeSet<(Slot, PublicKey)>,
 }
 
 impl EpochList {
@@ -66,6 +72,19 @@ pub fn enlist(folder: &Folder, files: &mut Files, specs: &[EpochSpec]) -> Result
         return files.sync_names();
     }
     list.save(folder, files)
+}
+
+/// Durably makes these the list's barred proofs.
+pub fn bar_proofs(
+    folder: &Folder,
+    files: &mut Files,
+    proofs: &BTreeSet<(Slot, PublicKey)>,
+) -> Result<()> {
+    let list = EpochList::load(folder)?;
+    if list.barred_proofs == *proofs {
+        return files.sync_names();
+    }
+    EpochList { barred_proofs: proofs.clone(), ..list }.save(folder, files)
 }
 
 /// Durably forgets the epochs that begin before `slot`.

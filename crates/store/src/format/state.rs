@@ -40,7 +40,7 @@ pub struct State {
     /// The client's instructions, apart from the signing floor.
     start: Option<BlockRef>,
     fill_from: Option<Slot>,
-    vouched: BTreeSet<BlockRef>,
+    pub vouched: BTreeSet<BlockRef>,
     file_digest: Option<u64>,
     doubted_from: Option<Slot>,
     pub chain: Chain,

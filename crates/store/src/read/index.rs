@@ -73,6 +73,8 @@ pub struct Tables {
     pub proofs: BTreeSet<(Slot, PublicKey)>,
     /// The proofs that may have a mark of doubt.
     pub doubted_proofs: BTreeSet<(Slot, PublicKey)>,
+    /// The proofs that are marked as not let in by the validator file.
+    pub proofs_beyond_file: BTreeSet<(Slot, PublicKey)>,
     /// The slots that are being written. The protocol bounds these too, because it ends each slot
     /// with a block or a discard.
     pub open: BTreeMap<Slot, OpenSlot>,

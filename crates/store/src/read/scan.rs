@@ -2,10 +2,10 @@
 //!
 //! The work depends on how many slots are unsettled, never on the length of the rooted chain.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Dropped, Recovered};
+use kestrel_protocol::{BlockInfo, Dropped, Ground, Recovered};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::error::{Error, Result};
@@ -34,6 +34,8 @@ pub struct FolderScan {
     pub slots: Vec<(Slot, u64)>,
     /// The blocks that were pruned, and are listed by a manifest that is in doubt.
     pub pruned: Vec<BlockRef>,
+    /// The grounds that the manifests of those slots have.
+    grounds: BTreeMap<BlockRef, Ground>,
     /// Whether a manifest may lie in a page that could not be read.
     is_in_doubt: bool,
     /// The buckets that an earlier process may have been changing.
@@ -51,13 +53,15 @@ impl FolderScan {
         index.lock().damaged_states =
             state.damaged_files.iter().map(|name| index.folder.path.join(name)).collect();
         index.lock().archived = ArchiveRecord::load(&index.folder)?;
-        let [proofs, doubted] = index.folder.proofs()?;
+        let [proofs, doubted, beyond_file] = index.folder.proofs()?;
         index.lock().proofs = proofs;
         index.lock().doubted_proofs = doubted;
+        index.lock().proofs_beyond_file = beyond_file;
         *index.dropped.lock() = DropLog::load(&index.folder)?;
         *index.witnesses.lock() = Witnesses::load(&index.folder)?;
         *index.notes.lock() = LatestNotes::load(&index.folder)?;
         let (mut slots, mut pruned, mut is_in_doubt) = (Vec::new(), Vec::new(), false);
+        let mut grounds = BTreeMap::new();
         let dropped = BTreeSet::from_iter(index.dropped.lock().since(Slot(0)));
         for &slot in state.unsettled.iter().chain(&above) {
             let manifest = index.manifest(slot)?;
@@ -74,11 +78,12 @@ impl FolderScan {
                     _ => {}
                 }
             }
+            grounds.extend(manifest.grounds.iter().map(|(&id, &it)| (BlockRef { slot, id }, it)));
             slots.push((slot, manifest.commit));
             is_in_doubt |= manifest.is_in_doubt;
         }
         let commit = slots.iter().map(|&(_, commit)| commit).fold(state.commit, u64::max);
-        Ok(Self { index, state, commit, slots, pruned, is_in_doubt, buckets })
+        Ok(Self { index, state, commit, slots, pruned, grounds, is_in_doubt, buckets })
     }
 
     /// The number after which new commits go on. Recovery checks only the highest commit, so they must
@@ -97,14 +102,19 @@ impl FolderScan {
         let marked = BTreeSet::from_iter(&dropped);
         let is_set_aside = |info: &BlockInfo| marked.contains(&Dropped::SetAside(info.block));
         let (set_aside, blocks) = tables.forks.values().copied().partition(is_set_aside);
+        let mut grounds = self.grounds.clone();
+        grounds.retain(|block, _| tables.forks.contains_key(block));
+        let barred = &tables.doubted_proofs | &list.barred_proofs;
         Ok(Recovered {
             root: self.state.chain.root(),
             start: self.state.chain.start,
             recently_rooted,
             blocks,
             set_aside,
+            grounds,
             proofs: tables.proofs.iter().copied().collect(),
-            doubted_proofs: tables.proofs.intersection(&tables.doubted_proofs).copied().collect(),
+            doubted_proofs: tables.proofs.intersection(&barred).copied().collect(),
+            proofs_beyond_file: &tables.proofs & &tables.proofs_beyond_file,
             witnessed: self.index.witnesses.lock().slots(),
             // A directory that cannot be listed now may have any slot.
             older_witnesses_until: older_witnesses::last_slot(folder, Slot(u64::MAX))

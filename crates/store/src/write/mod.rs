@@ -4,6 +4,7 @@
 pub(crate) mod archiver;
 pub(crate) mod drop_writer;
 pub(crate) mod note_writer;
+pub(crate) mod proof_marks;
 pub(crate) mod recovery;
 pub(crate) mod reserve;
 pub(crate) mod slot_writer;

@@ -5,8 +5,8 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Recovered, Write};
-use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Slot};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Ground, Recovered, Write};
+use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, SetId, Slot};
 
 use crate::archive_id::ArchiveId;
 use crate::error::{At, Error, Result};
@@ -27,6 +27,7 @@ use crate::read::scan::FolderScan;
 use crate::write::archiver::Archiver;
 use crate::write::drop_writer::DropWriter;
 use crate::write::note_writer::NoteWriter;
+use crate::write::proof_marks::ProofMarks;
 use crate::write::recovery::CachedFiles;
 use crate::write::slot_writer::{Sealed, SlotWriter};
 use crate::write::witness_writer::WitnessWriter;
@@ -43,6 +44,9 @@ pub struct Store {
     drops: DropWriter,
     witnesses: WitnessWriter,
     notes: NoteWriter,
+    marks: ProofMarks,
+    /// The first slot of each epoch that is on disk. The validator file's has slot 0, until it is forgotten.
+    epoch_starts: BTreeSet<Slot>,
     /// What opening could not make durable, because the disk took no writes.
     cached: CachedFiles,
     /// The state as it was last saved.
@@ -87,7 +91,7 @@ impl Store {
         let scan = FolderScan::new(folder, Access::Write)?;
         let mut slots = SlotWriter::new(scan.index.clone(), files);
         let cached = scan.clean_up(&mut slots)?;
-        let recovered = scan.recovered()?;
+        let mut recovered = scan.recovered()?;
         // A crash may have come between writing an epoch's file and adding it to the list. A
         // failure here is ignored, because a node must start on a full disk.
         let _ = epochs::enlist(&scan.index.folder, &mut slots.files, &recovered.epochs);
@@ -99,12 +103,17 @@ impl Store {
         let drops = DropWriter::new(index.clone());
         let witnesses = WitnessWriter::new(index.clone());
         let notes = NoteWriter::new(index.clone());
+        let marks = ProofMarks::new(index.clone(), &recovered)?;
+        let starts = recovered.epochs.iter().map(|spec| spec.first_slot).chain([Slot(0)]);
+        let epoch_starts = starts.filter(|&first| first >= recovered.epochs_kept_from).collect();
         let mut store = Self {
             index,
             slots,
             drops,
             witnesses,
             notes,
+            marks,
+            epoch_starts,
             cached,
             state,
             commit,
@@ -115,6 +124,7 @@ impl Store {
         };
         // Anything that cannot be created now is created when it is first needed.
         let _ = store.drops.reserve(&mut store.slots.files);
+        let _ = store.mark_older_proofs(&mut recovered);
         // Only damage then leaves a folder of the present format without this file.
         if let Ok(None) = store.index.folder.file(&path.join(WITNESSES)) {
             let files = &mut store.slots.files;
@@ -127,6 +137,16 @@ impl Store {
             let _ = store.witnesses.free_spare_pages(&mut store.slots);
         }
         Ok((store, recovered))
+    }
+
+    /// Marks the proofs outside the validator file's epoch that have no mark of that. An earlier build made none.
+    fn mark_older_proofs(&mut self, recovered: &mut Recovered) -> Result<()> {
+        let unmarked = recovered.proofs.iter().copied().filter(|it| {
+            self.epoch_ground(it.0) != Ground::File && !recovered.proofs_beyond_file.contains(it)
+        });
+        let unmarked = Vec::from_iter(unmarked);
+        recovered.proofs_beyond_file.extend(&unmarked);
+        self.marks.note_beyond_file(&mut self.slots.files, &unmarked)
     }
 
     /// Whether opening has created the folder. Only one store ever says so of it, whatever crashes follow.
@@ -209,8 +229,8 @@ impl Store {
                 }
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::NoteLeader(..) => self.commit_notes(writes),
-                Write::Proof(proof) => vec![self.write_proof(proof)],
-                Write::DoubtProofs(proofs) => vec![self.doubt_proofs(proofs)],
+                Write::Proof(proof, ground) => vec![self.write_proof(proof, *ground)],
+                Write::DoubtProofs(proofs) => vec![self.marks.doubt(&mut self.slots.files, proofs)],
                 Write::Witnesses(shreds) => {
                     vec![self.witnesses.keep(&mut self.slots, shreds.clone())]
                 }
@@ -219,9 +239,7 @@ impl Store {
                     vec![Ok(())]
                 }
                 Write::Epoch(spec) => vec![self.write_epoch(spec)],
-                Write::ForgetEpochs(slot) => {
-                    vec![epochs::forget_before(&self.index.folder, &mut self.slots.files, *slot)]
-                }
+                Write::ForgetEpochs(slot) => vec![self.forget_epochs(*slot)],
             };
             writes = &writes[group.len()..];
             results.extend(group);
@@ -316,12 +334,26 @@ impl Store {
     fn seal(&mut self, info: BlockInfo, ids: &[SetId]) -> Result<Sealed> {
         self.end_commits()?;
         self.open_slot(info.block.slot)?;
-        let commit = self.commit;
+        let (ground, commit) = (self.ground(info.block), self.commit);
         if self.next_block.contains(&info.block.id.into()) {
-            return self.slots.with_reserve(|slots| slots.seal(info, ids, commit));
+            return self.slots.with_reserve(|slots| slots.seal(info, ids, ground, commit));
         }
         self.refill_reserve()?;
-        self.slots.seal(info, ids, commit)
+        self.slots.seal(info, ids, ground, commit)
+    }
+
+    /// What lets a block in. The protocol stores none before that is on disk.
+    fn ground(&self, block: BlockRef) -> Ground {
+        if self.state.vouched.contains(&block) {
+            Ground::Other
+        } else {
+            self.epoch_ground(block.slot)
+        }
+    }
+
+    fn epoch_ground(&self, slot: Slot) -> Ground {
+        let first = self.epoch_starts.range(..=slot).next_back();
+        first.map_or(Ground::Other, |&first| Ground::of_epoch(first))
     }
 
     fn refill_reserve(&mut self) -> Result<()> {
@@ -486,7 +518,7 @@ impl Store {
             if let Dropped::ProofVoided(slot, signer) = *entry {
                 self.slots.files.remove(&self.index.folder.proof_file(slot, signer))?;
                 self.index.lock().proofs.remove(&(slot, signer));
-                self.end_doubt(slot, signer)?;
+                self.marks.void(&mut self.slots.files, (slot, signer))?;
             }
         }
         // This also makes the removals above durable.
@@ -494,6 +526,10 @@ impl Store {
         self.has_prune_failed = pruned.is_err();
         pruned?;
         self.drops.confirm(entries);
+        if entries.iter().any(|it| matches!(it, Dropped::ProofVoided(..))) {
+            // A drop needs no free space. If this fails, it is done before the epochs next change.
+            let _ = self.refill_reserve().and_then(|()| self.marks.save(&mut self.slots.files));
+        }
         // A witness may have been waiting for the space that has just been freed.
         let _ = self.witnesses.save(&mut self.slots);
         Ok(())
@@ -523,44 +559,31 @@ impl Store {
         vec![self.notes.keep(&mut self.slots, &cells); cells.len()]
     }
 
-    fn write_proof(&mut self, proof: &EquivocationProof) -> Result<()> {
+    fn write_proof(&mut self, proof: &EquivocationProof, ground: Ground) -> Result<()> {
         let (slot, signer) = (proof.slot(), proof.signer());
         self.refill_reserve()?;
+        self.marks.note_ground(&mut self.slots.files, (slot, signer), ground)?;
         self.write_document(&self.index.folder.proof_file(slot, signer), &proof::encode(proof))?;
         self.index.lock().proofs.insert((slot, signer));
-        self.end_doubt(slot, signer)?;
+        self.marks.admit(&mut self.slots.files, (slot, signer))?;
         self.drops.erase_if(&mut self.slots.files, |it| *it == Dropped::ProofSetAside(slot, signer))
-    }
-
-    fn doubt_proofs(&mut self, proofs: &[(Slot, PublicKey)]) -> Result<()> {
-        for &(slot, signer) in proofs {
-            if self.index.lock().proofs.contains(&(slot, signer)) {
-                self.index.lock().doubted_proofs.insert((slot, signer));
-                self.slots.files.open(&self.index.folder.doubt_file(slot, signer))?;
-            }
-        }
-        self.slots.files.sync_names()
-    }
-
-    /// Durably removes a proof's mark of doubt, if it has one.
-    fn end_doubt(&mut self, slot: Slot, signer: PublicKey) -> Result<()> {
-        if self.index.lock().doubted_proofs.contains(&(slot, signer)) {
-            // A crash must not bring back a voided proof without its mark.
-            self.slots.files.sync_names()?;
-            self.slots.files.remove(&self.index.folder.doubt_file(slot, signer))?;
-            self.slots.files.sync_names()?;
-            self.index.lock().doubted_proofs.remove(&(slot, signer));
-        }
-        Ok(())
     }
 
     fn write_epoch(&mut self, spec: &EpochSpec) -> Result<()> {
         if self.slots.reserve.is_kept() {
             self.allow_for(spec.max_block_bytes.unwrap_or(0));
         }
+        self.marks.save(&mut self.slots.files)?;
         let json = serde_json::to_vec(spec).expect("an epoch is plain data");
         self.write_document(&self.index.folder.numbered(EPOCHS, spec.first_slot), &json)?;
+        self.epoch_starts.insert(spec.first_slot);
         epochs::enlist(&self.index.folder, &mut self.slots.files, std::slice::from_ref(spec))
+    }
+
+    fn forget_epochs(&mut self, before: Slot) -> Result<()> {
+        self.marks.save(&mut self.slots.files)?;
+        self.epoch_starts.retain(|&first| first >= before);
+        epochs::forget_before(&self.index.folder, &mut self.slots.files, before)
     }
 
     /// Durably writes a proof or an epoch, as a file that holds two copies of it.

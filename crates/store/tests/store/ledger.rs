@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::{Dropped, Instructions, Note, Recovered, StoreReader, Write};
+use kestrel_protocol::{Dropped, Ground, Instructions, Note, Recovered, StoreReader, Write};
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::{Error, Store};
 
@@ -39,7 +39,13 @@ impl Script {
             [empty.writes(), vec![root([&first])]].concat(),
             long.set_writes(),
             vec![long.claim()],
-            [twin.writes(), loser.writes(), winner.writes(), vec![Write::Proof(proof(3))]].concat(),
+            [
+                twin.writes(),
+                loser.writes(),
+                winner.writes(),
+                vec![Write::Proof(proof(3), Ground::File)],
+            ]
+            .concat(),
             unfinished.set_writes(),
             vec![note(6), root([&empty]), Write::Lead(Slot(5)), root([&long, &winner])],
             vec![prune([&twin, &loser])],
@@ -50,7 +56,7 @@ impl Script {
             many.iter().flat_map(Block::writes).collect(),
             vec![root(&many), Write::Epoch(epoch(9500))],
             [vec![prune([&late])], tip.writes()].concat(),
-            [voided.writes(), vec![Write::Proof(proof(9001))]].concat(),
+            [voided.writes(), vec![Write::Proof(proof(9001), Ground::File)]].concat(),
             vec![Write::Drop(void)],
             vec![Write::Epoch(epoch(9600)), Write::ForgetEpochs(Slot(9500))],
         ];
@@ -107,7 +113,7 @@ impl Effects {
             Write::Extend(block) => self.rooted.extend([block]),
             Write::Drop(entries) => entries.iter().for_each(|&entry| self.drop(entry)),
             Write::Instructions(instructions) => self.instructed = instructions.signing_floor,
-            Write::Proof(proof) => self.proofs.extend([proof.slot()]),
+            Write::Proof(proof, _) => self.proofs.extend([proof.slot()]),
             Write::NoteLeader(slot, _) => self.noted.extend([slot]),
             Write::Lead(slot) => self.led.extend([slot]),
             Write::Epoch(spec) => self.epochs.extend([spec.first_slot]),
@@ -143,7 +149,7 @@ impl Ledger {
             self.asked.add(write);
             match write {
                 Write::Block(info, _) => _ = self.acknowledged.pruned.remove(&info.block),
-                Write::Proof(proof) => _ = self.acknowledged.voided_proofs.remove(&proof.slot()),
+                Write::Proof(proof, _) => _ = self.acknowledged.voided_proofs.remove(&proof.slot()),
                 _ => {}
             }
         }
