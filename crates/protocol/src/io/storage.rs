@@ -2,6 +2,7 @@
 //! `kestrel_testkit::store_contract` checks every implementation against it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 
 use kestrel_shred::{
     BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
@@ -46,6 +47,8 @@ impl Ground {
 pub struct Instructions {
     /// The lowest slot that the node may sign.
     pub signing_floor: Option<Slot>,
+    /// The first bytes of the key of which the floor and the slots led tell. Any other key needs a floor of its own (S3).
+    pub signer: Option<NonZeroU64>,
     /// The block at which the rooted chain is to start.
     pub start: Option<BlockRef>,
     /// The slot back to which the rooted chain is to be filled in.
@@ -206,7 +209,7 @@ pub struct Recovered {
     /// The slots given to [`Write::Lead`]. If damage may have taken the latest, this is empty.
     pub led: LedSlots,
     /// The latest value given to [`Write::Instructions`]. If damage may have taken the latest, it
-    /// has no signing floor.
+    /// has no signing floor and no signer.
     pub instructions: Instructions,
     /// The validator sets given to [`Write::Epoch`] and not forgotten, in order.
     pub epochs: Vec<EpochSpec>,

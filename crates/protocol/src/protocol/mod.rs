@@ -22,6 +22,7 @@ mod view;
 
 use std::collections::BTreeSet;
 use std::mem::take;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -222,6 +223,7 @@ impl Protocol {
 
     /// Finishes whatever a crash may have interrupted.
     fn resume(&mut self, recovered: &Recovered) {
+        self.records.instructions.signer = self.records.instructions.signer.or(self.own_signer());
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         let stored = self.env.cluster.clone();
@@ -381,8 +383,14 @@ impl Protocol {
     pub fn allow_signing_from(&mut self, lowest: Slot) {
         let floor = &mut self.records.instructions.signing_floor;
         *floor = (*floor).max(Some(lowest));
+        self.records.instructions.signer = self.own_signer();
         self.leader.raise_floor(&mut self.out, lowest);
         self.records.write_next(&mut self.out);
+    }
+
+    /// How the disk's record names this node's key.
+    fn own_signer(&self) -> Option<NonZeroU64> {
+        NonZeroU64::new(u64::from_le_bytes(self.env.public_key.0.as_chunks().0[0]))
     }
 
     /// Without a clock to rule out that an earlier process signed `slot`, a node signs only rising slots,
@@ -393,7 +401,8 @@ impl Protocol {
             ScheduleKind::Clock => floor.unwrap_or_default(),
             ScheduleKind::Consensus => {
                 let after_led = self.led.ranges().last().map(|led| led.end().next());
-                after_led.max(floor).ok_or(PublishError::NoSigningFloor)?
+                let is_own = self.records.instructions.signer == self.own_signer();
+                after_led.max(floor).filter(|_| is_own).ok_or(PublishError::NoSigningFloor)?
             }
         };
         if slot < lowest { Err(PublishError::BelowSigningFloor { slot, lowest }) } else { Ok(()) }
