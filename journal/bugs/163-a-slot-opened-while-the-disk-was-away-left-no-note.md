@@ -20,6 +20,7 @@ The store still reports the write as failed, but puts the note into its table in
 ## Cost
 
 None. A restart that comes before the next note or root still loses the note, as it does one that a full disk has refused (bug 80).
+Since [bug 194](194-a-failed-note-was-not-tried-again.md) it is also tried again every 2 s.
 
 ## Failed tries
 

@@ -21,7 +21,7 @@ pub struct ModelStore {
     pub sets: FxHashMap<SetId, Set>,
     /// Every completed block, with its sets in order and its ground.
     pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>, Ground)>,
-    /// While this is set, every write that needs space fails.
+    /// While this is set, every write that may need space fails, and so does every note.
     pub full: bool,
     /// While this is set, the store cannot tell who signed a rooted block.
     pub is_chain_unreadable: bool,
@@ -36,6 +36,8 @@ pub struct ModelStore {
     doubted_proofs: BTreeSet<(Slot, PublicKey)>,
     witnesses: BTreeMap<(Slot, SetId), Shred>,
     notes: BTreeMap<Slot, Option<Note>>,
+    /// The notes whose writes have failed. They can be read, and are lost with the process.
+    unsaved_notes: BTreeMap<Slot, Option<Note>>,
     /// What was dropped, oldest first, each with the slot of the root at that moment.
     dropped: VecDeque<(Slot, Dropped)>,
     led: LedSlots,
@@ -61,13 +63,18 @@ impl ModelStore {
             }
             Write::Discard(slot) => self.discard(slot),
             Write::UseReserve(_) => {}
-            Write::NoteLeader(slot, note) => _ = self.notes.insert(slot, note),
+            Write::NoteLeader(slot, note) => {
+                self.unsaved_notes.insert(slot, note);
+                require(!self.full)?;
+                self.notes.append(&mut self.unsaved_notes);
+            }
 
             _ if self.full => return Err(WriteFailed),
             Write::Set(set) => self.put(set),
             Write::Block(info, sets) => self.claim(info, sets)?,
             Write::Root(path) | Write::Start(path) => {
                 require(path.iter().all(|&block| self.holds(block)))?;
+                self.notes.append(&mut self.unsaved_notes);
                 self.rooted.extend(path);
             }
             Write::Extend(block) if self.rooted.contains(&block) => {}
@@ -287,7 +294,13 @@ impl ModelStore {
             self.release(slot, sets);
         }
         self.found_damaged.clear();
+        self.lose_unsaved_notes();
         self.recovered()
+    }
+
+    /// Drops the notes that only the process had.
+    pub fn lose_unsaved_notes(&mut self) {
+        self.unsaved_notes.clear();
     }
 
     /// Deletes the epochs' files, and keeps the list that names them.
@@ -351,7 +364,7 @@ impl StoreReader for ModelStore {
     }
 
     fn note(&mut self, slot: Slot) -> Option<Note> {
-        *self.notes.get(&slot)?
+        *self.unsaved_notes.get(&slot).or(self.notes.get(&slot))?
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

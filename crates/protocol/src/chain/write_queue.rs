@@ -30,6 +30,9 @@ const MAX_QUEUED_FOR_REPAIR: usize = 16 << 20;
 /// The most notes that may wait for a stalled disk. Further ones are lost.
 const MAX_QUEUED_NOTES: usize = 1 << 16;
 
+/// A note whose write has failed is tried again after this long. Each failure is logged.
+const NOTE_RETRY: Duration = ms(2000);
+
 /// After a failed write, repair fetches nothing for this long. The disk fault lasts at least as long, so
 /// that a nearly full disk does not make it come and go with every write.
 const FAILURE_BACKOFF: Duration = ms(500);
@@ -116,6 +119,8 @@ pub(crate) struct WriteQueue {
     pub(crate) is_disk_low: bool,
     queued_bytes: usize,
     queued_notes: usize,
+    /// The latest note, if its write has failed, and when to try it again.
+    failed_note: Option<(Time, Slot, Option<Note>)>,
     /// When each set and each record of a led slot that still waits was queued, the oldest first.
     queued_at: VecDeque<Time>,
     /// When the latest write failed; `None` unless there is a disk fault.
@@ -299,6 +304,15 @@ impl WriteQueue {
         }
     }
 
+    /// Writes the latest note again if it has failed. The store then also saves the earlier ones that it holds.
+    pub(crate) fn retry_note(&mut self, env: &Env, out: &mut Outputs) {
+        if self.queued_notes == 0
+            && let Some((_, slot, note)) = self.failed_note.take_if(|it| it.0 <= env.now)
+        {
+            self.offer_note(out, slot, note);
+        }
+    }
+
     pub(crate) fn handle_write_result(
         &mut self,
         env: &Env,
@@ -306,9 +320,10 @@ impl WriteQueue {
         write: &Write,
         result: Result<(), WriteFailed>,
     ) {
-        if let Write::NoteLeader(..) = write {
+        if let Write::NoteLeader(slot, note) = *write {
             // Nothing waits for a note, so its failure is no disk fault.
             self.queued_notes = self.queued_notes.saturating_sub(1);
+            self.failed_note = result.is_err().then(|| (env.now + NOTE_RETRY, slot, note));
             return;
         }
         if matches!(write, Write::Set(_) | Write::Lead(_)) {

@@ -154,8 +154,8 @@ pub enum Write {
     /// Keep these shreds as witnesses, one for each set, for ever. One may be left out if two of its slot and
     /// signer conflict already. If the write fails, they may be kept all the same.
     Witnesses(Vec<Shred>),
-    /// Replace this slot's note, or take it back. It is kept for ever, unless the slot's block is rooted. A full
-    /// disk has room for it. If the write fails, the store goes on trying, and does so before each root.
+    /// Replace this slot's note, or take it back. It is kept for ever, unless the slot's block is rooted. If the
+    /// write fails, the note can be read all the same, and the store tries it again with the next note or root.
     NoteLeader(Slot, Option<Note>),
     /// Keep the proof, in place of any other of its slot and signer, for ever unless it is voided.
     Proof(EquivocationProof, Ground),

@@ -266,6 +266,7 @@ impl Protocol {
             |block| self.forks.lacks(block),
         );
         self.equivocations.sweep(&self.env, &mut self.out);
+        self.write_queue.retry_note(&self.env, &mut self.out);
         self.judge_proofs_again();
         self.sweep_versions();
         self.pass_up_proof();
