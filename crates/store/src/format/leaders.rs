@@ -23,6 +23,9 @@ use crate::io::page::{PAGE, PageReader, Pages, Salt};
 const CELL_BYTES: usize = 64;
 const PAGE_CELLS: usize = PAGE / CELL_BYTES;
 
+/// Where a cell of the table has the number of the page that could not be read, plus one, or else 0.
+const UNREAD_AT: usize = 1 + 8 + 32;
+
 /// The table's file has room for 4,096 notes from the start.
 const LEAST_PAGES: usize = 4096 / PAGE_CELLS;
 
@@ -41,6 +44,8 @@ pub struct LatestNotes {
     free: BTreeSet<usize>,
     /// The pages that may differ on disk.
     pub unsaved: BTreeSet<usize>,
+    /// The page that could not be read. Each cell that is written names it, since it may replace a note there.
+    unread: Option<usize>,
 }
 
 impl LatestNotes {
@@ -57,7 +62,10 @@ impl LatestNotes {
             folder.check_drive()?;
         }
         reader.allow_one_unreadable().at(&path)?;
-        for (place, mut cell) in decode(folder.salt, &bytes).enumerate() {
+        let mut cells = Vec::from_iter(decode(folder.salt, &bytes));
+        table.unread = unread;
+        table.overrule(folder, &bytes, &mut cells);
+        for (place, mut cell) in cells.into_iter().enumerate() {
             // A torn write may have filled a slot's new cell, and not have freed its old one.
             if cell.take_if(|(slot, _)| table.places.contains_key(slot)).is_some() {
                 table.unsaved.insert(place / PAGE_CELLS);
@@ -68,6 +76,27 @@ impl LatestNotes {
             table.cells.push(cell);
         }
         Ok(table)
+    }
+
+    /// Takes out of a page that an earlier process could not read the notes which that process may have replaced.
+    fn overrule(&mut self, folder: &Folder, file: &[u8], cells: &mut [Option<Cell>]) {
+        let mut passed_over = BTreeSet::new();
+        for (place, bytes) in file.chunks(CELL_BYTES).enumerate().filter(|it| cells[it.0].is_some())
+        {
+            let named = usize::from((&bytes[UNREAD_AT..]).get_u16_le()).checked_sub(1);
+            if let Some(page) = named.filter(|&page| Some(page) != self.unread) {
+                passed_over.insert(page);
+                self.unsaved.extend([page, place / PAGE_CELLS]);
+            }
+        }
+        for place in (0..cells.len()).filter(|it| passed_over.contains(&(it / PAGE_CELLS))) {
+            let Some(cell @ (slot, _)) = cells[place].take() else { continue };
+            if cells.iter().flatten().all(|other| other.0 != slot) {
+                // If the bucket has another note, either may be the later one, so neither counts.
+                let is_latest = read_older(folder, slot).is_none_or(|moved| moved == cell);
+                cells[place] = Some(if is_latest { cell } else { (slot, None) });
+            }
+        }
     }
 
     pub fn get(&self, slot: Slot) -> Option<Cell> {
@@ -115,7 +144,12 @@ impl LatestNotes {
     /// The encoding of these pages of the file, which follow each other.
     pub fn encode(&self, salt: Salt, numbers: &[usize]) -> Pages {
         let (first, count) = (numbers[0] * PAGE_CELLS, numbers.len() * PAGE_CELLS);
-        encode(salt, first, (first..first + count).map(|place| *self.cells.get(place)?))
+        encode(
+            salt,
+            first,
+            self.unread,
+            (first..first + count).map(|place| *self.cells.get(place)?),
+        )
     }
 }
 
@@ -138,7 +172,7 @@ pub fn append_older(folder: &Folder, files: &mut Files, cells: &[Cell]) -> Resul
     let path = path(folder, cells[0].0);
     let file = files.open(&path)?;
     let end = file.size().at(&path)? as usize / PAGE * PAGE;
-    let pages = encode(folder.salt, end / CELL_BYTES, cells.iter().copied().map(Some));
+    let pages = encode(folder.salt, end / CELL_BYTES, None, cells.iter().copied().map(Some));
     folder.adopt_way_to(files, LEADERS, cells[0].0);
     let written = file.write_at(&pages, end as u64).and_then(|()| file.sync()).at(&path);
     // The file must not grow with each try.
@@ -146,12 +180,18 @@ pub fn append_older(folder: &Folder, files: &mut Files, cells: &[Cell]) -> Resul
 }
 
 /// Encodes the cells of a file from the place `first` on.
-fn encode(salt: Salt, first: usize, cells: impl Iterator<Item = Option<Cell>>) -> Pages {
+fn encode(
+    salt: Salt,
+    first: usize,
+    unread: Option<usize>,
+    cells: impl Iterator<Item = Option<Cell>>,
+) -> Pages {
     let seal = |(cell, place): (Option<Cell>, u64)| {
         let Some((slot, note)) = cell else { return vec![0; CELL_BYTES] };
         let mut bytes = vec![note.map_or(3, |it| if it.is_sure { 2 } else { 1 })];
         bytes.put_u64_le(slot.0);
-        bytes.extend(note.into_iter().flat_map(|it| it.leader.0));
+        bytes.extend(note.map_or([0; 32], |it| it.leader.0));
+        bytes.put_u16_le(unread.map_or(0, |page| page as u16 + 1));
         salt.at(place).seal(bytes, CELL_BYTES)
     };
     let mut pages = Pages::default();

@@ -129,3 +129,29 @@ fn a_note_that_is_made_changed_or_taken_back_while_the_folder_is_away_is_saved_w
     store_rooted(&mut store, &chain(4..5, None, 10));
     assert!(later.iter().all(|&(slot, key)| has_notes(&image(&disk), 0, slot..=slot, &[key])));
 }
+
+// Bug 195.
+#[test]
+fn a_page_that_can_be_read_again_has_kept_its_notes_and_brings_back_none_that_was_replaced() {
+    for has_moved in [false, true] {
+        let disk = FrailDisk::default();
+        apply(&mut open_on(&disk), &notes([1, 2], 1));
+        disk.machine().image.spoil(Path::new("/data/latest-leaders"), 0);
+        let mut store = open_on(&disk);
+        apply(&mut store, &notes([2], 2));
+        if has_moved {
+            apply(&mut store, &notes(1000..1600, 1));
+            apply(&mut store, &notes([2000], 1));
+            assert!(image(&disk).bytes_under(Path::new("/data/leaders")) > 0);
+        }
+        drop(store);
+        assert_eq!(disk.machine().image.heal(), 1);
+        for _ in 0..2 {
+            assert!(has_notes(&image(&disk), 0, 1..2, &[1]));
+            assert!(has_notes(&image(&disk), 0, 2..3, &[if has_moved { 0 } else { 2 }]));
+            apply(&mut open_on(&disk), &notes([3], 1));
+        }
+        apply(&mut open_on(&disk), &notes([2], 3));
+        assert!(has_notes(&image(&disk), 0, 2..3, &[3]));
+    }
+}
