@@ -60,7 +60,8 @@ Three more show that nodes do become ready: when given the root, when told that 
 
 The third has `founders_that_have_become_a_minority_during_the_launch_are_not_ready_on_old_disks`, which was marked, `nodes_on_backups_from_before_the_first_root_wait_for_a_holder_that_never_answers`,
 `a_node_that_has_lost_its_disk_and_kept_its_mount_file_does_not_launch_again`, `founders_on_old_disks_are_never_ready_with_clocks_that_show_the_launch` and
-`a_founder_whose_clock_showed_the_launch_does_not_lead_once_that_is_set`.
+`a_founder_whose_clock_showed_the_launch_does_not_lead_once_that_is_set`. Each fails without it. The trial on real processes that still showed the bug, in which four of five
+lose their disks in the first two minutes while the holder is cut off, now holds.
 
 Older tests restarted most of a new cluster and demanded readiness with no call, which is this bug's wrong answer: their nodes could not tell their disks from backups. They keep their faults, limits and checks, and gain the
 call that the guide asks of a client after a restart:
