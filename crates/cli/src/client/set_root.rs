@@ -3,8 +3,8 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use kestrel_api::Status;
 use kestrel_api::client::{Event, Subscription};
+use kestrel_api::{Client, Code, Status};
 use kestrel_shred::BlockRef;
 use tokio::time::timeout;
 
@@ -56,16 +56,25 @@ pub async fn run(args: Args) -> Outcome {
         if args.no_wait {
             return Ok(ExitCode::SUCCESS);
         }
-        let outcome = timeout(Duration::from_secs(args.wait.into()), rooted(events, block)).await;
+        let outcome =
+            timeout(Duration::from_secs(args.wait.into()), rooted(&client, events, block)).await;
         outcome.map_err(|_| still_asking(block, args.wait))??;
     }
     println!("rooted {block}");
     Ok(ExitCode::SUCCESS)
 }
 
-async fn rooted(mut events: Subscription, block: BlockRef) -> Result<(), Status> {
+async fn rooted(client: &Client, mut events: Subscription, block: BlockRef) -> Result<(), Status> {
     loop {
-        match events.next().await?.event {
+        let event = match events.next().await {
+            // A long chain that connects at once cuts off even the fastest subscriber.
+            Err(cut_off) if cut_off.code() == Code::ResourceExhausted => {
+                events = client.subscribe(Some(block.slot)).await?;
+                continue;
+            }
+            next => next?.event,
+        };
+        match event {
             Event::Rooted(root) if root == block => return Ok(()),
             Event::RootRefused(root) if root == block => {
                 let why =
