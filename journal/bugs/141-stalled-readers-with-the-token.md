@@ -29,3 +29,7 @@ A call without a place is slower, above all for an archived block, of which it a
 ## Failed tries
 
 These were not built. With one limit on all such calls, a stalled indexer would keep consensus from reading. Closing its connection, as is done to strangers, would break the promise that a client with the token is not cut off.
+
+## Review
+
+An independent tester attacked the fix on real processes at `49b922f`. Archived blocks were read exactly. Beside eight stalled readers, one of 4 MB took 1.7 s from S3, against 0.3 s before.

@@ -24,3 +24,7 @@ Repair leaves up to one set of the share unused.
 ## Failed tries
 
 Counting the largest set against every share was simpler. But under a small limit it refused blocks that fitted, and a leader's own too, and four tests failed.
+
+## Review
+
+An independent tester attacked the fix on real processes at `49b922f`. The first case now takes 1,437,696 bytes, and the changed tests are stricter. Under limits of 60 to 200 kB a wiped node caught up in 10 to 23 s, against 2 to 4 s before. From 400 kB on there was no such change.

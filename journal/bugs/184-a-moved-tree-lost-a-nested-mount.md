@@ -24,3 +24,7 @@ A tree whose folder has its own mount, and whose mount file is of an earlier bui
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `49b922f`, and found no fault in it.

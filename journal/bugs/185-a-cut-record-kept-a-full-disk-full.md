@@ -24,3 +24,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `49b922f`, and found no fault in it.

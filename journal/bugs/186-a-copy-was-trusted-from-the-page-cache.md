@@ -27,3 +27,7 @@ A start waits until whatever other programs have written to that file system is 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `49b922f`, and found bug 206.

@@ -24,3 +24,7 @@ None. A start that is refused for a later reason, such as a port in use, has sti
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `49b922f`, and found no fault in it.

@@ -24,3 +24,7 @@ On a disk that something else keeps that full, only the root and the blocks abov
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `49b922f`, and found no fault in it.

@@ -24,3 +24,7 @@ None.
 ## Failed tries
 
 Refusing every call beyond 256, as the .proto had it, was not built. A client that makes a thousand short calls at once has them all answered today, and would have had most refused. The .proto now says that those wait.
+
+## Review
+
+An independent tester attacked the fix on real processes at `49b922f`, and found bug 204.

@@ -24,3 +24,7 @@ A replacement that is slow to connect is refused if its clock is behind by more 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `49b922f`, and found bug 205. The changed test is as strict.

@@ -11,7 +11,7 @@ So many blocks connecting at once put every subscriber 4,096 events behind. The 
 
 ## Fix
 
-It subscribes again from its block's slot.
+It subscribes again from its block's slot. The tester's trial passed when it was run again, but no subscriber was cut off in that run.
 
 ## Tests
 

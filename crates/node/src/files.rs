@@ -97,10 +97,19 @@ pub(crate) fn sync_file_system(dir: &Path) -> io::Result<()> {
     match File::open(dir) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         #[cfg(target_os = "linux")]
-        dir => Ok(rustix::fs::syncfs(dir?)?),
+        dir => dir.and_then(|dir| past_old_failure(|| Ok(rustix::fs::syncfs(&dir)?))),
         #[cfg(not(target_os = "linux"))]
         dir => dir.map(|_| rustix::fs::sync()),
     }
+}
+
+/// Linux reports, once, a failure of any program's write since the file system was mounted.
+#[cfg(target_os = "linux")]
+fn past_old_failure(mut sync: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    sync().or_else(|error| {
+        tracing::warn!(%error, "a write to the data disk has failed; if the folder was just copied, copy it again");
+        sync()
+    })
 }
 
 /// Reads a key that [`write_key_file`] wrote. It refuses one that other users can access.
@@ -126,4 +135,18 @@ pub fn read_validator_file(path: &Path) -> Result<Cluster, FileError> {
         let file = toml::from_str(&fs::read_to_string(path)?).map_err(Box::new)?;
         Ok(Cluster::new(file)?)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn only_a_sync_that_fails_twice_stops_a_start() {
+        for (failures, is_ok) in [(0, true), (1, true), (2, false)] {
+            let mut errors = (0..failures).map(|_| io::ErrorKind::StorageFull.into());
+            assert_eq!(past_old_failure(|| errors.next().map_or(Ok(()), Err)).is_ok(), is_ok);
+        }
+    }
 }

@@ -21,7 +21,7 @@ use tonic::metadata::MetadataMap;
 use tonic::service::Routes;
 use tonic::transport::server::TlsConnectInfo;
 
-use super::connections::{ConnectionId, Connections, Held};
+use super::connections::{ConnectionId, Connections, Held, Overloaded};
 use super::options::Access;
 use super::refusal::no_block;
 
@@ -63,6 +63,10 @@ impl Price {
     }
 }
 
+/// Marks an `AwaitBlock` beyond its connection's limit. It is answered only if the block is there.
+#[derive(Clone)]
+pub(super) struct MayNotWait;
+
 /// Whether a call stays open until something happens, however promptly its client reads.
 fn waits(path: &str) -> bool {
     matches!(path.rsplit('/').next(), Some("AwaitBlock" | "Subscribe" | "StreamBytes" | "Watch"))
@@ -75,7 +79,7 @@ pub(super) fn guard(routes: Routes, connections: Connections, access: Access) ->
 
 async fn admit(
     State((connections, access)): State<(Connections, Access)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let is_trusted = access.trusts(&MetadataMap::from_headers(request.headers().clone()));
@@ -83,6 +87,10 @@ async fn admit(
     let places = if is_trusted { waits(request.uri().path()).into() } else { price.places };
     let call = match connections.begin_call(connection_of(&request), is_trusted, places) {
         Ok(call) => call,
+        Err(Overloaded::WaitingCalls) if request.uri().path().ends_with("/AwaitBlock") => {
+            request.extensions_mut().insert(MayNotWait);
+            return next.run(request).await;
+        }
         Err(why) => return no_block(Status::resource_exhausted(why.to_string())).into_http(),
     };
     if is_trusted {

@@ -10,7 +10,8 @@ use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
-use super::connections::Held;
+use super::admission::MayNotWait;
+use super::connections::{Held, Overloaded};
 use super::options::Access;
 use super::refusal::{no_block, refusal};
 use super::remote_signer::RemoteSigner;
@@ -191,7 +192,11 @@ impl Turbine for Service {
         &self,
         request: Request<proto::AwaitBlockRequest>,
     ) -> Answer<proto::BlockInfo> {
+        let may_wait = request.extensions().get::<MayNotWait>().is_none();
         let id = BlockId(name("id", &self.change(request)?.id)?);
+        if !may_wait && self.node.block_by_id(id).await.is_err() {
+            return Err(Status::resource_exhausted(Overloaded::WaitingCalls.to_string()));
+        }
         Ok(Response::new(self.node.await_block(id).await.map_err(refusal)?.info().into()))
     }
 

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Stdio};
+use std::time::Duration;
 
 use kestrel_api::client::made_no_block;
 use kestrel_api::{Client, Code, Target};
@@ -283,8 +284,27 @@ async fn a_signer_that_has_never_reached_its_node_does_not_throw_out_its_replace
     let mut said = BufReader::new(signer.0.stderr.take().unwrap()).lines().map(Result::unwrap);
     said.find(|line| line.starts_with("waiting for the node")).unwrap();
     kill_process(Pid::from_child(&signer.0), Signal::STOP).unwrap();
-    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
     assert_gives_way(pair, signer).await;
+}
+
+#[tokio::test]
+async fn a_signer_that_was_started_behind_a_stalled_tunnel_does_not_throw_out_its_replacement() {
+    let pair = Pair::launch().await;
+    let tunnel = tokio::net::UnixListener::bind(pair.net.path("tunnel")).unwrap();
+    let target = "--api unix:tunnel --token-file node-0/api.token";
+    let line = pair.sign_command(0).replace("--config node-0/node.toml", target);
+    let mut signer = Signer(pair.net.command(&line).stderr(Stdio::null()).spawn().unwrap());
+    let (mut near, _) = patiently(tunnel.accept()).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+
+    let mut newer = pair.clients[0].sign_for(pair.key(0)).await.unwrap();
+    let mut far = tokio::net::TcpStream::connect(pair.net.target(0).address).await.unwrap();
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+    tokio::select! {
+        ended = newer.next() => panic!("the replacement's call ended: {:?}", ended.err()),
+        exit = eventually(async || signer.0.try_wait().unwrap()) => assert_eq!(exit.code(), Some(1)),
+    }
 }
 
 /// Starts the node and gives it another signer, and then lets the paused `signer` go on.

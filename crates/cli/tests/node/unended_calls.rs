@@ -99,11 +99,15 @@ async fn calls_that_are_given_up_while_the_node_is_paused_do_not_end_their_conne
 
 #[tokio::test]
 async fn calls_that_wait_do_not_hold_up_the_other_calls_of_their_connection() {
-    let net = Devnet::with_options(1, "--nodes 1 --consensus-slots");
+    let net = Devnet::with_options(1, "--nodes 1 --consensus-slots --slot-ms 120000");
     let (_net, clients) = net.launch().await;
+    let client = &clients[0];
+    client.allow_signing_from(Slot(0)).await.unwrap();
+    client.open_slot(Slot(1), client.status().await.unwrap().key).await.unwrap();
+    let held = client.publish(Slot(1), None, vec![1]).await.unwrap();
     let mut waits = tokio::task::JoinSet::new();
     for number in 0..300_u16 {
-        let (client, mut id) = (clients[0].clone(), BlockRef::made_up(Slot(5), 0).id);
+        let (client, mut id) = (client.clone(), BlockRef::made_up(Slot(5), 0).id);
         id.0[..2].copy_from_slice(&number.to_le_bytes());
         waits.spawn(async move { client.await_block(id).await });
     }
@@ -111,6 +115,8 @@ async fn calls_that_wait_do_not_hold_up_the_other_calls_of_their_connection() {
         let refusal = patiently(waits.join_next()).await.unwrap().unwrap().unwrap_err();
         assert_eq!(refusal.code(), Code::ResourceExhausted, "{refusal}");
     }
-    patiently(clients[0].status()).await.unwrap();
+    patiently(client.status()).await.unwrap();
+    // Bug 204: this one need not wait.
+    assert_eq!(patiently(client.await_block(held.id)).await.unwrap().block, held);
     assert!(waits.try_join_next().is_none(), "one of the 256 has ended");
 }

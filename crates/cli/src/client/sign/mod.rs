@@ -101,6 +101,8 @@ async fn serve(
         client => client?,
     };
     // One that has had to wait for the node may have been replaced meanwhile, even if it has never signed.
+    // A tunnel takes a connection at once, so only an answer shows that the wait is over.
+    client.status().await?;
     let is_returning =
         life.has_connected || life.started.elapsed().is_ok_and(|it| it >= RECONNECT_AFTER);
     let mut requests = client.sign_since(key.public(), life.started, is_returning).await?;
