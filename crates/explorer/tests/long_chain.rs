@@ -19,8 +19,14 @@ const GENESIS_MS: u64 = 1_800_000_000_000;
 const BEGINNING: Time = Time::from_unix_ms(GENESIS_MS);
 const SLOT: Duration = Duration::from_millis(200);
 const TURN: Duration = Duration::from_millis(1);
-const WORKERS: [Worker; 5] =
-    [Worker::Write, Worker::Serve, Worker::ServeArchived, Worker::Read, Worker::ReadArchived];
+const WORKERS: [Worker; 6] = [
+    Worker::Write,
+    Worker::Serve,
+    Worker::ServeArchived,
+    Worker::Download,
+    Worker::Read,
+    Worker::ReadArchived,
+];
 
 /// Keeping so much as the number of every other slot is twice this.
 const ALLOWED_BYTES_PER_SLOT: u64 = 2;

@@ -11,7 +11,7 @@ use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{
     Compute, Event, Greeting, Protocol, Query, Time, Transmit, WallOffset, Write,
 };
-use kestrel_store::{Reader, Store};
+use kestrel_store::{Download, Reader, Store};
 use tokio::sync::watch;
 
 use crate::client::mailbox::{self, Mail, Mailbox};
@@ -38,6 +38,8 @@ pub enum Worker {
     Serve,
     /// Answers peers from the archive.
     ServeArchived,
+    /// Downloads what peers are expected to ask for.
+    Download,
     /// Reads the local disk for clients.
     Read,
     /// Reads the archive for clients.
@@ -116,7 +118,9 @@ pub struct SteppedNode {
     reporter: Reporter,
     writes: Receiver<Write>,
     queries: Receiver<Query>,
-    archive_queries: (Sender<Query>, Receiver<Query>),
+    archive_queues: steps::ArchiveQueues,
+    archive_queries: Receiver<Query>,
+    downloads: Receiver<Download>,
     reads: Receiver<Job>,
     archive_reads: Receiver<Job>,
     signer_queue: SignerQueue,
@@ -140,6 +144,9 @@ impl SteppedNode {
         let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
         let (write_sender, writes) = crossbeam_channel::unbounded();
         let (query_sender, queries) = crossbeam_channel::unbounded();
+        let (archive_sender, archive_queries) =
+            crossbeam_channel::bounded(steps::MAX_ARCHIVE_QUERIES);
+        let (download_sender, downloads) = crossbeam_channel::unbounded();
         let (client_reads, reads, archive_reads) = Reads::new();
         let (alive, running) = watch::channel(());
         let address = watch::channel(NO_ADDRESS).1;
@@ -165,7 +172,12 @@ impl SteppedNode {
             reporter: Reporter(Arc::new(move |result| mailer.post(Mail::Disk(result)))),
             writes,
             queries,
-            archive_queries: crossbeam_channel::bounded(steps::MAX_ARCHIVE_QUERIES),
+            archive_queues: steps::ArchiveQueues {
+                queries: archive_sender,
+                downloads: download_sender,
+            },
+            archive_queries,
+            downloads,
             reads,
             archive_reads,
             signer_queue,
@@ -193,11 +205,17 @@ impl SteppedNode {
         !match worker {
             Worker::Write => self.writes.is_empty(),
             Worker::Serve => self.queries.is_empty(),
-            Worker::ServeArchived => self.archive_queries.1.is_empty(),
+            Worker::ServeArchived => self.archive_queries.is_empty(),
+            Worker::Download => self.downloads.is_empty(),
             Worker::Read => self.reads.is_empty(),
             Worker::ReadArchived => self.archive_reads.is_empty(),
             Worker::Sign => self.signer_queue.is_empty(),
         }
+    }
+
+    /// How many downloads are being made: the first in their queue, one for each of a real node's threads.
+    pub fn running_downloads(&self) -> usize {
+        self.downloads.len().min(steps::DOWNLOADS_AT_ONCE)
     }
 
     /// Does the first job in the worker's queue, if there is one.
@@ -216,12 +234,17 @@ impl SteppedNode {
             }
             Worker::Serve => {
                 if let Ok(query) = self.queries.try_recv() {
-                    steps::serve(&mut reader, compute, query, &self.archive_queries.0, reporter);
+                    steps::serve(&mut reader, compute, query, &self.archive_queues, reporter);
                 }
             }
             Worker::ServeArchived => {
-                if let Ok(query) = self.archive_queries.1.try_recv() {
+                if let Ok(query) = self.archive_queries.try_recv() {
                     steps::serve_archived(&reader, compute, query, reporter);
+                }
+            }
+            Worker::Download => {
+                if let Ok(download) = self.downloads.try_recv() {
+                    steps::download(&reader, download, reporter);
                 }
             }
             Worker::Read => read(&self.reads),

@@ -53,6 +53,7 @@ pub use format::archive_identity::{archive_id, init_archive};
 pub use format::folder::is_vacant;
 pub use io::archive::Archive;
 pub use io::disk::{Access, Disk, DiskFile, OsDisk};
+pub use read::ahead::Download;
 pub use read::reader::{BlockSets, Reader};
 pub use read::scrub::Scrubber;
 pub use read::verify::{Flaw, VerifyReport};

@@ -18,11 +18,12 @@ pub enum Thread {
     Archiver,
 }
 
-const THREADS: [Thread; 9] = [
+const THREADS: [Thread; 10] = [
     Thread::Packets,
     Thread::Worker(Worker::Write),
     Thread::Worker(Worker::Serve),
     Thread::Worker(Worker::ServeArchived),
+    Thread::Worker(Worker::Download),
     Thread::Worker(Worker::Read),
     Thread::Worker(Worker::ReadArchived),
     Thread::Worker(Worker::Sign),
@@ -73,7 +74,9 @@ impl Process {
                 }
                 Thread::Worker(worker) if *due == Time::NEVER && self.node.has_work(worker) => {
                     let longest = match worker {
-                        Worker::ServeArchived | Worker::ReadArchived => latency.archive_ms,
+                        Worker::ServeArchived | Worker::Download | Worker::ReadArchived => {
+                            latency.archive_ms
+                        }
                         Worker::Write | Worker::Serve | Worker::Read => latency.disk_ms,
                         Worker::Sign => SIGNER_MS,
                     };

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{Compute, Precedence, Query, Write};
-use kestrel_store::{Reader, Scrubber, Store};
+use kestrel_store::{Download, Reader, Scrubber, Store};
 
 use crate::disk::reporter::{DiskResult, Reporter};
 
@@ -35,6 +35,16 @@ fn archive_places(precedence: Precedence) -> usize {
     }
 }
 
+/// How many downloads are made at once ahead of peers' queries. A query plans more only while fewer than
+/// this many wait.
+pub(crate) const DOWNLOADS_AT_ONCE: usize = 12;
+
+/// The queues of the threads that call the archive for peers.
+pub(crate) struct ArchiveQueues {
+    pub(crate) queries: Sender<Query>,
+    pub(crate) downloads: Sender<Download>,
+}
+
 /// Applies `first` and the writes that are queued behind it. Returns whether they were all from the
 /// middle of a block, so that more will come.
 pub(crate) fn write(
@@ -56,21 +66,48 @@ pub(super) fn is_mid_block(write: &Write) -> bool {
     matches!(write, Write::Set(set) if set.header().number > 0 && !set.header().last)
 }
 
-/// Answers a peer's query from the local disk, or passes it on to `archive_queries`.
+/// Answers a peer's query from the local disk or from what has been downloaded, or passes it on to `archive`.
 pub(crate) fn serve(
     reader: &mut Reader,
     compute: &dyn Compute,
     mut query: Query,
-    archive_queries: &Sender<Query>,
+    archive: &ArchiveQueues,
     reporter: &Reporter,
 ) {
-    // If too many queries wait for the archive, the local disk answers: it has nothing.
-    let has_room = archive_queries.len() < archive_places(query.precedence());
-    if has_room && query.block_slot().is_some_and(|slot| reader.may_be_archived(slot)) {
-        let Err(refused) = archive_queries.try_send(query) else { return };
-        query = refused.into_inner();
+    if query.block_slot().is_some_and(|slot| reader.may_be_archived(slot)) {
+        if archive.downloads.len() < DOWNLOADS_AT_ONCE {
+            plan(reader, &query).into_iter().for_each(|it| _ = archive.downloads.send(it));
+        }
+        let headers = query.asked_headers().map(|slots| (*slots.end(), None));
+        let asked = query.asked_set().map(|(slot, set)| (slot, Some(set))).or(headers);
+        if let Some(mut downloaded) =
+            asked.and_then(|(slot, set)| reader.with_downloaded(slot, set))
+        {
+            return reporter.report(DiskResult::Answered(query.answer(&mut downloaded, compute)));
+        }
+        // If too many queries wait for the archive, the local disk answers: it has nothing.
+        if archive.queries.len() < archive_places(query.precedence()) {
+            let Err(refused) = archive.queries.try_send(query) else { return };
+            query = refused.into_inner();
+        }
     }
     reporter.report(DiskResult::Answered(query.answer(reader, compute)));
+    reporter.report_damage(reader);
+}
+
+/// What to download for a query, and for those that will follow it. Who has more places comes first (F7).
+fn plan(reader: &Reader, query: &Query) -> Vec<Download> {
+    let rank = archive_places(query.precedence()) as u8;
+    match (query.asked_set(), query.asked_headers()) {
+        (Some((slot, set)), _) => reader.plan_for_set(slot, set, rank),
+        (_, Some(slots)) => reader.plan_for_headers(slots, rank),
+        _ => Vec::new(),
+    }
+}
+
+/// Downloads something that a peer is expected to ask for.
+pub(crate) fn download(reader: &Reader, download: Download, reporter: &Reporter) {
+    reader.download(download);
     reporter.report_damage(reader);
 }
 

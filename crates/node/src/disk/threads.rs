@@ -14,7 +14,9 @@ use crate::config::History;
 use crate::disk::history::{HistoryThreads, LargestBlock, Mover};
 use crate::disk::reads::{Job, Reads};
 use crate::disk::reporter::{DiskResult, Reporter};
-use crate::disk::steps::{self, MAX_ARCHIVE_QUERIES, SCRUB_PAUSE, Scrub, is_mid_block};
+use crate::disk::steps::{
+    self, ArchiveQueues, DOWNLOADS_AT_ONCE, MAX_ARCHIVE_QUERIES, SCRUB_PAUSE, Scrub, is_mid_block,
+};
 use crate::joiner::Joiner;
 use crate::stats::HistoryStats;
 
@@ -60,6 +62,8 @@ impl DiskThreads {
         let (reads, read_queue, archive_read_queue) = Reads::new();
         let (archive_queries, archive_query_queue) =
             crossbeam_channel::bounded(MAX_ARCHIVE_QUERIES);
+        let (downloads, download_queue) = crossbeam_channel::unbounded();
+        let archive = ArchiveQueues { queries: archive_queries, downloads };
         let mover = history.map(|history| Mover::new(&mut store, history, largest_block.clone()));
         if mover.is_some() {
             // These threads are never joined, so that stopping a node does not wait for its archive.
@@ -69,6 +73,12 @@ impl DiskThreads {
                     steps::serve_archived(&reader, &*compute, query, reporter);
                 }
             })?;
+            for _ in 0..DOWNLOADS_AT_ONCE {
+                let (reader, queue) = (store.reader(), download_queue.clone());
+                spawn("kestrel-download", reporter(), move |reporter| {
+                    queue.iter().for_each(|it| steps::download(&reader, it, reporter));
+                })?;
+            }
             for _ in 0..ARCHIVE_READ_THREADS {
                 let (reader, queue) = (store.reader(), archive_read_queue.clone());
                 spawn("kestrel-read-old", reporter(), move |reporter| {
@@ -85,7 +95,7 @@ impl DiskThreads {
         })?;
         disk.spawn("kestrel-serve", reporter(), move |reporter| {
             for query in query_queue {
-                steps::serve(&mut for_peers, &*compute, query, &archive_queries, reporter);
+                steps::serve(&mut for_peers, &*compute, query, &archive, reporter);
             }
         })?;
         disk.spawn("kestrel-read", reporter(), move |reporter| {

@@ -1,6 +1,7 @@
 //! Work that reads the store, and so is done off the packet path.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kestrel_shred::{
@@ -162,6 +163,18 @@ impl Query {
             | Lookup::Versions(..)
             | Lookup::LastWitnessed(_) => None,
         }
+    }
+
+    /// The set whose shreds a peer asks for, if it does. The answer reads nothing else.
+    pub fn asked_set(&self) -> Option<(Slot, SetId)> {
+        let Lookup::Shreds { slot, set, .. } = self.lookup else { return None };
+        Some((slot, set))
+    }
+
+    /// The latest of the slots whose headers a peer asks for, if it does. They are at most 64.
+    pub fn asked_headers(&self) -> Option<RangeInclusive<Slot>> {
+        let Lookup::Headers { slot, oldest, .. } = self.lookup else { return None };
+        Some(Slot(slot.0.saturating_sub(63)).max(oldest.min(slot))..=slot)
     }
 
     /// Looks up the answer. For a peer it reads and codes at most one set, or reads the headers

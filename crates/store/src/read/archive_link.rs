@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kestrel_shred::{BlockRef, ClusterId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::archive_id::{ArchiveId, WrongArchive};
 use crate::error::{Error, Result};
@@ -20,10 +20,14 @@ use crate::format::archived::{self, Headers};
 use crate::io::archive::Archive;
 
 /// The blocks whose headers are kept. Those of an 8 MB block take 13 kB.
-const CACHED_HEADERS: usize = 128;
+const CACHED_HEADERS: u64 = 128;
 
-/// A peer asks for a set at a time, from several blocks at once, so this many runs are kept.
-const CACHED_RUNS: usize = 16;
+/// A peer asks for a set at a time, from several blocks at once, so this many bytes of runs are kept.
+const CACHED_RUN_BYTES: u64 = 32 << 20;
+
+/// Reading ahead pushes nothing out that is younger than this, since its peer may not have come for it yet.
+/// That also bounds what peers can have read ahead, to 56 MB a second.
+const LEAST_STAY: Duration = Duration::from_millis(600);
 
 /// What is kept expires, so that it cannot hide damage in the archive.
 const CACHE_LIFETIME: Duration = Duration::from_secs(5);
@@ -35,7 +39,9 @@ pub struct ArchiveLink {
     cluster: ClusterId,
     pub(super) headers: Cache<BlockRef, Arc<Headers>, CACHED_HEADERS>,
     /// Runs that have not been verified, by their block and their offset in its object.
-    pub(super) runs: Cache<(BlockRef, u64), Bytes, CACHED_RUNS>,
+    pub(super) runs: Cache<(BlockRef, u64), Bytes, CACHED_RUN_BYTES>,
+    /// The rank of the peers for which blocks are read ahead, and until when it holds that off from lower ones.
+    pub(super) favoured: Mutex<Option<(u8, Instant)>>,
     pub reads: AtomicU64,
     pub errors: AtomicU64,
     pub damaged: AtomicU64,
@@ -44,8 +50,13 @@ pub struct ArchiveLink {
 impl ArchiveLink {
     pub fn new(archive: Arc<dyn Archive>, cluster: ClusterId) -> Self {
         let (headers, runs) = (Cache(Mutex::default()), Cache(Mutex::default()));
-        let (reads, errors, damaged) = Default::default();
-        Self { archive, cluster, headers, runs, reads, errors, damaged }
+        let (favoured, reads, errors, damaged) = Default::default();
+        Self { archive, cluster, headers, runs, favoured, reads, errors, damaged }
+    }
+
+    /// Frees the runs that have expired, which otherwise only the next read would do.
+    pub fn sweep(&self, now: Instant) {
+        drop(self.runs.fresh(now));
     }
 
     pub fn visit(&self) -> Result<Visit<'_>> {
@@ -115,29 +126,80 @@ impl Visit<'_> {
     }
 }
 
-/// The last `MOST` values that were read, oldest first, each with the time at which it expires.
+/// What has lately been read or is being read, oldest first. The weights add up to at most `MOST`.
 #[derive(Debug)]
-pub(super) struct Cache<K, V, const MOST: usize>(Mutex<VecDeque<(Instant, K, V)>>);
+pub(super) struct Cache<K, V, const MOST: u64>(Mutex<VecDeque<Entry<K, V>>>);
 
-impl<K: PartialEq, V: Clone, const MOST: usize> Cache<K, V, MOST> {
-    /// The value for `key`, which is read if it is not kept. No lock is held during the read.
-    pub fn get_or_read(&self, now: Instant, key: K, read: impl FnOnce() -> Result<V>) -> Result<V> {
-        let mut kept = self.0.lock();
-        kept.retain(|(stale_at, ..)| now < *stale_at);
-        if let Some((.., value)) = kept.iter().find(|(_, known, _)| *known == key) {
-            return Ok(value.clone());
-        }
+#[derive(Debug)]
+struct Entry<K, V> {
+    since: Instant,
+    key: K,
+    weight: u64,
+    /// This is locked while the value is read, so that it is read once however many want it.
+    value: Arc<Mutex<Option<V>>>,
+}
+
+impl<K: PartialEq, V: Clone, const MOST: u64> Cache<K, V, MOST> {
+    /// The value for `key`, which is read if it is not kept. No other key waits for the read.
+    pub fn get_or_read(
+        &self,
+        now: Instant,
+        (key, weight): (K, u64),
+        read: impl FnOnce() -> Result<V>,
+    ) -> Result<V> {
+        let mut kept = self.fresh(now);
+        let known = kept.iter().find(|entry| entry.key == key).map(|entry| entry.value.clone());
+        let value = known.unwrap_or_else(|| {
+            let excess = Self::in_the_way(&kept, weight);
+            kept.drain(..excess);
+            let value = Arc::<Mutex<_>>::default();
+            kept.push_back(Entry { since: now, key, weight, value: value.clone() });
+            value
+        });
         drop(kept);
-        let value = read()?;
-        let mut kept = self.0.lock();
-        if kept.len() == MOST {
-            kept.pop_front();
+        let mut value = value.lock();
+        match &*value {
+            Some(value) => Ok(value.clone()),
+            None => Ok(value.insert(read()?).clone()),
         }
-        kept.push_back((now + CACHE_LIFETIME, key, value.clone()));
-        Ok(value)
+    }
+
+    /// The value for `key`, if it is here. This never waits for a read.
+    pub fn get(&self, now: Instant, key: K) -> Option<V> {
+        self.fresh(now).iter().find(|entry| entry.key == key)?.value.try_lock()?.clone()
+    }
+
+    /// Makes a place for a value that is going to be read ahead. Returns `false` if it has one, or if
+    /// that would end another's [`LEAST_STAY`].
+    pub fn reserve(&self, now: Instant, (key, weight): (K, u64)) -> bool {
+        let mut kept = self.fresh(now);
+        let excess = Self::in_the_way(&kept, weight);
+        if kept.iter().any(|entry| entry.key == key)
+            || kept.range(..excess).any(|entry| now < entry.since + LEAST_STAY)
+        {
+            return false;
+        }
+        kept.drain(..excess);
+        kept.push_back(Entry { since: now, key, weight, value: Arc::default() });
+        true
     }
 
     pub fn forget(&self, doomed: impl Fn(&K) -> bool) {
-        self.0.lock().retain(|(_, key, _)| !doomed(key));
+        self.0.lock().retain(|entry| !doomed(&entry.key));
+    }
+
+    fn fresh(&self, now: Instant) -> MutexGuard<'_, VecDeque<Entry<K, V>>> {
+        let mut kept = self.0.lock();
+        kept.retain(|entry| now < entry.since + CACHE_LIFETIME);
+        kept
+    }
+
+    /// How many of the oldest entries must go to make room for `weight`.
+    fn in_the_way(kept: &VecDeque<Entry<K, V>>, mut weight: u64) -> usize {
+        let staying = kept.iter().rev().take_while(|entry| {
+            weight += entry.weight;
+            weight <= MOST
+        });
+        kept.len() - staying.count()
     }
 }

@@ -25,7 +25,7 @@ const FIRST_READ_BYTES: u64 = 16 << 10;
 
 /// The most archived blocks whose headers one query of a peer reads. Each is a call to the archive,
 /// and the peer waits only so long for its answer.
-const BLOCKS_PER_QUERY: usize = 8;
+pub(super) const BLOCKS_PER_QUERY: usize = 8;
 
 impl Index {
     pub fn link_to(&self, archive: Arc<dyn Archive>) -> Arc<ArchiveLink> {
@@ -67,14 +67,14 @@ impl Index {
         self.object(block).and_then(read).inspect_err(|_| self.report_unless_archived(block))
     }
 
-    fn object(&self, block: BlockRef) -> Result<Object<'_>> {
+    pub(super) fn object(&self, block: BlockRef) -> Result<Object<'_>> {
         let link = self.archive.get().ok_or(Error::Archived(block))?;
         Ok(Object { index: self, link, visit: link.visit()?, block })
     }
 }
 
 /// The object of one rooted block.
-struct Object<'a> {
+pub(super) struct Object<'a> {
     index: &'a Index,
     link: &'a ArchiveLink,
     visit: Visit<'a>,
@@ -83,7 +83,7 @@ struct Object<'a> {
 
 impl Object<'_> {
     fn headers(&self) -> Result<Arc<Headers>> {
-        self.link.headers.get_or_read(self.index.folder.disk.now(), self.block, || {
+        self.link.headers.get_or_read(self.index.folder.disk.now(), (self.block, 1), || {
             let mut start = self.read(0..FIRST_READ_BYTES)?;
             if let Some(end) = Headers::end(&start).filter(|&end| end > start.len()) {
                 start = self.read(0..end as u64)?;
@@ -99,7 +99,7 @@ impl Object<'_> {
         if first >= headers.all().len() {
             return Ok(Vec::new());
         }
-        let numbers = first..run_of(&headers, first).end.min(first.saturating_add(most));
+        let numbers = first..Run::of(&headers, first).numbers.end.min(first.saturating_add(most));
         let place = headers.place(numbers.clone());
         let run = self.read_run(&numbers, place.clone())?;
         numbers.map(|it| headers.set(it, &run, place.start).ok_or_else(|| self.lost())).collect()
@@ -109,12 +109,14 @@ impl Object<'_> {
     fn set(&self, id: SetId) -> Result<Option<Set>> {
         let headers = self.headers()?;
         let Some(number) = headers.number_of(id) else { return Ok(None) };
-        let numbers = run_of(&headers, number);
-        let place = headers.place(numbers.clone());
-        let (now, key) = (self.index.folder.disk.now(), (self.block, place.start));
-        let run =
-            self.link.runs.get_or_read(now, key, || self.read_run(&numbers, place.clone()))?;
-        headers.set(number, &run, place.start).map(Some).ok_or_else(|| self.lost())
+        let run = Run::of(&headers, number);
+        let bytes = self.kept_run(&run)?;
+        headers.set(number, &bytes, run.place.start).map(Some).ok_or_else(|| self.lost())
+    }
+
+    pub(super) fn kept_run(&self, run: &Run) -> Result<Bytes> {
+        let read = || self.read_run(&run.numbers, run.place.clone());
+        self.link.runs.get_or_read(self.index.folder.disk.now(), run.entry(self.block), read)
     }
 
     fn read_run(&self, numbers: &Range<usize>, place: Range<u64>) -> Result<Bytes> {
@@ -141,12 +143,27 @@ impl Object<'_> {
     }
 }
 
-/// The numbers of the sets that are read together with set `number`.
-fn run_of(headers: &Headers, number: usize) -> Range<usize> {
-    let longest = headers.all().iter().map(|header| u64::from(header.len)).fold(1, u64::max);
-    let sets = (RUN_BYTES / longest).max(1) as usize;
-    let first = number - number % sets;
-    first..headers.all().len().min(first + sets)
+/// Sets that are read together, and the part of their object that they take.
+#[derive(Debug)]
+pub(super) struct Run {
+    pub numbers: Range<usize>,
+    pub place: Range<u64>,
+}
+
+impl Run {
+    /// The run that has set `number`.
+    pub fn of(headers: &Headers, number: usize) -> Self {
+        let longest = headers.all().iter().map(|header| u64::from(header.len)).fold(1, u64::max);
+        let sets = (RUN_BYTES / longest).max(1) as usize;
+        let first = number - number % sets;
+        let numbers = first..headers.all().len().min(first + sets);
+        Self { place: headers.place(numbers.clone()), numbers }
+    }
+
+    /// Its key and its weight in the cache. A least weight bounds the number of entries.
+    pub fn entry(&self, block: BlockRef) -> ((BlockRef, u64), u64) {
+        ((block, self.place.start), (self.place.end - self.place.start).max(RUN_BYTES / 8))
+    }
 }
 
 impl Reader {
@@ -206,14 +223,41 @@ impl Reader {
     /// A reader for one query of a peer, which finds rooted blocks in the archive if they are not on
     /// the local disk. It looks at only a few, so that a small request cannot cause many downloads.
     pub fn with_archived(&self) -> impl StoreReader + use<> {
-        WithArchived { local: self.clone(), found: Vec::new() }
+        WithArchived { local: self.clone(), found: Vec::new(), source: Source::Archive }
     }
+
+    /// The same for a query that begins with the headers of `slot`, or is of one `set`, if that has been
+    /// downloaded. This reader never waits for the archive, and lacks whatever else has not been.
+    pub fn with_downloaded(
+        &self,
+        slot: Slot,
+        set: Option<SetId>,
+    ) -> Option<impl StoreReader + use<>> {
+        let (link, now) = (self.index.archive.get()?, self.index.folder.disk.now());
+        let block = self.prompt().rooted(slot).ok()??.block;
+        let headers = link.headers.get(now, block)?;
+        let read = |id| {
+            let number = headers.number_of(id)?;
+            let start = Run::of(&headers, number).place.start;
+            headers.set(number, &link.runs.get(now, (block, start))?, start)
+        };
+        let set = set.map_or(Some(None), |id| read(id).map(|set| Some(Box::new(set))))?;
+        let found = vec![(slot, Some(headers))];
+        Some(WithArchived { local: self.prompt(), found, source: Source::Downloads(set) })
+    }
+}
+
+enum Source {
+    Archive,
+    /// Only the headers that are kept, and this set.
+    Downloads(Option<Box<Set>>),
 }
 
 struct WithArchived {
     local: Reader,
     /// The slots that have been looked up, each with the headers of its archived block.
     found: Vec<(Slot, Option<Arc<Headers>>)>,
+    source: Source,
 }
 
 impl WithArchived {
@@ -225,7 +269,13 @@ impl WithArchived {
         let rooted = self.local.rooted(slot).ok().flatten().map(|info| info.block);
         let moved =
             rooted.filter(|&it| matches!(self.local.block_sets(it), Err(Error::Archived(_))));
-        let headers = moved.and_then(|block| self.local.index.archived_headers(block).ok());
+        let index = &self.local.index;
+        let headers = moved.and_then(|block| match self.source {
+            Source::Archive => index.archived_headers(block).ok(),
+            Source::Downloads(_) => {
+                index.archive.get()?.headers.get(index.folder.disk.now(), block)
+            }
+        });
         self.found.push((slot, headers.clone()));
         headers
     }
@@ -233,6 +283,9 @@ impl WithArchived {
 
 impl StoreReader for WithArchived {
     fn set(&mut self, slot: Slot, id: SetId) -> Option<Set> {
+        if let Source::Downloads(set) = &self.source {
+            return set.as_deref().filter(|set| set.header().id() == id).cloned();
+        }
         self.local.set(slot, id).or_else(|| {
             let block = self.archived(slot)?.info().block;
             self.local.index.object(block).and_then(|object| object.set(id)).ok()?

@@ -1,5 +1,6 @@
 //! Finding and reading what is stored, from any thread, through an index that the writer shares.
 
+pub(crate) mod ahead;
 pub(crate) mod archive_link;
 pub(crate) mod archived;
 pub(crate) mod chain_lookup;

@@ -155,6 +155,7 @@ impl Archiver {
     /// an error, the blocks that did not move are still on the local disk.
     pub fn step(&self) -> Result<bool> {
         let mut files = self.files.lock();
+        self.link.sweep(self.index().folder.disk.now());
         let wanted = self.index().lock().wanted_link.take();
         if let Some(slot) = wanted {
             // If this fails, the writer asks again.

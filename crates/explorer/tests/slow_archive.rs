@@ -1,0 +1,157 @@
+//! An empty node catches up, in virtual time, from peers whose blocks are in an archive as slow as S3.
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use kestrel_node::rig::{SteppedNode, Worker};
+use kestrel_node::{Config, History, Node};
+use kestrel_protocol::{
+    BlockInfo, Cluster, ScheduleKind, Time, Uncached, Validator, ValidatorFile, WallOffset, Write,
+};
+use kestrel_shred::{BlockRef, ClusterId, CodingRule, SecretKey, Shredder, Slot};
+use kestrel_store::Store;
+use kestrel_testkit::{FrailArchive, FrailDisk};
+
+const CLUSTER: ClusterId = ClusterId([9; 32]);
+const GENESIS_MS: u64 = 1_800_000_000_000;
+const BEGINNING: Time = Time::from_unix_ms(GENESIS_MS + 3_600_000);
+const SLOT: Duration = Duration::from_millis(400);
+const TURN: Duration = Duration::from_millis(1);
+
+/// How long each call to the archive takes.
+const CALL: Duration = Duration::from_millis(200);
+
+// Bug 200.
+#[test]
+fn a_node_outruns_a_chain_of_full_blocks_that_its_only_peer_reads_from_a_slow_archive() {
+    assert_outruns_chain(1, 24, 8_000_000);
+}
+
+// Bug 200.
+#[test]
+fn a_node_outruns_a_chain_of_small_blocks_that_its_peers_read_from_a_slow_archive() {
+    assert_outruns_chain(3, 150, 300_000);
+}
+
+fn assert_outruns_chain(peers: usize, blocks: usize, block_bytes: usize) {
+    let (speed, downloads) = catch_up(peers, blocks, block_bytes);
+    assert!(speed > 1.5, "it goes {speed:.2} times as fast as the chain");
+    assert!(downloads < 1.5, "each peer downloads each byte {downloads:.2} times");
+}
+
+/// Returns how many times as fast as the chain the node went, and how often each peer downloaded each byte.
+fn catch_up(peers: usize, blocks: usize, block_bytes: usize) -> (f64, f64) {
+    let validators = (0..=peers).map(|node| {
+        Validator::new(key(node).public(), 1, ([10, 0, 0, node as u8 + 1], 8000).into())
+    });
+    let mut file = ValidatorFile::new(CLUSTER, GENESIS_MS, validators.collect());
+    (file.schedule, file.max_block_bytes) = (ScheduleKind::Consensus, block_bytes as _);
+    let (cluster, archive) = (Cluster::new(file).unwrap(), FrailArchive::new(1));
+    let disks = Vec::from_iter((0..=peers).map(|_| FrailDisk::default()));
+    let root = archive_chain(&disks[1..], &archive, blocks, block_bytes);
+    let start = |(node, disk)| Process::start(&cluster, node, disk, &archive);
+    let mut processes = Vec::from_iter(disks.iter().enumerate().map(start));
+    let (handle, bytes_before) = (processes[0].handle.clone(), archive.shelf().bytes_read);
+    let mut set_root = Box::pin(handle.set_root(root));
+    assert!(set_root.as_mut().now_or_never().is_none());
+
+    let (origin, mut now, chain_time) = (Instant::now(), BEGINNING, SLOT * blocks as u32);
+    while processes[0].node.protocol().root() != Some(root) && now < BEGINNING + 2 * chain_time {
+        now = now + TURN;
+        for node in 0..=peers {
+            disks[node].machine().now = Some(origin + (now - BEGINNING));
+            for (to, datagram) in processes[node].step(now, &archive) {
+                processes[to].inbox.push(datagram);
+            }
+        }
+    }
+    let rooted = processes[0].node.protocol().root().map_or(0, |root| root.slot.0 + 1);
+    let downloaded = archive.shelf().bytes_read - bytes_before;
+    let speed = (SLOT * rooted as u32).div_duration_f64(now - BEGINNING);
+    (speed, downloaded as f64 / (peers * blocks * block_bytes) as f64)
+}
+
+fn key(node: usize) -> SecretKey {
+    SecretKey::from_seed([node as u8 + 1; 32])
+}
+
+/// Roots a chain on each disk, and moves all of it but the root to the archive. Returns the root.
+fn archive_chain(
+    disks: &[FrailDisk],
+    archive: &FrailArchive,
+    blocks: usize,
+    len: usize,
+) -> BlockRef {
+    let open = |disk: &FrailDisk| {
+        let (mut store, _) =
+            Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER).unwrap();
+        (store.archive_to(Arc::new(archive.clone()), 0), store)
+    };
+    let (mut stores, mut parent) = (Vec::from_iter(disks.iter().map(open)), None);
+    for slot in (0..blocks as u64).map(Slot) {
+        let mut shredder = Shredder::new(CLUSTER, key(1), CodingRule::default(), slot, parent);
+        let (bytes, set_bytes) = (vec![slot.0 as u8; len], CodingRule::default().set_bytes());
+        let cut = |part| shredder.next_set(part).set();
+        let sets = Vec::from_iter(bytes.chunks(set_bytes).map(cut));
+        let block = sets.last().unwrap().header().block().unwrap();
+        let info = BlockInfo { block, parent, len: len as u32, signer: key(1).public() };
+        let claim = Write::Block(info, sets.iter().map(|set| set.header().id()).collect());
+        let writes = sets.into_iter().map(Write::Set).chain([claim, Write::Root(vec![block])]);
+        let writes = Vec::from_iter(writes);
+        for ((archiver, store), disk) in stores.iter_mut().zip(disks) {
+            assert!(store.apply(&writes).iter().all(Result::is_ok));
+            while archiver.step().unwrap() {}
+            disk.machine().image.free_removed_files();
+        }
+        parent = Some(block);
+    }
+    parent.unwrap()
+}
+
+struct Process {
+    handle: Node,
+    node: SteppedNode,
+    inbox: Vec<Vec<u8>>,
+    /// Until when the thread that answers from the archive is busy with the calls that it has made.
+    serves_at: Time,
+    /// When each running download ends.
+    downloads: VecDeque<Time>,
+}
+
+impl Process {
+    /// Node 0 is the empty one, and has no archive.
+    fn start(cluster: &Cluster, node: usize, disk: &FrailDisk, archive: &FrailArchive) -> Self {
+        let mut config = Config::new(cluster.clone(), key(node), "/data");
+        config.disk = Some(Arc::new(disk.clone()));
+        let history = History { archive: Arc::new(archive.clone()), local_limit_bytes: 1 << 30 };
+        config.history = (node > 0).then_some(history);
+        let seed = std::env::var("NET_SEED").map_or(0, |it| it.parse().unwrap()) + node as u64;
+        let (handle, node) =
+            SteppedNode::start(config, seed, Arc::new(Uncached), BEGINNING, WallOffset(0)).unwrap();
+        Self { handle, node, inbox: Vec::new(), serves_at: BEGINNING, downloads: VecDeque::new() }
+    }
+
+    /// Returns the datagrams that the node sends, and to whom.
+    fn step(&mut self, now: Time, archive: &FrailArchive) -> Vec<(usize, Vec<u8>)> {
+        let (node, inbox) = (&mut self.node, std::mem::take(&mut self.inbox));
+        let turn = node.turn(now, WallOffset(0), &Vec::from_iter(inbox.iter().map(Vec::as_slice)));
+        for worker in [Worker::Write, Worker::Serve, Worker::Read] {
+            while node.has_work(worker) {
+                node.work(worker);
+            }
+        }
+        while self.downloads.pop_front_if(|end| *end <= now).is_some() {
+            node.work(Worker::Download);
+        }
+        self.downloads.resize(node.running_downloads(), now + CALL);
+        while self.serves_at <= now && node.has_work(Worker::ServeArchived) {
+            let gets = archive.shelf().gets;
+            node.work(Worker::ServeArchived);
+            self.serves_at = now + CALL * (archive.shelf().gets - gets) as u32;
+        }
+        Vec::from_iter(turn.packets.iter().map(|it| (it.to.get(), it.packet.to_bytes())))
+    }
+}
