@@ -1,4 +1,4 @@
-# 181. A slow leader's first wave is repaired (open)
+# 181. A slow leader's first wave was repaired
 
 ## How it showed
 
@@ -7,20 +7,20 @@ With slots of 4 s, a leader had a link of 8 Mbit/s and the others 100. Four to e
 
 ## Cause
 
-It is what is left of bug 165, and so comes from the fix of bug 138. Repair waits for the time that a batch takes on the common link, and not on the leader's.
+It is what was left of bug 165, and so comes from the fix of bug 138. Repair waited for the time that a batch takes on the common link, and not on the leader's.
 
 ## Fix
 
-None yet. Left to try: go by the slower of the two.
+It goes by the slower of the two.
 
 ## Tests
 
-`the_first_wave_of_a_leader_on_a_slow_link_is_not_repaired` is expected to fail.
+`late_blocks::the_first_wave_of_a_leader_on_a_slow_link_is_not_repaired` failed without the fix.
 
 ## Cost
 
-None.
+In a slow leader's own slots, shreds that go on coming can put off repair for longer, within the same limit of 2.9 s after the slot.
 
 ## Failed tries
 
-None was built.
+None.

@@ -101,9 +101,7 @@ fn a_node_that_its_leader_does_not_hear_is_on_time_among_garblers() {
     assert_on_time(include_str!("mute-among-garblers.toml"), [54, 185]);
 }
 
-// Bug 181.
 #[test]
-#[should_panic(expected = "others than the slow member needed repair")]
 fn the_first_wave_of_a_leader_on_a_slow_link_is_not_repaired() {
     let scenario = Scenario::parse(include_str!("one-slow-link.toml")).unwrap();
     for seed in 1..=4 {
@@ -114,9 +112,9 @@ fn the_first_wave_of_a_leader_on_a_slow_link_is_not_repaired() {
     }
 }
 
-// Bug 182.
 #[test]
-#[should_panic(expected = "a block was late")]
 fn a_member_on_a_much_slower_link_than_the_others_is_on_time() {
-    assert_on_time(include_str!("one-slow-link.toml"), 1..=4);
+    let file = include_str!("one-slow-link.toml");
+    assert_on_time(file, 1..=4);
+    assert_on_time(&file.replace("\"1MB\"", "\"370kB\""), [4, 6, 7]);
 }
