@@ -18,7 +18,7 @@ The wave speeds up as far as it must to end within its slot, so a block that is 
 ## Tests
 
 `late_blocks::a_member_on_a_much_slower_link_than_the_others_is_on_time` failed without the fix. `leading::a_slow_link_stretches_a_first_wave_only_if_…` has the limits.
-In the simulator `one-slow-link` was late on 8 seeds of 8, and is on none of 20. Nor is it on 10 seeds each with a streamed block, 15% loss, or smaller blocks and other links.
+In the simulator `one-slow-link` was late on 8 seeds of 8, and is on none of 20. Nor is it on 10 seeds each with a streamed block, 15% loss, or smaller blocks and other links. One run of it on real processes held too.
 
 ## Cost
 

@@ -99,6 +99,18 @@ fn the_later_waves_of_a_wide_failure_do_not_wait_for_the_next_first_wave() {
     assert!(blocks.iter().all(|&block| wait(&net, block, 1..20) <= ms(1000)));
 }
 
+#[test]
+fn a_wide_failure_is_noticed_while_one_members_round_waits_for_the_link() {
+    let mut net = cluster(320);
+    spoil_first_waves(&mut net, |to, place| {
+        let is_lost =
+            if place.number < 12 { to == 19 && place.number >= 4 } else { place.index % 3 == 0 };
+        place.slot == Slot(2) && is_lost
+    });
+    let blocks = stream(&mut net, 4);
+    assert!(wait(&net, blocks[0], 1..19) <= ms(1000));
+}
+
 // Bug 175.
 #[test]
 #[should_panic(expected = "the block was late")]

@@ -82,12 +82,18 @@ fn a_first_wave_that_takes_seconds_on_slow_links_causes_no_repair() {
     assert_on_time(include_str!("two-batches-on-slow-links.toml"), [5]);
 }
 
+#[test]
+fn a_node_that_its_leader_cannot_reach_is_on_time_on_links_that_the_planner_accepts() {
+    assert_on_time(include_str!("broken-paths-on-tight-links.toml"), [5, 10]);
+}
+
 // Bug 171.
 #[test]
 #[should_panic(expected = "a block was late")]
-fn a_node_that_its_leader_cannot_reach_is_on_time_on_links_that_the_planner_accepts() {
-    // About one seed in five is late. The further ones run only if the random draws have moved.
-    assert_on_time(include_str!("broken-paths-on-tight-links.toml"), 1..=60);
+fn a_node_that_its_leader_cannot_reach_is_on_time_on_every_seed() {
+    // A few seeds in a hundred are late. The further ones run only if the random draws have moved.
+    let file = include_str!("broken-paths-on-tight-links.toml");
+    assert_on_time(file, [115, 129].into_iter().chain(1..=400));
 }
 
 // Bug 71.

@@ -7,7 +7,8 @@
 //! 3. the promise's second is running out, so that as a *last resort* the leader waits for no answer.
 //!
 //! A member that has answered nothing for some seconds is most likely dead, but the leader's path to it may
-//! merely be broken. It is sent one round as a last resort, or a few of a small block.
+//! merely be broken. It is sent one round as a last resort, or a few of a small block. If the spare rate is scarce
+//! that takes longer than the last resort lasts, and so begins as soon as the first wave has ended.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -30,6 +31,8 @@ use crate::tree::WaveTrees;
 const FAR_HEADS_ONE_IN: u128 = 8;
 /// A set makes three hops and its acknowledgement one, and each may wait in a queue.
 const HOPS: u32 = 4;
+/// In the last resort, members that are down are not put off by a wave that has this share of the sets anyway.
+const MOST_SETS: f64 = 0.7;
 
 /// Who needs more shreds now, and of which sets.
 pub(super) struct Demand {
@@ -117,7 +120,9 @@ impl Audience {
         let epoch = env.cluster.epoch(self.slot);
         let others =
             (0..observations.len()).filter(|&rank| Some(epoch.members()[rank].index) != env.me);
-        let moment = self.moments(env, epoch, observations);
+        let round = sets.iter().map(|set| shreds_for(set.coded.header().shape.data() / 2));
+        let is_scarce = round.sum::<usize>() > budget(env, self.slot);
+        let moment = self.moments(env, epoch, observations, is_scarce);
 
         let mut overdue_voice = 0.0;
         for rank in others.clone() {
@@ -128,36 +133,30 @@ impl Audience {
         self.has_failed_widely |= overdue_voice > MINORITY;
 
         // A wave brings all its recipients the sets that any of them lacks, and a dead member lacks them all.
-        // So if the spare rate is too low for a round of those, the members that are up go first.
-        let is_waiting = |rank: usize| {
-            let mut lacking = self.progress[rank].lacking(sets.len());
-            observations[rank].is_up && lacking.any(|it| self.is_due(rank, moment(rank), sets, it))
+        // So if the spare rate is too low for a round of those, the members that are up choose the sets.
+        let is_rationed = is_scarce && {
+            let up = others.clone().filter(|&rank| observations[rank].is_up);
+            let chosen = self.due_sets(up, &moment, sets).1.into_iter().filter(|&it| it).count();
+            let is_most = chosen as f64 >= MOST_SETS * sets.len() as f64;
+            chosen > 0 && !(is_most && self.is_last_resort(env.now))
         };
-        let round = sets.iter().map(|set| shreds_for(set.coded.header().shape.data() / 2));
-        let is_scarce = round.sum::<usize>() > budget(env, self.slot);
-        let is_rationed = is_scarce && others.clone().any(is_waiting);
-        let candidates = others
-            .clone()
-            .filter(|&rank| is_reachable(rank) && (observations[rank].is_up || !is_rationed));
-        let mut wanted = vec![false; sets.len()];
-        let (mut ranks, content): (Vec<_>, Vec<_>) = candidates.partition(|&rank| {
-            let lacking = self.progress[rank].lacking(sets.len());
-            let due = lacking.filter(|&number| self.is_due(rank, moment(rank), sets, number));
-            due.inspect(|&number| wanted[number] = true).count() > 0
-        });
-        // The near members' acknowledgements tell what the distant ones need, so those are sent the same. So is
-        // a member that has only just fallen silent: that costs the leader nothing, and a round of its own would.
-        if self.has_failed_widely {
-            ranks.extend(content.into_iter().filter(|&rank| {
-                let progress = &self.progress[rank];
-                let mut moment = moment(rank);
-                moment.is_up |= observations[rank].was_up;
-                let may_share =
-                    |number: usize| wanted[number] && progress.may_have_more(moment, sets, number);
-                progress.lacking(sets.len()).any(may_share)
-            }));
-            ranks.sort_unstable();
-        }
+        let is_put_off = |rank: usize| is_rationed && !observations[rank].is_up;
+        let reachable = others.clone().filter(|&rank| is_reachable(rank));
+        let (due, wanted) =
+            self.due_sets(reachable.clone().filter(|&rank| !is_put_off(rank)), &moment, sets);
+        // The near members' acknowledgements tell what the distant ones need, so those are sent the same. So is a member
+        // that has only just fallen silent, or is put off: that costs the leader nothing, and a round of its own would.
+        let shares = |rank: usize| {
+            let (progress, mut moment) = (&self.progress[rank], moment(rank));
+            moment.is_up |= observations[rank].was_up;
+            moment.is_last_resort |= is_put_off(rank);
+            let may_share =
+                |number: usize| wanted[number] && progress.may_have_more(moment, sets, number);
+            (self.has_failed_widely || is_put_off(rank))
+                && progress.lacking(sets.len()).any(may_share)
+        };
+        let ranks =
+            Vec::from_iter(reachable.filter(|&it| due.binary_search(&it).is_ok() || shares(it)));
         let is_known_short =
             |&rank: &usize| observations[rank].is_up && self.progress[rank].ack.is_some();
         let mut short = others.filter(|&it| self.progress[it].lacking(sets.len()).next().is_some());
@@ -169,6 +168,22 @@ impl Audience {
             Urgency::Usual
         };
         Demand { urgency, ranks, sets: wanted }
+    }
+
+    /// Those of `ranks` that are due a round, and by number the sets of which any is.
+    fn due_sets(
+        &self,
+        ranks: impl Iterator<Item = usize>,
+        moment: impl Fn(usize) -> Moment,
+        sets: &[SentSet],
+    ) -> (Vec<usize>, Vec<bool>) {
+        let mut wanted = vec![false; sets.len()];
+        let ranks = Vec::from_iter(ranks.filter(|&rank| {
+            let lacking = self.progress[rank].lacking(sets.len());
+            let due = lacking.filter(|&number| self.is_due(rank, moment(rank), sets, number));
+            due.inspect(|&number| wanted[number] = true).count() > 0
+        }));
+        (ranks, wanted)
     }
 
     /// How the waves of a block with this many `sets` went, by the word of the members that acknowledged any of it.
@@ -195,6 +210,7 @@ impl Audience {
         env: &Env,
         epoch: &Epoch,
         observations: &'a [Observation],
+        is_scarce: bool,
     ) -> impl Fn(usize) -> Moment + use<'a> {
         let queueing = HOPS * epoch.median(|rank| observations[rank].queueing).unwrap_or_default();
         let detour = self.detour;
@@ -204,6 +220,8 @@ impl Audience {
         let (is_last_resort, budget) = (self.is_last_resort(now), budget(env, self.slot));
         move |rank| {
             let Observation { is_up, was_up, round_trip, .. } = observations[rank];
+            let is_last_resort =
+                is_last_resort || (is_scarce && now >= first_wave_ended && !is_up && !was_up);
             let is_up = is_up || (is_last_resort && was_up);
             let direct = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
             // The way through a head and back takes between the longer of the two round trips and their sum.

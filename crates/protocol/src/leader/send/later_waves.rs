@@ -41,6 +41,8 @@ struct Current {
 pub(in crate::leader) struct LaterWaves {
     pub(in crate::leader) audience: Audience,
     review_at: Time,
+    /// When the urgency was last worked out while shreds were held up.
+    ranked_at: Time,
     /// When the last of the shreds that have been queued will have left.
     sent_by: Time,
     /// How many have been begun.
@@ -55,6 +57,7 @@ impl LaterWaves {
         Self {
             audience,
             review_at: Time(0),
+            ranked_at: Time(0),
             sent_by: Time(0),
             waves: 0,
             current: None,
@@ -93,6 +96,7 @@ impl LaterWaves {
             self.current = None;
             return None;
         } else if let Some(go_on) = self.send(env, out, pace) {
+            self.rank_while_held_up(env, out, sets);
             return Some(go_on);
         } else if env.now < self.review_at {
             return Some(self.review_at);
@@ -135,6 +139,16 @@ impl LaterWaves {
         self.queue(env, sets, &wanted);
         // What was queued may all be sent at once, and the next review is then due in this same tick.
         self.tick(env, out, (key, maps), pace, sets)
+    }
+
+    /// Keeps the urgency up to date while queued shreds wait for the link, since it decides whether they go on waiting.
+    fn rank_while_held_up(&mut self, env: &Env, out: &Outputs, sets: &[SentSet]) {
+        if env.now >= self.sent_by.max(self.ranked_at) + REVIEW_PERIOD {
+            let epoch = env.cluster.epoch(self.audience.slot);
+            let observations = out.peers.observations(env.now, epoch);
+            self.urgency = self.audience.review(env, &observations, sets, |_| true).urgency;
+            self.ranked_at = env.now;
+        }
     }
 
     fn send(&mut self, env: &Env, out: &mut Outputs, pace: &mut RateLimiter) -> Option<Time> {
