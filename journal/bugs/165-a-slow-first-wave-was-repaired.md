@@ -21,7 +21,7 @@ The 400 ms count from when the common link can have carried a whole batch. A lea
 
 ## Cost
 
-A trickle of shreds can put off repair for that much longer: 25 ms at 1 Gbit/s, but 3 s at 8 Mbit/s. So bug 138 is open again on slow links, and `on_time::a_trickle_of_shreds_does_not_put_off_repair_on_slow_links` is expected to fail.
+A trickle of shreds can put off repair for that much longer: 25 ms at 1 Gbit/s, but 3 s at 8 Mbit/s. That opened bug 138 again on slow links, until its second fix.
 That needs an attacker and a node that has missed the waves, and this bug needed neither. A leader that paces its wave at under about half of the common link could still be repaired too soon. That was [bug 181](181-a-slow-leaders-first-wave-is-repaired.md).
 
 ## Failed tries

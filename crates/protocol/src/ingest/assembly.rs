@@ -152,6 +152,8 @@ struct SlotState {
     fed_by_tree: Time,
     /// When the first shred came of a set that ends a block.
     last_set_seen: Option<Time>,
+    /// When peers had shown that the whole block has reached them.
+    reached_peers: Option<Time>,
     /// How many of its sets have begun to search for garbled shreds.
     searches: usize,
 }
@@ -364,6 +366,15 @@ impl Assembly {
     /// When a last set of `slot` was first seen; [`Time::NEVER`] if none has been.
     pub(crate) fn last_set_seen(&self, slot: Slot) -> Time {
         self.slots.get(&slot).and_then(|state| state.last_set_seen).unwrap_or(Time::NEVER)
+    }
+
+    /// When peers had shown that they have the block of `slot`; [`Time::NEVER`] if they have not.
+    pub(crate) fn reached_peers(&self, slot: Slot) -> Time {
+        self.slots.get(&slot).and_then(|state| state.reached_peers).unwrap_or(Time::NEVER)
+    }
+
+    pub(crate) fn note_reached_peers(&mut self, now: Time, slot: Slot) {
+        self.slots.entry(slot).and_modify(|state| _ = state.reached_peers.get_or_insert(now));
     }
 
     /// The slots of which any set is known, the oldest first.

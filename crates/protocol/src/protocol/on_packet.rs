@@ -194,6 +194,10 @@ impl Protocol {
         set.note_arrival(route, index);
         let needs_no_relay =
             |wave| self.relay.needs_no_relay(env, &mut self.relay_maps, wave, (number, index));
+        // Whoever gives the tail has the block, even if the shred is of no use.
+        if route == Route::Repair && set.header.last && self.repair.asks_for_tail(slot) {
+            return false;
+        }
         // A follower counts every authentic shred of its feed, to know how many are lost.
         !matches!(route, Route::Evidence | Route::Feed)
             && route.wave(slot).is_none_or(needs_no_relay)
@@ -208,6 +212,13 @@ impl Protocol {
     ) -> Outcome {
         let header = shred.signed_header();
         if route == Route::Repair && !self.repair.expects(header) {
+            return Err(DropReason::ShredSpare);
+        }
+        let is_tail = route == Route::Repair && !self.repair.is_fetching(header);
+        if is_tail && self.ingest.assembly.header_of(shred).is_some() {
+            if self.repair.got_known_tail(&self.env, from, header.slot) {
+                self.ingest.assembly.note_reached_peers(self.env.now, header.slot);
+            }
             return Err(DropReason::ShredSpare);
         }
         let verified = self.admit(from, route, shred, false)?;

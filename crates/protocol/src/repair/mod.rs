@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Header, SetId, SignedHeader};
+use kestrel_shred::{BlockRef, Header, SetId, SignedHeader, Slot};
 
 use crate::chain::forks::{Forks, Trace};
 use crate::chain::trail::Trail;
@@ -164,8 +164,17 @@ impl Repair {
 
     /// Whether a shred with this header could be the answer to an open request.
     pub(crate) fn expects(&self, header: &SignedHeader) -> bool {
-        self.is_fetching(header)
-            || (header.last && self.requests.is_open(RequestKey::Tail(header.slot)))
+        self.is_fetching(header) || (header.last && self.asks_for_tail(header.slot))
+    }
+
+    pub(crate) fn asks_for_tail(&self, slot: Slot) -> bool {
+        self.requests.is_open(RequestKey::Tail(slot))
+    }
+
+    /// Notes that `from` has given the tail of `slot`, which this node had. Returns whether that shows the
+    /// block to have been sent.
+    pub(crate) fn got_known_tail(&mut self, env: &Env, from: ValidatorIndex, slot: Slot) -> bool {
+        self.requests.got_known_tail(env, from, slot)
     }
 
     /// Notes a useful shred that `from` sent in answer to a request.

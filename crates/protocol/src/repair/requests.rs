@@ -96,6 +96,9 @@ const LONGEST_ATTEMPT: Duration = ms(1000);
 /// An attempt is forgotten this long after it was due to be repeated.
 const ATTEMPT_LIFETIME: Duration = ms(2000);
 
+/// It takes so many peers, or the leader, to show that a block has been sent.
+const AGREEING_TAILS: usize = 3;
+
 /// What a request is for. There is at most one open request for each key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum RequestKey {
@@ -140,6 +143,8 @@ struct Attempt {
     refusals: u32,
     packets_asked: usize,
     packets_got: usize,
+    /// The peers that have given a tail which this node had already; at most [`AGREEING_TAILS`].
+    holders: Vec<ValidatorIndex>,
     /// The rank of the peer that was last taken in turn.
     turn: Option<usize>,
     /// The same among the outsiders.
@@ -405,6 +410,18 @@ impl Requests {
                 (env.now + STRAGGLER_TIMEOUT).min(attempt.nonce.time() + LONGEST_ATTEMPT);
         }
         Some(attempt.retry_at)
+    }
+
+    /// Notes that `from` has given the tail of `slot`, which this node had. Returns whether that shows the
+    /// block to have been sent.
+    pub(super) fn got_known_tail(&mut self, env: &Env, from: ValidatorIndex, slot: Slot) -> bool {
+        let Some(attempt) = self.attempts.get_mut(&RequestKey::Tail(slot)) else { return false };
+        let Some(at) = attempt.awaited.iter().position(|&it| it == from) else { return false };
+        attempt.awaited.swap_remove(at);
+        if attempt.holders.len() < AGREEING_TAILS && !attempt.holders.contains(&from) {
+            attempt.holders.push(from);
+        }
+        attempt.holders.len() == AGREEING_TAILS || from == env.cluster.leader(slot)
     }
 
     /// What `from` was asked for under `nonce`, unless more packets have already come than were

@@ -386,17 +386,23 @@ impl<'a> Round<'a> {
     ///
     /// A leader may send until long after its slot, and its clock may be slow. So the wait also counts
     /// from the last useful shred. A block has been signed by the time that it is `named_at`, or its last
-    /// set is seen, and its waves end soon after its last batch has crossed a link. They are over if that set
-    /// had to be asked for.
+    /// set is seen, and its waves end soon after its last batch has crossed a link, or has reached some peers.
+    /// They are over if that set had to be asked for.
     fn quiet_at(&self, slot: Slot, since: Time, named_at: Time) -> Time {
         let assembly = self.held.assembly;
         if assembly.sets(slot).next_back().is_some_and(|set| set.header.last && set.repaired) {
             return since + self.delay;
         }
         let latest = self.env.schedule().end(slot) + SEND_BY;
-        let signed_by = named_at.min(assembly.last_set_seen(slot));
-        let sent_by = (signed_by + time_for_a_batch(&self.env.cluster, slot)).clamp(since, latest);
+        let sent_by = self.sent_by(slot, named_at).clamp(since, latest);
         assembly.fed_by_tree(slot).clamp(since, sent_by + LONGEST_EXTENSION) + self.delay
+    }
+
+    /// By when the last batch of `slot` must have crossed a link, as far as is known.
+    fn sent_by(&self, slot: Slot, named_at: Time) -> Time {
+        let signed_by = named_at.min(self.held.assembly.last_set_seen(slot));
+        let crossed = signed_by + time_for_a_batch(&self.env.cluster, slot);
+        crossed.min(self.held.assembly.reached_peers(slot))
     }
 
     /// Whether the broadcast of `slot` is meant for this node. It is not if the node is a newcomer
@@ -441,18 +447,33 @@ impl<'a> Round<'a> {
     /// Finds out whether the block of `slot` has passed this node by while it still waits for the trees: in a long
     /// slot, or because a member feeds it shreds one at a time. Only a peer that has the block gives the tail.
     fn look_for_passed_block(&mut self, slot: Slot) {
-        let (env, key) = (self.env, RequestKey::Tail(slot));
+        let env = self.env;
         let is_long = env.cluster.clock().has_long_slots();
         let since = if is_long { env.schedule().start(slot) } else { env.schedule().end(slot) };
         let has_tail = self.held.assembly.last_set_seen(slot) != Time::NEVER;
-        let due =
-            if has_tail { self.quiet_at(slot, since, Time::NEVER) } else { since + self.delay };
-        if env.now < due {
-            self.wake_at = self.wake_at.min(due);
-        } else if has_tail {
-            self.sets_before(slot, u16::MAX);
-        } else if self.requests.refusals(key) >= REFUSALS_FOR_SKIPPED
-            && let Some(again) = self.requests.rest(env.now, key, EARLY_TAIL_PAUSE)
+        if has_tail && self.has_come(self.quiet_at(slot, since, Time::NEVER)) {
+            return self.sets_before(slot, u16::MAX);
+        }
+        // The last set may have come in a batch that takes seconds, or from that member. The peers can tell.
+        let ask_at = since + self.delay;
+        if ask_at.max(env.now) < self.sent_by(slot, Time::NEVER) && self.has_come(ask_at) {
+            self.ask_for_tail_in_turns(slot);
+        }
+    }
+
+    /// Whether it is `time` yet. If not, this schedules a round for then.
+    fn has_come(&mut self, time: Time) -> bool {
+        if self.env.now < time {
+            self.wake_at = self.wake_at.min(time);
+        }
+        self.env.now >= time
+    }
+
+    /// Asks for the tail of a block that may yet come, and pauses whenever some peers have refused it.
+    fn ask_for_tail_in_turns(&mut self, slot: Slot) {
+        let key = RequestKey::Tail(slot);
+        if self.requests.refusals(key) >= REFUSALS_FOR_SKIPPED
+            && let Some(again) = self.requests.rest(self.env.now, key, EARLY_TAIL_PAUSE)
         {
             self.wake_at = self.wake_at.min(again);
         } else {
