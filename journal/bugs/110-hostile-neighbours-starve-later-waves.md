@@ -14,7 +14,18 @@ The honest leader still sends at the whole spare rate, and counts what the heads
 
 ## Fix
 
-Open. Left to try: have the leader send again, until its waves end, to a member whose acknowledgements show that little arrives. Hostile members must not gain by that.
+Open.
+
+## What is left to try
+
+*Small rounds* were built, and mend a part. Once all members have had their rounds, those that are up and short get 48 more shreds of each set, with pauses of 50 ms, until the waves end. Those go behind the leader's
+other slots, and only if anyone has acknowledged anything. And no set gets a second full round before all have had their first: a trace showed 522 shreds sent of the first set and 218 of the last.
+
+With three hostile neighbours and round trips of 20 ms, the node then had the block within 840 ms on six random streams, where it had never had it. They are not in the code yet, since `kestrel plan` must count them first.
+Counting them only at best makes its two figures for withholding lie further apart than `against_sim` allows. A member that never acknowledges would draw about half as many later shreds again.
+
+With round trips of 200 ms they are not enough. The later waves begin only 630 ms into the slot, and have 620 ms. A quarter of the budget for that long is less than the block, counting loss and repeated indices.
+That would also need the last of the weights below, or rounds that begin sooner for a member that has acknowledged nothing.
 
 ## Tests
 
@@ -27,6 +38,13 @@ None.
 ## Failed tries
 
 A slot counted as current only from its start to 850 ms after its end, so that fewer compete. The node that missed the first wave was still late on all four streams.
+
+| with small rounds, or in their place | result |
+| --- | --- |
+| Full rounds until the waves end | The distant node was late on five streams of six. |
+| Small rounds only for members that have acknowledged something | A lie then drew more than silence, against L3. |
+| A slot counts once until 200 ms after its start, and 16 times from 550 ms until 850 ms after its end | All 64 runs were on time. But one hostile neighbour then starved a leader that began 400 ms late, which it could not before: to a head, that leader looks like a hostile one of the slot before. |
+| The same, but 16 times from 650 ms for as long as the slot is current | No such harm was seen, but the distant node waited 950 to 1,000 ms in six runs of eight. It was not tried in large clusters. |
 
 ## Review
 

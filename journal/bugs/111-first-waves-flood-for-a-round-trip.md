@@ -27,7 +27,11 @@ None.
 
 ## Failed tries
 
-None was made, for lack of time.
+The [small rounds](110-hostile-neighbours-starve-later-waves.md#what-is-left-to-try) of bug 110 brought the test's wait to between 971 and 1,044 ms on five streams of six. But floods at 850, 1,000 and 1,150 ms,
+which are timed for the last resort, still won on all six. Full rounds until the waves end were no better.
+
+Two cures were thought through and not built. A head could refuse to believe that it has more than the share of one head in eight. That leaves 25 heads several links' worth, and does nothing among hundreds.
+Or it could hold a first wave to the recipients' budgets until its map has stood for a round trip. On the clock, every map would then be about 300 ms staler. Under consensus a leader has no notice, so every block would wait that long.
 
 ## Review
 

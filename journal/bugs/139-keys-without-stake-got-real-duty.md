@@ -30,9 +30,13 @@ The trees change where some keys have next to no stake, and all nodes must agree
 ## What is left
 
 With 20 links of 1 Gbit/s among 60 keys, the duty is shared out for blocks of 8 MB, which those links cannot carry within their caps. So the other keys get much of it, and blocks of 2 MB were late on 6 seeds of 8.
-At `cfd07c8` they were on time. No node can tell such keys from the honest ones of bug 67, whose blocks were all late with no attacker, so that fix stays. A leader that knows its block to be small could
-leave those keys out of its maps. That has not been tried.
+At `cfd07c8` they were on time. No node can tell such keys from the honest ones of bug 67, whose blocks were all late with no attacker, so that fix stays.
+
+The leader has time and rate to spare there, but stops at 528 shreds a set. With the [small rounds](110-hostile-neighbours-starve-later-waves.md#what-is-left-to-try) that were tried for bug 110, all 40 seeds of the test were on time.
+Blocks of 8 MB were then still late on 2 seeds of 3, and so were those of 2 MB with 55 such keys of 60.
 
 ## Failed tries
 
 Leaving the waves that ignore stake without a limit mended 40 keys of 60, but not 52: 4 seeds of 4 were late.
+
+A leader that left those keys out of its later waves by stake, if the others could carry its block, was still late on 2 seeds of 8 with 2 MB.
