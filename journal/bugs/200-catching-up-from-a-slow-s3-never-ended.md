@@ -25,6 +25,9 @@ The follower of the running chain catches up in 14 s.
   ask for 1.5 times the chain's rate, in virtual time. With the planning of downloads switched off, their cases go at 0 and 0.76 times that rate.
 - `what_peers_can_have_downloaded_ahead_is_bounded_for_each_query_and_in_time`
 
+The test of bug 58 hung about once in a hundred runs on a busy machine. The node's broadcast overflowed the socket of the member that the test plays, with
+hundreds of drops in most runs, so the one answer could be lost. The test now lets the broadcast pass before it asks. Its requests and its check are the same.
+
 ## Cost
 
 - Twelve threads and connections, and 16 MiB more of cache. In the run with 8 MB blocks the serving node peaked at 111 MB, against 95 MB before the follower came.
