@@ -70,7 +70,7 @@ call that the guide asks of a client after a restart:
 - In `followers.rs`, both `the_only_staked_validator_leads_…`, `validators_that_all_began_to_follow_…`, and `random_networks_of_followers_…` after a restart on a kept disk. In `block_limits.rs`, `a_leader_is_held_to_the_limit_…`.
 - In `clocks.rs`, `a_node_that_knows_its_peers_process_clocks_…` and `a_slot_that_was_signed_and_given_up_…`. The two tests that sign under a fast clock make the call before the step, so that the leader still may.
 - On real sockets, `the_root_survives_a_restart_…`, `the_configurations_start_is_ignored_…`, `with_no_token_only_the_unix_socket_…` and `a_running_node_is_given_its_start_…`.
-- The clients of the simulator, the launcher and the explorer say that nothing is final to a node that restarts before the first root. When the audit settles, it now also names the root during the launch, to a node that has restarted.
+- The clients of the simulator, the launcher and the explorer say that nothing is final to a node that restarts before the first root, if too few can vouch for it. When the audit settles, it now also names the root during the launch, to a node that has restarted.
 
 `nodes_that_all_answer_each_other_during_the_launch_need_no_word_from_their_clients` demanded the opposite of the marked test. It is now `nodes_that_all_restart_soon_after_the_launch_are_ready_only_once_given_the_root`.
 The fixture of `transport_keys.rs` restarted its nodes only to give them their keys, and now does so on new disks.
@@ -85,7 +85,7 @@ own gains a few seconds for each, beyond 60 s. Such a restart costs each node a 
 never returns, the others are not ready until they are given the root. See also [bug 88](88-a-lost-fork-kept-restarted-nodes-unready.md).
 
 Since the third fix, nodes that restart together need the call before genesis and in the first two minutes too. So do nodes whose first start failed after it had made the folder, as on a port that was taken, and
-a new ledger whose nodes keep the mount files of an old one. Until a root has been named, a step of the clock by minutes keeps a node of a true launch from leading, until the clock is right or the node is ready again.
+a new ledger whose nodes keep the mount files of an old one. Until a root has been named, a step of the clock can keep a node of a true launch from leading, until the step is undone or the node is ready again ([bug 207](207-setting-a-slow-clock-takes-a-launch-back.md)).
 No format changed.
 
 ## Failed tries
@@ -104,3 +104,12 @@ It found bug 88, and gave the limit that remains a marked test and an entry in t
 A review of the second fix found that a wiped node which lacked only its root told its peers that it was informed. With one liar, a node that had been cut off then said ready without a final block.
 Only having been ready counts now: `a_node_that_lacks_the_root_after_losing_its_disk_is_no_evidence_for_one_that_was_cut_off`. The review read the launcher, which names the root at each connection, the devnet and the Simplex example, and
 found that none depends on the new wait. It checked the `unproved_versions` fixture, which launches after the two minutes with a member missing, and the fuzzer's `Tip`, which still says ready for the same inputs.
+
+An independent review of the tests that the third fix changed found these weaker than before, and the others intact or stricter:
+
+- `the_configurations_start_is_ignored_…` named its start as the last root. That takes back later ones, and so would have hidden a mistyped start that was kept. It now calls `set_root`.
+- `random_networks_of_followers_…` and the clients of the simulator, the launcher and the explorer said that nothing is final even to a lone restarted node, for which its peers must vouch. The test now says it only when the faults have ended, to restarted validators
+  that have not been ready and hold a third of the stake, if no more than a third is ready. The explorer says it only while no more than a third is ready. The simulator and the launcher follow a script, and say it only
+  if half of the stake has a fault before the first root. The rest then hears no majority, and need not stay ready.
+
+It also noted that the launcher made that call in the background, where the first root could overtake it and be taken back. That was never seen. The launcher now waits for the answer before it names a root.

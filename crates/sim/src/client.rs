@@ -168,9 +168,9 @@ impl Client {
         self.schedule(now, Call::SetRoot(root));
     }
 
-    /// Tells a node that has restarted before the first root that there is none (D4).
+    /// Tells a node that has restarted before the first root that there is none, if it needs that.
     pub fn say_if_nothing_is_final(&mut self, now: Micros) {
-        if self.shared.script.root_at(now).is_none() {
+        if self.shared.script.must_say_nothing_is_final(now) {
             self.schedule(now, Call::NothingIsFinal);
         }
     }

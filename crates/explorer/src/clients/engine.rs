@@ -9,6 +9,7 @@ use crate::clients::client::{Client, Naming};
 use crate::clients::{consensus, stray_calls};
 use crate::model::subscriber::Cursor;
 use crate::plan::{KEEPER, ms};
+use crate::world::World;
 
 /// Starts the engine of a process that has just started.
 pub fn start(client: &Client) {
@@ -26,13 +27,31 @@ pub fn start(client: &Client) {
     });
 }
 
-/// Tells a node that has restarted before the first root that there is none (D4).
+/// Tells a node that has restarted before the first root that there is none, if too few can vouch for it (D4).
 pub fn say_if_nothing_is_final(client: &Client) {
     client.spawn(async |client| {
-        if client.world.plan.is_clock() && client.ledger().tip().is_none() {
-            _ = client.call("set_last_root none".into(), client.node.set_last_root(None)).await;
+        let world = &client.world;
+        while world.plan.is_clock()
+            && client.ledger().tip().is_none()
+            && !client.model().running.was_ready
+        {
+            if !is_over_a_third_ready(world) {
+                _ = client.call("set_last_root none".into(), client.node.set_last_root(None)).await;
+                return;
+            }
+            world.tasks.sleep(ms(100)).await;
         }
     });
+}
+
+fn is_over_a_third_ready(world: &World) -> bool {
+    let (plan, now) = (&world.plan, world.now());
+    let validators = &plan.epochs[plan.epoch_of(plan.cluster().clock().next_after(now))].validators;
+    let ready = world.nodes.iter().zip(validators).filter(|(member, _)| {
+        let machine = member.machine.borrow();
+        machine.process.as_ref().is_some_and(|it| it.node.protocol().readiness(now).is_ok())
+    });
+    3 * ready.map(|(_, it)| it.stake).sum::<u64>() > validators.iter().map(|it| it.stake).sum()
 }
 
 /// Waits for a moment, or with this probability for seconds.

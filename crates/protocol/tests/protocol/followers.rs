@@ -1052,13 +1052,29 @@ fn the_only_staked_validator_leads_once_it_has_its_epoch_while_its_unstaked_memb
     }
 }
 
+/// Makes the call that D4 asks for at the validators that have `restarted` on kept disks and not been ready since,
+/// but only if they hold a third of the stake, and no more than a third is ready.
+fn say_nothing_is_final_if_none_can_vouch(net: &mut Net, stakes: &[u64], restarted: &[bool]) {
+    let nodes = || 0..stakes.len();
+    let stake = |nodes: &[usize]| nodes.iter().map(|&it| stakes[it]).sum::<u64>();
+    let ready =
+        Vec::from_iter(nodes().filter(|&it| net.nodes[it].protocol.readiness(net.now).is_ok()));
+    let uninformed =
+        Vec::from_iter(nodes().filter(|&it| restarted[it] && !net.nodes[it].saw(&Event::Ready)));
+    let total = stakes.iter().sum();
+    if 3 * stake(&uninformed) >= total && 3 * stake(&ready) <= total {
+        uninformed.into_iter().for_each(|node| net.set_last_root(node, None));
+    }
+}
+
 #[test]
 fn random_networks_of_followers_recover_from_random_faults() {
     let mut failures = Vec::new();
     for seed in 0..600 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let validators = rng.usize(2..6);
-        let mut file = file((0..validators).map(|n| if n > 1 { rng.u64(0..4) } else { 2 }));
+        let stakes = Vec::from_iter((0..validators).map(|n| if n > 1 { rng.u64(0..4) } else { 2 }));
+        let mut file = file(stakes.clone());
         (file.protocol.zones, file.protocol.relay_maps) = (rng.bool(), rng.bool());
         let mut net = Net::new(file);
         let all = validators + rng.usize(1..6);
@@ -1077,21 +1093,22 @@ fn random_networks_of_followers_recover_from_random_faults() {
         };
         (0..all).for_each(|node| set_up(&mut net, node));
         let mut tip = net.chain(0..3, 1000)[2];
-        let mut slot = 3;
+        let (mut slot, mut restarted) = (3, vec![false; all]);
         for _ in 0..5 {
             let sides = rng.u32(..);
             net.meddler =
                 Box::new(move |a, b, body| (sides >> a & 1 == sides >> b & 1).then_some(body));
             net.loss = rng.f64() * 0.2;
-            for node in 1..all {
+            for (node, restarted) in restarted.iter_mut().enumerate().skip(1) {
                 match rng.u8(..8) {
                     0 => {
                         net.restart(node, net.nodes[node].disk.clone());
-                        net.set_last_root(node, None);
+                        *restarted = true;
                         set_up(&mut net, node);
                     }
                     1 => {
                         net.restart(node, Disk::default());
+                        *restarted = false;
                         set_up(&mut net, node);
                     }
                     2 => net.nodes[node].paused = true,
@@ -1105,6 +1122,7 @@ fn random_networks_of_followers_recover_from_random_faults() {
             net.nodes.iter_mut().for_each(|it| (it.paused, it.linked) = (false, true));
         }
         (net.meddler, net.loss) = (Box::new(|_, _, body| Some(body)), 0.0);
+        say_nothing_is_final_if_none_can_vouch(&mut net, &stakes, &restarted);
         tip = net.publish(slot + 75, Some(tip), b"last");
         net.run(3000);
         for node in 0..all {

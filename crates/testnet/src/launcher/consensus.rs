@@ -174,7 +174,7 @@ impl Consensus {
 
     /// Tells the node that there is no root yet. If that fails, the first root makes up for it.
     pub async fn say_nothing_is_final(self) {
-        _ = self.calls.set_last_root(None).await;
+        _ = tokio::time::timeout(READ_TIMEOUT, self.calls.set_last_root(None)).await;
     }
 
     /// Records the node's events, and reads back each block that the node completes, for ever.

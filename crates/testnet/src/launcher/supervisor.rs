@@ -306,12 +306,17 @@ impl NodeSupervisor {
         self.run.note(self.node, RecordEvent::Up);
         let script = &self.run.script;
         process.call(|consensus| consensus.read_each(held, ReadReason::Restarted));
-        if let Some(root) = script.root_at(self.run.clock.now()) {
-            process.call(|consensus| consensus.set_root(root));
-        } else if self.has_restarted {
-            process.call(|consensus| consensus.say_nothing_is_final());
-        }
         process.call(|consensus| consensus.follow(self.seen_events.clone()));
+        let now = self.run.clock.now();
+        if let Some(root) = script.root_at(now) {
+            process.call(|consensus| consensus.set_root(root));
+        } else if let Some(consensus) = process.consensus()
+            && self.has_restarted
+            && script.must_say_nothing_is_final(now)
+        {
+            // The agenda waits, since this call would take back a root that overtook it.
+            consensus.say_nothing_is_final().await;
+        }
         Ok(())
     }
 }
