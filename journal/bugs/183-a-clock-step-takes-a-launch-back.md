@@ -24,7 +24,7 @@ all nodes were ready within half a second of the clocks' being right.
 
 ## Cost
 
-None of its own. A step that is never undone, as after a machine's suspend, still looks just like the setting of a wrong clock. If no root was ever named, a node that no peer vouches for then needs the call.
+None of its own. A step that is never undone, as after a machine's suspend, still looks just like the setting of a wrong clock. If no root was ever named, a node that no peer vouches for then needs the call. That is [bug 207](207-setting-a-slow-clock-takes-a-launch-back.md), which is open.
 
 ## Failed tries
 

@@ -225,3 +225,56 @@ fn no_step_takes_a_launch_back_once_the_clients_have_named_a_root() {
     let slot = Slot(LATER + 2);
     assert_eq!(net.with(0, |it, now| it.begin_block(now, slot, Some(root))), Ok(()));
 }
+
+/// Starts nodes on empty disks, with slow clocks that show the launch, and then sets those.
+/// Returns what the first node has told its client, and what it answers to a `Publish`.
+fn start_on_slow_clocks(
+    net: &mut Net,
+    (nodes, slot, slow_ms): SlowStart,
+) -> (Vec<Event>, Result<(), PublishError>) {
+    net.run_to_slot(slot + 1);
+    for node in 0..nodes {
+        net.nodes[node].disk = Disk::default();
+        net.restart_with_clock(node, -slow_ms);
+    }
+    net.run(2000);
+    assert_eq!(net.nodes[0].protocol.readiness(net.now), Ok(()));
+    (0..nodes).for_each(|node| net.set_clock(node, 0));
+    net.run(20_000);
+    let told = net.nodes[0].events.iter().map(|(_, event)| event.clone());
+    let told = told.filter(|it| matches!(it, Event::Ready | Event::NotReady(_))).collect();
+    let clock = net.cluster.clock();
+    let slot =
+        (clock.next_after(net.now).0..).map(Slot).find(|&it| net.cluster.leader(it).get() == 0);
+    net.run_to_slot(slot.unwrap().0);
+    (told, net.with(0, |it, now| it.begin_block(now, slot.unwrap(), None)))
+}
+
+/// How many nodes start, after which slot, and how many milliseconds their clocks are slow.
+type SlowStart = (usize, u64, i64);
+
+/// The clocks read genesis, and 112 s after it.
+const SLOW_STARTS: [SlowStart; 2] = [(1, 449, 180_000), (3, 304, 10_000)];
+
+// Bug 207.
+#[test]
+#[should_panic(expected = "the step has taken its launch back")]
+fn a_cluster_that_was_launched_on_slow_clocks_is_ready_once_those_are_set() {
+    for case in SLOW_STARTS {
+        let (told, begun) = start_on_slow_clocks(&mut Net::of(case.0), case);
+        let goes_on = told.last() == Some(&Event::Ready) && begun.is_ok();
+        assert!(goes_on, "the step has taken its launch back");
+    }
+}
+
+// Bug 167, and why bug 207 is open: these founders lack a final block, and see just what a new cluster sees.
+#[test]
+fn founders_on_slow_clocks_do_as_a_new_cluster_does_and_stop_once_those_are_set() {
+    for case @ (founders, slot, _) in SLOW_STARTS {
+        let (mut net, last) = founders_come_back(founders, slot, false);
+        let (told, begun) = start_on_slow_clocks(&mut net, case);
+        assert_eq!(told.last(), Some(&Event::NotReady(NotReady::Unconfirmed)), "it lacks {last}");
+        assert_eq!(begun, Err(PublishError::NotReady));
+        assert_eq!((told, begun), start_on_slow_clocks(&mut Net::of(founders), case));
+    }
+}
