@@ -94,3 +94,5 @@ and with a node that repairs six blocks while it holds unsigned ones of its own.
 ones were missed. With the room forced to nothing, on six random streams, that repair took 3.0 to 4.1 s where it took 2.2 to 2.5 s.
 In those runs a node read every packet that reached it, which a really starved one does not. One case stays as a guard:
 `a_starved_leader_that_holds_unsigned_blocks_still_catches_up`. The changes to the archiver and to the uncoded buffer were only read.
+
+Starved nodes later went over 160 MB again, and the 72 MB became 48: see [bug 203](203-a-starved-node-still-goes-over-160-mb.md), which is open.

@@ -18,7 +18,7 @@ const TURN: Duration = Duration::from_millis(50);
 const WRITES_TAKE: Duration = Duration::from_millis(1000);
 
 /// What is left of 160 MB beside the program, its buffers, an archive, readers and the allocator's waste.
-const ALLOWED_BYTES: u64 = 100_000_000;
+const ALLOWED_BYTES: u64 = 85_000_000;
 
 /// The most heap that the protocol holds at once if it leads the slots that `leaders` gives to node 0, and how
 /// many of its blocks it has sent. It is handed each three slots early.
@@ -95,4 +95,14 @@ fn a_starved_node_stays_within_its_memory_whichever_slots_it_leads() {
         assert!(held <= ALLOWED_BYTES, "{held} bytes with the leaders {leaders:?}");
         assert!(sent >= 4, "only {sent} blocks were sent");
     }
+}
+
+// Bug 203.
+#[test]
+#[should_panic(expected = "no room to serve from an archive")]
+fn a_starved_node_has_room_to_serve_a_peer_from_its_archive() {
+    // The program, its cache of blocks, the runs that it has downloaded, and what the allocator keeps.
+    const BESIDE: u64 = 27_000_000 + 12_000_000 + (32 << 20) + (16 << 20);
+    let (held, _) = most_bytes_held(&[0, 0, 0, 0, 1, 1, 1, 1]);
+    assert!(held + BESIDE <= 160_000_000, "{held} bytes leave no room to serve from an archive");
 }

@@ -20,8 +20,8 @@ const SWEEP_PERIOD: Duration = ms(500);
 const STORE_PATIENCE: Duration = ms(10_000);
 /// A node that is run late makes up for at most this much of its link's time at once.
 const MOST_LATENESS: Duration = ms(25);
-/// A node that is run later than that keeps this many bytes of blocks in flight, or nine largest blocks if that is more.
-const STARVED_BYTES: usize = 72_000_000;
+/// A node that is run later than that keeps this many bytes of blocks in flight, or six largest blocks if that is more.
+const STARVED_BYTES: usize = 48_000_000;
 
 /// The timers, in the order in which one tick runs them.
 #[derive(Clone, Copy, VariantArray)]
@@ -70,7 +70,7 @@ impl Protocol {
     /// for: the shreds of unfinished sets, and then the later waves of its own blocks (O1).
     fn limit_memory(&mut self) {
         let largest = self.env.cluster.largest_block_bytes();
-        let room = STARVED_BYTES.max(9 * largest).saturating_sub(self.write_queue.queued_bytes());
+        let room = STARVED_BYTES.max(6 * largest).saturating_sub(self.write_queue.queued_bytes());
         self.leader.shrink_to(room);
         // The last slot that is kept may have nearly all its shreds.
         let taken = self.leader.held_bytes() + largest / PAYLOAD_BYTES * MAX_DATAGRAM_BYTES;
