@@ -32,7 +32,7 @@ Up to 4 MiB of disk and 2 MB of memory. Pruning codes one set of each block, and
 unfinished blocks takes one sync. A node that has witnesses sends two more shreds a second, and makes two queries of its store.
 
 At first a version was forgotten once 1,024 witnesses of later slots had come, which was bug 86. An unfinished version is lost in a
-crash while it is still only in memory.
+crash while it is still only in memory ([bug 189](189-a-restart-forgot-an-unfinished-version.md)). One witness for each version was too few ([bug 187](187-versions-whose-witnesses-were-far-apart-never-met.md)).
 
 ## Failed tries
 

@@ -82,7 +82,9 @@ impl ModelStore {
                 require(self.holds(block) && self.precedes_chain(block))?;
                 self.rooted.insert(block);
             }
-            Write::Witnesses(shreds) => shreds.into_iter().for_each(|it| self.keep_witness(it)),
+            Write::Witnesses(shreds) | Write::LowerWitnesses(shreds) => {
+                shreds.into_iter().for_each(|it| self.keep_witness(it))
+            }
             Write::Proof(proof, ground) => {
                 let (slot, signer) = (proof.slot(), proof.signer());
                 self.dropped.retain(|&(_, it)| it != Dropped::ProofSetAside(slot, signer));
@@ -152,9 +154,12 @@ impl ModelStore {
 
     fn remove(&mut self, block: BlockRef) {
         let sets = self.blocks.remove(&block).map(|(_, sets, _)| sets).unwrap_or_default();
-        let last = sets.iter().rfind(|id| self.is_sound(id));
-        if let Some(coded) = last.and_then(|id| CodedSet::encode(&self.sets[id]).ok()) {
-            self.keep_witness(coded.shred(0).into());
+        for id in &sets {
+            if self.is_sound(id)
+                && let Ok(coded) = CodedSet::encode(&self.sets[id])
+            {
+                self.keep_witness(coded.shred(0).into());
+            }
         }
         self.release(block.slot, sets);
     }

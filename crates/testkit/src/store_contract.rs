@@ -10,7 +10,8 @@ use kestrel_protocol::{
     StoreReader, Validator, Write,
 };
 use kestrel_shred::{
-    BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Set, Shredder, Slot,
+    BlockRef, ClusterId, CodedSet, CodingRule, EquivocationProof, SecretKey, Set, Shred, Shredder,
+    Slot,
 };
 
 use crate::ModelStore;
@@ -78,7 +79,8 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         only_the_latest_drops_are_remembered,
         a_proof_keeps_the_mark_that_its_leader_is_unknown,
         the_proofs_of_a_slot_are_kept_and_voided_by_their_signers,
-        a_dropped_block_leaves_a_witness_of_its_last_set,
+        a_dropped_block_leaves_a_witness_of_each_set,
+        lower_witnesses_are_kept_like_the_others,
         a_slot_has_its_latest_note,
         every_witness_is_kept_and_the_latest_slots_are_listed,
     ];
@@ -323,7 +325,7 @@ fn the_proofs_of_a_slot_are_kept_and_voided_by_their_signers(store: &mut dyn Sub
     assert_eq!(store.reader().proof_against(Slot(3), other), Some(proof_by(2, 3)));
 }
 
-fn a_dropped_block_leaves_a_witness_of_its_last_set(store: &mut dyn Subject) {
+fn a_dropped_block_leaves_a_witness_of_each_set(store: &mut dyn Subject) {
     let [rooted, pruned, voided] = [b"a", b"b", b"c"].map(|end| Block::new(3, None, end));
     apply(store, [rooted.writes(), pruned.writes(), voided.writes()].concat());
     assert_eq!(store.reader().rooted_signer(Slot(3)), Ok(None));
@@ -331,9 +333,21 @@ fn a_dropped_block_leaves_a_witness_of_its_last_set(store: &mut dyn Subject) {
     apply(store, [Write::Root(vec![rooted.id()]), pruned.prune(), void]);
     assert_eq!(store.reopen().witnessed, [Slot(3)]);
     let witnesses = store.reader().witnesses(Slot(3));
-    let blocks = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().block()));
-    assert_eq!(blocks, BTreeSet::from([Some(pruned.id()), Some(voided.id())]));
+    let sets = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().id()));
+    let dropped = pruned.sets.iter().chain(&voided.sets).map(|set| set.header().id());
+    assert_eq!(sets, BTreeSet::from_iter(dropped));
     assert_eq!(store.reader().rooted_signer(Slot(3)), Ok(Some(key(1).public())));
+}
+
+fn lower_witnesses_are_kept_like_the_others(store: &mut dyn Subject) {
+    let sets = Block::new(3, None, b"end").sets;
+    let [lower, highest] = sets.map(|set| Shred::from(CodedSet::encode(&set).unwrap().shred(0)));
+    let write = Write::LowerWitnesses(vec![lower.clone()]);
+    apply(store, [Write::Witnesses(vec![highest.clone()]), write.clone(), write]);
+    let recovered = store.reopen();
+    assert_eq!((recovered.witnessed, recovered.older_witnesses_until), (vec![Slot(3)], None));
+    let found = store.reader().witnesses(Slot(3));
+    assert!(found.len() == 2 && found.contains(&lower) && found.contains(&highest));
 }
 
 fn a_slot_has_its_latest_note(store: &mut dyn Subject) {

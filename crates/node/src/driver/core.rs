@@ -91,6 +91,9 @@ impl<H: Host> Core<H> {
         if self.protocol.next_deadline() <= self.now {
             self.protocol.tick(self.now);
         }
+        if !self.running {
+            self.protocol.prepare_to_stop(self.now);
+        }
         self.drain();
     }
 

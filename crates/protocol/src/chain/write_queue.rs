@@ -344,6 +344,7 @@ impl WriteQueue {
                 | Write::DoubtProofs(_)
                 | Write::Discard(_)
                 | Write::Witnesses(_)
+                | Write::LowerWitnesses(_)
                 | Write::UseReserve(_)
         );
         if result.is_err() {

@@ -129,8 +129,8 @@ pub(crate) struct Equivocations {
     pub(crate) ruled_out_at_start: BTreeMap<Accusation, bool>,
     /// Proofs whose write failed. The next sweep moves them to `waiting`.
     failed: Vec<EquivocationProof>,
-    /// The unpaired halves that each peer has sent, and when each arrived.
-    halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time)>>,
+    /// The unpaired halves that each peer has sent, when each arrived, and whether it came as evidence.
+    halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time, bool)>>,
     /// The slot whose proof has last been sent unasked.
     turn: Slot,
     old_proofs: RateLimiter,
@@ -240,20 +240,23 @@ impl Equivocations {
         Some(self.any_of(out, self.turn))
     }
 
-    /// Keeps half of a proof, or returns the proof if `from` has sent its other half.
+    /// Keeps half of a proof, or returns the proof if `from` has sent its other half, and whether `from`
+    /// vouches for it. It does if each half `is_evidence`.
     pub(crate) fn pair(
         &mut self,
         now: Time,
         from: ValidatorIndex,
         half: Shred,
-    ) -> Option<EquivocationProof> {
+        is_evidence: bool,
+    ) -> Option<(EquivocationProof, bool)> {
         let waiting = self.halves.entry(from).or_default();
-        let paired =
-            |(other, _): &(Shred, Time)| EquivocationProof::new(other.clone(), half.clone());
-        let proof = waiting.iter().find_map(paired);
+        let proof = waiting.iter().rev().find_map(|(other, _, was_evidence)| {
+            let proof = EquivocationProof::new(other.clone(), half.clone())?;
+            Some((proof, is_evidence && *was_evidence))
+        });
         if proof.is_none() {
             waiting.drain(..waiting.len().saturating_sub(HALVES_PER_PEER - 1));
-            waiting.push((half, now));
+            waiting.push((half, now, is_evidence));
         }
         proof
     }
@@ -411,7 +414,7 @@ impl Equivocations {
         self.write_next(out);
         self.last_convicted.retain(|_, at| env.now < *at + REPEAT_OFFENDER_PERIOD);
         self.halves.retain(|_, waiting| {
-            waiting.retain(|(_, came)| env.now < *came + HALF_LIFETIME);
+            waiting.retain(|(_, came, _)| env.now < *came + HALF_LIFETIME);
             !waiting.is_empty()
         });
     }

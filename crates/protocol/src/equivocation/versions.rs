@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, PublicKey, Shred, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, Shred, Slot};
 
 use crate::equivocation::{Accusation, some_peers};
 use crate::ingest::assembly::Assembly;
@@ -183,6 +183,16 @@ impl Versions {
 fn is_recent(env: &Env, slot: Slot) -> bool {
     let live = env.schedule().live(slot);
     (live.start..live.end + SHOWN_ON_FOR).contains(&env.now)
+}
+
+/// Sends both halves of a proof that this node cannot judge to this many random peers, who may know the
+/// leader (E4). As evidence they would say that their signer led the slot (E2), and as answers they do not.
+pub(crate) fn show_rivals(env: &Env, out: &mut Outputs, proof: &EquivocationProof, peers: usize) {
+    for peer in some_peers(env, out, peers) {
+        for half in proof.shreds() {
+            out.send(env, peer, Body::Shred(Route::Repair, half.clone()));
+        }
+    }
 }
 
 /// Sends `shred` to this many random peers, to be compared with what they have (E4).

@@ -122,6 +122,9 @@ pub(crate) struct Comparison {
     /// A shred of the highest set of each other key. Only these may be shown to peers, who take two
     /// shreds that conflict for the sender's word that their signer led the slot (E2).
     pub(crate) unrivalled: Vec<Shred>,
+    /// Those keys' lower sets whose successors are unknown. A set's id covers the sets before it, so if two
+    /// nodes have sets that conflict, one of these or of the highest conflicts with a set at the other node.
+    pub(crate) below_gaps: Vec<Shred>,
 }
 
 impl Query {
@@ -300,25 +303,44 @@ impl Reader<'_> {
         proof.or_else(|| self.store.witnesses(slot).into_iter().find_map(pair))
     }
 
-    fn compare(&mut self, slot: Slot, in_memory: Vec<Shred>) -> Comparison {
-        let mut shreds = in_memory.clone();
+    /// A proof of two of these shreds, or of one and a stored set with one of these headers.
+    fn proof_among(
+        &mut self,
+        shreds: &[Shred],
+        stored: &[SignedHeader],
+    ) -> Option<EquivocationProof> {
+        shreds.iter().enumerate().find_map(|(at, shred)| {
+            let conflicts = |other: &SignedHeader| other.conflict(shred.signed_header()).is_some();
+            let rival = shreds[at + 1..].iter().find(|it| conflicts(it.signed_header())).cloned();
+            let rival = rival.or_else(|| {
+                let header = stored.iter().find(|it| conflicts(it))?;
+                self.any_shred(header.slot, header.id())
+            });
+            EquivocationProof::new(rival?, shred.clone())
+        })
+    }
+
+    fn compare(&mut self, slot: Slot, mut shreds: Vec<Shred>) -> Comparison {
+        let mut stored = Vec::new();
         for block in self.store.blocks(slot) {
+            stored.extend(self.chain(slot, block.into(), slot, 1));
             shreds.extend(self.any_shred(slot, block.into()));
         }
         shreds.extend(self.store.witnesses(slot));
 
         let signer = |shred: &Shred| shred.signed_header().signer;
-        shreds.sort_by_key(|shred| (signer(shred), Reverse(shred.signed_header().number)));
-        let (mut proofs, mut unrivalled) = (Vec::new(), Vec::new());
+        let number = |shred: &Shred| shred.signed_header().number;
+        shreds.sort_by_key(|shred| (signer(shred), Reverse(number(shred))));
+        let (mut proofs, mut unrivalled, mut below_gaps) = (Vec::new(), Vec::new(), Vec::new());
         for of_one_key in shreds.chunk_by(|one, next| signer(one) == signer(next)) {
-            let proof = of_one_key.iter().find_map(|shred| {
-                let pair = |other: &Shred| EquivocationProof::new(other.clone(), shred.clone());
-                in_memory.iter().find_map(pair).or_else(|| self.conflict(shred))
-            });
-            match proof {
-                Some(proof) => proofs.push(proof),
-                None => unrivalled.push(of_one_key[0].clone()),
+            if let Some(proof) = self.proof_among(of_one_key, &stored) {
+                proofs.push(proof);
+                continue;
             }
+            let runs = of_one_key.chunk_by(|one, next| number(one) - number(next) <= 1);
+            let mut ends = runs.map(|run| run[0].clone());
+            unrivalled.extend(ends.next());
+            below_gaps.extend(ends);
         }
         Comparison {
             slot,
@@ -326,6 +348,7 @@ impl Reader<'_> {
             note: self.store.note(slot),
             proofs,
             unrivalled,
+            below_gaps,
         }
     }
 }

@@ -142,7 +142,7 @@ pub enum Write {
     /// Remove these blocks and proofs, having first recorded each with the slot of the root. What
     /// is absent is only recorded. If any of the blocks is rooted, the write fails and changes
     /// nothing. If it fails otherwise, some of them may be gone. A shred of each block's last set
-    /// stays as a witness.
+    /// stays as a witness, and one of each other set as a [lower](Self::LowerWitnesses) one.
     Drop(Vec<Dropped>),
     /// Erase the record that these blocks were dropped or [set aside](Dropped::SetAside).
     Restore(Vec<BlockRef>),
@@ -154,6 +154,9 @@ pub enum Write {
     /// Keep these shreds as witnesses, one for each set, for ever. One may be left out if two of its slot and
     /// signer conflict already. If the write fails, they may be kept all the same.
     Witnesses(Vec<Shred>),
+    /// The same for a version's lower sets, and for those of a block that may yet be completed. They are
+    /// many, so they take none of the room that a full disk has set aside.
+    LowerWitnesses(Vec<Shred>),
     /// Replace this slot's note, or take it back. It is kept for ever, unless the slot's block is rooted. If the
     /// write fails, the note can be read all the same, and the store tries it again with the next note or root.
     NoteLeader(Slot, Option<Note>),

@@ -8,7 +8,7 @@ use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, Shred, Slot};
 
 use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::versions::{SHOWN_TO, show};
+use crate::equivocation::versions::{SHOWN_TO, show, show_rivals};
 use crate::equivocation::{Accusation, Backing, OLD_AFTER, Source, accused};
 use crate::io::outcome::DropReason;
 use crate::io::query::{Comparison, Query};
@@ -67,11 +67,12 @@ impl Protocol {
         Ok(())
     }
 
-    /// Handles a proof of which a peer has sent both halves.
+    /// Handles a proof of which a peer has sent both halves. The peer's word counts only if it `vouches`.
     fn handle_proof(
         &mut self,
         from: ValidatorIndex,
         proof: EquivocationProof,
+        vouches: bool,
     ) -> Result<(), DropReason> {
         let (slot, signer, cluster) = (proof.slot(), proof.signer(), &self.env.cluster);
         // A listed leader could sign twice in every slot of a gap, and any validator in a slot whose
@@ -80,7 +81,7 @@ impl Protocol {
         let is_real = !schedule.may_be_gap(slot)
             || (schedule.live(slot).contains(&self.env.now) && !schedule.is_jumped(slot))
             || self.forks.versions(slot) > 0
-            || self.following.upstreams.has(from);
+            || (vouches && self.following.upstreams.has(from));
         if self.forks.rooted_at(slot).is_some() || (is_real && self.accused(slot).is_some()) {
             return self.consider_sent(from, proof, Backing::Known);
         }
@@ -91,7 +92,7 @@ impl Protocol {
         let is_believed = (!self.env.is_member() && self.following.upstreams.has(from))
             || (self.accused(slot).is_some() && cluster.index_of(&signer) != Some(from));
         if is_passed && may_have_led {
-            if is_believed || self.vouches.add(&self.env, from, &proof) {
+            if vouches && (is_believed || self.vouches.add(&self.env, from, &proof)) {
                 return self.consider_sent(from, proof, Backing::Vouched);
             }
             _ = self.consider_sent(from, proof, Backing::Lacking);
@@ -319,9 +320,30 @@ impl Protocol {
         } else if self.env.now < self.env.schedule().live(header.slot).start {
             return Err(DropReason::Early);
         }
-        match self.equivocations.pair(self.env.now, from, shred.clone()) {
-            Some(proof) => self.handle_proof(from, proof),
+        match self.equivocations.pair(self.env.now, from, shred.clone(), true) {
+            Some((proof, vouches)) => self.handle_proof(from, proof, vouches),
             None => self.show_on(from, shred),
+        }
+    }
+
+    /// Handles an answer that no request awaits. Most are merely late, but it may be half of a proof whose
+    /// sender cannot tell the leader (E4). Only a pair of them costs a signature check or a query.
+    pub(super) fn handle_unasked(&mut self, from: ValidatorIndex, shred: &Shred) {
+        let header = shred.signed_header();
+        let (slot, now) = (header.slot, self.env.now);
+        let is_early = now < self.env.schedule().live(slot).start || self.env.awaits_opening(slot);
+        if self.equivocations.holds((slot, header.signer))
+            || (is_early && !self.forks.is_final(slot))
+        {
+            return;
+        }
+        // The other half is dropped as spare if its set is in memory.
+        let proof = match self.ingest.assembly.conflict(header) {
+            Some(rival) => EquivocationProof::new(rival.clone().into(), shred.clone()),
+            None => self.equivocations.pair(now, from, shred.clone(), false).map(|it| it.0),
+        };
+        if let Some(proof) = proof {
+            _ = self.handle_proof(from, proof, false);
         }
     }
 
@@ -393,6 +415,13 @@ impl Protocol {
         self.versions.begin_older_turn(&mut self.out);
     }
 
+    /// Has the store keep the witnesses that are only in memory (E1). Call this before a stop, and then
+    /// carry out the writes.
+    pub fn prepare_to_stop(&mut self, now: Time) {
+        self.advance_to(now);
+        self.ingest.assembly.write_witnesses(&mut self.out);
+    }
+
     pub(super) fn handle_older_witness(&mut self, slot: Option<Slot>) {
         self.versions.end_older_turn(slot);
         slot.into_iter().for_each(|slot| self.compare(slot, 1));
@@ -435,13 +464,14 @@ impl Protocol {
     }
 
     pub(super) fn handle_comparison(&mut self, comparison: Comparison) {
-        let Comparison { slot, rooted_signer: answer, note, proofs, unrivalled } = comparison;
+        let Comparison { slot, rooted_signer: answer, note, proofs, unrivalled, below_gaps } =
+            comparison;
         let rooted_signer = answer.unwrap_or_default();
         if rooted_signer.is_some_and(|signer| proofs.iter().all(|it| it.signer() != signer)) {
             // Whatever conflicts with those witnesses conflicts with the rooted block too.
             self.versions.retire_witnesses(slot);
         }
-        let doubted = self.versions.doubted(slot);
+        let (doubted, peers) = (self.versions.doubted(slot), self.versions.end_comparison());
         for proof in proofs {
             // A proof that is refused now is made again when its witness has its turn.
             let signer = proof.signer();
@@ -450,12 +480,15 @@ impl Protocol {
             // A note that rests on a guess may be older than the epoch which ruled the proof out.
             let is_noted =
                 note.is_some_and(|it| it.leader == signer && (it.is_sure || !is_doubted));
-            _ = self.consider(Source::Own, proof, answer, is_cleared || is_noted);
+            let adopted = self.consider(Source::Own, proof.clone(), answer, is_cleared || is_noted);
+            let is_unjudged = adopted == Err(DropReason::NoEpoch) && !is_doubted;
+            if is_unjudged && peers > 0 && !self.cannot_have_led(slot, signer) {
+                show_rivals(&self.env, &mut self.out, &proof, peers);
+            }
         }
         let refuted = doubted.into_iter().filter(|&key| rooted_signer.is_some_and(|it| it != key));
         self.drop_proofs(refuted.map(|key| (slot, key)).collect());
-        let (peers, accused) =
-            (self.versions.end_comparison(), rooted_signer.or(self.accused(slot)));
+        let accused = rooted_signer.or(self.accused(slot));
         if let Some(leader) = accused.filter(|_| answer == Ok(None))
             && note.is_none_or(|it| it.leader != leader)
             && unrivalled.iter().any(|it| it.signed_header().signer == leader)
@@ -464,8 +497,11 @@ impl Protocol {
             self.note_leader(slot);
         }
         let may_have_led = |it: &&Shred| accused.is_none_or(|key| key == it.signed_header().signer);
-        for shred in unrivalled.iter().filter(may_have_led).filter(|_| peers > 0) {
-            show(&self.env, &mut self.out, shred, peers);
+        if peers > 0 {
+            let lower = self.out.rng.choice(Vec::from_iter(below_gaps.iter().filter(may_have_led)));
+            for shred in unrivalled.iter().filter(may_have_led).chain(lower) {
+                show(&self.env, &mut self.out, shred, peers);
+            }
         }
         self.versions.compare_next(&mut self.out, &self.ingest.assembly);
     }

@@ -125,6 +125,7 @@ impl Protocol {
             (Write::Witnesses(shreds), _) => {
                 shreds.iter().for_each(|it| self.compare_witnessed(it.signed_header().slot, 0))
             }
+            (Write::LowerWitnesses(_), _) => {}
             // It does the same for a note.
             (Write::NoteLeader(..), _) => {}
             (Write::Proof(proof, _), _) => {

@@ -49,7 +49,7 @@ pub enum Route {
     Tree(RelayMapId),
     /// It is on its way down the ancestor wave of a later slot: the one this many slots after its own.
     Ancestor(u8),
-    /// It answers a request.
+    /// It answers a request, or is half of a proof for which the sender does not vouch.
     Repair,
     /// It is for comparing: half of a proof, or the end of a block that the sender completed.
     Evidence,

@@ -1,4 +1,5 @@
-//! The witnesses that the file of the [latest](super::witnesses) has no room for. They are kept for ever.
+//! The witnesses that the file of the [latest](super::witnesses) has no room for, and those of every version's
+//! lower sets. They are kept for ever.
 //!
 //! Each slot has a file, in buckets like those of the blocks, with a page for each witness. A signer's
 //! witnesses are of different sets of one block, until two conflict, and then no more are added. So a slot's
@@ -60,14 +61,16 @@ fn has_conflict(pages: &[Option<Shred>], shred: &Shred) -> bool {
     own.last().is_some_and(|last| own.iter().any(|it| it.conflict(last).is_some()))
 }
 
-/// The latest slot up to `until` that has a file. Only the buckets on the way to it are listed.
-pub fn last_slot(folder: &Folder, until: Slot) -> Result<Option<Slot>> {
+/// The latest slot up to `until` that has a file, and is none of the sorted slots in `except`. Only the buckets
+/// on the way to it are listed.
+pub fn last_slot(folder: &Folder, until: Slot, except: &[Slot]) -> Result<Option<Slot>> {
     let (mut last, mut buckets) = (None, vec![Bucket::TOP]);
     while let Some(bucket) = buckets.pop() {
         if Some(bucket.last()) > last {
             let names = folder.names(folder.bucket_in(OLDER_WITNESSES, bucket))?;
             let slots = names.iter().filter_map(|name| name.parse().ok().map(Slot));
-            last = last.max(slots.filter(|&slot| slot <= until).max());
+            let wanted = slots.filter(|slot| *slot <= until && except.binary_search(slot).is_err());
+            last = last.max(wanted.max());
             let inner = names.iter().filter_map(|name| Bucket::named(name));
             buckets.extend(inner.filter(|it| it.parent() == Some(bucket) && it.first() <= until));
             buckets.sort_by_key(|it| it.first());

@@ -37,6 +37,9 @@ pub struct Witnesses {
     /// The witnesses that have no page, and are not among the older ones on disk yet. Between writes there
     /// are at most [`KEPT_WITNESSES`].
     pub leaving: BTreeMap<(Slot, SetId), Shred>,
+    /// The lower witnesses that are not in their slots' files yet. They never have a page. Between writes
+    /// there are at most [`KEPT_WITNESSES`].
+    pub lower: BTreeMap<(Slot, SetId), Shred>,
 }
 
 impl Witnesses {
@@ -124,10 +127,23 @@ impl Witnesses {
         }
     }
 
+    pub fn add_lower(&mut self, shreds: impl IntoIterator<Item = Shred>) {
+        self.lower.extend(shreds.into_iter().map(|it| (key(&it), it)));
+    }
+
+    /// Gives up the lower witnesses that have no room to wait. Those of the earliest slots stay, since they
+    /// are of the blocks that a full disk is pruned of.
+    pub fn limit_lower(&mut self) {
+        while self.lower.len() > KEPT_WITNESSES {
+            self.lower.pop_last();
+        }
+    }
+
     pub fn of_slot(&self, slot: Slot) -> Vec<Shred> {
         let keys = (slot, SetId::default())..=last_key(slot);
         let held = self.held.range(keys.clone()).map(|(_, (it, _))| it);
-        held.chain(self.leaving.range(keys).map(|(_, it)| it)).cloned().collect()
+        let waiting = self.leaving.range(keys.clone()).chain(self.lower.range(keys));
+        held.chain(waiting.map(|(_, it)| it)).cloned().collect()
     }
 
     /// The latest slot up to `until` that has a witness here.

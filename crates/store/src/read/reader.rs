@@ -283,7 +283,8 @@ impl StoreReader for Reader {
 
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {
         let in_memory = self.index.witnesses.lock().last_slot(until);
-        in_memory.max(older_witnesses::last_slot(&self.index.folder, until).unwrap_or_default())
+        in_memory
+            .max(older_witnesses::last_slot(&self.index.folder, until, &[]).unwrap_or_default())
     }
 
     fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof> {

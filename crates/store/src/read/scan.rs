@@ -98,6 +98,7 @@ impl FolderScan {
         let list = EpochList::load(folder)?;
         let epochs = list.held(folder)?;
         let dropped = self.index.dropped_since(Slot(0));
+        let witnessed = self.index.witnesses.lock().slots();
         let tables = self.index.lock();
         let marked = BTreeSet::from_iter(&dropped);
         let is_set_aside = |info: &BlockInfo| marked.contains(&Dropped::SetAside(info.block));
@@ -115,10 +116,10 @@ impl FolderScan {
             proofs: tables.proofs.iter().copied().collect(),
             doubted_proofs: tables.proofs.intersection(&barred).copied().collect(),
             proofs_beyond_file: &tables.proofs & &tables.proofs_beyond_file,
-            witnessed: self.index.witnesses.lock().slots(),
             // A directory that cannot be listed now may have any slot.
-            older_witnesses_until: older_witnesses::last_slot(folder, Slot(u64::MAX))
+            older_witnesses_until: older_witnesses::last_slot(folder, Slot(u64::MAX), &witnessed)
                 .unwrap_or(Some(Slot(u64::MAX))),
+            witnessed,
             dropped,
             led: self.state.signing.led.clone(),
             instructions: self.state.instructions(),

@@ -234,6 +234,9 @@ impl Store {
                 Write::Witnesses(shreds) => {
                     vec![self.witnesses.keep(&mut self.slots, shreds.clone())]
                 }
+                Write::LowerWitnesses(shreds) => {
+                    vec![self.witnesses.keep_lower(&mut self.slots, shreds.clone())]
+                }
                 Write::UseReserve(sets) => {
                     self.next_block.clone_from(sets);
                     vec![Ok(())]
@@ -258,6 +261,11 @@ impl Store {
             }
             Write::NoteLeader(slot, note) => _ = self.notes.hold(&[(*slot, *note)]),
             Write::Witnesses(shreds) => self.index.witnesses.lock().postpone(shreds),
+            Write::LowerWitnesses(shreds) => {
+                let mut witnesses = self.index.witnesses.lock();
+                witnesses.add_lower(shreds.iter().cloned());
+                witnesses.limit_lower();
+            }
             _ => {}
         }
         Err(error.clone())
@@ -544,7 +552,10 @@ impl Store {
             self.witnesses.keep_blocks(&mut self.slots, &slots.concat())?;
             // Go on after a failure. On a full disk, a file that needs copying fails, but removing the
             // other files makes room for the next try.
-            pruned.extend(slots.iter().map(|forks| self.slots.prune(forks[0].slot, forks)));
+            for forks in slots {
+                let kept = self.witnesses.keep_lower_sets(&mut self.slots, forks);
+                pruned.push(kept.and_then(|()| self.slots.prune(forks[0].slot, forks)));
+            }
         }
         self.slots.files.sync_names()?;
         pruned.into_iter().collect()

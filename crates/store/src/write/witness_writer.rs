@@ -5,17 +5,20 @@
 //! its witness is among the older ones. If the disk is too full for that, new witnesses take the spare pages,
 //! and after those they wait in memory. A dropped block's cannot wait, so room is then taken from the reserve,
 //! and dropping the block more than repays it.
+//!
+//! All that is of the highest set of a version. The *lower* witnesses go straight to their slot's file. They take
+//! neither spare pages nor the reserve: on a full disk they wait in memory, until a prune has made room.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kestrel_protocol::KEPT_WITNESSES;
-use kestrel_shred::{BlockRef, CodedSet, Shred};
+use kestrel_shred::{BlockRef, CodedSet, SetId, Shred, Slot};
 
 use crate::error::{At, Result};
 use crate::format::folder::WITNESSES;
 use crate::format::older_witnesses;
-use crate::format::witnesses::{GROWTH_PAGES, encode, key};
+use crate::format::witnesses::{GROWTH_PAGES, Witnesses, encode, key};
 use crate::io::page::{PAGE, Pages};
 use crate::read::index::{Found, Index};
 use crate::write::reserve::is_full;
@@ -102,38 +105,60 @@ impl WitnessWriter {
     /// Durably keeps a shred of the last intact set of each of these blocks.
     pub fn keep_blocks(&mut self, slots: &mut SlotWriter, blocks: &[BlockRef]) -> Result<()> {
         for &block in blocks {
-            if let Some(shred) = self.shred_of(block) {
+            let highest = shreds_of(&self.index, block).next();
+            if let Some(shred) = highest {
                 self.add(slots, shred, true);
             }
         }
         self.save(slots)
     }
 
-    fn shred_of(&self, block: BlockRef) -> Option<Shred> {
-        let manifest = self.index.manifest(block.slot).ok()?;
-        manifest.block(block)?.1.iter().rev().find_map(|entry| {
-            let Ok(Found::Intact(set)) = self.index.find(block.slot, entry.header.id()) else {
-                return None;
-            };
-            Some(CodedSet::encode(&set).ok()?.shred(0).into())
-        })
+    /// Keeps a shred of each other intact set of these blocks, as a lower witness.
+    pub fn keep_lower_sets(&mut self, slots: &mut SlotWriter, blocks: &[BlockRef]) -> Result<()> {
+        let lower = blocks.iter().flat_map(|&block| shreds_of(&self.index, block).skip(1));
+        self.keep_lower(slots, lower.collect())
     }
 
-    /// Writes the witnesses that have no pages to the files of their slots.
-    fn move_leaving(&self, slots: &mut SlotWriter) -> Result<()> {
-        let leaving = Vec::from_iter(self.index.witnesses.lock().leaving.values().cloned());
+    /// Keeps these shreds as lower witnesses: durably, unless the disk is full.
+    pub fn keep_lower(&mut self, slots: &mut SlotWriter, shreds: Vec<Shred>) -> Result<()> {
+        if shreds.is_empty() {
+            return Ok(());
+        }
+        self.index.witnesses.lock().add_lower(shreds);
+        self.save(slots)
+    }
+
+    /// Writes the witnesses that are `waiting` to the files of their slots.
+    fn move_waiting(
+        &self,
+        slots: &mut SlotWriter,
+        waiting: fn(&mut Witnesses) -> &mut BTreeMap<(Slot, SetId), Shred>,
+    ) -> Result<()> {
+        let all = Vec::from_iter(waiting(&mut self.index.witnesses.lock()).values().cloned());
         let slot = |shred: &Shred| shred.signed_header().slot;
-        for shreds in leaving.chunk_by(|one, next| slot(one) == slot(next)) {
+        for shreds in all.chunk_by(|one, next| slot(one) == slot(next)) {
             slots.reserve.refill(&mut slots.files)?;
             self.write_older(slots, shreds)?;
-            self.index.witnesses.lock().leaving.retain(|key, _| key.0 != slot(&shreds[0]));
+            waiting(&mut self.index.witnesses.lock()).retain(|key, _| key.0 != slot(&shreds[0]));
         }
         Ok(())
     }
 
     /// Writes what is not durable yet.
     pub fn save(&mut self, slots: &mut SlotWriter) -> Result<()> {
-        let moved = self.move_leaving(slots).and_then(|()| self.free_spare_pages(slots));
+        let saved = self.save_highest(slots).and_then(|()| {
+            match self.move_waiting(slots, |it| &mut it.lower) {
+                moved if is_full(&moved) => Ok(()),
+                moved => moved,
+            }
+        });
+        self.index.witnesses.lock().limit_lower();
+        saved
+    }
+
+    fn save_highest(&mut self, slots: &mut SlotWriter) -> Result<()> {
+        let moved = self.move_waiting(slots, |it| &mut it.leaving);
+        let moved = moved.and_then(|()| self.free_spare_pages(slots));
         let files = &mut slots.files;
         let mut witnesses = self.index.witnesses.lock();
         while witnesses.leaving.len() > KEPT_WITNESSES {
@@ -155,6 +180,17 @@ impl WitnessWriter {
         file.sync().at(&path)?;
         files.sync_names().map(|()| self.unsaved.clear())
     }
+}
+
+/// A shred of each intact set of a block, the last one first.
+fn shreds_of(index: &Index, block: BlockRef) -> impl Iterator<Item = Shred> {
+    let manifest = index.manifest(block.slot).ok();
+    let entries = manifest.iter().filter_map(|it| it.block(block)).flat_map(|it| it.1);
+    let sets = Vec::from_iter(entries.map(|entry| entry.header.id()));
+    sets.into_iter().rev().filter_map(move |set| {
+        let Ok(Found::Intact(set)) = index.find(block.slot, set) else { return None };
+        Some(CodedSet::encode(&set).ok()?.shred(0).into())
+    })
 }
 
 fn zeros(pages: usize) -> Pages {

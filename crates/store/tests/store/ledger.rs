@@ -108,7 +108,11 @@ struct Effects {
 impl Effects {
     fn add(&mut self, write: &Write) {
         match write {
-            Write::Set(_) | Write::Discard(_) | Write::Witnesses(_) | Write::UseReserve(_) => {}
+            Write::Set(_)
+            | Write::Discard(_)
+            | Write::Witnesses(_)
+            | Write::LowerWitnesses(_)
+            | Write::UseReserve(_) => {}
             Write::Block(info, _) => self.blocks.extend([info.block]),
             Write::Root(blocks) | Write::Start(blocks) => self.rooted.extend(blocks),
             Write::Extend(block) => self.rooted.extend([block]),

@@ -1,5 +1,6 @@
 //! No witness is lost to later ones.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -80,7 +81,7 @@ fn a_witness_that_a_full_disk_has_no_room_for_is_written_once_a_prune_has_made_s
     assert_eq!(store.reader().witnesses(Slot(10)), [witness(10, 0)]);
     apply(&mut store, &[prune([&loser])]);
     let mut reader = after_power_cut(&disk, 0).reader();
-    assert!([10, 11, 5000, 6000].iter().all(|&slot| reader.witnesses(Slot(slot)).len() == 1));
+    assert_eq!([10, 11, 5000, 6000].map(|slot| reader.witnesses(Slot(slot)).len()), [1, 1, 2, 1]);
 }
 
 fn fill(disk: &FrailDisk) {
@@ -165,4 +166,77 @@ fn a_witness_that_finds_the_spare_pages_used_up_survives_a_full_disk_and_a_resta
     apply(&mut store, &keep([6000]));
     let found = after_power_cut(&disk, 0).reader().witnesses(Slot(6000));
     assert_eq!(found, [witness(6000, 0)], "there was no room for it");
+}
+
+/// The numbers of the sets of `slot` that have a witness.
+fn numbers(store: &Store, slot: u64) -> BTreeSet<u16> {
+    store.reader().witnesses(Slot(slot)).iter().map(|it| it.signed_header().number).collect()
+}
+
+// Bug 187.
+#[test]
+fn a_full_disk_is_freed_of_its_forks_and_keeps_a_witness_of_each_of_their_sets() {
+    let (disk, mut store) = crowded(10);
+    store.keep_reserve(9 * SET);
+    let losers = chain(5000..5020, None, 8 * SET);
+    losers.iter().for_each(|block| apply(&mut store, &block.writes()));
+    fill_with_spare_pages(&disk, &mut store, SPARE);
+    apply(&mut store, &[prune(&losers)]);
+    let restarted = after_power_cut(&disk, 0);
+    assert!((5000..5020).all(|slot| numbers(&restarted, slot).len() == 9));
+    for block in chain(6000..6016, None, 8 * SET) {
+        apply(&mut store, &block.writes());
+    }
+}
+
+// Bug 187.
+#[test]
+fn no_power_cut_in_a_prune_takes_both_a_set_and_its_witness() {
+    let loser = Block::new(3, None, 3 * SET);
+    let disk = FrailDisk::default();
+    let mut store = open_on(&disk);
+    apply(&mut store, &loser.writes());
+    disk.machine().history = Some(Vec::new());
+    apply(&mut store, &[prune([&loser])]);
+    let mut images = disk.machine().history.take().unwrap();
+    images.push(disk.machine().image.clone());
+    for (step, image) in images.iter().enumerate() {
+        for seed in 0..4 {
+            let store = open_on(&FrailDisk::new(image.after_power_cut(seed)));
+            let is_held = !store.reader().blocks(Slot(3)).is_empty();
+            assert!(is_held || numbers(&store, 3).len() == 4, "before step {step}");
+        }
+    }
+}
+
+/// A full disk with no witness in its spare pages, which has then been given the lower witnesses of slot 3000.
+fn full_with_lower_witnesses() -> (FrailDisk, Store) {
+    let (disk, mut store) = crowded(10);
+    fill(&disk);
+    let sets = Block::new(3000, None, 20 * SET).sets;
+    let mut shreds =
+        Vec::from_iter(sets.iter().map(|set| CodedSet::encode(set).unwrap().shred(0).into()));
+    apply(&mut store, &[Write::Witnesses(shreds.split_off(20)), Write::LowerWitnesses(shreds)]);
+    (disk, store)
+}
+
+// Bug 187.
+#[test]
+fn lower_witnesses_leave_the_spare_pages_alone_and_are_written_once_there_is_room() {
+    let (disk, mut store) = full_with_lower_witnesses();
+    apply(&mut store, &keep((4000..).take(LEAST_SPARE - 1)));
+    let restarted = after_power_cut(&disk, 0);
+    assert!((4000..).take(LEAST_SPARE - 1).all(|slot| numbers(&restarted, slot).len() == 1));
+    assert_eq!(numbers(&store, 3000).len(), 21);
+    disk.machine().capacity = None;
+    store_rooted(&mut store, &chain(5000..5001, None, 100));
+    assert_eq!(numbers(&after_power_cut(&disk, 0), 3000).len(), 21);
+}
+
+// Bug 86.
+#[test]
+#[should_panic(expected = "there was no room for them")]
+fn lower_witnesses_survive_a_full_disk_and_a_restart() {
+    let (disk, _store) = full_with_lower_witnesses();
+    assert_eq!(numbers(&after_power_cut(&disk, 0), 3000).len(), 21, "there was no room for them");
 }
