@@ -34,3 +34,8 @@ A proof's mark is a file of its own, so a copy that has the proof must have the 
 
 None was built. Any record of the epochs in another part of the folder may be older than the block, like the epochs themselves. Never saying `voided` at a start would leave a client believing in a wrong leader's block after every true correction.
 With the ground inside a proof's file, a start would have to read every proof.
+
+## Review
+
+An independent tester reran the original case on real processes. It failed before the fix, and held at `7360ec3`. Folders of `cfd07c8` and `d1fd3b9` opened. The tester found bug [211](211-an-earlier-build-misread-a-newer-folder.md).
+The three tests of bug [156](156-an-edit-of-the-validator-file-voided-what-was-in-doubt.md) had become weaker, since their torn copies now had grounds. That is mended. The other changed tests are as strict as before.

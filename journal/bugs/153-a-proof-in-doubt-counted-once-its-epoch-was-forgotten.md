@@ -40,7 +40,7 @@ Each fails without its fix. The first test used to put the proof back by writing
 The real store has `an_old_copy_of_a_proof_that_has_been_voided_or_doubted_is_in_doubt_after_its_epoch_is_forgotten`.
 
 `epoch-list` grows by about 80 bytes for each such proof, for ever, and is written again when proofs are voided or such a proof comes back. A true proof that was hidden while the chain could not be read is told a second time.
-If `epoch-list` is itself older than the late epoch, and that epoch's file is gone too, the node is like one that was never given the epoch, and cannot know the proof to be false.
+If `epoch-list` is itself older than the late epoch, and that epoch's file is gone too, only `dropped` can show the proof to be false (bug [210](210-a-false-proof-counted-with-an-old-list-of-epochs.md)).
 
 ## Failed tries
 
@@ -52,3 +52,7 @@ Nor was marking every true proof before its epoch is forgotten, and hiding the u
 ## Review
 
 An independent tester made 113 starts on torn copies at `84e0ec9`, with kills and edited validator files, and found no fault.
+
+An independent tester reran the original case on real processes. It failed before the fix, and held at `7360ec3`. Folders of `cfd07c8` and `d1fd3b9` opened. The tester found bug [210](210-a-false-proof-counted-with-an-old-list-of-epochs.md), and suspected [212](212-an-upgrade-without-the-list-of-epochs-hid-true-proofs.md).
+The rewritten test is justified, but covers only a voided proof; `torn_copies.rs` covers one in doubt too. `ModelStore` is kinder here than the real store, since its barring cannot be torn.
+The other changed tests are as strict as before.

@@ -32,3 +32,8 @@ from that slot on is hidden without `voided`, and is reported `pruned`.
 
 None was built. A start that never voids needs no digest, and would end bug 149 too. But I8 has always promised to tell the client when a restart shows that another key leads a slot,
 and the tests `a_corrected_validator_file_voids_…` rightly demand that.
+
+## Review
+
+An independent tester found that the fix of bug 149 had weakened the three tests: with grounds in their copies, they passed without `doubted_from` or the digest. Both rules still protect a folder of an earlier build,
+whose blocks count as the file's. The tests now also run without grounds.

@@ -28,3 +28,7 @@ A key that comes back to a folder of its own, after it has signed on another, ha
 ## Failed tries
 
 None was built. Refusing such a folder would end the seeding of a node from a peer's copy. Erasing the record would let the floor fall when the first key comes back.
+
+## Review
+
+An independent tester reran the original case on real processes. It failed before the fix, and held at `7360ec3`. Folders of `cfd07c8` and `d1fd3b9` opened. The changed tests are as strict as before. The tester found bug [209](209-a-folder-that-came-back-let-a-slot-be-signed-twice.md).

@@ -26,3 +26,7 @@ One write every 2 s while notes fail, and a line in the log unless there is a di
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the original case on real processes. It failed before the fix, and held at `7360ec3`. `ModelStore` is stricter than it was, and the other changed tests are as strict.

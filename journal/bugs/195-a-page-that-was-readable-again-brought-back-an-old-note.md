@@ -28,3 +28,7 @@ The page and the cells that name it are written again in one sync, so a power cu
 ## Failed tries
 
 None was built. Writing over the page would mend a bad sector too, but would lose up to 64 sound notes to a fault that passes.
+
+## Review
+
+An independent tester reran the original case on real processes. It failed before the fix, and held at `7360ec3`. Folders of `cfd07c8` and `d1fd3b9` opened. The changed tests are as strict as before.

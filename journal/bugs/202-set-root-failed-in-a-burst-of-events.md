@@ -24,3 +24,7 @@ None. Such a burst still counts as slow subscribers in the metrics.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the original case on real processes, with 9,000 blocks. It failed before the fix, and held at `7360ec3`. The changed tests are as strict as before.

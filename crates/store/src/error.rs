@@ -7,7 +7,7 @@ use std::sync::Arc;
 use kestrel_shred::{BlockRef, ClusterId, Slot};
 
 use crate::archive_id::WrongArchive;
-use crate::version::{FORMAT, FORMER_FORMAT};
+use crate::version::{FORMAT, OLDEST_FORMAT};
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -46,7 +46,7 @@ pub enum Error {
     },
     /// The folder was made by another version of this program.
     #[error(
-        "the data folder is in format {0}, and only formats {FORMER_FORMAT} and {FORMAT} are known"
+        "the data folder is in format {0}, and only formats {OLDEST_FORMAT} to {FORMAT} are known"
     )]
     UnknownFormat(u32),
     /// A file that cannot be fetched from peers has no copy left that passes its checksum.

@@ -63,6 +63,11 @@ pub struct Instructions {
     pub doubted_from: Option<Slot>,
 }
 
+impl Instructions {
+    /// The [`signer`](Self::signer) of a record on which a second key has started, and has not been given a floor.
+    pub const NOBODY: NonZeroU64 = NonZeroU64::MAX;
+}
+
 /// Something that is taken out of the store, and why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Dropped {
@@ -73,7 +78,8 @@ pub enum Dropped {
     /// A block that an epoch has voided. A later epoch may show it to be right, so the store only marks
     /// it, and keeps its bytes until it is [restored](Write::Restore), rooted or pruned.
     SetAside(BlockRef),
-    /// The proof for this slot against this key, which does not lead it.
+    /// The proof for this slot against this key, which does not lead it. Even an old copy of it is not held, until
+    /// it is [written again](Write::Proof).
     ProofVoided(Slot, PublicKey),
     /// A proof that a changed validator file has voided. The change may be a mistake, so the store only marks
     /// the proof, and keeps it. [Writing it again](Write::Proof) erases the mark.

@@ -50,7 +50,7 @@ use crate::io::counters::Counters;
 use crate::io::env::Env;
 use crate::io::errors::{NotReady, PublishError, SignerFault, StartError};
 use crate::io::outputs::Outputs;
-use crate::io::storage::{BlockInfo, Dropped, Recovered};
+use crate::io::storage::{BlockInfo, Dropped, Instructions, Recovered};
 use crate::leader::Leader;
 use crate::led_slots::LedSlots;
 use crate::peers::Peers;
@@ -223,7 +223,11 @@ impl Protocol {
 
     /// Finishes whatever a crash may have interrupted.
     fn resume(&mut self, recovered: &Recovered) {
-        self.records.instructions.signer = self.records.instructions.signer.or(self.own_signer());
+        // The key that has left its record here may go on signing elsewhere, and later be given this folder (S3).
+        self.records.instructions.signer = match self.records.instructions.signer {
+            signer @ Some(_) if signer != self.own_signer() => Some(Instructions::NOBODY),
+            _ => self.own_signer(),
+        };
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         let stored = self.env.cluster.clone();

@@ -18,6 +18,9 @@ const CELLS: usize = Dropped::KEPT;
 const CELL_BYTES: usize = 64;
 const PAGE_CELLS: usize = PAGE / CELL_BYTES;
 
+/// The kind that a voided proof had before format 6. Its cell stayed when the proof was written again.
+const FORMER_PROOF_VOIDED: u8 = 3;
+
 /// How many pages the file has.
 pub const LOG_PAGES: usize = CELLS / PAGE_CELLS;
 
@@ -40,8 +43,9 @@ pub struct DropLog {
 }
 
 impl DropLog {
-    /// Reads the log. A damaged cell is left out, and so are the cells of one page that cannot be read.
-    pub fn load(folder: &Folder) -> Result<Self> {
+    /// Reads the log. A damaged cell is left out, and so are the cells of one page that cannot be read. So is
+    /// a [former voiding](FORMER_PROOF_VOIDED) of one of the `proofs` that are held.
+    pub fn load(folder: &Folder, proofs: &BTreeSet<(Slot, PublicKey)>) -> Result<Self> {
         let (mut log, path) = (Self::default(), folder.path.join(DROPPED));
         let Some(file) = folder.file(&path)? else { return Ok(log) };
         let pages = (file.size().at(&path)? as usize / PAGE).min(LOG_PAGES);
@@ -52,7 +56,14 @@ impl DropLog {
             reader.allow_one_unreadable().map(|()| bytes).at(&path)
         })?;
         for (bytes, place) in bytes.chunks(CELL_BYTES).zip(0..) {
-            Cell::decode(folder.salt.at(place), bytes).into_iter().for_each(|it| _ = log.put(it));
+            let Some(cell) = Cell::decode(folder.salt.at(place), bytes) else { continue };
+            log.put(cell);
+            if let Dropped::ProofVoided(slot, signer) = cell.entry
+                && bytes[0] == FORMER_PROOF_VOIDED
+                && proofs.contains(&(slot, signer))
+            {
+                log.cells[cell.place()] = None;
+            }
         }
         Ok(log)
     }
@@ -104,7 +115,7 @@ impl DropLog {
 
     /// Puts a cell in its place in the ring, and returns the number of its page.
     fn put(&mut self, cell: Cell) -> usize {
-        let place = (cell.sequence % CELLS as u64) as usize;
+        let place = cell.place();
         self.cells.resize(self.cells.len().max(place + 1), None);
         self.cells[place] = Some(cell);
         self.next = self.next.max(cell.sequence + 1);
@@ -113,11 +124,15 @@ impl DropLog {
 }
 
 impl Cell {
+    fn place(&self) -> usize {
+        (self.sequence % CELLS as u64) as usize
+    }
+
     fn encode(&self, salt: Salt) -> Vec<u8> {
         let (kind, slot, id) = match self.entry {
             Dropped::Pruned(block) => (1, block.slot, block.id),
             Dropped::Voided(block) => (2, block.slot, block.id),
-            Dropped::ProofVoided(slot, signer) => (3, slot, BlockId(signer.0)),
+            Dropped::ProofVoided(slot, signer) => (6, slot, BlockId(signer.0)),
             Dropped::SetAside(block) => (4, block.slot, block.id),
             Dropped::ProofSetAside(slot, signer) => (5, slot, BlockId(signer.0)),
         };
@@ -136,7 +151,7 @@ impl Cell {
         let entry = match kind {
             1 => Dropped::Pruned(block),
             2 => Dropped::Voided(block),
-            3 => Dropped::ProofVoided(block.slot, PublicKey(block.id.0)),
+            FORMER_PROOF_VOIDED | 6 => Dropped::ProofVoided(block.slot, PublicKey(block.id.0)),
             4 => Dropped::SetAside(block),
             5 => Dropped::ProofSetAside(block.slot, PublicKey(block.id.0)),
             _ => return None,

@@ -39,6 +39,11 @@ impl EpochList {
         Ok(json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
     }
 
+    /// Whether it names no epoch, as when it has been lost.
+    pub fn is_empty(&self) -> bool {
+        self.epochs.is_empty()
+    }
+
     fn save(&self, folder: &Folder, files: &mut Files) -> Result<()> {
         let json = serde_json::to_vec(self).expect("a digest is plain data");
         files.replace(&folder.path.join(EPOCH_LIST), &Pages::twice(folder.salt, &json))

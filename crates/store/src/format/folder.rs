@@ -17,7 +17,7 @@ use crate::format::buckets::Bucket;
 use crate::io::disk::{Access, Disk, DiskFile};
 use crate::io::files::Files;
 use crate::io::page::{self, PAGE, PageReader, Pages, Salt};
-use crate::version::{FORMAT, FORMER_FORMAT};
+use crate::version::{FORMAT, OLDEST_FORMAT};
 
 pub const IDENTITY: &str = "identity";
 pub const CHAIN: &str = "chain";
@@ -107,7 +107,7 @@ impl Folder {
         let json = unsalted.document(&file)?.ok_or_else(|| Error::NoIdentity(path.into()))?;
         let damaged = |_| Error::DamagedFile(file.clone());
         let Version { format } = serde_json::from_slice(&json).map_err(damaged)?;
-        if format != FORMAT && format != FORMER_FORMAT {
+        if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
             return Err(Error::UnknownFormat(format));
         }
         let Identity { cluster, salt, manifest_key, .. } =
@@ -140,7 +140,7 @@ impl Folder {
         Ok((folder, is_new))
     }
 
-    /// Gives a folder of the former format the present number, so that a program which would misread
+    /// Gives a folder of a former format the present number, so that a program which would misread
     /// what this one writes refuses it. That is done in place, since the disk may be full.
     fn renumber(&self, files: &mut Files) -> Result<()> {
         let (path, unsalted) = (self.path.join(IDENTITY), Salt::default());

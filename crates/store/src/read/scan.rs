@@ -53,16 +53,18 @@ impl FolderScan {
         index.lock().damaged_states =
             state.damaged_files.iter().map(|name| index.folder.path.join(name)).collect();
         index.lock().archived = ArchiveRecord::load(&index.folder)?;
-        let [proofs, doubted, beyond_file] = index.folder.proofs()?;
+        let [mut proofs, doubted, beyond_file] = index.folder.proofs()?;
+        *index.dropped.lock() = DropLog::load(&index.folder, &proofs)?;
+        let dropped = BTreeSet::from_iter(index.dropped.lock().since(Slot(0)));
+        // A crash or an old copy may have left the file of a voided proof. It stays, since the log may be the older.
+        proofs.retain(|&(slot, signer)| !dropped.contains(&Dropped::ProofVoided(slot, signer)));
         index.lock().proofs = proofs;
         index.lock().doubted_proofs = doubted;
         index.lock().proofs_beyond_file = beyond_file;
-        *index.dropped.lock() = DropLog::load(&index.folder)?;
         *index.witnesses.lock() = Witnesses::load(&index.folder)?;
         *index.notes.lock() = LatestNotes::load(&index.folder)?;
         let (mut slots, mut pruned, mut is_in_doubt) = (Vec::new(), Vec::new(), false);
         let mut grounds = BTreeMap::new();
-        let dropped = BTreeSet::from_iter(index.dropped.lock().since(Slot(0)));
         for &slot in state.unsettled.iter().chain(&above) {
             let manifest = index.manifest(slot)?;
             for (info, _) in manifest.blocks() {

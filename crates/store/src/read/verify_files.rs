@@ -14,7 +14,7 @@ use crate::format::state::{STATE_FILES, State};
 use crate::format::{leaders, older_witnesses, witnesses};
 use crate::io::page::{PAGE, Pages};
 use crate::read::verify::Flaw;
-use crate::version::FORMAT;
+use crate::version::OLDEST_FORMAT;
 
 /// The flaws of every file but those of the blocks and the chain.
 pub fn flaws(folder: &Folder) -> Vec<Flaw> {
@@ -77,8 +77,8 @@ fn check_witnesses(folder: &Folder, flaws: &mut Vec<Flaw>) -> Result<()> {
         page.iter().all(|&byte| byte == 0)
             || witnesses::decode(folder.salt.at(at as u64), page).is_some()
     };
-    // The former format had no such file.
-    let is_lost = folder.format == FORMAT && sound_pages(folder, &path, is_sound)?.is_none();
+    // The oldest format had no such file.
+    let is_lost = folder.format > OLDEST_FORMAT && sound_pages(folder, &path, is_sound)?.is_none();
     flaws.extend(is_lost.then_some(Flaw::File(path)));
     Ok(())
 }

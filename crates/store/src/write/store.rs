@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Ground, Recovered, Write};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Ground, KEPT_EPOCHS, Recovered, Write};
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, SetId, Slot};
 
 use crate::archive_id::ArchiveId;
@@ -13,7 +13,7 @@ use crate::error::{At, Error, Result};
 use crate::format::archive_identity::archive_id;
 use crate::format::archive_record::ArchiveRecord;
 use crate::format::buckets::Bucket;
-use crate::format::epochs;
+use crate::format::epochs::{self, EpochList};
 use crate::format::folder::{EPOCHS, Folder, WITNESSES};
 use crate::format::proof;
 use crate::format::state::State;
@@ -24,6 +24,7 @@ use crate::io::page::Pages;
 use crate::read::index::{Found, Index};
 use crate::read::reader::Reader;
 use crate::read::scan::FolderScan;
+use crate::version::FORMAT;
 use crate::write::archiver::Archiver;
 use crate::write::drop_writer::DropWriter;
 use crate::write::note_writer::NoteWriter;
@@ -92,6 +93,7 @@ impl Store {
         let mut slots = SlotWriter::new(scan.index.clone(), files);
         let cached = scan.clean_up(&mut slots)?;
         let mut recovered = scan.recovered()?;
+        let keeps_files_epoch = keeps_files_epoch(&scan.index.folder, &recovered)?;
         // A crash may have come between writing an epoch's file and adding it to the list. A
         // failure here is ignored, because a node must start on a full disk.
         let _ = epochs::enlist(&scan.index.folder, &mut slots.files, &recovered.epochs);
@@ -124,7 +126,9 @@ impl Store {
         };
         // Anything that cannot be created now is created when it is first needed.
         let _ = store.drops.reserve(&mut store.slots.files);
-        let _ = store.mark_older_proofs(&mut recovered);
+        // The log may be all that speaks against an old copy of a proof, and it forgets.
+        let _ = store.marks.save(&mut store.slots.files);
+        let _ = store.mark_older_proofs(&mut recovered, keeps_files_epoch);
         // Only damage then leaves a folder of the present format without this file.
         if let Ok(None) = store.index.folder.file(&path.join(WITNESSES)) {
             let files = &mut store.slots.files;
@@ -140,9 +144,14 @@ impl Store {
     }
 
     /// Marks the proofs outside the validator file's epoch that have no mark of that. An earlier build made none.
-    fn mark_older_proofs(&mut self, recovered: &mut Recovered) -> Result<()> {
+    fn mark_older_proofs(
+        &mut self,
+        recovered: &mut Recovered,
+        keeps_files_epoch: bool,
+    ) -> Result<()> {
         let unmarked = recovered.proofs.iter().copied().filter(|it| {
-            self.epoch_ground(it.0) != Ground::File && !recovered.proofs_beyond_file.contains(it)
+            let is_files = keeps_files_epoch && self.epoch_ground(it.0) == Ground::File;
+            !is_files && !recovered.proofs_beyond_file.contains(it)
         });
         let unmarked = Vec::from_iter(unmarked);
         recovered.proofs_beyond_file.extend(&unmarked);
@@ -577,7 +586,8 @@ impl Store {
         self.write_document(&self.index.folder.proof_file(slot, signer), &proof::encode(proof))?;
         self.index.lock().proofs.insert((slot, signer));
         self.marks.admit(&mut self.slots.files, (slot, signer))?;
-        self.drops.erase_if(&mut self.slots.files, |it| *it == Dropped::ProofSetAside(slot, signer))
+        let stale = [Dropped::ProofVoided(slot, signer), Dropped::ProofSetAside(slot, signer)];
+        self.drops.erase_if(&mut self.slots.files, |it| stale.contains(it))
     }
 
     fn write_epoch(&mut self, spec: &EpochSpec) -> Result<()> {
@@ -609,6 +619,13 @@ impl Store {
             }
         })
     }
+}
+
+/// Whether the proofs before the first stored epoch may be taken for the validator file's, unless the list of epochs says
+/// otherwise. An earlier build has marked none, so without the list they may be those of epochs that it has forgotten.
+fn keeps_files_epoch(folder: &Folder, recovered: &Recovered) -> Result<bool> {
+    let may_have_forgotten = folder.format < FORMAT && recovered.epochs.len() > KEPT_EPOCHS;
+    Ok(!may_have_forgotten || !EpochList::load(folder)?.is_empty())
 }
 
 /// The disk through which the folder at `path` is reached from now on, and the folder's lock.

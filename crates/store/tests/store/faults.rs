@@ -346,9 +346,19 @@ fn a_folder_whose_maker_was_killed_before_syncing_its_name_survives_a_later_powe
     assert_eq!(open(image).2.root, Some(blocks[0].info.block));
 }
 
-/// A program that knows only format 4 would misread what this one writes.
 #[test]
 fn a_folder_of_format_4_is_renumbered_although_its_disk_is_full_and_the_power_fails() {
+    assert_is_renumbered(4);
+}
+
+// Bug 211.
+#[test]
+fn a_folder_of_format_5_is_renumbered_although_its_disk_is_full_and_the_power_fails() {
+    assert_is_renumbered(5);
+}
+
+/// A program that knows only that format would misread what this one writes.
+fn assert_is_renumbered(format: u32) {
     let path = Path::new("/data/identity");
     let (disk, mut store, _) = open(Image::default());
     let blocks = crate::blocks::chain(0..2, None, 10);
@@ -356,8 +366,7 @@ fn a_folder_of_format_4_is_renumbered_although_its_disk_is_full_and_the_power_fa
     drop(store);
     let json = |page: &[u8]| page.split(|&byte| byte == 0).next().unwrap().to_vec();
     let new = String::from_utf8(json(disk.machine().image.read(path))).unwrap();
-    let old =
-        crate::damage::identity_page(new.replace(r#""format":5"#, r#""format":4"#).as_bytes());
+    let old = crate::damage::identity_page_of_format(new.as_bytes(), format);
     assert_ne!(json(&old), new.as_bytes());
     let lost = vec![0; old.len()];
     for copies in [[&old, &old], [&old, &lost], [&lost, &old]] {

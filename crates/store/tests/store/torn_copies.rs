@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::{Dropped, Ground, Recovered, Write};
+use kestrel_protocol::{Dropped, Ground, KEPT_EPOCHS, Recovered, Write};
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::{Access, Disk, Store};
 use kestrel_testkit::{FrailDisk, Image};
@@ -26,19 +26,24 @@ fn keep(slot: u64) -> Write {
     Write::Proof(proof(slot), Ground::File)
 }
 
-/// What a start finds on `disk`, once its proofs have been replaced by those of `older`.
-fn with_proofs_of(older: &Image, disk: &FrailDisk) -> Recovered {
-    let proofs = |image: &Image| -> Vec<PathBuf> {
-        image.files().into_keys().filter(|path| path.starts_with("/data/proofs")).collect()
-    };
+/// A copy of `disk` in which these parts are those of `older`.
+fn with_parts_of(older: &Image, parts: &[&str], disk: &FrailDisk) -> FrailDisk {
+    let is_part = |path: &PathBuf| parts.iter().any(|it| path.starts_with(format!("/data/{it}")));
+    let paths = |image: &Image| Vec::from_iter(image.files().into_keys().filter(is_part));
     let mut image = disk.machine().image.after_power_cut(0);
-    proofs(&image).iter().for_each(|path| image.lose(path));
+    paths(&image).iter().for_each(|path| image.lose(path));
     let copy = FrailDisk::new(image);
-    for path in proofs(older) {
+    for path in paths(older) {
         copy.open(&path, Access::Write).unwrap();
         copy.machine().image.edit(&path, |bytes| *bytes = older.read(&path).to_vec());
     }
-    open_on(&copy).1
+    copy
+}
+
+/// Drops so much that the log forgets whatever it had.
+fn fill_the_log() -> Write {
+    let later = (0..Dropped::KEPT as u64).map(|it| Dropped::Pruned(BlockRef::made_up(Slot(it), 0)));
+    Write::Drop(later.collect())
 }
 
 // Bug 153.
@@ -58,13 +63,83 @@ fn an_old_copy_of_a_proof_that_has_been_voided_or_doubted_is_in_doubt_after_its_
             drop(store);
             store = open_on(&disk).0;
         }
-        let later =
-            (0..Dropped::KEPT as u64).map(|it| Dropped::Pruned(BlockRef::made_up(Slot(it), 0)));
-        apply(&mut store, &[Write::Drop(later.collect()), Write::ForgetEpochs(Slot(100))]);
-        let recovered = with_proofs_of(&older, &disk);
+        apply(&mut store, &[fill_the_log(), Write::ForgetEpochs(Slot(100))]);
+        let recovered = open_on(&with_parts_of(&older, &["proofs"], &disk)).1;
         assert_eq!(recovered.proofs, [1, 2, 3, 4].map(accusation));
         assert_eq!(recovered.doubted_proofs, [2, 3].map(accusation));
     }
+}
+
+/// A copy whose proofs and list of epochs are from before the proofs of slots 2 and 3 were voided. The second has been
+/// written again since, and then came the `later` writes.
+fn with_old_proofs_and_list(has_list: bool, later: &[Write]) -> FrailDisk {
+    let disk = FrailDisk::default();
+    let mut store = open_on(&disk).0;
+    apply(&mut store, &[1, 2, 3].map(keep));
+    apply(&mut store, &Vec::from_iter(has_list.then(|| Write::Epoch(epoch(1)))));
+    let older = disk.machine().image.clone();
+    apply(&mut store, &[void(2), void(3), keep(3), Write::ForgetEpochs(Slot(100))]);
+    apply(&mut store, later);
+    with_parts_of(&older, &["proofs", "epoch-list"], &disk)
+}
+
+// Bug 210.
+#[test]
+fn a_voided_proof_does_not_count_although_the_list_of_epochs_is_as_old_as_its_copy_or_lost() {
+    for has_list in [true, false] {
+        let copy = with_old_proofs_and_list(has_list, &[]);
+        let (mut store, recovered) = open_on(&copy);
+        assert_eq!(recovered.proofs, [1, 3].map(accusation));
+        assert_eq!(recovered.doubted_proofs, []);
+        assert_eq!(recovered.dropped, [Dropped::ProofVoided(Slot(2), leader().public())]);
+        // Once the log has forgotten it, the proof is in doubt until it is written.
+        apply(&mut store, &[fill_the_log()]);
+        drop(store);
+        let (mut store, recovered) = open_on(&copy);
+        assert_eq!(recovered.doubted_proofs, [accusation(2)]);
+        apply(&mut store, &[keep(2)]);
+        drop(store);
+        assert_eq!(open_on(&copy).1.doubted_proofs, []);
+    }
+}
+
+// Bug 210.
+#[test]
+#[should_panic(expected = "the false proof counts")]
+fn a_voided_proof_does_not_count_although_the_log_has_forgotten_it_too() {
+    let recovered = open_on(&with_old_proofs_and_list(true, &[fill_the_log()])).1;
+    let is_held = recovered.proofs.contains(&accusation(2));
+    assert!(
+        !is_held || recovered.doubted_proofs.contains(&accusation(2)),
+        "the false proof counts"
+    );
+}
+
+// Bug 210.
+#[test]
+fn a_proof_that_an_earlier_build_has_voided_and_written_again_still_counts() {
+    let disk = FrailDisk::default();
+    let mut store = open_on(&disk).0;
+    apply(&mut store, &[keep(1), void(1)]);
+    let voided = disk.machine().image.clone();
+    apply(&mut store, &[keep(1)]);
+    let copy = with_parts_of(&voided, &["dropped"], &disk);
+    // That build left its entry in the log, as one of kind 3.
+    let identity = disk.machine().image.read(Path::new("/data/identity")).to_vec();
+    let json = identity.split(|&byte| byte == 0).next().unwrap();
+    let salt = serde_json::from_slice::<serde_json::Value>(json).unwrap()["salt"].as_u64().unwrap();
+    copy.machine().image.edit(Path::new("/data/dropped"), |cell| {
+        cell[0] = 3;
+        let salted = [&salt.to_le_bytes(), &cell[..60]].concat();
+        let sum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &salted) as u32;
+        cell[60..64].copy_from_slice(&sum.to_le_bytes());
+    });
+    let recovered = open_on(&copy).1;
+    assert_eq!((recovered.proofs, recovered.doubted_proofs), (vec![accusation(1)], vec![]));
+    assert_eq!(recovered.dropped, []);
+    // The entry is sound, and is replayed if the proof is not held.
+    let recovered = open_on(&with_parts_of(&voided, &["proofs"], &copy)).1;
+    assert_eq!(recovered.dropped, [Dropped::ProofVoided(Slot(1), leader().public())]);
 }
 
 // Bug 149.
@@ -90,4 +165,27 @@ fn a_start_marks_the_proofs_that_an_earlier_build_has_kept_in_a_later_epoch() {
     let mut image = disk.machine().image.clone();
     ["/data/epochs/5", "/data/epoch-list"].iter().for_each(|path| image.lose(Path::new(path)));
     assert_eq!(open_on(&FrailDisk::new(image)).1.proofs_beyond_file, [accusation(7)].into());
+}
+
+// Bug 212.
+#[test]
+fn an_upgrade_without_the_list_of_epochs_takes_no_proof_of_a_forgotten_epoch_for_the_files() {
+    for (epochs, is_list_lost) in [(KEPT_EPOCHS + 1, true), (KEPT_EPOCHS + 1, false), (1, true)] {
+        let disk = FrailDisk::default();
+        let epochs_from_10 = (10..10 + epochs as u64).map(|first| Write::Epoch(epoch(first)));
+        apply(&mut open_on(&disk).0, &Vec::from_iter(epochs_from_10.chain([keep(7)])));
+        let mut image = disk.machine().image.clone();
+        image.edit(Path::new("/data/identity"), |bytes| {
+            *bytes = crate::damage::identity_page_of_format(bytes, 5).repeat(2);
+        });
+        if is_list_lost {
+            image.lose(Path::new("/data/epoch-list"));
+        }
+        // Only a folder with that many epochs can have forgotten one, and only its list says that it has not.
+        let (copy, may_have_forgotten) = (FrailDisk::new(image), is_list_lost && epochs > 1);
+        for _ in 0..2 {
+            let marked = open_on(&copy).1.proofs_beyond_file;
+            assert_eq!(marked.contains(&accusation(7)), may_have_forgotten);
+        }
+    }
 }
