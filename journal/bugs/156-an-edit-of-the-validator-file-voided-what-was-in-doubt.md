@@ -36,4 +36,4 @@ and the tests `a_corrected_validator_file_voids_…` rightly demand that.
 ## Review
 
 An independent tester found that the fix of bug 149 had weakened the three tests: with grounds in their copies, they passed without `doubted_from` or the digest. Both rules still protect a folder of an earlier build,
-whose blocks count as the file's. The tests now also run without grounds.
+whose blocks count as the file's. The tests now also run without grounds: two fail without `doubted_from`, and the third without the digest.
