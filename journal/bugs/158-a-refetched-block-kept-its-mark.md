@@ -11,7 +11,7 @@ The node had a mark erased only for a block that it held as set aside. It did no
 
 ## Fix
 
-The node remembers such marks, from the store's log at a start and from its own voiding, and has one erased when its block completes.
+The node remembers such marks, from the store's log at a start and from its own voiding, and has one erased when its block completes. [Bug 198](198-a-block-was-told-complete-before-its-mark-was-erased.md) has since moved that into the store.
 
 ## Tests
 

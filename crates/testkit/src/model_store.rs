@@ -120,6 +120,7 @@ impl ModelStore {
         if self.precedes_chain(info.block) {
             self.rooted.insert(info.block);
         }
+        self.dropped.retain(|&(_, it)| it != Dropped::SetAside(info.block));
         let earlier = self.blocks.get(&info.block).map_or(Ground::File, |held| held.2);
         self.blocks.insert(info.block, (info, sets, self.ground(info.block).max(earlier)));
         Ok(())

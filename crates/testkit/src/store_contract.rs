@@ -73,6 +73,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time,
         what_is_held_again_is_not_listed_as_dropped,
         a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned,
+        writing_a_block_erases_its_mark_and_no_other,
         a_proof_that_is_set_aside_is_kept_and_is_marked_until_it_is_written_again,
         a_proof_is_in_doubt_until_it_is_written_again_or_voided,
         what_let_a_block_or_a_proof_in_is_kept_with_it,
@@ -245,6 +246,19 @@ fn a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned(
     let pruned = Dropped::Pruned(block.id());
     apply(store, [mark, pruned].map(|entry| Write::Drop(vec![entry])));
     assert_eq!(counts(store.reopen()), (0, 0, vec![mark, pruned]));
+}
+
+fn writing_a_block_erases_its_mark_and_no_other(store: &mut dyn Subject) {
+    let [held, removed, other] = [3, 4, 5].map(|slot| Block::new(slot, None, b"end"));
+    for block in [&held, &removed, &other] {
+        apply(store, block.writes());
+        apply(store, [Write::Drop(vec![Dropped::SetAside(block.id())])]);
+    }
+    apply(store, [Write::Drop(vec![Dropped::Voided(removed.id())])]);
+    apply(store, [held.writes(), removed.writes()].concat());
+    let recovered = store.reopen();
+    assert_eq!((recovered.blocks.len(), recovered.set_aside.len()), (2, 1));
+    assert_eq!(recovered.dropped, [Dropped::SetAside(other.id())]);
 }
 
 fn a_proof_that_is_set_aside_is_kept_and_is_marked_until_it_is_written_again(

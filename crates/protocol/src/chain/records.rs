@@ -26,9 +26,6 @@ pub(crate) struct Records {
     voided: Vec<Dropped>,
     /// The blocks that the store is to stop marking as set aside. It is no more than the node held.
     restored: BTreeSet<BlockRef>,
-    /// The blocks that the store may still mark as set aside, although it has lost or removed them. They are
-    /// no more than it has marks.
-    stale_marks: BTreeSet<BlockRef>,
     /// The stored proofs that the store is still to mark as in doubt.
     pub(crate) doubted: BTreeSet<Accusation>,
     /// At most [`MAX_WAITING_EPOCHS`], in the order in which they were given.
@@ -46,12 +43,6 @@ pub(crate) struct Records {
 
 impl Records {
     pub(crate) fn new(recovered: &Recovered) -> Self {
-        let mut stale_marks =
-            BTreeSet::from_iter(recovered.dropped.iter().filter_map(|it| match it {
-                Dropped::SetAside(block) => Some(*block),
-                _ => None,
-            }));
-        recovered.set_aside.iter().for_each(|info| _ = stale_marks.remove(&info.block));
         let instructions = recovered.instructions.clone();
         let (saved, voided, epochs) = (Some(instructions.clone()), Vec::new(), VecDeque::new());
         Self {
@@ -60,7 +51,6 @@ impl Records {
             saved,
             voided,
             restored: BTreeSet::new(),
-            stale_marks,
             doubted: BTreeSet::new(),
             epochs,
             is_epochs_turn: false,
@@ -138,19 +128,6 @@ impl Records {
 
     pub(crate) fn is_voiding(&self, block: BlockRef) -> bool {
         self.voided.iter().any(|dropped| dropped.block() == Some(block))
-    }
-
-    /// Notes that a block is being removed, whose mark stays in the store.
-    pub(crate) fn note_stale_mark(&mut self, block: BlockRef) {
-        if self.stale_marks.len() >= Dropped::KEPT {
-            self.stale_marks.pop_first();
-        }
-        self.stale_marks.insert(block);
-    }
-
-    /// Whether a block that has been stored again has a mark from before. The caller must have it erased.
-    pub(crate) fn take_stale_mark(&mut self, block: BlockRef) -> bool {
-        self.stale_marks.remove(&block)
     }
 
     pub(crate) fn add_restored(&mut self, blocks: impl IntoIterator<Item = BlockRef>) {

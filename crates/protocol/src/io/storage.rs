@@ -76,7 +76,7 @@ pub enum Dropped {
     /// A block whose signer does not lead its slot.
     Voided(BlockRef),
     /// A block that an epoch has voided. A later epoch may show it to be right, so the store only marks
-    /// it, and keeps its bytes until it is [restored](Write::Restore), rooted or pruned.
+    /// it, and keeps its bytes until it is [restored](Write::Restore), written again, rooted or pruned.
     SetAside(BlockRef),
     /// The proof for this slot against this key, which does not lead it. Even an old copy of it is not held, until
     /// it is [written again](Write::Proof).
@@ -137,6 +137,7 @@ pub enum Write {
     /// If the block is already held, this replaces its damaged sets, and a rooted block stays
     /// rooted. If it is the parent of the rooted chain's first block, the chain now begins with it.
     /// Its [`Ground`] is the latest epoch that the store has of its slot, unless the block is vouched for.
+    /// If it was [set aside](Dropped::SetAside), this erases the mark.
     Block(BlockInfo, Vec<SetId>),
     /// Append these held blocks, oldest first, to the rooted chain. The last is the new root.
     Root(Vec<BlockRef>),

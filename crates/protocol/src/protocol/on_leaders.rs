@@ -308,8 +308,8 @@ impl Protocol {
             let dropped = if is_sound { fate(block) } else { Dropped::Voided(block) };
             if dropped == Dropped::SetAside(block) {
                 self.forks.set_aside.insert(block, info);
-            } else if self.forks.set_aside.remove(&block).is_some() {
-                self.records.note_stale_mark(block);
+            } else {
+                self.forks.set_aside.remove(&block);
             }
             if !self.records.voided().contains(&dropped) {
                 self.records.add_voided([dropped]);
@@ -349,7 +349,6 @@ impl Protocol {
         for block in &blocks {
             let Some(&info) = self.forks.set_aside.get(block) else { continue };
             if self.is_restorable(&info) && !self.records.is_voiding(*block) {
-                self.forks.set_aside.remove(block);
                 self.completed(info);
             } else if !self.records.is_voiding(*block) {
                 self.records.add_voided([Dropped::SetAside(*block)]);

@@ -191,12 +191,8 @@ impl Protocol {
             // The voiding follows this write, and removes the block again.
             return;
         }
-        let has_stale_mark = self.records.take_stale_mark(info.block);
-        if self.forks.set_aside.remove(&info.block).is_some() || has_stale_mark {
-            // The block was set aside, and has been fetched again.
-            self.records.add_restored([info.block]);
-            self.records.write_next(&mut self.out);
-        }
+        // If the block was set aside and has been fetched again, its write has erased the mark.
+        self.forks.set_aside.remove(&info.block);
         let reason = self.repair.cancel_want(info.block);
         if self.forks.parent_of_start() == Some(info.block) {
             return self.filled(info);

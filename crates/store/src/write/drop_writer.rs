@@ -23,11 +23,14 @@ pub struct DropWriter {
     unsaved: BTreeSet<usize>,
     /// The entries whose drop has failed, and is going to be tried again.
     unconfirmed: BTreeSet<Dropped>,
+    /// The blocks whose marks are erased in memory, and may still be on an unsaved page.
+    unmarked: BTreeSet<BlockRef>,
 }
 
 impl DropWriter {
     pub fn new(index: Arc<Index>) -> Self {
-        Self { index, file: None, unsaved: BTreeSet::new(), unconfirmed: BTreeSet::new() }
+        let (unsaved, unconfirmed, unmarked) = Default::default();
+        Self { index, file: None, unsaved, unconfirmed, unmarked }
     }
 
     /// Opens the log's file, and takes all the space that it will ever need.
@@ -72,6 +75,16 @@ impl DropWriter {
         self.erase_if(files, |entry| entry.block().is_some_and(|it| blocks.contains(&it)))
     }
 
+    /// Durably erases the mark of a block that was set aside. A block without one does not depend on the log's file.
+    pub fn unmark(&mut self, files: &mut Files, block: BlockRef) -> Result<()> {
+        let mark = Dropped::SetAside(block);
+        self.unconfirmed.remove(&mark);
+        let pages = self.index.dropped.lock().erase(|entry| *entry == mark);
+        self.unmarked.extend((!pages.is_empty()).then_some(block));
+        self.unsaved.extend(pages);
+        if self.unmarked.contains(&block) { self.save(files) } else { Ok(()) }
+    }
+
     /// Durably erases the entries that are `stale`.
     pub fn erase_if(&mut self, files: &mut Files, stale: impl Fn(&Dropped) -> bool) -> Result<()> {
         self.unconfirmed.retain(|entry| !stale(entry));
@@ -85,6 +98,7 @@ impl DropWriter {
             let file = self.file.as_deref().expect("it was just reserved");
             self.write(file, self.unsaved.iter().copied())?;
             self.unsaved.clear();
+            self.unmarked.clear();
         }
         Ok(())
     }

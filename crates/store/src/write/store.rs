@@ -306,7 +306,9 @@ impl Store {
             self.slots.reserve.follow_forks(&self.index);
         }
         let linked = synced.into_iter().zip(writes).map(|(result, write)| match write {
-            Write::Block(info, _) => result.and_then(|()| self.extend_chain_backwards(*info)),
+            Write::Block(info, _) => result
+                .and_then(|()| self.drops.unmark(&mut self.slots.files, info.block))
+                .and_then(|()| self.extend_chain_backwards(*info)),
             _ => result,
         });
         linked.collect()
