@@ -138,7 +138,7 @@ impl Resolver {
                 && protocol.misses_upstream(now, name.number)
             {
                 let (address, bound) = (name.address.clone(), socket.address());
-                let look_up = move || look_up(&address, bound);
+                let look_up = move || look_up(address, bound);
                 name.lookup =
                     thread::Builder::new().name("kestrel-resolve".into()).spawn(look_up).ok();
                 name.due_at = now + LOOKUP_PERIOD;
@@ -151,8 +151,10 @@ impl Resolver {
 }
 
 /// Resolves `name` for a node whose socket is `bound` to that address.
-fn look_up(name: &str, bound: SocketAddr) -> io::Result<Found> {
-    let upstream = Vec::from_iter(name.to_socket_addrs()?);
+fn look_up(name: impl ToSocketAddrs, bound: SocketAddr) -> io::Result<Found> {
+    let mut upstream = Vec::from_iter(name.to_socket_addrs()?);
+    // Only the first few are greeted, so those that this socket cannot reach go last.
+    upstream.sort_by_cached_key(|&to| source_ip(bound.ip(), to).is_err());
     let sources = upstream.iter().filter_map(|&to| source_ip(bound.ip(), to).ok());
     let own = sources.filter(|&ip| !is_private(ip)).map(|ip| (ip, bound.port()).into()).collect();
     Ok(Found { upstream, own })
@@ -185,6 +187,15 @@ mod tests {
     fn a_node_on_every_interface_finds_the_address_from_which_it_reaches_an_upstream() {
         let found = look_up("127.0.0.1:9000", (crate::net::listener::every_interface(), 7).into());
         assert_eq!(found.unwrap().own, [SocketAddr::from(([127, 0, 0, 1], 7))]);
+    }
+
+    #[test]
+    fn addresses_that_the_socket_cannot_reach_do_not_crowd_out_one_that_it_can() {
+        let reachable = SocketAddr::from(([127, 0, 0, 1], 9000));
+        let others = (9000..9004).map(|port| (std::net::Ipv6Addr::LOCALHOST, port).into());
+        let name = Vec::from_iter(others.chain([reachable]));
+        let found = look_up(&name[..], ([127, 0, 0, 1], 7).into()).unwrap();
+        assert_eq!((found.upstream[0], found.upstream.len()), (reachable, 5));
     }
 
     #[test]
