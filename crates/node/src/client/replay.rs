@@ -204,12 +204,14 @@ fn remembered_since(
     from: Slot,
     start: Slot,
 ) -> VecDeque<TimedEvent> {
-    // A slot that is opened late is reported missing however far the root has passed it.
+    // A slot that is opened late is reported missing however far the root has passed it. A wrong root is
+    // often refused just because the root has passed it.
     let is_seen_root =
         |timed: &TimedEvent| matches!(timed.event, Event::Rooted(it) if it.slot <= from);
     let first_unseen = recent.iter().rposition(is_seen_root).map_or(0, |index| index + 1);
     let is_wanted = |(index, timed): &(usize, &TimedEvent)| match timed.event {
         Event::Missing(slot) => slot >= start && (slot >= from || *index >= first_unseen),
+        Event::RootRefused(block) => block.slot >= from || *index >= first_unseen,
         ref event => slot_of(event).is_none_or(|slot| slot >= from),
     };
     recent.iter().enumerate().filter(is_wanted).map(|(_, timed)| timed.clone()).collect()
@@ -376,6 +378,15 @@ mod tests {
     use kestrel_testkit::FrailDisk;
 
     use super::*;
+
+    #[test]
+    fn a_refusal_that_follows_the_subscribers_root_is_replayed_although_its_slot_is_earlier() {
+        let [heard, unheard, root] = [4, 5, 7].map(|slot| BlockRef::made_up(Slot(slot), 0));
+        let events = [Event::RootRefused(heard), Event::Rooted(root), Event::RootRefused(unheard)];
+        let recent = events.clone().map(|event| TimedEvent { at: Time(1), event, replayed: true });
+        let replayed = remembered_since(&recent.into(), root.slot, Slot(0));
+        assert_eq!(Vec::from_iter(replayed.into_iter().map(|it| it.event)), events[1..]);
+    }
 
     #[test]
     fn forks_in_slots_that_were_never_judged_are_replayed_a_page_at_a_time() {

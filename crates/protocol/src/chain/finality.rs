@@ -19,13 +19,17 @@ use crate::io::storage::{Write, WriteFailed};
 use crate::time::Time;
 
 /// The most roots that may wait for their blocks or for the disk. Beyond this the oldest is
-/// forgotten, since writing a later root makes its ancestors durable too.
+/// displaced, since writing a later root makes its ancestors durable too.
 const MAX_WAITING: usize = 256;
+/// The most displaced roots that are remembered: nearly two hours' worth. Beyond this the oldest is forgotten.
+const MAX_DISPLACED: usize = 16_384;
 
 #[derive(Default)]
 pub(crate) struct Finality {
     /// The roots that the client has named and that are not durable yet, and when it first did.
     waiting: BTreeMap<BlockRef, Time>,
+    /// The roots that later ones have pushed out of `waiting`. They are kept only to be refused if they are wrong.
+    displaced: BTreeMap<BlockRef, Time>,
     /// The blocks that this node has signed while a later root was waiting, and when. At most [`MAX_WAITING`].
     signed: BTreeMap<BlockRef, Time>,
     pub(crate) trail: Trail,
@@ -140,8 +144,12 @@ impl Finality {
         }
         let at = *self.waiting.entry(asked).or_insert(env.now);
         self.trail.add(asked, NamedRoot { block: asked, at });
+        self.displaced.remove(&asked);
         if self.waiting.len() > MAX_WAITING {
-            self.waiting.pop_first();
+            self.displaced.extend(self.waiting.pop_first());
+        }
+        if self.displaced.len() > MAX_DISPLACED {
+            self.displaced.pop_first();
         }
         self.write_next(out, forks);
         Ok(status)
@@ -185,6 +193,7 @@ impl Finality {
         assert_eq!(self.writing.take(), path.last().copied(), "the store confirmed another root");
         for block in path {
             self.waiting.remove(block);
+            self.displaced.remove(block);
             out.emit(Event::Rooted(*block));
         }
         self.pruning.add(env, out, forks.advance(path));
@@ -199,7 +208,8 @@ impl Finality {
     /// Gives up on the waiting roots that have turned out not to descend from the root.
     pub(crate) fn refuse_lost(&mut self, out: &mut Outputs, forks: &Forks) {
         let has_lost = |root: &BlockRef| forks.trace(*root) == Trace::Lost;
-        let lost = Vec::from_iter(self.waiting.keys().copied().filter(has_lost));
+        let passed = self.displaced.keys().take_while(|root| forks.is_final(root.slot));
+        let lost = Vec::from_iter(passed.chain(self.waiting.keys()).copied().filter(has_lost));
         lost.into_iter().for_each(|root| self.refuse(out, root));
     }
 
@@ -249,8 +259,8 @@ impl Finality {
     ) {
         let is_fetched =
             |root| !forks.is_connected(Some(root)) && forks.awaited_start() != Some(root);
-        let wrong =
-            self.waiting.iter().filter(|&(&root, &at)| is_wrong(root, at) && is_fetched(root));
+        let named = self.displaced.iter().chain(&self.waiting);
+        let wrong = named.filter(|&(&root, &at)| is_wrong(root, at) && is_fetched(root));
         Vec::from_iter(wrong.map(|(&root, _)| root))
             .into_iter()
             .for_each(|root| self.refuse(out, root));
@@ -259,7 +269,7 @@ impl Finality {
     /// Gives up on a root that the client has named.
     pub(crate) fn refuse(&mut self, out: &mut Outputs, root: BlockRef) {
         self.trail.forget(root);
-        if self.waiting.remove(&root).is_some() {
+        if self.waiting.remove(&root).or(self.displaced.remove(&root)).is_some() {
             out.emit(Event::RootRefused(root));
         }
         // Another named root may have joined the trail as an ancestor of this one.

@@ -258,3 +258,39 @@ fn a_true_start_that_is_slow_to_come_gives_way_to_no_later_root() {
     net.run(10_000);
     assert_eq!(net.nodes[JOINER].disk.chain(), chain[10..=18]);
 }
+
+#[test]
+fn every_wrong_root_is_refused_although_hundreds_were_waiting() {
+    for is_taken_back in [false, true] {
+        let (mut net, [first, second]) = two_blocks(&[6]);
+        net.nodes[6].linked = false;
+        let wrong =
+            (2..100).flat_map(|slot| (0..3).map(move |it| BlockRef::made_up(Slot(slot), it)));
+        let wrong = Vec::from_iter(wrong);
+        [first].iter().chain(&wrong).for_each(|&root| net.set_root(6, root));
+        match is_taken_back {
+            true => net.set_last_root(6, Some(first)),
+            false => net.with(6, |protocol, now| protocol.fetch(now, second)),
+        }
+        net.nodes[6].linked = true;
+        net.run(10_000);
+        if !is_taken_back {
+            net.set_root(6, second);
+            net.run(1000);
+        }
+        assert!(wrong.iter().all(|&it| net.nodes[6].saw(&Event::RootRefused(it))));
+        assert!(!net.nodes[6].saw(&Event::RootRefused(first)));
+    }
+}
+
+#[test]
+fn a_true_root_is_not_refused_for_having_waited_behind_hundreds() {
+    let (mut net, [_, second]) = two_blocks(&[6]);
+    net.nodes[6].linked = false;
+    net.set_root(6, second);
+    (101..401).for_each(|slot| net.set_root(6, BlockRef::made_up(Slot(slot), 0)));
+    net.nodes[6].linked = true;
+    net.run(30_000);
+    assert!(net.nodes[6].saw(&Event::Rooted(second)));
+    assert!(!net.nodes[6].saw(&Event::RootRefused(second)));
+}
