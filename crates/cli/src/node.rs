@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use kestrel_api::server::Signals;
 use kestrel_node::Node;
 
 use crate::Outcome;
@@ -19,17 +20,20 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     crate::allocator::tune_for_a_node();
-    let file = NodeFile::read(&args.config)?;
-    let (config, api) = (file.node()?, file.api()?);
+    // A start has no client to tell and has confirmed nothing, so it is safe to end anywhere.
+    let mut signals = Signals::catch()?;
+    let file = signals.exit_during(|| NodeFile::read(&args.config))?;
+    let (config, api) = signals.exit_during(|| anyhow::Ok((file.node()?, file.api()?)))?;
     let cluster = config.cluster.id();
     file.log.around(|| {
-        let (node, version) = (Node::start(config)?, env!("CARGO_PKG_VERSION"));
+        let node = signals.exit_during(|| Node::start(config))?;
+        let version = env!("CARGO_PKG_VERSION");
         // The node signs nothing until its API is served.
         if let Some(key_file) = file.own_signing_key_file() {
-            note_use_in_node(key_file, node.key(), cluster)?;
+            signals.exit_during(|| note_use_in_node(key_file, node.key(), cluster))?;
         }
         tracing::info!(version, key = %node.key(), udp = %node.address(), "started");
-        kestrel_api::server::run(node, &api)?;
+        signals.serve(node, &api)?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -24,7 +24,7 @@ use std::time::Duration;
 use futures_util::stream;
 use kestrel_node::Node;
 use kestrel_protocol::MAX_BLOCK_BYTES;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tonic::Request;
@@ -60,21 +60,61 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// Serves `node` on this thread until SIGTERM or SIGINT, and then stops it cleanly.
 pub fn run(node: Node, options: &Options) -> Result<(), ServeError> {
-    runtime()?.block_on(async {
-        let handle = |kind| signal(kind).map_err(ServeError::Runtime);
-        let mut terminate = handle(SignalKind::terminate())?;
-        let mut interrupt = handle(SignalKind::interrupt())?;
-        let mut serving = std::pin::pin!(Server::bind(options).await?.serve(node.clone()));
-        tokio::select! {
-            () = &mut serving => return Err(ServeError::NodeStopped),
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-        tracing::info!("stopping");
-        tokio::join!(node.shutdown(), serving);
-        tracing::info!("stopped");
-        Ok(())
-    })
+    Signals::catch()?.serve(node, options)
+}
+
+/// SIGTERM and SIGINT, for a program that must heed them before its node has started.
+pub struct Signals {
+    terminate: Signal,
+    interrupt: Signal,
+    runtime: tokio::runtime::Runtime,
+}
+
+impl Signals {
+    /// From now on the signals do not end the process, and none is missed.
+    pub fn catch() -> Result<Self, ServeError> {
+        let runtime = runtime()?;
+        let handle = |kind| runtime.block_on(async { signal(kind) }).map_err(ServeError::Runtime);
+        let terminate = handle(SignalKind::terminate())?;
+        let interrupt = handle(SignalKind::interrupt())?;
+        Ok(Self { terminate, interrupt, runtime })
+    }
+
+    /// Does `work`, which may block. A signal meanwhile ends the process at once, with exit code 0.
+    pub fn exit_during<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let Self { terminate, interrupt, runtime } = self;
+        thread::scope(|scope| {
+            let (_working, done) = oneshot::channel::<Infallible>();
+            let watch = async move {
+                tokio::select! {
+                    _ = done => return,
+                    _ = terminate.recv() => {}
+                    _ = interrupt.recv() => {}
+                }
+                std::process::exit(0)
+            };
+            // If no thread can be had, a signal waits until the work is done.
+            let _ = thread::Builder::new().spawn_scoped(scope, || runtime.block_on(watch));
+            work()
+        })
+    }
+
+    /// Like [`run`].
+    pub fn serve(self, node: Node, options: &Options) -> Result<(), ServeError> {
+        let Self { mut terminate, mut interrupt, runtime } = self;
+        runtime.block_on(async {
+            let mut serving = std::pin::pin!(Server::bind(options).await?.serve(node.clone()));
+            tokio::select! {
+                () = &mut serving => return Err(ServeError::NodeStopped),
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+            tracing::info!("stopping");
+            tokio::join!(node.shutdown(), serving);
+            tracing::info!("stopped");
+            Ok(())
+        })
+    }
 }
 
 /// One thread is enough for a listener's light work, and a test cluster may run a thousand nodes on

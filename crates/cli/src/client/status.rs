@@ -21,7 +21,7 @@ pub struct Args {
     /// Print one JSON object, with the node's counters too.
     #[arg(long)]
     json: bool,
-    /// Wait this long for the node to start, catch up and have its signer, and exit with 1 if it has not.
+    /// Wait this long for the node to start, catch up and have its signer and a working disk, and exit with 1 if it has not.
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
     #[command(flatten)]
@@ -55,7 +55,7 @@ fn may_pass(why: &anyhow::Error) -> bool {
 }
 
 fn is_fit(status: &NodeStatus) -> bool {
-    status.ready && !status.signer_down
+    status.ready && !status.signer_down && !status.disk_fault
 }
 
 async fn ask(node: &Connection) -> anyhow::Result<NodeStatus> {

@@ -91,18 +91,27 @@ fn now() -> Time {
     Time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64)
 }
 
+/// The object by which the doctor tests that an archive takes writes. Nothing reads it.
+const WRITE_TEST: &str = "write-test";
+
 fn archive(data_dir: &Path, history: &History) -> Finding {
     let check = || {
-        let id = archive_id(&*history.archive)?;
+        let failed = |cause: std::io::Error| Error::Archive(cause.into());
+        // The write must go to the archive whose identity was checked, even if that is unmounted meanwhile.
+        let archive = history.archive.pinned().map_err(failed)?.unwrap_or(history.archive.clone());
+        let id = archive_id(&*archive)?;
         match Reader::open(data_dir) {
-            Err(Error::NoIdentity(_)) => Ok(id),
-            reader => reader?.check_archive(history.archive.clone()).map(|()| id),
+            Err(Error::NoIdentity(_)) => {}
+            reader => reader?.check_archive(archive.clone())?,
         }
+        archive.put(WRITE_TEST, "kestrel doctor\n".into()).map_err(failed).map(|()| id)
     };
     // A call to S3 waits on a runtime of its own, which this thread's runtime does not allow.
     let checked = std::thread::scope(|scope| scope.spawn(check).join());
     match checked.expect("the check does not panic") {
-        Ok(id) => Finding::Good(format!("archive {id} answers, and this node will use it")),
+        Ok(id) => Finding::Good(format!(
+            "archive {id} answers and takes writes, and this node will use it"
+        )),
         Err(error @ Error::WrongArchive(_)) => Finding::Failure(
             error.to_string(),
             "correct [history] archive, or mount it; see also `kestrel archive --help`".into(),

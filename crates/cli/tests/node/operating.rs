@@ -220,6 +220,46 @@ async fn the_doctor_names_an_exposed_key_and_the_peers_that_do_not_answer() {
     net.at(0, "doctor").says(1, "none of the 2 peers answers");
 }
 
+#[tokio::test]
+async fn the_doctor_does_not_approve_an_archive_that_takes_no_writes() {
+    let net = Devnet::init(1, 0);
+    fs::create_dir(net.path("archive")).unwrap();
+    net.write("archive/identity", format!("kestrel archive {:032x}\n", 7));
+    let history = "[history]\narchive = \"../archive\"\nlocal_limit_bytes = 10_000_000_000\n";
+    net.write(CONFIG, net.text(CONFIG) + history);
+    // Permissions do not bind root, but nobody can put a file in the place of a directory.
+    fs::create_dir(net.path("archive/write-test")).unwrap();
+    net.at(0, "doctor").says(1, "FAIL archive");
+    fs::remove_dir(net.path("archive/write-test")).unwrap();
+    assert!(net.at(0, "doctor").mentions("ok   archive"));
+}
+
+#[tokio::test]
+async fn waiting_for_a_node_fails_while_its_disk_does() {
+    let (net, clients) = Devnet::init(1, 0).launch().await;
+    let client = &clients[0];
+    fs::rename(net.path("node-0/data"), net.path("node-0/away")).unwrap();
+    client.allow_signing_from(Slot(1)).await.unwrap_err();
+    eventually(async || client.status().await.unwrap().disk_fault.then_some(())).await;
+    net.at(0, "status --wait 0").says(1, "writes to the disk are failing");
+    fs::rename(net.path("node-0/away"), net.path("node-0/data")).unwrap();
+    net.at(0, "status --wait 90").ok();
+}
+
+#[tokio::test]
+async fn sigterm_ends_a_start_that_hangs_with_exit_code_0() {
+    let mut net = Devnet::init(1, 0);
+    let config = net.path(CONFIG);
+    fs::remove_file(&config).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &config, rustix::fs::Mode::RWXU).unwrap();
+    net.start(0);
+    // This succeeds only once the node has begun to read its config.
+    let flags = rustix::fs::OFlags::WRONLY | rustix::fs::OFlags::NONBLOCK;
+    let open = async || rustix::fs::open(&config, flags, rustix::fs::Mode::empty()).ok();
+    let _writer = eventually(open).await;
+    assert_eq!(net.signal(0, Signal::TERM).code(), Some(0));
+}
+
 #[test]
 fn the_config_that_ships_with_the_systemd_unit_parses() {
     let net = Devnet::init(1, 0);
