@@ -104,6 +104,8 @@ pub enum Error {
     Ambiguous(Slot, Vec<BlockId>),
     #[error("the stored copy of block {0} is damaged, and is being fetched again")]
     Damaged(BlockRef),
+    #[error("the stored proof of slot {0} is damaged, and is being fetched again")]
+    DamagedProof(Slot),
     #[error("the block is in the archive, which cannot be read now: {0}")]
     ArchiveDown(String),
     #[error("the index of the rooted chain is damaged, and is being made again")]

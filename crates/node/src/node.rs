@@ -174,9 +174,17 @@ impl Node {
     /// Call it at every node as its engine enters each view. Slots may be skipped, any time apart,
     /// and opened in any order. The shreds that came before the call are handled now, and blocks of the
     /// slot that another key signed are voided. Only opened slots are ever reported missing. A restart
-    /// forgets what was opened.
+    /// forgets what was opened. A slot before the latest 4,096 roots is looked up on disk, so that
+    /// can fail with [`Error::Damaged`] or [`Error::ArchiveDown`]: call again later.
     pub async fn open_slot(&self, slot: Slot, leader: PublicKey) -> Result<(), Error> {
-        self.mailer().call(|reply| Command::OpenSlot(slot, leader, reply)).await
+        let open = |stored| {
+            self.mailer().call(move |reply| Command::OpenSlot(slot, leader, stored, reply))
+        };
+        if open(None).await? {
+            return Ok(());
+        }
+        let stored = self.reads.search(move |it| Ok(it.chain(slot.., 1)?.pop())).await?;
+        open(Some(stored.ok_or(Error::NotYetKnown(slot))?)).await.map(drop)
     }
 
     /// Promises that this validator has never signed `lowest` or any later slot. The node then signs no
@@ -396,16 +404,37 @@ impl Node {
 
     /// The proofs of equivocation for up to `limit` slots, from the slot `from` on, in order. A slot has more
     /// than one only if its [leader is unknown](EquivocationProof::is_leader_unknown).
+    /// If one is damaged on disk, this fails with [`Error::DamagedProof`] until a peer has sent it again.
     pub async fn proofs(&self, from: Slot, limit: usize) -> Result<Vec<EquivocationProof>, Error> {
+        let (proofs, damaged) = self.sound_proofs(from, limit).await?;
+        damaged.map_or(Ok(proofs), |slot| Err(Error::DamagedProof(slot)))
+    }
+
+    /// The same, but it passes over the damaged proofs, and gives the slot of the first.
+    pub async fn sound_proofs(
+        &self,
+        from: Slot,
+        limit: usize,
+    ) -> Result<(Vec<EquivocationProof>, Option<Slot>), Error> {
         let hidden = self.mailer().call(Command::GetHiddenProofs).await?;
         let read = self.reads.start(move |reader| {
-            let mut held = reader.proofs();
+            let (mut held, mut damaged) = (reader.proofs(), None);
             held.retain(|proof| proof.0 >= from && !hidden.contains(proof));
-            let read = |&(slot, signer): &_| reader.read_proof(slot, signer).transpose();
+            let mut read = |&(slot, signer): &_| {
+                let proof = reader.read_proof(slot, signer).transpose();
+                // One that has been voided meanwhile is not damaged.
+                if proof.is_none() && damaged.is_none() && reader.proofs().contains(&(slot, signer))
+                {
+                    damaged = Some(slot);
+                }
+                proof
+            };
             let slots = held
                 .chunk_by(|a, b| a.0 == b.0)
-                .map(|it| Vec::from_iter(it.iter().filter_map(read)));
-            Ok(slots.filter(|it| !it.is_empty()).take(limit).flatten().collect::<Result<_, _>>()?)
+                .map(|it| Vec::from_iter(it.iter().filter_map(&mut read)));
+            let proofs = slots.filter(|it| !it.is_empty()).take(limit).flatten();
+            let proofs = proofs.collect::<Result<_, _>>()?;
+            Ok((proofs, damaged))
         });
         read.await
     }

@@ -90,19 +90,20 @@ impl Target {
         }
     }
 
-    /// Fails unless calls would keep the token off the network. No node takes one in the clear there.
-    async fn check_token_is_hidden(&self) -> Result<(), Status> {
+    /// The addresses to try. A token in the clear must stay off the network, where no node takes one. So its
+    /// target's name is resolved here, once: a later connection would not check what the name has come to mean.
+    async fn addresses(&self) -> Result<Vec<String>, Status> {
         let Self { address, token, authority } = self;
         if token.is_none() || authority.is_some() || address.starts_with("unix:") {
-            return Ok(());
+            return Ok(vec![address.clone()]);
         }
         let is_local = |ip: IpAddr| ip.is_loopback() || ip.is_unspecified();
-        let mut found = lookup_host(address).await.map_err(|why| self.unreachable(&why))?;
-        let why = format!("{address} is beyond loopback, where the token needs TLS");
-        found
-            .all(|it| is_local(it.ip().to_canonical()))
-            .then_some(())
-            .ok_or(Status::invalid_argument(why))
+        let found = Vec::from_iter(lookup_host(address).await.map_err(|it| self.unreachable(&it))?);
+        if !found.iter().all(|it| is_local(it.ip().to_canonical())) {
+            let why = format!("{address} is beyond loopback, where the token needs TLS");
+            return Err(Status::invalid_argument(why));
+        }
+        Ok(found.iter().map(ToString::to_string).collect())
     }
 
     fn unreachable(&self, error: &dyn std::error::Error) -> Status {
@@ -111,10 +112,9 @@ impl Target {
         Status::unavailable(format!("cannot reach a node at {address}: {cause}"))
     }
 
-    async fn connect(&self) -> Result<Channel, tonic::transport::Error> {
-        let Self { address, authority, .. } = self;
-        let endpoint = match authority {
-            _ if address.starts_with("unix:") => Endpoint::from_shared(address.clone())?,
+    async fn connect(&self, address: String) -> Result<Channel, tonic::transport::Error> {
+        let endpoint = match &self.authority {
+            _ if address.starts_with("unix:") => Endpoint::from_shared(address)?,
             None => Endpoint::from_shared(format!("http://{address}"))?,
             Some(pem) => Endpoint::from_shared(format!("https://{address}"))?
                 .tls_config(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)))?,
@@ -142,9 +142,14 @@ impl Client {
                 format!("{:?} is neither HOST:PORT, with no scheme, nor unix:PATH", target.address);
             return Err(Status::invalid_argument(why));
         }
-        target.check_token_is_hidden().await?;
-        let channel = target.connect().await.map_err(|why| target.unreachable(&why))?;
-        Ok(Self { channel, token: target.token.clone() })
+        let mut failure = Status::unavailable(format!("{} has no address", target.address));
+        for address in target.addresses().await? {
+            match target.connect(address).await {
+                Ok(channel) => return Ok(Self { channel, token: target.token.clone() }),
+                Err(why) => failure = target.unreachable(&why),
+            }
+        }
+        Err(failure)
     }
 
     /// The connection itself, for the health and reflection services or the generated stubs.
@@ -272,11 +277,24 @@ impl Client {
         self.stub().list_forks(request).await?.into_inner().try_into()
     }
 
-    /// The proofs of equivocation for the slot `from` and later ones.
+    /// The proofs of equivocation for the slot `from` and later ones. A damaged one gives `DATA_LOSS`.
     pub async fn proofs(&self, from: Slot) -> Result<Vec<EquivocationProof>, Status> {
+        let mut proofs = Vec::new();
+        self.read_proofs(from, &mut proofs).await.map(|()| proofs)
+    }
+
+    /// The same, but it appends them to `proofs`, which after `DATA_LOSS` has all that are sound.
+    pub async fn read_proofs(
+        &self,
+        from: Slot,
+        proofs: &mut Vec<EquivocationProof>,
+    ) -> Result<(), Status> {
         let request = self.request(proto::ListProofsRequest { from_slot: from.0 });
-        let proofs = self.stub().list_proofs(request).await?.into_inner();
-        proofs.map(|proof| proof?.try_into()).collect().await
+        let mut listed = self.stub().list_proofs(request).await?.into_inner();
+        while let Some(proof) = listed.next().await {
+            proofs.push(proof?.try_into()?);
+        }
+        Ok(())
     }
 
     /// Gives the node a validator set, and returns once that is on disk.
@@ -349,5 +367,14 @@ mod tests {
         tokio::spawn(Server::builder().add_routes(node.into()).serve_with_incoming(incoming));
         let forks = Client::connect(&target).await.unwrap().forks().await.unwrap();
         assert_eq!(forks.blocks.len(), BLOCKS);
+    }
+
+    #[tokio::test]
+    async fn a_token_in_the_clear_goes_only_to_addresses_that_were_checked_and_never_to_a_name() {
+        let token = Some("0123456789abcdef".repeat(4).parse().unwrap());
+        let target = Target { token, ..Target::new("localhost:7500") };
+        let addresses = target.addresses().await.unwrap();
+        let is_pinned = |it: &String| it.parse::<std::net::SocketAddr>().is_ok();
+        assert!(!addresses.is_empty() && addresses.iter().all(is_pinned), "{addresses:?}");
     }
 }

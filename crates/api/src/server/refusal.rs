@@ -42,7 +42,7 @@ fn code(error: &Error) -> Code {
 
         Error::NotFound(_) => Code::NotFound,
         Error::BeforeStart { .. } => Code::OutOfRange,
-        Error::Damaged(_) => Code::DataLoss,
+        Error::Damaged(_) | Error::DamagedProof(_) => Code::DataLoss,
         Error::Lagged | Error::LeftOut(_) | Error::TooManySubscribers => Code::ResourceExhausted,
         // That is `Error::Store`, and any error that the node gains later.
         _ => Code::Internal,

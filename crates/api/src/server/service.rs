@@ -243,12 +243,16 @@ impl Turbine for Service {
         &self,
         request: Request<proto::ListProofsRequest>,
     ) -> Answer<Self::ListProofsStream> {
-        let start = (self.node.clone(), Slot(request.into_inner().from_slot));
-        let pages = stream::try_unfold(start, async |(node, from)| {
-            let page = node.proofs(from, PROOFS_PER_READ).await?;
-            let next = page.last().map(|proof| proof.slot().next());
+        let start = (self.node.clone(), Slot(request.into_inner().from_slot), None);
+        let pages = stream::try_unfold(start, async |(node, from, earlier)| {
+            let (page, damaged) = node.sound_proofs(from, PROOFS_PER_READ).await?;
+            let damaged: Option<Slot> = Option::or(earlier, damaged);
+            // Damage is told last, so that a proof which no peer has does not hide the others.
+            let Some(next) = page.last().map(|proof| proof.slot().next()) else {
+                return damaged.map_or(Ok(None), |slot| Err(Error::DamagedProof(slot)));
+            };
             let page = stream::iter(page).map(|proof| Ok(proof.into()));
-            Ok::<_, Error>(next.map(|next| (page, (node, next))))
+            Ok(Some((page, (node, next, damaged))))
         });
         items(pages.try_flatten())
     }

@@ -24,8 +24,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Outcome {
-    let proofs = args.node.open().await?.proofs(Slot(args.from)).await?;
-    if proofs.is_empty() {
+    let mut proofs = Vec::new();
+    let listed = args.node.open().await?.read_proofs(Slot(args.from), &mut proofs).await;
+    if proofs.is_empty() && listed.is_ok() {
         say!("the node holds no proofs");
     }
     let slots = proofs.chunk_by(|one, next| one.slot() == next.slot());
@@ -38,6 +39,7 @@ pub async fn run(args: Args) -> Outcome {
         }
         println!("slot {}: {}", proof.slot(), finding(proof));
     }
+    listed?;
     Ok(ExitCode::SUCCESS)
 }
 

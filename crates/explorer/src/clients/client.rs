@@ -220,7 +220,8 @@ impl Client {
     }
 
     pub async fn proofs(&self) {
-        if let Ok(proofs) = self.call("proofs".into(), self.node.proofs(Slot(0), 1000)).await {
+        let listed = self.call("proofs".into(), self.node.sound_proofs(Slot(0), 1000)).await;
+        if let Ok((proofs, _)) = listed {
             self.check(|model, ledger, _| model.check_proofs(ledger, &proofs));
         }
     }

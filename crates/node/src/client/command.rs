@@ -57,7 +57,8 @@ pub(crate) enum Command {
     },
     NothingIsFinal(Replier<()>),
     Fetch(BlockRef, Replier<()>),
-    OpenSlot(Slot, PublicKey, Replier<()>),
+    /// The block is the first rooted one from the slot on. The answer is `false` if that must first be read from the store.
+    OpenSlot(Slot, PublicKey, Option<BlockInfo>, Replier<bool>),
     /// Answered when the block is complete, or can no longer be rooted.
     AwaitBlock(BlockRef, Replier<()>),
     /// The answer is `false` if the block turns out to be larger than its epoch allows, or not its leader's.

@@ -86,8 +86,12 @@ impl<H: Host> Core<H> {
                 self.protocol.fetch(now, block);
                 answer(reply, Ok(()));
             }
-            Command::OpenSlot(slot, leader, reply) => {
-                answer(reply, self.protocol.open_slot(now, slot, leader).map_err(Error::from));
+            Command::OpenSlot(slot, _, None, reply) if self.protocol.is_old_slot(slot) => {
+                answer(reply, Ok(false));
+            }
+            Command::OpenSlot(slot, leader, stored, reply) => {
+                let opened = self.protocol.open_old_slot(now, slot, leader, stored);
+                answer(reply, opened.map(|()| true).map_err(Error::from));
             }
             Command::AllowSigningFrom(lowest, reply) => {
                 self.protocol.allow_signing_from(lowest);

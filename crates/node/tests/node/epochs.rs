@@ -147,6 +147,38 @@ fn an_epoch_that_begins_before_the_remembered_roots_is_checked_against_the_store
 }
 
 #[test]
+fn an_opening_before_the_remembered_roots_is_checked_against_the_store() {
+    let mut rig = Rig::new(2);
+    let (mut writes, mut chain) = (Vec::new(), Vec::new());
+    for slot in (0..Recovered::RECENTLY_ROOTED as u64 + 100).map(|it| Slot(2 * it)) {
+        let set = signed(&rig, slot, chain.last().copied(), b"x");
+        writes.extend(block_writes(&set));
+        chain.extend(set.header().block());
+    }
+    writes.push(Write::Root(chain));
+    let signer = signed(&rig, Slot(2), None, b"x").header().signer;
+    let other = rig.file.validators.iter().map(|it| it.key).find(|&key| key != signer).unwrap();
+    rig.file =
+        kestrel_node::ValidatorFile::following_consensus(rig.file.cluster, rig.file.validators);
+    let (disk, mut config) = (Arc::new(FrailDisk::new(Image::default())), rig.config(0));
+    let (mut store, _) = Store::open_on(disk.clone(), &config.data_dir, rig.file.cluster).unwrap();
+    assert!(store.apply(&writes).iter().all(Result::is_ok));
+    drop(store);
+    config.disk = Some(disk);
+    let node = Node::start(config).unwrap();
+    run(async {
+        let mut events = node.subscribe(None).await?;
+        let refusal = kestrel_protocol::OpenError::OtherSigner { slot: Slot(2), signer };
+        assert_eq!(node.open_slot(Slot(2), other).await, Err(refusal.into()));
+        node.open_slot(Slot(2), signer).await?;
+        node.open_slot(Slot(3), other).await?;
+        let told = until(&mut events, &Event::Missing(Slot(3))).await?;
+        assert!(!told.contains(&Event::Missing(Slot(2))));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_replay_tells_of_a_voiding_both_before_and_after_a_restart() {
     let rig = Rig::new(2);
     let nodes = rig.start_all();

@@ -302,6 +302,24 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
     }
 }
 
+#[test]
+fn a_list_of_proofs_does_not_leave_a_damaged_one_out_in_silence() {
+    let rig = Rig::new(1);
+    let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
+    store(&rig, 0, &[Write::Proof(EquivocationProof::new(one, other).unwrap(), Ground::File)]);
+    let node = rig.start(0);
+    let file = std::fs::read_dir(rig.config(0).data_dir.join("proofs")).unwrap().next().unwrap();
+    std::fs::write(file.unwrap().path(), [0; 8192]).unwrap();
+    run(async {
+        for _ in 0..2 {
+            let refusal = node.proofs(Slot(0), 10).await.unwrap_err();
+            assert!(refusal.to_string().contains("slot 0 is damaged"), "{refusal}");
+        }
+        assert_eq!(node.proofs(Slot(1), 10).await?, []);
+        Ok(())
+    });
+}
+
 // Bug 87.
 #[test]
 fn a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended() {

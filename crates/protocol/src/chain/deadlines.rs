@@ -18,7 +18,7 @@ use crate::chain::forks::Forks;
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::io::storage::Recovered;
+use crate::io::storage::{BlockInfo, Recovered};
 use crate::schedule::Schedule;
 use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, ms};
 
@@ -114,12 +114,19 @@ impl Deadlines {
 
     /// Sets the deadline of a slot that the client has just opened. If the root has already passed the
     /// slot, the rooted chain gives the verdict.
-    pub(crate) fn note_opened(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, slot: Slot) {
+    pub(crate) fn note_opened(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        forks: &Forks,
+        slot: Slot,
+        stored: Option<BlockInfo>,
+    ) {
         if !forks.is_final(slot) {
             self.opened.retain(|&(_, opened)| opened != slot);
             self.opened.push_back((env.schedule().missing_at(slot), slot));
             self.settled.extend((forks.versions(slot) > 0).then_some(slot));
-        } else if forks.first_rooted_from(slot).is_some_and(|info| info.block.slot != slot) {
+        } else if forks.first_rooted_from(slot).or(stored).is_some_and(|it| it.block.slot != slot) {
             self.report(out, forks, slot);
         }
     }

@@ -153,10 +153,30 @@ impl Protocol {
     /// Starts `slot` at this node, and names its leader. Repeating a call changes nothing, and nor does
     /// opening a slot whose epoch has been forgotten.
     pub fn open_slot(&mut self, now: Time, slot: Slot, leader: PublicKey) -> Result<(), OpenError> {
+        self.open_old_slot(now, slot, leader, None)
+    }
+
+    /// Whether an opening of `slot` needs the store, because the protocol remembers only the end of the rooted chain.
+    pub fn is_old_slot(&self, slot: Slot) -> bool {
+        self.env.schedule().is_opened_by_client()
+            && slot >= self.env.cluster.kept_from()
+            && self.forks.is_long_final(slot)
+    }
+
+    /// Opens a slot that may be [old](Self::is_old_slot). `stored` is the first block of the store's chain
+    /// that is in that slot or later.
+    pub fn open_old_slot(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        leader: PublicKey,
+        stored: Option<BlockInfo>,
+    ) -> Result<(), OpenError> {
         self.advance_to(now);
         let cluster = &self.env.cluster;
         let known = cluster.signer(slot).copied();
-        let rooted = self.first_final_block_from(slot).filter(|info| info.block.slot == slot);
+        let rooted =
+            self.first_final_block_from(slot).or(stored).filter(|it| it.block.slot == slot);
         if !self.env.schedule().is_opened_by_client() {
             return Err(OpenError::FixedClock);
         } else if slot < cluster.kept_from() {
@@ -176,7 +196,7 @@ impl Protocol {
             self.void_usurpers(slot..=slot, &self.vouched_blocks(), Dropped::Voided);
         }
         if is_new {
-            self.deadlines.note_opened(&self.env, &mut self.out, &self.forks, slot);
+            self.deadlines.note_opened(&self.env, &mut self.out, &self.forks, slot, stored);
             self.env.expect_blocks();
             self.note_leader(slot);
         }
