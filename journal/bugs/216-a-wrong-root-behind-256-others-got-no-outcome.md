@@ -16,6 +16,7 @@ The node remembers the displaced roots, and refuses them on the same grounds as 
 ## Tests
 
 `every_wrong_root_is_refused_although_hundreds_were_waiting` fails without the fix. `a_true_root_is_not_refused_for_having_waited_behind_hundreds` guards the other side.
+`a_wrong_root_is_refused_although_seventeen_thousand_were_named_after_it` is expected to fail, and shows what is left.
 
 ## Cost
 

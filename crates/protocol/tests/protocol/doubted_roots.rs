@@ -294,3 +294,21 @@ fn a_true_root_is_not_refused_for_having_waited_behind_hundreds() {
     assert!(net.nodes[6].saw(&Event::Rooted(second)));
     assert!(!net.nodes[6].saw(&Event::RootRefused(second)));
 }
+
+// Bug 216.
+#[test]
+#[should_panic(expected = "the oldest root has no outcome")]
+fn a_wrong_root_is_refused_although_seventeen_thousand_were_named_after_it() {
+    let (mut net, [_, second]) = two_blocks(&[]);
+    net.nodes[6].linked = false;
+    let wrong = BlockRef::made_up(Slot(50), 0);
+    net.set_root(6, wrong);
+    net.with(6, |protocol, now| {
+        for slot in 101..17_101 {
+            protocol.set_root(now, BlockRef::made_up(Slot(slot), 0)).unwrap();
+        }
+    });
+    net.set_last_root(6, Some(second));
+    assert!(net.nodes[6].saw(&Event::Rooted(second)));
+    assert!(net.nodes[6].saw(&Event::RootRefused(wrong)), "the oldest root has no outcome");
+}
