@@ -21,7 +21,7 @@ What the former file itself let in is still voided, even if an epoch that the co
 ## Tests
 
 In `missing_epochs.rs`, `a_torn_copy_that_is_older_than_a_correction_has_no_rightly_signed_block_voided` has lost its mark. It fails without the fix, as do
-`a_correction_on_a_torn_copy_voids_what_the_file_let_in_and_nothing_that_an_epoch_or_a_root_did`, `a_correction_voids_no_proof_that_reached_the_disk_before_its_epoch_and_a_crash` and
+`a_correction_on_a_torn_copy_voids_what_the_file_let_in_and_nothing_that_an_epoch_or_a_root_did`, `a_correction_voids_no_proof_that_is_on_the_disk_without_its_epoch` and
 `a_correction_voids_no_block_for_its_length_if_a_torn_copy_lacks_the_epoch_that_allows_that`. The store has `what_let_a_block_or_a_proof_in_is_kept_with_it` in its contract, and two tests in `torn_copies.rs`.
 
 ## Cost

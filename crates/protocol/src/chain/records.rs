@@ -96,6 +96,11 @@ impl Records {
         self.epochs.iter().any(|epoch| epoch.first_slot == first)
     }
 
+    /// Where the first of the epochs begins that may not be on disk yet.
+    pub(crate) fn unsaved_epochs_from(&self) -> Option<Slot> {
+        self.epochs.iter().map(|epoch| epoch.first_slot).min()
+    }
+
     pub(crate) fn has_room_for(&self, epoch: &EpochSpec) -> bool {
         self.epochs.len() < MAX_WAITING_EPOCHS || self.epochs.contains(epoch)
     }

@@ -113,7 +113,7 @@ pub(crate) struct Equivocations {
     untold: BTreeMap<Accusation, Ground>,
     /// The proofs whose files are damaged. They are not in `proven` until they are adopted again.
     damaged: BTreeSet<Accusation>,
-    /// Old proofs, and proofs whose write is to be tried again. They go to the store one at a time,
+    /// Old proofs, those that wait for an epoch, and those whose write is to be tried again. They go to the store one at a time,
     /// because blocks wait in the same queue, and each proof costs two syncs.
     waiting: VecDeque<EquivocationProof>,
     /// The proof from `waiting` that the store has now.
@@ -121,6 +121,9 @@ pub(crate) struct Equivocations {
     /// The slots whose voided proofs are still on disk, once for each voiding. A new proof of such a slot
     /// waits, since the store might drop it along with the old one.
     voiding: Vec<Slot>,
+    /// Where the first epoch begins that is in force and not on disk. The proofs from there on wait for it,
+    /// since a start without that epoch would put them in doubt.
+    unsaved_epochs_from: Option<Slot>,
     /// The slots whose proofs the epochs seem to rule out, and whose rooted blocks the store has yet to name.
     /// Each has a proof. If the store could not read one, the next sweep asks again.
     pub(crate) unjudged: BTreeSet<Slot>,
@@ -277,7 +280,10 @@ impl Equivocations {
             return Ok(());
         }
         let must_wait = is_rationed || self.voiding.contains(&slot);
-        if must_wait && !self.has_room_for_old_proof(env.now, leader) {
+        let awaits_epoch = self.awaits_epoch(slot);
+        if (must_wait && !self.has_room_for_old_proof(env.now, leader))
+            || (awaits_epoch && self.unsaved() >= MAX_UNSAVED)
+        {
             return Err(DropReason::OverBudget);
         }
         if let Source::Peer(from) = source {
@@ -297,6 +303,8 @@ impl Equivocations {
             // Only now is the proof charged for, so that forgeries cannot use up the budget.
             self.old_proofs.charge(env.now, OLD_PROOF_COST);
             self.last_convicted.insert(leader, env.now);
+        }
+        if must_wait || awaits_epoch {
             self.waiting.push_back(proof);
             self.write_next(out);
         } else {
@@ -315,9 +323,21 @@ impl Equivocations {
         self.waiting.len() + self.failed.len()
     }
 
+    fn awaits_epoch(&self, slot: Slot) -> bool {
+        self.unsaved_epochs_from.is_some_and(|first| slot >= first)
+    }
+
+    /// Notes where the first epoch begins that is still to be saved, if any is.
+    pub(crate) fn note_unsaved_epochs(&mut self, out: &mut Outputs, from: Option<Slot>) {
+        self.unsaved_epochs_from = from;
+        self.write_next(out);
+    }
+
     fn write_next(&mut self, out: &mut Outputs) {
+        let is_due = |slot| !self.voiding.contains(&slot) && !self.awaits_epoch(slot);
         if self.writing.is_none()
-            && let Some(proof) = self.waiting.pop_front_if(|it| !self.voiding.contains(&it.slot()))
+            && self.waiting.front().is_some_and(|proof| is_due(proof.slot()))
+            && let Some(proof) = self.waiting.pop_front()
         {
             self.writing = Some(accusation(&proof));
             let ground = self.untold.get(&accusation(&proof)).copied();

@@ -125,6 +125,7 @@ impl Protocol {
         self.void_usurpers(first..=Slot(u64::MAX), vouched, Dropped::SetAside);
         // The shreds that have waited for the epoch may complete a block, which must see that it is unsaved.
         self.records.add_epoch(spec);
+        self.equivocations.note_unsaved_epochs(&mut self.out, self.records.unsaved_epochs_from());
         self.restore_allowed_blocks();
         self.repair.schedule_round(self.env.now);
         if self.env.now >= self.env.schedule().start(first) {

@@ -144,6 +144,7 @@ impl Protocol {
             (Write::Restore(blocks), Ok(())) => self.restored(blocks),
             (record @ (Write::Instructions(_) | Write::Epoch(_)), Ok(())) => {
                 self.records.handle_write_result(out, record, result);
+                self.equivocations.note_unsaved_epochs(out, self.records.unsaved_epochs_from());
                 self.store_waiting_blocks();
             }
             (
