@@ -60,6 +60,17 @@ The other five passed on seeds 1 to 20. But two newer tests depend on the stream
 | the explorer, at `9b9a4f4` | 2,000 to 2,399 | 0 |
 | `sim --explore`, before the checker allowed for skipped slots | about 1,000 from 99,000,000, and then stopped | 99000279 and 99000991: a slot that a step had skipped was reported when the root passed it |
 
+## Two demands of the explorer that no promise makes
+
+Both concern only the step in which the nodes must settle during a halt. Each was traced at `d1fd3b9`. A run that passed before is the same run now.
+
+| seeds | what happened | the change |
+| --- | --- | --- |
+| 97, 730002164, 730003247 | Three nodes had restarted, and one's client had named a root that does not exist. That node is not informed, and the rogue never answers. So 53% to 65% of the stake was informed, and the others said `Unconfirmed`, as D4 demands. | If the step fails with `Unconfirmed`, and the nodes that have no mistaken root or have been ready are under two thirds by stake and by head count, the clients take their mistakes back with `set_last_root`. The step is then run again, and excuses no more than before. |
+| 730002184, 730003757 | The keeper was out for over 10 s, so nothing became final, and connected forks filled a small disk. The node had moved every block before its root. D8 lets such forks in, and only a new root can free the disk. | During the halt, a disk fault is allowed if the disk is nearly full, the blocks are over their limit, no file is older than the root, and they would be within the limit but for connected forks. Once consensus goes on the node must still free the disk by itself, catch up, and end without a fault. |
+
+On such a full disk a small write succeeds now and then, so the node says `disk_recovered` and at once `disk_fault` again. That was left as it is.
+
 ## What is left, and why
 
 - Promise 3 is not judged for a node or leader that a fault touches, for followers, or in a slot that over a tenth opened late. The promise leaves those out.

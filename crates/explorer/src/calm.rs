@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use kestrel_node::Error;
+use kestrel_protocol::NotReady;
 use kestrel_shred::BlockRef;
 
 use crate::clients::client::{Client, Naming};
@@ -45,11 +46,7 @@ async fn recover(world: &Rc<World>) -> Result<(), (usize, Failure)> {
         client.spawn(async |client| watch_limit(&client).await);
     }
     if world.is_halted.get() {
-        until_all(world, |client| {
-            let is_held_back = !client.model().running.wrong_roots.is_empty();
-            if is_held_back { Ok(()) } else { has_settled(client, "during a halt") }
-        })
-        .await?;
+        settle_during_halt(world).await?;
         world.note(None, Weight::Fault, "consensus goes on".into());
         world.is_halted.set(false);
     }
@@ -67,10 +64,72 @@ async fn recover(world: &Rc<World>) -> Result<(), (usize, Failure)> {
     world.note(None, Weight::Fault, "consensus halts for good".into());
     world.is_halted.set(true);
     world.sleep_ms(1000..=1000).await;
-    until_all(world, |client| has_settled(client, "at the end")).await?;
+    until_all(world, |client| {
+        has_settled(client, "at the end").and(has_working_disk(client, "at the end"))
+    })
+    .await?;
     let equivocations = clients(world).flat_map(|it| it.model().equivocations(&it.ledger()));
     let equivocations = equivocations.collect();
     until_all(world, |client| client.model().check_reported(&client.ledger(), &equivocations)).await
+}
+
+/// Waits until every node has settled that no mistaken root holds back.
+async fn settle_during_halt(world: &Rc<World>) -> Result<(), (usize, Failure)> {
+    let check = |client: &Client| {
+        if is_held_back(client) {
+            return Ok(());
+        }
+        has_settled(client, "during a halt")?;
+        // Only a new root can free such a disk, and the next step demands that it does.
+        if is_full_of_forks(client) { Ok(()) } else { has_working_disk(client, "during a halt") }
+    };
+    match until_all(world, check).await {
+        Err((node, _)) if is_rightly_unconfirmed(world, node) => {
+            for client in clients(world).filter(is_held_back) {
+                client.spawn(async |client| client.name_last_root().await);
+            }
+            until_all(world, check).await
+        }
+        checked => checked,
+    }
+}
+
+fn is_held_back(client: &Client) -> bool {
+    !client.model().running.wrong_roots.is_empty()
+}
+
+/// Whether the node says `Unconfirmed`, and mistaken roots leave under two thirds informed, both by stake and by
+/// head count (D4). The rogue never answers.
+fn is_rightly_unconfirmed(world: &Rc<World>, node: usize) -> bool {
+    let (plan, machine) = (&world.plan, world.nodes[node].machine.borrow());
+    let readiness = machine.process.as_ref().map(|it| it.node.protocol().readiness(world.now()));
+    let validators = &plan.epochs[world.slot.get().map_or(0, |it| plan.epoch_of(it))].validators;
+    let informed = clients(world).filter(|it| !is_held_back(it) || it.model().running.was_ready);
+    let informed = Vec::from_iter(informed.filter_map(|it| validators.get(it.me)));
+    let are_too_few = |weight: fn(u64) -> u64| {
+        let all: u64 = validators.iter().map(|it| weight(it.stake)).sum();
+        3 * informed.iter().map(|it| weight(it.stake)).sum::<u64>() < 2 * all
+    };
+    readiness == Some(Err(NotReady::Unconfirmed))
+        && are_too_few(|stake| stake)
+        && are_too_few(|stake| stake.min(1))
+}
+
+/// Whether connected forks have taken the node over its limit and have filled its disk, and it has nothing to move.
+fn is_full_of_forks(client: &Client) -> bool {
+    let machine = client.world.nodes[client.me].machine.borrow();
+    client.world.plan.archiving[client.me].is_some_and(|it| {
+        machine.is_nearly_full()
+            && machine.block_bytes() > it.limit_bytes
+            && is_filled_by_forks(client, it.limit_bytes)
+    })
+}
+
+fn has_working_disk(client: &Client, when: &str) -> Checked {
+    let machine = client.world.nodes[client.me].machine.borrow();
+    let protocol = machine.process.as_ref().expect("it is up").node.protocol();
+    require!(!protocol.has_disk_fault(), "never recovers from a disk fault", "{when}");
+    Ok(())
 }
 
 /// Waits until the check holds for every node.
@@ -101,7 +160,6 @@ fn has_settled(client: &Client, when: &str) -> Checked {
     let readiness = protocol.readiness(world.now());
     let is_joining = root.is_none() && client.engine().joins_late;
     require!(readiness.is_ok() || is_joining, "never becomes ready", "{when}: {readiness:?}");
-    require!(!protocol.has_disk_fault(), "never recovers from a disk fault", "{when}");
     let lacking = model.stored.first.and_then(|first| ledger.parent(first));
     let is_filled = model.stored.fill_from.zip(lacking).is_none_or(|(from, it)| it.slot < from);
     require!(is_filled, "never fills in", "{when}: it lacks {}", lacking.unwrap());

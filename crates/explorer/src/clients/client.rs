@@ -96,6 +96,18 @@ impl Client {
         self.check(|model, ledger, now| model.check_root(ledger, now, block, &answer));
     }
 
+    /// Names the last block that is final, which takes back a mistaken root.
+    pub async fn name_last_root(&self) {
+        let Some(block) = self.ledger().tip() else {
+            _ = self.call("set_last_root none".into(), self.node.set_last_root(None)).await;
+            return;
+        };
+        self.model().running.roots_asked.push(block);
+        let call = self.node.set_last_root(Some(block));
+        let answer = self.call(format!("set_last_root {block}"), call).await;
+        self.check(|model, ledger, now| model.check_root(ledger, now, block, &answer));
+    }
+
     pub async fn start_from(&self, block: BlockRef) -> Result<RootOutcome, Error> {
         self.model().running.roots_asked.push(block);
         self.model().stored.ask_start(block);
