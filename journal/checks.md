@@ -71,6 +71,11 @@ Both concern only the step in which the nodes must settle during a halt. Each wa
 
 On such a full disk a small write succeeds now and then, so the node says `disk_recovered` and at once `disk_fault` again. That was left as it is.
 
+## The explorer's operator removed a sound file
+
+In seed 750010485 a start failed with `state-a: no storage space`, on a failing disk. That file had been cut short earlier, and had since been mended. The explorer's operator removed it, with the latest root,
+and the model blamed the node. The guide says to remove a file only if the fault lasts, so the operator now waits until the disk's fault has ended. The model is unchanged.
+
 ## What is left, and why
 
 - Promise 3 is not judged for a node or leader that a fault touches, for followers, or in a slot that over a tenth opened late. The promise leaves those out.

@@ -217,7 +217,8 @@ pub async fn boot(world: &Rc<World>, node: usize, mut has_run: bool) {
         };
         world.note(node, Weight::Fault, format!("does not start: {error}"));
         let is_disk_troubled = now < member.model.borrow().disk_excused_until;
-        if !clear_ruined_file(world, node, &error.to_string()) && !is_disk_troubled {
+        // A failing disk may name a file that was ruined once and has since been mended.
+        if !is_disk_troubled && !clear_ruined_file(world, node, &error.to_string()) {
             world.judge(node, Err(Failure { kind: "does not start", detail: error.to_string() }));
         }
         world.tasks.sleep(ms(500)).await;
