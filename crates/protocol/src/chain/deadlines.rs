@@ -45,6 +45,8 @@ pub(crate) struct Deadlines {
     clock: SlotClock,
     /// The slot of the last block that confirmed `clock`, and when it came.
     confirmed_by: Option<(Slot, Time)>,
+    /// The same for the latest broadcast block, which may confirm only a clock that is still to come.
+    latest_broadcast: Option<(Slot, Time)>,
     /// While the wall clock disagrees with `clock`: from when they were last seen to agree, to when
     /// the latest step was noticed. A paused node notices a step long after it happened.
     stepped: Option<Range<Time>>,
@@ -78,6 +80,7 @@ impl Deadlines {
         Self {
             clock,
             confirmed_by: None,
+            latest_broadcast: None,
             stepped: None,
             next,
             opened: VecDeque::new(),
@@ -195,8 +198,10 @@ impl Deadlines {
         }
         self.stepped = Some(self.stepped.take().map_or(last_ran, |it| it.start)..env.now);
         // A block that is on time by both clocks is no reason to keep the old one.
-        if self.confirmed_by.is_some_and(|(slot, at)| is_on_time(env, slot, at)) {
+        let mut blocks = self.latest_broadcast.into_iter().chain(self.confirmed_by);
+        if let Some(block) = blocks.find(|&(slot, at)| is_on_time(env, slot, at)) {
             self.adopt_wall_clock(env, out, forks, CONFIRMED_LOOKBACK);
+            self.confirmed_by = Some(block);
         }
     }
 
@@ -209,6 +214,7 @@ impl Deadlines {
         forks: &Forks,
         slot: Slot,
     ) {
+        self.latest_broadcast = Some((slot, env.now));
         if env.schedule().kind().is_clock() && is_on_time(env, slot, env.now) {
             self.adopt_wall_clock(env, out, forks, CONFIRMED_LOOKBACK);
             self.confirmed_by = Some((slot, env.now));

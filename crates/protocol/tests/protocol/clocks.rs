@@ -567,3 +567,21 @@ fn a_block_that_was_on_time_by_a_slow_clock_too_delays_no_report_once_the_clock_
     let reported_at = |node: usize| net.nodes[node].when(|it| *it == Event::Missing(Slot(10)));
     assert_eq!(reported_at(1).unwrap(), reported_at(2).unwrap());
 }
+
+#[test]
+fn a_fast_clock_that_one_early_block_confirmed_is_dropped_once_it_is_right_although_no_block_follows()
+ {
+    let mut net = Net::of(4);
+    net.run_to_slot(1);
+    (0..4).for_each(|node| net.set_clock(node, 2000));
+    net.lead_now(6).unwrap();
+    net.run(300);
+    (0..3).for_each(|node| net.set_clock(node, 0));
+    let chain = net.chain(12..15, 2000);
+    net.run(300);
+    assert_eq!(net.nodes[3].completed(chain[2]), Some(false), "the last block needs no repair");
+    net.set_clock(3, 0);
+    net.run(15_000);
+    let reported_at = |node: usize| net.nodes[node].when(|it| *it == Event::Missing(Slot(30)));
+    assert_eq!(reported_at(3).unwrap(), reported_at(2).unwrap());
+}
