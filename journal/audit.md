@@ -140,3 +140,23 @@ Twelve alarms were the open bugs 29, 69, 80, 85, 105 and 148, and two new ones t
 | `upgrade` | 2 | A mistake in the trial. They held once it was corrected. |
 
 One lead was followed later, and gave [bug 190](bugs/190-ready-before-the-configs-start.md): if slots follow consensus, a restarted node could say `ready` for up to 3 ms before it said `not_ready`.
+
+## The promises at `d1fd3b9`
+
+First 29 of the trials ran on a quiet machine, with `views_kills` and the main ones on timeliness, and all held. Then an independent tester ran all 282, unchanged, at a load average of 170 to 430. 265 held.
+No record shows a wrong byte, a lost or denied final block, or a slot that an honest node signed twice.
+
+| runs | what the record shows |
+| --- | --- |
+| 7 | The bugs 29, 69, 80, 85, 105 (twice) and 148, which were open then. |
+| 1 | Bug 203, which was new. |
+| 1 | `archive_damage` wanted an error, and the node gave the right bytes from its cache. |
+| 6 | A time limit, or a client that lagged by up to 25 s. Each held in one repeat on quieter cores. |
+| 2 | Late blocks on saturated cores, in `waves_direct` and `feeders_that_withhold_in_tiers`. Their packets were not traced. Each held in one repeat. |
+
+The earlier alarms of `views_kills` were provoked again on one core, with the nodes' events logged. The node had given each verdict within 3 s, and the client was up to 5 s behind.
+
+The tester also wrote a run of mixed faults with a checker of its own, which caught five of five faults that were planted in a record. Its 48 seeds had 2,813 starts, 1,006 power cuts and 330 empty, old or torn disks.
+Eight alarms were mistakes of that checker, of which four rules were corrected, and one a client that lagged by 70 s. In the last, SIGTERM ended a process 21 ms after it was spawned, before it had a handler.
+
+Three more testers attacked the same build, and others the fixes that followed. They found most of the bugs from 186 on.
