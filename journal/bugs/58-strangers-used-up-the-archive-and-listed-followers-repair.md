@@ -31,4 +31,4 @@ None.
 An independent review read the three budgets and the archive's places, and found no way round them. A validator that greets shares the strangers' budget, as it did before. The test only follows the new greeting.
 
 `a_strangers_requests_for_archived_blocks_do_not_get_a_members_request_refused` failed in 5 of 500 runs under load. The later waves of its blocks filled the socket of the member that it plays,
-and the system dropped the answer. That member now reads them first. The requests and the check are the same.
+and the system dropped the answer. That member now reads them first. The requests and the check are the same, as someone who did not write that change has confirmed.
