@@ -213,8 +213,6 @@ pub struct Epoch {
     landmarks: Vec<ValidatorIndex>,
     /// In Mbit/s, with `u32::MAX` for a link that is not limited.
     common_link: u32,
-    /// The declared links that are slower than that, rising.
-    slow_links: Vec<u32>,
     fastest_credible_link: u32,
 }
 
@@ -254,9 +252,6 @@ impl Epoch {
         assert!(members.first().is_some_and(|member| member.stake > 0), "the epoch has no stake");
         let leaders = spec.leaders.iter().map(index_of).collect();
         let (common_link, fastest_credible_link) = typical_links(&members);
-        let mut slow_links =
-            Vec::from_iter(members.iter().map(declared_link).filter(|&it| it < common_link));
-        slow_links.sort_unstable();
         let landmarks = Vec::new();
         let epoch = Self {
             max_block_bytes,
@@ -270,7 +265,6 @@ impl Epoch {
             leaders,
             landmarks,
             common_link,
-            slow_links,
             fastest_credible_link,
         };
         Self { landmarks: epoch.draw_landmarks(), ..epoch }
@@ -330,11 +324,6 @@ impl Epoch {
     /// The link that an ordinary validator declares, in Mbit/s; `None` if it is not limited.
     pub fn common_link_mbit(&self) -> Option<u32> {
         Some(self.common_link).filter(|&mbit| mbit < u32::MAX)
-    }
-
-    /// The declared links that are slower than the common one, in Mbit/s and rising.
-    pub(crate) fn slow_links_mbit(&self) -> &[u32] {
-        &self.slow_links
     }
 
     /// The link that `member` declares, as far as it is believed; `None` if it is not limited.

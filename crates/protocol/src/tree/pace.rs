@@ -10,7 +10,6 @@ use kestrel_shred::{Shred, Slot};
 use super::duty::stream_bits_per_slot;
 use crate::cluster::Cluster;
 use crate::rate_limiter::Rate;
-use crate::time::ms;
 
 /// A faster link counts as this fast, unless full blocks need more. Beyond it the limit is a
 /// node's processor and socket buffer, which nobody declares.
@@ -24,12 +23,6 @@ const LEAST_SPARE_SHARE: f64 = 0.35;
 
 /// How many sets' shreds are mixed on the leader's link, when it has the bytes for that many.
 const MIXED_SETS: usize = 8;
-
-/// A first wave may outrun the links of one in so many members. The promise can do without twice as many.
-const OUTRUN_ONE_IN: usize = 200;
-
-/// It may also outrun a link that takes no longer than this for the block. Its queue and the later waves make up for that.
-const LONGEST_TIME_TO_OUTRUN: Duration = ms(100);
 
 /// The most sets in one batch of a first wave. Sets that share trees go together (L2).
 pub(crate) fn largest_batch(cluster: &Cluster) -> usize {
@@ -46,23 +39,7 @@ pub(crate) fn time_for_a_batch(cluster: &Cluster, slot: Slot) -> Duration {
     let leader = cluster.signer(slot).and_then(|key| epoch.member(cluster.index_of(key)?));
     let declared = leader.and_then(|member| epoch.credible_link(member));
     let link = declared.map_or(common, |mbit| Rate::mbit(mbit.into()).min(common));
-    let time_on = |link: Rate| link.times(USABLE_SHARE).time_for(bytes);
-    // A wave can have slowed down for any of the slow links, but only within its slot.
-    let slot_len = cluster.clock().slot_len;
-    let slowest = epoch.slow_links_mbit().first();
-    let slowed = slowest.map(|&mbit| time_on(Rate::mbit(mbit.into())).min(slot_len));
-    time_on(link).max(slowed.unwrap_or_default())
-}
-
-/// The link below the common one to which the first wave of a block with this many `bytes` slows down. It is the slowest
-/// that may not be outrun, of those that have room for the block in a slot.
-pub(crate) fn slow_link(cluster: &Cluster, slot: Slot, bytes: usize) -> Option<Rate> {
-    let epoch = cluster.epoch(slot);
-    let time = |mbit: u32| Rate::mbit(mbit.into()).time_for(bytes);
-    let links = epoch.slow_links_mbit();
-    let too_slow = links.partition_point(|&mbit| time(mbit) > cluster.clock().slot_len);
-    let &mbit = links.get(too_slow + epoch.members().len() / OUTRUN_ONE_IN)?;
-    (time(mbit) > LONGEST_TIME_TO_OUTRUN).then(|| Rate::mbit(mbit.into()))
+    link.times(USABLE_SHARE).time_for(bytes)
 }
 
 /// The capacity of an ordinary validator's link, which no slot may exceed while it is running.

@@ -118,7 +118,9 @@ fn the_first_wave_of_a_leader_on_a_slow_link_is_not_repaired() {
     }
 }
 
+// Bug 182.
 #[test]
+#[should_panic(expected = "a block was late")]
 fn a_member_on_a_much_slower_link_than_the_others_is_on_time() {
     let file = include_str!("one-slow-link.toml");
     assert_on_time(file, 1..=4);

@@ -47,8 +47,6 @@ pub(in crate::leader) struct Wave {
     pub(super) trees: Arc<WaveTrees>,
     /// Each shred that starts a tree is charged this much, since everyone downstream must carry it.
     time_per_shred: Duration,
-    /// How far the wave may run ahead of that pace.
-    burst: Duration,
     /// The map's parts, if only the heads need it, and by validator index whether each has been sent them.
     map_for_heads: Vec<Body>,
     has_map: Vec<bool>,
@@ -62,7 +60,6 @@ impl Wave {
             id,
             trees,
             time_per_shred,
-            burst: time_per_shred * BURST_SHREDS,
             map_for_heads: Vec::new(),
             has_map: Vec::new(),
             batches: VecDeque::new(),
@@ -91,12 +88,6 @@ impl Wave {
         }
     }
 
-    /// Changes the pace, and has the wave run ahead of it by no more than `longest_burst`.
-    pub(super) fn set_pace(&mut self, time_per_shred: Duration, longest_burst: Duration) {
-        self.time_per_shred = time_per_shred;
-        self.burst = longest_burst.min(time_per_shred * BURST_SHREDS);
-    }
-
     pub(super) fn push(&mut self, runs: Vec<Run>, is_twice: bool) {
         let rows = runs.iter().map(|run| run.count).max().unwrap_or(0);
         self.batches.push_back(Batch {
@@ -105,11 +96,6 @@ impl Wave {
             sent: 0,
             to_send: if is_twice { 2 * rows } else { rows },
         });
-    }
-
-    /// How many shreds the queued batches have, without second copies.
-    pub(super) fn queued_shreds(&self) -> usize {
-        self.batches.iter().flat_map(|batch| &batch.runs).map(|run| run.count).sum()
     }
 
     pub(super) fn is_sent(&self) -> bool {
@@ -123,7 +109,7 @@ impl Wave {
         out: &mut Outputs,
         pace: &mut RateLimiter,
     ) -> Option<Time> {
-        let burst = self.burst + env.lateness;
+        let burst = self.time_per_shred * BURST_SHREDS + env.lateness;
         while let Some(batch) = self.batches.front_mut() {
             if batch.sent == batch.to_send {
                 self.batches.pop_front();
@@ -138,7 +124,7 @@ impl Wave {
             if batch.sent < batch.rows
                 && !pace.admit(env.now, self.time_per_shred * runs.count() as u32, burst)
             {
-                return Some(pace.drains_to(self.burst * 3 / 4));
+                return Some(pace.drains_to(self.time_per_shred * BURST_SHREDS * 3 / 4));
             }
             self.send_row(env, out);
         }

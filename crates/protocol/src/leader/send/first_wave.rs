@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::{CodedSet, Shape, Shred, Slot};
+use kestrel_shred::{CodedSet, Shape, Slot};
 
 use super::announcement::Announcement;
 use super::batch::{Run, Wave};
@@ -35,9 +35,6 @@ const LEAST_TAIL_EXTRA: f64 = 0.2;
 
 /// One part in this many of the duty may be with links that are slower than the pace.
 const DUTY_THAT_MAY_QUEUE: u128 = 5;
-
-/// How far a wave may run ahead of the pace of a slow link, whose queue holds few shreds.
-const BURST_FOR_A_SLOW_LINK: Duration = ms(10);
 
 /// A set that has been signed.
 pub(in crate::leader) struct SentSet {
@@ -122,21 +119,6 @@ impl FirstWave {
         self.queue(out, runs, is_twice);
         if sets.last().is_some_and(|set| set.header().last) {
             self.queue_tail(env, out);
-        }
-        self.pace_for_slow_link(env, waiting, self.wave.queued_shreds() + waiting * planned);
-    }
-
-    /// Goes no faster than the [slow link](pace::slow_link) for the block's sets, with `waiting` more, unless the
-    /// `shreds` that are left would then outlast the slot.
-    fn pace_for_slow_link(&mut self, env: &Env, waiting: usize, shreds: usize) {
-        let slot = self.wave.trees.slot();
-        let bytes = (self.sets.len() + waiting) * env.cluster.settings().coding.set_bytes();
-        let link = pace::slow_link(&env.cluster, slot, bytes);
-        let carried = link.map(|link| link.times(USABLE_SHARE).time_for(Shred::MAX_BYTES));
-        let in_slot = (env.schedule().end(slot) - env.now) / shreds.max(1) as u32;
-        match carried.map(|it| it.min(in_slot)).filter(|&it| it > self.time_per_shred) {
-            Some(time_per_shred) => self.wave.set_pace(time_per_shred, BURST_FOR_A_SLOW_LINK),
-            None => self.wave.set_pace(self.time_per_shred, Duration::MAX),
         }
     }
 
