@@ -60,7 +60,7 @@ The other five passed on seeds 1 to 20. But two newer tests depend on the stream
 | the explorer, at `9b9a4f4` | 2,000 to 2,399 | 0 |
 | `sim --explore`, before the checker allowed for skipped slots | about 1,000 from 99,000,000, and then stopped | 99000279 and 99000991: a slot that a step had skipped was reported when the root passed it |
 
-## Two demands of the explorer that no promise makes
+## Two demands of the explorer in a halt
 
 Both concern only the step in which the nodes must settle during a halt. Each was traced at `d1fd3b9`. A run that passed before is the same run now.
 
@@ -70,6 +70,9 @@ Both concern only the step in which the nodes must settle during a halt. Each wa
 | 730002184, 730003757 | The keeper was out for over 10 s, so nothing became final, and connected forks filled a small disk. The node had moved every block before its root. D8 lets such forks in, and only a new root can free the disk. | During the halt, a disk fault is allowed if the disk is nearly full, the blocks are over their limit, no file is older than the root, and they would be within the limit but for connected forks. Once consensus goes on the node must still free the disk by itself, catch up, and end without a fault. |
 
 On such a full disk a small write succeeds now and then, so the node says `disk_recovered` and at once `disk_fault` again. That was left as it is.
+
+An independent review found that the second change allows only what D8 does, and that the change to the operator below hides nothing. But the first excuses more than the list of promises does, in which P50 knows no `Unconfirmed`.
+It hides no lost data or wrong answer. What it lets pass is now [bug 231](bugs/231-others-mistaken-roots-keep-a-node-unready.md), which has a test of its own that is expected to fail.
 
 ## The explorer's operator removed a sound file
 

@@ -65,3 +65,14 @@ Further reading, and other seeds, found these.
 | A restarted leader could reuse a relay map's number, in two more ways. | `no_two_relay_maps_share_an_id` |
 | When every node was a little short of a set, only the leader could help. | `all_a_little_short` |
 | A rare block's holder was forgotten whenever it was busy, and imaginary sets used up the pace. | `the_one_peer_that_has_a_block` and `imaginary_tips`, on one seed in six |
+
+## At `a297ef3`
+
+Each target ran for ten minutes on a busy machine, built with the stable toolchain. None failed.
+
+| target | runs | target | runs |
+| --- | --- | --- | --- |
+| `config` | 7,358,446 | `proof` | 69,971,690 |
+| `datagram` | 6,957,624 | `protocol` | 7,283 |
+| `following` | 32,389 | `scenario` | 11,429,083 |
+| `message` | 11,376,348 | `store` | 74,768 |

@@ -1,4 +1,4 @@
-# 138: A trickle of shreds put off repair
+# 138: A trickle of shreds put off repair (open among very few nodes)
 
 Found by a review of the fixes of bugs 65 and 69. Its first fix caused [bug 165](165-a-slow-first-wave-was-repaired.md), whose fix opened it again on slow links until the second.
 
@@ -30,6 +30,7 @@ While a block arrives over 0.9 s after its slot, each member sends up to about f
 
 On slow links those requests go on while the last batch arrives. Three hostile peers that are asked within one turn of six refusals can cut the wait for that batch to 1.3 s, so that a block is repaired needlessly.
 If the leader is gone and fewer than three peers give the tail, as among five nodes with one attacker, the trickle still gains the batch's time.
+`…_on_slow_links_where_few_peers_can_give_the_tail` shows that, and is expected to fail.
 
 ## Failed tries
 

@@ -38,3 +38,8 @@ Of seeds 1 to 60:
 
 - Sharing, with an early last resort only once all members that are up have the block, left 2 late.
 - Adding the early round to that left 1, and so did having every unfinished member share that round too.
+
+## Review
+
+An independent tester saw no regression on real processes with 20 nodes and broken paths, and found the split test as strict. Runs with blocks of 2 MB were inconclusive: both builds failed
+on the overloaded machine, and the new one did somewhat worse in both pairs.

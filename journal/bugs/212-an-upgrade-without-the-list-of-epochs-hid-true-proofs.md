@@ -1,4 +1,4 @@
-# 212. An upgrade without the list of epochs hid true proofs
+# 212. An upgrade without the list of epochs hid true proofs (open if that start is cut short)
 
 ## How it showed
 
@@ -21,6 +21,7 @@ If a folder that is being taken over has no list, and has so many epochs that it
 
 If such a folder had forgotten nothing, a later correction of the file hides its false proofs without `proof_voided`. The marks are made by the start that renumbers the folder. If that one crashes first, or
 cannot make them, the proofs are hidden as before. Their files are kept.
+`…_marks_its_proofs_although_its_first_start_cannot` shows that, and is expected to fail. Left to try: make the marks before the folder is renumbered.
 
 ## Failed tries
 

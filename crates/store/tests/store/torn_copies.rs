@@ -169,6 +169,26 @@ fn a_start_marks_the_proofs_that_an_earlier_build_has_kept_in_a_later_epoch() {
 
 // Bug 212.
 #[test]
+#[should_panic(expected = "the proof is taken for the file's")]
+fn an_upgrade_without_the_list_of_epochs_marks_its_proofs_although_its_first_start_cannot() {
+    let disk = FrailDisk::default();
+    let epochs = (10..=10 + KEPT_EPOCHS as u64).map(|first| Write::Epoch(epoch(first)));
+    apply(&mut open_on(&disk).0, &Vec::from_iter(epochs.chain([keep(7)])));
+    let mut image = disk.machine().image.clone();
+    image.edit(Path::new("/data/identity"), |bytes| {
+        *bytes = crate::damage::identity_page_of_format(bytes, 5).repeat(2);
+    });
+    image.lose(Path::new("/data/epoch-list"));
+    let copy = FrailDisk::new(image);
+    copy.machine().history = Some(Vec::new());
+    drop(open_on(&copy));
+    for image in copy.machine().history.take().unwrap() {
+        let marked = open_on(&FrailDisk::new(image.after_power_cut(0))).1.proofs_beyond_file;
+        assert!(marked.contains(&accusation(7)), "the proof is taken for the file's");
+    }
+}
+
+#[test]
 fn an_upgrade_without_the_list_of_epochs_takes_no_proof_of_a_forgotten_epoch_for_the_files() {
     for (epochs, is_list_lost) in [(KEPT_EPOCHS + 1, true), (KEPT_EPOCHS + 1, false), (1, true)] {
         let disk = FrailDisk::default();
