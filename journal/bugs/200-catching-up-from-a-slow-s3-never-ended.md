@@ -42,3 +42,9 @@ Repair is still served at a quarter of the link. So one peer with 1 Gbit/s barel
 - Serving only sets from memory, and not headers, stalled after about 65 full blocks. The asker then needs headers again, and those queries were refused behind stale ones.
 - Two changes to the asker were tried for that stall: a limit on how far it looks past refused sets, and keeping headers that come again for longer. Once headers
   were served from memory, neither made a difference, and the first cost 4 to 10% on distant, lossy links. Both were taken out.
+
+## Review
+
+An independent tester found that the original case takes 6 s, that the bytes are right under faults of S3, and that new blocks and SIGTERM are prompt while S3 hangs.
+The node peaked at 116 MB with blocks of 4 MB, and the changed tests are as strict as before. The tester also found
+[bug 225](225-followers-that-caught-up-at-once-stood-still.md): two followers that catch up at once both stand still.

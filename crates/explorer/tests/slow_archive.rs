@@ -1,4 +1,4 @@
-//! An empty node catches up, in virtual time, from peers whose blocks are in an archive as slow as S3.
+//! Empty nodes catch up, in virtual time, from peers whose blocks are in an archive as slow as S3.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -24,6 +24,9 @@ const TURN: Duration = Duration::from_millis(1);
 /// How long each call to the archive takes.
 const CALL: Duration = Duration::from_millis(200);
 
+/// How long after one empty node the next is told the root.
+const APART: Duration = Duration::from_secs(3);
+
 // Bug 200.
 #[test]
 fn a_node_outruns_a_chain_of_full_blocks_that_its_only_peer_reads_from_a_slow_archive() {
@@ -36,41 +39,63 @@ fn a_node_outruns_a_chain_of_small_blocks_that_its_peers_read_from_a_slow_archiv
     assert_outruns_chain(3, 150, 300_000);
 }
 
+// Bug 225.
+#[test]
+#[should_panic(expected = "times as fast as the chain")]
+fn nodes_that_catch_up_at_once_from_one_peer_with_a_slow_archive_all_outrun_the_chain() {
+    let (speed, _) = catch_up(4, 1, 50, 4_000_000);
+    assert!(speed > 1.0, "the slowest goes {speed:.2} times as fast as the chain");
+}
+
 fn assert_outruns_chain(peers: usize, blocks: usize, block_bytes: usize) {
-    let (speed, downloads) = catch_up(peers, blocks, block_bytes);
+    let (speed, downloads) = catch_up(1, peers, blocks, block_bytes);
     assert!(speed > 1.5, "it goes {speed:.2} times as fast as the chain");
     assert!(downloads < 1.5, "each peer downloads each byte {downloads:.2} times");
 }
 
-/// Returns how many times as fast as the chain the node went, and how often each peer downloaded each byte.
-fn catch_up(peers: usize, blocks: usize, block_bytes: usize) -> (f64, f64) {
-    let validators = (0..=peers).map(|node| {
+/// Returns how many times as fast as the chain the slowest of the `empty` nodes went, and how often each peer
+/// downloaded each byte. Like followers, the empty nodes do not hear each other.
+fn catch_up(empty: usize, peers: usize, blocks: usize, block_bytes: usize) -> (f64, f64) {
+    let validators = (0..empty + peers).map(|node| {
         Validator::new(key(node).public(), 1, ([10, 0, 0, node as u8 + 1], 8000).into())
     });
     let mut file = ValidatorFile::new(CLUSTER, GENESIS_MS, validators.collect());
     (file.schedule, file.max_block_bytes) = (ScheduleKind::Consensus, block_bytes as _);
     let (cluster, archive) = (Cluster::new(file).unwrap(), FrailArchive::new(1));
-    let disks = Vec::from_iter((0..=peers).map(|_| FrailDisk::default()));
-    let root = archive_chain(&disks[1..], &archive, blocks, block_bytes);
-    let start = |(node, disk)| Process::start(&cluster, node, disk, &archive);
+    let disks = Vec::from_iter((0..empty + peers).map(|_| FrailDisk::default()));
+    let root = archive_chain(&disks[empty..], &archive, &key(empty), blocks, block_bytes);
+    let start =
+        |(node, disk)| Process::start(&cluster, node, disk, (node >= empty).then_some(&archive));
     let mut processes = Vec::from_iter(disks.iter().enumerate().map(start));
-    let (handle, bytes_before) = (processes[0].handle.clone(), archive.shelf().bytes_read);
-    let mut set_root = Box::pin(handle.set_root(root));
-    assert!(set_root.as_mut().now_or_never().is_none());
+    let bytes_before = archive.shelf().bytes_read;
+    let handles = Vec::from_iter(processes[..empty].iter().map(|it| it.handle.clone()));
+    let mut calls = Vec::from_iter(handles.iter().map(|it| Box::pin(it.set_root(root))));
+    let (mut speeds, began) = (vec![None; empty], |node| BEGINNING + APART * node as u32);
 
     let (origin, mut now, chain_time) = (Instant::now(), BEGINNING, SLOT * blocks as u32);
-    while processes[0].node.protocol().root() != Some(root) && now < BEGINNING + 2 * chain_time {
+    while speeds.contains(&None) {
+        if let Some(node) = (0..empty).find(|&node| now == began(node)) {
+            assert!(calls[node].as_mut().now_or_never().is_none());
+        }
         now = now + TURN;
-        for node in 0..=peers {
+        for node in 0..empty + peers {
             disks[node].machine().now = Some(origin + (now - BEGINNING));
             for (to, datagram) in processes[node].step(now, &archive) {
-                processes[to].inbox.push(datagram);
+                if node.max(to) >= empty {
+                    processes[to].inbox.push(datagram);
+                }
+            }
+        }
+        for (node, speed) in speeds.iter_mut().enumerate() {
+            let reached = processes[node].node.protocol().root();
+            if reached == Some(root) || now >= began(node) + 2 * chain_time {
+                let rooted = reached.map_or(0, |root| root.slot.0 + 1);
+                speed.get_or_insert((SLOT * rooted as u32).div_duration_f64(now - began(node)));
             }
         }
     }
-    let rooted = processes[0].node.protocol().root().map_or(0, |root| root.slot.0 + 1);
     let downloaded = archive.shelf().bytes_read - bytes_before;
-    let speed = (SLOT * rooted as u32).div_duration_f64(now - BEGINNING);
+    let speed = speeds.into_iter().flatten().fold(f64::INFINITY, f64::min);
     (speed, downloaded as f64 / (peers * blocks * block_bytes) as f64)
 }
 
@@ -82,6 +107,7 @@ fn key(node: usize) -> SecretKey {
 fn archive_chain(
     disks: &[FrailDisk],
     archive: &FrailArchive,
+    leader: &SecretKey,
     blocks: usize,
     len: usize,
 ) -> BlockRef {
@@ -92,12 +118,13 @@ fn archive_chain(
     };
     let (mut stores, mut parent) = (Vec::from_iter(disks.iter().map(open)), None);
     for slot in (0..blocks as u64).map(Slot) {
-        let mut shredder = Shredder::new(CLUSTER, key(1), CodingRule::default(), slot, parent);
+        let mut shredder =
+            Shredder::new(CLUSTER, leader.clone(), CodingRule::default(), slot, parent);
         let (bytes, set_bytes) = (vec![slot.0 as u8; len], CodingRule::default().set_bytes());
         let cut = |part| shredder.next_set(part).set();
         let sets = Vec::from_iter(bytes.chunks(set_bytes).map(cut));
         let block = sets.last().unwrap().header().block().unwrap();
-        let info = BlockInfo { block, parent, len: len as u32, signer: key(1).public() };
+        let info = BlockInfo { block, parent, len: len as u32, signer: leader.public() };
         let claim = Write::Block(info, sets.iter().map(|set| set.header().id()).collect());
         let writes = sets.into_iter().map(Write::Set).chain([claim, Write::Root(vec![block])]);
         let writes = Vec::from_iter(writes);
@@ -122,12 +149,16 @@ struct Process {
 }
 
 impl Process {
-    /// Node 0 is the empty one, and has no archive.
-    fn start(cluster: &Cluster, node: usize, disk: &FrailDisk, archive: &FrailArchive) -> Self {
+    fn start(
+        cluster: &Cluster,
+        node: usize,
+        disk: &FrailDisk,
+        archive: Option<&FrailArchive>,
+    ) -> Self {
         let mut config = Config::new(cluster.clone(), key(node), "/data");
         config.disk = Some(Arc::new(disk.clone()));
-        let history = History { archive: Arc::new(archive.clone()), local_limit_bytes: 1 << 30 };
-        config.history = (node > 0).then_some(history);
+        config.history =
+            archive.map(|it| History { archive: Arc::new(it.clone()), local_limit_bytes: 1 << 30 });
         let seed = std::env::var("NET_SEED").map_or(0, |it| it.parse().unwrap()) + node as u64;
         let (handle, node) =
             SteppedNode::start(config, seed, Arc::new(Uncached), BEGINNING, WallOffset(0)).unwrap();
