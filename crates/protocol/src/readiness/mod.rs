@@ -11,7 +11,7 @@
 //!                          ▼         ├── the wall clock stepped ────────────► ClockStepped
 //!   any state ─ survey ─► Ready ─────┼── no epoch governs the running slot ─► NoEpoch
 //!                                    ├── an epoch came after its start ─────► LateEpoch
-//!                                    ├── most stake stays ahead for 3 s ────► Behind
+//!                                    ├── much stake stays ahead for 3 s ────► Behind
 //!                                    └── too few peers answer for 3 s ──────► Isolated
 //! ```
 //!
@@ -574,9 +574,11 @@ impl Readiness {
 /// The state that a survey puts a ready node in; `None` if it is too early to say. Staying ready
 /// takes less than becoming ready, so that a node near a threshold does not flap.
 fn judge_ready_node(tally: &Tally, age: Duration) -> Option<Result<(), NotReady>> {
+    // A peer that is catching up answers too, but is no sign that this node is level. Liars hold less than a third.
+    let is_outweighed = tally.ahead > tally.vouching && tally.ahead > tally.sampled / 3.0;
     let state = if !tally.hears_majority() {
         Err(NotReady::Isolated)
-    } else if tally.ahead > tally.answering / 2.0 {
+    } else if tally.ahead > tally.answering / 2.0 || is_outweighed {
         Err(NotReady::Behind)
     } else {
         Ok(())

@@ -110,6 +110,44 @@ fn a_node_that_falls_behind_says_so_until_it_has_caught_up() {
     assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
 }
 
+/// Three of four have the block, which is enough to make it final, and then one of them loses it.
+#[test]
+fn a_peer_that_is_catching_up_does_not_keep_a_node_ready_that_has_fallen_behind() {
+    let mut net = Net::of(4);
+    let chain = net.chain(0..3, 1000);
+    net.nodes[1].disk.full = true;
+    net.publish(3, Some(chain[2]), b"missed");
+    net.run(100);
+    wipe(&mut net, 3..4);
+    net.nodes[3].disk.full = true;
+    net.run(4900);
+    assert_eq!(readiness(&net, 1), Err(NotReady::Behind));
+    net.nodes[1].disk.full = false;
+    net.run(4000);
+    assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
+}
+
+#[test]
+fn two_of_four_that_fall_behind_together_do_not_keep_each_other_ready() {
+    let mut net = Net::of(4);
+    (2..4).for_each(|node| net.nodes[node].disk.full = true);
+    net.chain(0..20, 1000);
+    (2..4).for_each(|node| assert_eq!(changes(&net, node), [Ok(()), Err(NotReady::Behind)]));
+    (0..2).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
+}
+
+#[test]
+fn a_third_of_the_stake_that_makes_up_a_tip_does_not_unsettle_a_node_whose_other_peers_are_catching_up()
+ {
+    let mut net = Net::of(6);
+    net.chain(0..3, 1000);
+    lie(&mut net, 1..3, Some(BlockRef::made_up(Slot(4), 1)));
+    wipe(&mut net, 3..6);
+    (3..6).for_each(|node| net.nodes[node].disk.full = true);
+    net.run(15_000);
+    assert_eq!(changes(&net, 0), [Ok(())]);
+}
+
 #[test]
 fn a_node_is_behind_as_soon_as_consensus_finalizes_an_overdue_block_that_it_lacks() {
     let mut net = Net::of(5);
