@@ -36,3 +36,7 @@ If the leader is gone and fewer than three peers give the tail, as among five no
 
 Two were thought through. A least rate for the shreds does not help, since a member can feed a node at half the link's rate for a whole batch's time without completing a set.
 The polls for tips would need no new requests, but three answers take up to 4 s at 15% loss.
+
+## Review
+
+An independent tester saw no needless repair on real processes at `6250f91`, with a slow leader, or with links of 8 Mbit/s and 15% loss. No hostile member was played.

@@ -24,3 +24,7 @@ In a slow leader's own slots, shreds that go on coming can put off repair for lo
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester saw no needless repair on real processes at `6250f91`, with a slow leader, or with links of 8 Mbit/s and 15% loss. No hostile member was played.

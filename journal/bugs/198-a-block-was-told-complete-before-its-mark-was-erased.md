@@ -24,3 +24,7 @@ Each block's write looks through the log's 4,096 cells in memory. A marked block
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `f97f98a`, found no new fault in it, and found the changed tests as strict.

@@ -24,3 +24,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester ran the first case again at `6250f91`, and it passed.

@@ -24,3 +24,7 @@ One more round trip to connect.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester ran the first case again at `6250f91`, and it passed.

@@ -24,3 +24,7 @@ If the write that failed was that of a copy of the folder, the node only warns, 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester ran the first case again at `6250f91`, and it passed.

@@ -29,3 +29,7 @@ Such a proof is told a few syncs later, and so are the old proofs that queue beh
 ## Failed tries
 
 None. Writing the epoch first in `add_epoch` would not do, since an epoch may wait for its voiding or for other epochs, and its write may fail.
+
+## Review
+
+An independent tester attacked the fix on real processes at `f97f98a`, on slow and full disks, and found no fault. The tester could not show the bug itself on the earlier build. The rebuilt test of bug 149 is as strict.

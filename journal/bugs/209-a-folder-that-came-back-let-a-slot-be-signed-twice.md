@@ -24,3 +24,7 @@ One start with a wrong key file costs a floor. A folder on which the other key h
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `f97f98a`, found no new fault in it, and found the changed tests as strict.

@@ -34,3 +34,7 @@ of that time. A crash in the middle of a voiding may leave the proof's file, whi
 
 The first version held such a proof in doubt, and also replayed its voiding. The store's trials of power cuts refused that, since nothing that is held may be listed as dropped.
 Not built: hiding every proof whose epoch is forgotten whenever `epoch-list` looks old, which would lose the true proofs of skipped slots.
+
+## Review
+
+An independent tester attacked the fix on real processes at `f97f98a`, found no new fault in it, and found the changed tests as strict.

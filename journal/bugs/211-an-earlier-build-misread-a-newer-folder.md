@@ -24,3 +24,7 @@ There is no way back to an earlier build but a copy of the folder. A folder that
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `f97f98a`, found no new fault in it, and found the changed tests as strict.

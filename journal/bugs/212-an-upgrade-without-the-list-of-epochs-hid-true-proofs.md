@@ -26,3 +26,7 @@ cannot make them, the proofs are hidden as before. Their files are kept.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester read the fix and its tests, and found no fault, but did not run it.

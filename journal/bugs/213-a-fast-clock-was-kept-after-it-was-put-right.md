@@ -24,3 +24,7 @@ A block that is late or early just before a wrong step can now confirm that step
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `f97f98a`, found no new fault in it, and found the changed tests as strict.

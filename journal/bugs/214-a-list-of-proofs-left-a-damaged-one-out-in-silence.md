@@ -25,3 +25,7 @@ If no peer has the proof, the error lasts until its file is removed and the node
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `f97f98a`, found no new fault in it, and found the changed tests as strict.

@@ -24,3 +24,7 @@ None. As before, a refusal is replayed only while it is among the latest 2,048 e
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester read the fix and its tests, and found no fault, but did not run it.

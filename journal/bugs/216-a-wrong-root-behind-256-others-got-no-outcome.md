@@ -25,3 +25,7 @@ Up to about 1.5 MB while a node is far behind. A wrong root behind 16,640 others
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `f97f98a`, and found bug 232.

@@ -25,3 +25,7 @@ One read for such an opening, which can fail with `DATA_LOSS` or `UNAVAILABLE` w
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `f97f98a`, found no new fault in it, and found the changed tests as strict.

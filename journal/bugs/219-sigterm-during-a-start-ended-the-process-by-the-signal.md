@@ -24,3 +24,7 @@ A short-lived thread for each step of a start. No program can catch a signal tha
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `f97f98a`, found no new fault in it, and found the changed tests as strict.

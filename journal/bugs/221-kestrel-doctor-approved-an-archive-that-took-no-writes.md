@@ -24,3 +24,7 @@ An archive has one more object, of 15 bytes. The permissions of its subdirectori
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `f97f98a`, found no new fault in it, and found the changed tests as strict.

@@ -24,3 +24,7 @@ Bug 182.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester read the fix and its tests, and found no fault, but did not run it.
