@@ -122,3 +122,8 @@ An independent review found all three as strict as before. The first no longer s
 read the engine's shreds more slowly than they came, so the requests queued behind them, or were probably dropped by its full socket. In that test it now reads and checks the shreds as it stops. The wait was then 0.6 to 1.0 s in 16 runs.
 A shorter switch interval for Python's threads did not help.
 An independent review found the test as strict as before, and no fault of the node behind it. No test has a slow sole holder on purpose.
+
+## An opening that needs a damaged index
+
+Since the fix of bug 217, `OpenSlot` fails for a slot that the root has passed if the chain's index is damaged there and cannot be mended. Before, it took any leader. The explorer's seeds 224135 and 224162 showed that at `f97f98a`.
+The model now allows those two errors for such a slot, under the same conditions as for an old epoch.

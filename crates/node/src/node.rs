@@ -174,7 +174,7 @@ impl Node {
     /// Call it at every node as its engine enters each view. Slots may be skipped, any time apart,
     /// and opened in any order. The shreds that came before the call are handled now, and blocks of the
     /// slot that another key signed are voided. Only opened slots are ever reported missing. A restart
-    /// forgets what was opened. A slot before the latest 4,096 roots is looked up on disk, so that
+    /// forgets what was opened. A slot that the root has passed may be looked up on disk, so that
     /// can fail with [`Error::Damaged`] or [`Error::ArchiveDown`]: call again later.
     pub async fn open_slot(&self, slot: Slot, leader: PublicKey) -> Result<(), Error> {
         let open = |stored| {

@@ -114,7 +114,11 @@ impl NodeModel {
             let has_rival = epoch.leaders.is_empty()
                 && named.any(|&(_, other)| other != leader && has_stake(other));
             let is_right = !plan.is_clock() && had_epoch && leader == plan.leader(slot);
-            require!(!is_right || has_rival, "refuses a right opening", "slot {slot}: {answer:?}");
+            // A slot that the root has passed is compared with the rooted chain.
+            let cannot_tell = Some(slot) <= self.root_slot()
+                && (self.lacks_index(slot, answer) || self.lacks_index_and_archive(now, answer));
+            let is_excused = !is_right || has_rival || cannot_tell;
+            require!(is_excused, "refuses a right opening", "slot {slot}: {answer:?}");
         }
         Ok(())
     }
