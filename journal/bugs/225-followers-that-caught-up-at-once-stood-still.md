@@ -27,4 +27,9 @@ The bug is open. Two changes to the serving node did not mend it, and were taken
   In virtual time the slowest of three went at 0.09 times the chain's rate, which is worse than without.
 - The same, and pushing out last the runs that a plan still covers. The slowest of three went at 0.54 times that rate, and four stood still for over 15 s.
 
+A change to the asker helps, but there was no time to make it safe and to test it. In `Round::follow`, it fetched only 4 MB of the trail beyond the first block with a hopeless set.
+On real processes the two followers then caught up in 24 and 30 s. Three were no nearer after 20 s. In virtual time the slowest of three went at 1.9 times the chain's rate, and of four at 0.84 times.
+As it stood, the blocks of a wrong root that no peer sends could have kept out those of a true one, so the limit must hold only for the hopeless block's descendants.
+Three of the six runs on real processes were cut short, since the script made no blocks for 25 s or more. The machine was overloaded, and the cause was not traced.
+
 No fix within the threat model's 56 MB/s can serve more than five such peers, if they are too far apart to share downloads.
