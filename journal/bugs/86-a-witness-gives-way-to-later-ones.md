@@ -26,7 +26,7 @@ A witness that waits is lost if the node restarts, or if 1,024 more come to wait
 `a_witness_that_finds_the_spare_pages_used_up_survives_a_full_disk_and_a_restart` is expected to fail. A full disk completes few blocks, so honest leaders' versions use the pages too:
 at one a slot, 256 last for 100 s of a disk that stays full.
 
-The witnesses of a version's lower sets ([bug 187](187-versions-whose-witnesses-were-far-apart-never-met.md)) have no spare pages, so `lower_witnesses_survive_a_full_disk_and_a_restart` is expected to fail too.
+The witnesses of an idle version ([bug 189](189-a-restart-forgot-an-unfinished-version.md)) have no spare pages, so `lower_witnesses_survive_a_full_disk_and_a_restart` is expected to fail too.
 
 No fix can remove that bound. A witness has its leader's signature, which the node cannot make again, and any one may be needed, since the leader chooses later which slot to sign twice.
 A disk that stays full has a fixed number of bytes, and slots keep coming. So some version cannot be kept, and the node can only choose what to do with it:

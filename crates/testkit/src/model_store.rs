@@ -75,12 +75,12 @@ impl ModelStore {
             Write::Root(path) | Write::Start(path) => {
                 require(path.iter().all(|&block| self.holds(block)))?;
                 self.notes.append(&mut self.unsaved_notes);
-                self.rooted.extend(path);
+                path.into_iter().for_each(|block| self.make_rooted(block));
             }
             Write::Extend(block) if self.rooted.contains(&block) => {}
             Write::Extend(block) => {
                 require(self.holds(block) && self.precedes_chain(block))?;
-                self.rooted.insert(block);
+                self.make_rooted(block);
             }
             Write::Witnesses(shreds) | Write::LowerWitnesses(shreds) => {
                 shreds.into_iter().for_each(|it| self.keep_witness(it))
@@ -117,13 +117,21 @@ impl ModelStore {
         let mut loose = self.loose.remove(&info.block.slot).unwrap_or_default();
         loose.retain(|id| !sets.contains(id));
         self.loose.extend((!loose.is_empty()).then_some((info.block.slot, loose)));
-        if self.precedes_chain(info.block) {
-            self.rooted.insert(info.block);
-        }
+        let is_rooted = self.precedes_chain(info.block) || self.is_rooted(info.block);
         self.dropped.retain(|&(_, it)| it != Dropped::SetAside(info.block));
         let earlier = self.blocks.get(&info.block).map_or(Ground::File, |held| held.2);
         self.blocks.insert(info.block, (info, sets, self.ground(info.block).max(earlier)));
+        if is_rooted {
+            self.make_rooted(info.block);
+        }
         Ok(())
+    }
+
+    fn make_rooted(&mut self, block: BlockRef) {
+        self.rooted.insert(block);
+        for &set in &self.blocks[&block].1 {
+            self.witnesses.remove(&(block.slot, set));
+        }
     }
 
     fn ground(&self, block: BlockRef) -> Ground {
@@ -155,12 +163,9 @@ impl ModelStore {
 
     fn remove(&mut self, block: BlockRef) {
         let sets = self.blocks.remove(&block).map(|(_, sets, _)| sets).unwrap_or_default();
-        for id in &sets {
-            if self.is_sound(id)
-                && let Ok(coded) = CodedSet::encode(&self.sets[id])
-            {
-                self.keep_witness(coded.shred(0).into());
-            }
+        let last = sets.iter().rfind(|id| self.is_sound(id));
+        if let Some(coded) = last.and_then(|id| CodedSet::encode(&self.sets[id]).ok()) {
+            self.keep_witness(coded.shred(0).into());
         }
         self.release(block.slot, sets);
     }

@@ -80,8 +80,10 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         only_the_latest_drops_are_remembered,
         a_proof_keeps_the_mark_that_its_leader_is_unknown,
         the_proofs_of_a_slot_are_kept_and_voided_by_their_signers,
-        a_dropped_block_leaves_a_witness_of_each_set,
+        a_dropped_block_leaves_a_witness_of_its_last_set,
         lower_witnesses_are_kept_like_the_others,
+        a_lost_block_of_small_sets_leaves_one_witness,
+        the_sets_of_a_rooted_block_keep_no_witnesses,
         a_slot_has_its_latest_note,
         every_witness_is_kept_and_the_latest_slots_are_listed,
     ];
@@ -339,7 +341,7 @@ fn the_proofs_of_a_slot_are_kept_and_voided_by_their_signers(store: &mut dyn Sub
     assert_eq!(store.reader().proof_against(Slot(3), other), Some(proof_by(2, 3)));
 }
 
-fn a_dropped_block_leaves_a_witness_of_each_set(store: &mut dyn Subject) {
+fn a_dropped_block_leaves_a_witness_of_its_last_set(store: &mut dyn Subject) {
     let [rooted, pruned, voided] = [b"a", b"b", b"c"].map(|end| Block::new(3, None, end));
     apply(store, [rooted.writes(), pruned.writes(), voided.writes()].concat());
     assert_eq!(store.reader().rooted_signer(Slot(3)), Ok(None));
@@ -347,9 +349,8 @@ fn a_dropped_block_leaves_a_witness_of_each_set(store: &mut dyn Subject) {
     apply(store, [Write::Root(vec![rooted.id()]), pruned.prune(), void]);
     assert_eq!(store.reopen().witnessed, [Slot(3)]);
     let witnesses = store.reader().witnesses(Slot(3));
-    let sets = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().id()));
-    let dropped = pruned.sets.iter().chain(&voided.sets).map(|set| set.header().id());
-    assert_eq!(sets, BTreeSet::from_iter(dropped));
+    let blocks = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().block()));
+    assert_eq!(blocks, BTreeSet::from([Some(pruned.id()), Some(voided.id())]));
     assert_eq!(store.reader().rooted_signer(Slot(3)), Ok(Some(key(1).public())));
 }
 
@@ -362,6 +363,41 @@ fn lower_witnesses_are_kept_like_the_others(store: &mut dyn Subject) {
     assert_eq!((recovered.witnessed, recovered.older_witnesses_until), (vec![Slot(3)], None));
     let found = store.reader().witnesses(Slot(3));
     assert!(found.len() == 2 && found.contains(&lower) && found.contains(&highest));
+}
+
+// Bug 226.
+fn a_lost_block_of_small_sets_leaves_one_witness(store: &mut dyn Subject) {
+    let shredder = Shredder::new(CLUSTER, key(1), CodingRule::new(4, 4).unwrap(), Slot(3), None);
+    let sets = Vec::from_iter(shredder.sets(&[0; 300_000]).map(|coded| coded.set()));
+    let ids = Vec::from_iter(sets.iter().map(|set| set.header().id()));
+    let block = sets[73].header().block().unwrap();
+    let info = BlockInfo { block, parent: None, len: 300_000, signer: key(1).public() };
+    let ending = [Write::Block(info, ids), Write::Drop(vec![Dropped::Pruned(block)])];
+    apply(store, Vec::from_iter(sets.into_iter().map(Write::Set).chain(ending)));
+    let witnesses = store.reader().witnesses(Slot(3));
+    let numbers = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().number));
+    assert_eq!(numbers, BTreeSet::from([73]));
+}
+
+// Bug 226.
+fn the_sets_of_a_rooted_block_keep_no_witnesses(store: &mut dyn Subject) {
+    let shreds = |block: &Block| {
+        block.sets.each_ref().map(|set| Shred::from(CodedSet::encode(set).unwrap().shred(0)))
+    };
+    let [rooted, rival] = [b"a", b"b"].map(|end| Block::new(3, None, end));
+    let ([lower, highest], [_, other]) = (shreds(&rooted), shreds(&rival));
+    let stalled = Write::LowerWitnesses(vec![lower, other.clone()]);
+    apply(store, [stalled.clone(), Write::Witnesses(vec![highest])]);
+    apply(store, rooted.writes());
+    apply(store, [Write::Root(vec![rooted.id()])]);
+    store.reopen();
+    assert_eq!(store.reader().witnesses(Slot(3)), std::slice::from_ref(&other));
+
+    // It stalls again while it is being mended.
+    apply(store, [stalled]);
+    apply(store, rooted.writes());
+    store.reopen();
+    assert_eq!(store.reader().witnesses(Slot(3)), [other]);
 }
 
 fn a_slot_has_its_latest_note(store: &mut dyn Subject) {

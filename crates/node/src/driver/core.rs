@@ -91,9 +91,6 @@ impl<H: Host> Core<H> {
         if self.protocol.next_deadline() <= self.now {
             self.protocol.tick(self.now);
         }
-        if !self.running {
-            self.protocol.prepare_to_stop(self.now);
-        }
         self.drain();
     }
 

@@ -3,8 +3,8 @@
 //! Everything is keyed by set id, so versions of a slot are never combined (I3). A set's shreds are
 //! kept only until the set is rebuilt. After that its bytes live in the store, and one shred stays
 //! here as a *witness*, to make a proof with if a conflicting version appears. The store is given
-//! the witnesses of the sets that are in no block when their slot falls idle, when it is forgotten, and
-//! at a stop. The caller decides which sets may enter, and so bounds the memory.
+//! the witnesses of the versions that are no block when their slot falls idle, and when it is forgotten.
+//! The caller decides which sets may enter, and so bounds the memory.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -28,8 +28,8 @@ use crate::wire::shred_bitmap::ShredBitmap;
 /// How long an unfinished block that is being repaired is kept without a new shred.
 const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
 
-/// How long an unfinished block goes without a new shred before its witnesses are written. They are kept
-/// for ever, so a block that is merely on its way should leave none.
+/// How long an unfinished block goes without a new shred before its witnesses are written. That takes
+/// syncs, so a block that is merely on its way should leave none.
 const WITNESSED_AFTER: std::time::Duration = ms(1000);
 
 /// How long a slot whose sets all belong to stored blocks is kept after its last useful shred.
@@ -46,6 +46,9 @@ const MOST_QUICK_SEARCHES: usize = 8;
 
 /// The most sets that stand for the versions of one slot. Two are enough for a proof.
 const WITNESSES_PER_SLOT: usize = 8;
+
+/// The most witnesses that a slot leaves by falling idle. Those of a version that loses are kept for ever.
+const IDLE_WITNESSES_PER_SLOT: usize = 8;
 
 /// How far a set has got.
 pub(crate) enum Stage {
@@ -81,8 +84,6 @@ pub(crate) struct SetState {
     claimed: bool,
     /// Whether the disk had no room for it. It then takes only shreds that this node asks for.
     declined: bool,
-    /// Whether the store has been given its witness.
-    witnessed: bool,
 }
 
 impl SetState {
@@ -162,6 +163,8 @@ struct SlotState {
     reached_peers: Option<Time>,
     /// How many of its sets have begun to search for garbled shreds.
     searches: usize,
+    /// The sets whose witnesses were written because it fell idle.
+    witnessed: Vec<SetId>,
 }
 
 impl SlotState {
@@ -211,25 +214,17 @@ impl SlotState {
         kept
     }
 
-    /// Adds the witnesses that the store lacks of the sets that no block has claimed. Until the slot
-    /// `is_over` they are all lower ones, which are not shown: the block may yet be completed.
-    fn take_witnesses(&mut self, is_over: bool, new: &mut NewWitnesses) {
-        if self.sets().all(|set| set.claimed || (set.witnessed && !is_over)) {
-            return;
-        }
-        let standing = Vec::from_iter(self.witnesses().iter().map(|set| set.header.id()));
-        for set in self.places.iter_mut().flatten().filter(|set| !set.claimed) {
-            // No disk limit counts witnesses, so a set for which there was no room leaves no lower one.
+    /// The witnesses to write now that the slot is idle. No disk limit counts them, so a set for which there
+    /// was no room leaves none.
+    fn take_idle_witnesses(&mut self) -> Vec<Shred> {
+        let new = self.witnesses().into_iter().filter(|set| {
             let has_room = !set.declined || set.is_whole();
-            if is_over && standing.contains(&set.header.id()) {
-                new.highest.push(set.witness.clone().into());
-            } else if has_room && !set.witnessed {
-                new.lower.push(set.witness.clone().into());
-            } else {
-                continue;
-            }
-            set.witnessed = true;
-        }
+            has_room && !set.claimed && !self.witnessed.contains(&set.header.id())
+        });
+        let new = new.take(IDLE_WITNESSES_PER_SLOT - self.witnessed.len());
+        let shreds = Vec::from_iter(new.map(|set| Shred::from(set.witness.clone())));
+        self.witnessed.extend(shreds.iter().map(|it| it.signed_header().id()));
+        shreds
     }
 
     fn partial_sets(&mut self) -> impl Iterator<Item = &mut PartialSet> {
@@ -264,7 +259,6 @@ impl SlotState {
                 repaired: false,
                 claimed: false,
                 declined: false,
-                witnessed: false,
             });
             versions.len() - 1
         });
@@ -294,25 +288,6 @@ impl SlotState {
         let (parent, signer) = (first.header.parent(), first.header.signer);
         let info = BlockInfo { block: last.header.block()?, parent, len, signer };
         Some((info, chain.iter().rev().map(|set| set.header.id()).collect()))
-    }
-}
-
-/// The witnesses that are about to be written.
-#[derive(Default)]
-struct NewWitnesses {
-    highest: Vec<Shred>,
-    lower: Vec<Shred>,
-}
-
-impl NewWitnesses {
-    fn write(self, out: &mut Outputs) {
-        if !self.lower.is_empty() {
-            out.write(Write::LowerWitnesses(self.lower));
-        }
-        // These come last, since their slots are then compared.
-        if !self.highest.is_empty() {
-            out.write(Write::Witnesses(self.highest));
-        }
     }
 }
 
@@ -650,21 +625,15 @@ impl Assembly {
         discard(out, self.slots.extract_if(.., over));
         self.limit_leftovers(env);
 
-        // A slot may stay live for ever, and a crash must not forget its versions.
-        let mut new = NewWitnesses::default();
-        for state in self.slots.values_mut() {
-            if now > state.touched.max(state.fed_by_tree) + WITNESSED_AFTER {
-                state.take_witnesses(false, &mut new);
-            }
+        // An opened slot may stay live for ever, and a crash must not forget its versions.
+        let idle = self.slots.iter_mut().filter(|(slot, state)| {
+            now > state.touched.max(state.fed_by_tree) + WITNESSED_AFTER
+                && !schedule.may_be_gap(**slot)
+        });
+        let witnesses = Vec::from_iter(idle.flat_map(|(_, state)| state.take_idle_witnesses()));
+        if !witnesses.is_empty() {
+            out.write(Write::LowerWitnesses(witnesses));
         }
-        new.write(out);
-    }
-
-    /// Gives the store the witnesses of every unfinished version.
-    pub(crate) fn write_witnesses(&mut self, out: &mut Outputs) {
-        let mut new = NewWitnesses::default();
-        self.slots.values_mut().for_each(|state| state.take_witnesses(true, &mut new));
-        new.write(out);
     }
 
     /// Empties the partial sets of the slots that have been idle longest, so that the rest hold under
@@ -697,10 +666,13 @@ impl Assembly {
 
 /// Has the store drop the sets of these slots that no block claimed, and keep witnesses in their place.
 fn discard(out: &mut Outputs, slots: impl Iterator<Item = (Slot, SlotState)>) {
-    let mut new = NewWitnesses::default();
-    for (slot, mut state) in slots.filter(|(_, state)| state.sets().any(|set| !set.claimed)) {
-        state.take_witnesses(true, &mut new);
+    let mut witnesses = Vec::new();
+    for (slot, state) in slots.filter(|(_, state)| state.sets().any(|set| !set.claimed)) {
+        let unclaimed = state.witnesses().into_iter().filter(|set| !set.claimed);
+        witnesses.extend(unclaimed.map(|set| Shred::from(set.witness.clone())));
         out.write(Write::Discard(slot));
     }
-    new.write(out);
+    if !witnesses.is_empty() {
+        out.write(Write::Witnesses(witnesses));
+    }
 }

@@ -39,9 +39,6 @@ use crate::wire::packet::{Packet, UnhashedBarePacket};
 const JUMPED_SLOT_COST: Duration = ms(100);
 const JUMPED_SLOT_BURST: Duration = ms(25_600);
 
-/// Each further set of such a slot would leave one too. It is not refused, but puts off the next slot.
-const JUMPED_SET_COST: Duration = ms(10);
-
 /// What the rest of the node knows of a set whose first shred has come.
 pub(crate) struct Standing {
     /// Whether it keeps the coding rule, and the limit on its block's size.
@@ -94,13 +91,9 @@ impl Ingest {
 
     /// Decides whether a verified set that the client has not asked for may be the first of its slot (I2).
     pub(crate) fn ration_gaps(&mut self, env: &Env, slot: Slot) -> Result<(), DropReason> {
-        if !env.schedule().is_jumped(slot) {
-            return Ok(());
-        } else if self.assembly.sets(slot).next().is_some() {
-            self.jumped_slots.charge(env.now, JUMPED_SET_COST);
-            return Ok(());
-        }
-        let is_admitted = self.jumped_slots.admit(env.now, JUMPED_SLOT_COST, JUMPED_SLOT_BURST);
+        let is_admitted = !env.schedule().is_jumped(slot)
+            || self.assembly.sets(slot).next().is_some()
+            || self.jumped_slots.admit(env.now, JUMPED_SLOT_COST, JUMPED_SLOT_BURST);
         is_admitted.then_some(()).ok_or(DropReason::OverBudget)
     }
 

@@ -303,17 +303,23 @@ impl Reader<'_> {
         proof.or_else(|| self.store.witnesses(slot).into_iter().find_map(pair))
     }
 
-    /// A proof of two of these shreds, or of one and a stored set with one of these headers.
+    /// A proof of two of these shreds, or of one and a set of a `stored` block. Each list is of one key, and
+    /// has its highest set first. If any two of such a list conflict, then two neighbours do.
     fn proof_among(
         &mut self,
         shreds: &[Shred],
-        stored: &[SignedHeader],
+        stored: &[Vec<SignedHeader>],
     ) -> Option<EquivocationProof> {
         shreds.iter().enumerate().find_map(|(at, shred)| {
             let conflicts = |other: &SignedHeader| other.conflict(shred.signed_header()).is_some();
-            let rival = shreds[at + 1..].iter().find(|it| conflicts(it.signed_header())).cloned();
+            let rival = shreds.get(at + 1).filter(|it| conflicts(it.signed_header())).cloned();
             let rival = rival.or_else(|| {
-                let header = stored.iter().find(|it| conflicts(it))?;
+                let mut candidates = stored.iter().flat_map(|block| {
+                    let number = shred.signed_header().number;
+                    let near = block.partition_point(|it| it.number > number).saturating_sub(1);
+                    block.first().into_iter().chain(block[near..].iter().take(3))
+                });
+                let header = candidates.find(|it| conflicts(it))?;
                 self.any_shred(header.slot, header.id())
             });
             EquivocationProof::new(rival?, shred.clone())
@@ -323,7 +329,7 @@ impl Reader<'_> {
     fn compare(&mut self, slot: Slot, mut shreds: Vec<Shred>) -> Comparison {
         let mut stored = Vec::new();
         for block in self.store.blocks(slot) {
-            stored.extend(self.chain(slot, block.into(), slot, 1));
+            stored.push(Vec::from_iter(self.chain(slot, block.into(), slot, 1)));
             shreds.extend(self.any_shred(slot, block.into()));
         }
         shreds.extend(self.store.witnesses(slot));

@@ -111,8 +111,8 @@ impl Dropped {
 }
 
 /// How many *witnesses* are kept in memory: those of the latest slots. The others are only on disk, and none
-/// is ever removed. A witness is a signed shred of a version that is not held as a block, because it was
-/// dropped, invalid or never finished (E1).
+/// is removed unless its set is rooted. A witness is a signed shred of a version that is not held as a block, because
+/// it was dropped, invalid or never finished (E1).
 pub const KEPT_WITNESSES: usize = 1024;
 
 /// Who led a slot, as the node once knew it. It outlives the slot's opening and its epoch (E1).
@@ -149,7 +149,7 @@ pub enum Write {
     /// Remove these blocks and proofs, having first recorded each with the slot of the root. What
     /// is absent is only recorded. If any of the blocks is rooted, the write fails and changes
     /// nothing. If it fails otherwise, some of them may be gone. A shred of each block's last set
-    /// stays as a witness, and one of each other set as a [lower](Self::LowerWitnesses) one.
+    /// stays as a witness.
     Drop(Vec<Dropped>),
     /// Erase the record that these blocks were dropped or [set aside](Dropped::SetAside).
     Restore(Vec<BlockRef>),
@@ -158,11 +158,11 @@ pub enum Write {
     /// Let these sets, in place of any named before, and their blocks take the space that the store has
     /// set aside. They are of the next finalized block or the start's parent, which it takes to free a full disk.
     UseReserve(Vec<SetId>),
-    /// Keep these shreds as witnesses, one for each set, for ever. One may be left out if two of its slot and
+    /// Keep these shreds as witnesses, one for each set, until that set is rooted. One may be left out if two of its slot and
     /// signer conflict already. If the write fails, they may be kept all the same.
     Witnesses(Vec<Shred>),
-    /// The same for a version's lower sets, and for those of a block that may yet be completed. They are
-    /// many, so they take none of the room that a full disk has set aside.
+    /// The same for the highest sets so far of a block that may yet be completed. They take none of the room
+    /// that a full disk has set aside.
     LowerWitnesses(Vec<Shred>),
     /// Replace this slot's note, or take it back. It is kept for ever, unless the slot's block is rooted. If the
     /// write fails, the note can be read all the same, and the store tries it again with the next note or root.

@@ -415,13 +415,6 @@ impl Protocol {
         self.versions.begin_older_turn(&mut self.out);
     }
 
-    /// Has the store keep the witnesses that are only in memory (E1). Call this before a stop, and then
-    /// carry out the writes.
-    pub fn prepare_to_stop(&mut self, now: Time) {
-        self.advance_to(now);
-        self.ingest.assembly.write_witnesses(&mut self.out);
-    }
-
     pub(super) fn handle_older_witness(&mut self, slot: Option<Slot>) {
         self.versions.end_older_turn(slot);
         slot.into_iter().for_each(|slot| self.compare(slot, 1));

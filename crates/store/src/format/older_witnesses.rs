@@ -1,20 +1,21 @@
-//! The witnesses that the file of the [latest](super::witnesses) has no room for, and those of every version's
-//! lower sets. They are kept for ever.
+//! The witnesses that the file of the [latest](super::witnesses) has no room for, and those of versions
+//! that stood idle. They are kept for ever, unless their sets are rooted.
 //!
 //! Each slot has a file, in buckets like those of the blocks, with a page for each witness. A signer's
 //! witnesses are of different sets of one block, until two conflict, and then no more are added. So a slot's
 //! witnesses cost a leader's peers no more than a block of its would.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use kestrel_shred::{Shred, Slot};
+use kestrel_shred::{PublicKey, SetId, Shred, SignedHeader, Slot};
 
 use crate::error::{At, Result};
 use crate::format::buckets::Bucket;
 use crate::format::folder::{Folder, OLDER_WITNESSES};
 use crate::format::witnesses::{decode, encode};
 use crate::io::files::Files;
-use crate::io::page::{PAGE, PageReader};
+use crate::io::page::{PAGE, PageReader, Pages};
 
 pub fn path(folder: &Folder, slot: Slot) -> PathBuf {
     folder.bucket_in(OLDER_WITNESSES, Bucket::of(slot)).join(slot.to_string())
@@ -32,19 +33,22 @@ pub fn read(folder: &Folder, slot: Slot) -> Result<Vec<Option<Shred>>> {
 
 /// Adds witnesses to the file of their slot. They are durable after the next [`Files::sync_names`].
 pub fn add(folder: &Folder, files: &mut Files, slot: Slot, shreds: &[Shred]) -> Result<()> {
-    let (path, mut pages) = (path(folder, slot), read(folder, slot)?);
+    let (path, pages) = (path(folder, slot), read(folder, slot)?);
+    let (mut contents, mut len) = (Contents::default(), pages.len());
+    for (number, shred) in pages.iter().enumerate() {
+        shred.iter().for_each(|it| contents.insert(it.signed_header(), number));
+    }
     let file = files.open(&path)?;
     for shred in shreds {
         let header = shred.signed_header();
-        let is_same =
-            |it: &Option<Shred>| it.as_ref().is_some_and(|it| it.signed_header() == header);
         // One that the file has is written again, since its sync may have failed.
-        let number = match pages.iter().position(is_same) {
-            Some(number) => number,
-            None if has_conflict(&pages, shred) => continue,
+        let number = match contents.pages.get(&place(header)) {
+            Some(&(_, number)) => number,
+            None if contents.convicted.contains(&header.signer) => continue,
             None => {
-                pages.push(Some(shred.clone()));
-                pages.len() - 1
+                contents.insert(header, len);
+                len += 1;
+                len - 1
             }
         };
         file.write_at(&encode(folder.salt, number, shred), (number * PAGE) as u64).at(&path)?;
@@ -53,12 +57,57 @@ pub fn add(folder: &Folder, files: &mut Files, slot: Slot, shreds: &[Shred]) -> 
     file.sync().at(&path)
 }
 
-/// Whether two of these witnesses are already a proof against the signer of `shred`.
-fn has_conflict(pages: &[Option<Shred>], shred: &Shred) -> bool {
-    let headers = pages.iter().flatten().map(Shred::signed_header);
-    let own = Vec::from_iter(headers.filter(|it| it.signer == shred.signed_header().signer));
-    // No witness is added after a conflict, so the last is one of the two.
-    own.last().is_some_and(|last| own.iter().any(|it| it.conflict(last).is_some()))
+/// Durably takes the witnesses of these sets out of the file of their slot. A file with a page that cannot be
+/// read stays as it is.
+pub fn remove(
+    folder: &Folder,
+    files: &mut Files,
+    slot: Slot,
+    sets: &BTreeSet<SetId>,
+) -> Result<()> {
+    let Some(all) = Option::<Vec<_>>::from_iter(read(folder, slot)?) else { return Ok(()) };
+    let kept = Vec::from_iter(all.iter().filter(|it| !sets.contains(&it.signed_header().id())));
+    if kept.is_empty() {
+        files.remove(&path(folder, slot))?;
+        files.sync_names()?;
+        // Empty buckets would all be listed on the way to the latest witness. One that is not empty stays.
+        let buckets = std::iter::successors(Some(Bucket::of(slot)), |it| it.parent());
+        for bucket in buckets.filter(|it| it.parent().is_some()) {
+            let _ = folder.disk.remove_dir(&folder.bucket_in(OLDER_WITNESSES, bucket));
+        }
+    } else if kept.len() < all.len() {
+        let mut pages = Pages::default();
+        for (number, shred) in kept.into_iter().enumerate() {
+            pages.push(&encode(folder.salt, number, shred));
+        }
+        files.replace(&path(folder, slot), &pages)?;
+    }
+    Ok(())
+}
+
+/// What a slot's file has.
+#[derive(Default)]
+struct Contents<'a> {
+    /// Each witness's header, and the number of its page.
+    pages: BTreeMap<(PublicKey, u16, SetId), (&'a SignedHeader, usize)>,
+    /// The signers of which two witnesses conflict.
+    convicted: BTreeSet<PublicKey>,
+}
+
+impl<'a> Contents<'a> {
+    fn insert(&mut self, header: &'a SignedHeader, page: usize) {
+        // Among sets that agree, one that conflicts with any conflicts with a neighbour.
+        let place = place(header);
+        let neighbours = [self.pages.range(..place).next_back(), self.pages.range(place..).next()];
+        if neighbours.into_iter().flatten().any(|(_, it)| it.0.conflict(header).is_some()) {
+            self.convicted.insert(header.signer);
+        }
+        self.pages.insert(place, (header, page));
+    }
+}
+
+fn place(header: &SignedHeader) -> (PublicKey, u16, SetId) {
+    (header.signer, header.number, header.id())
 }
 
 /// The latest slot up to `until` that has a file, and is none of the sorted slots in `except`. Only the buckets

@@ -131,8 +131,7 @@ impl Witnesses {
         self.lower.extend(shreds.into_iter().map(|it| (key(&it), it)));
     }
 
-    /// Gives up the lower witnesses that have no room to wait. Those of the earliest slots stay, since they
-    /// are of the blocks that a full disk is pruned of.
+    /// Gives up the lower witnesses that have no room to wait. Those of the earliest slots stay.
     pub fn limit_lower(&mut self) {
         while self.lower.len() > KEPT_WITNESSES {
             self.lower.pop_last();

@@ -3,6 +3,7 @@
 //! Every byte that a reader returns has just passed its checksum, or has never left memory. A block
 //! is visible only once it is durable, but a set is visible as soon as it has been written.
 
+use std::collections::BTreeSet;
 use std::ops::{Bound, Range, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -276,8 +277,9 @@ impl StoreReader for Reader {
         // Memory is read first, since a witness may move from there to its slot's file at any moment.
         let mut shreds = self.index.witnesses.lock().of_slot(slot);
         let older = older_witnesses::read(&self.index.folder, slot).unwrap_or_default();
-        shreds
-            .extend(Vec::from_iter(older.into_iter().flatten().filter(|it| !shreds.contains(it))));
+        let set = |shred: &Shred| shred.signed_header().id();
+        let in_memory = BTreeSet::from_iter(shreds.iter().map(set));
+        shreds.extend(older.into_iter().flatten().filter(|it| !in_memory.contains(&set(it))));
         shreds
     }
 

@@ -308,10 +308,18 @@ impl Store {
         let linked = synced.into_iter().zip(writes).map(|(result, write)| match write {
             Write::Block(info, _) => result
                 .and_then(|()| self.drops.unmark(&mut self.slots.files, info.block))
-                .and_then(|()| self.extend_chain_backwards(*info)),
+                .and_then(|()| self.extend_chain_backwards(*info))
+                .map(|()| self.forget_witnesses_if_rooted(info.block)),
             _ => result,
         });
         linked.collect()
+    }
+
+    /// A rooted block that has been fetched again may have stood unfinished meanwhile.
+    fn forget_witnesses_if_rooted(&mut self, stored: BlockRef) {
+        if !self.index.lock().forks.contains_key(&stored) {
+            let _ = self.witnesses.forget(&mut self.slots, stored);
+        }
     }
 
     /// Finishes what earlier commits have left in doubt. Recovery checks only the latest commit, so
@@ -462,6 +470,8 @@ impl Store {
         let unsettled = BTreeSet::from_iter(slots.filter(|&slot| Some(slot) <= root));
         drop(tables);
 
+        // This comes first, so that no crash leaves them behind. A failure only wastes space.
+        newly_rooted.iter().for_each(|&block| _ = self.witnesses.forget(&mut self.slots, block));
         state.unsettled = Vec::from_iter(unsettled);
         state.commit = self.commit;
         // Blocks that follow in this call are written after the save, so they belong to a later
@@ -563,10 +573,7 @@ impl Store {
             self.witnesses.keep_blocks(&mut self.slots, &slots.concat())?;
             // Go on after a failure. On a full disk, a file that needs copying fails, but removing the
             // other files makes room for the next try.
-            for forks in slots {
-                let kept = self.witnesses.keep_lower_sets(&mut self.slots, forks);
-                pruned.push(kept.and_then(|()| self.slots.prune(forks[0].slot, forks)));
-            }
+            pruned.extend(slots.iter().map(|forks| self.slots.prune(forks[0].slot, forks)));
         }
         self.slots.files.sync_names()?;
         pruned.into_iter().collect()

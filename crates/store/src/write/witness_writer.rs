@@ -6,14 +6,14 @@
 //! and after those they wait in memory. A dropped block's cannot wait, so room is then taken from the reserve,
 //! and dropping the block more than repays it.
 //!
-//! All that is of the highest set of a version. The *lower* witnesses go straight to their slot's file. They take
+//! All that is of a version that is over. The *lower* witnesses, of an idle one, go straight to their slot's file. They take
 //! neither spare pages nor the reserve: on a full disk they wait in memory, until a prune has made room.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kestrel_protocol::KEPT_WITNESSES;
-use kestrel_shred::{BlockRef, CodedSet, SetId, Shred, Slot};
+use kestrel_shred::{BlockRef, CodedSet, SetId, Shred, SignedHeader, Slot};
 
 use crate::error::{At, Result};
 use crate::format::folder::WITNESSES;
@@ -105,7 +105,8 @@ impl WitnessWriter {
     /// Durably keeps a shred of the last intact set of each of these blocks.
     pub fn keep_blocks(&mut self, slots: &mut SlotWriter, blocks: &[BlockRef]) -> Result<()> {
         for &block in blocks {
-            let highest = shreds_of(&self.index, block).next();
+            let mut sets = sets_of(&self.index, block).into_iter().rev();
+            let highest = sets.find_map(|set| shred_of(&self.index, &set));
             if let Some(shred) = highest {
                 self.add(slots, shred, true);
             }
@@ -113,10 +114,24 @@ impl WitnessWriter {
         self.save(slots)
     }
 
-    /// Keeps a shred of each other intact set of these blocks, as a lower witness.
-    pub fn keep_lower_sets(&mut self, slots: &mut SlotWriter, blocks: &[BlockRef]) -> Result<()> {
-        let lower = blocks.iter().flat_map(|&block| shreds_of(&self.index, block).skip(1));
-        self.keep_lower(slots, lower.collect())
+    /// Removes the witnesses of the sets of a held block, which stands for them. Its pages among the latest are
+    /// cleared by the next [`save`](Self::save).
+    pub fn forget(&mut self, slots: &mut SlotWriter, block: BlockRef) -> Result<()> {
+        let (folder, slot) = (&self.index.folder, block.slot);
+        let in_memory = self.index.witnesses.lock().of_slot(slot);
+        let has_file = folder.file(&older_witnesses::path(folder, slot))?.is_some();
+        if in_memory.is_empty() && !has_file {
+            return Ok(());
+        }
+        let sets = BTreeSet::from_iter(sets_of(&self.index, block).iter().map(SignedHeader::id));
+        let mut witnesses = self.index.witnesses.lock();
+        for shred in in_memory.iter().filter(|it| sets.contains(&key(it).1)) {
+            witnesses.leaving.remove(&key(shred));
+            witnesses.lower.remove(&key(shred));
+            self.unsaved.extend(witnesses.release(shred).map(|number| (number, None)));
+        }
+        drop(witnesses);
+        older_witnesses::remove(folder, &mut slots.files, slot, &sets)
     }
 
     /// Keeps these shreds as lower witnesses: durably, unless the disk is full.
@@ -182,15 +197,17 @@ impl WitnessWriter {
     }
 }
 
-/// A shred of each intact set of a block, the last one first.
-fn shreds_of(index: &Index, block: BlockRef) -> impl Iterator<Item = Shred> {
+/// The headers of a held block's sets, in order.
+fn sets_of(index: &Index, block: BlockRef) -> Vec<SignedHeader> {
     let manifest = index.manifest(block.slot).ok();
     let entries = manifest.iter().filter_map(|it| it.block(block)).flat_map(|it| it.1);
-    let sets = Vec::from_iter(entries.map(|entry| entry.header.id()));
-    sets.into_iter().rev().filter_map(move |set| {
-        let Ok(Found::Intact(set)) = index.find(block.slot, set) else { return None };
-        Some(CodedSet::encode(&set).ok()?.shred(0).into())
-    })
+    entries.map(|entry| entry.header).collect()
+}
+
+/// A shred of a stored set, if it is intact.
+fn shred_of(index: &Index, header: &SignedHeader) -> Option<Shred> {
+    let Ok(Found::Intact(set)) = index.find(header.slot, header.id()) else { return None };
+    Some(CodedSet::encode(&set).ok()?.shred(0).into())
 }
 
 fn zeros(pages: usize) -> Pages {
