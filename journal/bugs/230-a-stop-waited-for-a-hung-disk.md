@@ -15,7 +15,7 @@ That part is undone, with `Protocol::prepare_to_stop`. A stop still waits for a 
 
 ## Tests
 
-No new one: only the case on real processes was run again. The two tests of the write at a stop went with it. A stop now forgets what a kill does, which
+No new one: only the case on real processes was run again. Of the two tests of the write at a stop, the one that called `prepare_to_stop` went with it, and the node's own is now expected to fail. A stop now forgets what a kill does, which
 `an_unfinished_version_survives_a_crash_just_after_its_latest_shred` shows.
 
 ## Cost

@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_node::protocol::{
-    Body, Counter, Ground, RelayMapId, Route, ScheduleKind, Transmit, ValidatorIndex, WIRE_VERSION,
-    Write,
+    Body, Counter, Ground, RelayMapId, Route, ScheduleKind, StoreReader, Transmit, ValidatorIndex,
+    WIRE_VERSION, Write,
 };
 use kestrel_node::shred::{EquivocationProof, Shredder};
-use kestrel_node::store::{OsDisk, Reader};
+use kestrel_node::store::{OsDisk, Reader, Store};
 use kestrel_node::{
     BlockRef, Bytes, Error, Event, Hook, Node, Slot, StartError, Time, Wire, generate_key,
 };
@@ -161,6 +161,29 @@ fn a_proof_is_listed_and_is_replayed_after_a_restart() {
         witness.shutdown().await;
         told(&rig.start(2), Event::Equivocation(proof)).await
     });
+}
+
+// Bug 189.
+#[test]
+#[should_panic(expected = "the stop has forgotten a set")]
+fn a_stop_leaves_a_witness_of_each_set_of_an_unfinished_block() {
+    let mut rig = Rig::new(1);
+    rig.file.schedule = ScheduleKind::Consensus;
+    let node = rig.start(0);
+    run(async {
+        node.ready().await?;
+        node.allow_signing_from(Slot(0)).await?;
+        node.open_slot(Slot(1), node.key()).await?;
+        let mut pieces = node.follow_bytes().await?;
+        let mut publisher = node.begin_block(Slot(1), None).await?;
+        publisher.append(contents(300_000, 1)).await?;
+        while pieces.next().await?.number < 1 {}
+        node.shutdown().await;
+        Ok(())
+    });
+    let config = rig.config(0);
+    let (store, _) = Store::open(&config.data_dir, config.cluster.id()).unwrap();
+    assert_eq!(store.reader().witnesses(Slot(1)).len(), 2, "the stop has forgotten a set");
 }
 
 #[test]
