@@ -37,3 +37,7 @@ A stop wrote the witnesses too. That was undone ([bug 230](230-a-stop-waited-for
 
 At first an idle slot's witnesses were shown in turn at once. That added packets to every run with much loss, and `it_finds_the_loss_that_is_too_much_for_a_first_wave_alone` then had five late blocks of eight
 where it demands six. That test seems to have little margin. It was left as it is, and a block that may yet be completed is no longer shown.
+
+## Review
+
+An independent review noted that a ninth pause, a slot that is not opened, and the fix of bug 230 have no tests of their own. Another tester had found bugs 226 to 230 in the first form of this fix.

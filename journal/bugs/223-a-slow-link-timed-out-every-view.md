@@ -28,3 +28,5 @@ None.
 ## Review
 
 An independent tester read the fix and its tests, and found no fault, but did not run it.
+
+An independent tester ran the first case again at `27ecf93`, and it passed.

@@ -36,3 +36,7 @@ it stays ready until its client names that root. So it does if as much stake has
 
 None was built. To count a tie as behind would mend only equal stakes. A third of the *answering* stake, as for a node that is not ready, would let a liar with a quarter
 of the stake unsettle a validator that has 60%, since that one's own stake is capped.
+
+## Review
+
+An independent tester attacked the fix on real processes at `27ecf93`. No healthy node became unready under loss, cuts or pauses. The tester found bug 234.

@@ -33,3 +33,8 @@ The contract's `a_dropped_block_leaves_a_witness_of_its_last_set` and `a_witness
 ## Failed tries
 
 A witness for each 128 kB mended this bug, but not bug 227. Packing the witnesses was weighed. It would change the format, and they would still be a third of a block at 4:4.
+
+## Review
+
+An independent tester attacked the fix on real processes at `27ecf93`, with failing, full and slow disks, and lost no root and no proof. The review of the tests asked for two mends, which were made:
+the test of a stop is back, as expected to fail, and the witness of a block's last set has its own test of power cuts again.

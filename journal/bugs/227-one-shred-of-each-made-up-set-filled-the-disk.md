@@ -24,3 +24,7 @@ Bug 187 is open again.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester ran the first case again at `27ecf93`, and it passed.

@@ -25,3 +25,7 @@ What is left of bug 189 applies to a clean stop too.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester ran the first case again at `27ecf93`, and it passed.

@@ -25,3 +25,7 @@ A client must call again after a restore, as for `AddEpoch`.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent review found that the explorer allows no more than the .proto now does.

@@ -119,3 +119,5 @@ With every restart delayed by 4 s, these two hung and the other 177 passed. The 
 
 With `NET_SEED=2`, `a_chain_that_over_a_third_of_the_stake_has_signed_is_never_given_up` fails. Its nodes lose their disks 40 s after genesis, and on that stream they are ready without the chain once its holder is cut off.
 That is put down to what remains of this bug, but it was not traced how much of the chain they had fetched.
+
+An independent review found that those two added calls are allowed by D4, and change no assertion.

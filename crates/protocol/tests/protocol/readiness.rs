@@ -127,6 +127,21 @@ fn a_peer_that_is_catching_up_does_not_keep_a_node_ready_that_has_fallen_behind(
     assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
 }
 
+// Bug 234.
+#[test]
+#[should_panic(expected = "it is ready without a final block")]
+fn nodes_that_cannot_store_a_final_block_are_not_ready_although_most_of_its_holders_are_cut_off() {
+    let mut net = Net::of(7);
+    let chain = net.chain(0..3, 1000);
+    (5..7).for_each(|node| net.nodes[node].disk.full = true);
+    let last = net.publish(3, Some(chain[2]), b"final");
+    net.run(100);
+    (2..5).for_each(|node| net.nodes[node].linked = false);
+    net.run(10_000);
+    assert!((0..7).all(|node| (net.nodes[node].protocol.tip() == Some(last)) == (node < 5)));
+    assert!(readiness(&net, 5).is_err(), "it is ready without a final block");
+}
+
 #[test]
 fn two_of_four_that_fall_behind_together_do_not_keep_each_other_ready() {
     let mut net = Net::of(4);

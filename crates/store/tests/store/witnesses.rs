@@ -193,10 +193,20 @@ fn a_full_disk_is_freed_of_its_forks_and_keeps_a_witness_of_each_of_their_sets()
     );
 }
 
+#[test]
+fn no_power_cut_in_a_prune_takes_both_a_block_and_the_witness_of_its_last_set() {
+    assert_a_prune_leaves_witnesses(&[3]);
+}
+
 // Bug 187.
 #[test]
 #[should_panic(expected = "a set has no witness")]
 fn no_power_cut_in_a_prune_takes_both_a_set_and_its_witness() {
+    assert_a_prune_leaves_witnesses(&[0, 1, 2, 3]);
+}
+
+/// Cuts the power at each step of pruning a block of four sets.
+fn assert_a_prune_leaves_witnesses(sets: &[u16]) {
     let loser = Block::new(3, None, 3 * SET);
     let disk = FrailDisk::default();
     let mut store = open_on(&disk);
@@ -210,7 +220,7 @@ fn no_power_cut_in_a_prune_takes_both_a_set_and_its_witness() {
             let store = open_on(&FrailDisk::new(image.after_power_cut(seed)));
             let is_held = !store.reader().blocks(Slot(3)).is_empty();
             assert!(
-                is_held || numbers(&store, 3).len() == 4,
+                is_held || sets.iter().all(|set| numbers(&store, 3).contains(set)),
                 "a set has no witness at step {step}"
             );
         }
