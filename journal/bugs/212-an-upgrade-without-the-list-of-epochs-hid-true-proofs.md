@@ -1,4 +1,4 @@
-# 212. An upgrade without the list of epochs hid true proofs (open if that start is cut short)
+# 212. An upgrade without the list of epochs hid true proofs
 
 ## How it showed
 
@@ -11,22 +11,23 @@ An earlier build marked no proof's ground. A start makes up for that from the ep
 
 ## Fix
 
-If a folder that is being taken over has no list, and has so many epochs that it may have forgotten one, none of its proofs is taken for the file's.
+If a folder has no list, and has so many epochs that it may have forgotten one, none of its proofs is taken for the file's. The list is made again only after the marks, so a start that
+is cut short, or that meets a full disk, leaves the next one the same sign.
 
 ## Tests
 
-`an_upgrade_without_the_list_of_epochs_takes_no_proof_of_a_forgotten_epoch_for_the_files` fails without the fix.
+`an_upgrade_without_the_list_of_epochs_takes_no_proof_of_a_forgotten_epoch_for_the_files` fails without the fix. So do `…_marks_its_proofs_although_its_first_start_cannot`, which cuts the power at
+each step, and `the_marks_that_an_upgrade_could_not_make_come_before_its_next_epoch`.
 
 ## Cost
 
-If such a folder had forgotten nothing, a later correction of the file hides its false proofs without `proof_voided`. The marks are made by the start that renumbers the folder. If that one crashes first, or
-cannot make them, the proofs are hidden as before. Their files are kept.
-`…_marks_its_proofs_although_its_first_start_cannot` shows that, and is expected to fail. Left to try: make the marks before the folder is renumbered.
+If such a folder had forgotten nothing, a later correction of the file hides its false proofs without `proof_voided`. That now holds for a folder of the present format too, if it has lost its list and has over 64 epochs.
 
 ## Failed tries
 
-None.
+The first fix applied only to a folder of an earlier format, and made the list before the marks. A start that crashed after it had renumbered the folder hid the proofs as before.
+Making the marks before renumbering was weighed. A full disk can refuse them, and the node must still start.
 
 ## Review
 
-An independent tester read the fix and its tests, and found no fault, but did not run it.
+An independent tester read the first fix and its tests, and found no fault, but did not run it.

@@ -20,6 +20,8 @@ pub struct ProofMarks {
     index: Arc<Index>,
     /// What the list of epochs is to name. It has no more entries than proofs have been stored.
     barred: BTreeSet<Accusation>,
+    /// The proofs that opening found to need a [`ground_file`](crate::format::folder::Folder::ground_file), until they have one.
+    owed: BTreeSet<Accusation>,
 }
 
 impl ProofMarks {
@@ -31,12 +33,16 @@ impl ProofMarks {
             Dropped::ProofVoided(slot, signer) => Some((slot, signer)),
             _ => None,
         }));
-        Ok(Self { index, barred })
+        Ok(Self { index, barred, owed: BTreeSet::new() })
     }
 
-    /// Durably has the list of epochs name the proofs that do not count. No epoch may be added or
-    /// forgotten before this has succeeded.
-    pub fn save(&self, files: &mut Files) -> Result<()> {
+    /// Durably makes the marks that are owed, and has the list of epochs name the proofs that do not count.
+    /// No epoch may be listed, added or forgotten before this has succeeded.
+    pub fn save(&mut self, files: &mut Files) -> Result<()> {
+        if !self.owed.is_empty() {
+            self.note_beyond_file(files, &Vec::from_iter(self.owed.clone()))?;
+            self.owed.clear();
+        }
         epochs::bar_proofs(&self.index.folder, files, &self.barred)
     }
 
@@ -80,7 +86,7 @@ impl ProofMarks {
 
     /// Durably notes whether it is the validator file that lets a proof in. This comes before the proof's own file.
     pub fn note_ground(
-        &self,
+        &mut self,
         files: &mut Files,
         (slot, signer): Accusation,
         ground: Ground,
@@ -92,11 +98,17 @@ impl ProofMarks {
             files.sync_names()?;
             self.index.lock().proofs_beyond_file.remove(&(slot, signer));
         }
+        self.owed.remove(&(slot, signer));
         Ok(())
     }
 
+    /// Has the next [`save`](Self::save) mark these proofs as not let in by the validator file.
+    pub fn owe_beyond_file(&mut self, proofs: Vec<Accusation>) {
+        self.owed.extend(proofs);
+    }
+
     /// Durably marks these proofs as not let in by the validator file.
-    pub fn note_beyond_file(&self, files: &mut Files, proofs: &[Accusation]) -> Result<()> {
+    fn note_beyond_file(&self, files: &mut Files, proofs: &[Accusation]) -> Result<()> {
         for &(slot, signer) in proofs {
             self.index.lock().proofs_beyond_file.insert((slot, signer));
             files.open(&self.index.folder.ground_file(slot, signer))?;

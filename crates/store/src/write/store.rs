@@ -24,7 +24,6 @@ use crate::io::page::Pages;
 use crate::read::index::{Found, Index};
 use crate::read::reader::Reader;
 use crate::read::scan::FolderScan;
-use crate::version::FORMAT;
 use crate::write::archiver::Archiver;
 use crate::write::drop_writer::DropWriter;
 use crate::write::note_writer::NoteWriter;
@@ -94,10 +93,8 @@ impl Store {
         let cached = scan.clean_up(&mut slots)?;
         let mut recovered = scan.recovered()?;
         let keeps_files_epoch = keeps_files_epoch(&scan.index.folder, &recovered)?;
-        // A crash may have come between writing an epoch's file and adding it to the list. A
-        // failure here is ignored, because a node must start on a full disk.
-        let _ = epochs::enlist(&scan.index.folder, &mut slots.files, &recovered.epochs);
-        // It may also have come between forgetting epochs and removing their files.
+        // A crash may have come between forgetting epochs and removing their files. A failure
+        // here is ignored, because a node must start on a full disk.
         let _ =
             epochs::remove_before(&scan.index.folder, &mut slots.files, recovered.epochs_kept_from);
         let commit = scan.last_used_commit();
@@ -126,9 +123,12 @@ impl Store {
         };
         // Anything that cannot be created now is created when it is first needed.
         let _ = store.drops.reserve(&mut store.slots.files);
+        store.mark_older_proofs(&mut recovered, keeps_files_epoch);
         // The log may be all that speaks against an old copy of a proof, and it forgets.
-        let _ = store.marks.save(&mut store.slots.files);
-        let _ = store.mark_older_proofs(&mut recovered, keeps_files_epoch);
+        if store.marks.save(&mut store.slots.files).is_ok() {
+            // A crash may have come between writing an epoch's file and adding it to the list.
+            let _ = epochs::enlist(&store.index.folder, &mut store.slots.files, &recovered.epochs);
+        }
         // Only damage then leaves a folder of the present format without this file.
         if let Ok(None) = store.index.folder.file(&path.join(WITNESSES)) {
             let files = &mut store.slots.files;
@@ -144,18 +144,14 @@ impl Store {
     }
 
     /// Marks the proofs outside the validator file's epoch that have no mark of that. An earlier build made none.
-    fn mark_older_proofs(
-        &mut self,
-        recovered: &mut Recovered,
-        keeps_files_epoch: bool,
-    ) -> Result<()> {
+    fn mark_older_proofs(&mut self, recovered: &mut Recovered, keeps_files_epoch: bool) {
         let unmarked = recovered.proofs.iter().copied().filter(|it| {
             let is_files = keeps_files_epoch && self.epoch_ground(it.0) == Ground::File;
             !is_files && !recovered.proofs_beyond_file.contains(it)
         });
         let unmarked = Vec::from_iter(unmarked);
         recovered.proofs_beyond_file.extend(&unmarked);
-        self.marks.note_beyond_file(&mut self.slots.files, &unmarked)
+        self.marks.owe_beyond_file(unmarked);
     }
 
     /// Whether opening has created the folder. Only one store ever says so of it, whatever crashes follow.
@@ -632,8 +628,9 @@ impl Store {
 
 /// Whether the proofs before the first stored epoch may be taken for the validator file's, unless the list of epochs says
 /// otherwise. An earlier build has marked none, so without the list they may be those of epochs that it has forgotten.
+/// The folder's format does not tell, since the start that renumbered it may have been cut short.
 fn keeps_files_epoch(folder: &Folder, recovered: &Recovered) -> Result<bool> {
-    let may_have_forgotten = folder.format < FORMAT && recovered.epochs.len() > KEPT_EPOCHS;
+    let may_have_forgotten = recovered.epochs.len() > KEPT_EPOCHS;
     Ok(!may_have_forgotten || !EpochList::load(folder)?.is_empty())
 }
 

@@ -167,9 +167,7 @@ fn a_start_marks_the_proofs_that_an_earlier_build_has_kept_in_a_later_epoch() {
     assert_eq!(open_on(&FrailDisk::new(image)).1.proofs_beyond_file, [accusation(7)].into());
 }
 
-// Bug 212.
 #[test]
-#[should_panic(expected = "the proof is taken for the file's")]
 fn an_upgrade_without_the_list_of_epochs_marks_its_proofs_although_its_first_start_cannot() {
     let disk = FrailDisk::default();
     let epochs = (10..=10 + KEPT_EPOCHS as u64).map(|first| Write::Epoch(epoch(first)));
@@ -185,6 +183,35 @@ fn an_upgrade_without_the_list_of_epochs_marks_its_proofs_although_its_first_sta
     for image in copy.machine().history.take().unwrap() {
         let marked = open_on(&FrailDisk::new(image.after_power_cut(0))).1.proofs_beyond_file;
         assert!(marked.contains(&accusation(7)), "the proof is taken for the file's");
+    }
+}
+
+#[test]
+fn the_marks_that_an_upgrade_could_not_make_come_before_its_next_epoch() {
+    let disk = FrailDisk::default();
+    let epochs = (10..=10 + KEPT_EPOCHS as u64).map(|first| Write::Epoch(epoch(first)));
+    apply(&mut open_on(&disk).0, &Vec::from_iter(epochs.chain([keep(7)])));
+    let mut image = disk.machine().image.clone();
+    image.edit(Path::new("/data/identity"), |bytes| {
+        *bytes = crate::damage::identity_page_of_format(bytes, 5).repeat(2);
+    });
+    image.lose(Path::new("/data/epoch-list"));
+    for next in [Write::Epoch(epoch(1_000)), Write::ForgetEpochs(Slot(11))] {
+        let copy = FrailDisk::new(image.clone());
+        copy.machine().is_full = true;
+        let mut store = open_on(&copy).0;
+        copy.machine().is_full = false;
+        apply(&mut store, &[next]);
+        let after = FrailDisk::new(copy.machine().image.after_power_cut(0));
+        assert!(
+            after
+                .machine()
+                .image
+                .files()
+                .keys()
+                .any(|it| it.to_string_lossy().contains("later-7-"))
+        );
+        assert!(open_on(&after).1.proofs_beyond_file.contains(&accusation(7)));
     }
 }
 
