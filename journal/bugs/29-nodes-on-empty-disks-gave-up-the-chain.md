@@ -117,7 +117,6 @@ It also noted that the launcher made that call in the background, where the firs
 Two more tests on real sockets restarted one of two validators and made no call: `a_deleted_epoch_is_noticed_at_start_and_taken_again`, which hung once under load, and `a_chain_of_followers_…_fails_over`.
 With every restart delayed by 4 s, these two hung and the other 177 passed. The validator that stays up hears no majority, so neither is ready until the root is named (D4). Both tests now make that call, and pass with the delay.
 
-With `NET_SEED=2`, `a_chain_that_over_a_third_of_the_stake_has_signed_is_never_given_up` fails. Its nodes lose their disks 40 s after genesis, and on that stream they are ready without the chain once its holder is cut off.
-That is put down to what remains of this bug, but it was not traced how much of the chain they had fetched.
+With `NET_SEED=2`, `a_chain_that_over_a_third_of_the_stake_has_signed_is_never_given_up` failed. That was [bug 235](235-a-gap-hid-a-proven-chain.md).
 
 An independent review found that those two added calls are allowed by D4, and change no assertion.

@@ -155,6 +155,23 @@ impl Claims {
         self.open.values().any(|claim| claim.is_proven(env, self.root_named_at))
     }
 
+    /// The same for a chain with a gap, behind which a claim cannot see: it goes by all the blocks that are not
+    /// connected, and whose slots ended after the client last named a root.
+    pub(super) fn is_any_proven_behind_a_gap(&self, env: &Env, forks: &Forks) -> bool {
+        if self.open.is_empty() {
+            return false;
+        }
+        let held = forks.in_slots(Slot(0)..=Slot(u64::MAX)).map(|info| info.block);
+        let unconnected = held.filter(|&block| {
+            !forks.is_connected(Some(block))
+                && self.root_named_at < Some(env.schedule().end(block.slot))
+        });
+        let leaders = BTreeSet::from_iter(unconnected.map(|block| env.cluster.leader(block.slot)));
+        let epoch = env.cluster.epoch_at(env.now);
+        let members = leaders.difference(&self.vouching).filter_map(|&it| epoch.member(it));
+        3 * members.map(|it| u128::from(it.stake)).sum::<u128>() > epoch.total_stake()
+    }
+
     /// Whether any chain is still within its time. The wait begins with the first call.
     pub(super) fn is_any_awaited(&mut self, env: &Env, has_chain: bool) -> bool {
         let since = *self.since.get_or_insert(env.now);

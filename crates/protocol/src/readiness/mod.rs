@@ -496,9 +496,12 @@ impl Readiness {
         tally: &Tally,
         has_ended: bool,
     ) -> Option<Result<(), NotReady>> {
+        let is_awaited = self.claims.is_any_awaited(env, own.tip.is_some());
+        let is_proven = || {
+            self.claims.is_any_proven(env) || self.claims.is_any_proven_behind_a_gap(env, own.forks)
+        };
         // A node that has been ready has lost nothing, and its client has no cause to name the root again.
-        let awaits_proven = !self.has_been_ready.counts(env) && self.claims.is_any_proven(env);
-        if self.claims.is_any_awaited(env, own.tip.is_some()) || awaits_proven {
+        if is_awaited || (!self.has_been_ready.counts(env) && is_proven()) {
             return Some(Err(NotReady::Behind));
         }
         let is_informed = self.is_informed(env) && tally.are_two_thirds_informed();
