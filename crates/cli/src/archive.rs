@@ -1,5 +1,6 @@
 //! `kestrel archive`.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -8,6 +9,7 @@ use kestrel_store::{Reader, Store};
 
 use crate::Outcome;
 use crate::config::NodeFile;
+use crate::verdict::Output;
 
 /// Make an archive for old blocks, or change which archive a node accepts.
 #[derive(clap::Subcommand)]
@@ -45,6 +47,6 @@ pub fn run(command: Command) -> Outcome {
             Store::open(&config.data_dir, cluster)?.0.adopt_archive(&*history.archive)?
         }
     };
-    println!("{id}");
+    writeln!(Output, "{id}")?;
     Ok(ExitCode::SUCCESS)
 }

@@ -74,32 +74,32 @@ pub fn run(args: Args) -> Outcome {
 
     let last = args.count() - 1;
     let config = |node| format!("--config {}", args.folder(node).join("node.toml").display());
-    println!("Wrote {dir}/validators.toml, and a key, token and config for each node.");
-    println!("\nStart the nodes:\n");
+    confirm!("Wrote {dir}/validators.toml, and a key, token and config for each node.");
+    confirm!("\nStart the nodes:\n");
     for node in 0..=last {
         let log = args.folder(node).join("log");
-        println!("    kestrel node {} 2>{} &", config(node), log.display());
+        confirm!("    kestrel node {} 2>{} &", config(node), log.display());
     }
     if args.remote_signers {
-        println!("\nStart their signers, each of which may be on another machine:\n");
+        confirm!("\nStart their signers, each of which may be on another machine:\n");
         for node in 0..args.nodes {
             let [key, log] = ["signing.key", "signer.log"].map(|it| args.folder(node).join(it));
             let (key, log, cluster) = (key.display(), log.display(), validators.cluster);
-            println!("    kestrel sign {key} --cluster {cluster} {} 2>{log} &", config(node));
+            confirm!("    kestrel sign {key} --cluster {cluster} {} 2>{log} &", config(node));
         }
     }
     if args.consensus_slots {
-        println!(
+        confirm!(
             "\nThen have your engine call OpenSlot at each node, as docs/consensus-slots.md shows."
         );
         return Ok(ExitCode::SUCCESS);
     }
-    println!("\nThen publish a file at one, and see it arrive at another:\n");
-    println!("    kestrel status {} --wait 60", config(0));
-    println!("    kestrel publish {} {dir}/validators.toml", config(0));
-    println!("    kestrel watch {} --from 0 --blocks 1 --quiet", config(last));
-    println!("\nNodes that start over two minutes from now first need `kestrel set-root --none`.");
-    println!("Nodes that all restart need that too, or the last final block.");
+    confirm!("\nThen publish a file at one, and see it arrive at another:\n");
+    confirm!("    kestrel status {} --wait 60", config(0));
+    confirm!("    kestrel publish {} {dir}/validators.toml", config(0));
+    confirm!("    kestrel watch {} --from 0 --blocks 1 --quiet", config(last));
+    confirm!("\nNodes that start over two minutes from now first need `kestrel set-root --none`.");
+    confirm!("Nodes that all restart need that too, or the last final block.");
     Ok(ExitCode::SUCCESS)
 }
 

@@ -1,5 +1,6 @@
 //! `kestrel keygen`.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -7,6 +8,7 @@ use kestrel_node::{generate_key, read_key_file, write_key_file};
 
 use crate::Outcome;
 use crate::client::sign::note_new_key;
+use crate::verdict::Output;
 
 /// Write a new secret key, and print its public key for the validator file.
 ///
@@ -27,6 +29,6 @@ pub fn run(args: Args) -> Outcome {
         write_key_file(&args.file, &key)?;
         note_new_key(&args.file, key.public())?;
     }
-    println!("{}", read_key_file(&args.file)?.public());
+    writeln!(Output, "{}", read_key_file(&args.file)?.public())?;
     Ok(ExitCode::SUCCESS)
 }

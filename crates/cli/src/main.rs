@@ -12,6 +12,18 @@ macro_rules! say {
     }};
 }
 
+/// Like `println!`, for what a command has done. If standard output cannot take the line, it goes to standard
+/// error. The command does not fail for that, since it might then be run again.
+macro_rules! confirm {
+    ($($line:tt)*) => {{
+        use std::io::Write;
+        let line = format!($($line)*);
+        if writeln!(crate::verdict::Output, "{line}").is_err() {
+            say!("{line}");
+        }
+    }};
+}
+
 mod allocator;
 mod archive;
 mod client;

@@ -26,6 +26,10 @@ use crate::files::{random, sync_name};
 /// A system mounts these before any service, often without `/etc/fstab`. The systemd unit has the folder and the file in them.
 const SYSTEM_MOUNTS: [&str; 2] = ["/var", "/var/lib"];
 
+/// Two nodes may have been given one file. So it keeps the records of the latest few folders, with this between them.
+const SEPARATOR: &[u8] = b"# another folder\n";
+const MAX_RECORDS: usize = 8;
+
 /// Fails if `file` has another place for `data_dir`, or if it has to be written and cannot be. That must
 /// be known before the folder is opened, after which an earlier release may refuse it.
 pub(crate) fn check(file: &Path, data_dir: &Path) -> Result<(), StartError> {
@@ -140,7 +144,7 @@ fn resolved(path: &Path) -> Option<PathBuf> {
     Some(found.canonicalize().ok()?.iter().chain(path.iter().skip(found.iter().count())).collect())
 }
 
-/// What `file` should hold and does not: a line with the folder's path, two with its place, one with
+/// What `file` should hold and does not. A folder's record has a line with the folder's path, two with its place, one with
 /// its path without symbolic links, and two each for [the way to it](way_from) from `file`, with and without them.
 fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartError> {
     let lost =
@@ -162,18 +166,23 @@ fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartErro
         }
         recorded => recorded.map_err(|cause| StartError::MountFile(file.into(), cause))?,
     };
+    let all_lines = Vec::from_iter(recorded.split_inclusive(|&byte| byte == b'\n'));
+    let records = Vec::from_iter(all_lines.split(|&line| line == SEPARATOR));
+    let is_same_folder =
+        |old: &[&[u8]]| old.first() == Some(&&given[..]) || old.get(3) == Some(&&real[..]);
+    let is_same_place = |old: &[&[u8]]| old.get(1..3).is_some_and(|it| it.concat() == place);
+    let old = *records.iter().find(|it| is_same_folder(it)).unwrap_or(&records[0]);
     let is_whole = recorded.starts_with(b"/") && recorded.ends_with(b"\n");
-    let old = Vec::from_iter(recorded.split_inclusive(|&byte| byte == b'\n'));
-    let is_same_folder = recorded.starts_with(&given) || old.get(3) == Some(&&real[..]);
-    let is_same_place = old.get(1..3).is_some_and(|it| it.concat() == place);
     // If the node's whole directory has moved, its folder must have come along.
     let has_changed_mounts = iter::zip(old.chunks_exact(2).skip(2), &ways)
         .any(|(old, [way, side])| old[0] == way && old[1] != side);
-    if recorded == lines {
+    if old.concat() == lines {
         Ok(None)
-    } else if is_whole && (is_same_place || !(is_same_folder || has_changed_mounts)) {
+    } else if is_whole && (is_same_place(old) || !(is_same_folder(old) || has_changed_mounts)) {
         // The operator has named another folder, or this one by another path.
-        Ok(Some(lines))
+        let others = records.iter().filter(|it| !is_same_folder(it) && !is_same_place(it));
+        let kept = iter::once(lines).chain(others.map(|it| it.concat())).take(MAX_RECORDS);
+        Ok(Some(Vec::from_iter(kept).join(SEPARATOR)))
     } else {
         Err(StartError::OtherMount { data_dir: path, mount_file: file.into() })
     }
@@ -274,6 +283,25 @@ mod tests {
             assert!(matches!(record(&file, &path), Err(StartError::OtherMount { .. })));
         }
         record(&file, &other.join("data")).unwrap();
+    }
+
+    #[test]
+    fn two_nodes_that_share_the_file_each_notice_that_their_disk_is_gone() {
+        let dir = tempfile::tempdir().unwrap();
+        let at = |name: &str| dir.path().join(name);
+        for name in ["a", "b"] {
+            fs::create_dir(at(&format!("disk-{name}"))).unwrap();
+            std::os::unix::fs::symlink(format!("disk-{name}"), at(name)).unwrap();
+        }
+        for data_dir in ["a/data", "b/data", "a/data", "b/data"] {
+            record(&at("mount"), &at(data_dir)).unwrap();
+        }
+        for name in ["a", "b"] {
+            fs::remove_file(at(name)).unwrap();
+            fs::create_dir(at(name)).unwrap();
+            let checked = check(&at("mount"), &at(name).join("data"));
+            assert!(matches!(checked, Err(StartError::OtherMount { .. })), "{name}");
+        }
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A typed client of one node. The .proto says what each call promises, and how it can fail.
 //!
-//! Every failure is a [`Status`], and a node that cannot be reached gives `UNAVAILABLE`. The client
-//! never retries and never times out, because only the caller knows how long an answer is worth
+//! Every failure is a [`Status`], and a node that cannot be reached, or whose connection breaks, gives
+//! `UNAVAILABLE`. The client never retries and never times out, because only the caller knows how long an answer is worth
 //! waiting for.
 //!
 //! ```no_run
@@ -20,6 +20,7 @@
 //! ```
 
 mod answers;
+mod connection;
 mod streams;
 
 use std::net::IpAddr;
@@ -35,6 +36,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 
 pub use self::answers::{Event, Forks, NodeStatus, Piece, TimedEvent};
+use self::connection::Connection;
 pub use self::streams::{BlockReader, ByteStream, Publisher, SignRequests, Subscription};
 use crate::convert::{keys, name_bytes};
 use crate::proto;
@@ -326,9 +328,9 @@ impl Client {
         keys("a leader's key", &self.stub().get_leaders(request).await?.into_inner().leaders)
     }
 
-    fn stub(&self) -> TurbineClient<Channel> {
+    fn stub(&self) -> TurbineClient<Connection> {
         // A list of forks grows for as long as the root stands still, so no limit would be enough.
-        TurbineClient::new(self.channel()).max_decoding_message_size(usize::MAX)
+        TurbineClient::new(Connection(self.channel())).max_decoding_message_size(usize::MAX)
     }
 
     fn request<T>(&self, message: T) -> Request<T> {

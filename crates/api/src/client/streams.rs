@@ -9,10 +9,10 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_stream::{Stream, StreamExt};
-use tonic::transport::Channel;
 use tonic::{Request, Status, Streaming};
 
 use crate::client::answers::{Piece, TimedEvent};
+use crate::client::connection::Connection;
 use crate::convert::{name_bytes, required};
 use crate::proto::publish_request::{Begin, Part};
 use crate::proto::signer_message::{self, answer::Outcome};
@@ -37,7 +37,7 @@ pub struct Publisher {
 
 impl Publisher {
     pub(super) fn begin(
-        mut stub: TurbineClient<Channel>,
+        mut stub: TurbineClient<Connection>,
         token: Option<&Token>,
         slot: Slot,
         parent: Option<BlockRef>,

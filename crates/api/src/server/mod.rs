@@ -47,6 +47,11 @@ use crate::proto::turbine_server::TurbineServer;
 /// that wait must not be able to take them all.
 const MAX_CALLS: u32 = connections::MAX_WAITING_CALLS as u32 + 16;
 
+/// How much of its requests a connection may have unread: the most that HTTP/2 allows. Each call has a window
+/// of 1 MiB, which bounds the memory. The transport also charges each small frame up to 256 bytes against
+/// half of this, and ends the connection beyond that. With less, a block in small messages would do so.
+const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+
 /// The largest gRPC message. It is a little over the largest block, so that a client that sends a
 /// slightly oversized block gets the node's clear error, and not the transport's.
 const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
@@ -217,6 +222,7 @@ impl GrpcListener {
         // up, since its socket is read only a little at a time.
         let mut transport = transport::Server::builder()
             .max_concurrent_streams(MAX_CALLS)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_max_pending_accept_reset_streams(Some(usize::MAX));
         if let (Address::Tcp(_), Some(Tls(identity))) = (address, &options.tls) {
             let tls = ServerTlsConfig::new().identity(identity.clone()).timeout(KEEPALIVE);

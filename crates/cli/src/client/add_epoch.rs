@@ -40,7 +40,7 @@ pub async fn run(args: Args) -> Outcome {
             false => client.add_epoch(spec).await,
         };
         added.with_context(|| path.display().to_string())?;
-        println!("stored the epoch of {members} members that starts at slot {first_slot}");
+        confirm!("stored the epoch of {members} members that starts at slot {first_slot}");
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -19,6 +19,6 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Outcome {
     args.node.open().await?.fill_from(Slot(args.from)).await?;
-    println!("filling in from slot {}; `kestrel status` shows the start moving back", args.from);
+    confirm!("filling in from slot {}; `kestrel status` shows the start moving back", args.from);
     Ok(ExitCode::SUCCESS)
 }

@@ -1,6 +1,7 @@
 //! `kestrel proofs`.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -9,6 +10,7 @@ use kestrel_shred::{EquivocationProof, Slot};
 
 use super::Connection;
 use crate::Outcome;
+use crate::verdict::Output;
 
 /// List a node's proofs of equivocation, and save them for `kestrel verify-proof`.
 #[derive(clap::Args)]
@@ -37,7 +39,7 @@ pub async fn run(args: Args) -> Outcome {
             let saved = fs::create_dir_all(dir).and_then(|()| fs::write(&path, proof.to_bytes()));
             saved.with_context(|| path.display().to_string())?;
         }
-        println!("slot {}: {}", proof.slot(), finding(proof));
+        writeln!(Output, "slot {}: {}", proof.slot(), finding(proof))?;
     }
     listed?;
     Ok(ExitCode::SUCCESS)

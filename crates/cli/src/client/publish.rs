@@ -56,7 +56,7 @@ pub async fn run(args: Args) -> Outcome {
             outcome = args.publish(&client, bytes.clone()).await?;
         }
     }
-    println!("{}", in_full(outcome?));
+    confirm!("{}", in_full(outcome?));
     Ok(ExitCode::SUCCESS)
 }
 

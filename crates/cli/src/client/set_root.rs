@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> Outcome {
             timeout(Duration::from_secs(args.wait.into()), rooted(&client, events, block)).await;
         outcome.map_err(|_| still_asking(block, args.wait))??;
     }
-    println!("rooted {block}");
+    confirm!("rooted {block}");
     Ok(ExitCode::SUCCESS)
 }
 

@@ -155,3 +155,19 @@ async fn an_open_epoch_voids_a_later_block_only_if_it_is_said_to_be_the_latest()
     assert_eq!(client.status().await.unwrap().epochs, [Slot(0)]);
     net.at(0, "add-epoch --latest epoch.toml").says(0, "stored");
 }
+
+#[tokio::test]
+async fn the_command_gives_every_epoch_although_its_output_is_full_or_closed() {
+    let (net, clients) = Devnet::init(1, 0).launch().await;
+    let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let closed = std::io::pipe().unwrap().1;
+    for (first, output) in [(10_000, std::process::Stdio::from(full)), (20_000, closed.into())] {
+        for (name, slot) in [("a", first), ("b", first + 1000)] {
+            let spec = EpochSpec::new(Slot(slot), file.validators.clone());
+            net.write(name, toml::to_string(&spec).unwrap());
+        }
+        Ran::of(net.command("add-epoch a b --config node-0/node.toml").stdout(output)).ok();
+    }
+    assert_eq!(clients[0].status().await.unwrap().epochs.len(), 5);
+}

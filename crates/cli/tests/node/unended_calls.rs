@@ -1,5 +1,7 @@
 //! Calls that must end with their answer, whatever their client does.
 
+use std::io::Write;
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use kestrel_api::Code;
@@ -7,10 +9,14 @@ use kestrel_api::client::{Event, made_no_block};
 use kestrel_api::proto::publish_request::{Begin, Part};
 use kestrel_api::proto::{Nothing, PublishRequest, turbine_client::TurbineClient};
 use kestrel_node::{BlockRef, Slot};
+use rustix::process::Signal;
 use tokio::time::timeout;
 use tokio_stream::StreamExt;
 
 use crate::devnet::*;
+use crate::unread_answers::{
+    DATA, END_STREAM, PREFACE, SETTINGS, begin_call, frame, next_answered,
+};
 
 #[tokio::test]
 async fn a_publish_whose_client_stalls_ends_when_its_block_fails() {
@@ -95,6 +101,45 @@ async fn calls_that_are_given_up_while_the_node_is_paused_do_not_end_their_conne
     net.resume(0);
     let block = patiently(client.publish(Slot(1), None, "a block")).await.unwrap();
     wait_for(&mut events, |event| *event == Event::Connected(block)).await;
+}
+
+#[tokio::test]
+async fn a_block_in_thousands_of_small_messages_does_not_end_its_connection() {
+    let options = "--nodes 1 --consensus-slots --slot-ms 120000";
+    let net = Devnet::with_options(1, options);
+    net.edit("node-0/node.toml", "listen = [", r#"listen = ["unix:api.sock", "#);
+    let (net, clients) = net.launch().await;
+    let client = &clients[0];
+    client.allow_signing_from(Slot(0)).await.unwrap();
+    client.open_slot(Slot(1), client.status().await.unwrap().key).await.unwrap();
+    // Each message has a frame of its own, and all fit the window that a connection begins with.
+    let part = |it: &[u8]| frame(DATA, 0, 1, &[&[0, 0, 0, 0, it.len() as u8], it].concat());
+    let (begin, one_byte, finish) = ([0x0a, 2, 0x08, 1], [0x12, 1, 7], [0x1a, 0]);
+    let frames = [
+        [PREFACE, &frame(SETTINGS, 0, 0, &[])].concat(),
+        begin_call(1, "/kestrel.v1.Turbine/Publish"),
+        [part(&begin), part(&one_byte).repeat(5000), part(&finish)].concat(),
+        frame(DATA, END_STREAM, 1, &[]),
+    ];
+    let mut socket = UnixStream::connect(net.path("node-0/api.sock")).unwrap();
+    net.pause(0).await;
+    socket.write_all(&frames.concat()).unwrap();
+    net.resume(0);
+    next_answered(&mut socket).expect("the connection has ended");
+    let block = client.block(Slot(1), None).await.unwrap().read_to_end().await.unwrap();
+    assert_eq!(block, [7; 5000]);
+}
+
+#[tokio::test]
+async fn the_open_calls_of_a_node_that_is_killed_end_as_unavailable() {
+    let (mut net, clients) = Devnet::init(1, 0).launch().await;
+    let mut events = clients[0].subscribe(None).await.unwrap();
+    net.pause(0).await;
+    let mut status = std::pin::pin!(clients[0].status());
+    timeout(Duration::from_millis(100), &mut status).await.unwrap_err();
+    net.signal(0, Signal::KILL);
+    assert_eq!(patiently(status).await.unwrap_err().code(), Code::Unavailable);
+    assert_eq!(eventually(async || events.next().await.err()).await.code(), Code::Unavailable);
 }
 
 #[tokio::test]

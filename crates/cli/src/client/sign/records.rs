@@ -6,10 +6,11 @@
 //! been parted from them, and is refused. So is a key that lies beside another key's records, and a record
 //! that is not one whole line, and a key that has signed inside a node since.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_node::sync_name;
@@ -17,6 +18,9 @@ use kestrel_shred::{ClusterId, PublicKey, Slot};
 
 /// Every line is written at this length and lies in one sector, so it is written all or nothing.
 const LINE_BYTES: usize = 21;
+
+/// How long a lock is waited for. Another signer holds the shared record's for a few syncs at a time.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
 const REMEDY: &str = "write one line there, with the highest slot that the key may have signed, \
                       or `none` if it has never signed";
@@ -182,7 +186,15 @@ impl Record {
 
     fn lock(&self) -> Result<()> {
         let taken = || format!("{}: another signer is using this record", name(&self.path));
-        self.file.try_lock().with_context(taken)
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        loop {
+            match self.file.try_lock() {
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+                locked => return locked.with_context(taken),
+            }
+        }
     }
 
     fn read(&self) -> Result<Option<Slot>> {
@@ -232,6 +244,29 @@ fn name(path: &Path) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_signer_waits_for_another_that_is_writing_the_shared_record() {
+        let dir = tempfile::tempdir().unwrap();
+        let (key_file, cluster) = (dir.path().join("key"), ClusterId([1; 32]));
+        let key = kestrel_node::generate_key().public();
+        note_new_key(&key_file, key).unwrap();
+        let open = |own: &str| Records::open(&key_file, key, &dir.path().join(own), cluster);
+        let mut first = open("first").unwrap();
+        let shared = first.shared.as_ref().unwrap().path.clone();
+        let hold_briefly = || {
+            let held = Record::open(&shared).unwrap();
+            std::thread::spawn(move || {
+                std::thread::sleep(Duration::from_millis(50));
+                drop(held);
+            })
+        };
+        hold_briefly();
+        assert_eq!(first.claim(Slot(7)).unwrap(), None);
+        hold_briefly();
+        assert_eq!(open("second").unwrap().highest(), Some(Slot(7)));
+        assert!(open("first").is_err(), "a signer's own record is its alone");
+    }
 
     #[test]
     #[cfg(target_os = "linux")]
