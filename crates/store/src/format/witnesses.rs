@@ -23,7 +23,8 @@ const BLOCK_BYTES_PER_SPARE_PAGE: usize = 30_000;
 const MIN_SPARE_PAGES: usize = 8;
 const MAX_SPARE_PAGES: usize = 256;
 
-const MAX_PAGES: usize = KEPT_WITNESSES + MAX_SPARE_PAGES;
+/// The file needs half of this, and grows further only for the pages that could not be read.
+const MAX_PAGES: usize = 2 * (KEPT_WITNESSES + MAX_SPARE_PAGES);
 
 /// The contents of the file.
 #[derive(Debug, Default)]
@@ -32,6 +33,8 @@ pub struct Witnesses {
     held: BTreeMap<(Slot, SetId), (Shred, usize)>,
     /// The pages that have no witness.
     free: BTreeSet<usize>,
+    /// How many pages could not be read. They may be sound, so they are left for the next start.
+    unreadable: usize,
     /// The size of the largest block, if the store has been told.
     block_bytes: usize,
     /// The witnesses that have no page, and are not among the older ones on disk yet. Between writes there
@@ -43,15 +46,16 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
-    /// Reads the file. A page that is damaged, or cannot be read, counts as free.
+    /// Reads the file. A page that is damaged counts as free.
     pub fn load(folder: &Folder) -> Result<Self> {
         let (mut this, path) = (Self::default(), folder.path.join(WITNESSES));
         let Some(file) = folder.file(&path)? else { return Ok(this) };
         let pages = (file.size().at(&path)? as usize / PAGE).min(MAX_PAGES);
-        this.free.extend(0..pages);
-        let bytes = Pages::read(&*file, 0, pages * PAGE).or_else(|_| {
-            folder.check_drive().map(|()| PageReader::new(&*file).read(0, pages * PAGE))
-        })?;
+        let mut reader = PageReader::new(&*file);
+        let bytes = Pages::read(&*file, 0, pages * PAGE)
+            .or_else(|_| folder.check_drive().map(|()| reader.read(0, pages * PAGE)))?;
+        this.free.extend((0..pages).filter(|&it| !reader.has_failed_at((it * PAGE) as u64)));
+        this.unreadable = pages - this.free.len();
         for (number, page) in bytes.chunks(PAGE).enumerate() {
             if let Some(shred) = decode(folder.salt.at(number as u64), page) {
                 this.free.remove(&number);
@@ -72,7 +76,8 @@ impl Witnesses {
         let spare =
             (self.block_bytes / BLOCK_BYTES_PER_SPARE_PAGE).clamp(MIN_SPARE_PAGES, MAX_SPARE_PAGES);
         let wanted = (self.held.len() + GROWTH_PAGES).min(KEPT_WITNESSES) + spare;
-        if self.free.len() < spare { self.held.len() + self.free.len()..wanted } else { 0..0 }
+        let pages = self.held.len() + self.free.len() + self.unreadable;
+        if self.free.len() < spare { pages..MAX_PAGES.min(wanted + self.unreadable) } else { 0..0 }
     }
 
     /// The earliest witness, if it has to move for the spare pages to be free.

@@ -245,6 +245,11 @@ impl<'a> PageReader<'a> {
         })
     }
 
+    /// Whether the page at `offset` could not be read.
+    pub fn has_failed_at(&self, offset: u64) -> bool {
+        self.unreadable.contains_key(&offset)
+    }
+
     /// Whether a page at or after `offset` could not be read.
     pub fn has_failed_from(&self, offset: u64) -> bool {
         self.unreadable.range(offset..).next().is_some()

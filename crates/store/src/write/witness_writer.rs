@@ -105,9 +105,7 @@ impl WitnessWriter {
     /// Durably keeps a shred of the last intact set of each of these blocks.
     pub fn keep_blocks(&mut self, slots: &mut SlotWriter, blocks: &[BlockRef]) -> Result<()> {
         for &block in blocks {
-            let mut sets = sets_of(&self.index, block).into_iter().rev();
-            let highest = sets.find_map(|set| shred_of(&self.index, &set));
-            if let Some(shred) = highest {
+            if let Some(shred) = highest_shred(&self.index, block)? {
                 self.add(slots, shred, true);
             }
         }
@@ -195,6 +193,17 @@ impl WitnessWriter {
         file.sync().at(&path)?;
         files.sync_names().map(|()| self.unsaved.clear())
     }
+}
+
+/// A shred of the last intact set of a held block. The block is about to go, so this fails while the drive is down.
+fn highest_shred(index: &Index, block: BlockRef) -> Result<Option<Shred>> {
+    let last = sets_of(index, block).pop().and_then(|set| shred_of(index, &set));
+    if last.is_some() {
+        return Ok(last);
+    }
+    index.folder.check_drive()?;
+    let highest = sets_of(index, block).iter().rev().find_map(|set| shred_of(index, set));
+    index.folder.check_drive().map(|()| highest)
 }
 
 /// The headers of a held block's sets, in order.

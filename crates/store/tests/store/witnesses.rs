@@ -51,6 +51,41 @@ fn a_witness_that_makes_room_for_a_later_one_survives_a_power_cut() {
 }
 
 #[test]
+fn a_prune_whose_reads_fail_takes_no_block_without_its_witness() {
+    let (rooted, loser) = (chain(5..6, None, 100), Block::new(3, None, 3 * SET));
+    let last = loser.sets.last().unwrap().header().id();
+    for failures in [1, usize::MAX / 2] {
+        for sound_reads in 0..12 {
+            let disk = FrailDisk::default();
+            let mut store = open_on(&disk);
+            apply(&mut store, &loser.writes());
+            store_rooted(&mut store, &rooted);
+            let first = disk.machine().reads + sound_reads;
+            disk.machine().failing_reads = first..first + failures;
+            store.apply(&[prune([&loser])]);
+            disk.machine().failing_reads = 0..0;
+            apply(&mut store, &[prune([&loser])]);
+            let kept = after_power_cut(&disk, 0).reader().witnesses(Slot(3));
+            assert!(kept.iter().any(|it| it.signed_header().id() == last), "{sound_reads}");
+        }
+    }
+}
+
+#[test]
+fn a_witness_that_a_start_could_not_read_is_not_overwritten() {
+    let disk = FrailDisk::default();
+    apply(&mut open_on(&disk), &keep([7]));
+    disk.machine().image.spoil(Path::new("/data/witnesses"), 0);
+    let mut store = open_on(&disk);
+    disk.machine().image.heal();
+    apply(&mut store, &keep(100..130));
+    let mut reader = after_power_cut(&disk, 0).reader();
+    for slot in (100..130).chain([7]) {
+        assert_eq!(reader.witnesses(Slot(slot)), [witness(slot, 0)]);
+    }
+}
+
+#[test]
 fn older_witnesses_are_found_in_turn_whatever_the_gaps_between_their_slots() {
     let slots = [0, 255, 0x110, 0x1020, 0x1123, 0x1f00, 0x1_2345, 5 << 32 | 3, 0x123 << 32];
     let (_, mut store) = crowded(1 << 50);

@@ -1,0 +1,26 @@
+# 240. A prune that could not read left no witness
+
+## How it showed
+
+An independent tester of the core found it on real processes, at `8100249`.
+One node alone had completed a version. Its reads failed for 3 s while it rooted the other version and pruned its own. Nobody ever reported the equivocation, in 4 of 4 runs.
+
+## Cause
+
+A failed read counted as a damaged set, which has no witness, and the prune went on.
+
+## Fix
+
+If the last set gives no witness, the store checks the drive, reads again, and checks it once more. While `identity` cannot be read the prune fails, and is tried again. Every other part of the store tells a drive that is down from a bad sector in that way.
+
+## Tests
+
+`a_prune_whose_reads_fail_takes_no_block_without_its_witness` fails without the fix.
+
+## Cost
+
+A node whose drive cannot be read reports a disk fault at a prune. A set that fails two reads while `identity` can be read counts as damaged, and then a lower set is the witness, or none.
+
+## Failed tries
+
+Waiting until the set can be read was weighed. One bad sector would then keep a disk from being freed.
