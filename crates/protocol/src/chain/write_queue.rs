@@ -40,6 +40,9 @@ const FAILURE_BACKOFF: Duration = ms(500);
 /// A disk that has failed, and has had nothing to write for this long since, is tried again.
 const IDLE_AFTER_FAILURE: Duration = ms(2000);
 
+/// A disk is doubted for this long after a failed write. A small write can end the fault of one that is still full.
+const DOUBTED_FOR: Duration = ms(10_000);
+
 /// About what a block takes on disk beyond its bytes: two copies of its manifest, and padding to whole pages.
 pub const BLOCK_OVERHEAD_BYTES: u64 = 3 * 4096;
 
@@ -127,6 +130,11 @@ pub(crate) struct WriteQueue {
     failed_at: Option<Time>,
     /// Whether a write that takes space has succeeded since then.
     has_written_since: bool,
+    /// When the latest write failed, even if the fault has ended.
+    last_failed_at: Option<Time>,
+    /// The latest slot of which a set has been offered, and when any set last was.
+    latest_slot: Option<Slot>,
+    offered_at: Time,
     /// The sets of the blocks that may take the store's reserve, at most two, and when a write of one last failed.
     reserved_for: Vec<SetId>,
     reserve_failed_at: Option<Time>,
@@ -262,6 +270,21 @@ impl WriteQueue {
         self.queued_at.front().is_some_and(|&at| now >= at + STALLED_AFTER)
     }
 
+    /// Whether a set of a slot after `tip` has come, and the disk hangs or fails (D4). The store may confirm
+    /// a block's sets and then hang on the block, which `is_writing_block` tells.
+    pub(crate) fn cannot_store(
+        &self,
+        now: Time,
+        tip: Option<Slot>,
+        is_writing_block: impl FnOnce() -> bool,
+    ) -> bool {
+        let is_doubted = |at| self.has_fault() || self.is_disk_low || now < at + DOUBTED_FOR;
+        self.latest_slot > tip
+            && (self.last_failed_at.is_some_and(is_doubted)
+                || self.is_stalled(now)
+                || (now >= self.offered_at + STALLED_AFTER && is_writing_block()))
+    }
+
     /// How many more bytes may wait for the disk, if this node's own blocks hold `unrecorded` bytes.
     fn spare_bytes(&self, env: &Env, unrecorded: usize) -> usize {
         let waiting = self.queued_bytes + if self.is_stalled(env.now) { unrecorded } else { 0 };
@@ -282,6 +305,8 @@ impl WriteQueue {
         set: Set,
         unrecorded: usize,
     ) -> bool {
+        self.latest_slot = self.latest_slot.max(Some(set.header().slot));
+        self.offered_at = env.now;
         let taken = self.spare_bytes(env, unrecorded) > 0;
         if taken {
             self.queued_at.push_back(env.now);
@@ -356,7 +381,7 @@ impl WriteQueue {
             if set.is_some_and(|set| self.reserved_for.contains(&set)) {
                 self.reserve_failed_at = Some(env.now);
             }
-            self.has_written_since = false;
+            (self.has_written_since, self.last_failed_at) = (false, Some(env.now));
             if self.failed_at.replace(env.now).is_none() {
                 out.emit(Event::DiskFault);
             }

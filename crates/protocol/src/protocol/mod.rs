@@ -265,7 +265,18 @@ impl Protocol {
         let listed = me.map(|me| *self.env.cluster.transport_key(me));
         let has_wrong_key = listed.is_some_and(|key| key != self.keys.transport_key.public());
         let (forks, upstreams) = (&self.forks, &self.following.upstreams);
-        let observed = Observed { forks, tip, lacks_root, unanswered_at, has_wrong_key, upstreams };
+        let mut writing = self.ingest.assembly.blocks_being_written(|block| forks.lacks(block));
+        let cannot_store =
+            self.write_queue.cannot_store(self.env.now, tip, || writing.next().is_some());
+        let observed = Observed {
+            forks,
+            tip,
+            lacks_root,
+            cannot_store,
+            unanswered_at,
+            has_wrong_key,
+            upstreams,
+        };
         self.readiness.update(&self.env, &mut self.out, observed);
     }
 

@@ -12,6 +12,7 @@
 //!   any state ─ survey ─► Ready ─────┼── no epoch governs the running slot ─► NoEpoch
 //!                                    ├── an epoch came after its start ─────► LateEpoch
 //!                                    ├── much stake stays ahead for 3 s ────► Behind
+//!                                    ├── its disk fails, and few are level ─► Behind
 //!                                    └── too few peers answer for 3 s ──────► Isolated
 //! ```
 //!
@@ -83,6 +84,8 @@ pub(crate) struct Observed<'a> {
     pub(crate) tip: Option<Slot>,
     /// Whether the client has named a root that is not connected.
     pub(crate) lacks_root: bool,
+    /// Whether a set of a slot after the tip has come, and the disk hangs or fails.
+    pub(crate) cannot_store: bool,
     /// When the latest status poll was sent that has gone unanswered.
     pub(crate) unanswered_at: Option<Time>,
     /// Whether the node's entry lists another transport key than the one that it holds.
@@ -411,7 +414,7 @@ impl Readiness {
         }
         let verdict = match self.state {
             _ if out.is_following() => self.judge_follower(env, own, &tally, age),
-            Ok(()) => judge_ready_node(&tally, age),
+            Ok(()) => judge_ready_node(own, &tally, age),
             Err(_) => self.judge_unready_node(env, own, &tally, age),
         };
         if let Some(state) = verdict {
@@ -471,7 +474,8 @@ impl Readiness {
         let (third, has_ended) = (tally.answering / 3.0, age >= SURVEY_DURATION);
         // The peers that answer an uninformed node may have lost their disks with it, and leave liars a greater share.
         let enough = if self.is_informed(env) { third } else { tally.sampled / 3.0 };
-        let verdict = if tally.hears_majority() && tally.ahead > third {
+        let is_behind = tally.ahead > third || is_held_back_by_disk(own, tally);
+        let verdict = if tally.hears_majority() && is_behind {
             Some(Err(NotReady::Behind))
         } else if tally.hears_majority() && tally.vouching > enough {
             Some(Ok(()))
@@ -574,14 +578,24 @@ impl Readiness {
     }
 }
 
+/// Whether the node knows by itself that it is behind: it cannot store what has come, and that may be final. It is
+/// not, if most of the stake lacks it too. So a leader that fills every disk with forks makes nobody unready, and
+/// consensus can still name the root that frees them.
+fn is_held_back_by_disk(own: Observed, tally: &Tally) -> bool {
+    own.cannot_store && tally.level <= tally.sampled / 2.0
+}
+
 /// The state that a survey puts a ready node in; `None` if it is too early to say. Staying ready
 /// takes less than becoming ready, so that a node near a threshold does not flap.
-fn judge_ready_node(tally: &Tally, age: Duration) -> Option<Result<(), NotReady>> {
+fn judge_ready_node(own: Observed, tally: &Tally, age: Duration) -> Option<Result<(), NotReady>> {
     // A peer that is catching up answers too, but is no sign that this node is level. Liars hold less than a third.
     let is_outweighed = tally.ahead > tally.vouching && tally.ahead > tally.sampled / 3.0;
     let state = if !tally.hears_majority() {
         Err(NotReady::Isolated)
-    } else if tally.ahead > tally.answering / 2.0 || is_outweighed {
+    } else if tally.ahead > tally.answering / 2.0
+        || is_outweighed
+        || is_held_back_by_disk(own, tally)
+    {
         Err(NotReady::Behind)
     } else {
         Ok(())

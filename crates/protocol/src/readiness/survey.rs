@@ -102,6 +102,8 @@ pub(crate) struct Tally {
     pub(crate) ahead: f64,
     /// The peers that are ready, and are not ahead.
     pub(crate) vouching: f64,
+    /// This node, and the peers that are ready or informed, and are not ahead.
+    pub(crate) level: f64,
     /// Whether an upstream vouches that is at least as near to the validators as all that are ahead.
     pub(crate) nearest_vouches: bool,
     /// Whether every peer in the sample has answered.
@@ -240,6 +242,7 @@ impl Survey {
         let (mut sampled, mut sampled_heads) = (self.own_stake, own_heads);
         let (mut heard, mut heard_heads, mut ahead, mut vouching) = (0.0, 0.0, 0.0, 0.0);
         let (mut informed, mut informed_heads) = (self.own_stake, own_heads);
+        let mut level = self.own_stake;
         for peer in self.peers.values() {
             sampled += peer.stake;
             sampled_heads += peer.heads;
@@ -249,6 +252,7 @@ impl Survey {
             if answer.state != PeerState::Uninformed {
                 informed += peer.stake;
                 informed_heads += peer.heads;
+                level += if answer.lacking.is_none() { peer.stake } else { 0.0 };
             }
             if answer.lacking.is_some() {
                 ahead += peer.stake;
@@ -272,6 +276,7 @@ impl Survey {
             answering,
             ahead,
             vouching,
+            level,
             nearest_vouches,
             is_complete,
             heard_share,

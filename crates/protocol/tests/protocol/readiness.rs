@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kestrel_protocol::{Body, Event, Message, NotReady, PeerState};
+use kestrel_protocol::{Body, Event, Message, NotReady, PeerState, Write};
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::net::{Disk, Net, file};
@@ -127,9 +127,7 @@ fn a_peer_that_is_catching_up_does_not_keep_a_node_ready_that_has_fallen_behind(
     assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
 }
 
-// Bug 234.
 #[test]
-#[should_panic(expected = "it is ready without a final block")]
 fn nodes_that_cannot_store_a_final_block_are_not_ready_although_most_of_its_holders_are_cut_off() {
     let mut net = Net::of(7);
     let chain = net.chain(0..3, 1000);
@@ -140,6 +138,108 @@ fn nodes_that_cannot_store_a_final_block_are_not_ready_although_most_of_its_hold
     net.run(10_000);
     assert!((0..7).all(|node| (net.nodes[node].protocol.tip() == Some(last)) == (node < 5)));
     assert!(readiness(&net, 5).is_err(), "it is ready without a final block");
+}
+
+/// Seven nodes with a chain of three blocks, and the last of those.
+fn seven_with_a_chain() -> (Net, Option<BlockRef>) {
+    let mut net = Net::of(7);
+    let tip = net.chain(0..3, 1000).pop();
+    net.run_to_slot(3);
+    (net, tip)
+}
+
+/// The disk of node 5 hangs on the block's set, and that of node 6 only on the block itself.
+#[test]
+fn nodes_with_hung_disks_are_behind_within_five_seconds_and_ready_once_they_have_stored_the_block()
+{
+    let (mut net, tip) = seven_with_a_chain();
+    (5..7).for_each(|node| net.nodes[node].stalled = Some(Vec::new()));
+    let last = net.publish(3, tip, b"final");
+    net.run(100);
+    net.apply_one_write(6);
+    assert!(matches!(net.nodes[6].stalled.as_deref(), Some([Write::Block(..)])));
+    link(&mut net, 2..5, false);
+    net.run(4900);
+    (5..7).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Behind)));
+    net.run(20_000);
+    (5..7).for_each(|node| net.unstall(node));
+    net.run(4000);
+    for node in 5..7 {
+        assert_eq!(net.nodes[node].protocol.tip(), Some(last));
+        assert_eq!(changes(&net, node), [Ok(()), Err(NotReady::Behind), Ok(())]);
+    }
+    (0..2).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
+}
+
+/// Node 0 has 70% of the stake, so its block is final. It is cut off, and the two others could not store the block.
+fn two_that_failed_to_store_the_block_of_a_silent_majority() -> Net {
+    let mut net = Net::new(file([70, 15, 15]));
+    let chain = net.chain(0..3, 1000);
+    net.run_to_slot(3);
+    (1..3).for_each(|node| net.nodes[node].disk.full = true);
+    net.publish(3, Some(chain[2]), b"final");
+    net.run(100);
+    link(&mut net, 0..1, false);
+    net.run(4900);
+    (1..3).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Behind)));
+    net
+}
+
+#[test]
+fn a_node_that_cannot_store_a_block_needs_no_peer_to_be_ahead_and_is_ready_once_its_disk_works() {
+    let mut net = two_that_failed_to_store_the_block_of_a_silent_majority();
+    net.run(30_000);
+    assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind)]);
+    // Nobody gives them the block again, and that must not hold a healthy disk back for ever.
+    (1..3).for_each(|node| net.nodes[node].disk.full = false);
+    net.run(15_000);
+    assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
+}
+
+#[test]
+fn a_small_write_that_succeeds_on_a_full_disk_does_not_make_a_node_ready() {
+    for (is_low, room_for_small_writes_ms) in [(false, 6000), (true, 30_000)] {
+        let mut net = two_that_failed_to_store_the_block_of_a_silent_majority();
+        net.nodes[1].protocol.set_disk_low(is_low);
+        net.nodes[1].disk.full = false;
+        net.run(room_for_small_writes_ms);
+        assert!(net.nodes[1].saw(&Event::DiskRecovered));
+        assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind)]);
+    }
+}
+
+/// Only a root can free such disks, and a consensus may wait for its nodes to be ready.
+#[test]
+fn a_minority_that_has_filled_every_other_disk_makes_nobody_unready_by_its_tip_or_by_its_silence() {
+    for is_silent in [false, true] {
+        let (mut net, tip) = seven_with_a_chain();
+        (2..7).for_each(|node| net.nodes[node].disk.full = true);
+        net.publish(3, tip, b"one fork too many");
+        net.run(100);
+        link(&mut net, 0..2, !is_silent);
+        net.run(20_000);
+        for node in 2..7 {
+            assert!(net.nodes[node].protocol.has_disk_fault());
+            assert_eq!(changes(&net, node), [Ok(())]);
+        }
+        // Nor does it keep them from becoming ready again.
+        (2..7).for_each(|node| net.nodes[node].paused = true);
+        net.run(3000);
+        (2..7).for_each(|node| net.nodes[node].paused = false);
+        net.run(20_000);
+        (2..7).for_each(|node| assert_eq!(readiness(&net, node), Ok(())));
+    }
+}
+
+#[test]
+fn a_block_that_never_connects_does_not_unsettle_a_node_with_a_healthy_disk_while_most_stake_is_down()
+ {
+    let mut net = Net::new(file([10, 10, 10, 70]));
+    net.chain(0..3, 1000);
+    link(&mut net, 3..4, false);
+    net.publish(5, Some(BlockRef::made_up(Slot(4), 1)), b"orphan");
+    net.run(20_000);
+    assert_eq!(changes(&net, 1), [Ok(())]);
 }
 
 #[test]
