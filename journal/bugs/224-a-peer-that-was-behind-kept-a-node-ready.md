@@ -31,6 +31,7 @@ Between a third and a half of the stake can now make a node unready by naming a 
 
 A node still cannot know of a final block if the holders that answer have only a third of the stake or less, since liars look the same. Unless they are most of those that answer,
 it stays ready until its client names that root. So it does if as much stake has stalled with it, and vouches.
+Since the fix of [bug 234](234-a-node-with-a-hung-disk-stays-ready.md), it does know if the block has come and its disk did not take it.
 
 ## Failed tries
 

@@ -40,9 +40,6 @@ const FAILURE_BACKOFF: Duration = ms(500);
 /// A disk that has failed, and has had nothing to write for this long since, is tried again.
 const IDLE_AFTER_FAILURE: Duration = ms(2000);
 
-/// A disk is doubted for this long after a failed write. A small write can end the fault of one that is still full.
-const DOUBTED_FOR: Duration = ms(10_000);
-
 /// About what a block takes on disk beyond its bytes: two copies of its manifest, and padding to whole pages.
 pub const BLOCK_OVERHEAD_BYTES: u64 = 3 * 4096;
 
@@ -130,10 +127,10 @@ pub(crate) struct WriteQueue {
     failed_at: Option<Time>,
     /// Whether a write that takes space has succeeded since then.
     has_written_since: bool,
-    /// When the latest write failed, even if the fault has ended.
-    last_failed_at: Option<Time>,
-    /// The latest slot of which a set has been offered, and when any set last was.
-    latest_slot: Option<Slot>,
+    /// The latest slot of which a set or a block has failed to be written. It outlasts the fault, which a small
+    /// write can end on a disk that is still full.
+    failed_slot: Option<Slot>,
+    /// When a set was last offered.
     offered_at: Time,
     /// The sets of the blocks that may take the store's reserve, at most two, and when a write of one last failed.
     reserved_for: Vec<SetId>,
@@ -270,7 +267,7 @@ impl WriteQueue {
         self.queued_at.front().is_some_and(|&at| now >= at + STALLED_AFTER)
     }
 
-    /// Whether a set of a slot after `tip` has come, and the disk hangs or fails (D4). The store may confirm
+    /// Whether the disk hangs, or has failed to store something of a slot after `tip` (D4). The store may confirm
     /// a block's sets and then hang on the block, which `is_writing_block` tells.
     pub(crate) fn cannot_store(
         &self,
@@ -278,11 +275,9 @@ impl WriteQueue {
         tip: Option<Slot>,
         is_writing_block: impl FnOnce() -> bool,
     ) -> bool {
-        let is_doubted = |at| self.has_fault() || self.is_disk_low || now < at + DOUBTED_FOR;
-        self.latest_slot > tip
-            && (self.last_failed_at.is_some_and(is_doubted)
-                || self.is_stalled(now)
-                || (now >= self.offered_at + STALLED_AFTER && is_writing_block()))
+        self.failed_slot > tip
+            || self.is_stalled(now)
+            || (now >= self.offered_at + STALLED_AFTER && is_writing_block())
     }
 
     /// How many more bytes may wait for the disk, if this node's own blocks hold `unrecorded` bytes.
@@ -305,7 +300,6 @@ impl WriteQueue {
         set: Set,
         unrecorded: usize,
     ) -> bool {
-        self.latest_slot = self.latest_slot.max(Some(set.header().slot));
         self.offered_at = env.now;
         let taken = self.spare_bytes(env, unrecorded) > 0;
         if taken {
@@ -373,15 +367,17 @@ impl WriteQueue {
                 | Write::UseReserve(_)
         );
         if result.is_err() {
-            let set = match write {
-                Write::Set(set) => Some(set.header().id()),
-                Write::Block(info, _) => Some(info.block.id.into()),
+            let (slot, set) = match write {
+                Write::Set(set) => Some((set.header().slot, set.header().id())),
+                Write::Block(info, _) => Some((info.block.slot, info.block.id.into())),
                 _ => None,
-            };
+            }
+            .unzip();
+            self.failed_slot = self.failed_slot.max(slot);
             if set.is_some_and(|set| self.reserved_for.contains(&set)) {
                 self.reserve_failed_at = Some(env.now);
             }
-            (self.has_written_since, self.last_failed_at) = (false, Some(env.now));
+            self.has_written_since = false;
             if self.failed_at.replace(env.now).is_none() {
                 out.emit(Event::DiskFault);
             }

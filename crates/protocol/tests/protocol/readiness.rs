@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use kestrel_protocol::{Body, Event, Message, NotReady, PeerState, Write};
+use kestrel_protocol::{Body, Event, Message, NotReady, PeerState, ValidatorFile, Write};
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
-use crate::net::{Disk, Net, file};
+use crate::net::{Disk, Net, file, key};
 use crate::traffic::{message, shred_in};
 
 fn readiness(net: &Net, node: usize) -> Result<(), NotReady> {
@@ -172,40 +172,47 @@ fn nodes_with_hung_disks_are_behind_within_five_seconds_and_ready_once_they_have
 }
 
 /// Node 0 has 70% of the stake, so its block is final. It is cut off, and the two others could not store the block.
-fn two_that_failed_to_store_the_block_of_a_silent_majority() -> Net {
-    let mut net = Net::new(file([70, 15, 15]));
-    let chain = net.chain(0..3, 1000);
+#[test]
+fn a_node_that_failed_to_store_a_block_is_behind_with_no_peer_ahead_until_it_holds_a_later_one() {
+    let leaders = vec![key(0).public(), key(1).public()];
+    let mut net = Net::new(ValidatorFile { leaders, ..file([70, 15, 15]) });
+    let slot_of = |net: &Net, node, from| {
+        (from..).find(|&slot| net.cluster.leader(Slot(slot)).get() == node).unwrap()
+    };
+    let tip = net.chain(0..3, 1000).pop();
     net.run_to_slot(3);
     (1..3).for_each(|node| net.nodes[node].disk.full = true);
-    net.publish(3, Some(chain[2]), b"final");
+    net.publish(slot_of(&net, 0, 3), tip, b"final");
     net.run(100);
     link(&mut net, 0..1, false);
     net.run(4900);
-    (1..3).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Behind)));
-    net
-}
+    assert_eq!(readiness(&net, 2), Err(NotReady::Behind));
 
-#[test]
-fn a_node_that_cannot_store_a_block_needs_no_peer_to_be_ahead_and_is_ready_once_its_disk_works() {
-    let mut net = two_that_failed_to_store_the_block_of_a_silent_majority();
-    net.run(30_000);
-    assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind)]);
-    // Nobody gives them the block again, and that must not hold a healthy disk back for ever.
+    // A small write ends the fault, as it may on a disk that is still full.
     (1..3).for_each(|node| net.nodes[node].disk.full = false);
-    net.run(15_000);
-    assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
+    net.run(30_000);
+    assert!(net.nodes[2].saw(&Event::DiskRecovered));
+    assert_eq!(changes(&net, 2), [Ok(()), Err(NotReady::Behind)]);
+
+    net.publish(slot_of(&net, 1, 120), tip, b"later");
+    net.run(4000);
+    assert_eq!(changes(&net, 2), [Ok(()), Err(NotReady::Behind), Ok(())]);
 }
 
 #[test]
-fn a_small_write_that_succeeds_on_a_full_disk_does_not_make_a_node_ready() {
-    for (is_low, room_for_small_writes_ms) in [(false, 6000), (true, 30_000)] {
-        let mut net = two_that_failed_to_store_the_block_of_a_silent_majority();
-        net.nodes[1].protocol.set_disk_low(is_low);
-        net.nodes[1].disk.full = false;
-        net.run(room_for_small_writes_ms);
-        assert!(net.nodes[1].saw(&Event::DiskRecovered));
-        assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind)]);
-    }
+fn a_withheld_block_that_a_node_could_not_store_holds_it_back_only_while_most_stake_is_silent() {
+    let mut net = Net::new(file([10, 10, 10, 70]));
+    let tip = net.chain(0..3, 1000).pop();
+    net.run_to_slot(3);
+    link(&mut net, 3..4, false);
+    (1..3).for_each(|node| net.nodes[node].disk.full = true);
+    net.publish(3, tip, b"lost");
+    net.run(100);
+    net.meddler = Box::new(|_, _, body| shred_in(&body).is_none().then_some(body));
+    net.run(10_000);
+    link(&mut net, 3..4, true);
+    net.run(2000);
+    assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
 }
 
 /// Only a root can free such disks, and a consensus may wait for its nodes to be ready.
