@@ -211,7 +211,8 @@ fn a_withheld_block_that_a_node_could_not_store_holds_it_back_only_while_most_st
     net.meddler = Box::new(|_, _, body| shred_in(&body).is_none().then_some(body));
     net.run(10_000);
     link(&mut net, 3..4, true);
-    net.run(2000);
+    // Nobody vouches, so the leader's claim is awaited for 3 s.
+    net.run(6000);
     assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
 }
 
