@@ -12,7 +12,7 @@ An unfinished version's witnesses were written only when its slot left memory. A
 ## Fix
 
 They are also written at the first sweep after the slot has had no useful shred for a second, if it is open, and at most eight times. The slot stays in memory.
-What an idle slot writes are *lower* witnesses, so a trickle cannot use up the spare pages, and nothing more is sent. On a full disk they wait in memory (bug 229).
+What an idle slot writes are *lower* witnesses, so a trickle cannot use up the spare pages, and nothing more is sent. On a full disk they wait in memory until there is room (bug 229).
 
 ## What is left
 

@@ -11,16 +11,19 @@ The store lets an idle slot's witness wait in memory on a full disk, and reports
 
 ## Fix
 
-None: there was no time to try one. Reporting the failure, as for any other error, may be enough.
+The node's write thread tries again every second while no write is queued, and the store does so after it has taken a block. Neither touches the disk unless a witness waits.
+That serves every witness that waits: those that found the spare pages used up too, and those that met a failing or absent disk.
 
 ## Tests
 
-`lower_witnesses_are_written_once_there_is_room_although_the_chain_has_halted` is expected to fail.
+In the store: `lower_witnesses_are_written_once_there_is_room_although_the_chain_has_halted`, which was expected to fail and is otherwise unchanged.
+In the node, where no other write comes at all: `a_witness_that_met_a_full_disk_is_written_although_nothing_else_is`.
 
 ## Cost
 
-None.
+An idle write thread wakes once a second. While a witness waits, a full disk gets one more failing write a second. If that disk then hangs, a stop waits for the try, as for any write that is under way.
+A kill while the disk is still full, or within a second after, loses the witness as before ([bug 86](86-a-witness-gives-way-to-later-ones.md)).
 
 ## Failed tries
 
-None.
+Reporting the failure was weighed, and not built. Nothing in the protocol repeats such a write, and one page that nobody waits for would have raised a disk fault.

@@ -24,6 +24,9 @@ use crate::stats::HistoryStats;
 /// for each set would cost more than writing it, and the store buffers such sets anyway.
 const WRITE_BATCH_DELAY: Duration = Duration::from_millis(25);
 
+/// How often the write thread tries again to write the witnesses that wait in memory.
+const WITNESS_RETRY: Duration = Duration::from_secs(1);
+
 /// How many archived blocks can be read for clients at once.
 const ARCHIVE_READ_THREADS: usize = 4;
 
@@ -161,9 +164,19 @@ fn spawn(
 }
 
 fn write(mut store: Store, queue: Receiver<Write>, reporter: &Reporter) {
-    while let Ok(first) = queue.recv() {
-        if steps::write(&mut store, first, &queue, reporter) {
-            thread::park_timeout(WRITE_BATCH_DELAY);
+    let mut retry_at = Instant::now() + WITNESS_RETRY;
+    loop {
+        match queue.recv_deadline(retry_at) {
+            Ok(first) => {
+                if steps::write(&mut store, first, &queue, reporter) {
+                    thread::park_timeout(WRITE_BATCH_DELAY);
+                }
+            }
+            Err(RecvTimeoutError::Timeout) => {
+                store.retry_witnesses();
+                retry_at = Instant::now() + WITNESS_RETRY;
+            }
+            Err(RecvTimeoutError::Disconnected) => return,
         }
     }
 }

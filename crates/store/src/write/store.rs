@@ -218,7 +218,7 @@ impl Store {
         if let Err(error) = self.index.folder.check_place() {
             return writes.iter().map(|write| self.apply_while_away(write, &error)).collect();
         }
-        let mut results = Vec::with_capacity(writes.len());
+        let (all, mut results) = (writes, Vec::with_capacity(writes.len()));
         while let Some(first) = writes.first() {
             self.commit += 1;
             let group = match first {
@@ -252,7 +252,24 @@ impl Store {
             writes = &writes[group.len()..];
             results.extend(group);
         }
+        // A disk that has taken a block may have room again.
+        if all.iter().zip(&results).any(|it| matches!(it, (Write::Block(..), Ok(())))) {
+            self.retry_witnesses();
+        }
         results
+    }
+
+    /// Whether any witness waits in memory, because the disk was full, failing or away.
+    pub fn has_waiting_witnesses(&self) -> bool {
+        self.witnesses.has_waiting()
+    }
+
+    /// Tries again to write the witnesses that wait, and leaves the disk alone if none does. Call this
+    /// now and then, since a chain that has halted brings no write that would.
+    pub fn retry_witnesses(&mut self) {
+        if self.has_waiting_witnesses() && self.index.folder.check_place().is_ok() {
+            let _ = self.witnesses.save(&mut self.slots);
+        }
     }
 
     /// Refuses a write because the folder is away. One that the protocol never repeats is kept in memory.

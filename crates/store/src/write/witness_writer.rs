@@ -7,7 +7,7 @@
 //! and dropping the block more than repays it.
 //!
 //! All that is of a version that is over. The *lower* witnesses, of an idle one, go straight to their slot's file. They take
-//! neither spare pages nor the reserve: on a full disk they wait in memory, until a prune has made room.
+//! neither spare pages nor the reserve: on a full disk they wait in memory, until there is room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -155,6 +155,13 @@ impl WitnessWriter {
             waiting(&mut self.index.witnesses.lock()).retain(|key, _| key.0 != slot(&shreds[0]));
         }
         Ok(())
+    }
+
+    /// Whether any witness is only in memory.
+    pub fn has_waiting(&self) -> bool {
+        let witnesses = self.index.witnesses.lock();
+        !(witnesses.leaving.is_empty() && witnesses.lower.is_empty())
+            || self.unsaved.values().any(Option::is_some)
     }
 
     /// Writes what is not durable yet.

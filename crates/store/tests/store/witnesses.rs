@@ -296,7 +296,6 @@ fn lower_witnesses_survive_a_full_disk_and_a_restart() {
 
 // Bug 229.
 #[test]
-#[should_panic(expected = "nothing tried them again")]
 fn lower_witnesses_are_written_once_there_is_room_although_the_chain_has_halted() {
     let (disk, mut store) = full_with_lower_witnesses();
     disk.machine().capacity = None;

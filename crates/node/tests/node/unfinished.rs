@@ -1,0 +1,74 @@
+//! The witnesses of an unfinished version reach the disk, and no stop waits long for that.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+use kestrel_node::protocol::{ScheduleKind, StoreReader};
+use kestrel_node::store::{OsDisk, Reader};
+use kestrel_node::{Error, Node, Publisher, Slot};
+use kestrel_testkit::FillingDisk;
+
+use crate::rig::{Rig, contents, pause, run};
+
+const SLOT: Slot = Slot(1);
+
+/// Two validators whose slots follow consensus. The first leads, and the second is watched.
+fn two_validators() -> Rig {
+    let mut rig = Rig::new(2);
+    rig.file.schedule = ScheduleKind::Consensus;
+    rig
+}
+
+/// Starts the watched node on a disk that asks `is_full` before each write.
+fn start_on(rig: &Rig, is_full: impl Fn() -> bool + Send + Sync + 'static) -> Node {
+    let mut config = rig.config(1);
+    config.disk = Some(Arc::new(FillingDisk::new(OsDisk, is_full)));
+    Node::start(config).unwrap()
+}
+
+/// Has `leader` begin a block that it never finishes, and waits until `node` has stored two sets.
+async fn send_two_sets(leader: &Node, node: &Node) -> Result<Publisher, Error> {
+    leader.ready().await?;
+    leader.allow_signing_from(Slot(0)).await?;
+    let mut pieces = node.follow_bytes().await?;
+    leader.open_slot(SLOT, leader.key()).await?;
+    let mut publisher = leader.begin_block(SLOT, None).await?;
+    publisher.append(contents(300_000, 1)).await?;
+    while pieces.next().await?.number < 1 {}
+    Ok(publisher)
+}
+
+/// Waits until the watched node's folder has a witness of the second set.
+async fn witnessed(rig: &Rig) {
+    let on_disk = || Reader::open(&rig.config(1).data_dir).unwrap().witnesses(SLOT);
+    while !on_disk().iter().any(|it| it.signed_header().number == 1) {
+        pause().await;
+    }
+}
+
+// Bug 229.
+#[test]
+fn a_witness_that_met_a_full_disk_is_written_although_nothing_else_is() {
+    let rig = two_validators();
+    let (is_full, refusals) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
+    let (full, refused) = (is_full.clone(), refusals.clone());
+    let refuses = move || {
+        let is_full = full.load(SeqCst);
+        refused.fetch_add(is_full.into(), SeqCst);
+        is_full
+    };
+    let (leader, node) = (rig.start(0), start_on(&rig, refuses));
+    run(async {
+        node.open_slot(SLOT, leader.key()).await?;
+        let _publisher = send_two_sets(&leader, &node).await?;
+        is_full.store(true, SeqCst);
+        // On a slow machine the witness may have been written already.
+        let is_written = || rig.config(1).data_dir.join("older-witnesses").exists();
+        while refusals.load(SeqCst) == 0 && !is_written() {
+            pause().await;
+        }
+        is_full.store(false, SeqCst);
+        witnessed(&rig).await;
+        Ok(())
+    });
+}
