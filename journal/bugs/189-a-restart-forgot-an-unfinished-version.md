@@ -14,30 +14,39 @@ An unfinished version's witnesses were written only when its slot left memory. A
 They are also written at the first sweep after the slot has had no useful shred for a second, if it is open, and at most eight times. The slot stays in memory.
 What an idle slot writes are *lower* witnesses, so a trickle cannot use up the spare pages, and nothing more is sent. On a full disk they wait in memory until there is room (bug 229).
 
+A clean stop writes the witnesses that the slots in memory would leave if they were given up, also after a ninth pause and in a slot that is not open. It is one write, after all others, in a thread of its own,
+and the stop waits a second for it at most ([bug 230](230-a-stop-waited-for-a-hung-disk.md)). It goes to the file `witnesses`, so a full disk takes it in the spare pages.
+
 ## What is left
 
-A node that is killed or stopped before that sweep, which is up to 1.5 s after the latest shred, forgets the sets that came since the slot was last idle. It matters only if no other node keeps them.
-`an_unfinished_version_survives_a_crash_just_after_its_latest_shred` is expected to fail. A slot that is not open, or has stalled eight times, is written only when it leaves memory (bugs 226 and 227).
+A node that is killed before that sweep, which is up to 1.5 s after the latest shred, forgets the sets that came since the slot was last idle. It matters only if no other node keeps them.
+`an_unfinished_version_survives_a_crash_just_after_its_latest_shred` is expected to fail. A slot that is not open, or has stalled eight times, is written only when it leaves memory, or at a stop (bugs 226 and 227).
+`the_sets_before_a_ninth_pause_survive_a_crash` and `an_idle_version_of_a_slot_that_is_not_open_survives_a_crash` are expected to fail. Lifting either limit would let a leader buy more pages for ever.
+A stop forgets what a kill does if its disk fails, or takes over a second.
 
 Some such time must remain, since a node can die between taking a shred and any write. Shrinking it to a sync would take a synced witness of every set of every honest block,
 and a way to remove those again. That was not tried.
 
 ## Tests
 
-In `unproved_versions.rs`: `a_version_that_stays_unfinished_in_a_live_slot_survives_a_crash`.
+In `unproved_versions.rs`: `a_version_that_stays_unfinished_in_a_live_slot_survives_a_crash`, `the_sets_before_an_eighth_pause_survive_a_crash`, `an_unfinished_version_survives_a_stop_just_after_its_latest_shred`
+and `a_ninth_pause_and_a_slot_that_is_not_open_survive_a_stop`. In the node: `a_stop_leaves_a_witness_of_an_unfinished_version_whether_or_not_its_slot_is_open`.
+`a_stop_leaves_a_witness_of_each_set_of_an_unfinished_block` is still expected to fail: a stop leaves no witness of the lower sets, which is bug 187.
 
 ## Cost
 
 A block that stands unfinished for a second leaves a witness. At first they stayed even if it was then rooted, which was [bug 226](226-lower-witnesses-filled-the-disk-for-ever.md).
 A leader that streams less than a set a second costs each node up to sixteen syncs for a slot.
 
+A stop in the middle of a block takes a sync more, and up to a second more on a hung disk. `Node::shutdown` then returns while the folder is still locked, and a start in the same process waits for it.
+
 ## Failed tries
 
-A stop wrote the witnesses too. That was undone ([bug 230](230-a-stop-waited-for-a-hung-disk.md)).
+At first a stop waited for its witnesses without a limit. That was undone ([bug 230](230-a-stop-waited-for-a-hung-disk.md)).
 
 At first an idle slot's witnesses were shown in turn at once. That added packets to every run with much loss, and `it_finds_the_loss_that_is_too_much_for_a_first_wave_alone` then had five late blocks of eight
 where it demands six. That test seems to have little margin. It was left as it is, and a block that may yet be completed is no longer shown.
 
 ## Review
 
-An independent review noted that a ninth pause, a slot that is not opened, and the fix of bug 230 have no tests of their own. Another tester had found bugs 226 to 230 in the first form of this fix.
+An independent review noted that a ninth pause, a slot that is not opened, and the fix of bug 230 had no tests of their own. They have now. Another tester had found bugs 226 to 230 in the first form of this fix.

@@ -11,16 +11,17 @@ The fix of [bug 189](189-a-restart-forgot-an-unfinished-version.md) wrote witnes
 
 ## Fix
 
-That part is undone, with `Protocol::prepare_to_stop`. A stop still waits for a write that is under way, as it always has.
+That part was first undone, with `Protocol::prepare_to_stop`. A stop now writes the witnesses again, but in a thread for which it waits only a second. It writes nothing for a version whose witness an idle second has saved already.
+A stop still waits for any other write that is under way, as it always has.
 
 ## Tests
 
-No new one: only the case on real processes was run again. Of the two tests of the write at a stop, the one that called `prepare_to_stop` went with it, and the node's own is now expected to fail. A stop now forgets what a kill does, which
-`an_unfinished_version_survives_a_crash_just_after_its_latest_shred` shows.
+In the node: `a_stop_with_an_unfinished_version_ends_although_the_disk_hangs`. In `unproved_versions.rs`: `a_stop_does_not_write_the_witness_of_an_idle_version_again`.
 
 ## Cost
 
-What is left of bug 189 applies to a clean stop too.
+On a hung disk, a stop takes a second more if a witness is only in memory. If the kernel does not let a thread out of that write, the process cannot end before the disk answers.
+That holds for any write, such as the one that an open slot would have made within 1.5 s. It was not tried: the tests make the disk hang outside the kernel.
 
 ## Failed tries
 
@@ -28,4 +29,4 @@ None.
 
 ## Review
 
-An independent tester ran the first case again at `27ecf93`, and it passed.
+An independent tester ran the first case again at `27ecf93`, and it passed. That was before the bounded write.

@@ -22,6 +22,7 @@ use crate::client::subscription::Subscription;
 use crate::clock::Clock;
 use crate::config::Config;
 use crate::disk::history::LargestBlock;
+use crate::disk::last_write;
 use crate::disk::reads::Reads;
 use crate::disk::threads::{DiskOptions, DiskThreads};
 use crate::driver::Driver;
@@ -73,6 +74,7 @@ impl Node {
     /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
     /// key that it shares with that validator.
     pub fn start(mut config: Config) -> Result<Self, StartError> {
+        last_write::wait_for(&config.data_dir);
         let signer = config.signer();
         let key = signer.public_key();
         let mut clock = Clock::new(config.clock_offset.take());
@@ -138,6 +140,10 @@ impl Node {
     }
 
     /// Stops the node. When this returns its writes are done, and its folder and port are free.
+    ///
+    /// The stop itself makes one more write, of the witnesses of unfinished blocks, and waits only a
+    /// second for that. On a slower disk the folder stays locked until that write ends, and
+    /// [`Self::start`] waits for it.
     pub async fn shutdown(&self) {
         self.mailer().send_now(Command::Stop);
         self.stopped().await;

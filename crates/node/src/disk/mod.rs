@@ -8,6 +8,7 @@
 //! archived blocks for peers and for clients, and move old blocks there.
 
 pub(crate) mod history;
+pub(crate) mod last_write;
 pub(crate) mod reads;
 pub(crate) mod reporter;
 pub(crate) mod steps;

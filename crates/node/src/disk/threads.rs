@@ -12,6 +12,7 @@ use kestrel_store::{Reader, Store};
 
 use crate::config::History;
 use crate::disk::history::{HistoryThreads, LargestBlock, Mover};
+use crate::disk::last_write;
 use crate::disk::reads::{Job, Reads};
 use crate::disk::reporter::{DiskResult, Reporter};
 use crate::disk::steps::{
@@ -42,6 +43,7 @@ pub(crate) struct DiskOptions {
 /// finish.
 pub(crate) struct DiskThreads {
     writes: Sender<Write>,
+    last_write: Sender<Write>,
     queries: Sender<Query>,
     reads: Reads,
     history: HistoryThreads,
@@ -61,6 +63,7 @@ impl DiskThreads {
         let report = Arc::new(report);
         let reporter = || Reporter(report.clone());
         let (writes, write_queue) = crossbeam_channel::unbounded();
+        let (last_write, last_queue) = crossbeam_channel::bounded(1);
         let (queries, query_queue) = crossbeam_channel::unbounded();
         let (reads, read_queue, archive_read_queue) = Reads::new();
         let (archive_queries, archive_query_queue) =
@@ -89,12 +92,13 @@ impl DiskThreads {
                 })?;
             }
         }
-        let history = HistoryThreads::start(folder, store.reader(), mover, reporter)?;
-        let mut disk =
-            Self { writes, queries, reads, history, largest_block, threads: Joiner::default() };
+        let history = HistoryThreads::start(folder.clone(), store.reader(), mover, reporter)?;
+        let threads = Joiner::default();
+        let mut disk = Self { writes, last_write, queries, reads, history, largest_block, threads };
         let (mut for_peers, for_clients) = (store.reader(), store.reader());
         disk.spawn("kestrel-write", reporter(), move |reporter| {
-            write(store, write_queue, reporter)
+            write(&mut store, write_queue, reporter);
+            last_write::close(store, folder, last_queue.try_recv().ok());
         })?;
         disk.spawn("kestrel-serve", reporter(), move |reporter| {
             for query in query_queue {
@@ -125,6 +129,11 @@ impl DiskThreads {
         if hurry {
             self.threads.0[0].thread().unpark();
         }
+    }
+
+    /// Sets the [write](last_write) that follows all others, when this is dropped.
+    pub(crate) fn write_last(&self, write: Write) {
+        let _ = self.last_write.try_send(write);
     }
 
     pub(crate) fn query(&self, query: Query) {
@@ -163,12 +172,12 @@ fn spawn(
     thread::Builder::new().name(name.into()).spawn(move || work(&reporter))
 }
 
-fn write(mut store: Store, queue: Receiver<Write>, reporter: &Reporter) {
+fn write(store: &mut Store, queue: Receiver<Write>, reporter: &Reporter) {
     let mut retry_at = Instant::now() + WITNESS_RETRY;
     loop {
         match queue.recv_deadline(retry_at) {
             Ok(first) => {
-                if steps::write(&mut store, first, &queue, reporter) {
+                if steps::write(store, first, &queue, reporter) {
                     thread::park_timeout(WRITE_BATCH_DELAY);
                 }
             }

@@ -76,6 +76,9 @@ impl Driver {
                 mailbox.wait(&host.listener.socket, hook_timer.min(timer).saturating_sub(took));
             }
         }
+        if let Some(write) = self.core.protocol.last_write() {
+            self.core.host.disk.write_last(write);
+        }
     }
 
     /// Runs one turn, except for flushing the outbox. Returns how many datagrams it read.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use kestrel_node::protocol::{ScheduleKind, StoreReader};
 use kestrel_node::store::{OsDisk, Reader};
@@ -68,6 +69,60 @@ fn a_witness_that_met_a_full_disk_is_written_although_nothing_else_is() {
             pause().await;
         }
         is_full.store(false, SeqCst);
+        witnessed(&rig).await;
+        Ok(())
+    });
+}
+
+// Bug 189.
+#[test]
+fn a_stop_leaves_a_witness_of_an_unfinished_version_whether_or_not_its_slot_is_open() {
+    for is_open in [true, false] {
+        let rig = two_validators();
+        let (leader, node) = (rig.start(0), rig.start(1));
+        run(async {
+            if is_open {
+                node.open_slot(SLOT, leader.key()).await?;
+            }
+            let _publisher = send_two_sets(&leader, &node).await?;
+            node.shutdown().await;
+            witnessed(&rig).await;
+            Ok(())
+        });
+    }
+}
+
+/// Starts the watched node on a disk whose writes hang while the flag is set.
+fn start_on_a_disk_that_may_hang(rig: &Rig) -> (Node, Arc<AtomicBool>) {
+    let is_hung = Arc::new(AtomicBool::new(false));
+    let hung = is_hung.clone();
+    let hang = move || {
+        while hung.load(SeqCst) {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        false
+    };
+    (start_on(rig, hang), is_hung)
+}
+
+// Bug 230.
+#[test]
+fn a_stop_with_an_unfinished_version_ends_although_the_disk_hangs() {
+    let rig = two_validators();
+    let (leader, (node, is_hung)) = (rig.start(0), start_on_a_disk_that_may_hang(&rig));
+    run(async {
+        // The node does not open the slot, so only the stop writes its witness, however slow the test is.
+        let _publisher = send_two_sets(&leader, &node).await?;
+        is_hung.store(true, SeqCst);
+        node.shutdown().await;
+
+        // A start waits for the write that was left behind, and does not find the folder in use.
+        let config = rig.config(1);
+        let start = std::thread::spawn(|| Node::start(config));
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        assert!(!start.is_finished(), "the start has not waited");
+        is_hung.store(false, SeqCst);
+        let _node = start.join().unwrap().unwrap();
         witnessed(&rig).await;
         Ok(())
     });

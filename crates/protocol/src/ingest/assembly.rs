@@ -636,6 +636,15 @@ impl Assembly {
         }
     }
 
+    /// The witnesses that the slots would leave if they were forgotten now, but for those that the store has been given.
+    pub(crate) fn unwritten_witnesses(&self) -> Vec<Shred> {
+        let sets = self.slots.values().flat_map(|state| {
+            let is_new = |set: &&SetState| !state.witnessed.contains(&set.header.id());
+            state.witnesses().into_iter().filter(|set| !set.claimed).filter(is_new)
+        });
+        sets.map(|set| set.witness.clone().into()).collect()
+    }
+
     /// Empties the partial sets of the slots that have been idle longest, so that the rest hold under
     /// two blocks. Slots whose waves may still be running are neither counted nor touched.
     fn limit_leftovers(&mut self, env: &Env) {

@@ -12,7 +12,7 @@ use crate::equivocation::versions::{SHOWN_TO, show, show_rivals};
 use crate::equivocation::{Accusation, Backing, OLD_AFTER, Source, accused};
 use crate::io::outcome::DropReason;
 use crate::io::query::{Comparison, Query};
-use crate::io::storage::{Dropped, Note, RootedSigner};
+use crate::io::storage::{Dropped, Note, RootedSigner, Write};
 use crate::protocol::Protocol;
 use crate::time::Time;
 
@@ -413,6 +413,13 @@ impl Protocol {
             self.compare(slot, 1);
         }
         self.versions.begin_older_turn(&mut self.out);
+    }
+
+    /// The write that keeps the witnesses of unfinished versions which are only in memory, if there are any (E1).
+    /// Apply it at a stop, after all other writes.
+    pub fn last_write(&self) -> Option<Write> {
+        let shreds = self.ingest.assembly.unwritten_witnesses();
+        (!shreds.is_empty()).then_some(Write::Witnesses(shreds))
     }
 
     pub(super) fn handle_older_witness(&mut self, slot: Option<Slot>) {

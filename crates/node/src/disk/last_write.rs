@@ -1,0 +1,50 @@
+//! The write at a stop, which saves the witnesses that are only in memory.
+//!
+//! Nobody has been told that those are saved, so a stop does not wait long for them. A write that takes
+//! longer goes on in its own thread. It keeps the folder locked, so that it cannot spoil a later node's.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use kestrel_protocol::Write;
+use kestrel_store::Store;
+
+/// How long a stop waits for its last write.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// The folders whose last writes have outlasted their stops, each with a channel that closes when its
+/// write ends. A folder has at most one, since it is locked until then.
+static LATE: Mutex<Vec<(PathBuf, Receiver<()>)>> = Mutex::new(Vec::new());
+
+/// Applies `write`, tries the witnesses that wait in the store, and closes it.
+pub(super) fn close(mut store: Store, folder: PathBuf, write: Option<Write>) {
+    if write.is_none() && !store.has_waiting_witnesses() {
+        return;
+    }
+    let (alive, ended) = crossbeam_channel::bounded::<()>(0);
+    let work = move || {
+        if let Some(Err(error)) = store.apply(write.as_slice()).pop() {
+            tracing::warn!(%error, "the witnesses of unfinished blocks could not be saved");
+        }
+        store.retry_witnesses();
+        drop(store);
+        drop(alive);
+    };
+    // If no thread can be had, the stop forgets what a kill would.
+    let _ = thread::Builder::new().name("kestrel-close".into()).spawn(work);
+    if ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
+        tracing::warn!("the disk is slow; stopping before the last witnesses are saved");
+        let mut late = LATE.lock().unwrap_or_else(PoisonError::into_inner);
+        late.retain(|(_, ended)| ended.try_recv().is_err_and(|it| it.is_empty()));
+        late.push((folder, ended));
+    }
+}
+
+/// Waits until no earlier node of this process is writing to `folder`.
+pub(crate) fn wait_for(folder: &Path) {
+    let late = LATE.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    late.iter().filter(|it| it.0 == folder).for_each(|(_, ended)| _ = ended.recv());
+}
