@@ -32,6 +32,7 @@ and a way to remove those again. That was not tried.
 In `unproved_versions.rs`: `a_version_that_stays_unfinished_in_a_live_slot_survives_a_crash`, `the_sets_before_an_eighth_pause_survive_a_crash`, `an_unfinished_version_survives_a_stop_just_after_its_latest_shred`
 and `a_ninth_pause_and_a_slot_that_is_not_open_survive_a_stop`. In the node: `a_stop_leaves_a_witness_of_an_unfinished_version_whether_or_not_its_slot_is_open`.
 `a_stop_leaves_a_witness_of_each_set_of_an_unfinished_block` is still expected to fail: a stop leaves no witness of the lower sets, which is bug 187.
+On real processes, a node got SIGTERM half a second after two sets. It had no proof of a second version before the write at a stop, and has one now. The stop took 0.02 s.
 
 ## Cost
 

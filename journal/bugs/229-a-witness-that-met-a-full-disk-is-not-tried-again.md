@@ -18,6 +18,7 @@ That serves every witness that waits: those that found the spare pages used up t
 
 In the store: `lower_witnesses_are_written_once_there_is_room_although_the_chain_has_halted`, which was expected to fail and is otherwise unchanged.
 In the node, where no other write comes at all: `a_witness_that_met_a_full_disk_is_written_although_nothing_else_is`.
+On real processes, a disk was full for 4 s and the node was killed 4 s later. It had no proof before the fix, and has one now.
 
 ## Cost
 

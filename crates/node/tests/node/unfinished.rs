@@ -41,8 +41,8 @@ async fn send_two_sets(leader: &Node, node: &Node) -> Result<Publisher, Error> {
 
 /// Waits until the watched node's folder has a witness of the second set.
 async fn witnessed(rig: &Rig) {
-    let on_disk = || Reader::open(&rig.config(1).data_dir).unwrap().witnesses(SLOT);
-    while !on_disk().iter().any(|it| it.signed_header().number == 1) {
+    let on_disk = || Reader::open(&rig.config(1).data_dir).map(|mut it| it.witnesses(SLOT));
+    while !on_disk().iter().flatten().any(|it| it.signed_header().number == 1) {
         pause().await;
     }
 }
