@@ -14,7 +14,7 @@ An unfinished version's witnesses were written only when its slot left memory. A
 They are also written at the first sweep after the slot has had no useful shred for a second, if it is open, and at most eight times. The slot stays in memory.
 What an idle slot writes are *lower* witnesses, so a trickle cannot use up the spare pages, and nothing more is sent. On a full disk they wait in memory until there is room (bug 229).
 
-A clean stop writes the witnesses that the slots in memory would leave if they were given up, also after a ninth pause and in a slot that is not open. It is one write, after all others, in a thread of its own,
+A clean stop writes the witness of each unfinished version's highest set, also after a ninth pause and in a slot that is not open. It is one write, after all others, in a thread of its own,
 and the stop waits a second for it at most ([bug 230](230-a-stop-waited-for-a-hung-disk.md)). It goes to the file `witnesses`, so a full disk takes it in the spare pages.
 
 ## What is left

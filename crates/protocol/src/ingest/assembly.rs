@@ -636,7 +636,7 @@ impl Assembly {
         }
     }
 
-    /// The witnesses that the slots would leave if they were forgotten now, but for those that the store has been given.
+    /// The witnesses of the highest sets of the unfinished versions, but for those that the store has been given.
     pub(crate) fn unwritten_witnesses(&self) -> Vec<Shred> {
         let sets = self.slots.values().flat_map(|state| {
             let is_new = |set: &&SetState| !state.witnessed.contains(&set.header.id());
