@@ -13,7 +13,7 @@ Those fixes kept a page of 4 kB for each set of a lost or idle version, however 
 ## Fix
 
 - The store removes the witnesses of a block's sets just before it saves the block as rooted, so no crash leaves the file behind. The held block stands for them. It does so again if a rooted block is fetched anew.
-- The witness of every set is undone, so bug 187 is open again. A lost version leaves one of its highest set, and an idle slot at most eight more.
+- The witness of every set is undone, so bug 187 is open again. A lost version leaves one of its highest set, and an idle slot at most eight more. (Large sets have since been given a few lower ones, as bug 187 tells.)
 - Adding and comparing look only at neighbours in the order of the sets' numbers. If any two of a key's sets conflict, two neighbours do.
 
 ## Tests

@@ -78,7 +78,7 @@ pub use io::errors::{
 pub use io::query::{Answer, Query};
 pub use io::storage::{
     BlockInfo, Dropped, Ground, Instructions, KEPT_WITNESSES, Note, Recovered, RootedSigner,
-    StoreReader, Unreadable, Write, WriteFailed,
+    StoreReader, Unreadable, Write, WriteFailed, leaves_lower_witness,
 };
 pub use leader::forecast;
 pub use led_slots::LedSlots;

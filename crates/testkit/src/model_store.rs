@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kestrel_protocol::{
     BlockInfo, Dropped, EpochDigest, EpochSpec, Ground, Instructions, KEPT_WITNESSES, LedSlots,
     Note, Recovered, RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
+    leaves_lower_witness,
 };
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
@@ -164,8 +165,13 @@ impl ModelStore {
     fn remove(&mut self, block: BlockRef) {
         let sets = self.blocks.remove(&block).map(|(_, sets, _)| sets).unwrap_or_default();
         let last = sets.iter().rfind(|id| self.is_sound(id));
-        if let Some(coded) = last.and_then(|id| CodedSet::encode(&self.sets[id]).ok()) {
-            self.keep_witness(coded.shred(0).into());
+        for id in &sets {
+            if self.is_sound(id)
+                && (Some(id) == last || leaves_lower_witness(self.sets[id].header()))
+                && let Ok(coded) = CodedSet::encode(&self.sets[id])
+            {
+                self.keep_witness(coded.shred(0).into());
+            }
         }
         self.release(block.slot, sets);
     }

@@ -83,6 +83,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         a_dropped_block_leaves_a_witness_of_its_last_set,
         lower_witnesses_are_kept_like_the_others,
         a_lost_block_of_small_sets_leaves_one_witness,
+        a_lost_block_leaves_a_lower_witness_for_each_doubling_of_its_sets,
         the_sets_of_a_rooted_block_keep_no_witnesses,
         a_slot_has_its_latest_note,
         every_witness_is_kept_and_the_latest_slots_are_listed,
@@ -377,6 +378,22 @@ fn a_lost_block_of_small_sets_leaves_one_witness(store: &mut dyn Subject) {
     let witnesses = store.reader().witnesses(Slot(3));
     let numbers = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().number));
     assert_eq!(numbers, BTreeSet::from([73]));
+}
+
+// Bug 187.
+fn a_lost_block_leaves_a_lower_witness_for_each_doubling_of_its_sets(store: &mut dyn Subject) {
+    let (rule, len) = (CodingRule::new(32, 32).unwrap(), 2_000_000);
+    let shredder = Shredder::new(CLUSTER, key(1), rule, Slot(3), None);
+    let sets = Vec::from_iter(shredder.sets(&vec![0; len as usize]).map(|coded| coded.set()));
+    let ids = Vec::from_iter(sets.iter().map(|set| set.header().id()));
+    let block = sets[61].header().block().unwrap();
+    let info = BlockInfo { block, parent: None, len, signer: key(1).public() };
+    let ending = [Write::Block(info, ids), Write::Drop(vec![Dropped::Pruned(block)])];
+    apply(store, Vec::from_iter(sets.into_iter().map(Write::Set).chain(ending)));
+    store.reopen();
+    let witnesses = store.reader().witnesses(Slot(3));
+    let numbers = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().number));
+    assert_eq!(numbers, BTreeSet::from([1, 3, 7, 15, 31, 61]));
 }
 
 // Bug 226.

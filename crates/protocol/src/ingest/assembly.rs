@@ -19,7 +19,7 @@ use crate::ingest::partial_set::{InsertOutcome, PartialSet};
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::io::storage::{BlockInfo, Write};
+use crate::io::storage::{BlockInfo, Write, leaves_lower_witness};
 use crate::policy::PROMISED_WITHIN;
 use crate::time::{Time, ms};
 use crate::wire::packet::{MAX_DATAGRAM_BYTES, Route, UnhashedBarePacket};
@@ -212,6 +212,19 @@ impl SlotState {
             }
         }
         kept
+    }
+
+    /// The further sets that stand for its unfinished versions once it is forgotten. They must have been stored
+    /// with all before them, so a leader gets no more witnesses than blocks of those bytes would leave.
+    fn lower_witnesses(&self) -> impl Iterator<Item = &SetState> {
+        let highest = Vec::from_iter(self.witnesses().iter().map(|set| set.header.id()));
+        let lower = self.sets().filter(move |set| {
+            matches!(set.stage, Stage::Available)
+                && leaves_lower_witness(&set.header)
+                && !set.claimed
+                && !highest.contains(&set.header.id())
+        });
+        lower.take(WITNESSES_PER_SLOT)
     }
 
     /// The witnesses to write now that the slot is idle. No disk limit counts them, so a set for which there
@@ -675,12 +688,17 @@ impl Assembly {
 
 /// Has the store drop the sets of these slots that no block claimed, and keep witnesses in their place.
 fn discard(out: &mut Outputs, slots: impl Iterator<Item = (Slot, SlotState)>) {
-    let mut witnesses = Vec::new();
+    let (mut witnesses, mut lower) = (Vec::new(), Vec::new());
     for (slot, state) in slots.filter(|(_, state)| state.sets().any(|set| !set.claimed)) {
         let unclaimed = state.witnesses().into_iter().filter(|set| !set.claimed);
         witnesses.extend(unclaimed.map(|set| Shred::from(set.witness.clone())));
+        lower.extend(state.lower_witnesses().map(|set| Shred::from(set.witness.clone())));
         out.write(Write::Discard(slot));
     }
+    if !lower.is_empty() {
+        out.write(Write::LowerWitnesses(lower));
+    }
+    // These come last, since their slots are then compared.
     if !witnesses.is_empty() {
         out.write(Write::Witnesses(witnesses));
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 
 use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
+    BlockId, BlockRef, EquivocationProof, Header, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
 };
 
 use crate::cluster::epoch::{EpochDigest, EpochSpec};
@@ -115,6 +115,19 @@ impl Dropped {
 /// it was dropped, invalid or never finished (E1).
 pub const KEPT_WITNESSES: usize = 1024;
 
+/// A witness takes 4 kB for ever, which is too much for a lower set that is smaller than this.
+const MIN_LOWER_WITNESS_SET_BYTES: u32 = 32 << 10;
+
+/// Whether a lost version that has this set and all before it leaves a *lower* witness of it, beside that of its
+/// highest. Sets that are far apart do not conflict, so versions of any lengths keep the same numbers: 1, 3, 7, 15
+/// and so on. Each set's id covers all before it, so two versions then conflict unless they share over half of
+/// the shorter one's sets (E1).
+pub fn leaves_lower_witness(header: &Header) -> bool {
+    header.number > 0
+        && (u32::from(header.number) + 1).is_power_of_two()
+        && header.len >= MIN_LOWER_WITNESS_SET_BYTES
+}
+
 /// Who led a slot, as the node once knew it. It outlives the slot's opening and its epoch (E1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Note {
@@ -149,7 +162,7 @@ pub enum Write {
     /// Remove these blocks and proofs, having first recorded each with the slot of the root. What
     /// is absent is only recorded. If any of the blocks is rooted, the write fails and changes
     /// nothing. If it fails otherwise, some of them may be gone. A shred of each block's last set
-    /// stays as a witness.
+    /// stays as a witness, and one of each set that [`leaves_lower_witness`] as a [lower](Self::LowerWitnesses) one.
     Drop(Vec<Dropped>),
     /// Erase the record that these blocks were dropped or [set aside](Dropped::SetAside).
     Restore(Vec<BlockRef>),
@@ -161,8 +174,8 @@ pub enum Write {
     /// Keep these shreds as witnesses, one for each set, until that set is rooted. One may be left out if two of its slot and
     /// signer conflict already. If the write fails, they may be kept all the same.
     Witnesses(Vec<Shred>),
-    /// The same for the highest sets so far of a block that may yet be completed. They take none of the room
-    /// that a full disk has set aside.
+    /// The same for a version's lower sets, and for the highest so far of a block that may yet be completed. They take
+    /// none of the room that a full disk has set aside.
     LowerWitnesses(Vec<Shred>),
     /// Replace this slot's note, or take it back. It is kept for ever, unless the slot's block is rooted. If the
     /// write fails, the note can be read all the same, and the store tries it again with the next note or root.

@@ -6,13 +6,13 @@
 //! and after those they wait in memory. A dropped block's cannot wait, so room is then taken from the reserve,
 //! and dropping the block more than repays it.
 //!
-//! All that is of a version that is over. The *lower* witnesses, of an idle one, go straight to their slot's file. They take
+//! All that is of the highest set of a version that is over. The others, the *lower* witnesses, go straight to their slot's file. They take
 //! neither spare pages nor the reserve: on a full disk they wait in memory, until there is room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kestrel_protocol::KEPT_WITNESSES;
+use kestrel_protocol::{KEPT_WITNESSES, leaves_lower_witness};
 use kestrel_shred::{BlockRef, CodedSet, SetId, Shred, SignedHeader, Slot};
 
 use crate::error::{At, Result};
@@ -102,12 +102,16 @@ impl WitnessWriter {
         }
     }
 
-    /// Durably keeps a shred of the last intact set of each of these blocks.
+    /// Durably keeps a shred of the last intact set of each of these blocks, and their lower witnesses.
     pub fn keep_blocks(&mut self, slots: &mut SlotWriter, blocks: &[BlockRef]) -> Result<()> {
         for &block in blocks {
             if let Some(shred) = highest_shred(&self.index, block)? {
                 self.add(slots, shred, true);
             }
+            let lower = sets_of(&self.index, block).into_iter().rev().skip(1);
+            let lower = lower.filter(|set| leaves_lower_witness(set));
+            let lower = Vec::from_iter(lower.filter_map(|set| shred_of(&self.index, &set)));
+            self.index.witnesses.lock().add_lower(lower);
         }
         self.save(slots)
     }

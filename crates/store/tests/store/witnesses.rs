@@ -52,7 +52,7 @@ fn a_witness_that_makes_room_for_a_later_one_survives_a_power_cut() {
 
 #[test]
 fn a_prune_whose_reads_fail_takes_no_block_without_its_witness() {
-    let (rooted, loser) = (chain(5..6, None, 100), Block::new(3, None, 3 * SET));
+    let (rooted, loser) = (chain(5..6, None, 100), Block::new(3, None, 2 * SET + 100));
     let last = loser.sets.last().unwrap().header().id();
     for failures in [1, usize::MAX / 2] {
         for sound_reads in 0..12 {
@@ -212,6 +212,23 @@ fn numbers(store: &Store, slot: u64) -> BTreeSet<u16> {
 #[test]
 #[should_panic(expected = "only the highest set has a witness")]
 fn a_full_disk_is_freed_of_its_forks_and_keeps_a_witness_of_each_of_their_sets() {
+    let restarted = freed_of_forks();
+    assert!(
+        (5000..5020).all(|slot| numbers(&restarted, slot).len() == 9),
+        "only the highest set has a witness"
+    );
+}
+
+// Bug 187.
+#[test]
+fn a_full_disk_is_freed_of_its_forks_and_keeps_their_lower_witnesses() {
+    let restarted = freed_of_forks();
+    (5000..5020).for_each(|slot| assert_eq!(numbers(&restarted, slot), [1, 3, 7, 8].into()));
+}
+
+/// What a power cut leaves once a full disk has been pruned of twenty forks of nine sets, from slot 5,000 on.
+/// The disk must then have room for sixteen more.
+fn freed_of_forks() -> Store {
     let (disk, mut store) = crowded(10);
     store.keep_reserve(9 * SET);
     let losers = chain(5000..5020, None, 8 * SET);
@@ -222,15 +239,18 @@ fn a_full_disk_is_freed_of_its_forks_and_keeps_a_witness_of_each_of_their_sets()
     for block in chain(6000..6016, None, 8 * SET) {
         apply(&mut store, &block.writes());
     }
-    assert!(
-        (5000..5020).all(|slot| numbers(&restarted, slot).len() == 9),
-        "only the highest set has a witness"
-    );
+    restarted
 }
 
 #[test]
 fn no_power_cut_in_a_prune_takes_both_a_block_and_the_witness_of_its_last_set() {
     assert_a_prune_leaves_witnesses(&[3]);
+}
+
+// Bug 187.
+#[test]
+fn no_power_cut_in_a_prune_takes_both_a_block_and_its_lower_witness() {
+    assert_a_prune_leaves_witnesses(&[1, 3]);
 }
 
 // Bug 187.
