@@ -16,6 +16,7 @@ use kestrel_shred::{BlockId, BlockRef, PublicKey};
 
 use crate::error::{At, Result};
 use crate::format::folder::{CHAIN, EARLIER_CHAIN, Folder};
+use crate::format::manifest::Manifest;
 use crate::io::files::Files;
 use crate::io::page::{self, PAGE, Pages};
 
@@ -74,10 +75,34 @@ impl Chain {
             if let Some(recent) = read_page(folder, pages as i64)? {
                 let mut chain = Self { pages, recent, ..Self::default() };
                 read_page(folder, 0)?.into_iter().for_each(|page| chain.begin_at(page[0]));
+                chain.salvage_filled_in(folder)?;
                 return Ok(chain);
             }
         }
         Ok(Self::default())
+    }
+
+    /// Moves the start back over the blocks that had been filled in: by their pages, and else by their own files.
+    fn salvage_filled_in(&mut self, folder: &Folder) -> Result<()> {
+        while let Some(parent) = self.start.and_then(|start| start.parent) {
+            let page = match self.earliest.is_empty() {
+                true => read_page(folder, *self.page_numbers().start())?,
+                false => None,
+            };
+            if let Some(page) = page.filter(|it| it[PAGE_BLOCKS - 1].block == parent) {
+                page.into_iter().rev().for_each(|info| self.prepend(info));
+            } else {
+                let manifest = Manifest::load(folder, parent.slot)?.unwrap_or_default();
+                let Some((info, _)) = manifest.block(parent) else { break };
+                self.prepend(info);
+            }
+            if self.earliest.len() == PAGE_BLOCKS {
+                // If its page is damaged, a search makes it again.
+                self.earliest.clear();
+                self.earlier_pages += 1;
+            }
+        }
+        Ok(())
     }
 
     /// Durably moves full pages of blocks from `recent` to the chain file. The root always stays in

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use kestrel_protocol::{Recovered, Write};
 use kestrel_shred::Slot;
 use kestrel_store::{Error, Scrubber, Store};
-use kestrel_testkit::{FrailDisk, Image};
+use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
+use crate::archive::{serve, settle};
 use crate::blocks::{Block, CLUSTER, apply, chain, leader, open, prune, root, store_rooted};
 
 pub fn start(block: &Block) -> Vec<Write> {
@@ -60,6 +61,51 @@ fn a_chain_starts_at_any_block_and_is_filled_in_back_to_genesis() {
     (0..120).for_each(|_| _ = scrubber.step());
     let damaged = store.reader().take_damaged();
     assert_eq!(Vec::from_iter(damaged.iter().map(|block| block.slot)), [Slot(0), Slot(20)]);
+}
+
+#[test]
+fn a_joiner_that_loses_both_states_keeps_the_blocks_that_it_had_filled_in() {
+    let losses = [&["state-a", "state-b"][..], &["state-a", "state-b", "earlier-chain"]];
+    for (lost, first) in losses.into_iter().flat_map(|lost| [0, 6, 60].map(|first| (lost, first))) {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut store, _) = open(folder.path());
+        let blocks = chain((0..240).step_by(2), None, 10);
+        apply(&mut store, &start(&blocks[70]));
+        store_rooted(&mut store, &blocks[71..]);
+        for block in blocks[first..70].iter().rev() {
+            apply(&mut store, &[block.writes(), vec![Write::Extend(block.info.block)]].concat());
+        }
+        drop(store);
+        lost.iter().for_each(|name| _ = std::fs::remove_file(folder.path().join(name)));
+        let (mut store, _) = open(folder.path());
+        apply(&mut store, &[root(&blocks[71..])]);
+        assert_chain(&store, &blocks[first..]);
+        drop(store);
+        assert_chain(&open(folder.path()).0, &blocks[first..]);
+    }
+}
+
+// Bug 246.
+#[test]
+#[should_panic(expected = "only the state named the oldest")]
+fn a_joiner_that_loses_both_states_keeps_the_filled_in_blocks_that_it_has_archived() {
+    let (folder, archive) = (tempfile::tempdir().unwrap(), FrailArchive::new(1));
+    let (mut store, _) = open(folder.path());
+    let blocks = chain((0..240).step_by(2), None, 10);
+    apply(&mut store, &start(&blocks[70]));
+    store_rooted(&mut store, &blocks[71..]);
+    for block in blocks[..70].iter().rev() {
+        apply(&mut store, &[block.writes(), vec![Write::Extend(block.info.block)]].concat());
+    }
+    settle(&serve(&archive, &mut store, 0));
+    drop(store);
+    for name in ["state-a", "state-b"] {
+        std::fs::remove_file(folder.path().join(name)).unwrap();
+    }
+    let (mut store, _) = open(folder.path());
+    settle(&serve(&archive, &mut store, 0));
+    assert!(store.reader().start().is_none_or(|it| it == blocks[6].info), "whole pages are lost");
+    assert_eq!(store.reader().start(), None, "only the state named the oldest");
 }
 
 fn open_frail(image: Image) -> (FrailDisk, Store, Recovered) {

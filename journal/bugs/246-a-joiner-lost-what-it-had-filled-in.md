@@ -1,0 +1,31 @@
+# 246. A joiner that lost both states lost what it had filled in (open for up to 31 archived blocks)
+
+## How it showed
+
+An independent tester of the operator's tools found it on real processes, at `8100249`, in 3 of 3 runs.
+A node joined at block 300, filled in to genesis, and lost both state files. It then said `OUT_OF_RANGE` of 299 rooted blocks whose files it had, and `inspect --verify` found no flaw.
+
+## Cause
+
+Without a state the chain was made from `chain` alone, which begins at the block at which the node joined.
+
+## Fix
+
+Such a start goes on backwards: by the pages of `earlier-chain` that link on, and else by the parents in the blocks' own files.
+
+## What is left
+
+Only the state names the oldest blocks, which fill no whole page. If those have moved to the archive, they have no files either, and a start never calls the archive. The same holds behind a page that is lost too.
+Their objects stay. Left to try: have filling in look in the archive before it asks the peers.
+
+## Tests
+
+`a_joiner_that_loses_both_states_keeps_the_blocks_that_it_had_filled_in` fails without the fix. `…_keeps_the_filled_in_blocks_that_it_has_archived` is expected to fail.
+
+## Cost
+
+That one start reads all of `earlier-chain`, or without it the manifest of each filled-in block.
+
+## Failed tries
+
+None.
