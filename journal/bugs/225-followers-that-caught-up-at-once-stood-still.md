@@ -32,4 +32,36 @@ On real processes the two followers then caught up in 24 and 30 s. Three were no
 As it stood, the blocks of a wrong root that no peer sends could have kept out those of a true one, so the limit must hold only for the hopeless block's descendants.
 Three of the six runs on real processes were cut short, since the script made no blocks for 25 s or more. The machine was overloaded, and the cause was not traced.
 
+### The limit at the asker, for descendants only
+
+The trail gave each lacking block its nearest lacking ancestor, and the 4 MB were counted along that chain. The limit ended once the set had failed 60 times.
+A wrong root's blocks then kept out no others, and the tests of the protocol and the simulator passed. The case was run again on real processes, on an overloaded machine.
+Without a change, two followers were 131 and 159 behind after 40 s. With the limit they caught up in 30 and 31 s, but three were 158 to 215 behind after 60 s.
+
+It was taken out, since it slows a node that has fast peers, and peers that refuse on purpose gain by it. These are the seconds to catch up in virtual time, at 100 ms each way:
+
+| peers | without | with the limit |
+| --- | --- | --- |
+| one, with 1 Gbit/s; 80 MB | 5.4 | 6.9 to 7.2 |
+| three, of which two refuse every set; 80 MB | 6.7 to 9.2 | 11.1 to 11.9 |
+| nine, of which eight refuse, with 5% loss; 40 MB | 14 to 19 | 23 to 39 |
+
+Starting the limit only after 12, 16 or 20 failed attempts made the gain a matter of luck. At 12 and at 20, the first two rows showed no clear cost. The third was not run.
+Two real followers then caught up in 26 s, not within 45 s, and in 36 s. In virtual time the slowest of three went at under 1.5 times the chain's rate in five runs of twelve, and once at 0.99 times.
+The test of four passed at 16 and 20, and failed at 12.
+
+### A larger cache
+
+The serving node kept 64 MiB of runs, and still read only 32 MiB ahead in 0.6 s. The test of four passed, at 2.0 times the chain's rate, and two real followers caught up in 20 and 27 s.
+But three were 168 to 204 behind after 55 s. And the serving node peaked at 164 MB with blocks of 4 MB and at 190 MB with 8 MB, against 118 and 141 MB for a release build without the change.
+That is over the target of 160 MB, and any peer could cause it. So a pass of the test of four does not show that the bug is gone: run three real followers too.
+
+### Others, in virtual time only
+
+- Counting refused sets against the asker's window: the slowest of four went at 0.16 times the chain's rate.
+- The limit at the asker, and planning 6 runs ahead instead of 12: four went at 1.13 times, but at 0.83 on a longer chain. One alone with full blocks fell from 1.91 to 1.35 times.
+- The limit at the asker, and keeping a run for 1.8 s unless it has been served: 0.9 to 1.2 times. By reading, a hostile peer could then hold each place three times as long.
+
+The limit at the asker and the larger cache were tried together only in virtual time. The slowest of four went at 1.7 times the chain's rate, and of eight at 1.2 times.
+
 No fix within the threat model's 56 MB/s can serve more than five such peers, if they are too far apart to share downloads.
