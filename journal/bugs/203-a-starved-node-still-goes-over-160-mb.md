@@ -33,3 +33,7 @@ A node whose timers run 25 ms late drops unfinished sets, and ends its oldest la
 ## Failed tries
 
 With a share of 40 MB the heap's highest peak was still 81 MB. A leader's blocks that have not had their first wave cannot be dropped. Refusing those, or shrinking the archive's cache while a node is starved, has not been tried.
+
+## Seen again
+
+The check of the promises at `8100249` saw 175 MB in one of two runs, at a node that served a peer. Its nodes waited for a core 5.7 times as long as they ran.

@@ -24,3 +24,7 @@ One allocation for each call. Stubs that are made from `Client::channel` still g
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `80af9fd`, attacked the fix, and found no fault. It found the changed tests as strict as before.

@@ -24,3 +24,7 @@ A second signer that is given the first one's own record is refused after 2 s, a
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `80af9fd`, attacked the fix, and found no fault. It found the changed tests as strict as before.

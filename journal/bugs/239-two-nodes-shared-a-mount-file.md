@@ -25,3 +25,7 @@ A file with one record is as before.
 ## Failed tries
 
 Locking the file while the node runs was weighed. It would miss a node that is stopped meanwhile.
+
+## Review
+
+An independent tester reran the case on real processes at `80af9fd`, attacked the fix, and found bug 252. It found the changed tests as strict as before.

@@ -12,7 +12,7 @@ The HTTP/2 library charges each small frame that waits up to 256 bytes against h
 
 ## Fix
 
-The connection's window is the largest that HTTP/2 allows. Each call still has one of 1 MiB, and the frames of a caller without the token are taken from the connection as they come.
+The connection's window is 32 MiB. Each call still has one of 1 MiB, and the frames of a caller without the token are taken from the connection as they come.
 
 ## Tests
 
@@ -20,8 +20,12 @@ The connection's window is the largest that HTTP/2 allows. Each call still has o
 
 ## Cost
 
-A client with the token can have 1 MiB waiting for each of its calls, where it was 1 MiB for them all.
+A client with the token can have 32 MiB waiting on a connection, where it was 1 MiB. Beyond 65,000 small frames that wait, the connection still ends.
 
 ## Failed tries
 
-None.
+The largest window that HTTP/2 allows made [bug 251](251-unread-requests-grew-the-memory.md).
+
+## Review
+
+An independent tester reran the case on real processes at `80af9fd`, attacked the fix, and found bug 251. It found the changed tests as strict as before.

@@ -24,3 +24,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `80af9fd`, attacked the fix, and found bug 254. It found the changed tests as strict as before.

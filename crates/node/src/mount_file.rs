@@ -174,8 +174,10 @@ fn unrecorded(file: &Path, data_dir: &Path) -> Result<Option<Vec<u8>>, StartErro
     let old = *records.iter().find(|it| is_same_folder(it)).unwrap_or(&records[0]);
     let is_whole = recorded.starts_with(b"/") && recorded.ends_with(b"\n");
     // If the node's whole directory has moved, its folder must have come along.
-    let has_changed_mounts = iter::zip(old.chunks_exact(2).skip(2), &ways)
-        .any(|(old, [way, side])| old[0] == way && old[1] != side);
+    let has_changed_mounts = records.iter().any(|old| {
+        iter::zip(old.chunks_exact(2).skip(2), &ways)
+            .any(|(old, [way, side])| old[0] == way && old[1] != side)
+    });
     if old.concat() == lines {
         Ok(None)
     } else if is_whole && (is_same_place(old) || !(is_same_folder(old) || has_changed_mounts)) {
@@ -343,6 +345,22 @@ mod tests {
         check_in(&old).unwrap();
         fs::remove_file(old.join("data")).unwrap();
         assert!(matches!(check_in(&old), Err(StartError::OtherMount { .. })));
+    }
+
+    #[test]
+    fn a_directory_that_moves_must_bring_its_folders_mount_although_it_once_used_another_folder() {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, new] = ["old", "new"].map(|name| dir.path().join(name));
+        fs::create_dir(&old).unwrap();
+        std::os::unix::fs::symlink(dir.path(), old.join("data")).unwrap();
+        for name in ["data", "trial", "data"] {
+            record(&old.join("mount"), &old.join(name)).unwrap();
+        }
+        fs::rename(&old, &new).unwrap();
+        let check_moved = || check(&new.join("mount"), &new.join("data"));
+        check_moved().unwrap();
+        fs::remove_file(new.join("data")).unwrap();
+        assert!(matches!(check_moved(), Err(StartError::OtherMount { .. })));
     }
 
     #[test]

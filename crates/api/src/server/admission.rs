@@ -94,6 +94,10 @@ async fn admit(
         Err(why) => return no_block(Status::resource_exhausted(why.to_string())).into_http(),
     };
     if is_trusted {
+        // Only this service stops reading a request for as long as its client leaves the answers unread.
+        if request.uri().path().ends_with("/ServerReflectionInfo") {
+            request = request.map(read_ahead);
+        }
         let keep_open = move |frame| {
             let _open = &call;
             frame

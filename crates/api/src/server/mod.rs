@@ -47,10 +47,9 @@ use crate::proto::turbine_server::TurbineServer;
 /// that wait must not be able to take them all.
 const MAX_CALLS: u32 = connections::MAX_WAITING_CALLS as u32 + 16;
 
-/// How much of its requests a connection may have unread: the most that HTTP/2 allows. Each call has a window
-/// of 1 MiB, which bounds the memory. The transport also charges each small frame up to 256 bytes against
-/// half of this, and ends the connection beyond that. With less, a block in small messages would do so.
-const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+/// How much of its requests a connection may have unread. The transport also charges each small frame up to 256 bytes
+/// against half of this, and ends the connection beyond that. So 65,000 can wait, as when a block comes in small messages.
+const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 
 /// The largest gRPC message. It is a little over the largest block, so that a client that sends a
 /// slightly oversized block gets the node's clear error, and not the transport's.

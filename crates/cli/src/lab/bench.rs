@@ -60,7 +60,7 @@ pub fn run(args: Args) -> Outcome {
     };
     let figures = bench::run(&options, |step| eprintln!("measuring {step}"))?;
     if args.json {
-        println!("{}", serde_json::to_string_pretty(&figures)?);
+        confirm!("{}", serde_json::to_string_pretty(&figures)?);
     } else {
         print!("\n{figures}");
     }

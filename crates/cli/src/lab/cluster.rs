@@ -78,8 +78,8 @@ fn play(args: &Args) -> Outcome {
     let mut cluster = launcher::launch(script(args, &options)?, &options)?;
     let record = cluster.play()?;
     if let (Some(path), 2..) = (&options.events, args.hosts.len()) {
-        println!("This host's part of the run is done, and its record is {}.", path.display());
-        println!("For the verdict, give all hosts' records to `kestrel report`.");
+        confirm!("This host's part of the run is done, and its record is {}.", path.display());
+        confirm!("For the verdict, give all hosts' records to `kestrel report`.");
         return Ok(ExitCode::SUCCESS);
     }
     let verdict = args.output.judge(&record)?;

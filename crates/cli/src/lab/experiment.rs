@@ -68,7 +68,7 @@ impl ReportArgs {
     /// Checks the record, prints the summary, and writes the reports that were asked for.
     pub fn judge(&self, record: &Record) -> Outcome {
         let report = kestrel_check::check(record);
-        println!("{report}");
+        confirm!("{report}");
         if let Some(path) = &self.report {
             report.write_json(path).with_context(|| format!("cannot write {}", path.display()))?;
         }

@@ -38,9 +38,9 @@ pub fn run(Args { seeds, seed, full, threads }: Args) -> Outcome {
     let mut kinds = BTreeMap::<_, Vec<u64>>::new();
     kestrel_explorer::search(seed..end, threads, |story| {
         if full {
-            bar.suspend(|| println!("{}", story.in_full()));
+            bar.suspend(|| confirm!("{}", story.in_full()));
         } else if story.failures.first().is_some_and(|first| !kinds.contains_key(first.kind)) {
-            bar.suspend(|| println!("{}", story.abridged()));
+            bar.suspend(|| confirm!("{}", story.abridged()));
         }
         story.failures.iter().for_each(|it| kinds.entry(it.kind).or_default().push(story.seed));
         failed += usize::from(!story.failures.is_empty());
@@ -51,14 +51,14 @@ pub fn run(Args { seeds, seed, full, threads }: Args) -> Outcome {
     bar.finish_and_clear();
     for (kind, seeds) in &mut kinds {
         seeds.sort();
-        println!("{:>6}  {kind}: {:?}", seeds.len(), &seeds[..seeds.len().min(LISTED_SEEDS)]);
+        confirm!("{:>6}  {kind}: {:?}", seeds.len(), &seeds[..seeds.len().min(LISTED_SEEDS)]);
     }
     let Counts { finalized, answers, blocks_read, events, delivered, starts, moves } = counts;
-    println!(
+    confirm!(
         "{finalized} blocks were finalized, {moves} were archived, and nodes started {starts} times"
     );
-    println!("{answers} calls were answered, {blocks_read} of them with a block");
-    println!("nodes reported {events} events, and subscribers were given {delivered}");
-    println!("{failed} of {ran} seeds failed, from seed {seed} on");
+    confirm!("{answers} calls were answered, {blocks_read} of them with a block");
+    confirm!("nodes reported {events} events, and subscribers were given {delivered}");
+    confirm!("{failed} of {ran} seeds failed, from seed {seed} on");
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

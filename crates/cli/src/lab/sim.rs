@@ -52,8 +52,8 @@ fn simulate(args: Args) -> Outcome {
 
     if args.counters {
         let counted = run.counters.iter().filter(|&(_, &count)| count > 0);
-        counted.for_each(|(name, count)| println!("{name:<28}{count:>14}"));
-        println!();
+        counted.for_each(|(name, count)| confirm!("{name:<28}{count:>14}"));
+        confirm!("");
     }
     args.output.judge(&run.record)
 }
@@ -75,12 +75,12 @@ fn search(count: u64, args: &Args) -> Outcome {
 }
 
 fn print_failure(Failure { scenario, findings }: &Failure) {
-    println!(
+    confirm!(
         "# {} fails. Save this as FILE, and run `kestrel sim --scenario FILE`.",
         scenario.name
     );
     for finding in findings.iter().take(5) {
-        println!("#   {}: {finding}", finding.concern.name());
+        confirm!("#   {}: {finding}", finding.concern.name());
     }
-    println!("{}", scenario.to_toml().expect("a scenario that ran can be written"));
+    confirm!("{}", scenario.to_toml().expect("a scenario that ran can be written"));
 }

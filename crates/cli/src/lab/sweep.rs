@@ -63,7 +63,7 @@ pub fn run(args: Args) -> Outcome {
     let names = scenarios.iter().step_by(runs_of_each).map(|scenario| scenario.name.clone());
     let rows = names.zip(reports).map(|(name, runs)| Row::new(name, runs, args.from_slot));
     let table = Sweep { rows: rows.collect() };
-    println!("seeds {first} to {}; waits are in ms from the last byte\n{table}", seeds.end - 1);
+    confirm!("seeds {first} to {}; waits are in ms from the last byte\n{table}", seeds.end - 1);
     if let Some(path) = &args.json {
         std::fs::write(path, serde_json::to_string(&table)? + "\n")
             .with_context(|| format!("cannot write {}", path.display()))?;

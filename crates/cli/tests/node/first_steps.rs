@@ -75,3 +75,10 @@ fn bash_completes_a_subcommand_and_its_options() {
     let output = Command::new("bash").args(["-c", script, KESTREL]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stdout), "set-root\n--start\n", "{output:?}");
 }
+
+#[test]
+fn a_simulation_gives_its_verdict_although_nobody_reads_its_output() {
+    let mut command = Command::new(KESTREL);
+    command.args("sim --nodes 4 --slots 2 --block-size 1kB".split(' '));
+    assert_eq!(command.stdout(std::io::pipe().unwrap().1).status().unwrap().code(), Some(0));
+}

@@ -51,6 +51,8 @@ pub struct Store {
     cached: CachedFiles,
     /// The state as it was last saved.
     state: State,
+    /// The highest root of the saves that have failed since, if any has. Such a save may be on disk.
+    failed_root: Option<Slot>,
     /// The number of the current commit. Each commit is fully synced before the next starts, so a
     /// crash can tear only the latest.
     commit: u64,
@@ -115,6 +117,7 @@ impl Store {
             epoch_starts,
             cached,
             state,
+            failed_root: None,
             commit,
             next_block: Vec::new(),
             has_prune_failed: false,
@@ -403,8 +406,8 @@ impl Store {
     /// Whether recovery would scan the slot's file after a restart. Only such a file may be written
     /// to, so any other slot is first saved as unsettled.
     fn is_scanned_on_open(&self, slot: Slot) -> bool {
-        Some(slot) > self.state.chain.root().map(|root| root.slot)
-            || self.state.unsettled.contains(&slot)
+        let is_above_root = Some(slot) > self.state.chain.root().map(|root| root.slot);
+        (is_above_root || self.state.unsettled.contains(&slot)) && Some(slot) > self.failed_root
     }
 
     fn open_slot(&mut self, slot: Slot) -> Result<()> {
@@ -503,6 +506,7 @@ impl Store {
         self.slots.reserve.release();
         // A save that goes to both files may have failed at the second, which is then the torn one.
         self.state.turn = state.turn;
+        self.failed_root = if saved.is_ok() { None } else { self.failed_root.max(root) };
         saved?;
 
         newly_rooted.iter().for_each(|block| self.index.notes.lock().remove(block.slot));

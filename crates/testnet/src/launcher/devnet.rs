@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::io::Write;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
@@ -164,7 +165,7 @@ fn commands(run: &Run, pids: &BTreeMap<usize, u32>, entry: &Address) -> Option<S
 fn pin(text: String) -> ProgressBar {
     let footer = ProgressBar::with_draw_target(None, ProgressDrawTarget::stdout());
     if footer.is_hidden() {
-        println!("{text}\n");
+        _ = writeln!(std::io::stdout(), "{text}\n");
     }
     footer.set_style(ProgressStyle::with_template("{msg}").expect("the template is valid"));
     footer.set_message(text);
@@ -200,7 +201,8 @@ impl Devnet<'_> {
                 format!("{len:>8} bytes on {nodes} of {all} nodes in {ms:.0} ms")
             });
             let leader = self.cluster.leader(slot).get();
-            self.footer.suspend(|| println!("slot {:<6} leader {leader:<4} {fate}", slot.0));
+            let line = format!("slot {:<6} leader {leader:<4} {fate}", slot.0);
+            self.footer.suspend(|| _ = writeln!(std::io::stdout(), "{line}"));
             self.next_shown = slot.next();
         }
     }

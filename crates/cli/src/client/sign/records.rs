@@ -2,8 +2,8 @@
 //!
 //! A signer has a *record* of its own, and the key file has one for each cluster in the directory
 //! `KEY_FILE.slots/PUBLIC_KEY`, which all its signers share. Only `kestrel keygen` and `kestrel init` make
-//! that directory for a key without a record. So a key that has neither was not merely never used: it has
-//! been parted from them, and is refused. So is a key that lies beside another key's records, and a record
+//! that directory. So a key that lacks it has been parted from it, or is from a release whose nodes left
+//! no note of signing, and is refused. So is a key that lies beside another key's records, and a record
 //! that is not one whole line, and a key that has signed inside a node since.
 
 use std::fs::{self, File, TryLockError};
@@ -102,19 +102,17 @@ impl Records {
         );
         let read = |record: &Option<Record>| record.as_ref().map_or(Ok(None), Record::read);
         let highest = read(&own)?.max(read(&shared)?);
-        let create_shared =
-            || fs::create_dir_all(&dir).and_then(|()| create(&shared_path, highest));
+        ensure!(
+            dir.is_dir(),
+            "{} is absent, so a node may have signed with this key and left no note: see that {} has \
+             the highest slot that the key may have signed anywhere, and then make that directory",
+            dir.display(),
+            own_path.display()
+        );
+        let create_shared = || create(&shared_path, highest);
         let shared = match shared.is_none().then(create_shared) {
             None => shared,
-            Some(Err(error)) if own.is_some() && is_read_only(&error) => {
-                // Without it, a node would sign with this key file and leave no note.
-                ensure!(
-                    dir.is_dir(),
-                    "{} is absent, and cannot be made here: make that directory",
-                    name(&dir)
-                );
-                None
-            }
+            Some(Err(error)) if own.is_some() && is_read_only(&error) => None,
             Some(created) => Some(Record::open_created(&shared_path, created)?),
         };
         let own = match own {
@@ -244,6 +242,19 @@ fn name(path: &Path) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_record_from_a_release_whose_nodes_left_no_note_counts_only_once_it_has_been_checked() {
+        let dir = tempfile::tempdir().unwrap();
+        let (key_file, key) = (dir.path().join("key"), kestrel_node::generate_key().public());
+        fs::write(default_record(&key_file), "5\n").unwrap();
+        let open = || Records::open(&key_file, key, &default_record(&key_file), ClusterId([1; 32]));
+        for _ in 0..2 {
+            assert!(open().err().is_some_and(|it| it.to_string().contains("make that directory")));
+        }
+        fs::create_dir_all(slots_dir(&key_file).join(key.to_string())).unwrap();
+        assert_eq!(open().unwrap().highest(), Some(Slot(5)));
+    }
 
     #[test]
     fn a_signer_waits_for_another_that_is_writing_the_shared_record() {
