@@ -130,6 +130,9 @@ pub(crate) struct Equivocations {
     /// The proofs that the start found ruled out, each with whether a change of the validator file explains
     /// that. Only a rooted block has them deleted (I8).
     pub(crate) ruled_out_at_start: BTreeMap<Accusation, bool>,
+    /// The proofs that a joiner has adopted on its peers' word, although an epoch that may not be their slot's
+    /// rules them out (E2). Each is in `proven` or `damaged`.
+    pub(crate) against_guess: BTreeSet<Accusation>,
     /// Proofs whose write failed. The next sweep moves them to `waiting`.
     failed: Vec<EquivocationProof>,
     /// The unpaired halves that each peer has sent, when each arrived, and whether it came as evidence.
@@ -293,6 +296,9 @@ impl Equivocations {
         }
         self.insert((slot, leader));
         self.ruled_out_at_start.remove(&(slot, leader));
+        if proof.is_leader_unknown() && env.cluster.rules_out_signer(slot, &leader) {
+            self.against_guess.insert((slot, leader));
+        }
         let ground = match env.cluster.may_lead(slot, &leader) {
             true => env.cluster.ground(slot),
             false => Ground::Other,
@@ -372,6 +378,9 @@ impl Equivocations {
             Err(_) => {
                 self.untold.remove(&written);
                 self.remove(written);
+                if !self.damaged.contains(&written) {
+                    self.against_guess.remove(&written);
+                }
             }
         }
         self.write_next(out);
@@ -398,6 +407,7 @@ impl Equivocations {
     pub(crate) fn forget(&mut self, accusation: Accusation) {
         self.remove(accusation);
         self.untold.remove(&accusation);
+        self.against_guess.remove(&accusation);
         self.damaged.remove(&accusation);
     }
 

@@ -29,12 +29,13 @@ pub(crate) struct Vouches {
 
 impl Vouches {
     /// Notes that `peer` has sent `proof`, and returns whether those that have, and its signer, have over
-    /// a third of the stake.
+    /// a third of the stake, and count at least the `needed` number of validators with stake.
     pub(crate) fn add(
         &mut self,
         env: &Env,
         peer: ValidatorIndex,
         proof: &EquivocationProof,
+        needed: usize,
     ) -> bool {
         let (epoch, accusation) = (env.cluster.epoch_at(env.now), (proof.slot(), proof.signer()));
         let stake =
@@ -53,7 +54,8 @@ impl Vouches {
         }
         let vouchers = self.vouchers.entry(accusation).or_default();
         vouchers.insert(peer);
-        3 * vouchers.iter().chain(&signer).map(stake).sum::<u128>() > epoch.total_stake()
+        let stakes = || vouchers.iter().chain(&signer).map(stake).filter(|&it| it > 0);
+        3 * stakes().sum::<u128>() > epoch.total_stake() && stakes().count() >= needed
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {

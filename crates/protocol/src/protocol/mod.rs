@@ -229,6 +229,7 @@ impl Protocol {
             _ => self.own_signer(),
         };
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
+        self.recall_proofs_against_guess(recovered);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         let stored = self.env.cluster.clone();
         self.forget_old_epochs();

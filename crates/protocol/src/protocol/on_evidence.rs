@@ -49,16 +49,20 @@ impl Protocol {
         }
         let rooted_signer = rooted_signer.unwrap_or_default();
         let leader = rooted_signer.or(self.accused(slot));
+        let is_ruled_out = leader.is_none() && self.cannot_have_led(slot, proof.signer());
         if leader.is_some_and(|leader| leader != proof.signer()) {
             return Err(DropReason::NotLeader);
-        } else if leader.is_none() && (!is_backed || self.cannot_have_led(slot, proof.signer())) {
+        } else if (leader.is_none() && !is_backed)
+            || (is_ruled_out && !self.may_lack_epoch(&self.env.cluster, slot))
+        {
             return Err(DropReason::NoEpoch);
         }
         let proof = proof.with_leader_unknown(leader.is_none());
         let is_rooted = rooted_signer.is_some() || self.forks.rooted_at(slot).is_some();
         let is_old = self.env.now >= schedule.live(slot).end + OLD_AFTER;
-        let is_rationed =
-            (is_old && source != Source::Own) || (schedule.may_be_gap(slot) && !is_rooted);
+        let is_rationed = (is_old && source != Source::Own)
+            || (schedule.may_be_gap(slot) && !is_rooted)
+            || is_ruled_out;
         let Self { env, out, signatures, equivocations, .. } = self;
         let accusation = (slot, proof.signer());
         equivocations.adopt(env, out, signatures, source, proof, is_rationed)?;
@@ -91,8 +95,10 @@ impl Protocol {
         // listed leader is true even in a gap, so any peer but the signer is believed, within the ration.
         let is_believed = (!self.env.is_member() && self.following.upstreams.has(from))
             || (self.accused(slot).is_some() && cluster.index_of(&signer) != Some(from));
-        if is_passed && may_have_led {
-            if vouches && (is_believed || self.vouches.add(&self.env, from, &proof)) {
+        if is_passed && (may_have_led || self.may_lack_epoch(cluster, slot)) {
+            // The epoch may be the right one after all, so no validator outweighs it alone.
+            let needed = if may_have_led { 1 } else { 2 };
+            if vouches && (is_believed || self.vouches.add(&self.env, from, &proof, needed)) {
                 return self.consider_sent(from, proof, Backing::Vouched);
             }
             _ = self.consider_sent(from, proof, Backing::Lacking);
@@ -124,13 +130,17 @@ impl Protocol {
         rooted_signer: RootedSigner,
         note: Option<Note>,
     ) {
-        // An epoch that came after the note says more, for as long as the node has it.
-        let note = note.filter(|it| !self.cannot_have_led(proof.slot(), it.leader));
+        let note = self.standing_note(proof.slot(), note);
         let is_noted = note.is_some_and(|it| it.leader == proof.signer());
         if is_noted || backing != Backing::Lacking {
             let is_vouched = backing == Backing::Vouched && note.is_none_or(|it| !it.is_sure);
             _ = self.consider(Source::Peer(from), proof, rooted_signer, is_noted || is_vouched);
         }
+    }
+
+    /// The `note` of `slot`, if it counts. An epoch that came after it says more, for as long as the node has that.
+    pub(super) fn standing_note(&self, slot: Slot, note: Option<Note>) -> Option<Note> {
+        note.filter(|it| !self.cannot_have_led(slot, it.leader))
     }
 
     /// Has the store keep who leads `slot`, unless its rooted block says that.
@@ -158,8 +168,25 @@ impl Protocol {
             Some(rooted) => rooted.signer != signer,
             // The store named the signer, and the epoch may be the wrong one.
             None if slot < self.env.first_known_slot && self.forks.is_long_final(slot) => false,
-            None => cluster.rules_out_signer(slot, &signer),
+            None => self.epochs_refute(cluster, (slot, signer)),
         }
+    }
+
+    /// Whether `cluster` may lack the epoch of `slot`, because the node joined in a later one. An earlier
+    /// epoch without a last slot then seems to govern the slot. The client's opening settles the matter.
+    pub(super) fn may_lack_epoch(&self, cluster: &Cluster, slot: Slot) -> bool {
+        let (epoch, joined_in) =
+            (cluster.epoch(slot).spec(), cluster.epoch(self.joined_at()).spec());
+        epoch.last_slot.is_none()
+            && (epoch.first_slot < slot && slot < joined_in.first_slot)
+            && cluster.named_leader(slot).is_none()
+    }
+
+    /// Whether `cluster` shows a held proof to be false. No guess does, if the peers have outweighed one for it.
+    pub(super) fn epochs_refute(&self, cluster: &Cluster, (slot, signer): Accusation) -> bool {
+        let has_outweighed = self.equivocations.against_guess.contains(&(slot, signer));
+        cluster.rules_out_signer(slot, &signer)
+            && !(has_outweighed && self.may_lack_epoch(cluster, slot))
     }
 
     /// Voids the proofs of these slots that are known not to accuse their leaders (I8).
@@ -224,7 +251,8 @@ impl Protocol {
     pub(super) fn doubt_unjudged_proofs(&mut self, before: Slot) {
         for slot in Vec::from_iter(self.equivocations.unjudged.extract_if(..before, |_| true)) {
             let proofs = self.equivocations.in_slots(slot..=slot);
-            let suspects = Vec::from_iter(proofs.filter(|it| self.cannot_have_led(slot, it.1)));
+            let suspects =
+                Vec::from_iter(proofs.filter(|&it| self.epochs_refute(&self.env.cluster, it)));
             // One that is not on disk yet cannot be marked there, and nobody has been told of it.
             let (untold, stored): (_, Vec<_>) =
                 suspects.into_iter().partition(|&it| self.equivocations.is_untold(it));
@@ -245,7 +273,7 @@ impl Protocol {
             self.equivocations.unjudged.remove(&slot);
             let is_false = |&(_, signer): &Accusation| match rooted {
                 Some(rooted) => rooted != signer,
-                None => self.cannot_have_led(slot, signer),
+                None => self.epochs_refute(&self.env.cluster, (slot, signer)),
             };
             let suspects = self.equivocations.in_slots(slot..=slot).filter(is_false);
             voided.extend(suspects.map(|it| (it, rooted.is_some())));
@@ -478,8 +506,9 @@ impl Protocol {
             let is_doubted = doubted.contains(&signer);
             let is_cleared = is_doubted && self.env.cluster.may_lead(slot, &signer);
             // A note that rests on a guess may be older than the epoch which ruled the proof out.
-            let is_noted =
-                note.is_some_and(|it| it.leader == signer && (it.is_sure || !is_doubted));
+            let is_noted = self
+                .standing_note(slot, note)
+                .is_some_and(|it| it.leader == signer && (it.is_sure || !is_doubted));
             let adopted = self.consider(Source::Own, proof.clone(), answer, is_cleared || is_noted);
             let is_unjudged = adopted == Err(DropReason::NoEpoch) && !is_doubted;
             if is_unjudged && peers > 0 && !self.cannot_have_led(slot, signer) {

@@ -224,6 +224,17 @@ impl Protocol {
         held.filter(|info| self.env.rules_out(info)).map(|info| info.block).collect()
     }
 
+    /// Finds the stored proofs that were adopted against a guess. The validator file has let none of those in.
+    pub(super) fn recall_proofs_against_guess(&mut self, recovered: &Recovered) {
+        let cluster = &self.env.cluster;
+        let proofs = recovered.proofs_beyond_file.iter().copied().filter(|&(slot, signer)| {
+            self.equivocations.holds((slot, signer))
+                && cluster.rules_out_signer(slot, &signer)
+                && self.may_lack_epoch(cluster, slot)
+        });
+        self.equivocations.against_guess = proofs.collect();
+    }
+
     /// Puts in doubt the proofs that are ruled out by the `stored` epochs which a start has just forgotten. The
     /// root may have reached the disk before their marks. The validator file's epoch judges only what it let in,
     /// since it also seems to govern the slots of epochs whose forgetting the store has lost its note of.
@@ -238,7 +249,7 @@ impl Protocol {
                 *slot < kept_from
                     && (stored.ground(*slot) != Ground::File
                         || !recovered.proofs_beyond_file.contains(&(*slot, *signer)))
-                    && stored.rules_out_signer(*slot, signer)
+                    && self.epochs_refute(stored, (*slot, *signer))
                     && self.forks.rooted_at(*slot).is_none_or(|it| it.signer != *signer)
             });
         Vec::from_iter(proofs).into_iter().for_each(|it| self.hide_proof(it));

@@ -171,6 +171,7 @@ impl Protocol {
             }
             // The packet has had its outcome counted, and a forgery is charged to the peer.
             Found::Conflict(Some((proof, rooted_signer, note))) => {
+                let note = self.standing_note(proof.slot(), note);
                 let is_noted = note.is_some_and(|it| it.leader == proof.signer());
                 _ = self.consider(Source::Peer(answer.peer), proof, rooted_signer, is_noted)
             }

@@ -178,10 +178,13 @@ impl Protocol {
         self.note_first_known_slot();
     }
 
+    /// The slot of the start that the client named. Filling in moves the chain's first block back, but brings no epochs.
+    pub(super) fn joined_at(&self) -> Slot {
+        self.records.instructions.start.map_or(Slot(0), |start| start.slot).max(self.start_slot())
+    }
+
     pub(super) fn note_first_known_slot(&mut self) {
-        // Filling in moves the chain's first block back, but brings no epochs.
-        let start = self.records.instructions.start.map_or(Slot(0), |start| start.slot);
-        self.env.first_known_slot = start.max(self.start_slot()).max(self.env.cluster.kept_from());
+        self.env.first_known_slot = self.joined_at().max(self.env.cluster.kept_from());
         self.follow_running_epoch();
     }
 
