@@ -80,5 +80,6 @@ fn bash_completes_a_subcommand_and_its_options() {
 fn a_simulation_gives_its_verdict_although_nobody_reads_its_output() {
     let mut command = Command::new(KESTREL);
     command.args("sim --nodes 4 --slots 2 --block-size 1kB".split(' '));
-    assert_eq!(command.stdout(std::io::pipe().unwrap().1).status().unwrap().code(), Some(0));
+    let closed = std::io::pipe().unwrap().1;
+    assert_eq!(command.stdout(closed).status().unwrap().code(), Some(0));
 }
