@@ -143,7 +143,7 @@ impl Finality {
             self.trail.forget_before(asked.slot);
         }
         let at = *self.waiting.entry(asked).or_insert(env.now);
-        self.trail.add(asked, NamedRoot { block: asked, at });
+        self.trail.name(NamedRoot { block: asked, at });
         self.displaced.remove(&asked);
         if self.waiting.len() > MAX_WAITING {
             self.displaced.extend(self.waiting.pop_first());

@@ -6,13 +6,17 @@
 //!
 //! The trail holds the blocks that tracing has found. A chain may be longer than the trail, which
 //! then keeps a random sample of it. The gaps are traced again as the root comes near them.
+//!
+//! The oldest blocks may be wrong roots, which nobody has and which only a later root can refute. So
+//! while they get nowhere, a few later blocks are worked on besides, in turns: the *second window*.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace, first_of};
-use crate::time::Time;
+use crate::time::{Time, ms};
 
 /// The most blocks on the trail.
 const MAX_BLOCKS: usize = 4096;
@@ -20,6 +24,14 @@ const MAX_BLOCKS: usize = 4096;
 const UNSAMPLED_BLOCKS: usize = 1024;
 /// The oldest this many are traced and fetched at once.
 const WINDOW_BLOCKS: usize = 64;
+/// The second window is small, since each turn's requests start without any backoff.
+const SECOND_WINDOW_BLOCKS: usize = 8;
+/// The second window moves on after a turn without progress. On a slow link a turn lasts for this many
+/// requests, so that each of its blocks is asked for although the oldest go first.
+const SHORTEST_TURN: Duration = ms(1000);
+const REQUESTS_PER_TURN: u32 = 2 * WINDOW_BLOCKS as u32;
+/// It waits this many turns if there is a block to fetch or to root.
+const TURNS_IF_BUSY: u32 = 10;
 
 /// A root that the client has named, and when it did.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,9 +65,25 @@ pub(crate) struct Frontier {
     pub(crate) to_fetch: Vec<(BlockRef, Time, u64)>,
 }
 
+/// The turns of the second window. They start afresh whenever the root moves.
+#[derive(Default)]
+struct Turns {
+    /// Where the second window begins, if it is open.
+    from: Option<BlockRef>,
+    /// Since when the turn has brought no progress.
+    since: Option<Time>,
+    /// Every other turn goes to the root that was named last. The rest go through the whole trail.
+    is_for_last_named: bool,
+    /// Where those go on.
+    resume_at: Option<BlockRef>,
+}
+
 #[derive(Default)]
 pub(crate) struct Trail {
     blocks: BTreeMap<BlockRef, Entry>,
+    /// The root of the client's latest call.
+    last_named: Option<BlockRef>,
+    turns: Turns,
     /// The blocks that the latest frontier had to fetch.
     next: Vec<BlockRef>,
     /// The named roots that have turned out not to descend from the root, until they are taken.
@@ -65,20 +93,76 @@ pub(crate) struct Trail {
 }
 
 impl Trail {
+    /// Adds a root that the client has just named.
+    pub(crate) fn name(&mut self, root: NamedRoot) {
+        self.last_named = Some(root.block);
+        self.add(root.block, root);
+    }
+
     /// Adds `block`, which is the named root `leads_to` or one of its ancestors.
     pub(crate) fn add(&mut self, block: BlockRef, leads_to: NamedRoot) {
+        if block != leads_to.block && !self.contains(block) {
+            self.note_progress(block);
+        }
         self.blocks.entry(block).or_insert(Entry { leads_to, traced: None });
         if self.blocks.len() > MAX_BLOCKS {
             // Ids are hashes, so dropping the greatest leaves an even sample. The latest block
-            // stays, since all the others can be found again from it.
+            // stays, since all the others can be found again from it. It may be a wrong root, so
+            // the one that was named last stays too. A scan would add a block of its window for ever.
+            let kept = Vec::from_iter(self.second_window().chain(self.last_named));
             let sampled = self.blocks.keys().take(MAX_BLOCKS).skip(UNSAMPLED_BLOCKS);
+            let sampled = sampled.filter(|block| !kept.contains(block));
             let dropped = *sampled.max_by_key(|block| block.id).expect("the trail is full");
             self.blocks.remove(&dropped);
         }
     }
 
     pub(crate) fn note_traced(&mut self, block: BlockRef, traced: Traced) {
-        self.blocks.entry(block).and_modify(|entry| entry.traced = Some(traced));
+        let Some(entry) = self.blocks.get_mut(&block) else { return };
+        if entry.traced.replace(traced).is_none() {
+            self.note_progress(self.oldest_ancestor(block));
+        }
+    }
+
+    /// The block on the trail at which the traced links from `block` end.
+    fn oldest_ancestor(&self, block: BlockRef) -> BlockRef {
+        let needed = |block: &BlockRef| {
+            let needs = self.blocks.get(block)?.traced?.needs;
+            needs.filter(|needed| needed < block && self.contains(*needed))
+        };
+        std::iter::successors(Some(block), needed).last().unwrap_or(block)
+    }
+
+    /// Tracing has led back to `block`. The second window follows it there, and its turn starts again.
+    fn note_progress(&mut self, block: BlockRef) {
+        if self.turns.from.is_none_or(|from| block <= from) {
+            (self.turns.from, self.turns.since) = (self.turns.from.and(Some(block)), None);
+        }
+    }
+
+    /// Opens or moves the second window, if one of the oldest blocks cannot be traced and a turn has passed.
+    pub(crate) fn take_turns(&mut self, now: Time, forks: &Forks, per_request: Duration) {
+        let mut oldest = self.blocks.iter().take(WINDOW_BLOCKS);
+        let is_held_up = oldest.any(|(&block, it)| it.traced.is_none() && !forks.holds(block));
+        let Some(first_later) = self.blocks().nth(WINDOW_BLOCKS).filter(|_| is_held_up) else {
+            self.turns = Turns::default();
+            return;
+        };
+        let is_busy = !self.next.is_empty() || self.window().any(|it| forks.is_connected(Some(it)));
+        let turn = SHORTEST_TURN.max(per_request * REQUESTS_PER_TURN);
+        let patience = if is_busy { turn * TURNS_IF_BUSY } else { turn };
+        if now < *self.turns.since.get_or_insert(now) + patience {
+            return;
+        }
+        self.turns.since = Some(now);
+        self.turns.is_for_last_named = !self.turns.is_for_last_named;
+        if self.turns.is_for_last_named {
+            self.turns.from = self.last_named.map(|root| self.oldest_ancestor(root));
+        } else {
+            let from = self.turns.resume_at.unwrap_or(first_later);
+            let after = self.blocks.range(from..).nth(SECOND_WINDOW_BLOCKS);
+            (self.turns.from, self.turns.resume_at) = (Some(from), after.map(|(&block, _)| block));
+        }
     }
 
     /// Every block on the trail, oldest first.
@@ -95,9 +179,16 @@ impl Trail {
         self.blocks.contains_key(&block)
     }
 
-    /// The oldest blocks, which are the ones being worked on.
+    /// The blocks that are being worked on, oldest first: the oldest of all, and those of the second window.
     pub(crate) fn window(&self) -> impl Iterator<Item = BlockRef> {
-        self.blocks().take(WINDOW_BLOCKS)
+        let last_of_oldest = self.turns.from.and_then(|_| self.blocks().take(WINDOW_BLOCKS).last());
+        let later = self.second_window().filter(move |&block| Some(block) > last_of_oldest);
+        self.blocks().take(WINDOW_BLOCKS).chain(later)
+    }
+
+    fn second_window(&self) -> impl Iterator<Item = BlockRef> {
+        let later = self.turns.from.into_iter().flat_map(|from| self.blocks.range(from..));
+        later.map(|(&block, _)| block).take(SECOND_WINDOW_BLOCKS)
     }
 
     /// Whether `slot` has one of the oldest blocks, and that is known to lead on from the root. A named
@@ -217,5 +308,6 @@ impl Trail {
     /// Forgets the blocks of the slots before `slot`.
     pub(crate) fn forget_before(&mut self, slot: Slot) {
         self.blocks = self.blocks.split_off(&first_of(slot));
+        self.turns = Turns::default();
     }
 }

@@ -99,6 +99,16 @@ const ATTEMPT_LIFETIME: Duration = ms(2000);
 /// It takes so many peers, or the leader, to show that a block has been sent.
 const AGREEING_TAILS: usize = 3;
 
+fn paced_rate(env: &Env) -> Rate {
+    env.link_rate.times(LINK_SHARE).min(MAX_RATE)
+}
+
+/// How much of the pace one request for headers takes.
+pub(super) fn time_to_ask_for_headers(env: &Env) -> Duration {
+    let packets = HEDGE * HEADERS_PER_ANSWER / HEADERS_PER_MESSAGE;
+    paced_rate(env).time_for(packets * MAX_DATAGRAM_BYTES)
+}
+
 /// What a request is for. There is at most one open request for each key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum RequestKey {
@@ -219,6 +229,17 @@ impl Requests {
         self.setbacks(key) >= MAX_SETBACKS
     }
 
+    /// Puts off a hopeless request for headers, so that `count` of them take at most half of the pace.
+    /// Wrong roots are traced before anything is fetched, and would take all of it on a slow link.
+    pub(super) fn space_out(&mut self, env: &Env, key: RequestKey, count: usize) {
+        if self.is_hopeless(key)
+            && let Some(attempt) = self.attempts.get_mut(&key)
+        {
+            let pause = time_to_ask_for_headers(env) * 2 * count as u32;
+            attempt.retry_at = attempt.retry_at.max(attempt.nonce.time() + pause);
+        }
+    }
+
     /// How many shreds to ask for, so that `lacking` of them arrive despite packet loss (T2).
     pub(super) fn allow_for_loss(&self, lacking: usize) -> usize {
         (lacking as f64 / self.delivery).ceil() as usize
@@ -258,7 +279,7 @@ impl Requests {
             | Request::RelayMap(slot, _)
             | Request::Status { from: slot, .. } => (slot, 1, HEDGE),
         };
-        let rate = env.link_rate.times(LINK_SHARE).min(MAX_RATE);
+        let rate = paced_rate(env);
         let cost = rate.time_for(packets * MAX_DATAGRAM_BYTES);
         if !self.pace.admit(env.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {
             return self.pace.drains_to(BURST / 2);

@@ -1,0 +1,155 @@
+//! Wrong roots do not hold up the right ones, however many they are and wherever they lie (T3, D8).
+
+use kestrel_protocol::{Counter, Event, Message, Request, ScheduleKind, ValidatorFile};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::consensus_slots::{launch, open_at, publish};
+use crate::net::*;
+use crate::traffic::message;
+
+const BEHIND: usize = 3;
+
+/// Four validators. One has missed a chain with a block in each of `slots`, and their openings too.
+fn gap(slots: impl IntoIterator<Item = u64>, link_mbit: u32) -> (Net, Vec<BlockRef>) {
+    let file = ValidatorFile { schedule: ScheduleKind::Consensus, ..with_links(4, link_mbit) };
+    let (mut net, mut chain) = (launch(file), Vec::new());
+    net.nodes[BEHIND].linked = false;
+    for slot in slots {
+        (0..BEHIND).for_each(|node| open_at(&mut net, node, slot, 0));
+        let block = publish(&mut net, 0, slot, chain.last().copied(), 100);
+        net.run(100);
+        (0..BEHIND).for_each(|node| net.set_root(node, block));
+        chain.push(block);
+    }
+    net.run(5000);
+    net.nodes[BEHIND].linked = true;
+    (net, chain)
+}
+
+fn made_up(slots: std::ops::Range<u64>) -> Vec<BlockRef> {
+    slots.map(|slot| BlockRef::made_up(Slot(slot), 0)).collect()
+}
+
+fn name(net: &mut Net, roots: &[BlockRef]) {
+    net.with(BEHIND, |it, now| roots.iter().for_each(|&root| _ = it.set_root(now, root).unwrap()));
+}
+
+fn assert_reaches(net: &mut Net, root: BlockRef, within_ms: u64) {
+    let mut waited = 0;
+    while net.nodes[BEHIND].protocol.root() != Some(root) {
+        assert!(waited < within_ms, "the right root is held up");
+        net.run(10);
+        waited += 10;
+    }
+}
+
+fn assert_refused(net: &Net, wrong: &[BlockRef]) {
+    assert!(wrong.iter().all(|&it| net.nodes[BEHIND].saw(&Event::RootRefused(it))));
+}
+
+#[test]
+fn a_right_root_is_rooted_behind_any_number_of_wrong_ones() {
+    // The last count is more than the trail holds.
+    for count in [64, 300, 5000] {
+        let (mut net, chain) = gap([1].into_iter().chain(6000..6100), 1000);
+        let wrong = made_up(2..2 + count);
+        name(&mut net, &wrong);
+        name(&mut net, &[chain[100]]);
+        assert_reaches(&mut net, chain[100], 10_000);
+        assert_refused(&net, &wrong);
+    }
+}
+
+#[test]
+fn a_right_root_is_rooted_with_many_wrong_ones_between_each_two_of_its_ancestors() {
+    let (mut net, chain) = gap((1..=6).map(|it| 100 * it), 1000);
+    let wrong = made_up(1..600);
+    name(&mut net, &wrong);
+    name(&mut net, &[chain[5]]);
+    assert_reaches(&mut net, chain[5], 20_000);
+    assert_refused(&net, &wrong);
+}
+
+#[test]
+fn a_right_root_is_found_between_wrong_ones_that_were_named_after_it() {
+    for link_mbit in [1000, 100] {
+        let (mut net, chain) = gap(120..125, link_mbit);
+        name(&mut net, &[chain[4]]);
+        name(&mut net, &[made_up(1..120), made_up(130..230)].concat());
+        assert_reaches(&mut net, chain[4], 60_000);
+        assert!(!net.nodes[BEHIND].saw(&Event::RootRefused(made_up(130..131)[0])));
+    }
+}
+
+#[test]
+fn the_requests_for_wrong_roots_leave_room_for_a_right_one_on_a_slow_link() {
+    for wrong in [made_up(1..60), made_up(1..120)] {
+        let (mut net, chain) = gap(120..125, 50);
+        name(&mut net, &wrong);
+        name(&mut net, &[chain[4]]);
+        assert_reaches(&mut net, chain[4], 30_000);
+    }
+}
+
+#[test]
+fn a_right_root_is_rooted_after_an_outage_that_began_while_it_was_traced() {
+    let (mut net, chain) = gap(200..600, 1000);
+    name(&mut net, &made_up(1..200));
+    name(&mut net, &[chain[399]]);
+    net.meddler = Box::new(|_, _, body| match message(&body) {
+        Some(Message::Request(_, Request::Headers { slot, .. })) if slot < Slot(400) => None,
+        _ => Some(body),
+    });
+    net.run(20_000);
+    assert_eq!(net.nodes[BEHIND].protocol.root(), None);
+    net.meddler = Box::new(|_, _, body| Some(body));
+    assert_reaches(&mut net, chain[399], 10_000);
+}
+
+#[test]
+fn a_long_chain_whose_roots_were_all_named_is_rooted_promptly_even_after_an_outage() {
+    for outage_ms in [0, 30_000] {
+        let (mut net, chain) = gap(1..=600, 1000);
+        net.nodes[BEHIND].linked = false;
+        name(&mut net, &chain);
+        net.run(outage_ms);
+        net.nodes[BEHIND].linked = true;
+        assert_reaches(&mut net, chain[599], 5000);
+    }
+}
+
+#[test]
+fn thousands_of_wrong_roots_cost_few_requests() {
+    let (mut net, _) = gap([1], 1000);
+    name(&mut net, &made_up(2..4000));
+    net.run(40_000);
+    let before = net.nodes[BEHIND].count(Counter::RepairRequests);
+    net.run(10_000);
+    let requests = net.nodes[BEHIND].count(Counter::RepairRequests) - before;
+    assert!(requests < 2500, "{requests} requests in 10 s");
+}
+
+/// A right root that the trail has left out of its sample, for the wrong ones that were named after it.
+fn crowded_out() -> (Net, BlockRef) {
+    let (mut net, chain) = gap([1100], 1000);
+    let wrong = [made_up(1..1100), made_up(1101..4300)].concat();
+    // The sample keeps the least ids, which the made-up ones are.
+    name(&mut net, &chain);
+    name(&mut net, &wrong);
+    (net, chain[0])
+}
+
+#[test]
+fn a_right_root_that_thousands_of_wrong_ones_have_crowded_out_is_rooted_once_it_is_named_again() {
+    let (mut net, right) = crowded_out();
+    name(&mut net, &[right]);
+    assert_reaches(&mut net, right, 10_000);
+}
+
+// Bug 245.
+#[test]
+#[should_panic(expected = "the right root is held up")]
+fn a_right_root_is_rooted_although_thousands_of_wrong_ones_were_named_after_it() {
+    let (mut net, right) = crowded_out();
+    assert_reaches(&mut net, right, 400_000);
+}
