@@ -16,7 +16,7 @@ pub(crate) enum DiskResult {
     /// The scrub has checked this many more bytes.
     Scrubbed { bytes: u64 },
     /// A read has found a block damaged.
-    Damaged(BlockRef),
+    Damaged { block: BlockRef, may_wait: bool },
     /// A read has found the proof of this slot and signer damaged.
     DamagedProof(Slot, PublicKey),
     /// The room on a disk with a limit has been measured.
@@ -36,9 +36,9 @@ impl Reporter {
     }
 
     pub(super) fn report_damage(&self, reader: &Reader) {
-        for block in reader.take_damaged() {
+        for (block, may_wait) in reader.take_damage() {
             tracing::warn!(%block, "a stored block is damaged; fetching it again");
-            self.report(DiskResult::Damaged(block));
+            self.report(DiskResult::Damaged { block, may_wait });
         }
         for (slot, signer) in reader.take_damaged_proofs() {
             tracing::warn!(%slot, "a stored proof is damaged; fetching it again");

@@ -200,9 +200,12 @@ impl<H: Host> Core<H> {
             DiskResult::Low(is_low) => self.protocol.set_disk_low(is_low),
             DiskResult::Answered(answer) => self.protocol.handle_answer(self.now, answer),
             DiskResult::Scrubbed { bytes } => self.stats.disk.scrubbed_bytes += bytes,
-            DiskResult::Damaged(block) => {
+            DiskResult::Damaged { block, may_wait } => {
                 self.stats.disk.damaged_blocks += 1;
-                self.protocol.handle_damage(self.now, block);
+                match may_wait {
+                    true => self.protocol.handle_archive_loss(self.now, block),
+                    false => self.protocol.handle_damage(self.now, block),
+                }
             }
             DiskResult::DamagedProof(slot, signer) => {
                 self.protocol.handle_damaged_proof(self.now, slot, signer)

@@ -398,6 +398,11 @@ impl Assembly {
         self.slots.get(&slot).map_or(Time(0), |state| state.fed_by_tree)
     }
 
+    /// Whether a useful shred of `slot` has come after `time`.
+    pub(crate) fn is_touched_after(&self, slot: Slot, time: Time) -> bool {
+        self.slots.get(&slot).is_some_and(|state| state.touched > time)
+    }
+
     /// When a last set of `slot` was first seen; [`Time::NEVER`] if none has been.
     pub(crate) fn last_set_seen(&self, slot: Slot) -> Time {
         self.slots.get(&slot).and_then(|state| state.last_set_seen).unwrap_or(Time::NEVER)

@@ -252,8 +252,17 @@ impl Protocol {
     /// Fetches a held block again, since the store has found it damaged (D3). The client is not
     /// told of the block a second time.
     pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
+        self.fetch_again(now, block, Reason::Damaged);
+    }
+
+    /// The same for a block that the archive has lost, which waits for room within the disk's limit (D8).
+    pub fn handle_archive_loss(&mut self, now: Time, block: BlockRef) {
+        self.fetch_again(now, block, Reason::Lost);
+    }
+
+    fn fetch_again(&mut self, now: Time, block: BlockRef, reason: Reason) {
         self.advance_to(now);
-        if self.forks.keeps(block) && self.repair.want(block, Reason::Damaged) {
+        if self.forks.keeps(block) && self.repair.want(block, reason) {
             self.ingest.assembly.forget(&mut self.out, |slot| slot == block.slot);
             self.repair.schedule_round(now);
         }
@@ -261,6 +270,6 @@ impl Protocol {
 
     /// Whether `block` has been [found damaged](Self::handle_damage), and is not stored again yet.
     pub fn is_mending(&self, block: BlockRef) -> bool {
-        self.repair.wants().reason(block) == Some(Reason::Damaged)
+        self.repair.wants().reason(block) >= Some(Reason::Lost)
     }
 }

@@ -236,7 +236,10 @@ impl<'a> Round<'a> {
             self.mend(self.held.freeing_fill);
             return (self.wake_at, self.covered);
         }
-        let mending = self.wants.iter().filter(|&(_, reason)| reason >= Reason::Fill);
+        let mending = self
+            .wants
+            .iter()
+            .filter(|(_, reason)| matches!(reason, Reason::Fill | Reason::Damaged));
         let root = self.held.forks.root().map(|root| root.slot);
         let (old, recent): (Vec<_>, Vec<_>) =
             mending.map(|(block, _)| block).partition(|block| Some(block.slot) < root);
@@ -252,10 +255,30 @@ impl<'a> Round<'a> {
             self.window = self.window.min(LEFTOVER_WINDOW);
             self.unasked(Priority::Leftover);
         }
-        let turn = (self.env.now - self.env.started).div_duration_f64(OLD_BLOCKS_TURN) as usize;
-        let turns = old.len().div_ceil(OLD_BLOCKS_AT_ONCE).max(1);
-        self.mend(old.into_iter().skip(turn % turns * OLD_BLOCKS_AT_ONCE).take(OLD_BLOCKS_AT_ONCE));
+        self.mend_in_turns(old, OLD_BLOCKS_AT_ONCE);
+        self.mend_lost();
         (self.wake_at, self.covered)
+    }
+
+    /// Begins as many of the blocks that the archive has lost as the disk has room for (D8). Those
+    /// that are arriving go on without room, since only a whole block can move to the archive.
+    fn mend_lost(&mut self) {
+        let lately = self.env.now - OLD_BLOCKS_TURN;
+        let lost = self.wants.iter().filter(|&(_, reason)| reason == Reason::Lost);
+        let (arriving, waiting): (Vec<_>, Vec<_>) = (lost.map(|(block, _)| block))
+            .partition(|block| self.held.assembly.is_touched_after(block.slot, lately));
+        let fitting =
+            self.held.catch_up_bytes / self.env.cluster.largest_block_bytes().max(1) as u64;
+        let more = (fitting.min(OLD_BLOCKS_AT_ONCE as u64) as usize).saturating_sub(arriving.len());
+        self.mend_in_turns(arriving, OLD_BLOCKS_AT_ONCE);
+        self.mend_in_turns(waiting, more);
+    }
+
+    /// Fetches the blocks whose turn it is, so many `at_once`.
+    fn mend_in_turns(&mut self, blocks: Vec<BlockRef>, at_once: usize) {
+        let turn = (self.env.now - self.env.started).div_duration_f64(OLD_BLOCKS_TURN) as usize;
+        let turns = blocks.len().div_ceil(at_once.max(1)).max(1);
+        self.mend(blocks.into_iter().skip(turn % turns * at_once).take(at_once));
     }
 
     /// Fetches blocks that the store has asked for, or that fill in the chain.

@@ -35,6 +35,8 @@ pub(crate) enum Reason {
     Asked,
     /// The block is the parent of the start, and the client asked for the chain to be filled in (D7).
     Fill,
+    /// The archive has lost the block, and nothing else waits for it. So it waits for room (D8).
+    Lost,
     /// The block is held, but the store has found it damaged (D3).
     Damaged,
 }
@@ -69,6 +71,7 @@ impl Wants {
         let (alike, most): (fn(&Reason) -> bool, _) = match reason {
             Reason::Hint(_) => (|reason| matches!(reason, Reason::Hint(_)), MAX_HINTS),
             Reason::Asked => (|reason| *reason == Reason::Asked, MAX_ALIKE),
+            Reason::Lost => (|reason| *reason == Reason::Lost, MAX_ALIKE),
             Reason::Damaged => (|reason| *reason == Reason::Damaged, MAX_ALIKE),
             Reason::Ancestor | Reason::Fill => (|_| false, usize::MAX),
         };
@@ -175,7 +178,7 @@ impl Wants {
         self.reasons.retain(|&block, reason| match *reason {
             Reason::Hint(until) if now >= until => false,
             Reason::Fill => forks.parent_of_start() == Some(block),
-            Reason::Damaged => true,
+            Reason::Lost | Reason::Damaged => true,
             _ => forks.lacks(block),
         });
         self.resume_at.retain(|block, at| self.reasons.contains_key(block) && forks.lacks(*at));

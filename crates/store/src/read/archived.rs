@@ -139,7 +139,7 @@ impl Object<'_> {
         }
         let has_moved = self.index.is_archived(self.block.slot);
         self.link.damaged.fetch_add(has_moved.into(), Ordering::Relaxed);
-        self.index.report(self.block)
+        self.index.report_as(self.block, has_moved)
     }
 }
 

@@ -219,6 +219,10 @@ fn describe(index: &Index, block: BlockRef, patience: Patience) -> Result<BlockI
             index.report_unless_archived(block);
             Err(Error::Rebuilding { needs_archive: true })
         }
-        None => Ok(index.archived_headers(block)?.info()),
+        None => match index.archived_headers(block) {
+            // This block must not wait for room, since making room may take the index.
+            Err(Error::Damaged(_)) => Err(index.report(block)),
+            headers => Ok(headers?.info()),
+        },
     }
 }

@@ -162,9 +162,9 @@ pub struct Index {
     /// Whether this process may change the folder.
     pub access: Access,
     tables: Mutex<Tables>,
-    /// The blocks found damaged. They have their own lock, so that taking them never waits for the
-    /// disk.
-    damaged: Mutex<BTreeSet<BlockRef>>,
+    /// The blocks found damaged, and whether each may wait for room. They have their own lock, so
+    /// that taking them never waits for the disk.
+    damaged: Mutex<BTreeMap<BlockRef, bool>>,
     /// The log of what was dropped. It is locked before `tables`.
     pub dropped: Mutex<DropLog>,
     /// The proofs that were found damaged, up to [`MAX_DAMAGED`].
@@ -310,9 +310,14 @@ impl Index {
 
     /// Notes that a block is damaged, and gives the error that says so.
     pub fn report(&self, block: BlockRef) -> Error {
+        self.report_as(block, false)
+    }
+
+    /// The same for a block that `may_wait` for room on the disk, unless another report says otherwise.
+    pub fn report_as(&self, block: BlockRef, may_wait: bool) -> Error {
         let mut damaged = self.damaged.lock();
         if damaged.len() < MAX_DAMAGED {
-            damaged.insert(block);
+            *damaged.entry(block).or_insert(true) &= may_wait;
         }
         Error::Damaged(block)
     }
@@ -328,7 +333,7 @@ impl Index {
         Vec::from_iter(std::mem::take(&mut *self.damaged_proofs.lock()))
     }
 
-    pub fn take_damaged(&self) -> Vec<BlockRef> {
+    pub fn take_damage(&self) -> Vec<(BlockRef, bool)> {
         Vec::from_iter(std::mem::take(&mut *self.damaged.lock()))
     }
 }

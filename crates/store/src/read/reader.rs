@@ -202,7 +202,13 @@ impl Reader {
     /// Takes the blocks that any reader has found damaged since the last call, so that the protocol
     /// can fetch them again. This never waits for the disk.
     pub fn take_damaged(&self) -> Vec<BlockRef> {
-        self.index.take_damaged()
+        self.take_damage().into_iter().map(|(block, _)| block).collect()
+    }
+
+    /// The same, and whether each may wait for room on the disk. That holds for a block that has moved
+    /// to the archive and is lost there, unless the archiver or the chain's index needs it.
+    pub fn take_damage(&self) -> Vec<(BlockRef, bool)> {
+        self.index.take_damage()
     }
 
     /// The same for the slots and signers whose proofs have been found damaged.
