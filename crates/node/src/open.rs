@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kestrel_protocol::{
     BadCluster, Compute, DiskRoom, EpochSpec, Identity, NodeKeys, Protocol, Time, WallOffset,
 };
-use kestrel_shred::{PublicKey, Slot};
+use kestrel_shred::PublicKey;
 use kestrel_store::{OsDisk, Reader, Store};
 
 use crate::config::{Config, Start};
@@ -55,9 +55,8 @@ pub(crate) fn open(
             tracing::warn!("{}", kestrel_store::Flaw::State(file));
         }
     }
-    let archived_before = store.reader().archived_before();
-    if archived_before > Slot(0) && config.history.is_none() {
-        return Err(StartError::NoArchive(archived_before));
+    if let (Some(before), None) = (store.reader().needs_archive_before(), &config.history) {
+        return Err(StartError::NoArchive(before));
     }
 
     kestrel_shred::warm_up();
@@ -152,7 +151,7 @@ mod tests {
         Authenticator, Cluster, Counter, Message, Nonce, Probe, ScheduleKind, Uncached, Validator,
         ValidatorFile, ValidatorIndex,
     };
-    use kestrel_shred::{BlockRef, ClusterId, SecretKey};
+    use kestrel_shred::{BlockRef, ClusterId, SecretKey, Slot};
 
     use super::*;
     use crate::rig::SteppedNode;

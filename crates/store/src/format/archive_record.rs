@@ -42,12 +42,24 @@ impl ArchiveRecord {
         self.owed.retain(|&slot| slot != block.slot);
         if block.slot >= self.before {
             self.before = block.slot.next();
-            self.last_moved.insert(0, block);
-            self.last_moved.truncate(LAST_MOVED);
+            self.note_last(block);
         } else if self.last_moved.len() < LAST_MOVED && !self.last_moved.contains(&block) {
             // Or an archive to which only such blocks have moved could be emptied unnoticed.
             self.last_moved.push(block);
         }
+    }
+
+    /// Notes that a block is in the archive, without saying that the earlier ones are.
+    pub fn note_last(&mut self, block: BlockRef) {
+        self.last_moved.retain(|&it| it != block);
+        self.last_moved.insert(0, block);
+        self.last_moved.truncate(LAST_MOVED);
+    }
+
+    /// A slot before which blocks have moved or are owed, though perhaps not all. `None` if none has.
+    pub fn reach(&self) -> Option<Slot> {
+        let moved = self.last_moved.iter().map(|block| block.slot.next());
+        moved.chain([self.before]).max().filter(|&slot| slot > Slot(0))
     }
 
     /// Passes over the next block of the chain, unless too many are owed. Returns whether it did.
@@ -96,7 +108,7 @@ impl ArchiveRecord {
     /// with no record, which does not keep blocks from moving.
     pub fn mend_unused(folder: &Folder, files: &mut Files) -> Result<()> {
         let copies = Self::sound_copies(folder)?.unwrap_or_default();
-        let is_unused = copies.iter().all(|copy| copy.before == Slot(0))
+        let is_unused = copies.iter().all(|copy| copy.reach().is_none())
             && folder.file(&folder.path.join(UNUSED))?.is_some();
         if is_unused && copies.len() < 2 {
             files.remove(&folder.path.join(ARCHIVE_RECORD)).and_then(|()| files.sync_names())?;
@@ -111,7 +123,7 @@ impl ArchiveRecord {
     pub fn save(&self, folder: &Folder, files: &mut Files) -> Result<()> {
         let (path, payload) = (folder.path.join(ARCHIVE_RECORD), self.encode());
         let unused = folder.path.join(UNUSED);
-        if self.before > Slot(0) && folder.file(&unused)?.is_some() {
+        if self.reach().is_some() && folder.file(&unused)?.is_some() {
             files.remove(&unused).and_then(|()| files.sync_names())?;
         }
         let Some(file) = folder.file(&path)? else {

@@ -58,7 +58,9 @@ impl Index {
     /// Has a block that lacks its file fetched from peers, whatever ails the archive, unless it is
     /// known to have moved there.
     pub fn report_unless_archived(&self, block: BlockRef) {
-        if !self.is_archived(block.slot) {
+        let ahead = self.lock().moved_ahead;
+        let is_ahead = ahead.is_some_and(|(first, last)| (first..=last).contains(&block.slot));
+        if !self.is_archived(block.slot) && !is_ahead {
             self.report(block);
         }
     }
@@ -176,6 +178,11 @@ impl Reader {
     /// Every rooted block before this slot has moved to the archive. It is 0 if none has.
     pub fn archived_before(&self) -> Slot {
         self.index.lock().archived.before
+    }
+
+    /// A slot before which blocks have moved to the archive, though perhaps not all. `None` if none has.
+    pub fn needs_archive_before(&self) -> Option<Slot> {
+        self.index.lock().archived.reach()
     }
 
     /// Whether the slot's rooted block may be only in the archive. This never waits for the archive.

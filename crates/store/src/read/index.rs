@@ -89,7 +89,9 @@ pub struct Tables {
     pub is_root_in_doubt: bool,
     /// Which archive has the old blocks, and how far they have moved.
     pub archived: ArchiveRecord,
-    /// The slots that have been closed since the archiver last measured the files, which it does
+    /// The first and the last slot whose blocks this process has moved ahead of their turn.
+    pub moved_ahead: Option<(Slot, Slot)>,
+    /// The slots that have been closed or removed since the archiver last measured the files, which it does
     /// several times a second; `None` if it never has.
     pub closed: Option<BTreeSet<Slot>>,
     /// The manifests of closed slots, the most recently used first.
@@ -115,6 +117,11 @@ impl Tables {
     /// Whether a slot is not being written, and holds no fork.
     pub fn is_settled(&self, slot: Slot) -> bool {
         !self.open.contains_key(&slot) && self.forks.keys().all(|fork| fork.slot != slot)
+    }
+
+    pub fn note_moved_ahead(&mut self, slot: Slot) {
+        let (first, last) = self.moved_ahead.unwrap_or((slot, slot));
+        self.moved_ahead = Some((first.min(slot), last.max(slot)));
     }
 
     /// Ends the writing of a slot.

@@ -9,6 +9,9 @@
 //!
 //! Only a full disk that lacks the record swaps the last two steps, since nothing else can make room
 //! for it. That loses nothing either: a rooted block without a file is looked for in the archive.
+//!
+//! If the chain's index cannot name the oldest blocks until a lacking one has been fetched, later
+//! blocks move *ahead* of their turn. The record then names the archive, but its slot stays.
 
 use std::io;
 use std::sync::Arc;
@@ -69,6 +72,15 @@ struct Movable {
     skipped: Vec<Slot>,
 }
 
+/// Where in the chain the blocks of a move are.
+#[derive(Clone, Copy, PartialEq)]
+enum Order {
+    /// They are the oldest that have not moved yet, in order, or all before the recorded slot.
+    InTurn,
+    /// Earlier blocks have yet to move.
+    Ahead,
+}
+
 /// Keeps a store's blocks within a limit. See [`Store::archive_to`](crate::Store::archive_to).
 ///
 /// It works beside the store's writer, and never makes the writer wait for the archive. Once the
@@ -122,17 +134,20 @@ impl Archiver {
     /// The size of the block files on the local disk. This never waits for a step. The first call
     /// looks at every local file, and later calls only at those near the ones that have changed.
     pub fn local_bytes(&self) -> Result<u64> {
-        Ok(self.measure()?.0)
+        Ok(self.bytes_and_leftovers()?.0)
+    }
+
+    fn bytes_and_leftovers(&self) -> Result<(u64, Vec<Slot>)> {
+        let (index, mut tally) = (self.index(), self.tally.lock());
+        let before = self.reader.archived_before();
+        let leftovers = self.leftover_slots(before)?;
+        Ok((tally.bytes_from(index, before)? + index.folder.slot_bytes(&leftovers)?, leftovers))
     }
 
     /// Like [`Self::local_bytes`], and also the room that is left. The room counts as being freed
     /// if any block can move. Then either blocks are moving, or the headroom is free.
     pub fn measure(&self) -> Result<(u64, DiskRoom)> {
-        let (index, mut tally) = (self.index(), self.tally.lock());
-        let before = self.reader.archived_before();
-        let leftovers = self.leftover_slots(before)?;
-        let local_bytes = tally.bytes_from(index, before)? + index.folder.slot_bytes(&leftovers)?;
-        drop(tally);
+        let (local_bytes, leftovers) = self.bytes_and_leftovers()?;
         let limit_bytes = self.limit_bytes;
         let waiting = leftovers.iter().filter(|&&slot| self.is_settled(slot)).count();
         let free_bytes =
@@ -163,7 +178,12 @@ impl Archiver {
         }
         // An earlier block that cannot be moved must not hold up the rest of the chain.
         let earlier = self.move_earlier(&mut files);
-        let oldest = self.oldest_to_move().and_then(|it| self.move_blocks(&mut files, &it));
+        let oldest = match self.oldest_to_move() {
+            Err(error @ Error::Damaged(lacking)) => self
+                .move_ahead(&mut files, lacking.slot)
+                .and_then(|it| it.then_some(it).ok_or(error)),
+            blocks => blocks.and_then(|it| self.move_blocks(&mut files, &it, Order::InTurn)),
+        };
         let recorded = self.make_missing_record(&mut files);
         if oldest? || earlier? { Ok(true) } else { recorded.map(|()| false) }
     }
@@ -172,7 +192,7 @@ impl Archiver {
     fn make_missing_record(&self, files: &mut Files) -> Result<()> {
         let (index, is_open) = (self.index(), self.index().is_open.lock());
         let record = index.archive_record();
-        if *is_open && record.before > Slot(0) && !ArchiveRecord::exists(&index.folder)? {
+        if *is_open && record.reach().is_some() && !ArchiveRecord::exists(&index.folder)? {
             record.save(&index.folder, files)?;
         }
         Ok(())
@@ -187,11 +207,36 @@ impl Archiver {
             blocks.extend(self.reader.rooted(slot)?);
         }
         let mut moves = vec![self.remove_skipped(files, &skipped)];
-        moves.extend(blocks.chunks(BATCH_BLOCKS).map(|batch| self.move_blocks(files, batch)));
+        let batches = blocks.chunks(BATCH_BLOCKS);
+        moves.extend(batches.map(|batch| self.move_blocks(files, batch, Order::InTurn)));
         if moves.iter().any(|it| matches!(it, Ok(true))) {
             return Ok(true);
         }
         moves.into_iter().find(Result::is_err).unwrap_or(Ok(false))
+    }
+
+    /// Moves a few blocks after the slot `lacking`, if room is short, and returns whether it did. Else the
+    /// disk could fill before that block has been fetched. The newest go first, since the index needs them least.
+    fn move_ahead(&self, files: &mut Files, lacking: Slot) -> Result<bool> {
+        let is_short = self.is_short_of_room.load(Ordering::Relaxed) || self.excess_bytes()? > 0;
+        let Some(root) = self.reader.root().filter(|_| is_short) else { return Ok(false) };
+        let slots = self.index().folder.slots_in(lacking.next()..root.slot)?;
+        let settled = slots.into_iter().rev().filter(|&slot| self.is_settled(slot));
+        let mut blocks = settled.map_while(|slot| self.reader.rooted(slot).ok()).flatten().fuse();
+        loop {
+            let batch = Vec::from_iter(blocks.by_ref().take(BATCH_BLOCKS));
+            match self.move_blocks(files, &batch, Order::Ahead) {
+                // It may take room to mend that block too.
+                Err(Error::Damaged(_)) => {}
+                moved => return moved,
+            }
+        }
+    }
+
+    /// How many bytes must go to free the headroom.
+    fn excess_bytes(&self) -> Result<u64> {
+        let target = self.limit_bytes.saturating_sub(self.headroom_bytes.load(Ordering::Relaxed));
+        Ok(self.local_bytes()?.saturating_sub(target))
     }
 
     /// Removes the files of slots that the rooted chain skips, and returns whether there were any.
@@ -261,8 +306,7 @@ impl Archiver {
         if self.is_short_of_room.load(Ordering::Relaxed) {
             return oldest(&self.reader, BATCH_BLOCKS);
         }
-        let target = self.limit_bytes.saturating_sub(self.headroom_bytes.load(Ordering::Relaxed));
-        let mut excess = self.local_bytes()?.saturating_sub(target);
+        let mut excess = self.excess_bytes()?;
         let mut blocks = Vec::new();
         for info in oldest(&self.reader, BATCH_BLOCKS)? {
             if excess == 0 && !self.index().may_have_moved(info.block.slot) {
@@ -274,12 +318,11 @@ impl Archiver {
         Ok(blocks)
     }
 
-    /// Archives `blocks`, and removes the local copies of those that are then safe. They are either
-    /// the oldest blocks that have not moved yet, in order, or all before the recorded slot.
+    /// Archives `blocks`, and removes the local copies of those that are then safe.
     ///
     /// A damaged block is passed over and owed. Mending it takes free space, which on a full disk only
     /// the moving of later blocks can make.
-    fn move_blocks(&self, files: &mut Files, blocks: &[BlockInfo]) -> Result<bool> {
+    fn move_blocks(&self, files: &mut Files, blocks: &[BlockInfo], order: Order) -> Result<bool> {
         if blocks.is_empty() || self.index().lock().is_root_in_doubt {
             return Ok(false);
         }
@@ -291,11 +334,16 @@ impl Archiver {
         let mut safe = Vec::new();
         for (&BlockInfo { block, .. }, result) in blocks.iter().zip(&results) {
             match result {
+                Ok(()) if order == Order::Ahead => {
+                    record.note_last(block);
+                    safe.push(block.slot);
+                    self.index().lock().note_moved_ahead(block.slot);
+                }
                 Ok(()) => {
                     record.note_moved(block);
                     safe.push(block.slot);
                 }
-                Err(_) if block.slot < record.before => {}
+                Err(_) if order == Order::Ahead || block.slot < record.before => {}
                 Err(Error::Damaged(_)) if record.owe(block.slot) => {}
                 Err(_) => break,
             }
@@ -407,6 +455,7 @@ impl Archiver {
         if is_settled {
             files.remove(&path)?;
             tables.uncache(slot);
+            tables.closed.iter_mut().for_each(|closed| _ = closed.insert(slot));
         }
         Ok(is_settled)
     }

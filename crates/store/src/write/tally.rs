@@ -1,7 +1,7 @@
 //! The total size of the slot files, without looking at every file each time.
 //!
 //! The slots are divided into *runs*, and the size of each run's files is remembered. A file changes
-//! only while its slot is open, so a measurement looks only at the runs that have been written to
+//! only while its slot is open or by its removal, so a measurement looks only at the runs that have changed
 //! since the last one, and at the first run, from which blocks move away.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -206,3 +206,62 @@ fn an_unused_record_that_is_cut_short_does_not_keep_a_disk_full_that_has_filled_
         assert_eq!(slot_files(&disk), [8]);
     }
 }
+
+/// A full disk with 70 rooted blocks. It lacks the chain's index, and the files of slots 20 to 59.
+fn torn_backup() -> (Vec<Block>, FrailDisk, Store) {
+    let (disk, mut store) = open_frail(Image::default());
+    let blocks = chain(0..70, None, 5000);
+    store_rooted(&mut store, &blocks);
+    let mut image = disk.machine().image.clone();
+    image.edit(Path::new("/data/chain"), |bytes| bytes.fill(0));
+    (20..60).for_each(|slot| image.lose(Path::new(&format!("/data/blocks/{slot}"))));
+    let (disk, store) = open_frail(image);
+    fill(&disk);
+    (blocks, disk, store)
+}
+
+// Bug 242.
+#[test]
+fn a_full_disk_is_freed_while_the_index_waits_for_more_blocks_than_it_has_room_for() {
+    let (blocks, disk, mut store) = torn_backup();
+    let (archiver, mut fetched) = (serve(&FrailArchive::new(1), &mut store, 0), 0);
+    for _ in 0..200 {
+        let _ = archiver.step();
+        let _ = archiver.measure();
+        for block in store.reader().take_damaged() {
+            let writes = blocks[block.slot.0 as usize].writes();
+            fetched += usize::from(store.apply(&writes).iter().all(Result::is_ok));
+        }
+    }
+    assert_eq!(slot_files(&disk), [69], "the disk stays full");
+    assert_eq!(fetched, 40, "no block that has moved is fetched again");
+    assert_eq!(
+        archiver.local_bytes().unwrap() as usize,
+        disk.machine().image.read(Path::new("/data/blocks/69")).len()
+    );
+    assert_readable(&store, &blocks);
+}
+
+// Bug 242.
+#[test]
+fn no_block_moves_ahead_of_a_damaged_index_before_its_archive_is_on_record() {
+    let ((blocks, disk, mut store), archive) = (torn_backup(), FrailArchive::new(1));
+    let (archiver, files) = (serve(&archive, &mut store, 0), slot_files(&disk));
+    disk.machine().history = Some(Vec::new());
+    while let Ok(true) = archiver.step() {}
+    assert_eq!(slot_files(&disk).len(), 21, "the disk stays full");
+
+    let images = disk.machine().history.take().unwrap();
+    for image in images.iter().flat_map(|it| (0..4).map(|seed| it.after_power_cut(seed))) {
+        let (disk, mut store) = open_frail(image);
+        if slot_files(&disk) != files {
+            for other in [FrailArchive::new(1), FrailArchive::new(2)] {
+                let checked = store.reader().check_archive(Arc::new(other));
+                assert!(matches!(checked, Err(Error::WrongArchive(_))));
+            }
+            assert!(store.reader().needs_archive_before().is_some());
+        }
+        serve(&archive, &mut store, 0);
+        assert_readable(&store, &blocks[60..]);
+    }
+}
