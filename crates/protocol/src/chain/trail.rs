@@ -90,6 +90,8 @@ pub(crate) struct Trail {
     lost: Vec<BlockRef>,
     /// A named root that has turned out not to descend from the awaited start, until it is taken.
     pub(crate) passes_start: Option<BlockRef>,
+    /// The latest slot whose block has had its turn to be fetched, by the disk's room or by its wait for that.
+    granted: Option<Slot>,
 }
 
 impl Trail {
@@ -192,9 +194,15 @@ impl Trail {
     }
 
     /// Whether `slot` has one of the oldest blocks, and that is known to lead on from the root. A named
-    /// root that is still being traced may be any distance away.
+    /// root that is still being traced may be any distance away. The block must have had its turn, since
+    /// the oldest blocks together may be larger than the disk's limit.
     pub(crate) fn is_next(&self, slot: Slot) -> bool {
-        self.next.iter().any(|block| block.slot == slot)
+        Some(slot) <= self.granted && self.next.iter().any(|block| block.slot == slot)
+    }
+
+    /// Notes that it is the turn of the block in `slot`. That is never taken back, since its shreds may be on their way.
+    pub(crate) fn grant(&mut self, slot: Slot) {
+        self.granted = self.granted.max(Some(slot));
     }
 
     /// The oldest block that the latest frontier had to fetch.

@@ -317,6 +317,7 @@ impl<'a> Round<'a> {
                 break;
             }
             room = room.saturating_sub(bytes + BLOCK_OVERHEAD_BYTES);
+            trail.grant(block.slot);
             if self.is_due(block.slot, since, since) {
                 self.walk(Step::last_set_of(block), block.slot, |_, _| false);
             }
