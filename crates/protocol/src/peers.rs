@@ -87,6 +87,8 @@ impl Address {
 #[derive(Default)]
 struct Watched {
     probed_at: Time,
+    /// See [`Observation::is_returning`].
+    is_returning: bool,
     /// When the latest probe that was answered had been sent.
     answered_for: Time,
     /// When the first probe since then was sent, and how many have been.
@@ -122,6 +124,8 @@ pub(crate) struct Observation<'a> {
     pub is_up: bool,
     /// Whether it has answered so lately that its silence may be a run of losses.
     pub was_up: bool,
+    /// Whether it has used up its allowance, and has since told its clock. Its answer is then a round trip away.
+    pub is_returning: bool,
     pub round_trip: Option<Duration>,
     /// How much longer its latest answer took than its fastest.
     pub queueing: Option<Duration>,
@@ -268,6 +272,15 @@ impl Peers {
         }
     }
 
+    /// Notes that `peer` has answered with its clock, which confirms no address.
+    pub(crate) fn note_clock(&mut self, peer: ValidatorIndex) {
+        if let Some(watched) = self.watched.get_mut(&peer) {
+            let address = self.addresses.get(peer.get());
+            watched.is_returning =
+                address.is_some_and(|it| it.used_bytes as usize >= self.allowance_bytes);
+        }
+    }
+
     /// Takes the answer to a probe, and returns whether it was genuine. A replay changes nothing.
     pub(crate) fn answered(
         &mut self,
@@ -289,7 +302,7 @@ impl Peers {
         else {
             return true;
         };
-        watched.answered_for = nonce.time();
+        (watched.answered_for, watched.is_returning) = (nonce.time(), false);
         watched.note_round_trip(now, now - nonce.time());
         watched.report = report.map(Box::new).or(watched.report.take());
         // Each exchange counts once, however many probes it took, so that a member who holds its answers
@@ -358,6 +371,7 @@ impl Peers {
                     .and_then(|it| it.unanswered)
                     .is_none_or(|(since, _)| now <= since + patience),
                 was_up: watched.is_some_and(|it| now < it.answered_for + LONGEST_RUN_OF_LOSSES),
+                is_returning: watched.is_some_and(|it| it.is_returning),
                 round_trip,
                 queueing: watched.and_then(|it| Some(*it.round_trips.last()? - it.fastest.0)),
                 report: watched

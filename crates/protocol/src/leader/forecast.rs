@@ -129,6 +129,7 @@ impl Forecast {
                 Observation {
                     is_up,
                     was_up: is_up,
+                    is_returning: false,
                     round_trip,
                     queueing: None,
                     report: is_up.then_some(report),

@@ -80,7 +80,8 @@ impl Protocol {
             }
             Message::Clock(refused, reading) => {
                 let is_asked = out.ask_again(env, from, refused, reading);
-                is_asked.then_some(()).ok_or(DropReason::Unsolicited)?
+                is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
+                out.peers.note_clock(from);
             }
             Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {

@@ -126,6 +126,7 @@ impl Audience {
 
         let mut overdue_voice = 0.0;
         for rank in others.clone() {
+            self.progress[rank].note_returning(observations[rank].is_returning);
             if self.progress[rank].review(moment(rank), sets) && !self.demoted[rank] {
                 overdue_voice += epoch.voice(rank);
             }

@@ -113,8 +113,9 @@ impl LaterWaves {
         if ranks.is_empty() {
             self.review_at = env.now + REVIEW_PERIOD;
             // The last resort pauses between its rounds.
-            let is_over =
-                self.audience.is_last_resort(env.now) && env.now >= self.sent_by + WAVE_SPACING;
+            let is_over = self.audience.is_last_resort(env.now)
+                && env.now >= self.sent_by + WAVE_SPACING
+                && !self.audience.progress.iter().any(|it| it.is_awaited(sets.len()));
             return (!is_over).then_some(self.review_at);
         }
 

@@ -48,6 +48,16 @@ impl Served {
     }
 }
 
+/// How far a member has come back whose address the leader had ceased to send to (T4).
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Return {
+    #[default]
+    Unseen,
+    /// It has told its clock, and has yet to repeat a challenge.
+    Awaited,
+    Done,
+}
+
 #[derive(Clone, Default)]
 pub(in crate::leader) struct Progress {
     pub(super) ack: Option<Ack>,
@@ -57,9 +67,25 @@ pub(in crate::leader) struct Progress {
     served: Vec<Served>,
     /// The sum of those shreds, over the sets that the member has not acknowledged.
     shreds_served: usize,
+    returning: Return,
 }
 
 impl Progress {
+    /// Starts the member's rounds afresh when it has returned, since the earlier ones were withheld. That is
+    /// done once for a block, so that coming and going earns no more.
+    pub(super) fn note_returning(&mut self, is_returning: bool) {
+        match (self.returning, is_returning) {
+            (Return::Unseen, true) => self.returning = Return::Awaited,
+            (Return::Awaited, false) => (self.returning, self.served) = (Return::Done, Vec::new()),
+            _ => {}
+        }
+    }
+
+    /// Whether the member is about to return, and lacks any of the first `sets`.
+    pub(super) fn is_awaited(&self, sets: usize) -> bool {
+        self.returning == Return::Awaited && self.lacking(sets).next().is_some()
+    }
+
     /// Keeps `ack`, unless it leaves out a set that has been acknowledged. It was then overtaken, or its sender is
     /// asking for the same set again and again.
     pub(in crate::leader) fn note_ack(&mut self, now: Time, ack: Ack) {
