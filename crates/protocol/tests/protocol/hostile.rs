@@ -97,6 +97,21 @@ fn a_forger_spends_only_its_own_budget_and_frames_nobody() {
 }
 
 #[test]
+fn a_proof_in_the_leaders_name_counts_only_if_both_its_signatures_are_sound() {
+    let (own, other) = (started(4).cluster.id(), ClusterId([0; 32]));
+    for clusters in [[own, own], [own, other], [other, own], [other, other]] {
+        let mut net = started(4);
+        for (cluster, data) in clusters.into_iter().zip([b"a", b"b"]) {
+            let half = signed_by(key(0), cluster, CodingRule::default(), data).shred(0);
+            net.inject(2, 1, Body::Shred(Route::Evidence, half.into()));
+        }
+        net.run(300);
+        let told = net.nodes[1].when(|event| matches!(event, Event::Equivocation(_)));
+        assert_eq!(told.is_some(), clusters == [own, own]);
+    }
+}
+
+#[test]
 fn endless_versions_of_a_slot_cost_nothing_after_the_proof() {
     let mut net = started(3);
     let checks = net.nodes[1].count(Counter::SignatureChecks);
