@@ -1,4 +1,4 @@
-# 246. A joiner that lost both states lost what it had filled in (open for up to 31 archived blocks)
+# 246. A joiner that lost both states lost what it had filled in (open for some archived blocks)
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Such a start goes on backwards: by the pages of `earlier-chain` that link on, an
 
 ## What is left
 
-Only the state names the oldest blocks, which fill no whole page. If those have moved to the archive, they have no files either, and a start never calls the archive. The same holds behind a page that is lost too.
+Only the state names the oldest blocks, which fill no whole page. If those have moved to the archive, they have no files either, and a start never calls the archive. The same holds behind a page that is lost too, and for all of them while `chain` has no whole page.
 Their objects stay. Left to try: have filling in look in the archive before it asks the peers.
 
 ## Tests
@@ -29,3 +29,7 @@ That one start reads all of `earlier-chain`, or without it the manifest of each 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `0a00b62`, and found the changed tests as strict as before. It attacked the fix, and found bugs 262 and 264.

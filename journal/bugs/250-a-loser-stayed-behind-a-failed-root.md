@@ -23,3 +23,7 @@ While the state cannot be saved, nothing is stored in those slots. Files that ea
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `0a00b62`, and found the changed tests as strict as before. It attacked the fix, and found no fault.

@@ -25,3 +25,7 @@ A client with the token can still take memory on purpose, as it always could ([b
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `0a00b62`, and found the changed tests as strict as before. It attacked the fix, and found bug 264.

@@ -24,3 +24,7 @@ None beyond that of bug 239.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `0a00b62`, and found the changed tests as strict as before. It attacked the fix, and found no fault in it. A folder that returns to a former path on a new disk still starts without that disk, and so does a node of an earlier build that shares the file.

@@ -24,3 +24,7 @@ A manual step in the upgrade of each signer from `cfd07c8`, and when a key has b
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `0a00b62`, and found the changed tests as strict as before. It attacked the fix, and found bug 263.

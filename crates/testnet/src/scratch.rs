@@ -146,7 +146,7 @@ impl Scratch {
 impl Drop for Scratch {
     fn drop(&mut self) {
         if let Err(error) = remove(&self.path) {
-            eprintln!("cannot remove {}: {error}", self.path.display());
+            say!("cannot remove {}: {error}", self.path.display());
         }
         if let Some(janitor) = &mut self.janitor {
             // Waiting closes the janitor's pipe. It finds the folder gone, and exits.

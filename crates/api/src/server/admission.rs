@@ -5,6 +5,7 @@
 //! counts as open until the last byte of that answer has been written to the socket.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -93,34 +94,43 @@ async fn admit(
         }
         Err(why) => return no_block(Status::resource_exhausted(why.to_string())).into_http(),
     };
+    // Only this service stops reading a request for as long as its client leaves the answers unread.
+    let is_reflection = request.uri().path().ends_with("/ServerReflectionInfo");
+    let is_cut = Arc::new(AtomicBool::new(false));
+    if is_reflection || !is_trusted {
+        request = request.map(|body| read_ahead(body, is_cut.clone()));
+    }
+    let run = async move |request| {
+        let answer = next.run(request).await;
+        if is_reflection { answer.map(|body| fail_if_cut(body, is_cut)) } else { answer }
+    };
     if is_trusted {
-        // Only this service stops reading a request for as long as its client leaves the answers unread.
-        if request.uri().path().ends_with("/ServerReflectionInfo") {
-            request = request.map(read_ahead);
-        }
         let keep_open = move |frame| {
             let _open = &call;
             frame
         };
-        return next.run(request).await.map(|answer| Body::new(answer.map_frame(keep_open)));
+        return run(request).await.map(|answer| Body::new(answer.map_frame(keep_open)));
     }
-    let (mut request, call) = (request.map(read_ahead), Arc::new(call));
+    let call = Arc::new(call);
     // The service counts what an answer holds before it has become frames.
     request.extensions_mut().insert(call.clone());
     connections.take_turn(price.call).await;
-    next.run(request).await.map(|answer| meter(answer, connections, call, price))
+    run(request).await.map(|answer| meter(answer, connections, call, price))
 }
 
 /// Copies a request out of the connection's buffers as it comes, since each frame that waited there
 /// could keep a whole buffer alive. The task ends with the request, or once its reader has gone.
-fn read_ahead(request: Body) -> Body {
+fn read_ahead(request: Body, is_cut: Arc<AtomicBool>) -> Body {
     let (sender, frames) = mpsc::channel(MAX_UNREAD_FRAMES);
     let mut request = Limited::new(request, MAX_ANONYMOUS_REQUEST_BYTES).into_data_stream();
     tokio::spawn(async move {
         let copy = async {
-            while let Some(frame) = request.next().await
-                && sender.try_send(frame.map(|data| Bytes::copy_from_slice(&data))).is_ok()
-            {
+            while let Some(frame) = request.next().await {
+                is_cut.fetch_or(frame.is_err() || sender.capacity() == 0, Ordering::SeqCst);
+                let sent = sender.try_send(frame.map(|data| Bytes::copy_from_slice(&data)));
+                if sent.is_err() || is_cut.load(Ordering::SeqCst) {
+                    break;
+                }
             }
         };
         tokio::select! {
@@ -129,6 +139,17 @@ fn read_ahead(request: Body) -> Body {
         }
     });
     Body::from_stream(ReceiverStream::new(frames))
+}
+
+/// Reflection ends with `OK` however its request has ended. This makes that an error if the request was cut short.
+fn fail_if_cut(answer: Body, is_cut: Arc<AtomicBool>) -> Body {
+    Body::new(answer.map_frame(move |mut frame| {
+        if let Some(trailers) = frame.trailers_mut().filter(|_| is_cut.load(Ordering::SeqCst)) {
+            let _ =
+                Status::resource_exhausted("too many requests in one call").add_header(trailers);
+        }
+        frame
+    }))
 }
 
 /// Bytes of an answer that the transport has yet to write. They keep their call open.

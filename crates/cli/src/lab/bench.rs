@@ -58,11 +58,11 @@ pub fn run(args: Args) -> Outcome {
         settings: Settings::from_table(settings)?,
         seek_rate: !args.no_rate,
     };
-    let figures = bench::run(&options, |step| eprintln!("measuring {step}"))?;
+    let figures = bench::run(&options, |step| say!("measuring {step}"))?;
     if args.json {
         confirm!("{}", serde_json::to_string_pretty(&figures)?);
     } else {
-        print!("\n{figures}");
+        confirm!("\n{}", figures.to_string().trim_end());
     }
     Ok(if figures.right { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -66,7 +66,7 @@ pub struct JanitorArgs {
 pub fn run(args: Args) -> Outcome {
     match play(&args) {
         Err(error) if matches!(error.downcast_ref(), Some(ClusterError::Interrupted)) => {
-            eprintln!("interrupted; the nodes are stopped and their data is removed");
+            say!("interrupted; the nodes are stopped and their data is removed");
             Ok(ExitCode::from(INTERRUPTED))
         }
         outcome => outcome,

@@ -70,7 +70,7 @@ fn search(count: u64, args: &Args) -> Outcome {
         bar.inc(1);
     });
     bar.finish_and_clear();
-    eprintln!("{} of {count} scenarios failed, from seed {first} on", failures.len());
+    say!("{} of {count} scenarios failed, from seed {first} on", failures.len());
     Ok(if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

@@ -12,6 +12,9 @@ use kestrel_node::{BlockRef, Slot};
 use rustix::process::Signal;
 use tokio::time::timeout;
 use tokio_stream::StreamExt;
+use tonic_reflection::pb::v1::ServerReflectionRequest;
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
 
 use crate::devnet::*;
 use crate::unread_answers::{
@@ -128,6 +131,21 @@ async fn a_block_in_thousands_of_small_messages_does_not_end_its_connection() {
     next_answered(&mut socket).expect("the connection has ended");
     let block = client.block(Slot(1), None).await.unwrap().read_to_end().await.unwrap();
     assert_eq!(block, [7; 5000]);
+}
+
+#[tokio::test]
+async fn a_reflection_call_that_leaves_a_request_unanswered_ends_with_an_error() {
+    let (net, clients) = Devnet::init(1, 0).launch().await;
+    let list = Some(MessageRequest::ListServices(String::new()));
+    let message = ServerReflectionRequest { host: "h".repeat(100), message_request: list };
+    for (count, is_whole) in [(10, true), (5000, false)] {
+        let mut request = tonic::Request::new(tokio_stream::iter(vec![message.clone(); count]));
+        net.target(0).token.unwrap().attach_to(request.metadata_mut());
+        let mut stub = ServerReflectionClient::new(clients[0].channel());
+        let answers = stub.server_reflection_info(request).await.unwrap().into_inner();
+        let answers = patiently(answers.collect::<Result<Vec<_>, _>>()).await;
+        assert_eq!(answers.ok().map(|it| it.len()), is_whole.then_some(count));
+    }
 }
 
 #[tokio::test]

@@ -74,7 +74,9 @@ impl Chain {
         for pages in (0..size / PAGE as u64).rev() {
             if let Some(recent) = read_page(folder, pages as i64)? {
                 let mut chain = Self { pages, recent, ..Self::default() };
-                read_page(folder, 0)?.into_iter().for_each(|page| chain.begin_at(page[0]));
+                // Without its first block, a joiner's chain would seem to begin at genesis.
+                let Some(first) = first_block(folder, pages as i64)? else { break };
+                chain.begin_at(first);
                 chain.salvage_filled_in(folder)?;
                 return Ok(chain);
             }
@@ -92,8 +94,7 @@ impl Chain {
             if let Some(page) = page.filter(|it| it[PAGE_BLOCKS - 1].block == parent) {
                 page.into_iter().rev().for_each(|info| self.prepend(info));
             } else {
-                let manifest = Manifest::load(folder, parent.slot)?.unwrap_or_default();
-                let Some((info, _)) = manifest.block(parent) else { break };
+                let Some(info) = described_by_file(folder, parent)? else { break };
                 self.prepend(info);
             }
             if self.earliest.len() == PAGE_BLOCKS {
@@ -131,6 +132,25 @@ impl Chain {
         }
         Ok(())
     }
+}
+
+/// The first block of page 0. If that page is damaged, the blocks' own files lead there from the next that is not.
+fn first_block(folder: &Folder, last_page: i64) -> Result<Option<BlockInfo>> {
+    for number in 0..=last_page {
+        let Some(page) = read_page(folder, number)? else { continue };
+        let mut first = Some(page[0]);
+        for _ in 0..number as usize * PAGE_BLOCKS {
+            let Some(parent) = first.and_then(|it| it.parent) else { return Ok(None) };
+            first = described_by_file(folder, parent)?;
+        }
+        return Ok(first);
+    }
+    Ok(None)
+}
+
+fn described_by_file(folder: &Folder, block: BlockRef) -> Result<Option<BlockInfo>> {
+    let manifest = Manifest::load(folder, block.slot)?.unwrap_or_default();
+    Ok(manifest.block(block).map(|(info, _)| info))
 }
 
 /// The file that holds a page, and the page's offset in it.

@@ -85,6 +85,28 @@ fn a_joiner_that_loses_both_states_keeps_the_blocks_that_it_had_filled_in() {
     }
 }
 
+#[test]
+fn a_joiner_that_loses_both_states_and_its_first_page_does_not_begin_at_genesis() {
+    for is_block_lost_too in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut store, _) = open(folder.path());
+        let blocks = chain((0..240).step_by(2), None, 10);
+        apply(&mut store, &start(&blocks[20]));
+        store_rooted(&mut store, &blocks[21..]);
+        drop(store);
+        let names = ["state-a", "state-b", "blocks/50"];
+        for name in &names[..2 + usize::from(is_block_lost_too)] {
+            std::fs::remove_file(folder.path().join(name)).unwrap();
+        }
+        let mut index = std::fs::read(folder.path().join("chain")).unwrap();
+        index[0] ^= 1;
+        std::fs::write(folder.path().join("chain"), index).unwrap();
+        let (_, recovered) = open(folder.path());
+        assert_eq!(recovered.root.is_none(), is_block_lost_too);
+        assert_eq!(recovered.start, recovered.root.map(|_| blocks[20].info));
+    }
+}
+
 // Bug 246.
 #[test]
 #[should_panic(expected = "only the state named the oldest")]

@@ -68,7 +68,7 @@ pub fn launch(script: Arc<Script>, options: &Options) -> Result<Cluster, Cluster
     let mut cluster = Cluster::prepare(&script, options, &addresses, share.genesis_unix_ms)?;
     // A node that cannot start is noted in the record, and the run goes on with the others.
     match cluster.start() {
-        Err(ClusterError::Io(error)) => eprintln!("{error}"),
+        Err(ClusterError::Io(error)) => say!("{error}"),
         started => started?,
     }
     Ok(cluster)
@@ -91,7 +91,7 @@ fn launch_alone(script: &Arc<Script>, options: &Options) -> Result<Cluster, Clus
             return Ok(cluster);
         }
         allowed = 2 * (allowed + Duration::from_micros(late as u64));
-        eprintln!("the nodes were slow to start; starting again, and allowing {allowed:.1?}");
+        say!("the nodes were slow to start; starting again, and allowing {allowed:.1?}");
     }
     Err(io::Error::other("this machine is too busy to start the nodes in time").into())
 }

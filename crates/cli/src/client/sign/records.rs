@@ -104,9 +104,11 @@ impl Records {
         let highest = read(&own)?.max(read(&shared)?);
         ensure!(
             dir.is_dir(),
-            "{} is absent, so a node may have signed with this key and left no note: see that {} has \
-             the highest slot that the key may have signed anywhere, and then make that directory",
+            "{} is absent, so a node may have signed with this key and left no note: stop any other \
+             signer of the key, make that directory, and open {}: {REMEDY}; if the key's path is \
+             read-only, write that line to {} instead",
             dir.display(),
+            shared_path.display(),
             own_path.display()
         );
         let create_shared = || create(&shared_path, highest);
@@ -254,6 +256,20 @@ mod tests {
         }
         fs::create_dir_all(slots_dir(&key_file).join(key.to_string())).unwrap();
         assert_eq!(open().unwrap().highest(), Some(Slot(5)));
+    }
+
+    #[test]
+    fn the_remedy_for_a_key_without_its_directory_holds_for_a_signer_with_another_record_too() {
+        let dir = tempfile::tempdir().unwrap();
+        let (key_file, key) = (dir.path().join("key"), kestrel_node::generate_key().public());
+        fs::write(default_record(&key_file), "5\n").unwrap();
+        let open = |own: &Path| Records::open(&key_file, key, own, ClusterId([1; 32]));
+        let refusal = open(&default_record(&key_file)).err().unwrap().to_string();
+        fs::create_dir_all(refusal.split(' ').next().unwrap()).unwrap();
+        if let Some((path, _)) = refusal.split_once("open ").and_then(|it| it.1.split_once(": ")) {
+            fs::write(path, "5\n").unwrap();
+        }
+        assert_eq!(open(&dir.path().join("second")).unwrap().highest(), Some(Slot(5)));
     }
 
     #[test]
