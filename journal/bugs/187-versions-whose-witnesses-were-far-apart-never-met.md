@@ -56,7 +56,7 @@ A prune of a full disk of 80 MB left 46,256 kB free before, and 46,136 kB after.
 If one block of 8 MB in twenty is lost, witnesses take 260 MB a day and not 44, which no disk limit counts. Blocks of up to two sets cost no more. A hostile leader gets 4 kB more for each doubling of the bytes that a node has stored for it,
 also in a slot that was never opened. The gaps' ration of ten slots a second so allows 240 kB a second and not 40, for 40 MB a second of blocks.
 
-A prune codes up to five more sets of a block, and syncs a file and its directories for each slot. A node shows one more shred of such a slot each time.
+A prune codes up to five more sets of a block, and syncs a file and its bucket for each slot ([bug 258](258-lower-witnesses-took-many-syncs-and-the-last-inodes.md)). A node shows one more shred of such a slot each time.
 
 ## Failed tries
 

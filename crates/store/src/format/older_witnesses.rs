@@ -31,7 +31,8 @@ pub fn read(folder: &Folder, slot: Slot) -> Result<Vec<Option<Shred>>> {
     Ok(shreds.map(|shred| shred.filter(|it| it.signed_header().slot == slot)).collect())
 }
 
-/// Adds witnesses to the file of their slot. They are durable after the next [`Files::sync_names`].
+/// Adds witnesses to the file of their slot. They are durable after the next [`Files::sync_names`], if this
+/// process has [adopted](Folder::adopt_way_to) the way to it.
 pub fn add(folder: &Folder, files: &mut Files, slot: Slot, shreds: &[Shred]) -> Result<()> {
     let (path, pages) = (path(folder, slot), read(folder, slot)?);
     let (mut contents, mut len) = (Contents::default(), pages.len());
@@ -53,7 +54,6 @@ pub fn add(folder: &Folder, files: &mut Files, slot: Slot, shreds: &[Shred]) -> 
         };
         file.write_at(&encode(folder.salt, number, shred), (number * PAGE) as u64).at(&path)?;
     }
-    folder.adopt_way_to(files, OLDER_WITNESSES, slot);
     file.sync().at(&path)
 }
 

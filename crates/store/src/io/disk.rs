@@ -51,13 +51,17 @@ pub trait Disk: Debug + Send + Sync {
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>>;
     /// If the absolute path `dir` can come to lead elsewhere, as a mount point can, this returns a
     /// disk on which the paths under `dir` stay with the directory that is there now. A store does
-    /// all its work through that. A disk that wraps another must pass this call on, and the next.
+    /// all its work through that. A disk that wraps another must pass this call on, and the next two.
     fn pinned(&self, _dir: &Path) -> io::Result<Option<Arc<dyn Disk>>> {
         Ok(None)
     }
     /// Whether the directory to which this disk is [pinned](Self::pinned) is still found at its path.
     fn is_in_place(&self) -> io::Result<bool> {
         Ok(true)
+    }
+    /// How many inodes are free on the file system of `dir`, and how many it has, if that is known.
+    fn inodes(&self, _dir: &Path) -> Option<(u64, u64)> {
+        None
     }
     /// Makes the secrets of a new folder. Only a test that must be repeatable replaces this.
     fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()> {
@@ -129,6 +133,10 @@ impl Disk for OsDisk {
 
     fn pinned(&self, dir: &Path) -> io::Result<Option<Arc<dyn Disk>>> {
         Ok(Some(Arc::new(PinnedDir::open(dir)?)))
+    }
+
+    fn inodes(&self, dir: &Path) -> Option<(u64, u64)> {
+        rustix::fs::statvfs(dir).ok().map(|it| (it.f_ffree, it.f_files))
     }
 }
 

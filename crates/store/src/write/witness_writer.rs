@@ -7,16 +7,17 @@
 //! and dropping the block more than repays it.
 //!
 //! All that is of the highest set of a version that is over. The others, the *lower* witnesses, go straight to their slot's file. They take
-//! neither spare pages nor the reserve: on a full disk they wait in memory, until there is room.
+//! neither spare pages nor the reserve: on a full disk, or one with few inodes, they wait in memory until there is room.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kestrel_protocol::{KEPT_WITNESSES, leaves_lower_witness};
 use kestrel_shred::{BlockRef, CodedSet, SetId, Shred, SignedHeader, Slot};
 
 use crate::error::{At, Result};
-use crate::format::folder::WITNESSES;
+use crate::format::buckets::Bucket;
+use crate::format::folder::{OLDER_WITNESSES, WITNESSES};
 use crate::format::older_witnesses;
 use crate::format::witnesses::{GROWTH_PAGES, Witnesses, encode, key};
 use crate::io::page::{PAGE, Pages};
@@ -24,15 +25,24 @@ use crate::read::index::{Found, Index};
 use crate::write::reserve::is_full;
 use crate::write::slot_writer::SlotWriter;
 
+/// Lower witnesses leave this many inodes to blocks, or half of all if that is less. They would
+/// otherwise take each one that a prune frees.
+const INODES_FOR_BLOCKS: u64 = 4096;
+
+/// How many buckets are remembered as adopted. One that is forgotten only costs its syncs again.
+const ADOPTED_BUCKETS: usize = 64;
+
 pub struct WitnessWriter {
     index: Arc<Index>,
     /// What is still to be written, by the number of its page; `None` if the page is to be cleared.
     unsaved: BTreeMap<usize, Option<Shred>>,
+    /// The latest buckets of older witnesses whose ways hold no unsynced name that `Files` does not know of.
+    adopted: VecDeque<Bucket>,
 }
 
 impl WitnessWriter {
     pub fn new(index: Arc<Index>) -> Self {
-        Self { index, unsaved: BTreeMap::new() }
+        Self { index, unsaved: BTreeMap::new(), adopted: VecDeque::new() }
     }
 
     /// Durably keeps these shreds. One that is kept already is written again, since the process that
@@ -49,7 +59,8 @@ impl WitnessWriter {
         let _ = self.free_spare_pages(slots);
         let displaced = self.index.witnesses.lock().displaced_by(&shred);
         let moved = displaced.as_ref().map_or(Ok(()), |it| {
-            let write = |slots: &mut SlotWriter| self.write_older(slots, std::slice::from_ref(it));
+            let mut write =
+                |slots: &mut SlotWriter| self.write_older(slots, std::slice::from_ref(it));
             if is_of_block {
                 slots.with_reserve(write)
             } else {
@@ -68,10 +79,23 @@ impl WitnessWriter {
     }
 
     /// Durably adds witnesses of one slot to its file.
-    fn write_older(&self, slots: &mut SlotWriter, shreds: &[Shred]) -> Result<()> {
-        let slot = shreds[0].signed_header().slot;
-        older_witnesses::add(&self.index.folder, &mut slots.files, slot, shreds)?;
+    fn write_older(&mut self, slots: &mut SlotWriter, shreds: &[Shred]) -> Result<()> {
+        self.add_older(slots, shreds)?;
         slots.files.sync_names()
+    }
+
+    /// The same, but they are durable only once the names are synced.
+    fn add_older(&mut self, slots: &mut SlotWriter, shreds: &[Shred]) -> Result<()> {
+        let (folder, slot) = (&self.index.folder, shreds[0].signed_header().slot);
+        // A call that fails may have made a directory all the same.
+        older_witnesses::add(folder, &mut slots.files, slot, shreds)
+            .inspect_err(|_| self.adopted.clear())?;
+        if !self.adopted.contains(&Bucket::of(slot)) {
+            folder.adopt_way_to(&mut slots.files, OLDER_WITNESSES, slot);
+            self.adopted.push_front(Bucket::of(slot));
+            self.adopted.truncate(ADOPTED_BUCKETS);
+        }
+        Ok(())
     }
 
     /// Makes the file grow and moves its earliest witnesses, until its spare pages are free.
@@ -145,20 +169,27 @@ impl WitnessWriter {
         self.save(slots)
     }
 
-    /// Writes the witnesses that are `waiting` to the files of their slots.
+    /// Writes the witnesses that are `waiting` to the files of their slots, for as long as there is room.
     fn move_waiting(
-        &self,
+        &mut self,
         slots: &mut SlotWriter,
         waiting: fn(&mut Witnesses) -> &mut BTreeMap<(Slot, SetId), Shred>,
+        has_room: fn(&Index) -> bool,
     ) -> Result<()> {
-        let all = Vec::from_iter(waiting(&mut self.index.witnesses.lock()).values().cloned());
+        let index = self.index.clone();
+        let all = Vec::from_iter(waiting(&mut index.witnesses.lock()).values().cloned());
         let slot = |shred: &Shred| shred.signed_header().slot;
-        for shreds in all.chunk_by(|one, next| slot(one) == slot(next)) {
+        let by_slot = all.chunk_by(|one, next| slot(one) == slot(next));
+        let mut last = None;
+        let added = by_slot.take_while(|_| has_room(&index)).try_for_each(|shreds| {
             slots.reserve.refill(&mut slots.files)?;
-            self.write_older(slots, shreds)?;
-            waiting(&mut self.index.witnesses.lock()).retain(|key, _| key.0 != slot(&shreds[0]));
+            self.add_older(slots, shreds).map(|()| last = Some(slot(&shreds[0])))
+        });
+        if let Some(last) = last {
+            slots.files.sync_names()?;
+            waiting(&mut index.witnesses.lock()).retain(|key, _| key.0 > last);
         }
-        Ok(())
+        added
     }
 
     /// Whether any witness is only in memory.
@@ -171,7 +202,7 @@ impl WitnessWriter {
     /// Writes what is not durable yet.
     pub fn save(&mut self, slots: &mut SlotWriter) -> Result<()> {
         let saved = self.save_highest(slots).and_then(|()| {
-            match self.move_waiting(slots, |it| &mut it.lower) {
+            match self.move_waiting(slots, |it| &mut it.lower, has_inodes_to_spare) {
                 moved if is_full(&moved) => Ok(()),
                 moved => moved,
             }
@@ -181,7 +212,7 @@ impl WitnessWriter {
     }
 
     fn save_highest(&mut self, slots: &mut SlotWriter) -> Result<()> {
-        let moved = self.move_waiting(slots, |it| &mut it.leaving);
+        let moved = self.move_waiting(slots, |it| &mut it.leaving, |_| true);
         let moved = moved.and_then(|()| self.free_spare_pages(slots));
         let files = &mut slots.files;
         let mut witnesses = self.index.witnesses.lock();
@@ -204,6 +235,11 @@ impl WitnessWriter {
         file.sync().at(&path)?;
         files.sync_names().map(|()| self.unsaved.clear())
     }
+}
+
+fn has_inodes_to_spare(index: &Index) -> bool {
+    let inodes = index.folder.disk.inodes(&index.folder.path);
+    inodes.is_none_or(|(free, all)| free >= INODES_FOR_BLOCKS.min(all / 2))
 }
 
 /// A shred of the last intact set of a held block. The block is about to go, so this fails while the drive is down.

@@ -347,3 +347,97 @@ fn no_power_cut_leaves_witnesses_of_a_rooted_block_or_takes_them_before_it_is_he
     }
     assert_eq!(disk.machine().image.bytes_under(Path::new("/data/older-witnesses")), 0);
 }
+
+/// A store that holds forty forks of this size, in a bucket four directories deep.
+fn with_forks(bytes: usize) -> (FrailDisk, Store, Vec<Block>) {
+    let disk = FrailDisk::default();
+    let mut store = open_on(&disk);
+    let forks = chain(0x112_3410..0x112_3438, None, bytes);
+    forks.iter().for_each(|block| apply(&mut store, &block.writes()));
+    (disk, store, forks)
+}
+
+/// How many more syncs a prune of forty forks takes, so many at once, if they leave lower witnesses.
+fn syncs_for_lower_witnesses(at_once: usize) -> usize {
+    let [with, without] = [3 * SET, 100].map(|bytes| {
+        let (disk, mut store, forks) = with_forks(bytes);
+        let before = disk.machine().syncs;
+        forks.chunks(at_once).for_each(|forks| apply(&mut store, &[prune(forks)]));
+        disk.machine().syncs - before
+    });
+    with - without
+}
+
+// Bug 258.
+#[test]
+fn a_lost_slot_costs_a_sync_of_its_file_and_shares_one_of_its_bucket() {
+    for at_once in [1, 40] {
+        let syncs = syncs_for_lower_witnesses(at_once);
+        assert!(syncs <= 40 + 40 / at_once + 5, "{syncs} syncs, {at_once} at once");
+    }
+}
+
+// Bug 258.
+#[test]
+#[should_panic(expected = "each slot has a sync of its own")]
+fn the_lower_witnesses_of_one_prune_share_their_syncs() {
+    assert!(syncs_for_lower_witnesses(40) < 20, "each slot has a sync of its own");
+}
+
+// Bug 258.
+#[test]
+fn a_prune_frees_inodes_for_blocks_and_its_lower_witnesses_wait_for_more() {
+    let (disk, mut store, forks) = with_forks(3 * SET);
+    let files = disk.machine().image.files().len();
+    disk.machine().most_files = Some(files);
+    apply(&mut store, &[prune(&forks)]);
+    store_rooted(&mut store, &chain(0x112_3440..0x112_3454, None, 100));
+    let all_have = |sets: &[u16]| {
+        let restarted = after_power_cut(&disk, 0);
+        let has = |slot| sets.iter().all(|set| numbers(&restarted, slot).contains(set));
+        (0x112_3410..0x112_3438).all(has)
+    };
+    assert!(all_have(&[3]));
+    disk.machine().most_files = Some(10 * files);
+    store.retry_witnesses();
+    assert!(all_have(&[1, 3]));
+}
+
+// Bug 258.
+#[test]
+fn a_confirmed_witness_survives_a_power_cut_wherever_an_earlier_write_to_its_bucket_was_killed() {
+    let lower = |slot| [Write::LowerWitnesses(vec![witness(slot, 0)])];
+    let disk = FrailDisk::default();
+    let mut store = open_on(&disk);
+    disk.machine().history = Some(Vec::new());
+    apply(&mut store, &lower(0x112_3410));
+    let images = disk.machine().history.take().unwrap();
+    for (step, image) in images.into_iter().enumerate() {
+        let disk = FrailDisk::new(image);
+        let mut store = open_on(&disk);
+        for slot in [0x112_3410, 0x112_3411, 0x112_3510] {
+            apply(&mut store, &lower(slot));
+            let is_kept = |seed| numbers(&after_power_cut(&disk, seed), slot).len() == 1;
+            assert!((0..8).all(is_kept), "killed before step {step}");
+        }
+    }
+}
+
+// Bug 187.
+#[test]
+#[should_panic(expected = "a lower witness is lost")]
+fn a_prune_whose_reads_fail_takes_no_block_without_its_lower_witness() {
+    let loser = Block::new(3, None, 3 * SET);
+    for (sound_reads, failures) in (0..12).flat_map(|it| (1..8).map(move |failures| (it, failures)))
+    {
+        let disk = FrailDisk::default();
+        let mut store = open_on(&disk);
+        apply(&mut store, &loser.writes());
+        let first = disk.machine().reads + sound_reads;
+        disk.machine().failing_reads = first..first + failures;
+        store.apply(&[prune([&loser])]);
+        disk.machine().failing_reads = 0..0;
+        apply(&mut store, &[prune([&loser])]);
+        assert!(numbers(&store, 3).contains(&1), "a lower witness is lost");
+    }
+}
