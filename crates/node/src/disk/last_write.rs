@@ -29,8 +29,7 @@ pub(super) fn close(mut store: Store, folder: PathBuf, write: Option<Write>) {
         if let Some(Err(error)) = store.apply(write.as_slice()).pop() {
             tracing::warn!(%error, "the witnesses of unfinished blocks could not be saved");
         }
-        store.retry_witnesses();
-        drop(store);
+        store.close();
         drop(alive);
     };
     // If no thread can be had, the stop forgets what a kill would.

@@ -40,7 +40,7 @@ pub struct Witnesses {
     /// The witnesses that have no page, and are not among the older ones on disk yet. Between writes there
     /// are at most [`KEPT_WITNESSES`].
     pub leaving: BTreeMap<(Slot, SetId), Shred>,
-    /// The lower witnesses that are not in their slots' files yet. They never have a page. Between writes
+    /// The lower witnesses that are not in their slots' files yet. They have no page. Between writes
     /// there are at most [`KEPT_WITNESSES`].
     pub lower: BTreeMap<(Slot, SetId), Shred>,
 }
@@ -141,6 +141,30 @@ impl Witnesses {
         while self.lower.len() > KEPT_WITNESSES {
             self.lower.pop_last();
         }
+    }
+
+    /// Gives free pages to the lower witnesses that wait, the latest slot's first, and returns those pages.
+    /// One gets none if a higher set of its signer has a page, and does not conflict with it.
+    pub fn give_pages_to_lower(&mut self) -> Vec<(usize, Shred)> {
+        let mut waiting = Vec::from_iter(self.lower.values().cloned());
+        waiting.sort_by_key(|it| (it.signed_header().slot, it.signed_header().number));
+        let mut pages = Vec::new();
+        while !self.free.is_empty()
+            && let Some(shred) = waiting.pop()
+        {
+            let header = shred.signed_header();
+            let held = self.held.range((header.slot, SetId::default())..=last_key(header.slot));
+            let is_covered = held.map(|(_, (it, _))| it.signed_header()).any(|it| {
+                it.signer == header.signer
+                    && it.number >= header.number
+                    && it.conflict(header).is_none()
+            });
+            if !is_covered {
+                self.lower.remove(&key(&shred));
+                pages.extend(self.add(shred));
+            }
+        }
+        pages
     }
 
     pub fn of_slot(&self, slot: Slot) -> Vec<Shred> {

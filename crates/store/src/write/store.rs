@@ -275,6 +275,14 @@ impl Store {
         }
     }
 
+    /// Closes the store, after a last try at the witnesses that wait. On a full disk, an idle version's
+    /// may then take a spare page.
+    pub fn close(mut self) {
+        if self.has_waiting_witnesses() && self.index.folder.check_place().is_ok() {
+            let _ = self.witnesses.save_last(&mut self.slots);
+        }
+    }
+
     /// Refuses a write because the folder is away. One that the protocol never repeats is kept in memory.
     fn apply_while_away(&mut self, write: &Write, error: &Error) -> Result<()> {
         match write {

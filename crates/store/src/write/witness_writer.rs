@@ -7,7 +7,7 @@
 //! and dropping the block more than repays it.
 //!
 //! All that is of the highest set of a version that is over. The others, the *lower* witnesses, go straight to their slot's file. They take
-//! neither spare pages nor the reserve: on a full disk, or one with few inodes, they wait in memory until there is room.
+//! neither spare pages nor the reserve: on a full disk, or one with few inodes, they wait in memory until there is room or the store is closed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -209,6 +209,15 @@ impl WitnessWriter {
         });
         self.index.witnesses.lock().limit_lower();
         saved
+    }
+
+    /// The same before the store is closed. A lower witness that still waits may be all that is left of an
+    /// idle version, so it takes a spare page after all.
+    pub fn save_last(&mut self, slots: &mut SlotWriter) -> Result<()> {
+        let _ = self.save(slots);
+        let pages = self.index.witnesses.lock().give_pages_to_lower();
+        self.unsaved.extend(pages.into_iter().map(|(number, shred)| (number, Some(shred))));
+        self.save_highest(slots)
     }
 
     fn save_highest(&mut self, slots: &mut SlotWriter) -> Result<()> {

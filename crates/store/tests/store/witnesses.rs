@@ -441,3 +441,31 @@ fn a_prune_whose_reads_fail_takes_no_block_without_its_lower_witness() {
         assert!(numbers(&store, 3).contains(&1), "a lower witness is lost");
     }
 }
+
+// Bug 259.
+#[test]
+fn a_stop_on_a_full_disk_gives_a_spare_page_to_the_highest_witness_of_each_idle_version() {
+    let (disk, mut store) = full_with_lower_witnesses();
+    for slot in 4000..4020 {
+        for set in &Block::new(slot, None, 2 * SET).sets[..2] {
+            let shred = CodedSet::encode(set).unwrap().shred(0).into();
+            apply(&mut store, &[Write::LowerWitnesses(vec![shred])]);
+        }
+    }
+    let before = disk.machine().syncs;
+    disk.machine().history = Some(Vec::new());
+    store.close();
+    assert!(disk.machine().syncs - before <= 3, "a stop waits only a second");
+    let restarted = after_power_cut(&disk, 0);
+    for slot in (4000..4020).rev().take(LEAST_SPARE - 1) {
+        assert_eq!(numbers(&restarted, slot), [1].into(), "slot {slot}");
+    }
+
+    // There were more than the spare pages, and no witness has given way to them.
+    let mut images = disk.machine().history.take().unwrap();
+    images.push(disk.machine().image.clone());
+    for (image, seed) in images.iter().zip(0..) {
+        let store = open_on(&FrailDisk::new(image.after_power_cut(seed)));
+        assert_eq!([10, 3000].map(|slot| numbers(&store, slot)), [[0].into(), [20].into()]);
+    }
+}
