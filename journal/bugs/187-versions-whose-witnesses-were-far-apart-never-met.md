@@ -70,3 +70,11 @@ At first a start took any slot's file for a sign of older witnesses, even one th
 A start now passes over the slots that `witnesses` has, which is synced first.
 
 Keeping set 0 as well was weighed, and misses versions that share a beginning. Giving every set a page of `witnesses` would let four versions use up a full disk's spare pages.
+
+## Review
+
+An independent tester reran the case on real processes at `80af9fd9`, and attacked the fix. By reading, the tester found the changed tests as strict as before.
+That review of the fixes of bugs 187, 189, 212, 229, 240 and 243 found bugs [258](258-lower-witnesses-took-many-syncs-and-the-last-inodes.md) and [259](259-a-stop-on-a-full-disk-lost-an-idle-version.md).
+
+With 40% of reads failing during a prune, 29 of 40 blocks lost a lower witness, though none lost its highest. A lower set that cannot be read is passed over, since one bad sector must not stop a prune. More tries would only make that rarer.
+`a_prune_whose_reads_fail_takes_no_block_without_its_lower_witness` is expected to fail.

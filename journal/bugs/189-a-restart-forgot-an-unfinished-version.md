@@ -51,3 +51,6 @@ where it demands six. That test seems to have little margin. It was left as it i
 ## Review
 
 An independent review noted that a ninth pause, a slot that is not opened, and the fix of bug 230 had no tests of their own. They have now. Another tester had found bugs 226 to 230 in the first form of this fix.
+
+Later an independent tester reran the case on real processes at `80af9fd9`, and attacked the fix. By reading, the tester found the changed tests as strict as before.
+That review of the fixes of bugs 187, 189, 212, 229, 240 and 243 found bugs [258](258-lower-witnesses-took-many-syncs-and-the-last-inodes.md) and [259](259-a-stop-on-a-full-disk-lost-an-idle-version.md).

@@ -31,3 +31,6 @@ Making the marks before renumbering was weighed. A full disk can refuse them, an
 ## Review
 
 An independent tester read the first fix and its tests, and found no fault, but did not run it.
+
+Later an independent tester reran the case on real processes at `80af9fd9`, and attacked the fix. By reading, the tester found the changed tests as strict as before.
+That review of the fixes of bugs 187, 189, 212, 229, 240 and 243 found bugs [258](258-lower-witnesses-took-many-syncs-and-the-last-inodes.md) and [259](259-a-stop-on-a-full-disk-lost-an-idle-version.md).

@@ -28,3 +28,8 @@ A kill while the disk is still full, or within a second after, loses the witness
 ## Failed tries
 
 Reporting the failure was weighed, and not built. Nothing in the protocol repeats such a write, and one page that nobody waits for would have raised a disk fault.
+
+## Review
+
+An independent tester reran the case on real processes at `80af9fd9`, and attacked the fix. By reading, the tester found the changed tests as strict as before.
+That review of the fixes of bugs 187, 189, 212, 229, 240 and 243 found bugs [258](258-lower-witnesses-took-many-syncs-and-the-last-inodes.md) and [259](259-a-stop-on-a-full-disk-lost-an-idle-version.md).

@@ -24,3 +24,10 @@ A node whose drive cannot be read reports a disk fault at a prune. A set that fa
 ## Failed tries
 
 Waiting until the set can be read was weighed. One bad sector would then keep a disk from being freed.
+
+## Review
+
+An independent tester reran the case on real processes at `80af9fd9`, and attacked the fix. By reading, the tester found the changed tests as strict as before.
+That review of the fixes of bugs 187, 189, 212, 229, 240 and 243 found bugs [258](258-lower-witnesses-took-many-syncs-and-the-last-inodes.md) and [259](259-a-stop-on-a-full-disk-lost-an-idle-version.md).
+
+With 40% of reads failing during a prune, 29 of 40 blocks lost a lower witness, though none lost its highest. That is part of what is left of [bug 187](187-versions-whose-witnesses-were-far-apart-never-met.md#review).

@@ -24,3 +24,8 @@ The file may grow to 10 MiB. A sector that stays bad is no longer mended by bein
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `80af9fd9`, and attacked the fix. By reading, the tester found the changed tests as strict as before.
+That review of the fixes of bugs 187, 189, 212, 229, 240 and 243 found bugs [258](258-lower-witnesses-took-many-syncs-and-the-last-inodes.md) and [259](259-a-stop-on-a-full-disk-lost-an-idle-version.md).
