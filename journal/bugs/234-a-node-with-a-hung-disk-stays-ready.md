@@ -54,3 +54,9 @@ If slots follow consensus, readiness goes by the named roots alone, as before.
 
 The first form doubted a disk for 10 s after a failed write, or while it was measured as nearly full. Only a node with an archive measures that for the protocol,
 so any other would have said ready again on a disk that was still full.
+
+## Review
+
+An independent tester attacked the fixes of bugs 234 and 235 on real processes, at `80af9fd9`. Bug 235 showed before its fix, and not after it.
+No node was left unready in 18 rounds of mixed faults, and the older tests were as strict as before. The tester found bugs 255 to 257.
+One new test checked only one of the two nodes that its earlier form had checked. It now checks both.

@@ -25,3 +25,8 @@ Several unconnected forks can add up to a third. A liar's claim then keeps such 
 ## Failed tries
 
 None. Following the headers across the gap was weighed, but they may have left memory by then.
+
+## Review
+
+An independent tester attacked the fixes of bugs 234 and 235 on real processes, at `80af9fd9`. Bug 235 showed before its fix, and not after it.
+No node was left unready in 18 rounds of mixed faults, and the older tests were as strict as before. The tester found bugs 255 to 257.

@@ -186,17 +186,20 @@ fn a_node_that_failed_to_store_a_block_is_behind_with_no_peer_ahead_until_it_hol
     net.run(100);
     link(&mut net, 0..1, false);
     net.run(4900);
-    assert_eq!(readiness(&net, 2), Err(NotReady::Behind));
+    (1..3).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Behind)));
 
     // A small write ends the fault, as it may on a disk that is still full.
     (1..3).for_each(|node| net.nodes[node].disk.full = false);
     net.run(30_000);
-    assert!(net.nodes[2].saw(&Event::DiskRecovered));
-    assert_eq!(changes(&net, 2), [Ok(()), Err(NotReady::Behind)]);
+    for node in 1..3 {
+        assert!(net.nodes[node].saw(&Event::DiskRecovered));
+        assert_eq!(changes(&net, node), [Ok(()), Err(NotReady::Behind)]);
+    }
 
     net.publish(slot_of(&net, 1, 120), tip, b"later");
     net.run(4000);
-    assert_eq!(changes(&net, 2), [Ok(()), Err(NotReady::Behind), Ok(())]);
+    (1..3)
+        .for_each(|node| assert_eq!(changes(&net, node), [Ok(()), Err(NotReady::Behind), Ok(())]));
 }
 
 #[test]
