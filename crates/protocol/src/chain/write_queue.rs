@@ -267,15 +267,17 @@ impl WriteQueue {
         self.queued_at.front().is_some_and(|&at| now >= at + STALLED_AFTER)
     }
 
-    /// Whether the disk hangs, or has failed to store something of a slot after `tip` (D4). The store may confirm
-    /// a block's sets and then hang on the block, which `is_writing_block` tells.
+    /// Whether the disk hangs, fails, or has failed to store something of a slot after `tip` (D4). Any failing write
+    /// counts, since it stops repair. The store may confirm a block's sets and then hang on the block, which
+    /// `is_writing_block` tells.
     pub(crate) fn cannot_store(
         &self,
         now: Time,
         tip: Option<Slot>,
         is_writing_block: impl FnOnce() -> bool,
     ) -> bool {
-        self.failed_slot > tip
+        self.has_fault()
+            || self.failed_slot > tip
             || self.is_stalled(now)
             || (now >= self.offered_at + STALLED_AFTER && is_writing_block())
     }

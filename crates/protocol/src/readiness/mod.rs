@@ -84,7 +84,7 @@ pub(crate) struct Observed<'a> {
     pub(crate) tip: Option<Slot>,
     /// Whether the client has named a root that is not connected.
     pub(crate) lacks_root: bool,
-    /// Whether the disk hangs, or has failed to store something of a slot after the tip.
+    /// Whether the disk hangs, fails, or has failed to store something of a slot after the tip.
     pub(crate) cannot_store: bool,
     /// When the latest status poll was sent that has gone unanswered.
     pub(crate) unanswered_at: Option<Time>,

@@ -242,6 +242,29 @@ fn a_minority_that_has_filled_every_other_disk_makes_nobody_unready_by_its_tip_o
     }
 }
 
+/// The root is tried again so often that repair never fetches, so no write of the missed block fails.
+#[test]
+fn nodes_that_cannot_write_a_root_are_not_ready_without_a_final_block_that_they_have_missed() {
+    let (mut net, tip) = seven_with_a_chain();
+    for node in 5..7 {
+        net.nodes[node].disk.full = true;
+        net.set_root(node, tip.unwrap());
+    }
+    link(&mut net, 5..7, false);
+    let last = net.publish(3, tip, b"final");
+    net.run(1200);
+    link(&mut net, 2..5, false);
+    link(&mut net, 5..7, true);
+    net.run(10_000);
+    assert_eq!(net.nodes[0].protocol.tip(), Some(last));
+    (5..7).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Behind)));
+    (5..7).for_each(|node| net.nodes[node].disk.full = false);
+    net.run(6000);
+    for node in 5..7 {
+        assert_eq!((net.nodes[node].protocol.tip(), readiness(&net, node)), (Some(last), Ok(())));
+    }
+}
+
 #[test]
 fn a_block_that_never_connects_does_not_unsettle_a_node_with_a_healthy_disk_while_most_stake_is_down()
  {
