@@ -47,7 +47,7 @@ On real processes, each case ran once before the fix and once after it, for 25 s
 While half of the stake is silent, ahead or uninformed, a node with a slow disk can be `Behind`. So is one that failed to store a block which nobody gives it again, even once its disk works,
 until it holds a block of that slot or a later one. It cannot tell whether that block is final. It goes on leading if it has been ready. No format changes.
 
-A node still stays ready if over half of the stake says that it lacks the block too. For a final block, that takes liars, or holders that have lost it with their disks. A restart forgets the failure, and the node is then judged like any that starts.
+A node still stays ready if over half of the stake says that it lacks the block too. [Bug 257](257-a-minority-kept-a-node-with-a-full-disk-ready.md) showed that half is too little, and it is now two thirds. A restart forgets the failure, and the node is then judged like any that starts.
 If slots follow consensus, readiness goes by the named roots alone, as before.
 
 ## Failed tries

@@ -464,7 +464,7 @@ impl Readiness {
         tally: &Tally,
         age: Duration,
     ) -> Option<Result<(), NotReady>> {
-        if tally.vouching > tally.sampled / 2.0 {
+        if is_vouched_for_by_most(own, tally) {
             return Some(Ok(()));
         }
         if !tally.is_complete && age < SLOW_PEER_TIMEOUT {
@@ -578,11 +578,16 @@ impl Readiness {
     }
 }
 
-/// Whether the node knows by itself that it is behind: it cannot store what has come, and that may be final. It is
-/// not, if most of the stake lacks it too. So a leader that fills every disk with forks makes nobody unready, and
-/// consensus can still name the root that frees them.
+/// Whether the node may lack a final block because of its disk. Over a third of the stake is honest and holds such a
+/// block, so there is none if two thirds lack it too. A leader that fills every disk with forks thus makes nobody
+/// unready, and consensus can still name the root that frees them.
 fn is_held_back_by_disk(own: Observed, tally: &Tally) -> bool {
-    own.cannot_store && tally.level <= tally.sampled / 2.0
+    own.cannot_store && 3.0 * tally.level < 2.0 * tally.sampled
+}
+
+/// Whether so much stake vouches that the other answers do not matter.
+fn is_vouched_for_by_most(own: Observed, tally: &Tally) -> bool {
+    tally.vouching > tally.sampled / 2.0 && !is_held_back_by_disk(own, tally)
 }
 
 /// The state that a survey puts a ready node in; `None` if it is too early to say. Staying ready
@@ -600,7 +605,7 @@ fn judge_ready_node(own: Observed, tally: &Tally, age: Duration) -> Option<Resul
     } else {
         Ok(())
     };
-    let is_decided = tally.is_complete || tally.vouching > tally.sampled / 2.0;
+    let is_decided = tally.is_complete || is_vouched_for_by_most(own, tally);
     let wait = match state {
         Ok(()) if is_decided => Duration::ZERO,
         Ok(()) => SLOW_PEER_TIMEOUT,

@@ -265,6 +265,80 @@ fn nodes_that_cannot_write_a_root_are_not_ready_without_a_final_block_that_they_
     }
 }
 
+/// Nodes 0 and 1 have voted for the block, and name the tip before it.
+#[test]
+fn a_minority_that_denies_a_final_block_does_not_keep_nodes_ready_that_cannot_store_it() {
+    for stakes in [[1; 7], [16, 16, 12, 12, 12, 16, 16], [16, 16, 12, 12, 12, 30, 2]] {
+        let mut net = Net::new(ValidatorFile { leaders: vec![key(2).public()], ..file(stakes) });
+        let tip = net.chain(0..3, 1000).pop();
+        net.run_to_slot(3);
+        (5..7).for_each(|node| net.nodes[node].disk.full = true);
+        lie(&mut net, 0..2, tip);
+        net.publish(3, tip, b"final");
+        net.run(25_000);
+        (5..7).for_each(|node| assert_eq!(changes(&net, node), [Ok(()), Err(NotReady::Behind)]));
+    }
+}
+
+/// Node 0 lies, and node 2 stands for one that has not yet noticed that it lacks the block too.
+#[test]
+fn a_node_that_cannot_store_a_final_block_is_not_ready_although_most_stake_vouches_for_it() {
+    let leaders = vec![key(1).public()];
+    let mut net = Net::new(ValidatorFile { leaders, ..file([32, 36, 30, 2]) });
+    let tip = net.chain(0..3, 1000).pop();
+    net.run_to_slot(3);
+    net.nodes[3].disk.full = true;
+    net.meddler = Box::new(move |from, _, body: Body| match message(&body) {
+        Some(Message::Tip(nonce, .., digests)) if from != 1 => {
+            Some(Message::Tip(nonce, tip, PeerState::Ready, digests).encode())
+        }
+        _ => Some(body),
+    });
+    net.publish(3, tip, b"final");
+    net.run(25_000);
+    assert_eq!(changes(&net, 3), [Ok(()), Err(NotReady::Behind)]);
+}
+
+#[test]
+fn nodes_that_their_full_disks_hold_back_take_a_root_and_are_ready_once_there_is_room() {
+    let (mut net, tip) = seven_with_a_chain();
+    (3..7).for_each(|node| net.nodes[node].disk.full = true);
+    let last = net.publish(3, tip, b"one fork too many");
+    net.run(10_000);
+    (3..7).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Behind)));
+    (0..7).for_each(|node| net.set_root(node, last));
+    (3..7).for_each(|node| net.nodes[node].disk.full = false);
+    net.run(6000);
+    for node in 0..7 {
+        assert_eq!((net.nodes[node].protocol.root(), readiness(&net, node)), (Some(last), Ok(())));
+    }
+}
+
+// Bug 257.
+#[test]
+#[should_panic(expected = "a later fork hides the final block")]
+fn a_node_that_failed_to_store_a_final_block_is_not_made_ready_by_a_later_fork() {
+    let mut net = Net::new(ValidatorFile { leaders: vec![key(0).public()], ..file([1; 7]) });
+    let tip = net.chain(0..3, 1000).pop();
+    net.run_to_slot(3);
+    (5..7).for_each(|node| net.nodes[node].disk.full = true);
+    let last = net.publish(3, tip, b"final");
+    net.run(100);
+    link(&mut net, 2..5, false);
+    net.run(7000);
+    assert_eq!(readiness(&net, 5), Err(NotReady::Behind));
+
+    // The disks have room for a small block, and are not given the final one again.
+    let is_final = move |body: &Body| shred_in(body).is_some_and(|(_, it)| it.slot == last.slot);
+    net.meddler = Box::new(move |_, _, body| (!is_final(&body)).then_some(body));
+    net.run(1000);
+    (5..7).for_each(|node| net.nodes[node].disk.full = false);
+    net.publish(30, tip, b"later");
+    net.run(10_000);
+    let holds_it = net.nodes[5].completed(last).is_some();
+    assert!(holds_it || readiness(&net, 5).is_err(), "a later fork hides the final block");
+}
+
 #[test]
 fn a_block_that_never_connects_does_not_unsettle_a_node_with_a_healthy_disk_while_most_stake_is_down()
  {
