@@ -17,7 +17,7 @@ The exception is for a leader that fills every disk with forks. Only a root free
 A minority gains nothing by the rule at a node whose writes succeed, and its silence counts no more than a tip that it makes up.
 
 The rule does not go by the disk fault, because that ends on a disk that is still full. On a tmpfs with 64 KiB free and blocks of 200 kB, nodes said `disk_recovered`, and `disk_fault` again, up to four times in 25 s.
-With no block left to fetch, the fault ended after 2 s for good, since the trial write is small. That was left as it is.
+With no block left to fetch, the fault ended after 2 s for good, since the trial write is small. That became [bug 256](256-a-full-disk-was-said-to-have-recovered.md).
 
 ## Tests
 

@@ -24,6 +24,8 @@ pub struct ModelStore {
     pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>, Ground)>,
     /// While this is set, every write that may need space fails, and so does every note.
     pub full: bool,
+    /// The same, except that the state can still be saved, as on a disk that overwrites it in place.
+    pub saves_only_state: bool,
     /// While this is set, the store cannot tell who signed a rooted block.
     pub is_chain_unreadable: bool,
     /// Whether a process has started on it.
@@ -57,6 +59,14 @@ pub struct ModelStore {
 impl ModelStore {
     /// Applies one write, which is durable at once.
     pub fn apply(&mut self, write: Write) -> Result<(), WriteFailed> {
+        let is_state = matches!(
+            write,
+            Write::Root(_)
+                | Write::Start(_)
+                | Write::Extend(_)
+                | Write::Lead(_)
+                | Write::Instructions(_)
+        );
         match write {
             Write::Drop(entries) => self.drop_all(&entries)?,
             Write::Restore(blocks) => {
@@ -71,6 +81,8 @@ impl ModelStore {
             }
 
             _ if self.full => return Err(WriteFailed),
+            _ if self.saves_only_state && !is_state => return Err(WriteFailed),
+            Write::Trial(_) => {}
             Write::Set(set) => self.put(set),
             Write::Block(info, sets) => self.claim(info, sets)?,
             Write::Root(path) | Write::Start(path) => {
