@@ -1,4 +1,4 @@
-# 262. A joiner that lost both states and one page took its start for genesis
+# 262. A joiner that lost both states and one page took its start for genesis (open if its first blocks are archived)
 
 ## How it showed
 
@@ -11,16 +11,21 @@ Only that page said where the chain begins, and a chain without a start begins a
 
 ## Fix
 
-The start follows the blocks' own files back from the lowest sound page. If those do not lead to the first block, it has no root, as if all of `chain` were lost.
+The start follows the blocks' own files back from the lowest sound page. A search also fails now if it ends at a block whose parent no page has, where it said that the slot was skipped.
+
+## What is left
+
+If those files are archived or lost, the node still takes its start for genesis. It denies no block, but gives `DATA_LOSS` for earlier slots, and does not fill them in. Left to try: set the start when page 0 has been made again from the archive.
 
 ## Tests
 
-`a_joiner_that_loses_both_states_and_its_first_page_does_not_begin_at_genesis` fails without the fix.
+`a_joiner_that_loses_both_states_and_its_first_page_does_not_begin_at_genesis` and `a_joiner_that_cannot_find_its_first_block_denies_no_earlier_one` fail without the fix.
+`…_finds_its_archived_start` is expected to fail.
 
 ## Cost
 
-A node that began at genesis looks the same. If it loses both states and that page, and its first blocks are archived, it now needs its peers to get its root back.
+That one start reads up to 32 manifests for each damaged page.
 
 ## Failed tries
 
-None.
+At first a start that could not find the first block gave up the whole chain. That made bugs [270](270-a-chain-that-was-given-up-left-its-pages.md) and [271](271-a-chain-that-was-given-up-took-its-archive-along.md), and was undone.

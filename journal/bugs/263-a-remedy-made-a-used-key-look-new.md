@@ -24,3 +24,7 @@ None. An operator who only makes the directory still says that the key is new.
 ## Failed tries
 
 Refusing a new record while `KEY_FILE.signed` exists was weighed. It would refuse the signer of a second cluster, and miss an earlier `--record`.
+
+## Review
+
+An independent tester reran the case on real processes at `2a76513`, and attacked the fix. It found no fault. Only the guide says that each cluster of the key needs its copy.

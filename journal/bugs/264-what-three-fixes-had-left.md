@@ -24,3 +24,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `2a76513`, and attacked the fix. A reflection call still ends with `OK` at a message that cannot be decoded, as the library has it.

@@ -74,9 +74,8 @@ impl Chain {
         for pages in (0..size / PAGE as u64).rev() {
             if let Some(recent) = read_page(folder, pages as i64)? {
                 let mut chain = Self { pages, recent, ..Self::default() };
-                // Without its first block, a joiner's chain would seem to begin at genesis.
-                let Some(first) = first_block(folder, pages as i64)? else { break };
-                chain.begin_at(first);
+                // Without its first block, the chain seems to begin at genesis. If it does not, a search says so.
+                first_block(folder, pages as i64)?.into_iter().for_each(|it| chain.begin_at(it));
                 chain.salvage_filled_in(folder)?;
                 return Ok(chain);
             }

@@ -146,6 +146,10 @@ impl Chain {
                 }
             }
         }
+        if page.first().is_some_and(|first| may_follow(&first)) {
+            // No page has that parent, as when the chain's start has been lost. The slot may be rooted all the same.
+            return Err(Error::DamagedFile(page_place(&index.folder, high).0));
+        }
         Ok((high, page))
     }
 

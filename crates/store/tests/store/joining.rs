@@ -8,7 +8,7 @@ use kestrel_shred::Slot;
 use kestrel_store::{Error, Scrubber, Store};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
-use crate::archive::{serve, settle};
+use crate::archive::{assert_readable, serve, settle};
 use crate::blocks::{Block, CLUSTER, apply, chain, leader, open, prune, root, store_rooted};
 
 pub fn start(block: &Block) -> Vec<Write> {
@@ -85,26 +85,47 @@ fn a_joiner_that_loses_both_states_keeps_the_blocks_that_it_had_filled_in() {
     }
 }
 
+/// A store whose chain began at the block `first`, and which has lost both states and page 0 of its index.
+fn without_states_and_first_page(first: usize, is_archived: bool) -> (Store, Vec<Block>) {
+    let ((disk, mut store, _), archive) = (open_frail(Image::default()), FrailArchive::new(1));
+    let blocks = chain((0..240).step_by(2), None, 10);
+    apply(&mut store, &start(&blocks[first]));
+    store_rooted(&mut store, &blocks[first + 1..]);
+    settle(&serve(&archive, &mut store, if is_archived { 0 } else { u64::MAX }));
+    let mut image = disk.machine().image.clone();
+    ["/data/state-a", "/data/state-b"].iter().for_each(|path| image.lose(Path::new(path)));
+    image.edit(Path::new("/data/chain"), |bytes| bytes[0] ^= 1);
+    let (_, mut store, _) = open_frail(image);
+    serve(&archive, &mut store, u64::MAX);
+    (store, blocks)
+}
+
 #[test]
 fn a_joiner_that_loses_both_states_and_its_first_page_does_not_begin_at_genesis() {
-    for is_block_lost_too in [false, true] {
-        let folder = tempfile::tempdir().unwrap();
-        let (mut store, _) = open(folder.path());
-        let blocks = chain((0..240).step_by(2), None, 10);
-        apply(&mut store, &start(&blocks[20]));
-        store_rooted(&mut store, &blocks[21..]);
-        drop(store);
-        let names = ["state-a", "state-b", "blocks/50"];
-        for name in &names[..2 + usize::from(is_block_lost_too)] {
-            std::fs::remove_file(folder.path().join(name)).unwrap();
-        }
-        let mut index = std::fs::read(folder.path().join("chain")).unwrap();
-        index[0] ^= 1;
-        std::fs::write(folder.path().join("chain"), index).unwrap();
-        let (_, recovered) = open(folder.path());
-        assert_eq!(recovered.root.is_none(), is_block_lost_too);
-        assert_eq!(recovered.start, recovered.root.map(|_| blocks[20].info));
-    }
+    let (store, blocks) = without_states_and_first_page(20, false);
+    assert_eq!(store.reader().start(), Some(blocks[20].info));
+}
+
+#[test]
+fn a_joiner_that_cannot_find_its_first_block_denies_no_earlier_one() {
+    let (store, blocks) = without_states_and_first_page(20, true);
+    assert!(matches!(store.reader().rooted(blocks[5].info.block.slot), Err(Error::DamagedFile(_))));
+    assert_readable(&store, &blocks[20..100]);
+}
+
+// Bug 262.
+#[test]
+#[should_panic(expected = "a start never calls the archive")]
+fn a_joiner_that_loses_both_states_and_its_first_page_finds_its_archived_start() {
+    let (store, blocks) = without_states_and_first_page(20, true);
+    assert_eq!(store.reader().start(), Some(blocks[20].info), "a start never calls the archive");
+}
+
+#[test]
+fn a_chain_from_genesis_keeps_its_root_and_its_archived_blocks_without_states_and_first_page() {
+    let (store, blocks) = without_states_and_first_page(0, true);
+    assert_eq!(store.reader().root(), Some(blocks[95].info.block));
+    assert_readable(&store, &blocks[..96]);
 }
 
 // Bug 246.
