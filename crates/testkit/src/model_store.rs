@@ -82,7 +82,6 @@ impl ModelStore {
 
             _ if self.full => return Err(WriteFailed),
             _ if self.saves_only_state && !is_state => return Err(WriteFailed),
-            Write::Trial(_) => {}
             Write::Set(set) => self.put(set),
             Write::Block(info, sets) => self.claim(info, sets)?,
             Write::Root(path) | Write::Start(path) => {

@@ -127,8 +127,6 @@ pub(crate) struct WriteQueue {
     failed_at: Option<Time>,
     /// Whether a write that takes space has succeeded since then.
     has_written_since: bool,
-    /// Whether a [`Write::Trial`] is under way.
-    is_trying: bool,
     /// The latest slot of which a set or a block has failed to be written. It outlasts the fault, which a small
     /// write can end on a disk that is still full.
     failed_slot: Option<Slot>,
@@ -148,19 +146,9 @@ impl WriteQueue {
         self.queued_bytes
     }
 
-    /// Tries the disk if only a write can end its fault, and none seems to be coming. That happens in a halt.
-    pub(crate) fn try_disk_if_idle(&mut self, env: &Env, out: &mut Outputs) {
-        let is_idle = self.failed_at.is_some_and(|at| env.now > at + IDLE_AFTER_FAILURE);
-        if is_idle && !self.has_written_since && !std::mem::replace(&mut self.is_trying, true) {
-            let set_bytes = env.cluster.settings().coding.set_bytes();
-            let largest_set = set_bytes.min(env.cluster.largest_block_bytes());
-            out.write(Write::Trial(largest_set + BLOCK_OVERHEAD_BYTES as usize));
-        }
-    }
-
-    /// Whether a write has failed so lately that others should wait.
-    pub(crate) fn is_backing_off(&self, now: Time) -> bool {
-        self.failed_at.is_some_and(|at| now <= at + FAILURE_BACKOFF)
+    /// Whether only a write can end the disk fault, and none seems to be coming. That happens in a halt.
+    pub(crate) fn needs_trial(&self, now: Time) -> bool {
+        !self.has_written_since && self.failed_at.is_some_and(|at| now > at + IDLE_AFTER_FAILURE)
     }
 
     /// Whether repair should fetch more.
@@ -370,14 +358,16 @@ impl WriteQueue {
             // Rooted blocks can move to the archive, although the last measurement knew of none.
             room.is_freeing = true;
         }
-        self.is_trying &= !matches!(write, Write::Trial(_));
-        // A full disk still overwrites its state in place, and takes the next finalized block from its reserve.
-        let took_space = match write {
-            Write::Set(set) => !self.reserved_for.contains(&set.header().id()),
-            Write::Block(info, _) => !self.reserved_for.contains(&info.block.id.into()),
-            Write::Proof(..) | Write::Epoch(_) | Write::Trial(_) => true,
-            _ => false,
-        };
+        let took_space = !matches!(
+            write,
+            Write::Drop(_)
+                | Write::Restore(_)
+                | Write::DoubtProofs(_)
+                | Write::Discard(_)
+                | Write::Witnesses(_)
+                | Write::LowerWitnesses(_)
+                | Write::UseReserve(_)
+        );
         if result.is_err() {
             let (slot, set) = match write {
                 Write::Set(set) => Some((set.header().slot, set.header().id())),

@@ -279,7 +279,9 @@ impl Protocol {
             self.forget_peer(guest);
         }
         self.fill_next();
-        self.write_queue.try_disk_if_idle(&self.env, &mut self.out);
+        if self.write_queue.needs_trial(now) {
+            self.records.save_again();
+        }
         // The last write of a root or of a record may have failed.
         self.finality.write_next(&mut self.out, &self.forks);
         self.records.write_next(&mut self.out);
