@@ -236,7 +236,8 @@ impl Trail {
     fn trace_towards(&mut self, start: BlockRef, forks: &Forks) -> Vec<(BlockRef, Time)> {
         let mut to_trace = Vec::new();
         for block in Vec::from_iter(self.window().filter(|block| block.slot > start.slot)) {
-            let Entry { leads_to, traced } = self.blocks[&block];
+            // Adding an earlier block may have moved the second window, and dropped this one.
+            let Some(&Entry { leads_to, traced }) = self.blocks.get(&block) else { continue };
             let held = forks.ancestry(block).take_while(|it| it.slot > start.slot).last();
             let needs = held.map(|oldest| forks.parent(oldest)).or(traced.map(|it| it.needs));
             match needs {
@@ -259,7 +260,8 @@ impl Trail {
     fn scan_window(&mut self, forks: &Forks) -> Option<Frontier> {
         let (mut frontier, mut will_connect) = (Frontier::default(), BTreeSet::new());
         for block in Vec::from_iter(self.window().filter(|&it| !forks.is_connected(Some(it)))) {
-            let Entry { leads_to, traced } = self.blocks[&block];
+            // Adding an earlier block may have moved the second window, and dropped this one.
+            let Some(&Entry { leads_to, traced }) = self.blocks.get(&block) else { continue };
             let Traced { needs, bytes } = match traced {
                 Some(traced) => traced,
                 None => match forks.trace(block) {

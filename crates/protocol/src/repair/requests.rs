@@ -229,17 +229,6 @@ impl Requests {
         self.setbacks(key) >= MAX_SETBACKS
     }
 
-    /// Puts off a hopeless request for headers, so that `count` of them take at most half of the pace.
-    /// Wrong roots are traced before anything is fetched, and would take all of it on a slow link.
-    pub(super) fn space_out(&mut self, env: &Env, key: RequestKey, count: usize) {
-        if self.is_hopeless(key)
-            && let Some(attempt) = self.attempts.get_mut(&key)
-        {
-            let pause = time_to_ask_for_headers(env) * 2 * count as u32;
-            attempt.retry_at = attempt.retry_at.max(attempt.nonce.time() + pause);
-        }
-    }
-
     /// How many shreds to ask for, so that `lacking` of them arrive despite packet loss (T2).
     pub(super) fn allow_for_loss(&self, lacking: usize) -> usize {
         (lacking as f64 / self.delivery).ceil() as usize

@@ -191,8 +191,6 @@ pub(super) struct Round<'a> {
     window: usize,
     steps: usize,
     priority: Priority,
-    /// How many blocks of the trail are being traced.
-    traces: usize,
     /// While a wanted block is being repaired, its slot and the need for it.
     wanted: Option<(Slot, Need)>,
     /// Whether a walk of normal priority has stopped at a hopeless set.
@@ -221,7 +219,6 @@ impl<'a> Round<'a> {
             window: WINDOW,
             steps: steps_per_round(env),
             priority: Priority::Tracing,
-            traces: 0,
             wanted: None,
             held_back: false,
             wake_at: Time::NEVER,
@@ -294,7 +291,6 @@ impl<'a> Round<'a> {
         self.priority = Priority::Tracing;
         loop {
             let frontier = trail.frontier(self.held.forks);
-            self.traces = frontier.to_trace.len();
             let mut traces = (frontier.to_trace.iter())
                 .filter_map(|&(block, since)| Some((block, self.trace(block, since)?)));
             match traces.next() {
@@ -681,9 +677,6 @@ impl<'a> Round<'a> {
     }
 
     fn pursue(&mut self, key: RequestKey, request: Request) {
-        if self.priority == Priority::Tracing {
-            self.requests.space_out(self.env, key, self.traces);
-        }
         let again = self.requests.pursue(self.env, self.out, key, self.need(key.slot()), request);
         self.wake_at = self.wake_at.min(again);
     }

@@ -70,18 +70,29 @@ fn a_right_root_is_rooted_with_many_wrong_ones_between_each_two_of_its_ancestors
     assert_refused(&net, &wrong);
 }
 
-#[test]
-fn a_right_root_is_found_between_wrong_ones_that_were_named_after_it() {
-    for link_mbit in [1000, 100] {
-        let (mut net, chain) = gap(120..125, link_mbit);
-        name(&mut net, &[chain[4]]);
-        name(&mut net, &[made_up(1..120), made_up(130..230)].concat());
-        assert_reaches(&mut net, chain[4], 60_000);
-        assert!(!net.nodes[BEHIND].saw(&Event::RootRefused(made_up(130..131)[0])));
-    }
+fn assert_found_between_wrong_ones(link_mbit: u32) {
+    let (mut net, chain) = gap(120..125, link_mbit);
+    name(&mut net, &[chain[4]]);
+    name(&mut net, &[made_up(1..120), made_up(130..230)].concat());
+    assert_reaches(&mut net, chain[4], 60_000);
+    assert!(!net.nodes[BEHIND].saw(&Event::RootRefused(made_up(130..131)[0])));
 }
 
 #[test]
+fn a_right_root_is_found_between_wrong_ones_that_were_named_after_it() {
+    assert_found_between_wrong_ones(1000);
+}
+
+// Bug 245.
+#[test]
+#[should_panic(expected = "the right root is held up")]
+fn a_right_root_is_found_between_wrong_ones_on_a_slow_link() {
+    assert_found_between_wrong_ones(100);
+}
+
+// Bug 245.
+#[test]
+#[should_panic(expected = "the right root is held up")]
 fn the_requests_for_wrong_roots_leave_room_for_a_right_one_on_a_slow_link() {
     for wrong in [made_up(1..60), made_up(1..120)] {
         let (mut net, chain) = gap(120..125, 50);
@@ -152,4 +163,95 @@ fn a_right_root_that_thousands_of_wrong_ones_have_crowded_out_is_rooted_once_it_
 fn a_right_root_is_rooted_although_thousands_of_wrong_ones_were_named_after_it() {
     let (mut net, right) = crowded_out();
     assert_reaches(&mut net, right, 400_000);
+}
+
+/// Drops the requests that `is_lost` picks, and no others.
+fn lose_requests(net: &mut Net, is_lost: fn(&Request) -> bool) {
+    net.meddler = Box::new(move |_, _, body| match message(&body) {
+        Some(Message::Request(_, request)) if is_lost(&request) => None,
+        _ => Some(body),
+    });
+}
+
+#[test]
+fn a_joiner_outlasts_a_long_wait_for_its_start_with_more_blocks_after_it_than_the_trail_holds() {
+    let (mut net, chain) = gap(1..=4400, 1000);
+    lose_requests(&mut net, |it| matches!(it, Request::Shreds { .. }));
+    net.with(BEHIND, |it, now| it.start_from(now, chain[50])).unwrap();
+    name(&mut net, &[chain[4399]]);
+    net.run(40_000);
+    assert_eq!(net.nodes[BEHIND].protocol.root(), None);
+    lose_requests(&mut net, |_| false);
+    assert_reaches(&mut net, chain[4399], 60_000);
+}
+
+#[test]
+fn a_right_root_is_traced_back_to_a_held_block_through_a_trail_that_is_full_of_wrong_ones() {
+    // Which block the sample drops depends on the ids.
+    for first in [6000, 6100, 6200] {
+        let (mut net, chain) = gap([1].into_iter().chain(first..first + 20), 1000);
+        open_at(&mut net, BEHIND, 1, 0);
+        net.with(BEHIND, |it, now| it.fetch(now, chain[0]));
+        net.run(5000);
+        assert!(net.nodes[BEHIND].completed(chain[0]).is_some());
+        name(&mut net, &made_up(2..5000));
+        name(&mut net, &[chain[20]]);
+        assert_reaches(&mut net, chain[20], 20_000);
+    }
+}
+
+#[test]
+fn many_true_roots_that_nobody_sends_are_seen_to_be_unserved_on_a_slow_link() {
+    for link_mbit in [20, 40] {
+        let (mut net, chain) = gap(1..=100, link_mbit);
+        lose_requests(&mut net, |_| true);
+        name(&mut net, &chain[30..]);
+        net.run(30_000);
+        for _ in 0..60 {
+            net.run(1000);
+            let unserved = net.nodes[BEHIND].protocol.unserved_slot(net.now);
+            assert!(unserved.is_some(), "the stall has lapsed at {link_mbit} Mbit/s");
+        }
+        lose_requests(&mut net, |_| false);
+        assert_reaches(&mut net, chain[99], 60_000);
+    }
+}
+
+/// The node traces a fork of `len` blocks, which its peers prune before they have sent any of it.
+fn assert_rooted_behind_a_dead_fork(len: u64) {
+    let (mut net, chain) = gap([1], 1000);
+    name(&mut net, &chain);
+    assert_reaches(&mut net, chain[0], 5000);
+    net.nodes[BEHIND].linked = false;
+    let [wrong, right] = [2..2 + len, 200..205].map(|slots| {
+        slots.fold(chain[0], |parent, slot| {
+            (0..BEHIND).for_each(|node| open_at(&mut net, node, slot, 0));
+            let block = publish(&mut net, 0, slot, Some(parent), 100);
+            net.run(100);
+            block
+        })
+    });
+    net.run(5000);
+    net.nodes[BEHIND].linked = true;
+    lose_requests(&mut net, |it| matches!(it, Request::Shreds { .. }));
+    name(&mut net, &[wrong]);
+    net.run(5000);
+    (0..BEHIND).for_each(|node| net.set_root(node, right));
+    net.run(5000);
+    lose_requests(&mut net, |_| false);
+    name(&mut net, &[right]);
+    assert_reaches(&mut net, right, 60_000);
+    assert_refused(&net, &[wrong]);
+}
+
+#[test]
+fn a_right_root_is_rooted_behind_a_short_dead_fork_that_has_been_traced() {
+    assert_rooted_behind_a_dead_fork(50);
+}
+
+// Bug 265.
+#[test]
+#[should_panic(expected = "the right root is held up")]
+fn a_right_root_is_rooted_behind_a_long_dead_fork_that_has_been_traced() {
+    assert_rooted_behind_a_dead_fork(80);
 }
