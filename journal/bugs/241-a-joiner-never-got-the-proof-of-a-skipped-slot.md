@@ -45,3 +45,7 @@ with the epoch which voided the proof, and neither record of the voiding.
 
 None was built. Treating every slot before the start like a forgotten one was weighed. One validator could then accuse a made-up key, even in the epoch of the start, and a note by the wrong
 epoch would admit one peer's proof. And no open epoch would void a false proof that the node had taken by the validator file before it was told to join.
+
+## Review
+
+An independent tester attacked the fix on real processes at `0a00b62`, and found no fault.

@@ -52,3 +52,7 @@ Hopeless requests for the trail's headers were at first spaced, so that together
 But true roots that nobody sends look the same, and the spacing kept their node from seeking other peers ([261](261-spaced-requests-let-a-stall-lapse.md)). It was taken out.
 
 The second window alone, with turns of 1 s, did not find the right root within 300 s at 100 Mbit/s. With the spacing, but the same turns, the last blocks of that window were still starved at 50 Mbit/s.
+
+## Review
+
+An independent tester attacked the fix on real processes at `0a00b62`, and found bugs 260, 261 and 265.

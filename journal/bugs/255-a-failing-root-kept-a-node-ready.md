@@ -26,3 +26,7 @@ A node with a disk fault can be `Behind` although it lacks nothing, while too li
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fixes of bugs 255 to 259 on real processes at `2a76513`, and found the changed tests as strict as before. It found bugs 268 and 269.

@@ -44,3 +44,7 @@ If the disk fault ends, and the node is not given the final block again, a block
 The failure was made to count until the root had passed its slot, or a block of that very slot was connected. The marked test then passed.
 But `a_node_that_failed_to_store_a_block_is_behind_with_no_peer_ahead_until_it_holds_a_later_one` failed: nodes with sound disks stayed `Behind` on a chain that had gone on.
 One block that is withheld after a short fault would do that for as long as over a third is down and no root is named. The node cannot tell the two cases apart, so that was undone.
+
+## Review
+
+An independent tester attacked the fixes of bugs 255 to 259 on real processes at `2a76513`, and found the changed tests as strict as before. It found bugs 268 and 269.

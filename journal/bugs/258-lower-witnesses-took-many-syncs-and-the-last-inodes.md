@@ -49,3 +49,7 @@ That can last on a disk of under about 20,000 inodes whose archive keeps only a 
 ## Failed tries
 
 None was built. Sharing syncs within one call alone would not help writes that come one slot at a time. Leaving only a tenth of the inodes, as catching up does, would have left 15 of the 150, too few for the 38 new blocks.
+
+## Review
+
+An independent tester attacked the fixes of bugs 255 to 259 on real processes at `2a76513`, and found the changed tests as strict as before. It found bugs 268 and 269.

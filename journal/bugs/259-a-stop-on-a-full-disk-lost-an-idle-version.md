@@ -30,3 +30,7 @@ Such a stop takes a sync more. It uses a spare page for each idle version, as gi
 ## Failed tries
 
 Having the protocol's last write repeat every idle witness was weighed, and not built. Those that are on disk already would have competed for the spare pages.
+
+## Review
+
+An independent tester attacked the fixes of bugs 255 to 259 on real processes at `2a76513`, and found the changed tests as strict as before. It found bugs 268 and 269.

@@ -26,6 +26,8 @@ pub struct ModelStore {
     pub full: bool,
     /// The same, except that the state can still be saved, as on a disk that overwrites it in place.
     pub saves_only_state: bool,
+    /// Whether such a disk still takes sets, as a store does that buffers them until their block is written.
+    pub buffers_sets: bool,
     /// While this is set, the store cannot tell who signed a rooted block.
     pub is_chain_unreadable: bool,
     /// Whether a process has started on it.
@@ -81,7 +83,9 @@ impl ModelStore {
             }
 
             _ if self.full => return Err(WriteFailed),
+            Write::Set(set) if self.saves_only_state && self.buffers_sets => self.put(set),
             _ if self.saves_only_state && !is_state => return Err(WriteFailed),
+            Write::Trial(_) => {}
             Write::Set(set) => self.put(set),
             Write::Block(info, sets) => self.claim(info, sets)?,
             Write::Root(path) | Write::Start(path) => {

@@ -64,11 +64,6 @@ impl Records {
         self.saved.as_ref() == Some(&self.instructions)
     }
 
-    /// Has the instructions written once more, to find out whether the disk works.
-    pub(crate) fn save_again(&mut self) {
-        self.saved = None;
-    }
-
     /// Has the store record that a named root covers these blocks, so that no restart voids them.
     pub(crate) fn vouch(&mut self, forks: &Forks, blocks: impl IntoIterator<Item = BlockRef>) {
         self.instructions.vouched.retain(|block| !forks.is_final(block.slot));

@@ -127,6 +127,8 @@ pub(crate) struct WriteQueue {
     failed_at: Option<Time>,
     /// Whether a write that takes space has succeeded since then.
     has_written_since: bool,
+    /// Whether a [`Write::Trial`] is under way.
+    is_trying: bool,
     /// The latest slot of which a set or a block has failed to be written. It outlasts the fault, which a small
     /// write can end on a disk that is still full.
     failed_slot: Option<Slot>,
@@ -146,9 +148,24 @@ impl WriteQueue {
         self.queued_bytes
     }
 
-    /// Whether only a write can end the disk fault, and none seems to be coming. That happens in a halt.
-    pub(crate) fn needs_trial(&self, now: Time) -> bool {
-        !self.has_written_since && self.failed_at.is_some_and(|at| now > at + IDLE_AFTER_FAILURE)
+    /// Tries the disk if only a write can end its fault, and none seems to be coming. That happens in a halt.
+    pub(crate) fn try_disk_if_idle(&mut self, env: &Env, out: &mut Outputs) {
+        self.try_disk_after(IDLE_AFTER_FAILURE, env, out);
+    }
+
+    /// Tries a disk that has a fault, if its latest failure is this long ago.
+    fn try_disk_after(&mut self, wait: Duration, env: &Env, out: &mut Outputs) {
+        let is_due = self.failed_at.is_some_and(|at| env.now > at + wait);
+        if is_due && !self.has_written_since && !std::mem::replace(&mut self.is_trying, true) {
+            let set_bytes = env.cluster.settings().coding.set_bytes();
+            let largest_set = set_bytes.min(env.cluster.largest_block_bytes());
+            out.write(Write::Trial(largest_set + BLOCK_OVERHEAD_BYTES as usize));
+        }
+    }
+
+    /// Whether a write has failed so lately that others should wait.
+    pub(crate) fn is_backing_off(&self, now: Time) -> bool {
+        self.failed_at.is_some_and(|at| now <= at + FAILURE_BACKOFF)
     }
 
     /// Whether repair should fetch more.
@@ -267,6 +284,11 @@ impl WriteQueue {
         self.queued_at.front().is_some_and(|&at| now >= at + STALLED_AFTER)
     }
 
+    /// Whether the disk hangs or fails at present.
+    pub(crate) fn is_failing(&self, now: Time) -> bool {
+        self.has_fault() || self.is_stalled(now)
+    }
+
     /// Whether the disk hangs, fails, or has failed to store something of a slot after `tip` (D4). Any failing write
     /// counts, since it stops repair. The store may confirm a block's sets and then hang on the block, which
     /// `is_writing_block` tells.
@@ -276,9 +298,8 @@ impl WriteQueue {
         tip: Option<Slot>,
         is_writing_block: impl FnOnce() -> bool,
     ) -> bool {
-        self.has_fault()
+        self.is_failing(now)
             || self.failed_slot > tip
-            || self.is_stalled(now)
             || (now >= self.offered_at + STALLED_AFTER && is_writing_block())
     }
 
@@ -358,16 +379,14 @@ impl WriteQueue {
             // Rooted blocks can move to the archive, although the last measurement knew of none.
             room.is_freeing = true;
         }
-        let took_space = !matches!(
-            write,
-            Write::Drop(_)
-                | Write::Restore(_)
-                | Write::DoubtProofs(_)
-                | Write::Discard(_)
-                | Write::Witnesses(_)
-                | Write::LowerWitnesses(_)
-                | Write::UseReserve(_)
-        );
+        self.is_trying &= !matches!(write, Write::Trial(_));
+        // A full disk still overwrites its state in place, and takes the next finalized block from its reserve.
+        // A set proves nothing, since the store may have it already, or only buffer it.
+        let took_space = match write {
+            Write::Block(info, _) => !self.reserved_for.contains(&info.block.id.into()),
+            Write::Proof(..) | Write::Epoch(_) | Write::Trial(_) => true,
+            _ => false,
+        };
         if result.is_err() {
             let (slot, set) = match write {
                 Write::Set(set) => Some((set.header().slot, set.header().id())),
@@ -385,6 +404,9 @@ impl WriteQueue {
             }
         } else {
             self.has_written_since |= took_space;
+            if matches!(write, Write::Set(set) if !self.reserved_for.contains(&set.header().id())) {
+                self.try_disk_after(FAILURE_BACKOFF, env, out);
+            }
             self.end_fault_if_over(env, out);
         }
     }

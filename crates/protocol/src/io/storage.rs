@@ -194,6 +194,8 @@ pub enum Write {
     /// Forget the validator sets that begin before this slot, whether they are held or lost. If the
     /// write fails, they may be forgotten all the same.
     ForgetEpochs(Slot),
+    /// Change nothing, but fail unless the disk takes writes and has room for this many more bytes.
+    Trial(usize),
 }
 
 /// A write did not take effect. The driver logs why.

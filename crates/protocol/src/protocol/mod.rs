@@ -274,6 +274,7 @@ impl Protocol {
             tip,
             lacks_root,
             cannot_store,
+            is_disk_failing: self.write_queue.is_failing(self.env.now),
             unanswered_at,
             has_wrong_key,
             upstreams,

@@ -368,7 +368,8 @@ impl Protocol {
     pub(super) fn restore_final_blocks(&mut self) {
         let is_aside = |block: &BlockRef| self.forks.set_aside.contains_key(block);
         let blocks = Vec::from_iter(self.finality.trail.window().filter(is_aside));
-        if !blocks.is_empty() && !self.write_queue.has_fault() {
+        // This must not wait for a disk fault to end, since it may take these blocks to free the disk.
+        if !blocks.is_empty() && !self.write_queue.is_backing_off(self.env.now) {
             self.records.vouch(&self.forks, blocks.iter().copied());
             self.records.add_restored(blocks);
             self.records.write_next(&mut self.out);

@@ -160,7 +160,7 @@ impl Protocol {
             }
             // Whatever a failed discard leaves behind is removed when the store is next opened.
             (Write::Discard(_), _) => {}
-            (Write::UseReserve(_), _) => {}
+            (Write::UseReserve(_) | Write::Trial(_), _) => {}
         }
     }
 

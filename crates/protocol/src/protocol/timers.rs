@@ -279,9 +279,7 @@ impl Protocol {
             self.forget_peer(guest);
         }
         self.fill_next();
-        if self.write_queue.needs_trial(now) {
-            self.records.save_again();
-        }
+        self.write_queue.try_disk_if_idle(&self.env, &mut self.out);
         // The last write of a root or of a record may have failed.
         self.finality.write_next(&mut self.out, &self.forks);
         self.records.write_next(&mut self.out);

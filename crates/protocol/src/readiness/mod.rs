@@ -86,6 +86,8 @@ pub(crate) struct Observed<'a> {
     pub(crate) lacks_root: bool,
     /// Whether the disk hangs, fails, or has failed to store something of a slot after the tip.
     pub(crate) cannot_store: bool,
+    /// Whether the disk hangs or fails at present.
+    pub(crate) is_disk_failing: bool,
     /// When the latest status poll was sent that has gone unanswered.
     pub(crate) unanswered_at: Option<Time>,
     /// Whether the node's entry lists another transport key than the one that it holds.
@@ -500,6 +502,10 @@ impl Readiness {
         tally: &Tally,
         has_ended: bool,
     ) -> Option<Result<(), NotReady>> {
+        if own.is_disk_failing && !self.has_been_ready.counts(env) {
+            // That nothing of a chain is stored then says nothing against it, and the disk may be an old one.
+            self.claims.restart_wait();
+        }
         let is_awaited = self.claims.is_any_awaited(env, own.tip.is_some());
         let is_proven = || {
             self.claims.is_any_proven(env) || self.claims.is_any_proven_behind_a_gap(env, own.forks)

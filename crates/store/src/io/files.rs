@@ -102,6 +102,17 @@ impl Files {
         result.at(&scratch)
     }
 
+    /// Fails unless `dir` has room for a new file of `bytes`. The file is removed again.
+    pub fn try_room(&mut self, dir: &Path, bytes: usize) -> Result<()> {
+        // A file system that compresses would give zeros no space.
+        let (mut noise, mut pages) = (vec![0; bytes], Pages::default());
+        blake3::Hasher::new().finalize_xof().fill(&mut noise);
+        pages.push(&noise);
+        let scratch = dir.join(SCRATCH);
+        self.prepare(&scratch, |file| file.write_at(&pages, 0))?;
+        self.remove(&scratch)
+    }
+
     /// Puts the prepared file in the place of `path`.
     pub fn install(&mut self, path: &Path) -> Result<()> {
         self.renamed(path);

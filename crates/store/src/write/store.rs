@@ -251,6 +251,7 @@ impl Store {
                 }
                 Write::Epoch(spec) => vec![self.write_epoch(spec)],
                 Write::ForgetEpochs(slot) => vec![self.forget_epochs(*slot)],
+                Write::Trial(bytes) => vec![self.try_disk(*bytes)],
             };
             writes = &writes[group.len()..];
             results.extend(group);
@@ -409,6 +410,13 @@ impl Store {
 
     fn refill_reserve(&mut self) -> Result<()> {
         self.slots.reserve.refill(&mut self.slots.files)
+    }
+
+    /// Fails unless the disk would take `bytes` of a new block, and a new state.
+    fn try_disk(&mut self, bytes: usize) -> Result<()> {
+        self.refill_reserve()?;
+        self.slots.files.try_room(&self.index.folder.path, bytes)?;
+        self.save(self.state.clone())
     }
 
     /// Whether recovery would scan the slot's file after a restart. Only such a file may be written

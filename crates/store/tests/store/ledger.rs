@@ -112,7 +112,8 @@ impl Effects {
             | Write::Discard(_)
             | Write::Witnesses(_)
             | Write::LowerWitnesses(_)
-            | Write::UseReserve(_) => {}
+            | Write::UseReserve(_)
+            | Write::Trial(_) => {}
             Write::Block(info, _) => self.blocks.extend([info.block]),
             Write::Root(blocks) | Write::Start(blocks) => self.rooted.extend(blocks),
             Write::Extend(block) => self.rooted.extend([block]),

@@ -50,6 +50,22 @@ fn a_full_disk_takes_a_rival_out_of_a_file() {
 }
 
 #[test]
+fn a_trial_fails_on_a_full_disk_that_still_saves_its_state_and_leaves_nothing_behind() {
+    let disk = FrailDisk::default();
+    let mut store = open_with_reserve(&disk);
+    apply(&mut store, &[Write::Lead(Slot(1))]);
+    let used = used_bytes(&disk);
+    disk.machine().capacity = Some(used + SET / 2);
+    apply(&mut store, &[Write::Lead(Slot(2))]);
+    assert!(store.apply(&[Write::Trial(SET)])[0].is_err());
+    assert!(used_bytes(&disk) < used + SET / 4);
+
+    disk.machine().capacity = Some(used + 2 * SET);
+    apply(&mut store, &[Write::Trial(SET)]);
+    assert!(used_bytes(&disk) < used + SET / 4);
+}
+
+#[test]
 fn a_full_disk_takes_the_new_pages_of_the_chain() {
     let blocks = chain(0..200, None, 100);
     let (_, mut store) = filled_with(&blocks);
