@@ -1,4 +1,4 @@
-# 248. Awaited blocks took a disk over its limit
+# 248. Awaited blocks took a disk over its limit (fixed in part)
 
 ## How it showed
 
@@ -23,6 +23,10 @@ A turn is never taken back, so nothing that the trail has asked for is refused.
 ## Cost
 
 On a crowded disk, a block that is refused is fetched a second time, and a client that awaits it waits until there is room or its turn has come. No format changes.
+
+## What is left
+
+The fix bounds only the blocks that do not connect. Those that do are [bug 267](267-awaited-blocks-that-connect-take-a-disk-over-its-limit.md).
 
 ## Failed tries
 

@@ -1,0 +1,29 @@
+# 267. Awaited blocks that connect take a disk over its limit (open)
+
+## How it showed
+
+An independent tester found it on real processes at `f828896`. It is the rest of [bug 248](248-awaited-blocks-took-a-disk-over-its-limit.md), and is the same before that fix and after it.
+A node was 200 blocks of 100 kB behind. Its limit was 2.4 MB, and its S3 took 100 ms for a call. The client named the root, and called `AwaitBlock` for the old blocks.
+
+| calls | peak, in limits |
+| --- | --- |
+| none | 0.92 |
+| one at a time, oldest first | 8.9, within 2.3 s |
+| the same, 130 blocks behind with a limit of 1.3 MB | 10.3 |
+| 180 at once | 9.2 |
+| the last 27 of 60 at once, with a limit of 1.3 MB and 300 ms for a call | 5.5 |
+
+That breaks P73 and D8. A disk of 5 MB filled, and had a fault for most of the 29 s that catching up took. Nothing was lost.
+
+## Cause
+
+With a limit, repair leaves the blocks up to a named root to the trail, which fetches them as room allows. `Round::block` excepts a block that the client awaits.
+The check before the write lets in any set whose parent is connected. So each awaited block connects, is rooted, and lets in the next, at the peers' speed.
+
+In the table's last row, the 33 blocks that nobody awaited came at the peers' speed too. That was not traced. The suspects are `room_for_the_chain`, and the rule that
+ends the waits once both halves of the limit are full.
+
+## Tests
+
+`a_node_catches_up_within_its_limit_although_its_client_awaits_the_old_blocks` is expected to fail. With a limit of 24 blocks, the node holds 23 if none is awaited,
+61 if they are awaited in turn, and 80 if all are at once. The test of bug 248 looks at the disk only before the gap has closed.
