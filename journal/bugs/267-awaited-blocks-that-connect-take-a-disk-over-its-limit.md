@@ -27,3 +27,27 @@ ends the waits once both halves of the limit are full.
 
 `a_node_catches_up_within_its_limit_although_its_client_awaits_the_old_blocks` is expected to fail. With a limit of 24 blocks, the node holds 23 if none is awaited,
 61 if they are awaited in turn, and 80 if all are at once. The test of bug 248 looks at the disk only before the gap has closed.
+
+## Failed tries
+
+Five rules were built, and run in the protocol's test network, but not on real processes. Each leaves some awaited blocks to the trail, if the disk has a limit.
+"Stuck" means that a call had not ended after about two minutes.
+
+| an awaited block is left to the trail | peak of 24: in turn, at once | what goes wrong |
+| --- | --- | --- |
+| if it is in or before the slot of a named root | 23, 23 | After one mistyped root in a later slot, the first call is stuck, even with room. Also as in the third row. |
+| the same, but only at the limit | 24, 38 | The limit is still broken. Also as in the third row. |
+| if it is on the trail | 23, 23 | With the archive down and the disk nearly full, the calls are stuck after about 11 of 40 blocks. |
+| if it is among the trail's next blocks, which will connect | 23, 23 | The same. |
+| the same, unless the disk is nearly full | 23, 23 | See below. |
+
+The last rule came closest. It did not slow a node without a limit, or an engine that awaits each height before it names it, even with the archive down or a mistyped root.
+It was not kept, since it makes a call depend on every earlier block:
+
+- If the headers of the oldest 5 or 15 blocks arrive and their shreds do not, the trail never reaches a later block. A call for one that the peers have is then stuck. Without the rule it
+  ends in 50 ms. That would break P40, which is worse than a disk that is over its limit for a while.
+- With the archive down, and a history larger than the limit behind one named root, a call waits for 30 s. Without the rule the longest took 250 ms.
+
+It also fails the test of bug 248, which expects awaited blocks to get their share of the limit.
+
+A fix must let an awaited block pass a trail that does not move, so it needs a bounded wait of its own. That was not built.
