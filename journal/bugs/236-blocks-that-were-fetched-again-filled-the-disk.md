@@ -38,3 +38,8 @@ Blocks that are already arriving when the room runs out can take the disk a few 
 
 None was built. Making every old block wait would have stopped a node for good if its archiver needed one of them, as in [bug 242](242-a-disk-filled-while-the-index-was-rebuilt.md).
 The bounded wait of [bug 36](36-a-node-at-its-limit-stopped-following.md) lets five blocks a second through, which is more than this archive takes.
+
+## Review
+
+An independent tester ran the case on real processes at `f828896`, before the fix and after it, and found the tests as strict as before.
+The same review found bug 266, which follows from the fix of bug 242, and [bug 267](267-awaited-blocks-that-connect-take-a-disk-over-its-limit.md).

@@ -31,3 +31,8 @@ The fix bounds only the blocks that do not connect. Those that do are [bug 267](
 ## Failed tries
 
 None. Counting the requests that are on their way was not built: blocks that nobody has could then use up the share.
+
+## Review
+
+An independent tester ran the case on real processes at `f828896`, before the fix and after it, and found the tests as strict as before.
+The disk still reached 5.5 times its limit, as it did before the fix. That is [bug 267](267-awaited-blocks-that-connect-take-a-disk-over-its-limit.md). The same review found bug 266, which follows from the fix of bug 242.

@@ -37,3 +37,8 @@ The fix goes only by the leader's own path, so a relay that has used up its allo
 
 None was built. A `Clock` cannot confirm the address, since it repeats no challenge and its nonce can be guessed. Putting the challenge into it changes the wire format.
 Answering a probe that is not fresh would bring bug 63 back.
+
+## Review
+
+An independent tester ran the case on real processes at `f828896`, before the fix and after it, and found the tests as strict as before.
+The same review found bug 266 and [bug 267](267-awaited-blocks-that-connect-take-a-disk-over-its-limit.md). Neither follows from this fix.
