@@ -23,7 +23,7 @@ an emptied one is refused, as is a start without any. Neither the scrub nor a se
 - `a_full_disk_is_freed_while_the_index_waits_for_more_blocks_than_it_has_room_for`
 - `no_block_moves_ahead_of_a_damaged_index_before_its_archive_is_on_record`, which cuts the power at every step.
 
-Both fail without the fix, and the seed passes with it. The case was not run on real processes.
+Both fail without the fix, and the seed passes with it.
 
 ## Cost
 
@@ -35,3 +35,8 @@ Both fail without the fix, and the seed passes with it. The case was not run on 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester ran this case on real processes at `f828896`, before and after the fix. No block was lost through 25 kills and swapped, emptied or absent archives.
+The tester found [bug 266](266-blocks-that-moved-ahead-filled-the-disk-again.md).

@@ -57,16 +57,16 @@ impl Index {
 
     /// Has a block that lacks its file fetched from peers, whatever ails the archive, unless it is
     /// known to have moved there.
-    pub fn report_unless_archived(&self, block: BlockRef) {
+    pub fn report_unless_archived(&self, block: BlockRef, may_wait: bool) {
         let ahead = self.lock().moved_ahead;
         let is_ahead = ahead.is_some_and(|(first, last)| (first..=last).contains(&block.slot));
         if !self.is_archived(block.slot) && !is_ahead {
-            self.report(block);
+            self.report_as(block, may_wait);
         }
     }
 
     fn read_object<T>(&self, block: BlockRef, read: impl Fn(Object) -> Result<T>) -> Result<T> {
-        self.object(block).and_then(read).inspect_err(|_| self.report_unless_archived(block))
+        self.object(block).and_then(read).inspect_err(|_| self.report_unless_archived(block, false))
     }
 
     pub(super) fn object(&self, block: BlockRef) -> Result<Object<'_>> {

@@ -220,7 +220,7 @@ fn describe(index: &Index, block: BlockRef, patience: Patience) -> Result<BlockI
         Some((info, _)) => Ok(info),
         None if !index.may_have_moved(block.slot) => Err(index.report(block)),
         None if patience == Patience::Prompt => {
-            index.report_unless_archived(block);
+            index.report_unless_archived(block, false);
             Err(Error::Rebuilding { needs_archive: true })
         }
         None => match index.archived_headers(block) {

@@ -206,7 +206,8 @@ impl Reader {
     }
 
     /// The same, and whether each may wait for room on the disk. That holds for a block that has moved
-    /// to the archive and is lost there, unless the archiver or the chain's index needs it.
+    /// to the archive and is lost there, or that may have moved and that only the scrub has missed, unless
+    /// the archiver or the chain's index needs it.
     pub fn take_damage(&self) -> Vec<(BlockRef, bool)> {
         self.index.take_damage()
     }

@@ -50,7 +50,11 @@ impl Scrubber {
         self.reader.index.lock().uncache(info.block.slot);
         match self.reader.block_sets(info.block) {
             Ok(mut sets) => drop(sets.find(Result::is_err)),
-            Err(Error::Archived(block)) => self.reader.index.report_unless_archived(block),
+            Err(Error::Archived(block)) => {
+                // It may have moved ahead before a restart. Whoever needs it reports it again.
+                let may_wait = self.reader.needs_archive_before().is_some();
+                self.reader.index.report_unless_archived(block, may_wait);
+            }
             Err(_) => {}
         }
         u64::from(info.len) + PAGE as u64

@@ -11,7 +11,8 @@
 //! for it. That loses nothing either: a rooted block without a file is looked for in the archive.
 //!
 //! If the chain's index cannot name the oldest blocks until a lacking one has been fetched, later
-//! blocks move *ahead* of their turn. The record then names the archive, but its slot stays.
+//! blocks move *ahead* of their turn. The record then names the archive, but its slot stays. They also
+//! do while many of the oldest blocks have no file.
 
 use std::io;
 use std::sync::Arc;
@@ -37,6 +38,10 @@ use crate::write::tally::Tally;
 /// How many blocks are moved at once, all but one by further threads. One connection to S3 is too slow
 /// to send and read back a full block in every slot.
 const BATCH_BLOCKS: usize = 4;
+
+/// The most blocks without a file that one step verifies. It is well above the batch that may move
+/// ahead meanwhile, so that such blocks become fewer however fast the chain grows.
+const VERIFIED_BLOCKS: usize = 4 * BATCH_BLOCKS;
 
 /// Blocks start to move when less than `1 / HEADROOM_SHARE` of the limit is left, if not sooner, so
 /// that a node whose archive works stays under its limit.
@@ -182,7 +187,7 @@ impl Archiver {
             Err(error @ Error::Damaged(lacking)) => self
                 .move_ahead(&mut files, lacking.slot)
                 .and_then(|it| it.then_some(it).ok_or(error)),
-            blocks => blocks.and_then(|it| self.move_blocks(&mut files, &it, Order::InTurn)),
+            blocks => blocks.and_then(|it| self.move_oldest(&mut files, &it)),
         };
         let recorded = self.make_missing_record(&mut files);
         if oldest? || earlier? { Ok(true) } else { recorded.map(|()| false) }
@@ -215,8 +220,23 @@ impl Archiver {
         moves.into_iter().find(Result::is_err).unwrap_or(Ok(false))
     }
 
+    /// Moves `blocks`, which are the oldest. If many of the oldest have no file, verifying them frees
+    /// nothing, so later blocks move ahead too.
+    fn move_oldest(&self, files: &mut Files, blocks: &[BlockInfo]) -> Result<bool> {
+        let has_no_file = |info: &BlockInfo| self.index().may_have_moved(info.block.slot);
+        if blocks.first().is_some_and(has_no_file) {
+            let next = oldest(&self.reader, VERIFIED_BLOCKS).unwrap_or_default();
+            let run = Vec::from_iter(next.into_iter().take_while(has_no_file));
+            if run.len() >= 2 * BATCH_BLOCKS {
+                let has_moved = self.move_blocks(files, &run, Order::InTurn)?;
+                return Ok(self.move_ahead(files, run[0].block.slot)? || has_moved);
+            }
+        }
+        self.move_blocks(files, blocks, Order::InTurn)
+    }
+
     /// Moves a few blocks after the slot `lacking`, if room is short, and returns whether it did. Else the
-    /// disk could fill before that block has been fetched. The newest go first, since the index needs them least.
+    /// disk could fill before that block has been fetched or verified. The newest go first, since the index needs them least.
     fn move_ahead(&self, files: &mut Files, lacking: Slot) -> Result<bool> {
         let is_short = self.is_short_of_room.load(Ordering::Relaxed) || self.excess_bytes()? > 0;
         let Some(root) = self.reader.root().filter(|_| is_short) else { return Ok(false) };
@@ -328,7 +348,8 @@ impl Archiver {
         }
         let (visit, mut record) = (self.link.visit()?, self.index().archive_record());
         record.archive = Some(visit.check(&record)?);
-        let results = self.archive_all(&visit, blocks);
+        let batches = blocks.chunks(BATCH_BLOCKS);
+        let results = Vec::from_iter(batches.flat_map(|batch| self.archive_all(&visit, batch)));
         // No result is believed before this, since the archive may have been swapped or emptied.
         visit.check(&record)?;
         let mut safe = Vec::new();

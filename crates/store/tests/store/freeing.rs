@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kestrel_shred::Slot;
-use kestrel_store::{Access, Disk, Error, Store};
+use kestrel_store::{Access, Archiver, Disk, Error, Scrubber, Store};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
 use crate::archive::{
@@ -264,4 +264,94 @@ fn no_block_moves_ahead_of_a_damaged_index_before_its_archive_is_on_record() {
         serve(&archive, &mut store, 0);
         assert_readable(&store, &blocks[60..]);
     }
+}
+
+/// A store with the first 100 of 200 blocks rooted. Its index waits for slot 1, and slots 2 to 98 have moved ahead.
+fn moved_ahead() -> (Vec<Block>, FrailDisk, Store, Archiver, FrailArchive) {
+    let ((disk, mut store), archive) = (open_frail(Image::default()), FrailArchive::new(1));
+    let blocks = chain(0..200, None, 5000);
+    store_rooted(&mut store, &blocks[..100]);
+    let mut image = disk.machine().image.clone();
+    image.edit(Path::new("/data/chain"), |bytes| bytes.fill(0));
+    image.lose(Path::new("/data/blocks/1"));
+    let (disk, mut store) = open_frail(image);
+    let archiver = serve(&archive, &mut store, 0);
+    while let Ok(true) = archiver.step() {}
+    assert_eq!(slot_files(&disk), [0, 99]);
+    (blocks, disk, store, archiver, archive)
+}
+
+// Bug 266.
+#[test]
+fn files_go_while_the_blocks_that_moved_ahead_are_verified_again_and_that_comes_to_an_end() {
+    let (blocks, disk, mut store, archiver, _) = moved_ahead();
+    apply(&mut store, &blocks[1].writes());
+    assert!(archiver.step().unwrap());
+    // The chain grows as fast as blocks can move.
+    for (step, new) in blocks[100..].chunks(4).enumerate() {
+        store_rooted(&mut store, new);
+        assert!(archiver.step().unwrap());
+        assert!(step > 5 || slot_files(&disk).len() == 1, "the disk fills");
+    }
+    assert!(store.reader().archived_before() > Slot(190), "the record never catches up");
+    assert_readable(&store, &blocks);
+}
+
+// Bug 266.
+#[test]
+fn after_a_restart_the_blocks_that_the_scrub_finds_without_a_file_wait_for_room() {
+    let (blocks, disk, mut store, _, archive) = moved_ahead();
+    apply(&mut store, &blocks[1].writes());
+    assert_readable(&store, &blocks[..100]);
+    let (_, mut store) = open_frail(disk.machine().image.clone());
+    serve(&archive, &mut store, 0);
+    let mut scrubber = Scrubber::new(store.reader());
+    (0..200).for_each(|_| _ = scrubber.step());
+    let waiting = blocks[2..99].iter().map(|block| (block.info.block, true));
+    assert_eq!(store.reader().take_damage(), Vec::from_iter(waiting));
+}
+
+// Bug 266.
+#[test]
+fn a_block_that_the_index_needs_does_not_wait_for_room_although_the_scrub_finds_it_too() {
+    let (blocks, disk, _, _, archive) = moved_ahead();
+    let (_, mut store) = open_frail(disk.machine().image.clone());
+    let archiver = serve(&archive, &mut store, 0);
+    assert!(archiver.step().is_err());
+    let mut scrubber = Scrubber::new(store.reader());
+    (0..200).for_each(|_| _ = scrubber.step());
+    assert!(store.reader().take_damage().contains(&(blocks[1].info.block, false)));
+}
+
+// Bug 266.
+#[test]
+#[should_panic(expected = "is fetched whatever the limit")]
+fn after_a_restart_a_search_of_a_damaged_index_fetches_no_block_that_has_moved_ahead() {
+    let (blocks, disk, _, _, archive) = moved_ahead();
+    let (_, mut store) = open_frail(disk.machine().image.clone());
+    serve(&archive, &mut store, 0);
+    assert!(store.reader().prompt().rooted(Slot(0)).is_err());
+    for (block, may_wait) in store.reader().take_damage() {
+        assert!(may_wait || block == blocks[1].info.block, "{block} is fetched whatever the limit");
+    }
+}
+
+// Bug 266.
+#[test]
+#[should_panic(expected = "room is freed more slowly")]
+fn room_is_freed_at_the_usual_pace_while_the_blocks_that_moved_ahead_are_verified_again() {
+    let (blocks, _, mut store, archiver, archive) = moved_ahead();
+    apply(&mut store, &blocks[1].writes());
+    assert!(archiver.step().unwrap());
+    let mut calls_to_move = |new| {
+        store_rooted(&mut store, new);
+        let gets = archive.shelf().gets;
+        while is_local(&store.reader(), &new[0]) {
+            archiver.step().unwrap();
+        }
+        archive.shelf().gets - gets
+    };
+    let meanwhile = calls_to_move(&blocks[100..104]);
+    settle(&archiver);
+    assert!(meanwhile <= calls_to_move(&blocks[104..108]), "room is freed more slowly");
 }
