@@ -160,3 +160,26 @@ The tester also wrote a run of mixed faults with a checker of its own, which cau
 Eight alarms were mistakes of that checker, of which four rules were corrected, and one a client that lagged by 70 s. In the last, SIGTERM ended a process 21 ms after it was spawned, before it had a handler.
 
 Three more testers attacked the same build, and others the fixes that followed. They found most of the bugs from 186 on.
+
+## The promises at `8100249`
+
+An independent tester adapted the saved trials anew, and made 576 runs, of which 533 held, at a load average of 40 to 440. The records hold 206,217 final blocks, 12,809 kills, 1,108 power cuts and 2,246 wiped disks.
+None shows a wrong byte, a lost or denied final block, or a slot that an honest node signed twice.
+
+No limit, workload or seed was changed. Four of the seven adaptations rest on [promises that a fix has narrowed](../docs/testing.md#promises-that-a-fix-has-narrowed): the clients name the root or none after a restart,
+call again after `DATA_LOSS`, mark their latest epoch, and give epochs newest first after a refusal.
+
+| alarms | what the record shows |
+| --- | --- |
+| `failing_disk`, and a new trial | Bug 250, which was new. |
+| new trials of known issues, `codes`, `memory` | Bugs 29, 69, 80, 105, 141, 189, 203, 207, 231 and 234. |
+| `bigcatch`, in 3 of 4 runs | Over its 30 s, on starved cores. |
+| `waves_direct`, `rolling_restart`, `a_tenth_down` | Late blocks at a load of 146 to 387. Their packets were not traced. Each then held twice. |
+| `switch`, `subscribers` | A client that lagged by 8 and 15 s. |
+| `archive_damage` | It wants an error, and got the right bytes. |
+| seven other trials | A mistake of the trial, or something that an adaptation then covered. |
+| the audit's `narrow_the_link`, and its long `a_withholder` | Each failed once in three runs on the overloaded machine. In the first only the relays met the narrow route, and in the second the test's own peer lacked a relay map. Neither cause was found. The first then passed 21 of 21 runs. |
+
+It did not reach P99, an archive on S3, or limited links. Only the project's own tests reach P35, P58, P108, P110 to P112 and P114.
+
+Three more testers attacked the same build, and others the fixes that followed. They found most of the bugs from 236 on.
