@@ -28,3 +28,7 @@ None.
 ## Review
 
 An independent tester reran the case on real processes at `0a00b62`, and found the changed tests as strict as before. It attacked the fix, and found bug 263.
+
+## A test's set-up
+
+The audit writes its signers' keys by hand, and three of its tests failed at this refusal. Their set-up now also makes the directory, as the guide says. No check changed.

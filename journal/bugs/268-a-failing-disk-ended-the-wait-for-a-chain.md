@@ -20,7 +20,7 @@ At a member that has never been ready, the wait for claims begins anew for as lo
 
 ## Cost
 
-After a restart of most of the cluster, a liar's claim keeps such a node unready until its disk works. It still takes a root, which may free the disk.
+After a restart of most of the cluster, any peer's claim keeps such a node unready until its disk works ([bug 273](273-full-disks-stay-unready-after-a-restart.md)). It still takes a root, which may free the disk.
 
 ## Failed tries
 

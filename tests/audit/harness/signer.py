@@ -12,6 +12,9 @@ class Signer:
         key_file.touch(0o600)
         key_file.write_text(bytes(node.cluster.keys[node.index]).hex() + "\n")
         (node.folder / "signing.key.signed").write_text("none\n")
+        # The guide asks for both, for a key that `kestrel keygen` has not made.
+        slots = node.folder / "signing.key.slots" / node.cluster.key(node.index).hex()
+        slots.mkdir(parents=True, exist_ok=True)
         node.cluster.companions.append(self)
         self.start()
 

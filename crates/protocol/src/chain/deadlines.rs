@@ -280,7 +280,8 @@ impl Deadlines {
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, forks: &Forks) {
         let now = env.now;
         if now >= self.adopt_at() {
-            self.adopt_wall_clock(env, out, forks, UNCONFIRMED_LOOKBACK);
+            // A node that was paused at that time still owes the reports that have fallen due since.
+            self.adopt_wall_clock(env, out, forks, UNCONFIRMED_LOOKBACK + (now - self.adopt_at()));
         }
         for _ in 0..REPORTS_PER_TICK {
             if now < self.report_at() {

@@ -26,6 +26,13 @@ fn a_leader_whose_clock_is_slow_causes_no_repair() {
 }
 
 #[test]
+fn a_node_that_is_paused_just_after_its_clock_is_set_still_reports_every_slot() {
+    let scenario = Scenario::parse(include_str!("pause-after-a-step.toml")).unwrap();
+    let report = check(&kestrel_sim::run(scenario, &Options::default(), |_, _| {}).unwrap().record);
+    assert!(report.passed(), "{report}");
+}
+
+#[test]
 fn blocks_are_on_time_on_links_that_the_planner_accepts() {
     assert_on_time(include_str!("tight-links.toml"), [10, 17, 18]);
 }
