@@ -31,3 +31,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `0a78825`, checked the changed tests, attacked the fix, and found no fault.

@@ -29,3 +29,7 @@ That takes a client which names many wrong roots, and this bug took none.
 ## Failed tries
 
 None. Sparing the stall's own request from the spacing might mend both. It was not tried, since it adds a rule to overrule a rule, and true roots would still be asked for more rarely.
+
+## Review
+
+An independent tester reran the case on real processes at `0a78825`, checked the changed tests, attacked the fix, and found no fault.

@@ -15,7 +15,8 @@ The start follows the blocks' own files back from the lowest sound page. A searc
 
 ## What is left
 
-If those files are archived or lost, the node still takes its start for genesis. It denies no block, but gives `DATA_LOSS` for earlier slots, and does not fill them in. Left to try: set the start when page 0 has been made again from the archive.
+If those files are archived or lost, the node still takes its start for genesis. It denies no block, but gives `INTERNAL` for earlier slots, and does not fill them in.
+The first opening after page 0 has been made again finds the start ([bug 272](272-a-joiner-without-its-start-never-archived-again.md)). A running node cannot move its start forward.
 
 ## Tests
 
@@ -29,3 +30,7 @@ That one start reads up to 32 manifests for each damaged page.
 ## Failed tries
 
 At first a start that could not find the first block gave up the whole chain. That made bugs [270](270-a-chain-that-was-given-up-left-its-pages.md) and [271](271-a-chain-that-was-given-up-took-its-archive-along.md), and was undone.
+
+## Review
+
+An independent tester reran the case on real processes at `0a78825`, checked the changed tests, attacked the fix, and found bug 272.

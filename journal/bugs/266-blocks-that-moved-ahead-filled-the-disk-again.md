@@ -50,3 +50,7 @@ Each has a test that is expected to fail.
 ## Failed tries
 
 None was built. Moving four blocks ahead for every four that are verified was rejected: each must be verified again, so on a fast chain they would never become fewer.
+
+## Review
+
+An independent tester reran the case on real processes at `0a78825`, checked the changed tests, attacked the fix, and found bug 275.

@@ -25,3 +25,7 @@ After a restart of most of the cluster, any peer's claim keeps such a node unrea
 ## Failed tries
 
 The fix of bug 256 was undone at first, since it was taken for the cause. It is back.
+
+## Review
+
+An independent tester reran the case on real processes at `0a78825`, checked the changed tests, attacked the fix, and found bugs 273 and 276.

@@ -24,3 +24,7 @@ While a disk has a fault and takes sets, it is tried up to twice a second.
 ## Failed tries
 
 At first only a whole block, or the trial after 2 s, ended a fault. `a_lone_leader_whose_disk_fails_in_the_middle_of_a_block_…` refused that, and was left as it is.
+
+## Review
+
+An independent tester reran the case on real processes at `0a78825`, checked the changed tests, attacked the fix, and found no fault.

@@ -24,3 +24,7 @@ What is left of bug 262.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes at `0a78825`, checked the changed tests, attacked the fix, and found no fault.

@@ -284,23 +284,17 @@ impl WriteQueue {
         self.queued_at.front().is_some_and(|&at| now >= at + STALLED_AFTER)
     }
 
-    /// Whether the disk hangs or fails at present.
-    pub(crate) fn is_failing(&self, now: Time) -> bool {
-        self.has_fault() || self.is_stalled(now)
+    /// Whether the disk hangs or fails at present (D4). Any failing write counts, since it stops repair. The store
+    /// may confirm a block's sets and then hang on the block, which `is_writing_block` tells.
+    pub(crate) fn is_failing(&self, now: Time, is_writing_block: impl FnOnce() -> bool) -> bool {
+        self.has_fault()
+            || self.is_stalled(now)
+            || (now >= self.offered_at + STALLED_AFTER && is_writing_block())
     }
 
-    /// Whether the disk hangs, fails, or has failed to store something of a slot after `tip` (D4). Any failing write
-    /// counts, since it stops repair. The store may confirm a block's sets and then hang on the block, which
-    /// `is_writing_block` tells.
-    pub(crate) fn cannot_store(
-        &self,
-        now: Time,
-        tip: Option<Slot>,
-        is_writing_block: impl FnOnce() -> bool,
-    ) -> bool {
-        self.is_failing(now)
-            || self.failed_slot > tip
-            || (now >= self.offered_at + STALLED_AFTER && is_writing_block())
+    /// Whether the disk has failed to store something of a slot after `tip` (D4).
+    pub(crate) fn has_failed_after(&self, tip: Option<Slot>) -> bool {
+        self.failed_slot > tip
     }
 
     /// How many more bytes may wait for the disk, if this node's own blocks hold `unrecorded` bytes.

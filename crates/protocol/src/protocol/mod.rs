@@ -267,14 +267,15 @@ impl Protocol {
         let has_wrong_key = listed.is_some_and(|key| key != self.keys.transport_key.public());
         let (forks, upstreams) = (&self.forks, &self.following.upstreams);
         let mut writing = self.ingest.assembly.blocks_being_written(|block| forks.lacks(block));
-        let cannot_store =
-            self.write_queue.cannot_store(self.env.now, tip, || writing.next().is_some());
+        let is_disk_failing =
+            self.write_queue.is_failing(self.env.now, || writing.next().is_some());
+        let cannot_store = is_disk_failing || self.write_queue.has_failed_after(tip);
         let observed = Observed {
             forks,
             tip,
             lacks_root,
             cannot_store,
-            is_disk_failing: self.write_queue.is_failing(self.env.now),
+            is_disk_failing,
             unanswered_at,
             has_wrong_key,
             upstreams,

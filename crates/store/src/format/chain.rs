@@ -83,6 +83,16 @@ impl Chain {
         Ok(Self::default())
     }
 
+    /// Finds the start of a chain that was salvaged without it, once page 0 has been made again.
+    pub fn find_lost_start(&mut self, folder: &Folder) -> Result<()> {
+        let is_filled_in = self.earlier_pages > 0 || !self.earliest.is_empty();
+        if self.start.is_none() && !is_filled_in && self.pages > 0 {
+            read_page(folder, 0)?.into_iter().for_each(|page| self.begin_at(page[0]));
+            self.salvage_filled_in(folder)?;
+        }
+        Ok(())
+    }
+
     /// Moves the start back over the blocks that had been filled in: by their pages, and else by their own files.
     fn salvage_filled_in(&mut self, folder: &Folder) -> Result<()> {
         while let Some(parent) = self.start.and_then(|start| start.parent) {

@@ -63,6 +63,7 @@ impl State {
             Some(state) => state,
             None => Self { chain: Chain::salvage(folder)?, ..Self::default() },
         };
+        state.chain.find_lost_start(folder)?;
         state.damaged_files.extend((0..2).filter(|&it| is_damaged[it]).map(|it| STATE_FILES[it]));
         state.is_signing_in_doubt = signing_a.is_none() || signing_b.is_none();
         let latest = signing_a.into_iter().chain(signing_b).max_by_key(|it| it.sequence);

@@ -355,3 +355,18 @@ fn room_is_freed_at_the_usual_pace_while_the_blocks_that_moved_ahead_are_verifie
     settle(&archiver);
     assert!(meanwhile <= calls_to_move(&blocks[104..108]), "room is freed more slowly");
 }
+
+// Bug 275.
+#[test]
+#[should_panic(expected = "only the state named them")]
+fn the_newest_blocks_that_have_moved_ahead_are_found_after_both_states_are_lost() {
+    let (blocks, disk, mut store, _, archive) = moved_ahead();
+    apply(&mut store, &blocks[1].writes());
+    assert_readable(&store, &blocks[..100]);
+    let mut image = disk.machine().image.clone();
+    ["/data/state-a", "/data/state-b"].iter().for_each(|path| image.lose(Path::new(path)));
+    let (_, mut store) = open_frail(image);
+    serve(&archive, &mut store, 0);
+    let rooted = store.apply(&[crate::blocks::root(&blocks[96..100])]);
+    assert!(rooted[0].is_ok(), "only the state named them");
+}

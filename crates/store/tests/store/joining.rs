@@ -113,6 +113,28 @@ fn a_joiner_that_cannot_find_its_first_block_denies_no_earlier_one() {
     assert_readable(&store, &blocks[20..100]);
 }
 
+#[test]
+fn a_joiner_that_has_lost_its_start_finds_it_at_the_next_opening_and_archives_again() {
+    let ((disk, mut store, _), archive) = (open_frail(Image::default()), FrailArchive::new(1));
+    let blocks = chain((0..240).step_by(2), None, 10);
+    apply(&mut store, &start(&blocks[20]));
+    store_rooted(&mut store, &blocks[21..]);
+    let mut image = disk.machine().image.clone();
+    for path in ["/data/state-a", "/data/state-b", "/data/blocks/50"] {
+        image.lose(Path::new(path));
+    }
+    image.edit(Path::new("/data/chain"), |bytes| bytes[0] ^= 1);
+    let (disk, mut store, _) = open_frail(image);
+    apply(&mut store, &[blocks[25].writes(), vec![root(&blocks[116..])]].concat());
+    assert!(store.reader().rooted(Slot(0)).is_err());
+
+    let (_, mut store, recovered) = open_frail(disk.machine().image.clone());
+    assert_eq!(recovered.start, Some(blocks[20].info));
+    settle(&serve(&archive, &mut store, 0));
+    assert!(store.reader().archived_before() > blocks[118].info.block.slot);
+    assert_readable(&store, &blocks[20..]);
+}
+
 // Bug 262.
 #[test]
 #[should_panic(expected = "a start never calls the archive")]
