@@ -178,7 +178,7 @@ call again after `DATA_LOSS`, mark their latest epoch, and give epochs newest fi
 | `switch`, `subscribers` | A client that lagged by 8 and 15 s. |
 | `archive_damage` | It wants an error, and got the right bytes. |
 | seven other trials | A mistake of the trial, or something that an adaptation then covered. |
-| the audit's `narrow_the_link`, and its long `a_withholder` | Each failed once in three runs on the overloaded machine. In the first only the relays met the narrow route, and in the second the test's own peer lacked a relay map. Neither cause was found. The first then passed 21 of 21 runs. |
+| the audit's `narrow_the_link`, and its long `a_withholder` | Each failed once in three runs on the overloaded machine. In the first only the relays met the narrow route, and in the second the test's own peer lacked a relay map. The first is [bug 277](bugs/277-a-test-of-narrow-routes-failed-by-chance.md). The cause of the second was not found. |
 
 It did not reach P99, an archive on S3, or limited links. Only the project's own tests reach P35, P58, P108, P110 to P112 and P114.
 

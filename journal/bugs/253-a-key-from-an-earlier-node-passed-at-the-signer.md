@@ -32,3 +32,5 @@ An independent tester reran the case on real processes at `0a00b62`, and found t
 ## A test's set-up
 
 The audit writes its signers' keys by hand, and three of its tests failed at this refusal. Their set-up now also makes the directory, as the guide says. No check changed.
+
+An independent review found the audit as strict as before: it still fails with a signer that forgets its records.

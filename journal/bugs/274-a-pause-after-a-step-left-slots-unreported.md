@@ -14,12 +14,16 @@ That time is counted back from when the clock should have been adopted.
 
 ## Tests
 
-`a_node_that_is_paused_just_after_its_clock_is_set_still_reports_every_slot` has that scenario, and fails without the fix. The case was not run on real processes.
+`a_node_that_is_paused_just_after_its_clock_is_set_still_reports_every_slot` has that scenario, and fails without the fix.
 
 ## Cost
 
-None: the node reports what it would have without the pause.
+None.
 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester ran the case on real processes, before and at `fb5c064`, and found no flood or false report. It found the two cases that are left, which are [bug 278](278-a-step-during-a-pause-leaves-slots-unreported.md).

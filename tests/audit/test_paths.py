@@ -40,6 +40,9 @@ def test_no_datagram_is_fragmented_or_refused_at_an_mtu_of_1460(make_cluster):
 
 def narrow_the_link(cluster):
     cluster.router.shell("ip link set port3 mtu 1300")
+    # A batch may be fragmented on the way, so only a lone datagram is sure to teach the host the route's MTU.
+    send = "from socket import *; socket(AF_INET, SOCK_DGRAM).sendto"
+    cluster.hosts[0].run(sys.executable, "-c", f"{send}(bytes(1400), ('10.0.3.2', 9))")
 
 
 def forge_an_icmp_message(cluster):

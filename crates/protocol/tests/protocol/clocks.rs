@@ -585,3 +585,19 @@ fn a_fast_clock_that_one_early_block_confirmed_is_dropped_once_it_is_right_altho
     let reported_at = |node: usize| net.nodes[node].when(|it| *it == Event::Missing(Slot(30)));
     assert_eq!(reported_at(3).unwrap(), reported_at(2).unwrap());
 }
+
+// Bug 278.
+#[test]
+#[should_panic(expected = "the slots of the pause are untold")]
+fn a_node_whose_clock_steps_while_it_is_paused_reports_the_slots_of_a_halted_chain() {
+    let mut net = Net::of(4);
+    net.run_to_slot(10);
+    net.nodes[1].paused = true;
+    net.run(12_000);
+    net.nodes[1].paused = false;
+    net.set_clock(1, 2000);
+    net.run(20_000);
+    let missing = net.reported_missing(1);
+    assert!(missing.contains(&60));
+    assert!((10..40).all(|slot| missing.contains(&slot)), "the slots of the pause are untold");
+}
