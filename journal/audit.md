@@ -183,3 +183,18 @@ call again after `DATA_LOSS`, mark their latest epoch, and give epochs newest fi
 It did not reach P99, an archive on S3, or limited links. Only the project's own tests reach P35, P58, P108, P110 to P112 and P114.
 
 Three more testers attacked the same build, and others the fixes that followed. They found most of the bugs from 236 on.
+
+## The promises at `0a78825`
+
+Another independent tester ran the whole list once more, unchanged, at a mean load of 160: 253 runs, of which 240 held. The records hold 83,371 final blocks, 4,595 kills and 340 power cuts.
+None shows a wrong byte, a lost or denied final block, or a slot that an honest node signed twice. The trials of bugs 234 and 250 now held.
+
+| alarms | what the record shows |
+| --- | --- |
+| 8 | Bugs 29, 69, 80, 105, 141, 189, 207 and 231, which are open. |
+| `narrow_the_link` | Bug 277, in the test. |
+| `readers` | Five nodes that were starved of processor time made hardly any progress with blocks of 8 MB for 280 s, and 30 reads timed out. They recovered, and read everything back. `cfd07c8` does the same on one core. It held twice more. |
+| `waves`, `feeders_that_withhold_in_tiers` | Four late blocks, and a wait of 3.26 s, on saturated cores. Each held at a load of 60. |
+| `archive_damage` | As before. |
+
+`bigcatch` held, in 15 s. In single runs beside it `d1fd3b9` took 10 s at half the load, and `cfd07c8` 32 s.

@@ -206,3 +206,6 @@ So the one clear cost is 7% more bytes on `home-links`. Seed 6097 of `rough-link
 
 At that commit the nine scenarios behind bugs 65 to 74 ran on their own seeds and on 8001 to 8020. Of those 189 runs one had a late block: `tight-links` on seed 8020, by 260 ms, which is
 [bug 66](bugs/66-a-first-wave-starved-the-last-slots-later-waves.md). The nearest others were `one-whale-leads` at 972 ms and `whole-blocks-in-a-row` at 954. No run had 10,000 nodes.
+
+With the protocol of `80af9fd`, the eight scenarios ran again, on the seeds 9101 to 9103, and `ten-thousand` and those nine on their own seeds. In all 34 runs every measured block was on time at every node.
+At 10,000 nodes the p99 wait was 170 ms, and a live node got 2.75 bytes for each byte. The fix of bug 249 came later: after it, at `0a78825`, `small-ledger`, `rough-links`, `broken-paths` and `crash-at-peak` were on time on the same three seeds.

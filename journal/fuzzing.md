@@ -76,3 +76,5 @@ Each target ran for ten minutes on a busy machine, built with the stable toolcha
 | `datagram` | 6,957,624 | `protocol` | 7,283 |
 | `following` | 32,389 | `scenario` | 11,429,083 |
 | `message` | 11,376,348 | `store` | 74,768 |
+
+At `0a78825` each of the eight targets ran for ten minutes on a stable toolchain, and none failed. On that busy machine `protocol` made only 5,354 runs, and `following` 21,292.

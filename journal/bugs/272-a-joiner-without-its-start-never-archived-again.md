@@ -19,8 +19,12 @@ If the state says that the chain begins at genesis with page 0, opening reads th
 
 ## Cost
 
-One more page is read at a start.
+One more page is read at a start. So a node that cannot open `chain` now refuses to start, and names the file.
 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes, before and after the fix, and found no fault. No sound node's start changed in 23 restarts.

@@ -4,6 +4,7 @@
 
 An independent tester of the fix of [bug 266](266-blocks-that-moved-ahead-filled-the-disk-again.md) found it on real processes, at `0a78825`, in 3 of 3 runs. That fix made it likelier.
 A node at its limit lost `archive/before`, and soon afterwards both states. Its latest 20 to 25 final blocks were `UNAVAILABLE` until a peer served them, although its archive had them.
+With a limit that holds fewer than 32 blocks, losing the states is enough.
 
 ## Cause
 

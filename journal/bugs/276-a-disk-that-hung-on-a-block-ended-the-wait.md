@@ -23,3 +23,7 @@ That of bug 268.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case on real processes, before and after the fix, and found no fault. It made no new attack on this one.
