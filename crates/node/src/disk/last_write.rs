@@ -19,14 +19,14 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// write ends. A folder has at most one, since it is locked until then.
 static LATE: Mutex<Vec<(PathBuf, Receiver<()>)>> = Mutex::new(Vec::new());
 
-/// Applies `write`, tries the witnesses that wait in the store, and closes it.
-pub(super) fn close(mut store: Store, folder: PathBuf, write: Option<Write>) {
-    if write.is_none() && !store.has_waiting_witnesses() {
+/// Applies `writes`, tries the witnesses that wait in the store, and closes it.
+pub(super) fn close(mut store: Store, folder: PathBuf, writes: Vec<Write>) {
+    if writes.is_empty() && !store.has_waiting_witnesses() {
         return;
     }
     let (alive, ended) = crossbeam_channel::bounded::<()>(0);
     let work = move || {
-        if let Some(Err(error)) = store.apply(write.as_slice()).pop() {
+        if let Some(error) = store.apply(&writes).into_iter().find_map(Result::err) {
             tracing::warn!(%error, "the witnesses of unfinished blocks could not be saved");
         }
         store.close();

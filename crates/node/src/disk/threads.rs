@@ -43,7 +43,7 @@ pub(crate) struct DiskOptions {
 /// finish.
 pub(crate) struct DiskThreads {
     writes: Sender<Write>,
-    last_write: Sender<Write>,
+    last_write: Sender<Vec<Write>>,
     queries: Sender<Query>,
     reads: Reads,
     history: HistoryThreads,
@@ -98,7 +98,7 @@ impl DiskThreads {
         let (mut for_peers, for_clients) = (store.reader(), store.reader());
         disk.spawn("kestrel-write", reporter(), move |reporter| {
             write(&mut store, write_queue, reporter);
-            last_write::close(store, folder, last_queue.try_recv().ok());
+            last_write::close(store, folder, last_queue.try_recv().unwrap_or_default());
         })?;
         disk.spawn("kestrel-serve", reporter(), move |reporter| {
             for query in query_queue {
@@ -131,9 +131,9 @@ impl DiskThreads {
         }
     }
 
-    /// Sets the [write](last_write) that follows all others, when this is dropped.
-    pub(crate) fn write_last(&self, write: Write) {
-        let _ = self.last_write.try_send(write);
+    /// Sets the [writes](last_write) that follow all others, when this is dropped.
+    pub(crate) fn write_last(&self, writes: Vec<Write>) {
+        let _ = self.last_write.try_send(writes);
     }
 
     pub(crate) fn query(&self, query: Query) {

@@ -92,6 +92,22 @@ fn a_stop_leaves_a_witness_of_an_unfinished_version_whether_or_not_its_slot_is_o
     }
 }
 
+// Bug 187.
+#[test]
+fn a_stop_leaves_the_lower_witnesses_of_an_unfinished_version() {
+    let rig = two_validators();
+    let (leader, node) = (rig.start(0), rig.start(1));
+    run(async {
+        let mut pieces = node.follow_bytes().await?;
+        let mut publisher = send_two_sets(&leader, &node).await?;
+        publisher.append(contents(300_000, 2)).await?;
+        while pieces.next().await?.number < 2 {}
+        node.shutdown().await;
+        witnessed(&rig).await;
+        Ok(())
+    });
+}
+
 /// Starts the watched node on a disk whose writes hang while the flag is set.
 fn start_on_a_disk_that_may_hang(rig: &Rig) -> (Node, Arc<AtomicBool>) {
     let is_hung = Arc::new(AtomicBool::new(false));
@@ -111,7 +127,7 @@ fn a_stop_with_an_unfinished_version_ends_although_the_disk_hangs() {
     let rig = two_validators();
     let (leader, (node, is_hung)) = (rig.start(0), start_on_a_disk_that_may_hang(&rig));
     run(async {
-        // The node does not open the slot, so only the stop writes its witness, however slow the test is.
+        // The node does not open the slot, so for ten seconds only the stop writes its witness.
         let _publisher = send_two_sets(&leader, &node).await?;
         is_hung.store(true, SeqCst);
         node.shutdown().await;

@@ -163,8 +163,9 @@ struct SlotState {
     reached_peers: Option<Time>,
     /// How many of its sets have begun to search for garbled shreds.
     searches: usize,
-    /// The sets whose witnesses were written because it fell idle.
+    /// The highest sets whose witnesses were written because it fell idle, and the lower ones that went with them.
     witnessed: Vec<SetId>,
+    witnessed_lower: Vec<SetId>,
 }
 
 impl SlotState {
@@ -214,12 +215,15 @@ impl SlotState {
         kept
     }
 
-    /// The further sets that stand for its unfinished versions once it is forgotten. They must have been stored
-    /// with all before them, so a leader gets no more witnesses than blocks of those bytes would leave.
+    /// The further sets that stand for its unfinished versions. Each must have been stored, with as many others as
+    /// come before it, so a leader gets no more witnesses than blocks of those bytes would leave.
     fn lower_witnesses(&self) -> impl Iterator<Item = &SetState> {
         let highest = Vec::from_iter(self.witnesses().iter().map(|set| set.header.id()));
-        let lower = self.sets().filter(move |set| {
-            matches!(set.stage, Stage::Available)
+        let stored =
+            || self.sets().filter(|it| matches!(it.stage, Stage::Stored | Stage::Available));
+        let count = stored().count();
+        let lower = stored().filter(move |set| {
+            usize::from(set.header.number) < count
                 && leaves_lower_witness(&set.header)
                 && !set.claimed
                 && !highest.contains(&set.header.id())
@@ -227,16 +231,28 @@ impl SlotState {
         lower.take(WITNESSES_PER_SLOT)
     }
 
+    /// Those of them that the store has not been given.
+    fn unwritten_lower_witnesses(&self) -> impl Iterator<Item = Shred> {
+        let is_new = |id| !self.witnessed.contains(&id) && !self.witnessed_lower.contains(&id);
+        let new = self.lower_witnesses().filter(move |set| is_new(set.header.id()));
+        new.map(|set| set.witness.clone().into())
+    }
+
     /// The witnesses to write now that the slot is idle. No disk limit counts them, so a set for which there
-    /// was no room leaves none.
+    /// was no room leaves none. Lower sets only go with a highest one, whose file and sync they share.
     fn take_idle_witnesses(&mut self) -> Vec<Shred> {
         let new = self.witnesses().into_iter().filter(|set| {
             let has_room = !set.declined || set.is_whole();
             has_room && !set.claimed && !self.witnessed.contains(&set.header.id())
         });
         let new = new.take(IDLE_WITNESSES_PER_SLOT - self.witnessed.len());
-        let shreds = Vec::from_iter(new.map(|set| Shred::from(set.witness.clone())));
+        let mut shreds = Vec::from_iter(new.map(|set| Shred::from(set.witness.clone())));
         self.witnessed.extend(shreds.iter().map(|it| it.signed_header().id()));
+        if !shreds.is_empty() {
+            let lower = Vec::from_iter(self.unwritten_lower_witnesses());
+            self.witnessed_lower.extend(lower.iter().map(|it| it.signed_header().id()));
+            shreds.extend(lower);
+        }
         shreds
     }
 
@@ -643,10 +659,16 @@ impl Assembly {
         discard(out, self.slots.extract_if(.., over));
         self.limit_leftovers(env);
 
-        // An opened slot may stay live for ever, and a crash must not forget its versions.
-        let idle = self.slots.iter_mut().filter(|(slot, state)| {
-            now > state.touched.max(state.fed_by_tree) + WITNESSED_AFTER
-                && !schedule.may_be_gap(**slot)
+        // A slot may stay live for ever, and a crash must not forget its versions. A leader has many slots that
+        // are not open, so those wait longer: they stay live for so long only while the chain hardly moves.
+        let idle = self.slots.iter_mut().filter(|&(&slot, ref state)| {
+            let since = state.touched.max(state.fed_by_tree);
+            match schedule.may_be_gap(slot) {
+                true => {
+                    now > since + UNFINISHED_BLOCK_TIMEOUT && schedule.live(slot).contains(&now)
+                }
+                false => now > since + WITNESSED_AFTER,
+            }
         });
         let witnesses = Vec::from_iter(idle.flat_map(|(_, state)| state.take_idle_witnesses()));
         if !witnesses.is_empty() {
@@ -661,6 +683,11 @@ impl Assembly {
             state.witnesses().into_iter().filter(|set| !set.claimed).filter(is_new)
         });
         sets.map(|set| set.witness.clone().into()).collect()
+    }
+
+    /// The same for their lower sets.
+    pub(crate) fn unwritten_lower_witnesses(&self) -> Vec<Shred> {
+        self.slots.values().flat_map(SlotState::unwritten_lower_witnesses).collect()
     }
 
     /// Empties the partial sets of the slots that have been idle longest, so that the rest hold under

@@ -450,6 +450,12 @@ impl Protocol {
         (!shreds.is_empty()).then_some(Write::Witnesses(shreds))
     }
 
+    /// The same for their lower witnesses. Apply it after that one, since it takes longer and matters less.
+    pub fn last_lower_write(&self) -> Option<Write> {
+        let shreds = self.ingest.assembly.unwritten_lower_witnesses();
+        (!shreds.is_empty()).then_some(Write::LowerWitnesses(shreds))
+    }
+
     pub(super) fn handle_older_witness(&mut self, slot: Option<Slot>) {
         self.versions.end_older_turn(slot);
         slot.into_iter().for_each(|slot| self.compare(slot, 1));

@@ -132,9 +132,7 @@ impl WitnessWriter {
             if let Some(shred) = highest_shred(&self.index, block)? {
                 self.add(slots, shred, true);
             }
-            let lower = sets_of(&self.index, block).into_iter().rev().skip(1);
-            let lower = lower.filter(|set| leaves_lower_witness(set));
-            let lower = Vec::from_iter(lower.filter_map(|set| shred_of(&self.index, &set)));
+            let lower = lower_shreds(&self.index, block)?;
             self.index.witnesses.lock().add_lower(lower);
         }
         self.save(slots)
@@ -260,6 +258,21 @@ fn highest_shred(index: &Index, block: BlockRef) -> Result<Option<Shred>> {
     index.folder.check_drive()?;
     let highest = sets_of(index, block).iter().rev().find_map(|set| shred_of(index, set));
     index.folder.check_drive().map(|()| highest)
+}
+
+/// The lower witnesses of a held block. The next set stands in for one that cannot be read, since it names that
+/// one. If neither can be, this fails only while the drive is down: bad sectors must not stop a prune.
+fn lower_shreds(index: &Index, block: BlockRef) -> Result<Vec<Shred>> {
+    let (sets, mut shreds) = (sets_of(index, block), Vec::new());
+    for (set, next) in sets.iter().zip(sets.iter().skip(1)).filter(|it| leaves_lower_witness(it.0))
+    {
+        let read = || [set, set, next].into_iter().find_map(|it| shred_of(index, it));
+        shreds.extend(match read() {
+            None => index.folder.check_drive().map(|()| read())?,
+            found => found,
+        });
+    }
+    Ok(shreds)
 }
 
 /// The headers of a held block's sets, in order.

@@ -425,7 +425,6 @@ fn a_confirmed_witness_survives_a_power_cut_wherever_an_earlier_write_to_its_buc
 
 // Bug 187.
 #[test]
-#[should_panic(expected = "a lower witness is lost")]
 fn a_prune_whose_reads_fail_takes_no_block_without_its_lower_witness() {
     let loser = Block::new(3, None, 3 * SET);
     for (sound_reads, failures) in (0..12).flat_map(|it| (1..8).map(move |failures| (it, failures)))
@@ -440,6 +439,55 @@ fn a_prune_whose_reads_fail_takes_no_block_without_its_lower_witness() {
         apply(&mut store, &[prune([&loser])]);
         assert!(numbers(&store, 3).contains(&1), "a lower witness is lost");
     }
+}
+
+// Bug 187.
+#[test]
+fn a_prune_waits_for_a_drive_that_goes_down_between_the_witnesses_of_a_block() {
+    let loser = Block::new(3, None, 5 * SET);
+    for sound_reads in 0..12 {
+        let disk = FrailDisk::default();
+        let mut store = open_on(&disk);
+        apply(&mut store, &loser.writes());
+        let first = disk.machine().reads + sound_reads;
+        disk.machine().failing_reads = first..usize::MAX;
+        store.apply(&[prune([&loser])]);
+        disk.machine().failing_reads = 0..0;
+        apply(&mut store, &[prune([&loser])]);
+        assert_eq!(numbers(&store, 3), [1, 3, 5].into(), "after {sound_reads} reads");
+    }
+}
+
+/// The witnesses that a prune leaves of a block of six sets, of which these have a bad sector.
+fn left_by_a_block_with_bad_sectors(sets: &[usize]) -> BTreeSet<u16> {
+    let (loser, disk) = (Block::new(3, None, 5 * SET), FrailDisk::default());
+    let mut store = open_on(&disk);
+    apply(&mut store, &loser.writes());
+    let files = disk.machine().image.files();
+    let path = files.keys().find(|path| path.ends_with("3")).unwrap();
+    sets.iter().for_each(|set| disk.machine().image.spoil(path, set * SET + SET / 2));
+    apply(&mut store, &[prune([&loser])]);
+    assert!(store.reader().blocks(Slot(3)).is_empty());
+    numbers(&store, 3)
+}
+
+// Bug 187.
+#[test]
+fn the_next_set_stands_in_for_a_lower_one_with_a_bad_sector() {
+    assert_eq!(left_by_a_block_with_bad_sectors(&[1]), [2, 3, 5].into());
+}
+
+#[test]
+fn bad_sectors_in_a_lower_set_and_the_next_do_not_stop_a_prune() {
+    assert!(left_by_a_block_with_bad_sectors(&[1, 2]).is_superset(&[3, 5].into()));
+}
+
+// Bug 187.
+#[test]
+#[should_panic(expected = "neither set could be read")]
+fn a_lower_witness_survives_bad_sectors_in_its_set_and_the_next() {
+    let left = left_by_a_block_with_bad_sectors(&[1, 2]);
+    assert!(left.contains(&1) || left.contains(&2), "neither set could be read");
 }
 
 // Bug 259.
