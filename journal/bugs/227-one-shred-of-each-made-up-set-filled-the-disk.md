@@ -11,7 +11,7 @@ The fix of [bug 187](187-versions-whose-witnesses-were-far-apart-never-met.md) k
 
 ## Fix
 
-That fix is undone. A slot that is not open leaves no witness by falling idle either, so it leaves what it did before.
+That fix is undone. A slot that is not open leaves no witness by falling idle either, so it leaves what it did before. (It now does after ten idle seconds, if it is still live, as bug 189 tells.)
 
 ## Tests
 

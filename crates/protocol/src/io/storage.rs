@@ -118,7 +118,7 @@ pub const KEPT_WITNESSES: usize = 1024;
 /// A witness takes 4 kB for ever, which is too much for a lower set that is smaller than this.
 const MIN_LOWER_WITNESS_SET_BYTES: u32 = 32 << 10;
 
-/// Whether a lost version that has this set and all before it leaves a *lower* witness of it, beside that of its
+/// Whether a lost version that has stored this set may leave a *lower* witness of it, beside that of its
 /// highest. Sets that are far apart do not conflict, so versions of any lengths keep the same numbers: 1, 3, 7, 15
 /// and so on. Each set's id covers all before it, so two versions then conflict unless they share over half of
 /// the shorter one's sets (E1).
