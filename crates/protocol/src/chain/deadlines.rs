@@ -230,6 +230,7 @@ impl Deadlines {
         lookback: Duration,
     ) {
         let Some(stepped) = self.stepped.take() else { return };
+        let waiting_since = self.clock.missing_at(self.next);
         let before = std::mem::replace(&mut self.clock, *env.cluster.clock());
         if self.clock.wall < before.wall {
             // The slots that ended after the step are reported again, even if the fast clock had
@@ -239,7 +240,9 @@ impl Deadlines {
             self.next = self.next.min(after_step.max(after_root));
             self.jumped.end = self.jumped.end.min(self.next);
         }
-        let resume_at = self.clock.first_undue(env.started.max(env.now - lookback));
+        // The slots that passed while the reports waited, as they do in a pause, were not skipped.
+        let since = (env.now - lookback).min(waiting_since);
+        let resume_at = self.clock.first_undue(env.started.max(since));
         if resume_at > self.next {
             let first = if self.jumped.is_empty() { self.next } else { self.jumped.start };
             (self.jumped, self.next) = (first..resume_at, resume_at);
@@ -267,9 +270,13 @@ impl Deadlines {
         self.stepped.as_ref().is_some_and(|it| it.end >= self.confirmed_until())
     }
 
-    /// When the next slot on the clock is to be reported.
+    /// When the next slot on the clock is to be reported. After a step, the old clock counts for as
+    /// long as it is confirmed.
     fn report_at(&self) -> Time {
-        if self.is_in_doubt() { Time::NEVER } else { self.clock.missing_at(self.next) }
+        let due = self.clock.missing_at(self.next);
+        let is_trusted =
+            self.stepped.as_ref().is_none_or(|it| due <= it.start.max(self.confirmed_until()));
+        if is_trusted { due } else { Time::NEVER }
     }
 
     pub(crate) fn wake_at(&self) -> Time {
@@ -279,7 +286,7 @@ impl Deadlines {
 
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, forks: &Forks) {
         let now = env.now;
-        if now >= self.adopt_at() {
+        if now >= self.adopt_at() && now < self.report_at() {
             // A node that was paused at that time still owes the reports that have fallen due since.
             self.adopt_wall_clock(env, out, forks, UNCONFIRMED_LOOKBACK + (now - self.adopt_at()));
         }

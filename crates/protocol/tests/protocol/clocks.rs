@@ -586,9 +586,7 @@ fn a_fast_clock_that_one_early_block_confirmed_is_dropped_once_it_is_right_altho
     assert_eq!(reported_at(3).unwrap(), reported_at(2).unwrap());
 }
 
-// Bug 278.
 #[test]
-#[should_panic(expected = "the slots of the pause are untold")]
 fn a_node_whose_clock_steps_while_it_is_paused_reports_the_slots_of_a_halted_chain() {
     let mut net = Net::of(4);
     net.run_to_slot(10);
@@ -600,4 +598,29 @@ fn a_node_whose_clock_steps_while_it_is_paused_reports_the_slots_of_a_halted_cha
     let missing = net.reported_missing(1);
     assert!(missing.contains(&60));
     assert!((10..40).all(|slot| missing.contains(&slot)), "the slots of the pause are untold");
+}
+
+#[test]
+fn a_long_pause_around_a_step_leaves_untold_only_what_the_step_skipped() {
+    for (step, is_noticed_first) in STEPS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut net = Net::of(4);
+        net.extend_chain(&mut Vec::new(), 1..10);
+        if is_noticed_first {
+            net.set_clock(1, step);
+            net.run(600);
+        }
+        net.nodes[1].paused = true;
+        net.run(75_000);
+        net.nodes[1].paused = false;
+        net.set_clock(1, step);
+        net.run(5000);
+        // The blocks confirmed the old clock for a minute.
+        let missing = net.reported_missing(1);
+        assert!((10..150).all(|slot| missing.contains(&slot)), "{step}: {missing:?}");
+        let on_time = net.reported_missing(2);
+        assert!(missing.len() <= on_time.len() + 8, "{step}: a flood of {}", missing.len());
+        if step.abs() == 1000 {
+            assert!((150..200).all(|slot| missing.contains(&slot)), "{step}: {missing:?}");
+        }
+    }
 }
