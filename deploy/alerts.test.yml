@@ -89,3 +89,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="KestrelDemoted",instance="leads"}', value: 1 }
           - { labels: '{alertname="KestrelDemoted",instance="never leads"}', value: 1 }
+  - name: a root that stands still raises an alert, and one that moves among sparse slots does not
+    interval: 30s
+    input_series:
+      - { series: 'kestrel_ready{instance="stalled"}', values: 1x20 }
+      - { series: 'kestrel_slot{instance="stalled"}', values: 1000+75x20 }
+      - { series: 'kestrel_root_slot{instance="stalled"}', values: 990x20 }
+      - { series: 'kestrel_ready{instance="sparse"}', values: 1x20 }
+      - { series: 'kestrel_slot{instance="sparse"}', values: 65536+3276800x20 }
+      - { series: 'kestrel_root_slot{instance="sparse"}', values: 0+3276800x20 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="KestrelRootStalled",instance="stalled"}', value: 1 }

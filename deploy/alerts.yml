@@ -55,7 +55,8 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Stored blocks were damaged, and fetched again. Check the disk." }
       - alert: KestrelRootStalled
-        expr: kestrel_slot - kestrel_root_slot > 150 and kestrel_ready == 1
+        # A distance alone says nothing where consensus numbers its slots sparsely.
+        expr: kestrel_slot - kestrel_root_slot > 150 and changes(kestrel_root_slot[2m]) == 0 and kestrel_ready == 1
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Consensus is not moving the root, so forks pile up." }

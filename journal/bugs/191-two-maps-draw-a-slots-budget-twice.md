@@ -12,7 +12,7 @@ It is what is left of bug 71. Each head charges its own budget by its share of o
 
 ## Fix
 
-None was tried. Left to try: count the default map as spare traffic at a node that knows the first wave's map, without bringing back bug 70.
+None was found. The heads of the two waves would have to know of each other's map, as in [bug 111](111-first-waves-flood-for-a-round-trip.md), and the leader chooses who is told.
 
 ## Tests
 
@@ -24,4 +24,7 @@ None.
 
 ## Failed tries
 
-None.
+In the test, one map sends the leaf 122 Mbit/s and two send it 242.
+
+- The default map counted as spare traffic at a node that knew the first wave's map. That left 242, since the recipient's budget comes on top of the slot's.
+- Such a node relayed nothing under the default map. That gave 122, and the test passed. But a leader that announced its map only to its one head and the leaf still drew 242. It would have mended only the test, so it was left out.

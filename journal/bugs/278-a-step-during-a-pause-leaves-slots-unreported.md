@@ -1,4 +1,4 @@
-# 278. A step of the clock during a pause leaves slots unreported (open)
+# 278. A step of the clock during a pause left slots unreported
 
 ## How it showed
 
@@ -11,15 +11,20 @@ A step is dated when the node notices it, and the slots that the old clock owed 
 
 ## Fix
 
-None: it was found too late to try one. Left to try: report by the old clock up to the adoption, and count the look back from when the node last ran.
+The old clock now reports all that fell due while blocks confirmed it, before the new one is adopted. And the new one looks back at least to when the first report that is still owed fell due.
 
 ## Tests
 
-`a_node_whose_clock_steps_while_it_is_paused_reports_the_slots_of_a_halted_chain` is expected to fail. The second case has no test.
+These fail without the fix:
+
+- `a_node_whose_clock_steps_while_it_is_paused_reports_the_slots_of_a_halted_chain`
+- `a_long_pause_around_a_step_leaves_untold_only_what_the_step_skipped`, for ten steps, before the pause and in it
+
+Both cases were run again on real processes. Each node now tells what one that is not paused does: all slots, but for those that a forward step skips, which wait for a root.
 
 ## Cost
 
-None.
+A node whose clock becomes wrong in a pause reports the slots of that pause by the wrong clock, as it would have while running.
 
 ## Failed tries
 

@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use axum::BoxError;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
-use http_body_util::{BodyExt, BodyStream, Limited, StreamBody};
+use http_body_util::{BodyExt, BodyStream, LengthLimitError, Limited, StreamBody};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
@@ -122,7 +123,12 @@ async fn admit(
 /// could keep a whole buffer alive. The task ends with the request, or once its reader has gone.
 fn read_ahead(request: Body, is_cut: Arc<AtomicBool>) -> Body {
     let (sender, frames) = mpsc::channel(MAX_UNREAD_FRAMES);
-    let mut request = Limited::new(request, MAX_ANONYMOUS_REQUEST_BYTES).into_data_stream();
+    let explain = |error: BoxError| match error.is::<LengthLimitError>() {
+        true => Status::resource_exhausted("a call without the token may send 64 KiB").into(),
+        false => error,
+    };
+    let mut request =
+        Limited::new(request, MAX_ANONYMOUS_REQUEST_BYTES).map_err(explain).into_data_stream();
     tokio::spawn(async move {
         let copy = async {
             while let Some(frame) = request.next().await {

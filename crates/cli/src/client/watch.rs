@@ -93,6 +93,7 @@ fn as_text(timed: &TimedEvent, clock: Option<SlotClock>) -> String {
             detail + if *repaired { ", repaired" } else { "" }
         }
         Event::Equivocation(proof) => format!(": {}", super::proofs::finding(proof)),
+        Event::ProofVoided(_, signer) => format!(", against {signer}"),
         Event::FirstWave(wave) => format!(": {}", first_wave::as_text(wave)),
         Event::PublishFailed(_, reason) => format!(": {reason}"),
         Event::NotReady(why) => why.to_string(),
@@ -108,7 +109,7 @@ fn as_json(timed: &TimedEvent) -> serde_json::Value {
             json!({
                 "parent": info.parent.map(in_full),
                 "length": info.len,
-            "signer": info.signer,
+                "signer": info.signer,
                 "repaired": repaired,
                 "later_wave": later_wave,
             })
@@ -118,6 +119,7 @@ fn as_json(timed: &TimedEvent) -> serde_json::Value {
             "signer": proof.signer(),
             "leader_unknown": proof.is_leader_unknown(),
         }),
+        Event::ProofVoided(_, signer) => json!({ "signer": signer }),
         Event::FirstWave(wave) => first_wave::as_json(wave),
         Event::PublishFailed(_, reason) => json!({ "reason": reason }),
         Event::NotReady(why) => json!({ "reason": why.to_string() }),
@@ -129,4 +131,18 @@ fn as_json(timed: &TimedEvent) -> serde_json::Value {
     object["unix_nanos"] = json!(timed.at.0);
     object["replayed"] = json!(timed.replayed);
     object
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_voided_proof_is_told_with_its_signer() {
+        let signer = kestrel_node::generate_key().public();
+        let event = Event::ProofVoided(Slot(5), signer);
+        let timed = TimedEvent { event, at: Time(0), replayed: false };
+        assert_eq!(as_json(&timed)["signer"], json!(signer));
+        assert!(as_text(&timed, None).contains(&signer.to_string()));
+    }
 }

@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 
 use kestrel_api::{Client, Code, Target};
-use kestrel_node::{BlockRef, EpochSpec, Slot};
+use kestrel_node::{BlockRef, EpochSpec, Slot, ValidatorFile};
 use rustix::process::Signal;
 
 use crate::devnet::*;
@@ -94,4 +94,13 @@ fn a_token_is_not_sent_beyond_loopback_without_tls() {
     net.run(&format!("status --wait 0 --api {address} --token-file node-0/api.token"));
     listener.set_nonblocking(true).unwrap();
     assert!(listener.accept().is_err(), "it connected to an address that it could not check");
+}
+
+#[tokio::test]
+async fn a_call_without_the_token_that_sends_too_much_is_told_so() {
+    let (net, _) = Devnet::init(1, 0).launch().await;
+    let client = Client::connect(&Target::new(&net.target(0).address)).await.unwrap();
+    let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+    let epoch = EpochSpec::new(Slot(1000), vec![file.validators[0].clone(); 2000]);
+    assert_eq!(client.add_epoch(epoch).await.unwrap_err().code(), Code::ResourceExhausted);
 }

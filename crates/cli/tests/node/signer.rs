@@ -370,3 +370,16 @@ async fn a_signer_does_not_go_by_its_own_record_after_the_key_has_been_in_a_node
     pair.net.ready(0).await;
     pair.net.run(&pair.sign_command(0)).says(2, "has been used in a node");
 }
+
+#[tokio::test]
+async fn a_signer_for_another_cluster_is_refused_and_leaves_the_right_one_connected() {
+    let pair = Pair::launch().await;
+    let _right = pair.start_signer(0).await;
+    let wrong = pair.sign_command(0).replace(&pair.file.cluster.to_string(), &"ab".repeat(32));
+    let mut command = pair.net.command(&format!("{wrong} --record other-record"));
+    let mut wrong = Signer(command.stderr(Stdio::piped()).spawn().unwrap());
+    let said = BufReader::new(wrong.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(said.contains(&format!("the node is of cluster {}", pair.file.cluster)), "{said}");
+    assert_eq!(wrong.0.wait().unwrap().code(), Some(2));
+    pair.publish(1, 0).await.unwrap();
+}

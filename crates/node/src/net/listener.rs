@@ -86,9 +86,7 @@ impl Listener {
         match self.options.bind(wanted) {
             Ok(socket) => {
                 tracing::info!(from = %bound, to = %wanted, "an epoch has moved this node");
-                self.address.send_replace(socket.address());
-                let former = std::mem::replace(&mut self.socket, Arc::new(socket));
-                self.former = Some((former, Instant::now() + OVERLAP));
+                self.move_to(socket);
                 (self.serves, self.retry_at) = (listed, None);
                 true
             }
@@ -96,9 +94,29 @@ impl Listener {
                 if self.retry_at.replace(Instant::now() + RETRY_PERIOD).is_none() {
                     tracing::error!(%wanted, %error, "cannot listen at this node's listed address");
                 }
-                false
+                self.step_aside(cluster, now)
             }
         }
+    }
+
+    /// Moves to any port if another validator is to have this one, since that may be holding the port that
+    /// this node waits for. Returns whether it has moved.
+    fn step_aside(&mut self, cluster: &Cluster, now: Time) -> bool {
+        let members = cluster.epoch_at(now + OPEN_AHEAD).members();
+        if members.iter().any(|member| Some(member.address) == self.serves)
+            && let Ok(socket) = self.options.bind(SocketAddr::new(self.socket.address().ip(), 0))
+        {
+            self.move_to(socket);
+            self.serves = None;
+            return true;
+        }
+        false
+    }
+
+    fn move_to(&mut self, socket: Socket) {
+        self.address.send_replace(socket.address());
+        let former = std::mem::replace(&mut self.socket, Arc::new(socket));
+        self.former = Some((former, Instant::now() + OVERLAP));
     }
 }
 

@@ -116,6 +116,24 @@ fn a_validator_follows_its_port_both_while_running_and_from_an_empty_disk() {
 }
 
 #[test]
+fn two_validators_of_one_machine_exchange_their_ports() {
+    let rig = Rig::new(2);
+    let nodes = rig.start_all();
+    run(async {
+        let exchanged = [nodes[1].address(), nodes[0].address()];
+        let mut spec = epoch(&rig, Slot(1));
+        [spec.validators[0].address, spec.validators[1].address] = exchanged;
+        for node in &nodes {
+            node.add_epoch(spec.clone()).await?;
+        }
+        while [nodes[0].address(), nodes[1].address()] != exchanged {
+            pause().await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn an_epoch_that_begins_before_the_remembered_roots_is_checked_against_the_store() {
     let mut rig = Rig::new(2);
     let len = Recovered::RECENTLY_ROOTED as u64 + 100;

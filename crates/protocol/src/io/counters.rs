@@ -136,7 +136,7 @@ pub enum Counter {
     AncestorWaves,
     /// Relay maps that it announced.
     RelayMaps,
-    /// The validators to which its first waves gave no duty, added up.
+    /// The validators to which its first waves gave no duty because they were down or demoted, added up.
     ValidatorsWithoutDuty,
     /// Those of them that many members had reported for failing to deliver.
     RelaysDemoted,

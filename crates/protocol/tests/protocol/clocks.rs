@@ -262,9 +262,9 @@ fn a_leader_probes_ahead_of_its_slots_again_after_a_step() {
         net.run(2000);
         let new_maps = net.nodes[0].count(Counter::RelayMaps) - maps;
         assert!(new_maps >= 5, "step {step}");
-        // In each map, only the leader itself has no duty.
+        // No map takes anyone for down.
         let spared = net.nodes[0].count(Counter::ValidatorsWithoutDuty) - without_duty;
-        assert_eq!(spared, new_maps, "step {step}");
+        assert_eq!(spared, 0, "step {step}");
     }
 }
 

@@ -129,6 +129,11 @@ impl Object<'_> {
 
     fn read(&self, range: Range<u64>) -> Result<Bytes> {
         let name = archived::object_name(self.index.folder.cluster, self.block);
+        if let Some(bytes) = self.visit.get(&name, range.clone())? {
+            return Ok(bytes);
+        }
+        // A bucket that is away seems empty, and may be back by the time of the check.
+        self.visit.check(&self.index.archive_record())?;
         self.visit.get(&name, range)?.ok_or_else(|| self.lost())
     }
 

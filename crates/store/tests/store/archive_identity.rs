@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use kestrel_shred::Slot;
@@ -176,4 +177,33 @@ fn an_emptied_archive_is_refused_even_if_only_a_block_that_was_owed_has_moved_to
     let archiver = serve(&FrailArchive::new(1), &mut store, 0);
     assert_eq!(refusal(archiver.step()), Some(WrongArchive::Incomplete(blocks[0].info.block)));
     assert!(is_local(&store.reader(), &blocks[1]));
+}
+
+/// An archive that seems empty for one read, like a bucket whose outage is just ending.
+#[derive(Debug)]
+struct ComingBack(FrailArchive, AtomicBool);
+
+impl Archive for ComingBack {
+    fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
+        self.0.put(name, object)
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        if self.1.swap(true, Ordering::Relaxed) { self.0.get(name, range) } else { Ok(None) }
+    }
+}
+
+#[test]
+fn an_object_that_is_read_just_as_its_archive_comes_back_is_not_taken_for_lost() {
+    let (folder, archive) = (tempfile::tempdir().unwrap(), FrailArchive::new(1));
+    let blocks = chain(0..4, None, 5000);
+    let (mut store, _) = open(folder.path());
+    store_rooted(&mut store, &blocks);
+    settle(&serve(&archive, &mut store, 0));
+    drop(store);
+
+    let (mut store, _) = open(folder.path());
+    let archiver = store.archive_to(Arc::new(ComingBack(archive, false.into())), 0);
+    assert_readable(&store, &blocks[..1]);
+    assert_eq!(archiver.counts().damaged, 0);
 }

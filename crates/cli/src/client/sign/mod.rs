@@ -9,8 +9,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
-use kestrel_api::{Code, Status};
+use anyhow::{Result, ensure};
+use kestrel_api::{Client, Code, Status};
 use kestrel_node::{ClusterId, SecretKey, read_key_file};
 
 use self::guard::Guard;
@@ -65,7 +65,7 @@ pub async fn run(args: Args) -> Outcome {
     let (started, log) = (SystemTime::now(), LogQueue::start(io::stderr())?);
     let mut life = Life { started, has_connected: false, complaint: String::new(), log };
     loop {
-        let Err(error) = serve(&args.node, &key, &mut guard, &mut life).await;
+        let Err(error) = serve(&args, &key, &mut guard, &mut life).await;
         let Some(status) = error.downcast_ref::<Status>().filter(|it| may_pass(it)) else {
             // Printing the error would block for as long as standard error does.
             return if life.log.drain() { Err(error) } else { Ok(ExitCode::FAILURE) };
@@ -86,14 +86,26 @@ fn may_pass(status: &Status) -> bool {
     !is_refusal && !matches!(status.code(), Aborted | FailedPrecondition | InvalidArgument)
 }
 
+/// A signer for another cluster must get no further, or it would throw out the right one.
+async fn connect(args: &Args) -> Result<Client> {
+    let client = args.node.open().await?;
+    // A tunnel takes a connection at once, so only an answer shows that the wait for the node is over.
+    let cluster = client.status().await?.cluster;
+    ensure!(
+        cluster == args.cluster,
+        "the node is of cluster {cluster}, and --cluster names another"
+    );
+    Ok(client)
+}
+
 /// Connects, and answers requests until the call ends.
 async fn serve(
-    node: &Connection,
+    args: &Args,
     key: &SecretKey,
     guard: &mut Guard,
     life: &mut Life,
 ) -> Result<Infallible> {
-    let client = match node.open().await {
+    let client = match connect(args).await {
         // Files that have been right once may be wrong for a moment, while someone edits them.
         Err(error) if life.has_connected && !error.is::<Status>() => {
             Err(Status::unavailable(format!("{error:#}")))?
@@ -101,8 +113,6 @@ async fn serve(
         client => client?,
     };
     // One that has had to wait for the node may have been replaced meanwhile, even if it has never signed.
-    // A tunnel takes a connection at once, so only an answer shows that the wait is over.
-    client.status().await?;
     let is_returning =
         life.has_connected || life.started.elapsed().is_ok_and(|it| it >= RECONNECT_AFTER);
     let mut requests = client.sign_since(key.public(), life.started, is_returning).await?;

@@ -79,7 +79,7 @@ impl FirstWavePlan {
         let demoted = votes::demoted(epoch, observations);
         let mut budgets = link_budgets(&env.cluster, epoch);
         let excused = (0..members).filter(|&rank| demoted[rank] || !observations[rank].is_up);
-        excused.chain(busy_leaders(env, slot)).for_each(|rank| budgets[rank] = 0);
+        excused.clone().chain(busy_leaders(env, slot)).for_each(|rank| budgets[rank] = 0);
 
         let twice_to_head = settings.second_copy && loss >= LOSS_WORTH_A_SECOND_COPY;
         let twice_to_relays =
@@ -121,7 +121,7 @@ impl FirstWavePlan {
             debug_assert!(member.zone().is_some(), "L5: a member is left out of the first wave");
             debug_assert!(!(is_demoted && (member.may_relay() || member.may_be_head())));
         }
-        let excused = budgets.iter().filter(|&&budget| budget == 0).count();
+        let excused = excused.count();
         Self { gear, map, twice_to_head, loss, demoted, excused }
     }
 
