@@ -1,4 +1,4 @@
-# 246. A joiner that lost both states lost what it had filled in (open for some archived blocks)
+# 246. A joiner that lost both states lost what it had filled in (open if a third file is lost too)
 
 ## How it showed
 
@@ -13,14 +13,17 @@ Without a state the chain was made from `chain` alone, which begins at the block
 
 Such a start goes on backwards: by the pages of `earlier-chain` that link on, and else by the parents in the blocks' own files.
 
+That left out the oldest blocks if they had moved to the archive. Only the state named them, since they fill no whole page, and a start never calls the archive. The same held behind a page that was lost too, and for all of them while `chain` had no whole page.
+A start now finds those by `archive/chain-ends`; [bug 275](275-the-newest-archived-blocks-needed-a-peer.md) has that fix and its cost.
+
 ## What is left
 
-Only the state names the oldest blocks, which fill no whole page. If those have moved to the archive, they have no files either, and a start never calls the archive. The same holds behind a page that is lost too, and for all of them while `chain` has no whole page.
-Their objects stay. Left to try: have filling in look in the archive before it asks the peers.
+Those blocks need a peer if that file is lost too. Their objects stay. Left to try: have filling in look in the archive before it asks the peers.
 
 ## Tests
 
-`a_joiner_that_loses_both_states_keeps_the_blocks_that_it_had_filled_in` fails without the fix. `…_keeps_the_filled_in_blocks_that_it_has_archived` is expected to fail.
+`a_joiner_that_loses_both_states_keeps_the_blocks_that_it_had_filled_in` fails without the first fix, and `…_keeps_the_filled_in_blocks_that_it_has_archived` without the second.
+`archived_filled_in_blocks_are_found_although_the_copy_of_the_ends_is_lost_too` is expected to fail.
 
 ## Cost
 
@@ -32,4 +35,4 @@ None.
 
 ## Review
 
-An independent tester reran the case on real processes at `0a00b62`, and found the changed tests as strict as before. It attacked the fix, and found bugs 262 and 264.
+An independent tester reran the case on real processes at `0a00b62`, and found the changed tests as strict as before. It attacked the first fix, and found bugs 262 and 264.

@@ -1,4 +1,4 @@
-# 262. A joiner that lost both states and one page took its start for genesis (open if its first blocks are archived)
+# 262. A joiner that lost both states and one page took its start for genesis (open if more is lost)
 
 ## How it showed
 
@@ -12,16 +12,17 @@ Only that page said where the chain begins, and a chain without a start begins a
 ## Fix
 
 The start follows the blocks' own files back from the lowest sound page. A search also fails now if it ends at a block whose parent no page has, where it said that the slot was skipped.
+A node with an archive also finds its start in `archive/chain-ends`; [bug 275](275-the-newest-archived-blocks-needed-a-peer.md) has that fix and its cost.
 
 ## What is left
 
-If those files are archived or lost, the node still takes its start for genesis. It denies no block, but gives `INTERNAL` for earlier slots, and does not fill them in.
+If it lacks that copy, and those files are archived or lost, the node still takes its start for genesis. It denies no block, but gives `INTERNAL` for earlier slots, and does not fill them in.
 The first opening after page 0 has been made again finds the start ([bug 272](272-a-joiner-without-its-start-never-archived-again.md)). A running node cannot move its start forward.
 
 ## Tests
 
 `a_joiner_that_loses_both_states_and_its_first_page_does_not_begin_at_genesis` and `a_joiner_that_cannot_find_its_first_block_denies_no_earlier_one` fail without the fix.
-`…_finds_its_archived_start` is expected to fail.
+`…_and_its_first_page_finds_its_archived_start` fails without the copy. `a_joiner_that_loses_the_copy_of_the_chains_ends_too_finds_its_archived_start` is expected to fail.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# 275. The newest blocks that had moved ahead needed a peer once both states were lost (open)
+# 275. The newest blocks that had moved ahead needed a peer once both states were lost (open if a third file is lost too)
 
 ## How it showed
 
@@ -12,16 +12,28 @@ The newest blocks move ahead first, and only the state names them. Without it th
 
 ## Fix
 
-None was tried. The fix of bug 266 stays, since without it one of those faults is enough to fill the disk. Left to try: move no block that is on no page of `chain` while others can, or look for a named root's ancestors in the archive, which would mend the rest of bug 246 too.
+The archiver keeps a copy of the chain's two ends in `archive/chain-ends`, and renews it before it removes the file of a block that lies outside it. A start without a state
+lengthens the chain by that copy, and calls no archive. A rooted chain only grows, so an old copy is still true. This also mends what was left of bugs 246 and 262.
+
+RESULTS
+
+## What is left
+
+If that file is lost together with both states, the bug is as before. So it is if the file could not be written since the block moved, as on a full disk that lacks it.
+Left to try: look for a named root's ancestors in the archive.
 
 ## Tests
 
-`the_newest_blocks_that_have_moved_ahead_are_found_after_both_states_are_lost` is expected to fail.
+`the_newest_blocks_that_have_moved_ahead_are_found_after_both_states_are_lost` fails without the fix. `lost_states.rs` adds a lost index, power cuts, a full disk, an upgrade and a fork that was not pruned yet.
+`the_newest_archived_blocks_are_found_although_the_copy_of_the_ends_is_lost_too` is expected to fail.
+
+Two tests of bugs 262 and 271 described a start that cannot find these blocks. They now lose the new file too, and assert what they did.
 
 ## Cost
 
-None.
+A file of 16 kB, and three more syncs at each start with an archive and each renewal. That is once for each limit's worth of blocks, but at nearly every move while a node fills in,
+moves blocks ahead, or has a limit of a few blocks. The disk format keeps its number, since an earlier build ignores the file.
 
 ## Failed tries
 
-None.
+None was built. Keeping the newest blocks local would let a small limit be passed, and a disk fill (bug 266). Asking the archive at the start would make a start wait for it.

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 
 use bytes::{Buf, BufMut};
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockId, BlockRef, PublicKey};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 use crate::error::{At, Result};
 use crate::format::folder::{CHAIN, EARLIER_CHAIN, Folder};
@@ -66,6 +66,17 @@ impl Chain {
         self.recent.last().map(|info| info.block)
     }
 
+    /// How many blocks have been filled in.
+    pub fn filled_in(&self) -> u64 {
+        self.earlier_pages * PAGE_BLOCKS as u64 + self.earliest.len() as u64
+    }
+
+    /// Whether `slot` is from the chain's first block up to, but without, its root.
+    pub fn spans(&self, slot: Slot) -> bool {
+        self.start.is_none_or(|start| start.block.slot <= slot)
+            && self.root().is_some_and(|root| slot < root.slot)
+    }
+
     /// Recovers the chain from its file alone, up to the last intact page. This is for when both
     /// state files are lost.
     pub fn salvage(folder: &Folder) -> Result<Self> {
@@ -83,10 +94,27 @@ impl Chain {
         Ok(Self::default())
     }
 
+    /// Lengthens a salvaged chain at each end at which an older `copy` of it reaches further.
+    pub fn widen_to(&mut self, copy: Self, folder: &Folder) -> Result<()> {
+        if self.may_have_lost_start() || copy.filled_in() > self.filled_in() {
+            (self.earlier_pages, self.earliest) = (copy.earlier_pages, copy.earliest.clone());
+            self.start = copy.start;
+            self.salvage_filled_in(folder)?;
+        }
+        if copy.root() > self.root() {
+            (self.pages, self.recent) = (copy.pages, copy.recent);
+        }
+        Ok(())
+    }
+
+    /// Whether the chain seems to begin at genesis with page 0, as it also does if its start is unknown.
+    fn may_have_lost_start(&self) -> bool {
+        self.start.is_none() && self.filled_in() == 0
+    }
+
     /// Finds the start of a chain that was salvaged without it, once page 0 has been made again.
     pub fn find_lost_start(&mut self, folder: &Folder) -> Result<()> {
-        let is_filled_in = self.earlier_pages > 0 || !self.earliest.is_empty();
-        if self.start.is_none() && !is_filled_in && self.pages > 0 {
+        if self.may_have_lost_start() && self.pages > 0 {
             read_page(folder, 0)?.into_iter().for_each(|page| self.begin_at(page[0]));
             self.salvage_filled_in(folder)?;
         }

@@ -5,6 +5,7 @@ pub(crate) mod archive_record;
 pub(crate) mod archived;
 pub(crate) mod buckets;
 pub(crate) mod chain;
+pub(crate) mod chain_ends;
 pub(crate) mod dropped;
 pub(crate) mod epochs;
 pub(crate) mod folder;

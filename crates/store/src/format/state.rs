@@ -13,6 +13,7 @@ use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::error::{At, Result};
 use crate::format::chain::{self, Chain};
+use crate::format::chain_ends;
 use crate::format::folder::Folder;
 use crate::format::signing::{Signing, get_optional_slot, put_optional_slot};
 use crate::io::files::Files;
@@ -61,7 +62,7 @@ impl State {
         let is_damaged = [a.is_empty() || signing_a.is_none(), b.is_empty() || signing_b.is_none()];
         let mut state = match a.into_iter().chain(b).max_by_key(|state| state.commit) {
             Some(state) => state,
-            None => Self { chain: Chain::salvage(folder)?, ..Self::default() },
+            None => Self::salvage(folder)?,
         };
         state.chain.find_lost_start(folder)?;
         state.damaged_files.extend((0..2).filter(|&it| is_damaged[it]).map(|it| STATE_FILES[it]));
@@ -73,6 +74,19 @@ impl State {
             state.signing = Signing { sequence: state.signing.sequence, ..Signing::default() };
         }
         Ok(state)
+    }
+
+    /// What the other files tell of a state that is lost.
+    fn salvage(folder: &Folder) -> Result<Self> {
+        let (mut chain, mut unsettled) = (Chain::salvage(folder)?, Vec::new());
+        if let Some(copy) = chain_ends::load(folder)? {
+            let after_root = |chain: &Chain| chain.root().map_or(Slot(0), |root| root.slot.next());
+            let after_pages = after_root(&chain);
+            chain.widen_to(copy, folder)?;
+            // These slots may still hold forks that have lost.
+            unsettled = folder.slots_in(after_pages..after_root(&chain))?;
+        }
+        Ok(Self { chain, unsettled, ..Self::default() })
     }
 
     /// How many times one of the two files has both a sound state and a sound signing record.

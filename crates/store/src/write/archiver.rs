@@ -27,6 +27,8 @@ use parking_lot::Mutex;
 use crate::error::{Error, Result};
 use crate::format::archive_record::ArchiveRecord;
 use crate::format::archived::{self, ObjectWriter};
+use crate::format::chain::Chain;
+use crate::format::chain_ends;
 use crate::format::folder::Listing;
 use crate::io::files::Files;
 use crate::read::archive_link::{ArchiveLink, Visit};
@@ -101,6 +103,8 @@ pub struct Archiver {
     tally: Mutex<Tally>,
     /// This lock is held for the whole of a step, so steps never overlap.
     files: Mutex<Files>,
+    /// The chain whose ends were last [copied](chain_ends); `None` if the last try has failed.
+    copied_chain: Mutex<Option<Arc<Chain>>>,
     moved_blocks: AtomicU64,
     uploads: AtomicU64,
 }
@@ -111,6 +115,7 @@ impl Archiver {
         let mut files = Files::new(index.folder.disk.clone());
         // This replaces a lost record while the disk has room. If it fails, the first move tries again.
         let _ = record.save(&index.folder, &mut files);
+        let copied_chain = Mutex::new(copy_chain_ends(&index, &mut files));
         let files = Mutex::new(files);
         let (tally, moved_blocks, uploads) = Default::default();
         Self {
@@ -121,6 +126,7 @@ impl Archiver {
             is_short_of_room: AtomicBool::new(false),
             tally,
             files,
+            copied_chain,
             moved_blocks,
             uploads,
         }
@@ -193,14 +199,26 @@ impl Archiver {
         if oldest? || earlier? { Ok(true) } else { recorded.map(|()| false) }
     }
 
-    /// Records the moves that were made while the disk had no room for the record.
+    /// Records the moves that were made while the disk had no room for the record, or for the chain's ends.
     fn make_missing_record(&self, files: &mut Files) -> Result<()> {
         let (index, is_open) = (self.index(), self.index().is_open.lock());
         let record = index.archive_record();
         if *is_open && record.reach().is_some() && !ArchiveRecord::exists(&index.folder)? {
             record.save(&index.folder, files)?;
         }
+        if *is_open && record.reach().is_some() {
+            self.keep_links(files, &[]);
+        }
         Ok(())
+    }
+
+    /// Copies the chain's ends again, unless the last copy leads to the blocks of `slots`. A failure holds
+    /// up no move, since it may take a move to make room. The caller holds `is_open`.
+    fn keep_links(&self, files: &mut Files, slots: &[Slot]) {
+        let mut copied = self.copied_chain.lock();
+        if !copied.as_ref().is_some_and(|chain| slots.iter().all(|&slot| chain.spans(slot))) {
+            *copied = copy_chain_ends(self.index(), files);
+        }
     }
 
     /// Moves a few leftovers, and the owed blocks that have been mended.
@@ -456,6 +474,7 @@ impl Archiver {
             }
             index.lock().archived = record;
         }
+        self.keep_links(files, slots);
         for &slot in slots {
             if self.remove_if_settled(files, slot)? {
                 self.moved_blocks.fetch_add(1, Ordering::Relaxed);
@@ -488,6 +507,12 @@ impl Archiver {
     fn index(&self) -> &Index {
         &self.reader.index
     }
+}
+
+/// Saves the ends of the present chain, and returns that chain unless the save has failed.
+fn copy_chain_ends(index: &Index, files: &mut Files) -> Option<Arc<Chain>> {
+    let chain = index.chain();
+    chain_ends::save(&chain, &index.folder, files).is_ok().then_some(chain)
 }
 
 /// The oldest blocks that have not moved yet. The root is never among them.

@@ -358,7 +358,6 @@ fn room_is_freed_at_the_usual_pace_while_the_blocks_that_moved_ahead_are_verifie
 
 // Bug 275.
 #[test]
-#[should_panic(expected = "only the state named them")]
 fn the_newest_blocks_that_have_moved_ahead_are_found_after_both_states_are_lost() {
     let (blocks, disk, mut store, _, archive) = moved_ahead();
     apply(&mut store, &blocks[1].writes());

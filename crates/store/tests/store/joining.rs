@@ -10,6 +10,7 @@ use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
 use crate::archive::{assert_readable, serve, settle};
 use crate::blocks::{Block, CLUSTER, apply, chain, leader, open, prune, root, store_rooted};
+use crate::lost_states::{STATES, STATES_AND_ENDS};
 
 pub fn start(block: &Block) -> Vec<Write> {
     [block.writes(), vec![Write::Start(vec![block.info.block])]].concat()
@@ -87,13 +88,17 @@ fn a_joiner_that_loses_both_states_keeps_the_blocks_that_it_had_filled_in() {
 
 /// A store whose chain began at the block `first`, and which has lost both states and page 0 of its index.
 fn without_states_and_first_page(first: usize, is_archived: bool) -> (Store, Vec<Block>) {
+    without_first_page_and(&STATES, first, is_archived)
+}
+
+fn without_first_page_and(lost: &[&str], first: usize, is_archived: bool) -> (Store, Vec<Block>) {
     let ((disk, mut store, _), archive) = (open_frail(Image::default()), FrailArchive::new(1));
     let blocks = chain((0..240).step_by(2), None, 10);
     apply(&mut store, &start(&blocks[first]));
     store_rooted(&mut store, &blocks[first + 1..]);
     settle(&serve(&archive, &mut store, if is_archived { 0 } else { u64::MAX }));
     let mut image = disk.machine().image.clone();
-    ["/data/state-a", "/data/state-b"].iter().for_each(|path| image.lose(Path::new(path)));
+    lost.iter().for_each(|path| image.lose(Path::new(path)));
     image.edit(Path::new("/data/chain"), |bytes| bytes[0] ^= 1);
     let (_, mut store, _) = open_frail(image);
     serve(&archive, &mut store, u64::MAX);
@@ -108,7 +113,7 @@ fn a_joiner_that_loses_both_states_and_its_first_page_does_not_begin_at_genesis(
 
 #[test]
 fn a_joiner_that_cannot_find_its_first_block_denies_no_earlier_one() {
-    let (store, blocks) = without_states_and_first_page(20, true);
+    let (store, blocks) = without_first_page_and(&STATES_AND_ENDS, 20, true);
     assert!(matches!(store.reader().rooted(blocks[5].info.block.slot), Err(Error::DamagedFile(_))));
     assert_readable(&store, &blocks[20..100]);
 }
@@ -137,22 +142,33 @@ fn a_joiner_that_has_lost_its_start_finds_it_at_the_next_opening_and_archives_ag
 
 // Bug 262.
 #[test]
-#[should_panic(expected = "a start never calls the archive")]
 fn a_joiner_that_loses_both_states_and_its_first_page_finds_its_archived_start() {
     let (store, blocks) = without_states_and_first_page(20, true);
     assert_eq!(store.reader().start(), Some(blocks[20].info), "a start never calls the archive");
 }
 
+// Bug 262.
+#[test]
+#[should_panic(expected = "nothing on the disk names the start")]
+fn a_joiner_that_loses_the_copy_of_the_chains_ends_too_finds_its_archived_start() {
+    let (store, blocks) = without_first_page_and(&STATES_AND_ENDS, 20, true);
+    let start = store.reader().start();
+    assert_eq!(start, Some(blocks[20].info), "nothing on the disk names the start");
+}
+
 #[test]
 fn a_chain_from_genesis_keeps_its_root_and_its_archived_blocks_without_states_and_first_page() {
     let (store, blocks) = without_states_and_first_page(0, true);
+    assert_eq!(store.reader().root(), Some(blocks[119].info.block));
+    assert_readable(&store, &blocks);
+
+    let (store, blocks) = without_first_page_and(&STATES_AND_ENDS, 0, true);
     assert_eq!(store.reader().root(), Some(blocks[95].info.block));
     assert_readable(&store, &blocks[..96]);
 }
 
 // Bug 246.
 #[test]
-#[should_panic(expected = "only the state named the oldest")]
 fn a_joiner_that_loses_both_states_keeps_the_filled_in_blocks_that_it_has_archived() {
     let (folder, archive) = (tempfile::tempdir().unwrap(), FrailArchive::new(1));
     let (mut store, _) = open(folder.path());
