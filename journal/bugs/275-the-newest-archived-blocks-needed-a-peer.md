@@ -15,7 +15,13 @@ The newest blocks move ahead first, and only the state names them. Without it th
 The archiver keeps a copy of the chain's two ends in `archive/chain-ends`, and renews it before it removes the file of a block that lies outside it. A start without a state
 lengthens the chain by that copy, and calls no archive. A rooted chain only grows, so an old copy is still true. This also mends what was left of bugs 246 and 262.
 
-RESULTS
+| both states lost and no peer; real processes, one run each | before | after |
+| --- | --- | --- |
+| this bug: blocks that are read, of 378 | 354 | 378 |
+| bug 246: a joiner that has filled in, of 470 | 459 | 470 |
+| bug 262: page 0 of `chain` garbled too, of 300 | 101 | 300 |
+| a page of `earlier-chain` garbled too, of 300 | 165 | 300 |
+| all of `chain` lost too, of 300 | 34 | 300 |
 
 ## What is left
 

@@ -53,7 +53,7 @@ pub struct State {
 }
 
 impl State {
-    /// Loads the latest intact state. If there is none, the chain file gives a root that is a
+    /// Loads the latest intact state. If there is none, the other files give a root that may be a
     /// little older.
     pub fn load(folder: &Folder) -> Result<Self> {
         let [(a, signing_a), (b, signing_b)] = [Self::read(folder, 0)?, Self::read(folder, 1)?];

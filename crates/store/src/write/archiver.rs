@@ -6,6 +6,7 @@
 //! chain has moved to it up to that block. Only then is the slot's file removed. A file that is
 //! found before the recorded slot is a *leftover*: a crash came, or the block was fetched again, or
 //! the file held another version too. It goes through the same steps again.
+//! Before a file goes, the [copy of the chain's ends](chain_ends) is renewed if it does not lead to that block.
 //!
 //! Only a full disk that lacks the record swaps the last two steps, since nothing else can make room
 //! for it. That loses nothing either: a rooted block without a file is looked for in the archive.
@@ -207,14 +208,14 @@ impl Archiver {
             record.save(&index.folder, files)?;
         }
         if *is_open && record.reach().is_some() {
-            self.keep_links(files, &[]);
+            self.renew_chain_ends(files, &[]);
         }
         Ok(())
     }
 
     /// Copies the chain's ends again, unless the last copy leads to the blocks of `slots`. A failure holds
     /// up no move, since it may take a move to make room. The caller holds `is_open`.
-    fn keep_links(&self, files: &mut Files, slots: &[Slot]) {
+    fn renew_chain_ends(&self, files: &mut Files, slots: &[Slot]) {
         let mut copied = self.copied_chain.lock();
         if !copied.as_ref().is_some_and(|chain| slots.iter().all(|&slot| chain.spans(slot))) {
             *copied = copy_chain_ends(self.index(), files);
@@ -474,7 +475,7 @@ impl Archiver {
             }
             index.lock().archived = record;
         }
-        self.keep_links(files, slots);
+        self.renew_chain_ends(files, slots);
         for &slot in slots {
             if self.remove_if_settled(files, slot)? {
                 self.moved_blocks.fetch_add(1, Ordering::Relaxed);
