@@ -28,7 +28,7 @@ const HOPS: i32 = 3;
 /// recovery shreds, and for relays that send more than they receive.
 const DATA_SHARE: f64 = 0.5;
 /// After an overload the capacity doubles in this time, so that clients find out when the links mend.
-const DOUBLING_TIME: Duration = ms(10_000);
+const DOUBLING_TIME: Duration = ms(9000);
 /// The capacity is at least this share of what the declared links carry, so it recovers within a minute.
 const LEAST_SHARE_OF_DECLARED: f64 = 1.0 / 64.0;
 

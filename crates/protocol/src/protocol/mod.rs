@@ -125,6 +125,8 @@ pub struct Protocol {
     status_poller: StatusPoller,
     readiness: Readiness,
     sweep_at: Time,
+    /// No epoch is forgotten before this time, since older ones may be on their way.
+    keeps_epochs_until: Time,
     /// The first slot of the epoch whose addresses and transport keys are in force.
     addressed_by: Slot,
     /// The indices that have been released and are not free yet, each with the end of its rest.
@@ -191,6 +193,7 @@ impl Protocol {
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, is_first_start),
             sweep_at: now,
+            keeps_epochs_until: Time(0),
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             signatures: SignatureBudget::default(),
             released: Vec::new(),

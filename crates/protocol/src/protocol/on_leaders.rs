@@ -24,6 +24,9 @@ use crate::repair::wants::Reason;
 use crate::schedule::openings::nearby;
 use crate::time::Time;
 
+/// How long a node waits for the next of the past epochs that its client gives newest first.
+const NEXT_OLDER_EPOCH_WAIT: Duration = Duration::from_secs(60);
+
 impl Protocol {
     /// Fails if adding an epoch would void a block or a proof on the guess that no later epoch governs its slot.
     /// This comes before [`add_epoch`](Self::add_epoch), unless the client has said that the node lacks no later one.
@@ -94,6 +97,9 @@ impl Protocol {
                 }
                 _ => {}
             }
+            if self.may_lack_epochs_for_proofs_before(first) {
+                self.keeps_epochs_until = self.env.now + NEXT_OLDER_EPOCH_WAIT;
+            }
             let vouched = self.vouched_blocks();
             self.correct_notes(&cluster, first);
             self.adopt_cluster(Arc::new(cluster));
@@ -103,6 +109,16 @@ impl Protocol {
         }
         self.records.write_next(&mut self.out);
         Ok(())
+    }
+
+    /// Whether a new epoch at `first` comes out of order, and cuts short one without an end that has let in a
+    /// proof. The epochs that are still to come may void that, but only until its slot is forgotten.
+    fn may_lack_epochs_for_proofs_before(&self, first: Slot) -> bool {
+        let cluster = &self.env.cluster;
+        let before = cluster.epoch(first).spec();
+        cluster.epochs().last().is_some_and(|latest| first < latest.spec().first_slot)
+            && before.last_slot.is_none()
+            && self.equivocations.in_slots(before.first_slot..=first).next().is_some()
     }
 
     /// The first block in `slot` or later that is rooted or about to be, if the node knows which that is.
@@ -140,7 +156,7 @@ impl Protocol {
     pub(super) fn forget_old_epochs(&mut self) {
         let (Some(root), now) = (self.root(), self.env.now) else { return };
         let needed_from = self.env.cluster.needed_from(root.slot, now);
-        if needed_from > self.env.cluster.kept_from() {
+        if needed_from > self.env.cluster.kept_from() && now >= self.keeps_epochs_until {
             self.doubt_unjudged_proofs(needed_from);
             self.env.set_cluster(Arc::new(self.env.cluster.keeping_epochs_from(needed_from)));
             self.forget_waves(|slot| slot < needed_from);
