@@ -24,6 +24,6 @@ The node's own blocks still do not.
 A named block is now fetched at once if the last three polled peers had reached its slot a repair delay ago. With round trips of
 10 ms, 100 heights took under 25 ms each.
 
-**Other work must not hold it up.** If the oldest 64 are wrong roots, eight later blocks are traced besides ([bug 245](bugs/245-wrong-roots-held-up-the-right-ones.md)).
+**Other work must not hold it up.** If the oldest 64 are wrong roots or a dead fork, eight later blocks are traced besides (bugs [245](bugs/245-wrong-roots-held-up-the-right-ones.md) and [265](bugs/265-a-traced-dead-fork-holds-up-the-right-roots.md)).
 Old damaged blocks go last, eight at a time in turns of 1 s, since some may be lost everywhere.
 A wait for a block expires unless it is repeated, so abandoned ones do not push out a live one.

@@ -35,7 +35,7 @@ Naming it again, or any later right root, cures that. `a_right_root_is_rooted_al
 The second cause is still there: on a slow link the requests for wrong roots take all of the pace. `the_requests_for_wrong_roots_leave_room_for_a_right_one_on_a_slow_link` (50 Mbit/s)
 and `a_right_root_is_found_between_wrong_ones_on_a_slow_link` (100 Mbit/s) are expected to fail, and show it.
 
-A dead fork that has been traced does not open the second window ([265](265-a-traced-dead-fork-holds-up-the-right-roots.md)).
+A dead fork that had been traced did not open the second window ([265](265-a-traced-dead-fork-holds-up-the-right-roots.md)).
 
 ## Cost
 

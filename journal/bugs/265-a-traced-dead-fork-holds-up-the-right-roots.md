@@ -1,4 +1,4 @@
-# 265. A dead fork that has been traced holds up every right root (open)
+# 265. A dead fork that has been traced holds up every right root (fixed in part)
 
 ## How it showed
 
@@ -8,17 +8,33 @@ It was the same before the fix of [245](245-wrong-roots-held-up-the-right-ones.m
 
 ## Cause
 
-The fork's blocks fill the window of [the trail](../catching-up.md). `take_turns` opens the second window only if one of the oldest 64 is not traced. These are traced, and never come.
+The fork's blocks filled the window of [the trail](../catching-up.md). `take_turns` opened the second window only if one of the oldest 64 was not traced. These were traced, and never came.
+
+The tests of the fix showed a second cause, on a disk with a limit. Room goes to the oldest blocks first. A dead fork of any length could claim all of it, so the right chain was traced and never fetched.
 
 ## Fix
 
-There is none yet. The second window could open for traced blocks too, which is one line. But it would then open in any true catch-up whose root stands still for 10 s, as on a slow link or a full disk.
-Its blocks would take pace, and could be granted room on the disk ahead of their turn. That was not shown to be safe, and the bug is rare and needs a wrong root.
+- The second window opens if one of the oldest 64 is lacking, traced or not.
+- While there are blocks to fetch, that window is traced after they have been asked for. So it takes only the pace that they leave.
+- The first block of each rival fork is fetched whenever the oldest block is. Rooting it refutes the dead fork. A true chain has no rival, so it gets room exactly as before.
 
 ## Tests
 
-`a_right_root_is_rooted_behind_a_long_dead_fork_that_has_been_traced` in `wrong_roots.rs` is expected to fail, and shows it. The same with a short fork passes.
+They are in `wrong_roots.rs`. `a_right_root_is_rooted_behind_a_long_dead_fork_that_has_been_traced` and `a_right_root_is_rooted_behind_a_dead_fork_that_would_take_all_of_the_disks_room` fail without the fix.
+`a_true_chain_whose_root_stands_still_gets_no_more_than_its_room` and `the_second_window_does_not_hide_that_traced_roots_are_unserved_on_a_slow_link` guard the other side.
+
+On real processes the right root is now reached in 10.2, 5.7 and 5.6 s, behind forks of 64, 80 and 150. The earlier build, with 64, again had not reached it after 45 s.
+
+## What is left
+
+A full disk gives its reserve to the oldest block alone, which is the dead fork's. `a_right_root_is_rooted_behind_a_dead_fork_on_a_full_disk` is expected to fail, and shows it.
+
+## Cost
+
+The right root waits for ten turns. Behind a fork of 80 it took 12 s at 1 Gbit/s, 14 s at 100 Mbit/s, 35 s at 50, 98 s at 20 and 204 s at 10, in virtual time. A right chain of 5,000 blocks took 37 s.
+A true catch-up whose root stands still for ten turns now traces later blocks too. Each rival fork can take one block beyond the room. No format changes.
 
 ## Failed tries
 
-None was made.
+The first rule alone, which is one line, brought back a part of [bug 261](261-spaced-requests-let-a-stall-lapse.md). With 200 true roots whose peers fell silent, the second window's requests took the pace.
+`unserved_slot` was then unset for 53, 112, 239 and 19 of 1,200 s, at 10, 20, 40 and 100 Mbit/s. With the second rule it is never unset, as before.

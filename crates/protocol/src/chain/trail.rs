@@ -61,8 +61,13 @@ struct Entry {
 pub(crate) struct Frontier {
     /// The blocks whose headers are needed.
     pub(crate) to_trace: Vec<(BlockRef, Time)>,
+    /// The same in the second window, if there are blocks to fetch. Those go first, since on a slow link
+    /// these could take all of the pace.
+    pub(crate) to_trace_last: Vec<(BlockRef, Time)>,
     /// The blocks that will connect to the root once they are fetched, with their lengths.
     pub(crate) to_fetch: Vec<(BlockRef, Time, u64)>,
+    /// Those of them, after the first, whose parents are connected. There are none unless a named root is wrong.
+    pub(crate) rivals: Vec<(BlockRef, Time)>,
 }
 
 /// The turns of the second window. They start afresh whenever the root moves.
@@ -142,10 +147,9 @@ impl Trail {
         }
     }
 
-    /// Opens or moves the second window, if one of the oldest blocks cannot be traced and a turn has passed.
+    /// Opens or moves the second window, if one of the oldest blocks is lacking and a turn has passed.
     pub(crate) fn take_turns(&mut self, now: Time, forks: &Forks, per_request: Duration) {
-        let mut oldest = self.blocks.iter().take(WINDOW_BLOCKS);
-        let is_held_up = oldest.any(|(&block, it)| it.traced.is_none() && !forks.holds(block));
+        let is_held_up = self.blocks().take(WINDOW_BLOCKS).any(|block| !forks.holds(block));
         let Some(first_later) = self.blocks().nth(WINDOW_BLOCKS).filter(|_| is_held_up) else {
             self.turns = Turns::default();
             return;
@@ -222,7 +226,7 @@ impl Trail {
             let lacking = self.blocks.get(&start).filter(|_| !forks.holds(start));
             let to_fetch = Vec::from_iter(lacking.map(|entry| (start, entry.leads_to.at, 0)));
             let to_trace = self.trace_towards(start, forks);
-            return Frontier { to_trace, to_fetch };
+            return Frontier { to_trace, to_fetch, ..Frontier::default() };
         }
         loop {
             if let Some(frontier) = self.scan_window(forks) {
@@ -259,6 +263,7 @@ impl Trail {
     /// Returns `None` if it has changed the trail, so that the window must be scanned again.
     fn scan_window(&mut self, forks: &Forks) -> Option<Frontier> {
         let (mut frontier, mut will_connect) = (Frontier::default(), BTreeSet::new());
+        let last_of_oldest = self.blocks().take(WINDOW_BLOCKS).last();
         for block in Vec::from_iter(self.window().filter(|&it| !forks.is_connected(Some(it)))) {
             // Adding an earlier block may have moved the second window, and dropped this one.
             let Some(&Entry { leads_to, traced }) = self.blocks.get(&block) else { continue };
@@ -266,7 +271,10 @@ impl Trail {
                 Some(traced) => traced,
                 None => match forks.trace(block) {
                     Trace::Lacks(lacking) if lacking == block => {
-                        frontier.to_trace.push((block, leads_to.at));
+                        match Some(block) > last_of_oldest && !frontier.to_fetch.is_empty() {
+                            true => frontier.to_trace_last.push((block, leads_to.at)),
+                            false => frontier.to_trace.push((block, leads_to.at)),
+                        }
                         continue;
                     }
                     Trace::Lacks(lacking) => Traced { needs: Some(lacking), bytes: 0 },
@@ -280,11 +288,11 @@ impl Trail {
                     self.add(held, leads_to);
                 }
                 will_connect.insert(block);
-                frontier.to_fetch.extend((!forks.holds(block)).then_some((
-                    block,
-                    leads_to.at,
-                    bytes,
-                )));
+                if !forks.holds(block) {
+                    let is_rival = forks.is_connected(needs) && !frontier.to_fetch.is_empty();
+                    frontier.rivals.extend(is_rival.then_some((block, leads_to.at)));
+                    frontier.to_fetch.push((block, leads_to.at, bytes));
+                }
             } else if let Some(needed) = needs.filter(|&it| it != block && forks.may_be_rooted(it))
             {
                 if !self.blocks.contains_key(&needed) {

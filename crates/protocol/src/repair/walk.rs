@@ -314,9 +314,25 @@ impl<'a> Round<'a> {
             }
             room = room.saturating_sub(bytes + BLOCK_OVERHEAD_BYTES);
             trail.grant(block.slot);
-            if self.is_due(block.slot, since, since) {
-                self.walk(Step::last_set_of(block), block.slot, |_, _| false);
+            self.fetch_final(block, since);
+            if place == 0 && self.held.may_fetch {
+                // A dead fork may claim all of the room and never come. Rooting a rival refutes it.
+                frontier.rivals.iter().for_each(|&(rival, since)| self.fetch_final(rival, since));
             }
+        }
+        self.priority = Priority::Tracing;
+        for &(block, since) in &frontier.to_trace_last {
+            if let Some(traced) = self.trace(block, since) {
+                trail.note_traced(block, traced);
+                self.wake_at = self.env.now;
+            }
+        }
+    }
+
+    /// Fetches a block that has been known to be final `since` then, unless the trees may still bring it.
+    fn fetch_final(&mut self, block: BlockRef, since: Time) {
+        if self.is_due(block.slot, since, since) {
+            self.walk(Step::last_set_of(block), block.slot, |_, _| false);
         }
     }
 

@@ -1,6 +1,9 @@
 //! Wrong roots do not hold up the right ones, however many they are and wherever they lie (T3, D8).
 
-use kestrel_protocol::{Counter, Event, Message, Request, ScheduleKind, ValidatorFile};
+use kestrel_protocol::{
+    BLOCK_OVERHEAD_BYTES, Counter, DiskRoom, Event, Message, Request, ScheduleKind, ValidatorFile,
+    Write, WriteFailed,
+};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::consensus_slots::{launch, open_at, publish};
@@ -217,8 +220,9 @@ fn many_true_roots_that_nobody_sends_are_seen_to_be_unserved_on_a_slow_link() {
     }
 }
 
-/// The node traces a fork of `len` blocks, which its peers prune before they have sent any of it.
-fn assert_rooted_behind_a_dead_fork(len: u64) {
+/// The node traces a fork of `len` blocks, which its peers prune before they have sent any of it. Returns
+/// the tip of that fork, and the right root.
+fn dead_fork(len: u64) -> (Net, BlockRef, BlockRef) {
     let (mut net, chain) = gap([1], 1000);
     name(&mut net, &chain);
     assert_reaches(&mut net, chain[0], 5000);
@@ -239,6 +243,11 @@ fn assert_rooted_behind_a_dead_fork(len: u64) {
     (0..BEHIND).for_each(|node| net.set_root(node, right));
     net.run(5000);
     lose_requests(&mut net, |_| false);
+    (net, wrong, right)
+}
+
+fn assert_rooted_behind_a_dead_fork(len: u64) {
+    let (mut net, wrong, right) = dead_fork(len);
     name(&mut net, &[right]);
     assert_reaches(&mut net, right, 60_000);
     assert_refused(&net, &[wrong]);
@@ -249,9 +258,90 @@ fn a_right_root_is_rooted_behind_a_short_dead_fork_that_has_been_traced() {
     assert_rooted_behind_a_dead_fork(50);
 }
 
+#[test]
+fn a_right_root_is_rooted_behind_a_long_dead_fork_that_has_been_traced() {
+    assert_rooted_behind_a_dead_fork(80);
+}
+
+/// Gives the node a limit that leaves room to fetch so many `blocks` at a time.
+fn leave_room_for(net: &mut Net, blocks: u64) {
+    let largest = with_links(4, 1000).max_block_bytes as u64 + BLOCK_OVERHEAD_BYTES;
+    let free_bytes = largest + blocks * (100 + BLOCK_OVERHEAD_BYTES);
+    let room =
+        DiskRoom { limit_bytes: 1000 * largest, free_bytes, excess_bytes: 0, is_freeing: true };
+    net.with(BEHIND, |it, now| it.set_disk_room(now, room));
+}
+
+#[test]
+fn a_right_root_is_rooted_behind_a_dead_fork_that_would_take_all_of_the_disks_room() {
+    for (len, room) in [(50, 10), (80, 10), (80, 1), (80, 0)] {
+        let (mut net, wrong, right) = dead_fork(len);
+        leave_room_for(&mut net, room);
+        name(&mut net, &[right]);
+        assert_reaches(&mut net, right, 60_000);
+        assert_refused(&net, &[wrong]);
+    }
+}
+
+/// Whether the right root is reached on a disk that takes only the sets which may use its reserve.
+fn is_rooted_on_a_full_disk(dead_blocks: u64) -> bool {
+    let (mut net, _, right) = dead_fork(dead_blocks);
+    net.nodes[BEHIND].stalled = Some(Vec::new());
+    name(&mut net, &[right]);
+    let mut reserved = Vec::new();
+    for _ in 0..6000 {
+        for write in net.nodes[BEHIND].stalled.replace(Vec::new()).unwrap() {
+            if let Write::UseReserve(sets) = &write {
+                reserved.clone_from(sets);
+            }
+            let result = match &write {
+                Write::Set(set) if !reserved.contains(&set.header().id()) => Err(WriteFailed),
+                Write::Trial(_) => Err(WriteFailed),
+                _ => net.nodes[BEHIND].disk.apply(write.clone()),
+            };
+            net.with(BEHIND, |it, now| it.handle_write_result(now, write, result));
+        }
+        net.run(10);
+    }
+    net.nodes[BEHIND].protocol.root() == Some(right)
+}
+
 // Bug 265.
 #[test]
 #[should_panic(expected = "the right root is held up")]
-fn a_right_root_is_rooted_behind_a_long_dead_fork_that_has_been_traced() {
-    assert_rooted_behind_a_dead_fork(80);
+fn a_right_root_is_rooted_behind_a_dead_fork_on_a_full_disk() {
+    assert!(is_rooted_on_a_full_disk(0), "the reserve does not work even without a fork");
+    assert!(is_rooted_on_a_full_disk(10), "the right root is held up");
+}
+
+#[test]
+fn a_true_chain_whose_root_stands_still_gets_no_more_than_its_room() {
+    let (mut net, chain) = gap(1..=200, 1000);
+    leave_room_for(&mut net, 0);
+    net.with(BEHIND, |it, _| it.set_disk_low(true));
+    name(&mut net, &chain);
+    net.run(120_000);
+    assert_eq!(net.nodes[BEHIND].protocol.forks().count(), 0);
+    leave_room_for(&mut net, 1000);
+    assert_reaches(&mut net, chain[199], 10_000);
+}
+
+#[test]
+fn the_second_window_does_not_hide_that_traced_roots_are_unserved_on_a_slow_link() {
+    let (mut net, chain) = gap(1..=200, 40);
+    lose_requests(&mut net, |it| matches!(it, Request::Shreds { .. }));
+    name(&mut net, &chain);
+    net.run(20_000);
+    lose_requests(&mut net, |_| true);
+    net.run(30_000);
+    // On this link the window moves after more than a minute.
+    for _ in 0..400 {
+        net.run(1000);
+        assert!(
+            net.nodes[BEHIND].protocol.unserved_slot(net.now).is_some(),
+            "the stall has lapsed"
+        );
+    }
+    lose_requests(&mut net, |_| false);
+    assert_reaches(&mut net, chain[199], 60_000);
 }
