@@ -161,7 +161,10 @@ impl Archiver {
     pub fn measure(&self) -> Result<(u64, DiskRoom)> {
         let (local_bytes, leftovers) = self.bytes_and_leftovers()?;
         let limit_bytes = self.limit_bytes;
-        let waiting = leftovers.iter().filter(|&&slot| self.is_settled(slot)).count();
+        // A file before the chain's start cannot move until it is filled in, which takes room.
+        let first = self.reader.start().map_or(Slot(0), |start| start.block.slot);
+        let waiting =
+            leftovers.iter().filter(|&&slot| slot >= first && self.is_settled(slot)).count();
         let free_bytes =
             if waiting < MAX_LEFTOVERS { limit_bytes.saturating_sub(local_bytes) } else { 0 };
         let prompt = self.reader.prompt();

@@ -10,7 +10,7 @@ use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 use crate::archive::{
     archived, assert_readable, is_local, name_of, open_frail, read, serve, settle,
 };
-use crate::blocks::{Block, CLUSTER, SET, apply, chain, prune, store_rooted};
+use crate::blocks::{Block, CLUSTER, SET, apply, chain, prune, root, store_rooted};
 use crate::joining::start;
 
 const RECORD: &str = "/data/archive/before";
@@ -174,6 +174,30 @@ fn a_stray_file_stays_unless_the_rooted_chain_is_seen_to_skip_its_slot() {
     let (disk, mut store) = open_frail(image);
     settle(&serve(&FrailArchive::new(1), &mut store, 0));
     assert_eq!(slot_files(&disk), [0, 1, 2, 7]);
+}
+
+#[test]
+fn the_files_that_a_live_backup_has_from_before_its_start_leave_room_to_fill_in() {
+    let blocks = chain(0..304, None, 100);
+    let (disk, mut store) = open_frail(Image::default());
+    apply(&mut store, &start(&blocks[300]));
+    store_rooted(&mut store, &blocks[301..]);
+    let states = disk.machine().image.clone();
+    blocks[..300].iter().rev().for_each(|block| apply(&mut store, &block.writes()));
+
+    let (disk, mut store) = open_frail(with_files_of(&disk.machine().image, states));
+    let archiver = serve(&FrailArchive::new(1), &mut store, 1 << 30);
+    archiver.set_short_of_room(true);
+    settle(&archiver);
+    assert_eq!(slot_files(&disk).len(), 301);
+    assert!(archiver.measure().unwrap().1.free_bytes > 0);
+
+    blocks[..300].iter().rev().for_each(|block| apply(&mut store, &block.writes()));
+    apply(&mut store, &[root(&blocks[303..])]);
+    assert_eq!(archiver.measure().unwrap().1.free_bytes, 0, "now they can move");
+    settle(&archiver);
+    assert_eq!(slot_files(&disk), [303]);
+    assert_readable(&store, &blocks);
 }
 
 #[test]
