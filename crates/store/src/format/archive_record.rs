@@ -30,8 +30,11 @@ pub struct ArchiveRecord {
     pub before: Slot,
     /// The archive that has those blocks. Until a block has moved, any archive will do.
     pub archive: Option<ArchiveId>,
-    /// The latest blocks that have moved to that archive, newest first.
+    /// The latest blocks that have moved to that archive, in their turn or ahead of it, newest first.
     pub last_moved: Vec<BlockRef>,
+    /// The same with the leftovers and owed blocks. It cannot replace `last_moved`, since an old copy
+    /// of the archive may have a block that has moved again.
+    pub last_of_any: Vec<BlockRef>,
     /// The slots of the blocks that were damaged when their turn came. They move once they are mended.
     pub owed: Vec<Slot>,
 }
@@ -42,8 +45,10 @@ impl ArchiveRecord {
         self.owed.retain(|&slot| slot != block.slot);
         if block.slot >= self.before {
             self.before = block.slot.next();
-            self.note_last(block);
-        } else if self.last_moved.len() < LAST_MOVED && !self.last_moved.contains(&block) {
+            return self.note_last(block);
+        }
+        put_first(&mut self.last_of_any, block);
+        if self.last_moved.len() < LAST_MOVED && !self.last_moved.contains(&block) {
             // Or an archive to which only such blocks have moved could be emptied unnoticed.
             self.last_moved.push(block);
         }
@@ -51,9 +56,14 @@ impl ArchiveRecord {
 
     /// Notes that a block is in the archive, without saying that the earlier ones are.
     pub fn note_last(&mut self, block: BlockRef) {
-        self.last_moved.retain(|&it| it != block);
-        self.last_moved.insert(0, block);
-        self.last_moved.truncate(LAST_MOVED);
+        put_first(&mut self.last_moved, block);
+        put_first(&mut self.last_of_any, block);
+    }
+
+    /// The distinct lists of blocks that moved last. The archive must have a block of each.
+    pub fn last_lists(&self) -> impl Iterator<Item = &Vec<BlockRef>> {
+        let other = Some(&self.last_of_any).filter(|&it| *it != self.last_moved);
+        [&self.last_moved].into_iter().chain(other)
     }
 
     /// A slot before which blocks have moved or are owed, though perhaps not all. `None` if none has.
@@ -147,7 +157,7 @@ impl ArchiveRecord {
             bytes.put_u128_le(archive.0);
             bytes.put_u8(self.owed.len() as u8);
             self.owed.iter().for_each(|slot| bytes.put_u64_le(slot.0));
-            self.last_moved.iter().for_each(|block| bytes.put_slice(&block.id.0));
+            self.last_lists().flatten().for_each(|block| bytes.put_slice(&block.id.0));
         }
         bytes
     }
@@ -158,7 +168,16 @@ impl ArchiveRecord {
         let owed = (0..bytes.try_get_u8().unwrap_or(0))
             .map(|_| bytes.try_get_u64_le().ok().map(Slot))
             .collect::<Option<_>>()?;
-        let last_moved = bytes.as_chunks().0.iter().map(|&id| BlockId(id).into()).collect();
-        Some(Self { before, archive, last_moved, owed })
+        let blocks = Vec::from_iter(bytes.as_chunks().0.iter().map(|&id| BlockId(id).into()));
+        let mut lists = blocks.chunks(LAST_MOVED).map(<[_]>::to_vec);
+        let last_moved = lists.next().unwrap_or_default();
+        let last_of_any = lists.next().unwrap_or_else(|| last_moved.clone());
+        Some(Self { before, archive, last_moved, last_of_any, owed })
     }
+}
+
+fn put_first(last: &mut Vec<BlockRef>, block: BlockRef) {
+    last.retain(|&it| it != block);
+    last.insert(0, block);
+    last.truncate(LAST_MOVED);
 }

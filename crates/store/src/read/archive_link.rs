@@ -114,15 +114,16 @@ impl Visit<'_> {
         if let Some(expected) = record.archive.filter(|&expected| expected != found) {
             return Err(WrongArchive::OtherIdentity { found, expected }.into());
         }
-        for &block in &record.last_moved {
+        record.last_lists().try_for_each(|blocks| self.check_has_any(blocks)).map(|()| found)
+    }
+
+    fn check_has_any(&self, blocks: &[BlockRef]) -> Result<()> {
+        for &block in blocks {
             if self.get(&archived::object_name(self.link.cluster, block), 0..1)?.is_some() {
-                return Ok(found);
+                return Ok(());
             }
         }
-        record
-            .last_moved
-            .first()
-            .map_or(Ok(found), |&last| Err(WrongArchive::Incomplete(last).into()))
+        blocks.first().map_or(Ok(()), |&last| Err(WrongArchive::Incomplete(last).into()))
     }
 }
 

@@ -469,8 +469,8 @@ impl Archiver {
             return Ok(false);
         }
         let old = index.archive_record();
-        let mut has_moved = (record.before, &record.owed, &record.last_moved)
-            != (old.before, &old.owed, &old.last_moved);
+        let mut has_moved = (record.before, &record.owed) != (old.before, &old.owed)
+            || record.last_lists().ne(old.last_lists());
         if has_moved {
             let saved = record.save(&index.folder, files);
             if !is_full(&saved) || ArchiveRecord::exists(&index.folder)? {

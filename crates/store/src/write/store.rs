@@ -200,7 +200,8 @@ impl Store {
     pub fn adopt_archive(&mut self, archive: &dyn Archive) -> Result<ArchiveId> {
         let id = archive_id(archive)?;
         let old = self.index.archive_record();
-        let record = ArchiveRecord { archive: Some(id), last_moved: Vec::new(), ..old };
+        let (last_moved, last_of_any) = Default::default();
+        let record = ArchiveRecord { archive: Some(id), last_moved, last_of_any, ..old };
         record.save(&self.index.folder, &mut self.slots.files)?;
         self.index.lock().archived = record;
         Ok(id)

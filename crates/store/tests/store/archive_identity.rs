@@ -13,6 +13,7 @@ use kestrel_testkit::{FrailArchive, Image};
 
 use crate::archive::{archived, assert_readable, is_local, open_frail, read, serve, settle};
 use crate::blocks::{apply, chain, open, root, store_rooted};
+use crate::joining::start;
 
 type Objects = BTreeMap<String, Bytes>;
 
@@ -86,6 +87,52 @@ fn no_block_moves_to_an_archive_that_has_none_of_the_blocks_that_moved_before() 
     settle(&serve(&copy_of(&right), &mut store, 0));
     assert_eq!(store.reader().archived_before(), Slot(9), "a full copy is as good");
     assert_readable(&store, &blocks);
+}
+
+#[test]
+fn an_old_copy_that_lacks_only_blocks_that_were_filled_in_is_refused() {
+    let blocks = chain(0..12, None, 100);
+    for later in [0, 1] {
+        let ((disk, mut store), right) = (open_frail(Image::default()), FrailArchive::new(1));
+        let archiver = serve(&right, &mut store, 0);
+        apply(&mut store, &start(&blocks[6]));
+        store_rooted(&mut store, &blocks[7..11]);
+        settle(&archiver);
+        let old_copy = copy_of(&right);
+        blocks[..6].iter().rev().for_each(|block| apply(&mut store, &block.writes()));
+        apply(&mut store, &[root(&blocks[10..11])]);
+        settle(&archiver);
+        if later == 1 {
+            store_rooted(&mut store, &blocks[11..]);
+            settle(&archiver);
+        }
+
+        let (_, mut store) = open_frail(disk.machine().image.after_power_cut(0));
+        store.reader().check_archive(Arc::new(right)).unwrap();
+        let why = refusal(serve(&old_copy, &mut store, 0).check());
+        assert!(matches!(why, Some(WrongArchive::Incomplete(_))));
+        assert_eq!(refusal(read(&store.reader(), &blocks[2])), why);
+        store.adopt_archive(&old_copy).unwrap();
+        store.reader().check_archive(Arc::new(old_copy)).unwrap();
+    }
+}
+
+#[test]
+fn blocks_that_move_again_let_no_old_copy_pass_and_one_of_them_may_be_lost_again() {
+    let blocks = chain(0..8, None, 100);
+    let (mut store, archiver, archive) = archived(&blocks[..4]);
+    let old_copy = Arc::new(copy_of(&archive));
+    store_rooted(&mut store, &blocks[4..]);
+    settle(&archiver);
+    for block in [0, 0, 1, 1, 0].map(|it| &blocks[it]) {
+        let name = crate::archive::name_of(&archive, block);
+        archive.shelf().objects.remove(&name);
+        archiver.check().unwrap();
+        apply(&mut store, &[block.writes(), vec![root(&blocks[7..])]].concat());
+        settle(&archiver);
+        assert!(archive.shelf().objects.contains_key(&name));
+        assert!(refusal(store.reader().check_archive(old_copy.clone())).is_some());
+    }
 }
 
 /// An archive whose objects are replaced by others just before each write.
