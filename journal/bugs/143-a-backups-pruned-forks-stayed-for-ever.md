@@ -20,7 +20,7 @@ after its root, may be final, and stays.
 
 ## Cost
 
-No witness is made of such a file, so the node has one only if the backup does. A node without an archive has no limit, and keeps the files.
+No witness is made of such a file, so the node has one only if the backup does. A node without an archive has no limit, and kept the files until [bug 282](282-losers-from-a-backup-stayed-without-an-archive.md).
 
 ## Failed tries
 

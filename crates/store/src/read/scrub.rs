@@ -6,6 +6,7 @@ use kestrel_protocol::BlockInfo;
 use kestrel_shred::{PublicKey, Slot};
 
 use crate::error::Error;
+use crate::io::files::Files;
 use crate::io::page::PAGE;
 use crate::read::reader::Reader;
 
@@ -14,13 +15,15 @@ use crate::read::reader::Reader;
 ///
 /// Damaged blocks are reported through [`Reader::take_damaged`]. Damaged pages of the chain file
 /// are rebuilt on the way. Blocks that have moved to the archive are left out. Each step also checks
-/// one proof.
+/// one proof. The files of pruned forks that a backup has brought back are removed.
 #[derive(Debug)]
 pub struct Scrubber {
     reader: Reader,
     /// The blocks to check next, last first: the forks and the newest rooted blocks, or one page of
     /// the chain.
     queue: Vec<BlockInfo>,
+    /// The slots that have a file, and that a block in the queue skips.
+    skipped: Vec<Slot>,
     /// The pages of the chain that this round has yet to queue.
     pages_left: Range<i64>,
     /// The slot and the signer of the proof that was checked last.
@@ -33,17 +36,24 @@ impl Scrubber {
         Self {
             reader: reader.prompt(),
             queue: Vec::new(),
+            skipped: Vec::new(),
             pages_left: 0..0,
             proof: Default::default(),
         }
     }
 
-    /// Checks one block. Returns about how many bytes that read, and never 0, so that the caller
-    /// can pace the scrub.
+    /// Checks one block, or removes one file. Returns about how many bytes that read, and never 0, so
+    /// that the caller can pace the scrub.
     pub fn step(&mut self) -> u64 {
         self.check_next_proof();
         if self.queue.is_empty() {
             self.refill();
+        }
+        if let Some(slot) = self.skipped.pop() {
+            let index = &self.reader.index;
+            // If this fails, the next round tries again.
+            let _ = index.remove_skipped(&mut Files::new(index.folder.disk.clone()), slot);
+            return PAGE as u64;
         }
         let Some(info) = self.queue.pop() else { return PAGE as u64 };
         // Drop the cached manifest, so that the copy on disk is checked too.
@@ -76,21 +86,37 @@ impl Scrubber {
 
     fn refill(&mut self) {
         let chain = self.reader.index.chain();
-        if let Some(number) = self.pages_left.next_back() {
+        let (rooted, forks) = if let Some(number) = self.pages_left.next_back() {
             let page = chain.page(&self.reader.index, number);
             if matches!(page, Err(Error::Rebuilding { .. })) {
                 self.pages_left = 0..0;
             }
-            self.queue = page.ok().flatten().unwrap_or_default();
+            (page.ok().flatten().unwrap_or_default(), Vec::new())
         } else {
             let (first, recent) = chain.page_numbers().into_inner();
             self.pages_left = first + i64::from(chain.earliest.is_empty())..recent;
-            self.queue = [chain.recent.clone(), self.reader.forks()].concat();
-        }
-        let (archived_before, queued) = (self.reader.archived_before(), self.queue.len());
+            (chain.recent.clone(), self.reader.forks())
+        };
+        let archived_before = self.reader.archived_before();
+        self.skipped = self.files_skipped_by(&rooted, archived_before);
+        self.queue = [rooted, forks].concat();
+        let queued = self.queue.len();
         self.queue.retain(|info| info.block.slot >= archived_before);
         if self.queue.len() < queued {
             self.pages_left = 0..0;
         }
+    }
+
+    /// The slots from `first` on that have a file, and lie between one of the `rooted` blocks and the parent
+    /// that it names. That the chain lacks a slot proves nothing, since its index may be damaged.
+    fn files_skipped_by(&self, rooted: &[BlockInfo], first: Slot) -> Vec<Slot> {
+        let gap = |info: &BlockInfo| {
+            info.parent.map_or(first, |parent| parent.slot.next().max(first))..info.block.slot
+        };
+        let gaps = Vec::from_iter(rooted.iter().map(gap).filter(|gap| !gap.is_empty()));
+        let Some((low, high)) = gaps.first().zip(gaps.last()) else { return Vec::new() };
+        let mut slots = self.reader.index.folder.slots_in(low.start..high.end).unwrap_or_default();
+        slots.retain(|slot| gaps.iter().any(|gap| gap.contains(slot)));
+        slots
     }
 }

@@ -284,9 +284,7 @@ impl Archiver {
     /// Removes the files of slots that the rooted chain skips, and returns whether there were any.
     fn remove_skipped(&self, files: &mut Files, slots: &[Slot]) -> Result<bool> {
         slots.iter().try_fold(false, |has_removed, &slot| {
-            let is_open = self.index().is_open.lock();
-            let may_remove = *is_open && !self.index().lock().is_root_in_doubt;
-            Ok(may_remove && self.remove_if_settled(files, slot)? || has_removed)
+            Ok(self.index().remove_skipped(files, slot)? || has_removed)
         })
     }
 
@@ -480,28 +478,12 @@ impl Archiver {
         }
         self.renew_chain_ends(files, slots);
         for &slot in slots {
-            if self.remove_if_settled(files, slot)? {
+            if index.remove_if_settled(files, slot)? {
                 self.moved_blocks.fetch_add(1, Ordering::Relaxed);
                 has_moved = true;
             }
         }
         Ok(has_moved)
-    }
-
-    /// Removes a slot's file if the slot is settled, and returns whether it was. The caller holds `is_open`.
-    fn remove_if_settled(&self, files: &mut Files, slot: Slot) -> Result<bool> {
-        let path = self.index().folder.slot_file(slot);
-        // The file stays open, so the slow part of removing it happens after the lock is
-        // released. The removal needs no sync: a file that comes back is only a leftover.
-        let _file = self.index().folder.file(&path)?;
-        let mut tables = self.index().lock();
-        let is_settled = tables.is_settled(slot);
-        if is_settled {
-            files.remove(&path)?;
-            tables.uncache(slot);
-            tables.closed.iter_mut().for_each(|closed| _ = closed.insert(slot));
-        }
-        Ok(is_settled)
     }
 
     fn is_settled(&self, slot: Slot) -> bool {

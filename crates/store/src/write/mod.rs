@@ -6,6 +6,7 @@ pub(crate) mod drop_writer;
 pub(crate) mod note_writer;
 pub(crate) mod proof_marks;
 pub(crate) mod recovery;
+pub(crate) mod removal;
 pub(crate) mod reserve;
 pub(crate) mod slot_writer;
 pub(crate) mod store;

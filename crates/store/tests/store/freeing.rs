@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kestrel_shred::Slot;
-use kestrel_store::{Access, Archiver, Disk, Error, Scrubber, Store};
+use kestrel_store::{Access, Archiver, Disk, Error, Reader, Scrubber, Store};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
 use crate::archive::{
@@ -159,6 +159,86 @@ fn the_files_of_pruned_forks_that_a_live_backup_brings_back_are_removed() {
     assert_eq!(archiver.counts().moved_blocks, 299);
     assert!(archiver.measure().unwrap().1.free_bytes > 0);
     assert_readable(&store, &blocks);
+}
+
+fn scrub_one_round(reader: Reader) {
+    let mut scrubber = Scrubber::new(reader);
+    scrubber.step();
+    while !scrubber.is_between_rounds() {
+        scrubber.step();
+    }
+}
+
+/// A live backup of a node that has rooted `blocks`, with the files that it had before it pruned `losers`.
+fn backup_with(blocks: &[Block], losers: &[Block]) -> Image {
+    let (disk, mut store) = open_frail(Image::default());
+    blocks.iter().chain(losers).for_each(|block| apply(&mut store, &block.writes()));
+    let earlier = disk.machine().image.clone();
+    let (last, others) = blocks.split_last().unwrap();
+    apply(&mut store, &[root(others), prune(losers)]);
+    apply(&mut store, &[root([last])]);
+    with_files_of(&earlier, disk.machine().image.clone())
+}
+
+#[test]
+fn the_scrub_removes_the_files_of_pruned_forks_that_a_live_backup_brings_back() {
+    let blocks = chain((1..=100).map(|it| 2 * it), None, 100);
+    let image = backup_with(&blocks, &chain((0..99).map(|it| 2 * it + 1), None, 100));
+    let (disk, store) = open_frail(image);
+    let reader = store.reader();
+    drop(store);
+    scrub_one_round(reader);
+    assert_eq!(slot_files(&disk).len(), 199, "a closed store changes nothing");
+
+    let (disk, store) = open_frail(disk.machine().image.clone());
+    scrub_one_round(store.reader());
+    assert_eq!(slot_files(&disk), Vec::from_iter((1..=100).map(|it| 2 * it)));
+    assert_readable(&store, &blocks);
+}
+
+#[test]
+fn the_scrub_keeps_a_fork_that_has_yet_to_be_pruned() {
+    let (blocks, loser) = (chain([0, 2].into_iter(), None, 100), Block::new(1, None, 100));
+    let (disk, mut store) = open_frail(Image::default());
+    apply(&mut store, &loser.writes());
+    store_rooted(&mut store, &blocks);
+    scrub_one_round(store.reader());
+    assert_eq!(slot_files(&disk), [0, 1, 2]);
+}
+
+#[test]
+fn the_scrub_removes_no_final_block_whichever_states_and_indexes_are_lost() {
+    let blocks = chain((0..240).step_by(2), None, 10);
+    let (disk, mut store) = open_frail(Image::default());
+    apply(&mut store, &start(&blocks[50]));
+    store_rooted(&mut store, &blocks[51..]);
+    blocks[10..50].iter().rev().for_each(|block| apply(&mut store, &block.writes()));
+    let (whole, mut store) = open_frail(Image::default());
+    store_rooted(&mut store, &blocks[..10]);
+    let image = with_files_of(&whole.machine().image, disk.machine().image.clone());
+
+    let paths = ["state-a", "state-b", "chain", "earlier-chain", "blocks/100", "blocks/170"];
+    for losses in 0..1 << paths.len() {
+        let mut image = image.clone();
+        let lost = paths.iter().enumerate().filter(|(bit, _)| losses >> bit & 1 == 1);
+        lost.for_each(|(_, path)| image.lose(&Path::new("/data").join(path)));
+        let (disk, store) = open_frail(image);
+        let before = slot_files(&disk);
+        (0..2).for_each(|_| scrub_one_round(store.reader()));
+        assert_eq!(slot_files(&disk), before);
+    }
+}
+
+// Bug 282.
+#[test]
+#[should_panic(expected = "the rival stays")]
+fn the_scrub_removes_a_pruned_rival_that_a_live_backup_brings_back_in_a_rooted_blocks_file() {
+    let (blocks, rival) = (chain(0..4, None, 100), Block::new(1, None, SET));
+    let (disk, store) = open_frail(backup_with(&blocks, &[rival]));
+    scrub_one_round(store.reader());
+    assert_readable(&store, &blocks);
+    let bytes = disk.machine().image.bytes_under(Path::new("/data/blocks"));
+    assert!(bytes < SET, "the rival stays");
 }
 
 #[test]
