@@ -19,7 +19,7 @@ If the last set gives no witness, the store checks the drive, reads again, and c
 
 ## Cost
 
-A node whose drive cannot be read reports a disk fault at a prune. A set that fails two reads while `identity` can be read counts as damaged, and then a lower set is the witness, or none.
+A node whose drive cannot be read reports a disk fault at a prune. A set that fails two reads while `identity` can be read counts as damaged, and then a lower set is the witness, or none. Two were too few, which was [bug 301](301-a-prune-on-a-flaky-drive-left-no-witness.md).
 
 ## Failed tries
 

@@ -221,6 +221,8 @@ pub struct Machine {
     pub reads: usize,
     /// The reads that fail.
     pub failing_reads: Range<usize>,
+    /// How many of a hundred other reads fail, at random.
+    pub flaky_percent: u8,
     /// How many bytes have been read.
     pub bytes_read: usize,
     /// How many names have been listed or opened.
@@ -385,7 +387,9 @@ impl DiskFile for FrailFile {
         let mut machine = self.disk.machine();
         machine.bytes_read += buffer.len();
         let range = offset as usize..offset as usize + buffer.len();
-        let fails = machine.failing_reads.contains(&machine.reads);
+        let flaky = machine.flaky_percent;
+        let fails = machine.failing_reads.contains(&machine.reads)
+            || (flaky > 0 && machine.random.u8(..100) < flaky);
         machine.reads += 1;
         let inode = &machine.image.inodes[self.inode];
         if fails || inode.unreadable.range(range.clone()).next().is_some() {

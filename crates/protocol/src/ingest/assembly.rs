@@ -47,7 +47,8 @@ const MOST_QUICK_SEARCHES: usize = 8;
 /// The most sets that stand for the versions of one slot. Two are enough for a proof.
 const WITNESSES_PER_SLOT: usize = 8;
 
-/// The most witnesses that a slot leaves by falling idle. Those of a version that loses are kept for ever.
+/// The most writes, and witnesses of highest sets, that a slot causes by falling idle. The witnesses of a
+/// version that loses are kept for ever.
 const IDLE_WITNESSES_PER_SLOT: usize = 8;
 
 /// How far a set has got.
@@ -163,9 +164,10 @@ struct SlotState {
     reached_peers: Option<Time>,
     /// How many of its sets have begun to search for garbled shreds.
     searches: usize,
-    /// The highest sets whose witnesses were written because it fell idle, and the lower ones that went with them.
+    /// The highest sets whose witnesses were written because it fell idle, the lower ones, and how many writes they took.
     witnessed: Vec<SetId>,
     witnessed_lower: Vec<SetId>,
+    idle_writes: usize,
 }
 
 impl SlotState {
@@ -239,8 +241,11 @@ impl SlotState {
     }
 
     /// The witnesses to write now that the slot is idle. No disk limit counts them, so a set for which there
-    /// was no room leaves none. Lower sets only go with a highest one, whose file and sync they share.
+    /// was no room leaves none.
     fn take_idle_witnesses(&mut self) -> Vec<Shred> {
+        if self.idle_writes == IDLE_WITNESSES_PER_SLOT {
+            return Vec::new();
+        }
         let new = self.witnesses().into_iter().filter(|set| {
             let has_room = !set.declined || set.is_whole();
             has_room && !set.claimed && !self.witnessed.contains(&set.header.id())
@@ -248,11 +253,10 @@ impl SlotState {
         let new = new.take(IDLE_WITNESSES_PER_SLOT - self.witnessed.len());
         let mut shreds = Vec::from_iter(new.map(|set| Shred::from(set.witness.clone())));
         self.witnessed.extend(shreds.iter().map(|it| it.signed_header().id()));
-        if !shreds.is_empty() {
-            let lower = Vec::from_iter(self.unwritten_lower_witnesses());
-            self.witnessed_lower.extend(lower.iter().map(|it| it.signed_header().id()));
-            shreds.extend(lower);
-        }
+        let lower = Vec::from_iter(self.unwritten_lower_witnesses());
+        self.witnessed_lower.extend(lower.iter().map(|it| it.signed_header().id()));
+        shreds.extend(lower);
+        self.idle_writes += usize::from(!shreds.is_empty());
         shreds
     }
 

@@ -32,6 +32,10 @@ const INODES_FOR_BLOCKS: u64 = 4096;
 /// How many buckets are remembered as adopted. One that is forgotten only costs its syncs again.
 const ADOPTED_BUCKETS: usize = 64;
 
+/// How often a prune tries a read before it takes the data for damaged. Whatever share of a drive's reads fail at
+/// random, under half of the tries both fail and pass the check of the drive.
+const READS_BEFORE_DAMAGED: usize = 16;
+
 pub struct WitnessWriter {
     index: Arc<Index>,
     /// What is still to be written, by the number of its page; `None` if the page is to be cleared.
@@ -129,10 +133,12 @@ impl WitnessWriter {
     /// Durably keeps a shred of the last intact set of each of these blocks, and their lower witnesses.
     pub fn keep_blocks(&mut self, slots: &mut SlotWriter, blocks: &[BlockRef]) -> Result<()> {
         for &block in blocks {
-            if let Some(shred) = highest_shred(&self.index, block)? {
+            let read = || Some(sets_of(&self.index, block)).filter(|sets| !sets.is_empty());
+            let sets = read_with_retries(&self.index, read)?.unwrap_or_default();
+            if let Some(shred) = highest_shred(&self.index, &sets)? {
                 self.add(slots, shred, true);
             }
-            let lower = lower_shreds(&self.index, block)?;
+            let lower = lower_shreds(&self.index, &sets)?;
             self.index.witnesses.lock().add_lower(lower);
         }
         self.save(slots)
@@ -249,28 +255,34 @@ fn has_inodes_to_spare(index: &Index) -> bool {
     inodes.is_none_or(|(free, all)| free >= INODES_FOR_BLOCKS.min(all / 2))
 }
 
-/// A shred of the last intact set of a held block. The block is about to go, so this fails while the drive is down.
-fn highest_shred(index: &Index, block: BlockRef) -> Result<Option<Shred>> {
-    let last = sets_of(index, block).pop().and_then(|set| shred_of(index, &set));
-    if last.is_some() {
-        return Ok(last);
+/// What `read` gives at last, or `None` if the data is damaged. Its block is about to go, so this fails while the
+/// drive is down. Bad sectors must not stop a prune.
+fn read_with_retries<T>(index: &Index, read: impl Fn() -> Option<T>) -> Result<Option<T>> {
+    for _ in 0..READS_BEFORE_DAMAGED {
+        if let Some(found) = read() {
+            return Ok(Some(found));
+        }
+        index.folder.check_drive()?;
     }
-    index.folder.check_drive()?;
-    let highest = sets_of(index, block).iter().rev().find_map(|set| shred_of(index, set));
-    index.folder.check_drive().map(|()| highest)
+    Ok(None)
 }
 
-/// The lower witnesses of a held block. The next set stands in for one that cannot be read, since it names that
-/// one. If neither can be, this fails only while the drive is down: bad sectors must not stop a prune.
-fn lower_shreds(index: &Index, block: BlockRef) -> Result<Vec<Shred>> {
-    let (sets, mut shreds) = (sets_of(index, block), Vec::new());
+/// A shred of the last intact one of a held block's `sets`.
+fn highest_shred(index: &Index, sets: &[SignedHeader]) -> Result<Option<Shred>> {
+    let Some((last, others)) = sets.split_last() else { return Ok(None) };
+    match read_with_retries(index, || shred_of(index, last))? {
+        None => read_with_retries(index, || others.iter().rev().find_map(|it| shred_of(index, it))),
+        found => Ok(found),
+    }
+}
+
+/// Its lower witnesses. The next set stands in for one that cannot be read, since it names that one.
+fn lower_shreds(index: &Index, sets: &[SignedHeader]) -> Result<Vec<Shred>> {
+    let mut shreds = Vec::new();
     for (set, next) in sets.iter().zip(sets.iter().skip(1)).filter(|it| leaves_lower_witness(it.0))
     {
         let read = || [set, set, next].into_iter().find_map(|it| shred_of(index, it));
-        shreds.extend(match read() {
-            None => index.folder.check_drive().map(|()| read())?,
-            found => found,
-        });
+        shreds.extend(read_with_retries(index, read)?);
     }
     Ok(shreds)
 }

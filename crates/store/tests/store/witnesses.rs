@@ -458,6 +458,78 @@ fn a_prune_waits_for_a_drive_that_goes_down_between_the_witnesses_of_a_block() {
     }
 }
 
+/// The witnesses that a prune leaves of a block of so many `sets`, while reads fail at random and until it succeeds.
+fn left_on_a_flaky_drive(sets: usize, is_last_bad: bool) -> Vec<BTreeSet<u16>> {
+    let (loser, disk) = (Block::new(3, None, (sets - 1) * SET + 3000), FrailDisk::default());
+    apply(&mut open_on(&disk), &loser.writes());
+    let mut image = disk.machine().image.clone();
+    if is_last_bad {
+        let path = image.files().into_keys().find(|path| path.ends_with("3")).unwrap();
+        image.spoil(&path, (sets - 1) * SET + 100);
+    }
+    let percents = if is_last_bad { [10, 20, 30] } else { [50, 70, 85] };
+    let left = (0..90).map(|seed| {
+        let disk = FrailDisk::new(image.clone());
+        let mut store = open_on(&disk);
+        disk.machine().random.seed(seed as u64);
+        disk.machine().flaky_percent = percents[seed % 3];
+        let is_pruned = |_| store.apply(&[prune([&loser])]).iter().all(Result::is_ok);
+        assert!((0..10_000).any(is_pruned), "the prune never ends");
+        disk.machine().flaky_percent = 0;
+        numbers(&after_power_cut(&disk, 0), 3)
+    });
+    left.collect()
+}
+
+// Bug 301.
+#[test]
+fn a_prune_on_a_flaky_drive_takes_no_block_without_its_witness() {
+    for left in left_on_a_flaky_drive(1, false) {
+        assert_eq!(left, [0].into());
+    }
+}
+
+// Bugs 187 and 301.
+#[test]
+fn a_prune_on_a_flaky_drive_keeps_the_highest_witness_and_the_lower_one() {
+    for left in left_on_a_flaky_drive(4, false) {
+        assert!(left.contains(&3) && (left.contains(&1) || left.contains(&2)), "{left:?}");
+    }
+}
+
+// Bug 301.
+#[test]
+fn a_prune_on_a_flaky_drive_keeps_the_set_before_a_last_one_with_a_bad_sector() {
+    for left in left_on_a_flaky_drive(2, true) {
+        assert_eq!(left, [0].into());
+    }
+}
+
+/// The witnesses that a prune leaves of a block whose only set has a bad sector.
+fn left_by_a_block_without_a_sound_set() -> BTreeSet<u16> {
+    let (loser, disk) = (Block::new(3, None, 3000), FrailDisk::default());
+    let mut store = open_on(&disk);
+    apply(&mut store, &loser.writes());
+    let path = disk.machine().image.files().into_keys().find(|it| it.ends_with("3")).unwrap();
+    disk.machine().image.spoil(&path, 100);
+    apply(&mut store, &[prune([&loser])]);
+    assert!(store.reader().blocks(Slot(3)).is_empty());
+    numbers(&store, 3)
+}
+
+// Bug 301.
+#[test]
+fn a_bad_sector_in_the_only_set_does_not_stop_a_prune() {
+    left_by_a_block_without_a_sound_set();
+}
+
+// Bug 187.
+#[test]
+#[should_panic(expected = "no set could be read")]
+fn a_witness_survives_a_bad_sector_in_the_only_set() {
+    assert_eq!(left_by_a_block_without_a_sound_set(), [0].into(), "no set could be read");
+}
+
 /// The witnesses that a prune leaves of a block of six sets, of which these have a bad sector.
 fn left_by_a_block_with_bad_sectors(sets: &[usize]) -> BTreeSet<u16> {
     let (loser, disk) = (Block::new(3, None, 5 * SET), FrailDisk::default());
