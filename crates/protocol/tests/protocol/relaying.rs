@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_protocol::{Body, Counter, Event, Message, RelayMapId, Route, ValidatorFile};
 use kestrel_shred::{Place, Slot};
 
-use crate::net::{Net, Sent, bytes, file, id_of, ms};
+use crate::net::{Disk, Net, Sent, bytes, file, id_of, ms};
 use crate::traffic::{message, shred_in, wave_shred};
 
 /// Three layers, and no repair to hide behind.
@@ -80,6 +80,44 @@ fn no_relay_sends_a_shred_to_a_node_twice_in_one_wave() {
         }
     }
     assert!(shown.iter().all(|peers| peers.len() == 4), "{shown:?}");
+}
+
+// Bug 281.
+#[test]
+#[should_panic(expected = "were relayed again")]
+fn a_relay_that_has_restarted_does_not_relay_recorded_shreds_again() {
+    let mut net = unaided([1; 30]);
+    net.record();
+    net.publish(0, None, &bytes(200_000, 1));
+    net.run(300);
+    let tape = net.recorded();
+    let relayed = |sent: &[Sent], relay: usize| {
+        sent.iter().filter(|it| it.from == relay && wave_shred(&it.body).is_some()).count()
+    };
+    let relay = (1..30).max_by_key(|&node| relayed(&tape, node)).unwrap();
+    let replay = |net: &mut Net| {
+        net.record();
+        for sent in tape.iter().filter(|it| it.to == relay) {
+            net.inject(sent.from, relay, sent.body.clone());
+        }
+        net.run(100);
+        relayed(&net.recorded(), relay)
+    };
+    assert_eq!(replay(&mut net), 0, "one process relays a shred once");
+    net.restart(relay, Disk::default());
+    assert_eq!(replay(&mut net), 0, "recorded shreds were relayed again");
+}
+
+/// A fix of bug 281 must keep this.
+#[test]
+fn relays_that_restart_as_a_slot_begins_still_pass_on_its_block() {
+    let mut net = unaided([1; 30]);
+    net.loss = 0.15;
+    net.run_to_slot(1);
+    (1..30).for_each(|node| net.restart(node, net.nodes[node].disk.clone()));
+    let block = net.publish(1, None, &bytes(200_000, 1));
+    net.run(1000);
+    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
 }
 
 #[test]
