@@ -115,7 +115,7 @@ pub use net::resolver::{BadUpstream, Upstream};
 pub use node::{Node, RootOutcome};
 pub use pollster::block_on;
 pub use signer::{PendingSignature, Signer};
-pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, Stats};
+pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, OutcomeStats, Stats};
 pub use status::{Fork, Forks, Status, UNSERVED_ADVICE};
 
 /// Compiles and runs the README's example with the documentation tests.

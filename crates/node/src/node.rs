@@ -250,6 +250,12 @@ impl Node {
         self.mailer().call(|reply| Command::Subscribe(from, self.mailer().clone(), reply)).await
     }
 
+    /// Subscribes only to the changes of readiness and of the disk's health, from now on. A burst of
+    /// other events cannot cut this subscription off.
+    pub async fn subscribe_to_health(&self) -> Result<Subscription, Error> {
+        self.mailer().call(Command::SubscribeToHealth).await
+    }
+
     /// Follows the rooted chain from the slot `from` on, or from the node's [start](Self::start_from) if
     /// that is later: first the blocks that are rooted already, and then each as it is.
     ///

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Counters, FirstWaveSummary};
+use kestrel_protocol::{Counters, Event, FirstWaveSummary};
 use kestrel_shred::Slot;
 use kestrel_store::{ArchiveCounts, WrongArchive};
 
@@ -12,6 +12,8 @@ use kestrel_store::{ArchiveCounts, WrongArchive};
 pub struct Stats {
     /// The protocol's counters, which record what happened to each packet, set and block.
     pub protocol: Counters,
+    /// What has become of blocks and slots.
+    pub outcomes: OutcomeStats,
     /// The rate and zones of the latest first wave that the node sent or received.
     pub first_wave: Option<FirstWaveSummary>,
     /// Statistics about the socket.
@@ -31,6 +33,43 @@ pub struct Stats {
     pub completion_delay: Histogram,
     /// How long each turn of the packet thread took. Arriving packets wait during a turn.
     pub turn_time: Histogram,
+}
+
+/// How many blocks and slots had each outcome, counted from the node's events.
+#[derive(Clone, Debug, Default)]
+#[non_exhaustive]
+pub struct OutcomeStats {
+    /// Blocks completed.
+    pub complete: u64,
+    /// Completed blocks that needed repair.
+    pub repaired: u64,
+    /// Completed blocks that needed a later wave.
+    pub later_wave: u64,
+    /// Slots reported missing, skipped ones too.
+    pub missing: u64,
+    /// Slots with a badly coded version.
+    pub invalid: u64,
+    /// Slots whose leader signed two versions.
+    pub equivocations: u64,
+    /// Own blocks that were never finished.
+    pub failed_publishes: u64,
+}
+
+impl OutcomeStats {
+    pub(crate) fn count(&mut self, event: &Event) {
+        match event {
+            Event::Complete { repaired, later_wave, .. } => {
+                self.complete += 1;
+                self.repaired += u64::from(*repaired);
+                self.later_wave += u64::from(*later_wave);
+            }
+            Event::Missing(_) => self.missing += 1,
+            Event::Invalid(_) => self.invalid += 1,
+            Event::Equivocation(_) => self.equivocations += 1,
+            Event::PublishFailed(..) => self.failed_publishes += 1,
+            _ => {}
+        }
+    }
 }
 
 /// Statistics about the socket.

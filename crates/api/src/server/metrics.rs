@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use kestrel_node::{FeedStatus, Histogram, HistoryStats, Stats, Status};
-use kestrel_protocol::{Event, FirstWaveSummary, MemberRow, PeerTable};
+use kestrel_node::{FeedStatus, Histogram, HistoryStats, OutcomeStats, Stats, Status};
+use kestrel_protocol::{FirstWaveSummary, MemberRow, PeerTable};
 use kestrel_shred::BlockRef;
 use prometheus::TextEncoder;
 use prometheus::proto::{self as model, Metric, MetricFamily, MetricType};
@@ -40,57 +40,23 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
     ])
 }
 
-/// How many blocks and slots had each outcome, counted from the node's events.
-#[derive(Clone, Debug, Default)]
-pub(super) struct EventCounts {
-    complete: u64,
-    repaired: u64,
-    later_wave: u64,
-    missing: u64,
-    invalid: u64,
-    equivocations: u64,
-    failed_publishes: u64,
-}
-
-impl EventCounts {
-    pub(super) fn count(&mut self, event: &Event) {
-        match event {
-            Event::Complete { repaired, later_wave, .. } => {
-                self.complete += 1;
-                self.repaired += u64::from(*repaired);
-                self.later_wave += u64::from(*later_wave);
-            }
-            Event::Missing(_) => self.missing += 1,
-            Event::Invalid(_) => self.invalid += 1,
-            Event::Equivocation(_) => self.equivocations += 1,
-            Event::PublishFailed(..) => self.failed_publishes += 1,
-            _ => {}
-        }
-    }
-
-    fn counts(&self) -> [(&'static str, &'static str, u64); 7] {
-        [
-            ("complete_blocks", "Blocks completed.", self.complete),
-            ("repaired_blocks", "Completed blocks that needed repair.", self.repaired),
-            ("later_wave_blocks", "Completed blocks that needed a later wave.", self.later_wave),
-            ("missing_slots", "Slots reported missing, skipped ones too.", self.missing),
-            ("invalid_slots", "Slots with a badly coded version.", self.invalid),
-            ("equivocations", "Slots whose leader signed two versions.", self.equivocations),
-            ("failed_publishes", "Own blocks that were never finished.", self.failed_publishes),
-        ]
-    }
+fn outcome_counts(it: &OutcomeStats) -> [(&'static str, &'static str, u64); 7] {
+    [
+        ("complete_blocks", "Blocks completed.", it.complete),
+        ("repaired_blocks", "Completed blocks that needed repair.", it.repaired),
+        ("later_wave_blocks", "Completed blocks that needed a later wave.", it.later_wave),
+        ("missing_slots", "Slots reported missing, skipped ones too.", it.missing),
+        ("invalid_slots", "Slots with a badly coded version.", it.invalid),
+        ("equivocations", "Slots whose leader signed two versions.", it.equivocations),
+        ("failed_publishes", "Own blocks that were never finished.", it.failed_publishes),
+    ]
 }
 
 /// The text of `/metrics`.
-pub(super) fn page(
-    status: &Status,
-    stats: &Stats,
-    peers: &PeerTable,
-    event_counts: &EventCounts,
-) -> String {
+pub(super) fn page(status: &Status, stats: &Stats, peers: &PeerTable) -> String {
     let mut families = Vec::new();
     let mut outcomes = Vec::new();
-    for (name, help, count) in counts(stats).chain(event_counts.counts()) {
+    for (name, help, count) in counts(stats).chain(outcome_counts(&stats.outcomes)) {
         match name.strip_prefix(OUTCOME) {
             Some(outcome) => outcomes.push(labelled(counter(count), "outcome", outcome)),
             None => families.push(family(&format!("{name}_total"), help, [counter(count)])),

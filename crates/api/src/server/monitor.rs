@@ -4,7 +4,6 @@
 //! has caught up with them, and can write to its disk. Only then can its client rely on it. Every
 //! answer comes from the node itself, since one that was kept from before a pause would be wrong.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -14,9 +13,8 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures_util::stream::{self, BoxStream, StreamExt};
-use kestrel_node::{Error, Node, TimedEvent};
-use kestrel_protocol::Event;
-use tokio::sync::{Mutex, watch};
+use kestrel_node::{Error, Node};
+use tokio::sync::watch;
 use tonic::Status;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_server::Health;
@@ -24,7 +22,7 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 use super::connections::Connections;
 use super::listen::Listener;
-use super::metrics::{self, EventCounts};
+use super::metrics;
 use crate::proto::turbine_server::SERVICE_NAME;
 
 /// A packet thread that has not answered after this long is considered stuck.
@@ -53,33 +51,26 @@ async fn in_turn(State(connections): State<Connections>, request: Request, next:
     next.run(request).await
 }
 
-/// Follows a node's events, for the health checks and the metrics. Clones share the counts.
+/// Answers the health checks and the scrapes of a node.
 #[derive(Clone)]
 pub(super) struct Monitor {
     node: Node,
     /// Wakes the watchers of the health service, which then ask the node again.
     may_have_changed: watch::Sender<()>,
-    event_counts: Arc<Mutex<EventCounts>>,
 }
 
 impl Monitor {
     pub(super) fn new(node: Node) -> Self {
-        Self { node, may_have_changed: watch::Sender::default(), event_counts: Arc::default() }
+        Self { node, may_have_changed: watch::Sender::default() }
     }
 
-    /// Keeps the event counts and the health service's watchers up to date, until the node stops.
+    /// Keeps the health service's watchers up to date, until the node stops.
     pub(super) async fn follow(self) {
         // If the subscription is cut off for being slow, subscribe again.
-        while let Ok(mut events) = self.node.subscribe(None).await {
+        while let Ok(mut events) = self.node.subscribe_to_health().await {
             self.may_have_changed.send_replace(());
-            while let Ok(TimedEvent { event, .. }) = events.next().await {
-                self.event_counts.lock().await.count(&event);
-                if matches!(
-                    event,
-                    Event::Ready | Event::NotReady(_) | Event::DiskFault | Event::DiskRecovered
-                ) {
-                    self.may_have_changed.send_replace(());
-                }
+            while events.next().await.is_ok() {
+                self.may_have_changed.send_replace(());
             }
         }
         self.may_have_changed.send_replace(());
@@ -124,10 +115,9 @@ impl Monitor {
     async fn scrape(&self) -> Result<impl IntoResponse + use<>, ProbeFailure> {
         let node = &self.node;
         // These come first, so that the figures which follow include every event that is counted.
-        let event_counts = self.event_counts.lock().await.clone();
-        let (status, stats, peers) =
-            tokio::try_join!(ask(node.status()), ask(node.stats()), ask(node.peers()))?;
-        let page = metrics::page(&status, &stats, &peers, &event_counts);
+        let stats = ask(node.stats()).await?;
+        let (status, peers) = tokio::try_join!(ask(node.status()), ask(node.peers()))?;
+        let page = metrics::page(&status, &stats, &peers);
         Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], page))
     }
 }
@@ -170,41 +160,83 @@ mod tests {
     use std::task::{Context, Waker};
     use std::time::UNIX_EPOCH;
 
+    use futures_util::future::maybe_done;
     use kestrel_node::{Cluster, ClusterId, Config, Validator, ValidatorFile};
+    use kestrel_protocol::{Event, ScheduleKind};
+    use kestrel_shred::Slot;
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_page_counts_no_block_that_its_other_figures_lack() {
-        let (folder, key) = (tempfile::tempdir().unwrap(), kestrel_node::generate_key());
+    fn sole_validator(folder: &std::path::Path, schedule: ScheduleKind) -> Node {
+        let key = kestrel_node::generate_key();
         let me = Validator::new(key.public(), 1, "127.0.0.1:1".parse().unwrap());
         let genesis_unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         let file = ValidatorFile::new(ClusterId([7; 32]), genesis_unix_ms, vec![me]);
-        let mut config = Config::new(Cluster::new(file).unwrap(), key, folder.path().join("data"));
-        config.mount_file = Some(folder.path().join("mount"));
+        let cluster = Cluster::new(ValidatorFile { schedule, ..file }).unwrap();
+        let mut config = Config::new(cluster, key, folder.join("data"));
+        config.mount_file = Some(folder.join("mount"));
         config.bind = "127.0.0.1:0".parse().ok();
-        let node = Node::start(config).unwrap();
+        Node::start(config).unwrap()
+    }
+
+    async fn text(scraped: Result<impl IntoResponse, ProbeFailure>) -> String {
+        let body = scraped.unwrap().into_response().into_body();
+        let page = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        String::from_utf8_lossy(&page).into_owned()
+    }
+
+    // Bug 294.
+    #[tokio::test]
+    async fn a_burst_of_events_neither_cuts_off_the_monitor_nor_goes_uncounted() {
+        let folder = tempfile::tempdir().unwrap();
+        let node = sole_validator(folder.path(), ScheduleKind::Consensus);
+        node.allow_signing_from(Slot(0)).await.unwrap();
+        node.ready().await.unwrap();
+        let monitor = Monitor::new(node.clone());
+
+        // The monitor subscribes, and then gets no time until the root has passed 5,000 empty slots.
+        let mut follow = Box::pin(monitor.clone().follow());
+        assert!(follow.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        for slot in 0..=5000 {
+            node.open_slot(Slot(slot), node.key()).await.unwrap();
+        }
+        let block = node.publish(Slot(5000), None, "a block").await.unwrap();
+        node.set_root(block).await.unwrap();
+        tokio::spawn(follow);
+
+        for tries in 0.. {
+            let page = text(monitor.scrape().await).await;
+            assert!(page.contains("\nkestrel_subscribers_cut_off_total 0\n"), "it was cut off");
+            if page.contains("\nkestrel_missing_slots_total 5000\n") {
+                break;
+            }
+            assert!(tries < 3000, "{page}");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        node.shutdown().await;
+    }
+
+    #[tokio::test]
+    async fn a_page_counts_no_block_that_its_other_figures_lack() {
+        let folder = tempfile::tempdir().unwrap();
+        let node = sole_validator(folder.path(), ScheduleKind::Clock);
         node.ready().await.unwrap();
         let mut events = node.subscribe(None).await.unwrap();
         let monitor = Monitor::new(node.clone());
 
-        // A block completes while a scrape waits for the counts.
-        let mut counts = monitor.event_counts.lock().await;
-        let mut scrape = pin!(monitor.scrape());
-        assert!(scrape.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        // A block completes while a scrape waits for the node, unless the node answers within one poll.
+        let mut scrape = pin!(maybe_done(monitor.scrape()));
+        let _ = scrape.as_mut().poll(&mut Context::from_waker(Waker::noop()));
         let next_slot = async || node.status().await.unwrap().next_leader_slots[1];
         while node.publish(next_slot().await, None, "a block").await.is_err() {}
-        loop {
-            let event = events.next().await.unwrap().event;
-            if matches!(event, Event::Complete { .. }) {
-                break counts.count(&event);
-            }
-        }
-        drop(counts);
+        while !matches!(events.next().await.unwrap().event, Event::Connected(_)) {}
 
-        let body = scrape.await.unwrap().into_response().into_body();
-        let page = axum::body::to_bytes(body, usize::MAX).await.unwrap();
-        let page = String::from_utf8_lossy(&page);
+        scrape.as_mut().await;
+        let page = text(scrape.take_output().unwrap()).await;
+        assert!(page.contains("\nkestrel_complete_blocks_total 0\n"), "{page}");
+        assert!(page.contains("\nkestrel_completion_delay_seconds_count 0\n"), "{page}");
+
+        let page = text(monitor.scrape().await).await;
         assert!(page.contains("\nkestrel_complete_blocks_total 1\n"), "{page}");
         assert!(page.contains("\nkestrel_completion_delay_seconds_count 1\n"), "{page}");
         node.shutdown().await;

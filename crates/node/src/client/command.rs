@@ -44,6 +44,7 @@ pub(crate) enum Command {
     AbandonBlock(Attempt),
     /// The mailer is for the replay, which may have to wait for a damaged block.
     Subscribe(Option<Slot>, Mailer, Replier<Subscription>),
+    SubscribeToHealth(Replier<Subscription>),
     FollowBytes(Replier<ByteStream>),
     /// Asks how to interpret what the store has for a slot, or for one version of it.
     GetStanding(Slot, Option<BlockId>, Replier<Standing>),

@@ -42,28 +42,38 @@ impl Feed {
     }
 }
 
+/// Whether a queue takes an event.
+type Filter = fn(&Event) -> bool;
+
 /// The node's ends of the queues of all subscriptions, or of all byte streams.
 #[derive(Default)]
 pub(crate) struct Queues {
-    queues: Vec<mpsc::Sender<Result<TimedEvent, Error>>>,
+    queues: Vec<(mpsc::Sender<Result<TimedEvent, Error>>, Filter)>,
     cut_off: u64,
 }
 
 impl Queues {
     pub(crate) fn add(&mut self) -> Result<Feed, Error> {
-        self.queues.retain(|queue| !queue.is_closed());
+        self.add_for(|_| true)
+    }
+
+    pub(crate) fn add_for(&mut self, takes: Filter) -> Result<Feed, Error> {
+        self.queues.retain(|(queue, _)| !queue.is_closed());
         if self.queues.len() == MAX_QUEUES {
             return Err(Error::TooManySubscribers);
         }
         // The extra place is for the `Lagged` error, which is sent when the queue is otherwise
         // full.
         let (sender, queue) = mpsc::channel(MAX_BACKLOG + 1);
-        self.queues.push(sender);
+        self.queues.push((sender, takes));
         Ok(Feed { queue, end: Error::Stopped })
     }
 
     fn deliver(&mut self, timed: &TimedEvent) {
-        self.queues.retain(|queue| {
+        self.queues.retain(|(queue, takes)| {
+            if !takes(&timed.event) {
+                return true;
+            }
             let has_room = queue.capacity() > 1;
             self.cut_off += u64::from(!has_room);
             let next = if has_room { Ok(timed.clone()) } else { Err(Error::Lagged) };
@@ -104,7 +114,7 @@ impl Subscribers {
     /// slow.
     pub(crate) fn counts(&self) -> (usize, u64) {
         let all = [&self.events, &self.byte_streams];
-        let open = all.iter().flat_map(|kind| &kind.queues).filter(|queue| !queue.is_closed());
+        let open = all.iter().flat_map(|kind| &kind.queues).filter(|(queue, _)| !queue.is_closed());
         (open.count(), all.iter().map(|kind| kind.cut_off).sum())
     }
 }

@@ -141,6 +141,7 @@ impl<H: Host> Core<H> {
             let slot_end = self.protocol.cluster().schedule().end(info.block.slot);
             self.stats.completion_delay.record(self.now - slot_end);
         }
+        self.stats.outcomes.count(&event);
         self.log.note(self.now, &event);
         self.host.observe(self.now, &mut self.protocol, &event);
         self.waiters.observe(&event);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{BLOCK_OVERHEAD_BYTES, PublishError, RootStatus, Write, WriteFailed};
+use kestrel_protocol::{BLOCK_OVERHEAD_BYTES, Event, PublishError, RootStatus, Write, WriteFailed};
 use kestrel_shred::{BlockRef, Slot};
 
 use super::core::{Core, Host};
@@ -57,6 +57,7 @@ impl<H: Host> Core<H> {
             }
             Command::AbandonBlock(attempt) => self.abandon_block(attempt, Error::Stopped),
             Command::Subscribe(from, mailer, reply) => answer(reply, self.subscribe(from, mailer)),
+            Command::SubscribeToHealth(reply) => answer(reply, self.subscribe_to_health()),
             Command::FollowBytes(reply) => answer(reply, self.follow_bytes()),
             Command::GetStanding(slot, id, reply) => {
                 answer(reply, Ok(Standing::of(&self.protocol, now, slot, id)))
@@ -177,6 +178,16 @@ impl<H: Host> Core<H> {
             Replay::new(&self.protocol, self.now, recent, self.host.reads(), mailer, from)
         });
         Ok(Subscription { live, replay, owed: Default::default() })
+    }
+
+    fn subscribe_to_health(&mut self) -> Result<Subscription, Error> {
+        let live = self.subscribers.events.add_for(|event| {
+            matches!(
+                event,
+                Event::Ready | Event::NotReady(_) | Event::DiskFault | Event::DiskRecovered
+            )
+        })?;
+        Ok(Subscription { live, replay: None, owed: Default::default() })
     }
 
     fn follow_bytes(&mut self) -> Result<ByteStream, Error> {
