@@ -7,6 +7,7 @@
 //! [`status`] polls peers for their tips, which is how a node
 //! learns of blocks that it missed altogether.
 
+mod lost;
 mod peers;
 mod requests;
 pub(crate) mod search;

@@ -26,6 +26,7 @@ use crate::ingest::assembly::{Assembly, Stage};
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::policy::SEND_BY;
+use crate::repair::lost::OLD_BLOCKS_TURN;
 use crate::repair::requests::{Need, RequestKey, Requests};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
@@ -69,10 +70,9 @@ const LONGEST_EXTENSION: Duration = ms(400);
 /// A feed counts as still delivering a slot for this long after its last useful shred.
 const FEED_SILENCE: Duration = ms(150);
 
-/// Blocks behind the root are fetched this many at a time. They take turns of this length, so that
+/// Blocks behind the root are fetched this many at a time. They take turns, so that
 /// those which every node has lost keep out neither the others nor the new blocks.
 const OLD_BLOCKS_AT_ONCE: usize = 8;
-const OLD_BLOCKS_TURN: Duration = ms(1000);
 
 /// How an id from the client vouches for a set (I2).
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -257,7 +257,7 @@ impl<'a> Round<'a> {
             self.window = self.window.min(LEFTOVER_WINDOW);
             self.unasked(Priority::Leftover);
         }
-        self.mend_in_turns(old, OLD_BLOCKS_AT_ONCE);
+        self.mend_in_turns(old);
         self.mend_lost();
         (self.wake_at, self.covered)
     }
@@ -272,15 +272,18 @@ impl<'a> Round<'a> {
         let fitting =
             self.held.catch_up_bytes / self.env.cluster.largest_block_bytes().max(1) as u64;
         let more = (fitting.min(OLD_BLOCKS_AT_ONCE as u64) as usize).saturating_sub(arriving.len());
-        self.mend_in_turns(arriving, OLD_BLOCKS_AT_ONCE);
-        self.mend_in_turns(waiting, more);
+        self.mend_in_turns(arriving);
+        let begun = self.wants.lost_turns.take(self.env.now, waiting, more);
+        self.mend(begun);
     }
 
-    /// Fetches the blocks whose turn it is, so many `at_once`.
-    fn mend_in_turns(&mut self, blocks: Vec<BlockRef>, at_once: usize) {
+    /// Fetches the blocks whose turn it is.
+    fn mend_in_turns(&mut self, blocks: Vec<BlockRef>) {
         let turn = (self.env.now - self.env.started).div_duration_f64(OLD_BLOCKS_TURN) as usize;
-        let turns = blocks.len().div_ceil(at_once.max(1)).max(1);
-        self.mend(blocks.into_iter().skip(turn % turns * at_once).take(at_once));
+        let turns = blocks.len().div_ceil(OLD_BLOCKS_AT_ONCE).max(1);
+        self.mend(
+            blocks.into_iter().skip(turn % turns * OLD_BLOCKS_AT_ONCE).take(OLD_BLOCKS_AT_ONCE),
+        );
     }
 
     /// Fetches blocks that the store has asked for, or that fill in the chain.

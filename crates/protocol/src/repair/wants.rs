@@ -12,6 +12,7 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace, first_of};
 use crate::io::env::Env;
+use crate::repair::lost::LostTurns;
 use crate::time::{Time, ms};
 
 /// The most blocks that are wanted as hints, and for each other reason that nothing else bounds.
@@ -54,6 +55,7 @@ pub(crate) struct Wants {
     named_at: BTreeMap<BlockRef, Time>,
     /// The slot that was running in the latest round.
     running: Option<Slot>,
+    pub(super) lost_turns: LostTurns,
 }
 
 impl Wants {
@@ -185,6 +187,8 @@ impl Wants {
         let asked = self.iter().filter(|&(_, reason)| reason == Reason::Asked);
         let named = asked.map(|(block, _)| block).chain(self.awaited());
         self.named_at = named.map(|block| (block, self.named_at(block).min(now))).collect();
+        let lost = self.reasons.iter().filter(|&(_, &reason)| reason == Reason::Lost);
+        self.lost_turns.sweep(now, lost.map(|(&block, _)| block));
         self.running = env.schedule().running(now);
     }
 
