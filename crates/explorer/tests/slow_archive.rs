@@ -41,10 +41,28 @@ fn a_node_outruns_a_chain_of_small_blocks_that_its_peers_read_from_a_slow_archiv
 
 // Bug 225.
 #[test]
-#[should_panic(expected = "times as fast as the chain")]
 fn nodes_that_catch_up_at_once_from_one_peer_with_a_slow_archive_all_outrun_the_chain() {
     let (speed, _) = catch_up(4, 1, 50, 4_000_000);
     assert!(speed > 1.0, "the slowest goes {speed:.2} times as fast as the chain");
+}
+
+// Bug 225.
+#[test]
+fn none_of_the_nodes_that_catch_up_at_once_from_one_peer_with_a_slow_archive_stands_still() {
+    assert_none_stands_still(4);
+}
+
+// Bug 225.
+#[test]
+#[should_panic(expected = "a root stood still")]
+fn nor_does_one_of_eight_such_nodes_stand_still() {
+    assert_none_stands_still(8);
+}
+
+fn assert_none_stands_still(empty: usize) {
+    // Like followers, nodes without stake turn to the one peer that has the blocks.
+    let standstill = race(empty, 0, 1, 60, 4_000_000).longest_standstill;
+    assert!(standstill < Duration::from_secs(15), "a root stood still for {standstill:?}");
 }
 
 fn assert_outruns_chain(peers: usize, blocks: usize, block_bytes: usize) {
@@ -56,8 +74,22 @@ fn assert_outruns_chain(peers: usize, blocks: usize, block_bytes: usize) {
 /// Returns how many times as fast as the chain the slowest of the `empty` nodes went, and how often each peer
 /// downloaded each byte. Like followers, the empty nodes do not hear each other.
 fn catch_up(empty: usize, peers: usize, blocks: usize, block_bytes: usize) -> (f64, f64) {
+    let Race { speed, downloads, .. } = race(empty, 1, peers, blocks, block_bytes);
+    (speed, downloads)
+}
+
+struct Race {
+    speed: f64,
+    downloads: f64,
+    /// The longest that the root of a node which was catching up did not move.
+    longest_standstill: Duration,
+}
+
+/// The same, where each of the `empty` nodes has `stake`.
+fn race(empty: usize, stake: u64, peers: usize, blocks: usize, block_bytes: usize) -> Race {
     let validators = (0..empty + peers).map(|node| {
-        Validator::new(key(node).public(), 1, ([10, 0, 0, node as u8 + 1], 8000).into())
+        let stake = if node < empty { stake } else { 1 };
+        Validator::new(key(node).public(), stake, ([10, 0, 0, node as u8 + 1], 8000).into())
     });
     let mut file = ValidatorFile::new(CLUSTER, GENESIS_MS, validators.collect());
     (file.schedule, file.max_block_bytes) = (ScheduleKind::Consensus, block_bytes as _);
@@ -71,6 +103,8 @@ fn catch_up(empty: usize, peers: usize, blocks: usize, block_bytes: usize) -> (f
     let handles = Vec::from_iter(processes[..empty].iter().map(|it| it.handle.clone()));
     let mut calls = Vec::from_iter(handles.iter().map(|it| Box::pin(it.set_root(root))));
     let (mut speeds, began) = (vec![None; empty], |node| BEGINNING + APART * node as u32);
+    let mut moves = Vec::from_iter((0..empty).map(|node| (None, began(node))));
+    let mut longest_standstill = Duration::ZERO;
 
     let (origin, mut now, chain_time) = (Instant::now(), BEGINNING, SLOT * blocks as u32);
     while speeds.contains(&None) {
@@ -88,6 +122,11 @@ fn catch_up(empty: usize, peers: usize, blocks: usize, block_bytes: usize) -> (f
         }
         for (node, speed) in speeds.iter_mut().enumerate() {
             let reached = processes[node].node.protocol().root();
+            if reached != moves[node].0 {
+                moves[node] = (reached, now);
+            } else if speed.is_none() {
+                longest_standstill = longest_standstill.max(now - moves[node].1);
+            }
             if reached == Some(root) || now >= began(node) + 2 * chain_time {
                 let rooted = reached.map_or(0, |root| root.slot.0 + 1);
                 speed.get_or_insert((SLOT * rooted as u32).div_duration_f64(now - began(node)));
@@ -96,7 +135,8 @@ fn catch_up(empty: usize, peers: usize, blocks: usize, block_bytes: usize) -> (f
     }
     let downloaded = archive.shelf().bytes_read - bytes_before;
     let speed = speeds.into_iter().flatten().fold(f64::INFINITY, f64::min);
-    (speed, downloaded as f64 / (peers * blocks * block_bytes) as f64)
+    let downloads = downloaded as f64 / (peers * blocks * block_bytes) as f64;
+    Race { speed, downloads, longest_standstill }
 }
 
 fn key(node: usize) -> SecretKey {

@@ -20,6 +20,11 @@ impl RateLimiter {
         self.idle_at = self.idle_at.max(now) + cost;
     }
 
+    /// Takes back a charge, or a part of one.
+    pub(crate) fn refund(&mut self, cost: Duration) {
+        self.idle_at = self.idle_at - cost;
+    }
+
     /// Charges `cost`, unless the backlog is over `burst`.
     pub(crate) fn admit(&mut self, now: Time, cost: Duration, burst: Duration) -> bool {
         let admitted = self.backlog(now) <= burst;

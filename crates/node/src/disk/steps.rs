@@ -86,13 +86,25 @@ pub(crate) fn serve(
             return reporter.report(DiskResult::Answered(query.answer(&mut downloaded, compute)));
         }
         // If too many queries wait for the archive, the local disk answers: it has nothing.
-        if archive.queries.len() < archive_places(query.precedence()) {
+        if archive.queries.len() < places_for(reader, &query) {
             let Err(refused) = archive.queries.try_send(query) else { return };
             query = refused.into_inner();
         }
+        reporter.report(DiskResult::Answered(query.put_off(reader, compute)));
+    } else {
+        reporter.report(DiskResult::Answered(query.answer(reader, compute)));
     }
-    reporter.report(DiskResult::Answered(query.answer(reader, compute)));
     reporter.report_damage(reader);
+}
+
+/// Half of the places are kept for the sets of each peer's oldest block. Its root waits for those, and its
+/// requests for later blocks, which are far more, would otherwise take every place and every download.
+fn places_for(reader: &Reader, query: &Query) -> usize {
+    let places = archive_places(query.precedence());
+    match query.asked_set() {
+        Some((slot, _)) if !reader.note_lacking(query.peer(), slot) => places / 2,
+        _ => places,
+    }
 }
 
 /// What to download for a query, and for those that will follow it. Who has more places comes first (F7).

@@ -93,6 +93,8 @@ pub struct Answer {
     pub(crate) found: Found,
     /// The [`Lookup::extra_reads`] of its query.
     pub(crate) extra_reads: usize,
+    /// How many shreds were asked for, if the query was [put off](Query::put_off).
+    pub(crate) put_off: Option<u8>,
 }
 
 #[derive(Debug)]
@@ -142,6 +144,11 @@ impl Query {
         Self { peer: ValidatorIndex(u32::MAX), precedence: Precedence::Member, lookup }
     }
 
+    /// The peer for which the query is made.
+    pub fn peer(&self) -> ValidatorIndex {
+        self.peer
+    }
+
     /// That of the peer for which the query is made.
     pub fn precedence(&self) -> Precedence {
         self.precedence
@@ -178,6 +185,18 @@ impl Query {
     pub fn asked_headers(&self) -> Option<RangeInclusive<Slot>> {
         let Lookup::Headers { slot, oldest, .. } = self.lookup else { return None };
         Some(Slot(slot.0.saturating_sub(63)).max(oldest.min(slot))..=slot)
+    }
+
+    /// Answers from a `store` that lacks the archived blocks, since the archive is busy. If that refuses
+    /// a request for shreds, they are not charged to the budgets.
+    pub fn put_off(self, store: &mut dyn StoreReader, compute: &dyn Compute) -> Answer {
+        match self.lookup {
+            Lookup::Shreds { nonce, slot, set, count, .. } if store.header(slot, set).is_none() => {
+                let found = Found::Reply(vec![Message::Nothing(nonce).encode()]);
+                Answer { peer: self.peer, found, extra_reads: 0, put_off: Some(count) }
+            }
+            _ => self.answer(store, compute),
+        }
     }
 
     /// Looks up the answer. For a peer it reads and codes at most one set, or reads the headers
@@ -248,7 +267,7 @@ impl Query {
                 Found::Reply(Vec::from_iter(rival.map(|it| Body::Shred(Route::Evidence, it))))
             }
         };
-        Answer { peer: self.peer, found, extra_reads }
+        Answer { peer: self.peer, found, extra_reads, put_off: None }
     }
 }
 

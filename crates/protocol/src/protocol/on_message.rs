@@ -163,7 +163,7 @@ impl Protocol {
             answer.found,
             Found::Ancestor(..) | Found::Signers(_) | Found::Versions(_) | Found::LastWitnessed(_)
         ) {
-            self.server.handle_answer(&answer);
+            self.server.handle_answer(&self.env, &self.out, &answer);
         }
         match answer.found {
             Found::Ancestor(slot, sets) => self.leader.ancestor_read(now, slot, sets),

@@ -49,6 +49,10 @@ const LIGHT_BYTES: usize = 512 << 10;
 const READ_COST: usize = 32 << 10;
 const REQUEST_COST: usize = 2 << 10;
 
+/// A request for shreds that is put off because the archive is busy costs only this. Peers that catch up
+/// repeat thousands of those a second, which at the full price would leave no budget for real answers.
+const PUT_OFF_COST: usize = 4 << 10;
+
 /// The most queries that may wait for the store. Comparisons of late shreds may take only half of
 /// these places, and so cannot shut out requests.
 const MAX_OPEN_QUERIES: usize = 512;
@@ -433,11 +437,17 @@ impl Server {
         out.query(Query { peer, precedence: out.guests().precedence(peer), lookup });
     }
 
-    pub(crate) fn handle_answer(&mut self, answer: &Answer) {
+    pub(crate) fn handle_answer(&mut self, env: &Env, out: &Outputs, answer: &Answer) {
         self.open_queries = self.open_queries.saturating_sub(1);
         self.extra_reads = self.extra_reads.saturating_sub(answer.extra_reads);
         if let Some(asker) = self.askers.get_mut(&answer.peer) {
             asker.open_queries = asker.open_queries.saturating_sub(1);
+            if let Some(count) = answer.put_off {
+                let bytes = (usize::from(count) * MAX_DATAGRAM_BYTES).max(READ_COST) - PUT_OFF_COST;
+                asker.spent.refund(peer_rate(env).time_for(bytes));
+                let common = &mut self.spent[Class::of(out, answer.peer) as usize];
+                common.refund(common_rate(env).time_for(bytes));
+            }
         }
     }
 

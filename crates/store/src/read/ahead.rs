@@ -9,6 +9,7 @@ use std::iter::successors;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
+use kestrel_protocol::ValidatorIndex;
 use kestrel_shred::{BlockRef, SetId, Slot};
 
 use crate::error::Error;
@@ -22,6 +23,9 @@ const RUNS_AHEAD: usize = 12;
 
 /// For this long after a peer's query, nothing is planned for peers of a lower rank.
 const FAVOUR: Duration = Duration::from_secs(1);
+
+/// A peer repeats a refused request within 2.2 s and a round trip. So after this long it has what it lacked.
+const ASKS_AGAIN_WITHIN: Duration = Duration::from_secs(3);
 
 /// A block's headers, or one of its runs, that has a place in the cache and is yet to be read.
 #[derive(Debug)]
@@ -56,6 +60,20 @@ impl Reader {
             runs.take(RUNS_AHEAD).find(|(block, run)| link.runs.reserve(now, run.entry(*block)));
         let run = run.map(|(block, run)| Download { block, run: Some(run) });
         run.into_iter().chain(headers_of(link, now, blocks)).collect()
+    }
+
+    /// Notes that `peer` has asked for a set of `slot` that is not downloaded. Returns whether that is the
+    /// oldest such slot for which it still asks.
+    pub fn note_lacking(&self, peer: ValidatorIndex, slot: Slot) -> bool {
+        let Some(link) = self.index.archive.get() else { return true };
+        let (now, mut oldest) = (self.index.folder.disk.now(), link.oldest_lacking.lock());
+        match oldest.get(&peer) {
+            Some(&(older, until)) if older < slot && now < until => return false,
+            Some(_) => {}
+            None => oldest.retain(|_, (_, until)| now < *until),
+        }
+        oldest.insert(peer, (slot, now + ASKS_AGAIN_WITHIN));
+        true
     }
 
     /// Makes a planned download. If that fails, the query that needs it tries again.

@@ -1,7 +1,7 @@
 //! A data folder's link to its archive: the calls to it, the check that it is the folder's own, and
 //! what has lately been read from it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kestrel_shred::{BlockRef, ClusterId};
+use kestrel_protocol::ValidatorIndex;
+use kestrel_shred::{BlockRef, ClusterId, Slot};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::archive_id::{ArchiveId, WrongArchive};
@@ -42,6 +43,9 @@ pub struct ArchiveLink {
     pub(super) runs: Cache<(BlockRef, u64), Bytes, CACHED_RUN_BYTES>,
     /// The rank of the peers for which blocks are read ahead, and until when it holds that off from lower ones.
     pub(super) favoured: Mutex<Option<(u8, Instant)>>,
+    /// The oldest slot that each peer has lately lacked, and until when that counts. A new peer's entry
+    /// sweeps the others, so there are no more than peers have asked within a few seconds.
+    pub(super) oldest_lacking: Mutex<BTreeMap<ValidatorIndex, (Slot, Instant)>>,
     pub reads: AtomicU64,
     pub errors: AtomicU64,
     pub damaged: AtomicU64,
@@ -50,8 +54,8 @@ pub struct ArchiveLink {
 impl ArchiveLink {
     pub fn new(archive: Arc<dyn Archive>, cluster: ClusterId) -> Self {
         let (headers, runs) = (Cache(Mutex::default()), Cache(Mutex::default()));
-        let (favoured, reads, errors, damaged) = Default::default();
-        Self { archive, cluster, headers, runs, favoured, reads, errors, damaged }
+        let (favoured, oldest_lacking, reads, errors, damaged) = Default::default();
+        Self { archive, cluster, headers, runs, favoured, oldest_lacking, reads, errors, damaged }
     }
 
     /// Frees the runs that have expired, which otherwise only the next read would do.
