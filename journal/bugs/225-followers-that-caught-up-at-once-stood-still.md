@@ -10,18 +10,47 @@ One follower alone caught up in 10 s, and so did the other within 7 s when one o
 
 ## Cause
 
-The twelve threads and the 32 MiB are shared by all peers. A peer that is refused spreads its requests over many blocks, and each request plans a download, whatever that peer needs first.
-So runs are pushed out after 0.6 s, before the peer has come back for them, and its oldest block does not get whole.
-By reading, the asker makes that last: a refused set does not count against its window, and the wait before it asks again grows to 2.2 s, which is longer than a run stays.
+A refused set does not count against the asker's window, so a follower asks for every set of up to 64 blocks, about a thousand times a second. Traces of the requests showed what follows.
+
+1. The serving node charged each request for its shreds, and for at least 32 KiB, even if it then refused it because the set was not downloaded. With three real followers, about 70% of all
+   requests were refused as over budget, and never reached the cache. So a run was pushed out before all its sets had been served, and nearly every block was left with a few sets lacking.
+2. The requests for those few sets competed with all the others for 56 downloads a second, and for the four places in the queue for the archive. They hardly ever won.
+3. After 40 failures the wait before the next request grows to 2.2 s. A run stays for 0.6 s, so even a download that was won is gone by then.
+4. After 10 s without a shred, the asker drops an unfinished block, often with 30 of its 31 sets, and begins it again. That keeps the load up for ever.
+
+## Fix
+
+The first two are mended, at the serving node, and only for archived blocks. The asker is unchanged.
+
+- A request for shreds that is refused because the archive is busy costs 4 KiB. The rest of its charge is given back.
+- Half of the places in the queue for the archive are kept for the sets of the oldest slot that each peer has lacked in the last 3 s.
+
+The first case was run again on real processes, on an overloaded machine. Before, three followers had rooted 41, 24 and 1 of 332 blocks after 100 s.
+Now two caught up in 16 s, and three in 24 s. With only the first change, three took 32 s. With only the second, they had rooted 25, 14 and 9 blocks after 73 s.
+
+## What is left
+
+With four or six followers the third and fourth causes still win. Six had rooted 4 to 48 blocks after 72 s. In other runs, with starts 2 s apart, a root of one of four stood still for 29 s, and those of six for 30 s or more.
+Their oldest blocks are dropped and begun again, so 93% of the requests for those find the queue full, and each of its downloads serves only a set or two.
+What remains is at the asker, where a change would touch all repair.
+
+## Cost
+
+- Peers can make eight times as many requests that are refused for a busy archive. Each is a lookup in memory and in the index, and reads and codes no set.
+- Requests for a peer's later blocks have half as many places in the queue, also if the archive is fast.
+- Memory is as before: the serving node peaked at 120 to 125 MB, against 121 MB.
 
 ## Tests
 
-`nodes_that_catch_up_at_once_from_one_peer_with_a_slow_archive_all_outrun_the_chain` is expected to fail. Its nodes are members that do not hear each other, since a node in virtual time cannot follow.
-Members have more places in the queue for the archive, and it takes more than two of them to show the bug. The slowest of two went 2.2 times as fast as the chain, of three 1.0 times, and of the test's four 0.5 to 0.6 times, with three seeds.
+Their nodes are members that do not hear each other, since a node in virtual time cannot follow. Members have more places in the queue for the archive, so it takes more of them to show the bug.
+
+- `nodes_that_catch_up_at_once_from_one_peer_with_a_slow_archive_all_outrun_the_chain`: the slowest of four goes 1.15 times as fast as the chain, and went 0.5 to 0.6 times.
+- `none_of_the_nodes_that_catch_up_at_once_from_one_peer_with_a_slow_archive_stands_still`: the longest standstill of four is 4.5 s, and was 23 s.
+- `nor_does_one_of_eight_such_nodes_stand_still` is expected to fail.
 
 ## Failed tries
 
-The bug is open. Two changes to the serving node did not mend it, and were taken out:
+These came before the fix, but for the last section. Two changes to the serving node did not mend it, and were taken out:
 
 - Planning from the first run that each peer had lacked in the last 300 ms, with 24 runs shared among the peers. On real processes the two followers were 106 and 134 behind after 40 s.
   In virtual time the slowest of three went at 0.09 times the chain's rate, which is worse than without.
@@ -63,5 +92,16 @@ That is over the target of 160 MB, and any peer could cause it. So a pass of the
 - The limit at the asker, and keeping a run for 1.8 s unless it has been served: 0.9 to 1.2 times. By reading, a hostile peer could then hold each place three times as long.
 
 The limit at the asker and the larger cache were tried together only in virtual time. The slowest of four went at 1.7 times the chain's rate, and of eight at 1.2 times.
+
+### Tries at the last two causes
+
+These had three real followers and not the fix, and give the blocks that each had rooted.
+
+- Never dropping an unfinished block that is next on the trail: 7, 5 and 1 after 62 s.
+- The same, and no wait of over 200 ms for the 32 oldest lacking sets: 46, 44 and 14 after 74 s, with no standstill of over 16 s. But a block that nobody sends would then take much of a slow link's pace for ever.
+- Asking for only 64 sets beyond one that has failed 40 times, with that short wait: 17, 19 and 11 after 62 s.
+
+On top of the fix, downloading only for the oldest blocks while their places are in use left real standstills of over 20 s, and the slowest of the test's four fell to 0.19 or 0.93 times the chain's rate.
+In virtual time, giving the downloads to one peer at a time, for 8 s each, left three of four standing still for 45 s.
 
 No fix within the threat model's 56 MB/s can serve more than five such peers, if they are too far apart to share downloads.
