@@ -26,11 +26,11 @@ The first two are mended, at the serving node, and only for archived blocks. The
 - Half of the places in the queue for the archive are kept for the sets of the oldest slot that each peer has lacked in the last 3 s.
 
 The first case was run again on real processes, on an overloaded machine. Before, three followers had rooted 41, 24 and 1 of 332 blocks after 100 s.
-Now two caught up in 16 s, and three in 24 s. With only the first change, three took 32 s. With only the second, they had rooted 25, 14 and 9 blocks after 73 s.
+Now two caught up in 16 s, and three in 24 s and, in a second run, 48 s. With only the first change, three took 32 s. With only the second, they had rooted 25, 14 and 9 blocks after 73 s.
 
 ## What is left
 
-With four or six followers the third and fourth causes still win. Six had rooted 4 to 48 blocks after 72 s. In other runs, with starts 2 s apart, a root of one of four stood still for 29 s, and those of six for 30 s or more.
+With four or six followers the third and fourth causes still win. Four had rooted 8 to 41 blocks after 73 s, and six 4 to 48. With blocks of 8 MB, one of four had rooted none. In other runs, with starts 2 s apart, a root of one of four stood still for 29 s, and those of six for 30 s or more.
 Their oldest blocks are dropped and begun again, so 93% of the requests for those find the queue full, and each of its downloads serves only a set or two.
 What remains is at the asker, where a change would touch all repair.
 
@@ -38,7 +38,8 @@ What remains is at the asker, where a change would touch all repair.
 
 - Peers can make eight times as many requests that are refused for a busy archive. Each is a lookup in memory and in the index, and reads and codes no set.
 - Requests for a peer's later blocks have half as many places in the queue, also if the archive is fast.
-- Memory is as before: the serving node peaked at 120 to 125 MB, against 121 MB.
+- No change in memory could be told from noise. With blocks of 4 MB a debug build of the serving node peaked at 120 to 133 MB. With 8 MB and four followers it peaked at 166 to 171 MB,
+  against 159 and 169 MB without the fix, where a release build took 149 and 152 MB. A release build with the fix was not measured.
 
 ## Tests
 
@@ -46,7 +47,7 @@ Their nodes are members that do not hear each other, since a node in virtual tim
 
 - `nodes_that_catch_up_at_once_from_one_peer_with_a_slow_archive_all_outrun_the_chain`: the slowest of four goes 1.15 times as fast as the chain, and went 0.5 to 0.6 times.
 - `none_of_the_nodes_that_catch_up_at_once_from_one_peer_with_a_slow_archive_stands_still`: the longest standstill of four is 4.5 s, and was 23 s.
-- `nor_does_one_of_eight_such_nodes_stand_still` is expected to fail.
+- `nor_does_one_of_eight_that_also_ask_each_other_stand_still` is expected to fail: a root stands still for 23 s.
 
 ## Failed tries
 

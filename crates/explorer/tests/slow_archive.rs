@@ -49,19 +49,19 @@ fn nodes_that_catch_up_at_once_from_one_peer_with_a_slow_archive_all_outrun_the_
 // Bug 225.
 #[test]
 fn none_of_the_nodes_that_catch_up_at_once_from_one_peer_with_a_slow_archive_stands_still() {
-    assert_none_stands_still(4);
+    // Like followers, nodes without stake turn to the one peer that has the blocks.
+    assert_none_stands_still(race(4, 0, 1, 60, 4_000_000));
 }
 
 // Bug 225.
 #[test]
 #[should_panic(expected = "a root stood still")]
-fn nor_does_one_of_eight_such_nodes_stand_still() {
-    assert_none_stands_still(8);
+fn nor_does_one_of_eight_that_also_ask_each_other_stand_still() {
+    assert_none_stands_still(race(8, 1, 1, 30, 4_000_000));
 }
 
-fn assert_none_stands_still(empty: usize) {
-    // Like followers, nodes without stake turn to the one peer that has the blocks.
-    let standstill = race(empty, 0, 1, 60, 4_000_000).longest_standstill;
+fn assert_none_stands_still(race: Race) {
+    let standstill = race.longest_standstill;
     assert!(standstill < Duration::from_secs(15), "a root stood still for {standstill:?}");
 }
 
