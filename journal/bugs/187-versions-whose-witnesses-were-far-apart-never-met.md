@@ -111,3 +111,5 @@ An independent tester reran the case on real processes at `80af9fd9`, and attack
 That review of the fixes of bugs 187, 189, 212, 229, 240 and 243 found bugs [258](258-lower-witnesses-took-many-syncs-and-the-last-inodes.md) and [259](259-a-stop-on-a-full-disk-lost-an-idle-version.md).
 
 With 40% of reads failing during a prune, that tester saw 29 of 40 blocks lose a lower witness, though none its highest. That led to the fix of the prune above.
+
+An independent tester attacked the latest fixes of bugs 187 and 189 on real processes at `cccee4d`. It found the two changed tests as strict as before, with the new one beside them, and found bug 300.

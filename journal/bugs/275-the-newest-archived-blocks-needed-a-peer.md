@@ -43,3 +43,7 @@ moves blocks ahead, or has a limit of a few blocks. The disk format keeps its nu
 ## Failed tries
 
 None was built. Keeping the newest blocks local would let a small limit be passed, and a disk fill (bug 266). Asking the archive at the start would make a start wait for it.
+
+## Review
+
+An independent tester attacked the fix of bugs 246, 262 and 275 on real processes at `c96326b`, with 256 kills and 133 restores, and found the two changed tests as strict as before. It found bugs [295](295-losing-one-state-was-worse-than-losing-both.md), [296](296-verify-passed-a-damaged-copy-of-the-ends.md) and [302](302-the-copy-of-the-ends-took-the-last-room.md).

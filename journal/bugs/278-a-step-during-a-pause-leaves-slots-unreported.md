@@ -29,3 +29,7 @@ A node whose clock becomes wrong in a pause reports the slots of that pause by t
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester ran 94 pauses and 78 steps in a moving chain at `cccee4d`, and nothing was left untold. In a halted one it found [bug 299](299-a-step-at-the-end-of-a-pause-hid-its-slots.md).

@@ -23,3 +23,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the finder's script on real processes at `cccee4d`, and attacked the fix. The wrong signer exited with 2 and `Publish` worked, 3 times of 3. Nothing else was found.

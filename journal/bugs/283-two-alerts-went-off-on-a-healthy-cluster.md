@@ -23,3 +23,7 @@ The counter is up to three lower for each first wave. A root that moves but fall
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the finder's script on real processes at `cccee4d`, and attacked the fix. Neither alert was even pending in three runs of 460 s. It found the changed test a little weaker, since a counter that stuck at 0 would pass. `the_count_of_validators_without_duty_has_just_those_that_are_down` now sees to that.

@@ -23,3 +23,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the finder's script on real processes at `cccee4d`, and attacked the fix. Both answers were right. The new message lacked the word "limit", which an older test looks for, and was reworded.

@@ -23,3 +23,7 @@ Such nodes miss what is sent to them in about the first 2.5 s of the epoch, and 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the finder's script on real processes at `cccee4d`, and attacked the fix. All nodes were ready, 2 times of 2. It found [bug 298](298-ports-at-different-addresses-were-not-exchanged.md), whose fix dropped the condition on the old address.

@@ -23,3 +23,7 @@ Three or four more calls to the archive for an object that is really absent. A b
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the finder's script on real processes at `cccee4d`, and attacked the fix. Three runs gave no `DATA_LOSS`. It found [bug 297](297-an-absent-bucket-seemed-empty.md).

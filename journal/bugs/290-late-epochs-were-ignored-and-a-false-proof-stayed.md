@@ -12,7 +12,7 @@ Once 65 epochs before the root had come, the node forgot the one that had let th
 
 ## Fix
 
-If an epoch comes out of order, and cuts short one without `last_slot` in which the node holds a proof, no epoch is forgotten for 60 s. Epochs that come in order never start that wait, so a leader cannot make them pile up.
+If an epoch comes out of order, and cuts short one without `last_slot` in which the node holds a proof, that one is not forgotten for 60 s. At first none was, which caused [bug 305](305-proofs-made-epochs-pile-up.md).
 
 On real processes the proof was now voided. Peers that had taken it meanwhile kept it, marked `leader_unknown`, and so gave it back with that mark. That is bug 85.
 

@@ -23,3 +23,7 @@ A client that follows the advice runs into a lasting limit a tenth more often.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the saved trial `capacity` once at `b3f25b7`, and it held.

@@ -101,7 +101,14 @@ impl Archive for Remote {
         self.wait(async {
             match self.store.get_range(&path, range.clone()).await {
                 Ok(bytes) => Ok(Some(bytes)),
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                // Only the body of the answer tells an absent bucket from an absent object.
+                Err(error @ object_store::Error::NotFound { .. }) => {
+                    if error.to_string().contains("<Code>NoSuchBucket<") {
+                        Err(error)
+                    } else {
+                        Ok(None)
+                    }
+                }
                 // A range that begins past the end is refused, with no error of its own kind.
                 Err(error) => match self.store.head(&path).await {
                     Ok(object) if object.size <= range.start => Ok(Some(Bytes::new())),
@@ -123,6 +130,9 @@ impl Drop for Remote {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
     use object_store::memory::InMemory;
 
     use super::*;
@@ -175,6 +185,29 @@ mod tests {
         assert!(!path.exists());
         std::fs::create_dir(&path)?;
         archive.put("a/b", "bytes".into())
+    }
+
+    #[test]
+    fn a_bucket_that_is_absent_is_down_and_an_object_that_is_absent_is_not() -> io::Result<()> {
+        for (code, is_down) in [("NoSuchKey", false), ("NoSuchBucket", true)] {
+            let listener = TcpListener::bind("127.0.0.1:0")?;
+            let bucket = AmazonS3Builder::new()
+                .with_endpoint(format!("http://{}", listener.local_addr()?))
+                .with_bucket_name("bucket")
+                .with_allow_http(true)
+                .with_skip_signature(true);
+            std::thread::spawn(move || {
+                let body = format!("<Error><Code>{code}</Code></Error>");
+                let head = format!("content-length: {}\r\nconnection: close", body.len());
+                for mut stream in listener.incoming().flatten() {
+                    BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                    let _ = write!(stream, "HTTP/1.1 404 Not Found\r\n{head}\r\n\r\n{body}");
+                }
+            });
+            let read = s3(bucket, "")?.get("a", 0..10);
+            assert_eq!(read.ok(), (!is_down).then_some(None), "{code}");
+        }
+        Ok(())
     }
 
     #[test]

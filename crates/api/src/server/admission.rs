@@ -124,7 +124,9 @@ async fn admit(
 fn read_ahead(request: Body, is_cut: Arc<AtomicBool>) -> Body {
     let (sender, frames) = mpsc::channel(MAX_UNREAD_FRAMES);
     let explain = |error: BoxError| match error.is::<LengthLimitError>() {
-        true => Status::resource_exhausted("a call without the token may send 64 KiB").into(),
+        true => {
+            Status::resource_exhausted("the limit of a call without the token is 64 KiB").into()
+        }
         false => error,
     };
     let mut request =

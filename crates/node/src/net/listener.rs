@@ -91,26 +91,16 @@ impl Listener {
                 true
             }
             Err(error) => {
-                if self.retry_at.replace(Instant::now() + RETRY_PERIOD).is_none() {
-                    tracing::error!(%wanted, %error, "cannot listen at this node's listed address");
+                if self.retry_at.replace(Instant::now() + RETRY_PERIOD).is_some() {
+                    return false;
                 }
-                self.step_aside(cluster, now)
+                tracing::error!(%wanted, %error, "cannot listen at this node's listed address");
+                // Whoever has that port may be waiting for this one, so any other must do meanwhile.
+                self.serves = None;
+                let anywhere = self.options.bind(SocketAddr::new(bound.ip(), 0));
+                anywhere.map(|socket| self.move_to(socket)).is_ok()
             }
         }
-    }
-
-    /// Moves to any port if another validator is to have this one, since that may be holding the port that
-    /// this node waits for. Returns whether it has moved.
-    fn step_aside(&mut self, cluster: &Cluster, now: Time) -> bool {
-        let members = cluster.epoch_at(now + OPEN_AHEAD).members();
-        if members.iter().any(|member| Some(member.address) == self.serves)
-            && let Ok(socket) = self.options.bind(SocketAddr::new(self.socket.address().ip(), 0))
-        {
-            self.move_to(socket);
-            self.serves = None;
-            return true;
-        }
-        false
     }
 
     fn move_to(&mut self, socket: Socket) {

@@ -117,20 +117,55 @@ fn a_validator_follows_its_port_both_while_running_and_from_an_empty_disk() {
 
 #[test]
 fn two_validators_of_one_machine_exchange_their_ports() {
+    exchange_ports(&Rig::new(2));
+}
+
+/// Whoever has the new port may be waiting for the old one, at whichever address of this machine it is listed.
+#[test]
+fn a_validator_that_waits_for_its_new_port_lets_go_of_its_old_one() {
     let rig = Rig::new(2);
-    let nodes = rig.start_all();
+    let mover = rig.start(0);
+    let (old, new) = (mover.address(), free_address(mover.address().ip()));
+    let _squatter = UdpSocket::bind(new).unwrap();
     run(async {
-        let exchanged = [nodes[1].address(), nodes[0].address()];
         let mut spec = epoch(&rig, Slot(1));
-        [spec.validators[0].address, spec.validators[1].address] = exchanged;
-        for node in &nodes {
-            node.add_epoch(spec.clone()).await?;
-        }
-        while [nodes[0].address(), nodes[1].address()] != exchanged {
+        spec.validators[0].address = new;
+        mover.add_epoch(spec).await?;
+        while UdpSocket::bind(old).is_err() {
             pause().await;
         }
         Ok(())
     });
+}
+
+// Bug 298.
+#[test]
+#[should_panic(expected = "it cannot be given its epoch")]
+fn a_validator_starts_on_an_empty_disk_although_another_now_has_its_first_port() {
+    let rig = Rig::new(2);
+    let nodes = exchange_ports(&rig);
+    run(async { Ok(nodes[0].shutdown().await) });
+    std::fs::remove_dir_all(rig.config(0).data_dir).unwrap();
+    assert!(Node::start(rig.config(0)).is_ok(), "it cannot be given its epoch");
+}
+
+/// Starts both validators, and waits until an epoch has given each the other's port.
+fn exchange_ports(rig: &Rig) -> Vec<Node> {
+    let nodes = rig.start_all();
+    let ports = || [0, 1].map(|it| nodes[it].address().port());
+    let exchanged = [ports()[1], ports()[0]];
+    let mut spec = epoch(rig, Slot(1));
+    spec.validators.iter_mut().zip(exchanged).for_each(|(it, port)| it.address.set_port(port));
+    run(async {
+        for node in &nodes {
+            node.add_epoch(spec.clone()).await?;
+        }
+        while ports() != exchanged {
+            pause().await;
+        }
+        Ok(())
+    });
+    nodes
 }
 
 #[test]

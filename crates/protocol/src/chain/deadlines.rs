@@ -50,6 +50,9 @@ pub(crate) struct Deadlines {
     /// While the wall clock disagrees with `clock`: from when they were last seen to agree, to when
     /// the latest step was noticed. A paused node notices a step long after it happened.
     stepped: Option<Range<Time>>,
+    /// When the latest step was noticed, if it has left the wall clock ahead of `clock`. Whatever was due
+    /// by then is due by both.
+    ahead_at: Option<Time>,
     /// The first slot whose deadline on the clock has not passed; the last of all slots if they follow
     /// consensus.
     next: Slot,
@@ -82,6 +85,7 @@ impl Deadlines {
             confirmed_by: None,
             latest_broadcast: None,
             stepped: None,
+            ahead_at: None,
             next,
             opened: VecDeque::new(),
             jumped: next..next,
@@ -197,6 +201,7 @@ impl Deadlines {
             return;
         }
         self.stepped = Some(self.stepped.take().map_or(last_ran, |it| it.start)..env.now);
+        self.ahead_at = (env.cluster.clock().wall > self.clock.wall).then_some(env.now);
         // A block that is on time by both clocks is no reason to keep the old one.
         let mut blocks = self.latest_broadcast.into_iter().chain(self.confirmed_by);
         if let Some(block) = blocks.find(|&(slot, at)| is_on_time(env, slot, at)) {
@@ -230,7 +235,13 @@ impl Deadlines {
         lookback: Duration,
     ) {
         let Some(stepped) = self.stepped.take() else { return };
-        let waiting_since = self.clock.missing_at(self.next);
+        // The slots that passed while the reports waited, as they do in a pause, were not skipped. But a
+        // long forward step may have come at the end of that pause, and then skips them after all.
+        let mut waiting_since = self.clock.missing_at(self.next).min(self.sure_until(&stepped));
+        let step = env.cluster.clock().wall.distance(self.clock.wall);
+        if self.ahead_at.is_some() && step > CONFIRMED_LOOKBACK {
+            waiting_since = waiting_since.max(env.now - CONFIRMED_LOOKBACK);
+        }
         let before = std::mem::replace(&mut self.clock, *env.cluster.clock());
         if self.clock.wall < before.wall {
             // The slots that ended after the step are reported again, even if the fast clock had
@@ -240,7 +251,6 @@ impl Deadlines {
             self.next = self.next.min(after_step.max(after_root));
             self.jumped.end = self.jumped.end.min(self.next);
         }
-        // The slots that passed while the reports waited, as they do in a pause, were not skipped.
         let since = (env.now - lookback).min(waiting_since);
         let resume_at = self.clock.first_undue(env.started.max(since));
         if resume_at > self.next {
@@ -259,6 +269,11 @@ impl Deadlines {
         self.confirmed_by.map_or(Time(0), |(_, at)| at + CONFIRMATION_LIFETIME)
     }
 
+    /// Until when there is no doubt of the reports' clock, although the wall clock has `stepped`.
+    fn sure_until(&self, stepped: &Range<Time>) -> Time {
+        stepped.start.max(self.confirmed_until())
+    }
+
     /// When the wall clock is adopted even without evidence.
     fn adopt_at(&self) -> Time {
         let settled_at = self.stepped.as_ref().map_or(Time::NEVER, |it| it.end + SETTLING_TIME);
@@ -274,8 +289,10 @@ impl Deadlines {
     /// long as it is confirmed.
     fn report_at(&self) -> Time {
         let due = self.clock.missing_at(self.next);
-        let is_trusted =
-            self.stepped.as_ref().is_none_or(|it| due <= it.start.max(self.confirmed_until()));
+        let is_trusted = self
+            .stepped
+            .as_ref()
+            .is_none_or(|it| due <= self.sure_until(it) || Some(due) <= self.ahead_at);
         if is_trusted { due } else { Time::NEVER }
     }
 

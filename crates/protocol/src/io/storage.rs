@@ -81,7 +81,7 @@ pub enum Dropped {
     /// The proof for this slot against this key, which does not lead it. Even an old copy of it is not held, until
     /// it is [written again](Write::Proof).
     ProofVoided(Slot, PublicKey),
-    /// A proof that a changed validator file or a start has voided. It may be true all the same, so the store only marks
+    /// A proof that a changed validator file has voided. The change may be a mistake, so the store only marks
     /// the proof, and keeps it. [Writing it again](Write::Proof) erases the mark.
     ProofSetAside(Slot, PublicKey),
 }

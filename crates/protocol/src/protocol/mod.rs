@@ -125,8 +125,8 @@ pub struct Protocol {
     status_poller: StatusPoller,
     readiness: Readiness,
     sweep_at: Time,
-    /// No epoch is forgotten before this time, since older ones may be on their way.
-    keeps_epochs_until: Time,
+    /// An epoch that is not forgotten before that time, since those that followed it may be on their way.
+    awaiting_successors: Option<(Slot, Time)>,
     /// The first slot of the epoch whose addresses and transport keys are in force.
     addressed_by: Slot,
     /// The indices that have been released and are not free yet, each with the end of its rest.
@@ -193,7 +193,7 @@ impl Protocol {
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, is_first_start),
             sweep_at: now,
-            keeps_epochs_until: Time(0),
+            awaiting_successors: None,
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             signatures: SignatureBudget::default(),
             released: Vec::new(),

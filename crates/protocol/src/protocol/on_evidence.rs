@@ -214,20 +214,13 @@ impl Protocol {
                 voided.push(accusation);
                 continue;
             };
+            self.hide_proof(accusation);
             if is_file_changed {
-                self.set_proof_aside(accusation);
-            } else {
-                self.hide_proof(accusation);
+                self.equivocations.void(&[accusation]);
+                self.records.add_voided([Dropped::ProofSetAside(accusation.0, accusation.1)]);
             }
         }
         self.drop_proofs(voided);
-    }
-
-    /// Tells the client that a stored proof is void, but keeps its halves.
-    fn set_proof_aside(&mut self, accusation: Accusation) {
-        self.hide_proof(accusation);
-        self.equivocations.void(&[accusation]);
-        self.records.add_voided([Dropped::ProofSetAside(accusation.0, accusation.1)]);
     }
 
     /// Counts a stored proof as not held, until a comparison of its halves has it adopted again. The store
@@ -265,19 +258,6 @@ impl Protocol {
                 suspects.into_iter().partition(|&it| self.equivocations.is_untold(it));
             stored.into_iter().for_each(|it| self.hide_proof(it));
             self.drop_proofs(untold);
-        }
-    }
-
-    /// Takes back the proofs before a newly named `start`, and has them adopted afresh. The epochs that let them
-    /// in may be the wrong ones, and the node will not be given the right ones, so it cannot tell who led.
-    pub(super) fn retake_proofs_before(&mut self, start: Slot) {
-        let proofs = self.equivocations.in_slots(Slot(0)..=start).filter(|it| it.0 < start);
-        let (untold, stored): (_, Vec<_>) =
-            proofs.partition(|&it| self.equivocations.is_untold(it));
-        self.drop_proofs(untold);
-        for accusation in stored {
-            self.set_proof_aside(accusation);
-            self.compare(accusation.0, 0);
         }
     }
 

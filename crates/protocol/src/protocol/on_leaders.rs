@@ -98,7 +98,8 @@ impl Protocol {
                 _ => {}
             }
             if self.may_lack_epochs_for_proofs_before(first) {
-                self.keeps_epochs_until = self.env.now + NEXT_OLDER_EPOCH_WAIT;
+                let cut_short = self.env.cluster.epoch(first).spec().first_slot;
+                self.awaiting_successors = Some((cut_short, self.env.now + NEXT_OLDER_EPOCH_WAIT));
             }
             let vouched = self.vouched_blocks();
             self.correct_notes(&cluster, first);
@@ -156,7 +157,9 @@ impl Protocol {
     pub(super) fn forget_old_epochs(&mut self) {
         let (Some(root), now) = (self.root(), self.env.now) else { return };
         let needed_from = self.env.cluster.needed_from(root.slot, now);
-        if needed_from > self.env.cluster.kept_from() && now >= self.keeps_epochs_until {
+        self.awaiting_successors.take_if(|&mut (_, until)| now >= until);
+        let needed_from = self.awaiting_successors.map_or(needed_from, |it| it.0.min(needed_from));
+        if needed_from > self.env.cluster.kept_from() {
             self.doubt_unjudged_proofs(needed_from);
             self.env.set_cluster(Arc::new(self.env.cluster.keeping_epochs_from(needed_from)));
             self.forget_waves(|slot| slot < needed_from);

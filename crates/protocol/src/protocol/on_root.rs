@@ -90,10 +90,8 @@ impl Protocol {
         {
             return self.name_root(now, Some(block), naming);
         }
-        let replaced = self.forks.await_start(Some(block));
-        if replaced != Some(block) {
-            replaced.into_iter().for_each(|it| self.finality.refuse(&mut self.out, it));
-            self.retake_proofs_before(block.slot);
+        if let Some(replaced) = self.forks.await_start(Some(block)).filter(|&it| it != block) {
+            self.finality.refuse(&mut self.out, replaced);
         }
         self.records.instructions.start = Some(block);
         self.records.write_next(&mut self.out);

@@ -618,9 +618,39 @@ fn a_long_pause_around_a_step_leaves_untold_only_what_the_step_skipped() {
         let missing = net.reported_missing(1);
         assert!((10..150).all(|slot| missing.contains(&slot)), "{step}: {missing:?}");
         let on_time = net.reported_missing(2);
-        assert!(missing.len() <= on_time.len() + 8, "{step}: a flood of {}", missing.len());
+        // A step that is noticed late may have come at any time since, so both clocks count for those 15 s.
+        let extra = if step > 0 && !is_noticed_first { 15_000 / 400 + 8 } else { 8 };
+        assert!(missing.len() <= on_time.len() + extra, "{step}: a flood of {}", missing.len());
         if step.abs() == 1000 {
             assert!((150..200).all(|slot| missing.contains(&slot)), "{step}: {missing:?}");
         }
     }
+}
+
+#[test]
+fn a_forward_step_at_the_end_of_a_long_pause_hides_none_of_its_slots_and_brings_no_flood() {
+    let mut net = Net::of(4);
+    net.run_to_slot(10);
+    net.nodes[1].paused = true;
+    net.run(200_000);
+    net.nodes[1].paused = false;
+    net.set_clock(1, HOUR);
+    net.run(5000);
+    let missing = net.reported_missing(1);
+    assert!((10..500).all(|slot| missing.contains(&slot)), "the slots of the pause are untold");
+    assert!(missing.iter().filter(|&&slot| (510..HOUR_SLOTS + 510).contains(&slot)).count() <= 155);
+}
+
+#[test]
+fn the_count_of_validators_without_duty_has_just_those_that_are_down() {
+    let mut net = Net::of(12);
+    net.nodes[5].linked = false;
+    net.extend_chain(&mut Vec::new(), 0..5);
+    net.run_to_slot(18);
+    let counters = [Counter::RelayMaps, Counter::ValidatorsWithoutDuty];
+    let [maps, without_duty] = counters.map(|it| net.nodes[0].count(it));
+    net.run(2000);
+    let [more_maps, more_without_duty] = counters.map(|it| net.nodes[0].count(it));
+    assert!(more_maps >= maps + 5);
+    assert_eq!(more_without_duty - without_duty, more_maps - maps);
 }

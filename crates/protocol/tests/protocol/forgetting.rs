@@ -270,3 +270,23 @@ fn more_late_epochs_than_are_kept_still_void_a_proof_that_the_oldest_rules_out()
 fn late_epochs_void_a_proof_although_their_client_pauses_for_over_a_minute() {
     assert!(is_false_proof_voided_by_late_epochs(70_000), "the false proof stays");
 }
+
+#[test]
+fn proofs_do_not_make_epochs_pile_up_that_come_in_batches_and_newest_first() {
+    let leaders = || vec![key(1).public()];
+    let epoch = |first| EpochSpec { leaders: leaders(), ..epoch(first, &[0, 1, 2]) };
+    let mut net = Net::new(ValidatorFile { leaders: leaders(), ..file(vec![1; 3]) });
+    let mut root = None;
+    for first in (1..300).step_by(10) {
+        net.run_to_slot(first - 1);
+        show_proof(&mut net, 1, first - 1);
+        for slot in (first..first + 10).rev() {
+            (0..3).for_each(|node| add(&mut net, node, epoch(slot)));
+        }
+        root = Some(net.publish(first + 5, root, b"a block"));
+        net.run(200);
+        (0..3).for_each(|node| net.set_root(node, root.unwrap()));
+    }
+    assert_eq!(net.nodes[0].disk.recovered().proofs.len(), 30);
+    assert!(first_slots(&net, 0).len() < KEPT_EPOCHS + 30, "{:?}", first_slots(&net, 0));
+}

@@ -94,7 +94,7 @@ impl Chain {
         Ok(Self::default())
     }
 
-    /// Lengthens a salvaged chain at each end at which an older `copy` of it reaches further.
+    /// Lengthens the chain at each end at which a `copy` of it reaches further.
     pub fn widen_to(&mut self, copy: Self, folder: &Folder) -> Result<()> {
         if self.may_have_lost_start() || copy.filled_in() > self.filled_in() {
             (self.earlier_pages, self.earliest) = (copy.earlier_pages, copy.earliest.clone());

@@ -1,4 +1,4 @@
-//! A copy of the two ends of the rooted chain, for when both state files are lost.
+//! A copy of the two ends of the rooted chain, for when the latest state is lost.
 //!
 //! Only the state says where the chain begins, and names the blocks that fill no whole page. Their own
 //! files can stand in for it, but not once they have moved to the archive, which opening never calls.
@@ -13,7 +13,7 @@ use crate::format::folder::Folder;
 use crate::io::files::Files;
 use crate::io::page::{self, Pages};
 
-const CHAIN_ENDS: &str = "archive/chain-ends";
+pub const CHAIN_ENDS: &str = "archive/chain-ends";
 
 /// The counts, and the most links that the ends can have. Every record has this size, so that
 /// overwriting one needs no free space.
@@ -41,7 +41,7 @@ pub fn save(chain: &Chain, folder: &Folder, files: &mut Files) -> Result<()> {
 }
 
 /// Each copy that is sound, or `None` if there is no such file.
-fn read(folder: &Folder) -> Result<Option<[Option<Chain>; 2]>> {
+pub fn read(folder: &Folder) -> Result<Option<[Option<Chain>; 2]>> {
     let Some(file) = folder.file(&folder.path.join(CHAIN_ENDS))? else { return Ok(None) };
     let size = page::record_bytes(PAYLOAD_BYTES);
     Ok(Some(

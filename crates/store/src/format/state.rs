@@ -62,8 +62,11 @@ impl State {
         let is_damaged = [a.is_empty() || signing_a.is_none(), b.is_empty() || signing_b.is_none()];
         let mut state = match a.into_iter().chain(b).max_by_key(|state| state.commit) {
             Some(state) => state,
-            None => Self::salvage(folder)?,
+            None => Self { chain: Chain::salvage(folder)?, ..Self::default() },
         };
+        if is_damaged.contains(&true) {
+            state.widen_to_copied_ends(folder)?;
+        }
         state.chain.find_lost_start(folder)?;
         state.damaged_files.extend((0..2).filter(|&it| is_damaged[it]).map(|it| STATE_FILES[it]));
         state.is_signing_in_doubt = signing_a.is_none() || signing_b.is_none();
@@ -76,17 +79,21 @@ impl State {
         Ok(state)
     }
 
-    /// What the other files tell of a state that is lost.
-    fn salvage(folder: &Folder) -> Result<Self> {
-        let (mut chain, mut unsettled) = (Chain::salvage(folder)?, Vec::new());
-        if let Some(copy) = chain_ends::load(folder)? {
-            let after_root = |chain: &Chain| chain.root().map_or(Slot(0), |root| root.slot.next());
-            let after_pages = after_root(&chain);
-            chain.widen_to(copy, folder)?;
-            // These slots may still hold forks that have lost.
-            unsettled = folder.slots_in(after_pages..after_root(&chain))?;
-        }
-        Ok(Self { chain, unsettled, ..Self::default() })
+    /// Adds the blocks that a lost state had rooted, as far as the copy of the chain's ends shows them.
+    fn widen_to_copied_ends(&mut self, folder: &Folder) -> Result<()> {
+        let Some(copy) = chain_ends::load(folder)? else { return Ok(()) };
+        let after_root = |chain: &Chain| chain.root().map_or(Slot(0), |root| root.slot.next());
+        let first_added = after_root(&self.chain);
+        self.chain.widen_to(copy, folder)?;
+        // These slots may still hold forks that have lost.
+        self.unsettled.extend(folder.slots_in(first_added..after_root(&self.chain))?);
+        Ok(())
+    }
+
+    /// The slot of the start that the client named, or else of the chain's first block.
+    pub fn joined_at(&self) -> Slot {
+        let start = self.start.max(self.chain.start.map(|info| info.block));
+        start.map_or(Slot(0), |start| start.slot)
     }
 
     /// How many times one of the two files has both a sound state and a sound signing record.

@@ -67,6 +67,8 @@ pub struct OpenSlot {
 #[derive(Debug, Default)]
 pub struct Tables {
     pub chain: Arc<Chain>,
+    /// The slot at which the node joined, however far it has filled in since. It is 0 unless it joined late.
+    pub joined_at: Slot,
     /// The completed blocks off the rooted chain. The protocol bounds them, and prunes them.
     pub forks: BTreeMap<BlockRef, BlockInfo>,
     /// The slot and the signer of each proof. Each proof takes a leader's equivocation.

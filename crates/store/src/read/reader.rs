@@ -149,6 +149,7 @@ impl Reader {
 
     /// Reads the proof for a slot and a signer. `None` if there is none, or it is damaged, which is
     /// [reported](Self::take_damaged_proofs). A drive that reads nothing is an error, since that may pass.
+    /// Before the start of a node that joined late, the leader is unknown unless the slot has a rooted block.
     pub fn read_proof(&self, slot: Slot, signer: PublicKey) -> Result<Option<EquivocationProof>> {
         let folder = &self.index.folder;
         if !self.index.lock().proofs.contains(&(slot, signer)) {
@@ -160,7 +161,10 @@ impl Reader {
         if proof.is_none() {
             self.index.report_proof(slot, signer);
         }
-        Ok(proof)
+        // It may have been taken before the start was named, on the word of an epoch that had ended.
+        let joined_at = self.index.lock().joined_at;
+        let is_guess = slot < joined_at && !matches!(self.prompt().rooted(slot), Ok(Some(_)));
+        Ok(proof.map(|it| if is_guess { it.with_leader_unknown(true) } else { it }))
     }
 
     /// The slot and the signer of each proof, in order.

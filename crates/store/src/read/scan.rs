@@ -50,6 +50,7 @@ impl FolderScan {
         let way_to = |&slot| std::iter::successors(Some(Bucket::of(slot)), |it| it.parent());
         buckets.extend(state.unsettled.iter().flat_map(way_to));
         let index = Arc::new(Index::new(folder, access, state.chain.clone()));
+        index.lock().joined_at = state.joined_at();
         index.lock().damaged_states =
             state.damaged_files.iter().map(|name| index.folder.path.join(name)).collect();
         index.lock().archived = ArchiveRecord::load(&index.folder)?;

@@ -11,15 +11,22 @@ use crate::format::folder::{
 };
 use crate::format::manifest::Manifest;
 use crate::format::state::{STATE_FILES, State};
-use crate::format::{leaders, older_witnesses, witnesses};
+use crate::format::{chain_ends, leaders, older_witnesses, witnesses};
 use crate::io::page::{PAGE, Pages};
 use crate::read::verify::Flaw;
 use crate::version::OLDEST_FORMAT;
 
 /// The flaws of every file but those of the blocks and the chain.
 pub fn flaws(folder: &Folder) -> Vec<Flaw> {
-    let checks =
-        [check_copies, check_epoch_list, check_dropped, check_witnesses, check_older, check_notes];
+    let checks = [
+        check_copies,
+        check_epoch_list,
+        check_dropped,
+        check_witnesses,
+        check_older,
+        check_notes,
+        check_chain_ends,
+    ];
     let mut flaws = Vec::new();
     for check in checks {
         let checked = check(folder, &mut flaws);
@@ -104,6 +111,16 @@ fn check_notes(folder: &Folder, flaws: &mut Vec<Flaw>) -> Result<()> {
     for path in paths {
         flaws.extend(sound_pages(folder, &path, is_sound)?.is_none().then_some(Flaw::File(path)));
     }
+    Ok(())
+}
+
+fn check_chain_ends(folder: &Folder, flaws: &mut Vec<Flaw>) -> Result<()> {
+    let path = folder.path.join(chain_ends::CHAIN_ENDS);
+    flaws.extend(match chain_ends::read(folder)? {
+        None | Some([Some(_), Some(_)]) => None,
+        Some([None, None]) => Some(Flaw::File(path)),
+        Some(_) => Some(Flaw::OneCopy(path)),
+    });
     Ok(())
 }
 

@@ -530,6 +530,7 @@ impl Store {
         let mut tables = self.index.lock();
         tables.forks.retain(|block, _| !rooted.contains(block));
         tables.chain = Arc::new(state.chain.clone());
+        tables.joined_at = state.joined_at();
         self.state = state;
         Ok(())
     }

@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use kestrel_protocol::Write;
-use kestrel_store::Store;
+use kestrel_store::{Flaw, Store};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
 use crate::archive::{assert_readable, is_local, open_frail, serve, settle};
-use crate::blocks::{Block, apply, chain, prune, root, store_rooted};
+use crate::blocks::{Block, apply, chain, leader, prune, root, store_rooted};
 use crate::joining::start;
 
 const ENDS: &str = "/data/archive/chain-ends";
@@ -53,6 +53,61 @@ fn archived_blocks_are_found_without_the_states_whatever_the_index_has_lost() {
         assert_eq!(store.reader().start(), Some(blocks[2].info));
         assert_readable(&store, &blocks[2..]);
     }
+}
+
+#[test]
+fn archived_blocks_are_found_whichever_one_state_is_lost() {
+    let ((disk, mut store), archive) = (open_frail(Image::default()), FrailArchive::new(1));
+    let (blocks, archiver) = (chain(0..90, None, 10), serve(&archive, &mut store, 0));
+    store_rooted(&mut store, &blocks[..10]);
+    blocks[10..].iter().for_each(|block| apply(&mut store, &block.writes()));
+    apply(&mut store, &[root(&blocks[10..])]);
+    settle(&archiver);
+    let (joiners_blocks, joiners_disk, _, joiners_archive) = archived_joiner();
+    for lost in STATES {
+        assert_readable(&reopen(image_of(&disk), &[lost], &archive), &blocks);
+        let joiner = reopen(image_of(&joiners_disk), &[lost], &joiners_archive);
+        assert_readable(&joiner, &joiners_blocks[2..]);
+    }
+}
+
+#[test]
+fn a_check_finds_damage_to_either_copy_of_the_ends() {
+    let (_, disk, store, _) = archived_joiner();
+    let flaws = || store.reader().verify(&|_| Some(leader().public())).flaws;
+    let spoil = |copy: usize| {
+        disk.machine().image.edit(Path::new(ENDS), |bytes| {
+            let at = copy * bytes.len() / 2 + 100;
+            bytes[at] ^= 1;
+        })
+    };
+    assert!(flaws().is_empty());
+    spoil(1);
+    assert!(matches!(&flaws()[..], [Flaw::OneCopy(path)] if path == Path::new(ENDS)));
+    spoil(0);
+    assert!(matches!(&flaws()[..], [Flaw::File(path)] if path == Path::new(ENDS)));
+}
+
+// Bug 302.
+#[test]
+#[should_panic(expected = "the copy of the ends has taken the last room")]
+fn an_upgrade_leaves_the_last_room_on_a_disk_to_the_next_final_block() {
+    let takes_next_block = |is_upgrade: bool| {
+        let ((disk, mut store), archive) = (open_frail(Image::default()), FrailArchive::new(1));
+        let blocks = chain(0..3, None, 2000);
+        store_rooted(&mut store, &blocks[..2]);
+        settle(&serve(&archive, &mut store, 0));
+        if is_upgrade {
+            disk.machine().image.lose(Path::new(ENDS));
+        }
+        let (disk, mut store) = open_frail(image_of(&disk));
+        let used = disk.machine().image.bytes_under(Path::new("/"));
+        disk.machine().capacity = Some(used + (20 << 10));
+        settle(&serve(&archive, &mut store, 0));
+        store.apply(&blocks[2].writes()).iter().all(Result::is_ok)
+    };
+    assert!(takes_next_block(false));
+    assert!(takes_next_block(true), "the copy of the ends has taken the last room");
 }
 
 #[test]

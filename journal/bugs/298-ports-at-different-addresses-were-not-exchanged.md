@@ -1,0 +1,31 @@
+# 298. Ports at different addresses were not exchanged, and an empty node cannot start
+
+## How it showed
+
+Fixed in part. What is left is in the README's known issues.
+
+An independent tester of the fix of [bug 286](286-two-nodes-never-exchanged-their-ports.md) found it on real processes. Nodes of one machine that were listed at different IP addresses still never exchanged their ports. And after any exchange, a node with an empty disk exited with "Address already in use". Each was seen 2 times of 2 (P50).
+
+## Cause
+
+A node gave up its old port only if another member was listed at its whole old address, but it holds that port on every address. An empty node knows only the port of the validator file.
+
+## Fix
+
+A node that cannot open its new port always gives up the old one. That removes the condition.
+
+## What is left
+
+A start still fails if the port that the node believes to be its own is taken. Listening elsewhere instead would turn every mistaken port from a clear refusal into a node that runs and is never heard, and `calls.rs` demands that refusal. So it was not done.
+
+## Tests
+
+`a_validator_that_waits_for_its_new_port_lets_go_of_its_old_one` fails without the fix. `a_validator_starts_on_an_empty_disk_although_another_now_has_its_first_port` is expected to fail, and shows what is left.
+
+## Cost
+
+While its new port is taken, a node is no longer reached at the old one by peers that lack the epoch.
+
+## Failed tries
+
+None.
