@@ -269,9 +269,9 @@ impl Upstreams {
         Some(named.filter_map(|it| it.settled_depth(now)).min()? + 1)
     }
 
-    /// The depth that `peer` offers, if it is an upstream.
-    pub(crate) fn offered_depth(&self, now: Time, peer: ValidatorIndex) -> Option<u8> {
-        self.named.iter().find(|it| it.peer() == Some(peer))?.live_offer(now)?.depth
+    /// What `peer` offers, if it is an upstream and is not silent.
+    pub(crate) fn offer_of(&self, now: Time, peer: ValidatorIndex) -> Option<Offer> {
+        self.named.iter().find(|it| it.peer() == Some(peer))?.live_offer(now)
     }
 
     /// The share of its feed that reaches this node, if it has a feed and has measured that.

@@ -112,7 +112,7 @@ impl Protocol {
         // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
         let lacking = tip.and_then(|tip| self.forks.first_lacking(tip));
         let tip_slot = if lacking.is_none() { tip_slot.min(own_slot) } else { tip_slot };
-        let depth = self.following.upstreams.offered_depth(now, from);
+        let depth = self.following.upstreams.offer_of(now, from).and_then(|offer| offer.depth);
         let answer = survey::Answer { lacking, state, depth };
         let is_polled = self.status_poller.answered(now, from, nonce, tip_slot);
         if is_polled {
@@ -137,6 +137,9 @@ impl Protocol {
             self.update_readiness();
         }
 
+        if let Some(block) = lacking {
+            self.readiness.note_lacking(&self.env, block);
+        }
         if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
             self.server.show_rival(&mut self.out, from, tip);
         }

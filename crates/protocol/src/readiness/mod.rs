@@ -76,6 +76,12 @@ const REST_PER_PEER: Duration = ms(60);
 /// While its next block is overdue, a ready node surveys this often, so it finds within 5 s that it is cut off.
 const STALLED_PERIOD: Duration = ms(1400);
 
+/// A tip is from the future if its slot will not be live within this long, which allows for sound clocks that differ.
+const FUTURE_TIP_MARGIN: Duration = ms(1000);
+
+/// Such a tip counts for this long, in which its peer is asked again at least twice.
+const FUTURE_TIP_LIFETIME: Duration = ms(7000);
+
 /// What the rest of the protocol knows that bears on readiness.
 #[derive(Clone, Copy)]
 pub(crate) struct Observed<'a> {
@@ -127,6 +133,8 @@ pub(crate) struct Readiness {
     doubts_upstream: bool,
     /// When the block after the tip is overdue.
     stalls_at: Time,
+    /// Until when a follower takes that block for long overdue, since its clock may be slow.
+    doubts_clock_until: Time,
     claims: Claims,
     /// The upstreams that vouch, while a nearer one is ahead and no new block comes.
     vouchers: Option<Vec<ValidatorIndex>>,
@@ -162,6 +170,7 @@ impl Readiness {
             unreached: None,
             doubts_upstream: false,
             stalls_at: Time::NEVER,
+            doubts_clock_until: Time(0),
             claims: Claims::default(),
             vouchers: None,
             backed: None,
@@ -177,6 +186,10 @@ impl Readiness {
 
     /// The wall clock has stepped. The node may have been deaf to blocks before, or may be now.
     pub(crate) fn note_clock_step(&mut self, env: &Env, out: &mut Outputs) {
+        if self.uses_surveys && out.is_following() {
+            // A poll may take seconds to come to an upstream that shows the new clock to be slow.
+            self.doubts_clock_until = env.now + FUTURE_TIP_LIFETIME;
+        }
         self.start_over(env, out, Err(NotReady::ClockStepped));
     }
 
@@ -292,6 +305,14 @@ impl Readiness {
         self.doubts_upstream |= out.is_following() && !answer.is_ready();
     }
 
+    /// Notes a block that this node lacks of a peer's chain. If it is from the future, the peer lies or
+    /// this node's clock is slow. By a slow clock every block comes on time, however far behind the node is.
+    pub(crate) fn note_lacking(&mut self, env: &Env, block: BlockRef) {
+        if Some(block.slot) > env.schedule().latest_possible(env.now + FUTURE_TIP_MARGIN) {
+            self.doubts_clock_until = env.now + FUTURE_TIP_LIFETIME;
+        }
+    }
+
     /// Notes the digests in the answer to a poll or a survey.
     pub(crate) fn note_digests(
         &mut self,
@@ -348,6 +369,9 @@ impl Readiness {
             self.unreached.and_then(|(block, at)| Some((own.forks.first_lacking(block)?, at)));
         let next = own.tip.map(Slot::next);
         self.stalls_at = next.map_or(Time::NEVER, |it| env.schedule().end(it) + PROMISED_WITHIN);
+        if out.is_following() && now < self.doubts_clock_until {
+            self.stalls_at = Time(0);
+        }
         if self.is_current(now) || !out.is_following() {
             self.vouchers = None;
         }
@@ -404,6 +428,7 @@ impl Readiness {
         }
         let (Some(survey), None) = (&mut self.survey, self.resting_since) else { return };
         survey.advance(own.forks);
+        survey.update_depths(env.now, own.upstreams);
         self.claims.advance(env, own.forks);
         let (tally, age) = (survey.tally(), env.now - survey.started);
         if tally.is_complete || (age >= SLOW_PEER_TIMEOUT && tally.hears_majority()) {

@@ -16,6 +16,7 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::follow::upstreams::Upstreams;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
@@ -233,6 +234,18 @@ impl Survey {
     pub(crate) fn advance(&mut self, forks: &Forks) {
         for answer in self.peers.values_mut().filter_map(|peer| peer.answer.as_mut()) {
             answer.lacking = answer.lacking.and_then(|block| forks.first_lacking(block));
+        }
+    }
+
+    /// Takes the present depths of the upstreams that are level. One that has stalled with this node offers
+    /// none from 1 s into its own survey, long before it stops being ready.
+    pub(crate) fn update_depths(&mut self, now: Time, upstreams: &Upstreams) {
+        for (&index, peer) in self.peers.iter_mut().filter(|_| self.is_of_upstreams) {
+            if let Some(answer) = peer.answer.as_mut().filter(|it| it.lacking.is_none())
+                && let Some(offer) = upstreams.offer_of(now, index)
+            {
+                answer.depth = offer.depth;
+            }
         }
     }
 

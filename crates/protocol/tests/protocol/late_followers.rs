@@ -1,0 +1,210 @@
+//! Followers that fall behind together, and so vouch for each other (F6).
+
+use kestrel_protocol::{Body, FeedPolicy, Message, PeerState};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::followers::{follower, open_net};
+use crate::net::*;
+use crate::traffic::message;
+
+/// A block of this many slots ago has been final for nearly 5 s.
+const SLOTS_IN_FIVE_SECONDS: usize = 12;
+
+fn is_ready(net: &Net, node: usize) -> bool {
+    net.nodes[node].protocol.readiness(net.now).is_ok()
+}
+
+/// Publishes `count` more blocks. None of the `nodes` may meanwhile be ready without a block of 5 s ago.
+fn extend(net: &mut Net, chain: &mut Vec<BlockRef>, count: usize, nodes: &[usize]) {
+    for _ in 0..count {
+        let slot = net.cluster.clock().next_after(net.now).0;
+        chain.push(net.publish(slot, chain.last().copied(), &bytes(2000, slot)));
+        let Some(&old) = chain.iter().rev().nth(SLOTS_IN_FIVE_SECONDS) else { continue };
+        for &node in nodes {
+            let is_behind = net.nodes[node].completed(old).is_none();
+            assert!(!(is_behind && is_ready(net, node)), "ready and behind: {node} in slot {slot}");
+        }
+    }
+}
+
+/// Has `liar` tell every follower of a tip that does not exist.
+fn make_up_tip(net: &mut Net, liar: usize, slot: u64) {
+    let tip = Some(BlockRef::made_up(Slot(slot), 1));
+    net.meddler = Box::new(move |from, to, body| match message(&body) {
+        Some(Message::Tip(nonce, .., digests)) if from == liar && to > 2 => {
+            Some(Message::Tip(nonce, tip, PeerState::Ready, digests).encode())
+        }
+        _ => Some(body),
+    });
+}
+
+fn assert_stay_ready(net: &mut Net, nodes: &[usize]) {
+    for _ in 0..200 {
+        net.run(100);
+        assert!(nodes.iter().all(|&it| is_ready(net, it)));
+    }
+}
+
+// Bug 289.
+#[test]
+fn followers_with_slow_clocks_do_not_keep_each_other_ready() {
+    for slow_ms in [1000, 2000, 2500, 3000, 3500, 4000, 5000, 8000, 20_000] {
+        let (mut net, mut chain) = (open_net(), Vec::new());
+        // A first process would not answer requests that are dated so early.
+        (0..2).for_each(|node| net.nodes[node].protocol.note_earlier_process());
+        net.say_nothing_is_final(0..3);
+        let pair = [follower(&mut net, &[0, 4]), follower(&mut net, &[1, 3])];
+        let all = [pair[0], pair[1], follower(&mut net, &[pair[0]])];
+        extend(&mut net, &mut chain, 80, &all);
+        net.run(200);
+        assert!(all.iter().all(|&it| is_ready(&net, it)));
+        pair.iter().for_each(|&it| net.set_clock(it, -slow_ms));
+        extend(&mut net, &mut chain, 120, &all);
+        pair.iter().for_each(|&it| net.set_clock(it, 0));
+        extend(&mut net, &mut chain, 25, &all);
+        assert!(all.iter().all(|&it| is_ready(&net, it)), "{slow_ms} ms");
+    }
+}
+
+// Bug 289.
+#[test]
+fn followers_whose_clocks_drift_slow_do_not_keep_each_other_ready() {
+    let (mut net, mut chain) = (open_net(), Vec::new());
+    let pair = [follower(&mut net, &[0, 4]), follower(&mut net, &[1, 3])];
+    let all = [pair[0], pair[1], follower(&mut net, &[pair[0]])];
+    extend(&mut net, &mut chain, 30, &all);
+    for step in 0..250 {
+        pair.iter().for_each(|&it| net.set_clock(it, -50 * step));
+        extend(&mut net, &mut chain, 1, &all);
+    }
+}
+
+#[test]
+fn followers_with_an_honest_way_are_ready_beside_an_upstream_that_names_a_future_tip() {
+    let (mut net, mut chain) = (open_net(), Vec::new());
+    net.nodes[2].protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 8 });
+    let honest = follower(&mut net, &[1]);
+    let first = follower(&mut net, &[2, honest]);
+    let second = follower(&mut net, &[2, first]);
+    let all = [first, second, follower(&mut net, &[second])];
+    extend(&mut net, &mut chain, 20, &all);
+    make_up_tip(&mut net, 2, u64::MAX);
+    for slot in 0..150 {
+        extend(&mut net, &mut chain, 1, &all);
+        assert!(is_ready(&net, first), "after {slot} slots");
+        assert!(slot < 50 || all.iter().all(|&it| is_ready(&net, it)), "after {slot} slots");
+    }
+    // The chain halts.
+    assert_stay_ready(&mut net, &all);
+}
+
+#[derive(Clone, Copy)]
+enum Fault {
+    HungDisk,
+    FullDisk,
+    NoLongDatagrams,
+}
+
+/// Tiers of two followers that each name both of the tier above. Returns the first of each.
+fn tiers(net: &mut Net, count: usize) -> Vec<usize> {
+    let mut above = [0, 1];
+    let add_tier = |_| {
+        above = [follower(net, &above), follower(net, &above)];
+        above[0]
+    };
+    (0..count).map(add_tier).collect()
+}
+
+/// One follower of each tier gets the fault, after `sound_slots`.
+fn assert_tiers_find_that_they_are_behind(
+    mut net: Net,
+    count: usize,
+    fault: Fault,
+    sound_slots: usize,
+) {
+    let mut chain = Vec::new();
+    let faulty = tiers(&mut net, count);
+    extend(&mut net, &mut chain, sound_slots, &faulty);
+    assert!(faulty.iter().all(|&it| is_ready(&net, it)));
+    match fault {
+        Fault::HungDisk => faulty.iter().for_each(|&it| net.nodes[it].stalled = Some(Vec::new())),
+        Fault::FullDisk => faulty.iter().for_each(|&it| net.nodes[it].disk.full = true),
+        Fault::NoLongDatagrams => {
+            let faulty = faulty.clone();
+            let passes = move |to, body: &Body| !faulty.contains(&to) || body.wire_len() < 600;
+            net.meddler = Box::new(move |_, to, body| passes(to, &body).then_some(body));
+        }
+    }
+    extend(&mut net, &mut chain, 50, &faulty);
+
+    // The fault ends in a halted chain, beside a liar.
+    make_up_tip(&mut net, faulty[0] + 1, chain.last().unwrap().slot.0 + 1);
+    for &node in &faulty {
+        net.nodes[node].disk.full = false;
+        if net.nodes[node].stalled.is_some() {
+            net.unstall(node);
+        }
+    }
+    net.run(30_000);
+    assert!(faulty.iter().all(|&it| net.nodes[it].protocol.tip() == chain.last().copied()));
+    assert_stay_ready(&mut net, &faulty);
+}
+
+// Bug 292.
+#[test]
+fn a_few_tiers_of_followers_that_stall_together_stop_being_ready_within_five_seconds() {
+    for (fault, count) in [(Fault::HungDisk, 4), (Fault::FullDisk, 4), (Fault::NoLongDatagrams, 2)]
+    {
+        (60..65).for_each(|slots| {
+            assert_tiers_find_that_they_are_behind(open_net(), count, fault, slots)
+        });
+    }
+}
+
+// Bug 292.
+#[test]
+fn fourteen_tiers_of_followers_whose_disks_fail_together_stop_being_ready_within_five_seconds() {
+    for fault in [Fault::HungDisk, Fault::FullDisk] {
+        (100..103)
+            .for_each(|slots| assert_tiers_find_that_they_are_behind(open_net(), 14, fault, slots));
+    }
+}
+
+// Bug 292.
+#[test]
+#[should_panic(expected = "ready and behind")]
+fn fourteen_distant_tiers_of_followers_that_stall_together_stop_being_ready_within_five_seconds() {
+    let mut net = open_net();
+    net.distance = |from, to| if from.max(to) > 2 { 100 } else { 20 };
+    assert_tiers_find_that_they_are_behind(net, 14, Fault::HungDisk, 200);
+}
+
+// Bug 292.
+#[test]
+#[should_panic(expected = "ready and behind")]
+fn fourteen_tiers_of_followers_that_get_no_shreds_stop_being_ready_within_five_seconds() {
+    assert_tiers_find_that_they_are_behind(open_net(), 14, Fault::NoLongDatagrams, 100);
+}
+
+// Bug 309.
+#[test]
+#[should_panic(expected = "the ring feeds itself")]
+fn a_ring_of_three_followers_is_fed_again_soon_after_their_validator_has_restarted() {
+    let (mut net, mut chain) = (open_net(), Vec::new());
+    let allow = |net: &mut Net| {
+        net.nodes[2].protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 8 })
+    };
+    allow(&mut net);
+    let ring = [4, 5, 3].map(|next| follower(&mut net, &[2, next]));
+    extend(&mut net, &mut chain, 20, &ring);
+    net.run(200);
+    // The chain halts, so no block shows that a feed brings nothing.
+    net.restart(2, net.nodes[2].disk.clone());
+    allow(&mut net);
+    net.run(10_000);
+    for _ in 0..100 {
+        net.run(100);
+        let depths = ring.map(|it| net.nodes[it].protocol.feed_status().depth);
+        assert!(depths.iter().all(|&it| it <= Some(3)), "the ring feeds itself: {depths:?}");
+    }
+}

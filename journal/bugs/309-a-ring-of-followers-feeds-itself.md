@@ -1,0 +1,27 @@
+# 309. A ring of followers feeds itself
+
+## How it showed
+
+A try at [bug 292](292-stalled-followers-stayed-ready-longer-in-each-tier.md) moved some timers, and seed 160 of `random_networks_of_followers_recover_from_random_faults` then failed.
+Three followers took their feeds from each other in a halted chain, and counted their depths up to 16 again and again. The next block came by repair, half a second late. The bug is older than that try.
+
+## Cause
+
+A follower avoids an upstream that has ended its feed for 30 s, and prefers any other that offers one. It never takes the feed of a node that it feeds, but it cannot see a longer ring.
+If all three avoid their validator, each goes back to it only until the next one offers a depth.
+
+## Fix
+
+None yet. Preferring an avoided upstream to one whose depth has not settled may mend it, and has not been tried.
+
+## Tests
+
+`a_ring_of_three_followers_is_fed_again_soon_after_their_validator_has_restarted` is expected to fail.
+
+## Cost
+
+None.
+
+## Failed tries
+
+None.
