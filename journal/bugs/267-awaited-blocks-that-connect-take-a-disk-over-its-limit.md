@@ -1,4 +1,4 @@
-# 267. Awaited blocks that connect take a disk over its limit (fixed in part)
+# 267. Awaited blocks that connect take a disk over its limit (open)
 
 ## How it showed
 
@@ -17,49 +17,23 @@ That breaks P73 and D8. A disk of 5 MB filled, and had a fault for most of the 2
 
 ## Cause
 
-With a limit, repair leaves the blocks up to a named root to the trail, which fetches them as room allows. `Round::block` excepted a block that the client awaits.
-The check before the write lets in any set whose parent is connected. So each awaited block connected, was rooted, and let in the next, at the peers' speed.
+With a limit, repair leaves the blocks up to a named root to the trail, which fetches them as room allows. `Round::block` excepts a block that the client awaits.
+The check before the write lets in any set whose parent is connected. So each awaited block connects, is rooted, and lets in the next, at the peers' speed.
 
 In the table's last row, the 33 blocks that nobody awaited came at the peers' speed too. That was not traced. The suspects are `room_for_the_chain`, and the rule that
 ends the waits once both halves of the limit are full.
 
-## Fix
-
-With a limit, an awaited or fetched block is left to the trail if it is among the trail's next blocks, has not had its turn, and the trail is moving (`Trail::is_coming_to`).
-The trail is moving if a further block has had its turn within 3 s. So a call passes a trail that stands still after at most that long, for whatever reason it stands.
-
 ## Tests
 
-They are in `joining.rs`. `a_node_catches_up_within_its_limit_although_its_client_awaits_the_old_blocks` fails without the fix. With a limit of 24 blocks, the node held 61 if they were awaited in turn, and 80 if all were at once.
-`an_awaited_block_soon_passes_a_trail_that_stands_still` guards the cases that the failed tries broke.
+`a_node_catches_up_within_its_limit_although_its_client_awaits_the_old_blocks` is expected to fail. With a limit of 24 blocks, the node holds 23 if none is awaited,
+61 if they are awaited in turn, and 80 if all are at once. The test of bug 248 looks at the disk only before the gap has closed.
+Two more are expected to fail: `..._while_its_archive_pauses` (100 blocks), and `..._although_its_client_awaits_far_blocks`, with a slow archive (87 and 95).
 
-On real processes, with 200 blocks:
-
-| calls | peak before, in limits | after |
-| --- | --- | --- |
-| none | 0.92 | not changed |
-| one at a time, oldest first | 9.2 | 0.92, 1.01 and 1.43 |
-| 180 at once | 9.0 | 7.5 |
-| the last 27 of 60 at once, in the first 0.6 s | 5.5 | 0.85 |
-
-In the run with 1.43 the node caught up in 35 s, at about the pace at which D8 fetches without room. Why it did not go on waiting was not traced. The other two had not caught up after 70 s, like the one without calls.
-
-## What is left
-
-Once the trail has stood still for 3 s, or before its first turn, awaited blocks come at the peers' speed as before. Two tests show that, and are expected to fail.
-
-- `a_node_whose_client_awaits_the_old_blocks_stays_within_its_limit_while_its_archive_pauses`.
-- `a_node_with_a_slow_archive_stays_within_its_limit_although_its_client_awaits_far_blocks`. Awaited blocks beyond the next 64 get their share of the limit even if no room is free.
-  The trail then waits for the archive to free that much. That is probably the third row of the table. Leaving those to the trail too would make a call for the named root wait for the whole gap.
-
-## Cost
-
-A call for one of the next 64 blocks waits for those before it, at the archive's pace. That was about 1.5 blocks a second in these runs, so up to some 40 s, where it took 50 ms. Each block before it can add at most 3 s.
-Nodes without a limit, and blocks that no named root covers, are not affected. No format changes.
+`an_awaited_block_soon_passes_a_trail_that_stands_still` guards the cases that the first five tries broke. The tests of bug 307 guard the sixth.
 
 ## Failed tries
 
-Five other rules were built, and run in the protocol's test network, but not on real processes. Each leaves some awaited blocks to the trail, if the disk has a limit.
+Five rules were built, and run in the protocol's test network, but not on real processes. Each leaves some awaited blocks to the trail, if the disk has a limit.
 "Stuck" means that a call had not ended after about two minutes.
 
 | an awaited block is left to the trail | peak of 24: in turn, at once | what goes wrong |
@@ -79,4 +53,15 @@ It was not kept, since it makes a call depend on every earlier block:
 
 It also fails the test of bug 248, which expects awaited blocks to get their share of the limit.
 
-The fix is the fourth rule, with a bounded wait of its own.
+A fix must let an awaited block pass a trail that does not move, so it needs a bounded wait of its own.
+
+**A sixth try had one, and was undone.** It was the fourth rule, but only while some further block had had its turn within 3 s. The first test passed, and the other two did not. On real processes:
+
+| calls | peak before, in limits | with the try |
+| --- | --- | --- |
+| one at a time, oldest first | 9.2 | 0.92, 1.01 and 1.43 |
+| 180 at once | 9.0 | 7.5 |
+| the last 27 of 60 at once, in the first 0.6 s | 5.5 | 0.85 |
+
+A call could then take some 40 s, where it took 50 ms. Worse, an engine that syncs never caught up with a fast chain ([bug 307](307-a-syncing-engine-never-caught-up.md)).
+A disk over its limit loses nothing, so that was the worse bug. A fix must also let awaited blocks outrun the chain, whose pace such a node does not know.

@@ -32,8 +32,6 @@ const SHORTEST_TURN: Duration = ms(1000);
 const REQUESTS_PER_TURN: u32 = 2 * WINDOW_BLOCKS as u32;
 /// It waits this many turns if there is a block to fetch or to root.
 const TURNS_IF_BUSY: u32 = 10;
-/// The trail stands still once no further block has had its turn for this long. That outlasts the usual wait for room.
-const STILL_AFTER: Duration = ms(3000);
 
 /// A root that the client has named, and when it did.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,8 +97,6 @@ pub(crate) struct Trail {
     pub(crate) passes_start: Option<BlockRef>,
     /// The latest slot whose block has had its turn to be fetched, by the disk's room or by its wait for that.
     granted: Option<Slot>,
-    /// When that slot had its turn.
-    granted_at: Option<Time>,
 }
 
 impl Trail {
@@ -209,17 +205,8 @@ impl Trail {
     }
 
     /// Notes that it is the turn of the block in `slot`. That is never taken back, since its shreds may be on their way.
-    pub(crate) fn grant(&mut self, now: Time, slot: Slot) {
-        if Some(slot) > self.granted {
-            (self.granted, self.granted_at) = (Some(slot), Some(now));
-        }
-    }
-
-    /// Whether the turn of `block` has not come, but is near: it is among the oldest, and the trail is moving.
-    pub(crate) fn is_coming_to(&self, now: Time, block: BlockRef) -> bool {
-        self.granted_at.is_some_and(|at| now < at + STILL_AFTER)
-            && Some(block.slot) > self.granted
-            && self.next.contains(&block)
+    pub(crate) fn grant(&mut self, slot: Slot) {
+        self.granted = self.granted.max(Some(slot));
     }
 
     /// The oldest block that the latest frontier had to fetch.

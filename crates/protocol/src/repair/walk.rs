@@ -246,12 +246,7 @@ impl<'a> Round<'a> {
         let awaited = self.wants.awaited().map(|block| (block, None));
         let asked = self.wants.iter().filter(|&(_, reason)| reason == Reason::Asked);
         let named = Vec::from_iter(awaited.chain(asked.map(|(block, why)| (block, Some(why)))));
-        for (block, reason) in named {
-            // Such blocks connect, so no share of the limit would bound them (D8).
-            if self.held.left_to_trail.is_none() || !trail.is_coming_to(self.env.now, block) {
-                self.block(block, reason);
-            }
-        }
+        named.into_iter().for_each(|(block, reason)| self.block(block, reason));
         self.unasked(Priority::Normal);
         if self.held_back {
             self.window = self.window.min(LEFTOVER_WINDOW);
@@ -321,7 +316,7 @@ impl<'a> Round<'a> {
                 break;
             }
             room = room.saturating_sub(bytes + BLOCK_OVERHEAD_BYTES);
-            trail.grant(self.env.now, block.slot);
+            trail.grant(block.slot);
             self.fetch_final(block, since);
             if place == 0 && self.held.may_fetch {
                 // A dead fork may claim all of the room and never come. Rooting a rival refutes it.
