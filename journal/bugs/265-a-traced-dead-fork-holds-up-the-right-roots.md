@@ -15,7 +15,7 @@ The tests of the fix showed a second cause, on a disk with a limit. Room goes to
 ## Fix
 
 - The second window opens if one of the oldest 64 is lacking, traced or not.
-- While there are blocks to fetch, that window is traced after they have been asked for. So it takes only the pace that they leave.
+- While there are blocks to fetch, that window is traced after they have been asked for. So it takes only the pace that they leave. That holds only if no earlier block is untraced ([bug 308](308-a-dead-forks-requests-starved-the-second-window.md)).
 - The first block of each rival fork is fetched whenever the oldest block is. Rooting it refutes the dead fork. A true chain has no rival, so it gets room exactly as before.
 
 ## Tests
@@ -29,9 +29,12 @@ On real processes the right root is now reached in 10.2, 5.7 and 5.6 s, behind f
 
 A full disk gives its reserve to the oldest block alone, which is the dead fork's. `a_right_root_is_rooted_behind_a_dead_fork_on_a_full_disk` is expected to fail, and shows it.
 
+The requests for a dead fork of large blocks can take all of a slow link's pace, and leave none for the second window. On real processes, behind 80 blocks of 1 MB at 100 Mbit/s, the right root was not reached in 60 s.
+`a_right_root_is_rooted_behind_a_long_dead_fork_of_large_blocks_on_a_slow_link` is expected to fail, and shows it.
+
 ## Cost
 
-The right root waits for ten turns. Behind a fork of 80 it took 12 s at 1 Gbit/s, 14 s at 100 Mbit/s, 35 s at 50, 98 s at 20 and 204 s at 10, in virtual time. A right chain of 5,000 blocks took 37 s.
+The right root waits for ten turns. Behind a fork of 80 small blocks it took 12 s at 1 Gbit/s, 14 s at 100 Mbit/s, 35 s at 50, 98 s at 20 and 204 s at 10, in virtual time. A right chain of 5,000 blocks took 37 s.
 A true catch-up whose root stands still for ten turns now traces later blocks too. Each rival fork can take one block beyond the room. No format changes.
 
 ## Failed tries

@@ -61,8 +61,8 @@ struct Entry {
 pub(crate) struct Frontier {
     /// The blocks whose headers are needed.
     pub(crate) to_trace: Vec<(BlockRef, Time)>,
-    /// The same in the second window, if there are blocks to fetch. Those go first, since on a slow link
-    /// these could take all of the pace.
+    /// The same in the second window, if there are blocks to fetch and no earlier one to trace. Those go
+    /// first, since on a slow link these could take all of the pace.
     pub(crate) to_trace_last: Vec<(BlockRef, Time)>,
     /// The blocks that will connect to the root once they are fetched, with their lengths.
     pub(crate) to_fetch: Vec<(BlockRef, Time, u64)>,
@@ -271,7 +271,10 @@ impl Trail {
                 Some(traced) => traced,
                 None => match forks.trace(block) {
                     Trace::Lacks(lacking) if lacking == block => {
-                        match Some(block) > last_of_oldest && !frontier.to_fetch.is_empty() {
+                        // Behind untraced roots this must not wait: a dead fork may leave no pace.
+                        let only_fetches =
+                            frontier.to_trace.is_empty() && !frontier.to_fetch.is_empty();
+                        match Some(block) > last_of_oldest && only_fetches {
                             true => frontier.to_trace_last.push((block, leads_to.at)),
                             false => frontier.to_trace.push((block, leads_to.at)),
                         }

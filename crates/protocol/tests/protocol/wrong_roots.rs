@@ -223,15 +223,20 @@ fn many_true_roots_that_nobody_sends_are_seen_to_be_unserved_on_a_slow_link() {
 /// The node traces a fork of `len` blocks, which its peers prune before they have sent any of it. Returns
 /// the tip of that fork, and the right root.
 fn dead_fork(len: u64) -> (Net, BlockRef, BlockRef) {
-    let (mut net, chain) = gap([1], 1000);
+    dead_fork_of(len, 100, 1000)
+}
+
+/// The same, if the fork's blocks have `block_len` bytes.
+fn dead_fork_of(len: u64, block_len: usize, link_mbit: u32) -> (Net, BlockRef, BlockRef) {
+    let (mut net, chain) = gap([1], link_mbit);
     name(&mut net, &chain);
     assert_reaches(&mut net, chain[0], 5000);
     net.nodes[BEHIND].linked = false;
-    let [wrong, right] = [2..2 + len, 200..205].map(|slots| {
+    let [wrong, right] = [(2..2 + len, block_len), (200..205, 100)].map(|(slots, block_len)| {
         slots.fold(chain[0], |parent, slot| {
             (0..BEHIND).for_each(|node| open_at(&mut net, node, slot, 0));
-            let block = publish(&mut net, 0, slot, Some(parent), 100);
-            net.run(100);
+            let block = publish(&mut net, 0, slot, Some(parent), block_len);
+            net.run(100 + block_len as u64 / 2000);
             block
         })
     });
@@ -261,6 +266,23 @@ fn a_right_root_is_rooted_behind_a_short_dead_fork_that_has_been_traced() {
 #[test]
 fn a_right_root_is_rooted_behind_a_long_dead_fork_that_has_been_traced() {
     assert_rooted_behind_a_dead_fork(80);
+}
+
+#[test]
+fn a_right_root_is_rooted_behind_wrong_ones_and_a_dead_fork_of_large_blocks_on_a_slow_link() {
+    let (mut net, _, right) = dead_fork_of(50, 1_000_000, 100);
+    name(&mut net, &made_up(100..120));
+    name(&mut net, &[right]);
+    assert_reaches(&mut net, right, 60_000);
+}
+
+// Bug 265.
+#[test]
+#[should_panic(expected = "the right root is held up")]
+fn a_right_root_is_rooted_behind_a_long_dead_fork_of_large_blocks_on_a_slow_link() {
+    let (mut net, _, right) = dead_fork_of(80, 1_000_000, 100);
+    name(&mut net, &[right]);
+    assert_reaches(&mut net, right, 60_000);
 }
 
 /// Gives the node a limit that leaves room to fetch so many `blocks` at a time.
