@@ -32,4 +32,4 @@ Bug 267 is open again in full. The first run above took the disk to 6.8 times it
 
 ## Failed tries
 
-None was built. Measuring the pace from named roots too would not help the first engine, which names them only as fast as they come.
+None was built. Measuring the pace from named roots too would not help the first engine, which names them only as fast as they come. An engine that awaits nothing still falls behind, which is [bug 310](310-an-engine-that-only-names-roots-never-catches-up.md).

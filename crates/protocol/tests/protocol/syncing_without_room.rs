@@ -103,3 +103,28 @@ fn an_engine_that_names_the_latest_root_and_awaits_the_old_blocks_outruns_a_fast
         it.await_the_next();
     });
 }
+
+// Bug 310.
+#[test]
+#[should_panic(expected = "the node has not caught up")]
+fn an_engine_that_only_names_roots_outruns_a_fast_chain_without_room() {
+    Syncing::new().assert_catches_up(Syncing::name_the_latest);
+}
+
+#[test]
+fn a_client_that_names_old_roots_quickly_does_not_take_the_disk_over_its_limit() {
+    let peaks = [200, 2, 1].map(|roots_per_tick| {
+        let mut it = Syncing::new();
+        let (mut unnamed, mut moved, mut peak) = (it.chain.clone().into_iter(), 0, 0);
+        for tick in 0..1000 {
+            // The archive takes a block in 160 ms, which is more than two in `slot_ms`.
+            moved += u64::from(tick % 4 == 0 && moved < it.rooted() as u64);
+            peak = peak.max(it.measure(moved));
+            unnamed.by_ref().take(roots_per_tick).for_each(|root| it.net.set_root(BEHIND, root));
+            it.net.run(40);
+        }
+        assert_eq!(it.rooted(), 200);
+        peak
+    });
+    assert!(peaks.iter().all(|&peak| peak <= LIMIT_BLOCKS), "the node held {peaks:?} blocks");
+}
