@@ -23,3 +23,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the finder's script at `1ef9e49`, and attacked the fix. All blocks were read in 12 cases, and through 158 kills. A `chain-ends` that cannot be opened now keeps a node with a damaged state from starting, as any file in doubt does.

@@ -29,3 +29,7 @@ While its new port is taken, a node is no longer reached at the old one by peers
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the finder's script at `1ef9e49`, and attacked the fix. The ports were exchanged, and 75 random exchanges held.

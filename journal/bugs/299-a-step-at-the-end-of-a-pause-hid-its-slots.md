@@ -23,3 +23,7 @@ A pause with a forward step in it is reported by both clocks.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the case at `1ef9e49`, and the slots of the pause were told. It found the allowance in the test of bug 278 too wide for short steps, and it was narrowed as the tester proposed.

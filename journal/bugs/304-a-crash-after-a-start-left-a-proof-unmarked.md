@@ -10,7 +10,7 @@ The first root could reach the disk before the marks.
 
 ## Fix
 
-The first fix of bug 293 was undone. The mark is now given when a proof is read, so a start writes and deletes nothing. It goes by the same record as the root.
+The first fix of bug 293 was undone. The mark is now given when a proof is read, so a start writes and deletes nothing. That left [bug 311](311-filling-in-unmarked-a-proof-after-a-crash.md).
 
 ## Tests
 

@@ -23,3 +23,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the finder's script at `1ef9e49`, and attacked the fix. At most 376 epochs were kept. It found [bug 312](312-a-second-proof-ended-the-wait-for-late-epochs.md).

@@ -23,3 +23,7 @@ None.
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester reran the finder's script at `1ef9e49`, and attacked the fix. All 70 proofs were kept.

@@ -33,3 +33,5 @@ Bug 267 is open again in full. The first run above took the disk to 6.8 times it
 ## Failed tries
 
 None was built. Measuring the pace from named roots too would not help the first engine, which names them only as fast as they come. An engine that awaits nothing still falls behind, which is [bug 310](310-an-engine-that-only-names-roots-never-catches-up.md).
+
+The merged assertion of `a_node_with_a_slow_archive_stays_within_its_limit_although_its_client_awaits_far_blocks` was checked by someone who did not write it. It has the same limit for both cases.

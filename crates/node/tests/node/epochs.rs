@@ -144,7 +144,10 @@ fn a_validator_that_waits_for_its_new_port_lets_go_of_its_old_one() {
 fn a_validator_starts_on_an_empty_disk_although_another_now_has_its_first_port() {
     let rig = Rig::new(2);
     let nodes = exchange_ports(&rig);
-    run(async { Ok(nodes[0].shutdown().await) });
+    run(async {
+        nodes[0].shutdown().await;
+        Ok(())
+    });
     std::fs::remove_dir_all(rig.config(0).data_dir).unwrap();
     assert!(Node::start(rig.config(0)).is_ok(), "it cannot be given its epoch");
 }

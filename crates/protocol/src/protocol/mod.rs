@@ -20,7 +20,7 @@ mod on_write;
 mod timers;
 mod view;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -125,8 +125,8 @@ pub struct Protocol {
     status_poller: StatusPoller,
     readiness: Readiness,
     sweep_at: Time,
-    /// An epoch that is not forgotten before that time, since those that followed it may be on their way.
-    awaiting_successors: Option<(Slot, Time)>,
+    /// The epochs that are not forgotten before these times, since those that followed them may be on their way.
+    awaiting_successors: BTreeMap<Slot, Time>,
     /// The first slot of the epoch whose addresses and transport keys are in force.
     addressed_by: Slot,
     /// The indices that have been released and are not free yet, each with the end of its rest.
@@ -193,7 +193,7 @@ impl Protocol {
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, is_first_start),
             sweep_at: now,
-            awaiting_successors: None,
+            awaiting_successors: BTreeMap::new(),
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             signatures: SignatureBudget::default(),
             released: Vec::new(),
@@ -231,6 +231,9 @@ impl Protocol {
             signer @ Some(_) if signer != self.own_signer() => Some(Instructions::NOBODY),
             _ => self.own_signer(),
         };
+        // The first root may have reached the disk before the instruction. Filling in must not move where the node joined.
+        let first_rooted = self.forks.start().map(|info| info.block);
+        self.records.instructions.start = self.records.instructions.start.max(first_rooted);
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
         self.recall_proofs_against_guess(recovered);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.

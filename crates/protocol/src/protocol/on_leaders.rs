@@ -99,7 +99,7 @@ impl Protocol {
             }
             if self.may_lack_epochs_for_proofs_before(first) {
                 let cut_short = self.env.cluster.epoch(first).spec().first_slot;
-                self.awaiting_successors = Some((cut_short, self.env.now + NEXT_OLDER_EPOCH_WAIT));
+                self.awaiting_successors.insert(cut_short, self.env.now + NEXT_OLDER_EPOCH_WAIT);
             }
             let vouched = self.vouched_blocks();
             self.correct_notes(&cluster, first);
@@ -157,8 +157,8 @@ impl Protocol {
     pub(super) fn forget_old_epochs(&mut self) {
         let (Some(root), now) = (self.root(), self.env.now) else { return };
         let needed_from = self.env.cluster.needed_from(root.slot, now);
-        self.awaiting_successors.take_if(|&mut (_, until)| now >= until);
-        let needed_from = self.awaiting_successors.map_or(needed_from, |it| it.0.min(needed_from));
+        self.awaiting_successors.retain(|_, until| now < *until);
+        let needed_from = self.awaiting_successors.keys().copied().fold(needed_from, Slot::min);
         if needed_from > self.env.cluster.kept_from() {
             self.doubt_unjudged_proofs(needed_from);
             self.env.set_cluster(Arc::new(self.env.cluster.keeping_epochs_from(needed_from)));

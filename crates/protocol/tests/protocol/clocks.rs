@@ -619,7 +619,8 @@ fn a_long_pause_around_a_step_leaves_untold_only_what_the_step_skipped() {
         assert!((10..150).all(|slot| missing.contains(&slot)), "{step}: {missing:?}");
         let on_time = net.reported_missing(2);
         // A step that is noticed late may have come at any time since, so both clocks count for those 15 s.
-        let extra = if step > 0 && !is_noticed_first { 15_000 / 400 + 8 } else { 8 };
+        let by_both = if is_noticed_first { 0 } else { step.clamp(0, 15_000) };
+        let extra = by_both as usize / 400 + 8;
         assert!(missing.len() <= on_time.len() + extra, "{step}: a flood of {}", missing.len());
         if step.abs() == 1000 {
             assert!((150..200).all(|slot| missing.contains(&slot)), "{step}: {missing:?}");

@@ -237,8 +237,8 @@ fn the_next_holder_of_an_index_inherits_neither_waiting_packets_nor_a_confirmed_
 }
 
 /// Node 0 holds a proof against the first epoch's leader for skipped slot 2, since it has no other epoch.
-/// Its client then gives it all the others, newest first, and pauses for `pause_ms` before the last twenty.
-fn is_false_proof_voided_by_late_epochs(pause_ms: u64) -> bool {
+/// Its client then gives it all the others, newest first, with a `pause` before the last twenty.
+fn is_false_proof_voided_by_late_epochs(pause: impl Fn(&mut Net)) -> bool {
     let leaders = |node| vec![key(node).public()];
     let epoch = |first| EpochSpec { leaders: leaders(1), ..epoch(first, &[0, 1, 2]) };
     let mut net = Net::new(ValidatorFile { leaders: leaders(3), ..file(vec![1; 4]) });
@@ -251,7 +251,7 @@ fn is_false_proof_voided_by_late_epochs(pause_ms: u64) -> bool {
     for slot in (1..=ROOT).rev() {
         add(&mut net, 0, epoch(slot));
         net.set_root(0, root);
-        net.run(if slot == 21 { pause_ms } else { 200 });
+        if slot == 21 { pause(&mut net) } else { net.run(200) }
     }
     net.run(70_000);
     assert_eq!(first_slots(&net, 0)[0], KEPT_FROM.0);
@@ -260,15 +260,29 @@ fn is_false_proof_voided_by_late_epochs(pause_ms: u64) -> bool {
 
 #[test]
 fn more_late_epochs_than_are_kept_still_void_a_proof_that_the_oldest_rules_out() {
-    assert!(is_false_proof_voided_by_late_epochs(200));
-    assert!(is_false_proof_voided_by_late_epochs(50_000));
+    assert!(is_false_proof_voided_by_late_epochs(|net| net.run(200)));
+    assert!(is_false_proof_voided_by_late_epochs(|net| net.run(50_000)));
+}
+
+#[test]
+fn a_proof_in_a_new_epoch_does_not_end_the_wait_for_the_late_ones() {
+    assert!(is_false_proof_voided_by_late_epochs(|net| {
+        let slot = net.cluster.clock().next_after(net.now).0;
+        net.run_to_slot(slot);
+        show_proof(net, 1, slot);
+        for first in [slot + 2, slot + 1] {
+            add(net, 0, EpochSpec { leaders: vec![key(1).public()], ..epoch(first, &[0, 1, 2]) });
+        }
+        net.run(5000);
+        assert!(net.nodes[0].disk.proof(Slot(slot)).is_some());
+    }));
 }
 
 // Bug 290.
 #[test]
 #[should_panic(expected = "the false proof stays")]
 fn late_epochs_void_a_proof_although_their_client_pauses_for_over_a_minute() {
-    assert!(is_false_proof_voided_by_late_epochs(70_000), "the false proof stays");
+    assert!(is_false_proof_voided_by_late_epochs(|net| net.run(70_000)), "the false proof stays");
 }
 
 #[test]
@@ -277,7 +291,7 @@ fn proofs_do_not_make_epochs_pile_up_that_come_in_batches_and_newest_first() {
     let epoch = |first| EpochSpec { leaders: leaders(), ..epoch(first, &[0, 1, 2]) };
     let mut net = Net::new(ValidatorFile { leaders: leaders(), ..file(vec![1; 3]) });
     let mut root = None;
-    for first in (1..300).step_by(10) {
+    for first in (1..600).step_by(10) {
         net.run_to_slot(first - 1);
         show_proof(&mut net, 1, first - 1);
         for slot in (first..first + 10).rev() {
@@ -287,6 +301,7 @@ fn proofs_do_not_make_epochs_pile_up_that_come_in_batches_and_newest_first() {
         net.run(200);
         (0..3).for_each(|node| net.set_root(node, root.unwrap()));
     }
-    assert_eq!(net.nodes[0].disk.recovered().proofs.len(), 30);
-    assert!(first_slots(&net, 0).len() < KEPT_EPOCHS + 30, "{:?}", first_slots(&net, 0));
+    assert_eq!(net.nodes[0].disk.recovered().proofs.len(), 60);
+    // Each waits for a minute, which is 150 slots, and they come ten at a time.
+    assert!(first_slots(&net, 0).len() <= 150 + 20, "{:?}", first_slots(&net, 0));
 }
