@@ -29,3 +29,8 @@ The check is still a sample, as the documents say. A copy passes if it has a blo
 
 None was built. One pair for all moves is simpler, but a single mended block would then let every copy pass that has that block, however many later ones it lacks.
 Counting only this node's uploads does not help, since a mended block is uploaded.
+
+## Review
+
+An independent tester attacked the fix on real processes at `1ef9e49`. About 590 restarts, 330 restores and 615 single lost objects gave no refusal.
+The loss of both blocks of the new pair did: that is [bug 314](314-the-right-archive-is-refused-after-two-losses.md), which is open. The fix stays, since the old bug was worse.

@@ -32,3 +32,7 @@ A pruned rival of a rooted block comes back in that block's own file. It stays u
 ## Failed tries
 
 None. Taking the rival out means rewriting the file of a final block, which only the writer may do. That was not tried.
+
+## Review
+
+An independent tester attacked the fix on real processes at `1ef9e49`. In 130 restores, 2,223 files of pruned forks were removed, and none of a final block.

@@ -33,3 +33,8 @@ While new reports keep coming, the rotation has a quarter of the time.
 At first a turn that a lack of room had interrupted began anew, ahead of all others. The 20 blocks then took 4 to 14 s.
 
 Letting a want lapse 10 s after its report was not built. A block that is read once must still be fetched when there is room ([bug 236](236-blocks-that-were-fetched-again-filled-the-disk.md)), and the scrub reports one only once in a round.
+
+## Review
+
+An independent tester attacked the fix on real processes at `1ef9e49`. Steady reads of blocks that nobody has still hold up the others.
+That is [bug 315](315-steady-reads-of-lost-blocks-hold-up-others.md), which is open.

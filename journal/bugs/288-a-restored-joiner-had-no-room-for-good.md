@@ -27,3 +27,7 @@ In the trial they took most of the limit of 6 MB, and the blocks took up to 7.3 
 ## Failed tries
 
 None.
+
+## Review
+
+An independent tester attacked the fix on real processes at `1ef9e49`. All 5 restored joiners filled in. The short overshoot of the limit was seen again, and was not traced.

@@ -117,6 +117,29 @@ fn an_old_copy_that_lacks_only_blocks_that_were_filled_in_is_refused() {
     }
 }
 
+// Bug 314.
+#[test]
+#[should_panic(expected = "the right archive is refused")]
+fn the_loss_of_the_two_blocks_that_were_filled_in_last_is_damage_and_needs_no_operator() {
+    let blocks = chain(0..11, None, 100);
+    let ((_, mut store), archive) = (open_frail(Image::default()), FrailArchive::new(1));
+    let archiver = serve(&archive, &mut store, 0);
+    apply(&mut store, &start(&blocks[6]));
+    store_rooted(&mut store, &blocks[7..]);
+    settle(&archiver);
+    for block in blocks[..6].iter().rev() {
+        apply(&mut store, &[block.writes(), vec![root(&blocks[10..])]].concat());
+        settle(&archiver);
+    }
+    for block in &blocks[..2] {
+        let name = crate::archive::name_of(&archive, block);
+        archive.shelf().objects.remove(&name);
+    }
+    assert_eq!(refusal(archiver.check()), None, "the right archive is refused");
+    assert!(matches!(read(&store.reader(), &blocks[0]), Err(Error::Damaged(_))));
+    assert_eq!(store.reader().take_damaged(), [blocks[0].info.block]);
+}
+
 #[test]
 fn blocks_that_move_again_let_no_old_copy_pass_and_one_of_them_may_be_lost_again() {
     let blocks = chain(0..8, None, 100);
