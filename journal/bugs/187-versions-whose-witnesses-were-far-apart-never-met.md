@@ -41,7 +41,7 @@ A witness of a set that was not stored would be bought with one shred, which is 
 It would still miss a rival of under 16 sets, and would give every lost slot of over 64 kB a file, which makes [bug 258](258-lower-witnesses-took-many-syncs-and-the-last-inodes.md) worse. The test is `a_version_of_small_sets_meets_a_much_shorter_one`.
 
 **A prune can read neither the set nor the next.** A shred's proof is made from all of its set's bytes, so those witnesses are gone with the sectors. A prune that waited for them would never free the disk.
-Reads that merely fail at random must do so for sixteen rounds ([bug 301](301-a-prune-on-a-flaky-drive-left-no-witness.md)). The test is `a_lower_witness_survives_bad_sectors_in_its_set_and_the_next`.
+Reads that merely fail at random must do so for 32 rounds or half a second ([bug 301](301-a-prune-on-a-flaky-drive-left-no-witness.md)). The test is `a_lower_witness_survives_bad_sectors_in_its_set_and_the_next`.
 For the same reason a block with a bad sector in every set leaves no witness at all: `a_witness_survives_a_bad_sector_in_the_only_set`.
 
 **A kill comes before they are written.** That is [bug 189](189-a-restart-forgot-an-unfinished-version.md), or bug 86 if they waited for room. A pause wrote them only along with a new highest set, which was [bug 300](300-a-late-lower-set-left-no-witness.md).

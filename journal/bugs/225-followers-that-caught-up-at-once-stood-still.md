@@ -106,3 +106,6 @@ On top of the fix, downloading only for the oldest blocks while their places are
 In virtual time, giving the downloads to one peer at a time, for 8 s each, left three of four standing still for 45 s.
 
 No fix within the threat model's 56 MB/s can serve more than five such peers, if they are too far apart to share downloads.
+
+An independent tester attacked the last fix on real processes at `1ef9e49`, with nine runs of catching up. With 8 MB blocks and release builds, four followers took the serving node to 149 MB, against 147 before. Three members took it to 165 and 167 MB, against 162 and 172 (bug 203).
+The case of eight nodes that the marked test first had now passes, and the tester had it kept as `none_of_eight_such_nodes_stands_still`. `kestrel_repairs_served_total` also counts requests that are put off, and so rises faster than before.

@@ -22,6 +22,8 @@ The event that was told before the start was named is not taken back, and a repl
 
 `a_proof_from_before_the_start_names_no_leader_unless_its_slot_has_a_rooted_block` fails without the fix. `a_joiner_tells_its_subscribers_that_it_no_longer_knows_who_led_an_earlier_slot` is expected to fail, and shows what is left.
 
+The store's test of failures at any step names a start after one of its proofs, and now expects that one to be marked until its slot is rooted.
+
 ## Cost
 
 A true proof that came so early gets the mark too.

@@ -30,3 +30,7 @@ The library has one more method and one more field. A scrape asks the packet thr
 ## Failed tries
 
 None was built. Leaving only the roots out of the subscription would not do, since missing slots come in bursts too.
+
+## Review
+
+An independent tester attacked it on real processes at `1ef9e49`. Three bursts of 6,000 blocks were counted exactly. It found the changed test of bug 97 weaker: that bug slipped through once in 30 runs. It rewrote the test to hold the packet thread, and the bug then failed it 60 times of 60.

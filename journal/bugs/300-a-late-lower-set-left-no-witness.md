@@ -27,3 +27,7 @@ If a slow disk stores the lower sets only after the slot has fallen idle, one pa
 ## Failed tries
 
 None was built. Not counting these writes would give a leader up to seven more for each slot.
+
+## Review
+
+An independent tester reran both cases on real processes at `1ef9e49`, and attacked the fix. It found nothing.

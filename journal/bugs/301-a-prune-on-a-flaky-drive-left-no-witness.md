@@ -43,3 +43,7 @@ That is on the write thread, so a drive that takes seconds to fail a read holds 
 ## Failed tries
 
 None was built. Waiting until the set can be read would let one bad sector keep a disk from being freed. A stricter check of the drive would make a long prune fail nearly always on one that is only a little flaky.
+
+## Review
+
+An independent tester attacked it on real processes at `1ef9e49`, and found [bug 313](313-a-damaged-fork-stalled-its-prune.md), whose fix changed the counts above.

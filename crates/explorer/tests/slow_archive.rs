@@ -55,6 +55,12 @@ fn none_of_the_nodes_that_catch_up_at_once_from_one_peer_with_a_slow_archive_sta
 
 // Bug 225.
 #[test]
+fn none_of_eight_such_nodes_stands_still() {
+    assert_none_stands_still(race(8, 0, 1, 60, 4_000_000));
+}
+
+// Bug 225.
+#[test]
 #[should_panic(expected = "a root stood still")]
 fn nor_does_one_of_eight_that_also_ask_each_other_stand_still() {
     assert_none_stands_still(race(8, 1, 1, 30, 4_000_000));

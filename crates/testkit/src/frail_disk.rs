@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::ops::{Bound, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kestrel_store::{Access, Disk, DiskFile};
 use parking_lot::{Mutex, MutexGuard};
@@ -223,6 +223,8 @@ pub struct Machine {
     pub failing_reads: Range<usize>,
     /// How many of a hundred other reads fail, at random.
     pub flaky_percent: u8,
+    /// How far a read that fails moves the virtual time.
+    pub failed_read_takes: Duration,
     /// How many bytes have been read.
     pub bytes_read: usize,
     /// How many names have been listed or opened.
@@ -393,6 +395,7 @@ impl DiskFile for FrailFile {
         machine.reads += 1;
         let inode = &machine.image.inodes[self.inode];
         if fails || inode.unreadable.range(range.clone()).next().is_some() {
+            machine.now = machine.now.map(|now| now + machine.failed_read_takes);
             return Err(io::Error::other("the drive cannot read this sector"));
         }
         let bytes = inode.visible.get(range);

@@ -157,10 +157,10 @@ impl Health for Monitor {
 #[cfg(test)]
 mod tests {
     use std::pin::pin;
-    use std::task::{Context, Waker};
+    use std::sync::{Arc, Barrier};
+    use std::task::{Context, Wake, Waker};
     use std::time::UNIX_EPOCH;
 
-    use futures_util::future::maybe_done;
     use kestrel_node::{Cluster, ClusterId, Config, Validator, ValidatorFile};
     use kestrel_protocol::{Event, ScheduleKind};
     use kestrel_shred::Slot;
@@ -183,6 +183,27 @@ mod tests {
         let body = scraped.unwrap().into_response().into_body();
         let page = axum::body::to_bytes(body, usize::MAX).await.unwrap();
         String::from_utf8_lossy(&page).into_owned()
+    }
+
+    /// Runs `work` while the packet thread is held, in the waker of a call that it has answered.
+    fn while_held<T>(node: &Node, work: impl FnOnce() -> T) -> T {
+        struct Gate(Barrier);
+        impl Wake for Gate {
+            fn wake(self: Arc<Self>) {
+                self.0.wait();
+                self.0.wait();
+            }
+        }
+        let gate = Arc::new(Gate(Barrier::new(2)));
+        let waker = Waker::from(gate.clone());
+        let mut call = Box::pin(tokio::task::unconstrained(node.status()));
+        while call.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
+            call.set(tokio::task::unconstrained(node.status()));
+        }
+        gate.0.wait();
+        let result = work();
+        gate.0.wait();
+        result
     }
 
     // Bug 294.
@@ -224,15 +245,17 @@ mod tests {
         let mut events = node.subscribe(None).await.unwrap();
         let monitor = Monitor::new(node.clone());
 
-        // A block completes while a scrape waits for the node, unless the node answers within one poll.
-        let mut scrape = pin!(maybe_done(monitor.scrape()));
-        let _ = scrape.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        // A block completes after a scrape's first question, and before it has seen the answer.
+        let mut scrape = pin!(monitor.scrape());
+        let cx = &mut Context::from_waker(Waker::noop());
+        assert!(while_held(&node, || scrape.as_mut().poll(cx).is_pending()));
         let next_slot = async || node.status().await.unwrap().next_leader_slots[1];
         while node.publish(next_slot().await, None, "a block").await.is_err() {}
         while !matches!(events.next().await.unwrap().event, Event::Connected(_)) {}
 
-        scrape.as_mut().await;
-        let page = text(scrape.take_output().unwrap()).await;
+        let page = text(scrape.await).await;
+        let tip = node.status().await.unwrap().tip.unwrap().slot.0;
+        assert!(page.contains(&format!("\nkestrel_tip_slot {tip}\n")), "{page}");
         assert!(page.contains("\nkestrel_complete_blocks_total 0\n"), "{page}");
         assert!(page.contains("\nkestrel_completion_delay_seconds_count 0\n"), "{page}");
 

@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_protocol::{KEPT_WITNESSES, leaves_lower_witness};
 use kestrel_shred::{BlockRef, CodedSet, SetId, Shred, SignedHeader, Slot};
@@ -32,9 +33,15 @@ const INODES_FOR_BLOCKS: u64 = 4096;
 /// How many buckets are remembered as adopted. One that is forgotten only costs its syncs again.
 const ADOPTED_BUCKETS: usize = 64;
 
-/// How often a prune tries a read before it takes the data for damaged. Whatever share of a drive's reads fail at
-/// random, under half of the tries both fail and pass the check of the drive.
-const READS_BEFORE_DAMAGED: usize = 16;
+/// How often a prune tries a read before it takes the data for damaged. Only the tries after which the drive
+/// passes its check count.
+const READS_BEFORE_DAMAGED: usize = 32;
+
+/// After this many checks in a row have failed, the next one makes the prune wait.
+const CHECKS_BEFORE_DOWN: usize = 16;
+
+/// New blocks wait for a prune, and a bad sector can take seconds to fail. So after this long two tries are enough.
+const LONGEST_RETRIES: Duration = Duration::from_millis(500);
 
 pub struct WitnessWriter {
     index: Arc<Index>,
@@ -258,13 +265,21 @@ fn has_inodes_to_spare(index: &Index) -> bool {
 /// What `read` gives at last, or `None` if the data is damaged. Its block is about to go, so this fails while the
 /// drive is down. Bad sectors must not stop a prune.
 fn read_with_retries<T>(index: &Index, read: impl Fn() -> Option<T>) -> Result<Option<T>> {
-    for _ in 0..READS_BEFORE_DAMAGED {
+    let (began, mut failed_reads, mut failed_checks) = (index.folder.disk.now(), 0, 0);
+    loop {
         if let Some(found) = read() {
             return Ok(Some(found));
         }
-        index.folder.check_drive()?;
+        let is_late = index.folder.disk.now() - began > LONGEST_RETRIES;
+        match index.folder.check_drive() {
+            Ok(()) => (failed_reads, failed_checks) = (failed_reads + 1, 0),
+            Err(error) if is_late || failed_checks == CHECKS_BEFORE_DOWN => return Err(error),
+            Err(_) => failed_checks += 1,
+        }
+        if failed_reads == READS_BEFORE_DAMAGED || (is_late && failed_reads >= 2) {
+            return Ok(None);
+        }
     }
-    Ok(None)
 }
 
 /// A shred of the last intact one of a held block's `sets`.

@@ -200,7 +200,11 @@ impl Ledger {
         assert_between(&kept, &proven, &(&asked.proofs - &acknowledged.voided_proofs));
         for (slot, signer) in &recovered.proofs {
             assert_eq!(*signer, proof(slot.0).signer());
-            assert_eq!(reader.read_proof(*slot, *signer).unwrap(), Some(proof(slot.0)));
+            // Before the start, only a rooted block says who led. Slot 3 has one once the root has reached it.
+            let is_rooted = recovered.root.is_some_and(|root| root.slot >= *slot);
+            let is_before_start = recovered.instructions.start.is_some_and(|it| *slot < it.slot);
+            let expected = proof(slot.0).with_leader_unknown(is_before_start && !is_rooted);
+            assert_eq!(reader.read_proof(*slot, *signer).unwrap(), Some(expected));
         }
         self.check_dropped(recovered, &held, &proven);
         let Instructions {

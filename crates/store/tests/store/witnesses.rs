@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use kestrel_protocol::{KEPT_WITNESSES, StoreReader, Write};
 use kestrel_shred::{CodedSet, Shred, Slot};
@@ -473,6 +474,7 @@ fn left_on_a_flaky_drive(sets: usize, is_last_bad: bool) -> Vec<BTreeSet<u16>> {
         let mut store = open_on(&disk);
         disk.machine().random.seed(seed as u64);
         disk.machine().flaky_percent = percents[seed % 3];
+        disk.machine().now = Some(Instant::now());
         let is_pruned = |_| store.apply(&[prune([&loser])]).iter().all(Result::is_ok);
         assert!((0..10_000).any(is_pruned), "the prune never ends");
         disk.machine().flaky_percent = 0;
@@ -521,6 +523,38 @@ fn left_by_a_block_without_a_sound_set() -> BTreeSet<u16> {
 #[test]
 fn a_bad_sector_in_the_only_set_does_not_stop_a_prune() {
     left_by_a_block_without_a_sound_set();
+}
+
+/// A store in virtual time that holds one block of three sets, all of them with a bad sector.
+fn with_a_wholly_damaged_block() -> (Block, FrailDisk, Store) {
+    let (loser, disk) = (Block::new(3, None, 2 * SET + 3000), FrailDisk::default());
+    let mut store = open_on(&disk);
+    apply(&mut store, &loser.writes());
+    let path = disk.machine().image.files().into_keys().find(|it| it.ends_with("3")).unwrap();
+    (0..3).for_each(|set| disk.machine().image.spoil(&path, set * SET + 100));
+    disk.machine().now = Some(Instant::now());
+    (loser, disk, store)
+}
+
+// Bug 313.
+#[test]
+fn a_prune_does_not_try_for_long_if_bad_sectors_are_slow_to_fail() {
+    let (loser, disk, mut store) = with_a_wholly_damaged_block();
+    let began = disk.machine().now.unwrap();
+    disk.machine().failed_read_takes = Duration::from_secs(1);
+    apply(&mut store, &[prune([&loser])]);
+    let took = disk.machine().now.unwrap() - began;
+    assert!(took <= Duration::from_secs(40), "{took:?}");
+}
+
+// Bug 313.
+#[test]
+fn a_damaged_block_is_pruned_on_a_flaky_drive() {
+    let (loser, disk, mut store) = with_a_wholly_damaged_block();
+    disk.machine().random.seed(1);
+    disk.machine().flaky_percent = 70;
+    let is_pruned = |_| store.apply(&[prune([&loser])]).iter().all(Result::is_ok);
+    assert!((0..20).any(is_pruned), "the prune never ends");
 }
 
 // Bug 187.
