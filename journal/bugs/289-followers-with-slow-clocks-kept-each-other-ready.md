@@ -31,8 +31,16 @@ Both cases were run again on real processes. All three followers now stop being 
 An upstream that names a tip of the future can now do in a running chain what it could do in a halt. Followers whose only ways to the validators lead through that liar are not ready, even if they
 name each other. They cannot tell it from an honest upstream and a slow clock. A follower whose honest upstream is lied to as well can be unready for a few surveys when the lie begins.
 
+That takes no liar. A validator whose clock is 3 s fast or more names such tips too, and a pair that names only it and each other is `Behind` for as long as that lasts.
+Followers that had an honest way as well were unready for much of that time, and not just for a few surveys: [bug 316](316-a-fast-upstream-kept-followers-unready.md).
+
 ## Failed tries
 
 A margin of 3 s, the length of a survey, was too wide. With clocks 3.9 s slow, a follower was ready without a block that was 4.8 s old.
 
 Waiting for a poll to show the slow clock after a step left followers ready for up to 7.6 s, on 7 of 24 seeds.
+
+## Review
+
+An independent tester attacked the fixes of bugs 289 and 292 on real processes, at `ac9edcc`: about 20 steps of 6 to 10 s with up to 35% loss, and 12 rounds of disk faults. In those, no follower was ready more than 4.5 s behind.
+With wrong clocks the tester found [bug 316](316-a-fast-upstream-kept-followers-unready.md), which the fix of 289 caused, and [bug 317](317-a-slightly-slow-clock-hides-a-stall.md), which is what is left of 289.

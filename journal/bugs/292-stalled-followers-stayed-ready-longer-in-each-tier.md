@@ -41,3 +41,8 @@ Two cases still take over 5 s, and each has a test that is expected to fail. In 
 - Followers that get no shreds delay the sound ones that they feed. From the third tier on, in some runs, they were ready for 5.8 s from the start of the block's slot:
   `fourteen_tiers_of_followers_that_get_no_shreds_stop_being_ready_within_five_seconds`.
 - The tiers are many and far apart: `fourteen_distant_tiers_of_followers_that_stall_together_stop_being_ready_within_five_seconds`.
+
+## Review
+
+An independent tester attacked the fixes of bugs 289 and 292 on real processes, at `ac9edcc`: about 20 steps of 6 to 10 s with up to 35% loss, and 12 rounds of disk faults. In those, no follower was ready more than 4.5 s behind.
+With wrong clocks the tester found [bug 316](316-a-fast-upstream-kept-followers-unready.md), which the fix of 289 caused, and [bug 317](317-a-slightly-slow-clock-hides-a-stall.md), which is what is left of 289.

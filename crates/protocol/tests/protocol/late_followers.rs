@@ -1,6 +1,6 @@
 //! Followers that fall behind together, and so vouch for each other (F6).
 
-use kestrel_protocol::{Body, FeedPolicy, Message, PeerState};
+use kestrel_protocol::{Body, FeedPolicy, Message, PeerState, ValidatorFile};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::followers::{follower, open_net};
@@ -105,6 +105,18 @@ enum Fault {
     NoLongDatagrams,
 }
 
+fn begin_fault(net: &mut Net, faulty: &[usize], fault: Fault) {
+    match fault {
+        Fault::HungDisk => faulty.iter().for_each(|&it| net.nodes[it].stalled = Some(Vec::new())),
+        Fault::FullDisk => faulty.iter().for_each(|&it| net.nodes[it].disk.full = true),
+        Fault::NoLongDatagrams => {
+            let faulty = faulty.to_vec();
+            let passes = move |to, body: &Body| !faulty.contains(&to) || body.wire_len() < 600;
+            net.meddler = Box::new(move |_, to, body| passes(to, &body).then_some(body));
+        }
+    }
+}
+
 /// Tiers of two followers that each name both of the tier above. Returns the first of each.
 fn tiers(net: &mut Net, count: usize) -> Vec<usize> {
     let mut above = [0, 1];
@@ -126,15 +138,7 @@ fn assert_tiers_find_that_they_are_behind(
     let faulty = tiers(&mut net, count);
     extend(&mut net, &mut chain, sound_slots, &faulty);
     assert!(faulty.iter().all(|&it| is_ready(&net, it)));
-    match fault {
-        Fault::HungDisk => faulty.iter().for_each(|&it| net.nodes[it].stalled = Some(Vec::new())),
-        Fault::FullDisk => faulty.iter().for_each(|&it| net.nodes[it].disk.full = true),
-        Fault::NoLongDatagrams => {
-            let faulty = faulty.clone();
-            let passes = move |to, body: &Body| !faulty.contains(&to) || body.wire_len() < 600;
-            net.meddler = Box::new(move |_, to, body| passes(to, &body).then_some(body));
-        }
-    }
+    begin_fault(&mut net, &faulty, fault);
     extend(&mut net, &mut chain, 50, &faulty);
 
     // The fault ends in a halted chain, beside a liar.
@@ -207,4 +211,75 @@ fn a_ring_of_three_followers_is_fed_again_soon_after_their_validator_has_restart
         let depths = ring.map(|it| net.nodes[it].protocol.feed_status().depth);
         assert!(depths.iter().all(|&it| it <= Some(3)), "the ring feeds itself: {depths:?}");
     }
+}
+
+// Bug 316.
+#[test]
+#[should_panic(expected = "caught up and not ready")]
+fn followers_with_an_honest_way_are_ready_beside_a_validator_whose_clock_is_fast() {
+    let leaders = (0..3).map(|it| key(it).public()).collect();
+    let (mut net, mut chain) = (Net::new(ValidatorFile { leaders, ..file([1; 3]) }), Vec::new());
+    for node in &mut net.nodes {
+        node.protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 2 });
+    }
+    let pair = [follower(&mut net, &[0, 4]), follower(&mut net, &[1, 3])];
+    let all = [pair[0], pair[1], follower(&mut net, &[pair[0]])];
+    extend(&mut net, &mut chain, 30, &all);
+    net.run(200);
+    net.set_clock(0, 5000);
+    for slot in 30..250 {
+        net.run_to_slot(slot);
+        let (parent, early) = (chain.last().copied(), Slot(slot + SLOTS_IN_FIVE_SECONDS as u64));
+        if net.cluster.leader(Slot(slot)).get() != 0 {
+            chain.push(net.publish(slot, parent, &bytes(2000, slot)));
+        }
+        // Validator 0 leads by its own clock, and nobody builds on its blocks.
+        if slot >= 50 && net.cluster.leader(early).get() == 0 {
+            net.with(0, |protocol, now| {
+                protocol.begin_block(now, early, parent).unwrap();
+                protocol.append_block(now, early, bytes(2000, early.0).into()).unwrap();
+                protocol.finish_block(now, early).unwrap();
+            });
+        }
+        for node in all.into_iter().filter(|_| slot >= 100) {
+            let tip = net.nodes[node].protocol.tip().unwrap();
+            assert!(tip.slot >= chain[chain.len() - 5].slot);
+            assert!(is_ready(&net, node), "caught up and not ready: {node} in slot {slot}");
+        }
+    }
+}
+
+/// Two followers name a validator and each other. Their clocks are set back, and later they get the fault.
+fn assert_slow_followers_find_that_they_are_behind(slow_ms: i64, fault: Fault) {
+    for sound_slots in 50..58 {
+        let (mut net, mut chain) = (open_net(), Vec::new());
+        let pair = [follower(&mut net, &[0, 4]), follower(&mut net, &[1, 3])];
+        extend(&mut net, &mut chain, 30, &pair);
+        pair.iter().for_each(|&it| net.set_clock(it, -slow_ms));
+        extend(&mut net, &mut chain, sound_slots, &pair);
+        begin_fault(&mut net, &pair, fault);
+        extend(&mut net, &mut chain, 25, &pair);
+    }
+}
+
+#[test]
+fn followers_with_sound_clocks_stop_being_ready_within_five_seconds_of_a_stall() {
+    for fault in [Fault::FullDisk, Fault::HungDisk, Fault::NoLongDatagrams] {
+        assert_slow_followers_find_that_they_are_behind(0, fault);
+        assert_slow_followers_find_that_they_are_behind(400, fault);
+    }
+}
+
+// Bug 317.
+#[test]
+#[should_panic(expected = "ready and behind")]
+fn followers_with_clocks_two_seconds_slow_and_full_disks_stop_being_ready_within_five_seconds() {
+    assert_slow_followers_find_that_they_are_behind(2200, Fault::FullDisk);
+}
+
+// Bug 317.
+#[test]
+#[should_panic(expected = "ready and behind")]
+fn followers_with_clocks_one_second_slow_and_no_shreds_stop_being_ready_within_five_seconds() {
+    assert_slow_followers_find_that_they_are_behind(1000, Fault::NoLongDatagrams);
 }

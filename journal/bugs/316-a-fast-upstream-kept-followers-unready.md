@@ -1,0 +1,17 @@
+# 316. An upstream with a fast clock kept followers unready
+
+## How it showed
+
+An independent tester found it on real processes, at `ac9edcc`. The fix of [bug 289](289-followers-with-slow-clocks-kept-each-other-ready.md) caused it. That fix stays, since it ended a wrong answer, and this bug costs only availability.
+
+Two followers each named a validator and each other, and a third followed the first. The clock of the first one's validator was 5 or 10 s fast, and it led its slots by that clock. Roots were named 32 blocks late.
+The first follower was then `Behind` for 25 to 74% of the time, and the third `Isolated` for 7 to 48%, in 5 of 5 runs. Their tips were at most 1.3 s behind. The build before was always ready.
+
+## Cause
+
+The validator's tip is always from the future, so the first follower doubts its own clock for good. It is then ready only while the second one's depth is settled.
+But it gets the early blocks first, so the second keeps moving its feed to it. Each move makes the second one's depth grow, which unsettles it for 1.5 s.
+
+## Tests
+
+`followers_with_an_honest_way_are_ready_beside_a_validator_whose_clock_is_fast` is expected to fail.
