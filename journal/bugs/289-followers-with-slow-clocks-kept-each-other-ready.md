@@ -32,7 +32,7 @@ An upstream that names a tip of the future can now do in a running chain what it
 name each other. They cannot tell it from an honest upstream and a slow clock. A follower whose honest upstream is lied to as well can be unready for a few surveys when the lie begins.
 
 That takes no liar. A validator whose clock is 3 s fast or more names such tips too, and a pair that names only it and each other is `Behind` for as long as that lasts.
-Followers that had an honest way as well were unready for much of that time, and not just for a few surveys: [bug 316](316-a-fast-upstream-kept-followers-unready.md).
+Followers that had an honest way as well were unready for much of that time, and not just for a few surveys, until [bug 316](316-a-fast-upstream-kept-followers-unready.md) was fixed.
 
 ## Failed tries
 

@@ -12,6 +12,21 @@ The first follower was then `Behind` for 25 to 74% of the time, and the third `I
 The validator's tip is always from the future, so the first follower doubts its own clock for good. It is then ready only while the second one's depth is settled.
 But it gets the early blocks first, so the second keeps moving its feed to it. Each move makes the second one's depth grow, which unsettles it for 1.5 s.
 
+## Fix
+
+A follower that counts its depth from the upstreams that vouch for it feeds none of them. The second follower thus stays with its validator. Two that have only each other still count their depths up, since that goes by offers and not by feeds.
+
 ## Tests
 
-`followers_with_an_honest_way_are_ready_beside_a_validator_whose_clock_is_fast` is expected to fail.
+`followers_with_an_honest_way_are_ready_beside_a_validator_whose_clock_is_fast` fails without the fix. In 16 variants of it, the first follower was unready in up to 66% of the slots before, and in none after.
+
+The case was run again on real processes, once with each build. The first follower was `Behind` for about 40% of the time before, and all were always ready after. A pair with clocks 8 s slow still stops being ready.
+
+## Cost
+
+Such an upstream loses a feed that it has from that follower, and avoids it for 30 s. It takes another feed, or goes on by repair.
+A pair that names only the fast validator and each other is still not ready. That is the cost of the fix of bug 289.
+
+## Failed tries
+
+Looking for the asker among the vouchers by its index changed nothing. A node has one index as an upstream and another as a follower, so the keys are compared.

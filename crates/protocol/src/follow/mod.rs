@@ -170,7 +170,11 @@ impl Following {
         let through = |vouchers| self.upstreams.depth_through(env.now, vouchers);
         let depth = readiness.vouchers().map_or(fed.or(by_repair), through);
         let depth = depth.filter(|&depth| readiness.is_source() && depth < MAX_DEPTH);
-        let may_feed = by_repair.is_none();
+        // A voucher that took this node's feed would unsettle the depth from which this node counts its own.
+        let key_of = |peer| out.guests().get(peer).map(|guest| guest.key);
+        let vouchers = readiness.vouchers().unwrap_or_default();
+        let is_voucher = vouchers.iter().any(|&it| key_of(it) == key_of(from));
+        let may_feed = by_repair.is_none() && !is_voucher;
         let offer = self.leases.renew(env, &self.secrets, from, follow, (depth, may_feed));
         out.offer(env, from, nonce, offer.ok_or(DropReason::Unsolicited)?);
         out.fed = self.leases.fed().map(|(peer, _)| peer).collect();

@@ -215,7 +215,6 @@ fn a_ring_of_three_followers_is_fed_again_soon_after_their_validator_has_restart
 
 // Bug 316.
 #[test]
-#[should_panic(expected = "caught up and not ready")]
 fn followers_with_an_honest_way_are_ready_beside_a_validator_whose_clock_is_fast() {
     let leaders = (0..3).map(|it| key(it).public()).collect();
     let (mut net, mut chain) = (Net::new(ValidatorFile { leaders, ..file([1; 3]) }), Vec::new());
