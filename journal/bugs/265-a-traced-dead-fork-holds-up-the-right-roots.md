@@ -41,3 +41,5 @@ A true catch-up whose root stands still for ten turns now traces later blocks to
 
 The first rule alone, which is one line, brought back a part of [bug 261](261-spaced-requests-let-a-stall-lapse.md). With 200 true roots whose peers fell silent, the second window's requests took the pace.
 `unserved_slot` was then unset for 53, 112, 239 and 19 of 1,200 s, at 10, 20, 40 and 100 Mbit/s. With the second rule it is never unset, as before.
+
+An independent tester attacked the first fix on real processes at `6d7f5f9`, and found bug 308.

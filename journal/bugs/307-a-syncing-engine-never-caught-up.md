@@ -35,3 +35,5 @@ Bug 267 is open again in full. The first run above took the disk to 6.8 times it
 None was built. Measuring the pace from named roots too would not help the first engine, which names them only as fast as they come. An engine that awaits nothing still falls behind, which is [bug 310](310-an-engine-that-only-names-roots-never-catches-up.md).
 
 The merged assertion of `a_node_with_a_slow_archive_stays_within_its_limit_although_its_client_awaits_far_blocks` was checked by someone who did not write it. It has the same limit for both cases.
+
+An independent tester reran the case on real processes at `2ac8c42`, and attacked the fix. Both cases caught up. In one the lag fell to 22 blocks within 5 s, but the script counted it as caught up only after 43 s.

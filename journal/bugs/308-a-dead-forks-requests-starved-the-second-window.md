@@ -25,3 +25,5 @@ None beyond the order that held before. A dead fork that fills the first window 
 ## Failed tries
 
 None was built. Always tracing the second window first is the failed try of bug 265.
+
+An independent tester reran the case on real processes at `2ac8c42`, and attacked the fix. The right root came in 13 to 24 s, 4 times of 4.

@@ -23,3 +23,5 @@ None.
 ## Failed tries
 
 None.
+
+An independent tester reran the case on real processes at `2ac8c42`, and attacked the fix. The mark stayed, 2 times of 2.

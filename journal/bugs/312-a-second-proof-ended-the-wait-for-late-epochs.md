@@ -18,8 +18,10 @@ Each epoch has a wait of its own.
 
 ## Cost
 
-A client that gives all its epochs in batches, newest first, has a node keep a minute's worth if a leader goes on signing twice. The test of bug 305 had allowed 94 epochs after 300, and now allows 170 after 600.
+A client that gives all its epochs in batches, newest first, has a node keep a minute's worth if a leader goes on signing twice. A proof in an epoch's first slot starts no wait, since no other epoch can govern that.
 
 ## Failed tries
 
-None.
+At first every proof started a wait, and the test of bug 305 was loosened from 94 epochs to 170 for it. An independent tester showed that this was not needed. That test has its limit back, and a second case.
+
+An independent tester reran the case on real processes at `2ac8c42`, and attacked the fix. The proof was voided. With a proof every second, the epochs levelled off at about 610.

@@ -18,7 +18,7 @@ A failed check does not count, and only 17 in a row make the prune wait. Data is
 
 ## Cost
 
-A drive that is both slow and flaky can lose a witness after two tries, as before the fix of bug 301. That is part of bug 187.
+A drive that is both slow and flaky can lose a witness after two tries, as before the fix of bug 301. That was [bug 318](318-a-slow-and-flaky-drive-lost-witnesses.md). Forty damaged forks take 38 s to prune, against 19 s before the fix of bug 301.
 
 ## Failed tries
 

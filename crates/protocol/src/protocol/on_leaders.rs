@@ -113,13 +113,13 @@ impl Protocol {
     }
 
     /// Whether a new epoch at `first` comes out of order, and cuts short one without an end that has let in a
-    /// proof. The epochs that are still to come may void that, but only until its slot is forgotten.
+    /// proof after its first slot. The epochs that are still to come may void that, but only until its slot is forgotten.
     fn may_lack_epochs_for_proofs_before(&self, first: Slot) -> bool {
         let cluster = &self.env.cluster;
         let before = cluster.epoch(first).spec();
         cluster.epochs().last().is_some_and(|latest| first < latest.spec().first_slot)
             && before.last_slot.is_none()
-            && self.equivocations.in_slots(before.first_slot..=first).next().is_some()
+            && self.equivocations.in_slots(before.first_slot.next()..=first).next().is_some()
     }
 
     /// The first block in `slot` or later that is rooted or about to be, if the node knows which that is.

@@ -285,23 +285,31 @@ fn late_epochs_void_a_proof_although_their_client_pauses_for_over_a_minute() {
     assert!(is_false_proof_voided_by_late_epochs(|net| net.run(70_000)), "the false proof stays");
 }
 
-#[test]
-fn proofs_do_not_make_epochs_pile_up_that_come_in_batches_and_newest_first() {
+/// How many epochs of `len` slots a node keeps in the end, if they come ten slots at a time and newest first,
+/// and each such batch cuts short one that has a proof in its last slot.
+fn epochs_kept_of_batches(slots: u64, len: usize) -> usize {
     let leaders = || vec![key(1).public()];
     let epoch = |first| EpochSpec { leaders: leaders(), ..epoch(first, &[0, 1, 2]) };
     let mut net = Net::new(ValidatorFile { leaders: leaders(), ..file(vec![1; 3]) });
     let mut root = None;
-    for first in (1..600).step_by(10) {
+    for first in (1..slots).step_by(10) {
         net.run_to_slot(first - 1);
         show_proof(&mut net, 1, first - 1);
-        for slot in (first..first + 10).rev() {
+        for slot in Vec::from_iter((first..first + 10).step_by(len)).into_iter().rev() {
             (0..3).for_each(|node| add(&mut net, node, epoch(slot)));
         }
         root = Some(net.publish(first + 5, root, b"a block"));
         net.run(200);
         (0..3).for_each(|node| net.set_root(node, root.unwrap()));
     }
-    assert_eq!(net.nodes[0].disk.recovered().proofs.len(), 60);
-    // Each waits for a minute, which is 150 slots, and they come ten at a time.
-    assert!(first_slots(&net, 0).len() <= 150 + 20, "{:?}", first_slots(&net, 0));
+    assert_eq!(net.nodes[0].disk.recovered().proofs.len() as u64, slots / 10);
+    first_slots(&net, 0).len()
+}
+
+#[test]
+fn proofs_do_not_make_epochs_pile_up_that_come_in_batches_and_newest_first() {
+    for (slots, len) in [(300, 1), (600, 2)] {
+        let kept = epochs_kept_of_batches(slots, len);
+        assert!(kept < KEPT_EPOCHS + 30, "{kept} epochs of {len} slots");
+    }
 }

@@ -276,8 +276,13 @@ fn read_with_retries<T>(index: &Index, read: impl Fn() -> Option<T>) -> Result<O
             Err(error) if is_late || failed_checks == CHECKS_BEFORE_DOWN => return Err(error),
             Err(_) => failed_checks += 1,
         }
-        if failed_reads == READS_BEFORE_DAMAGED || (is_late && failed_reads >= 2) {
+        if failed_reads == READS_BEFORE_DAMAGED {
             return Ok(None);
+        } else if is_late && failed_reads >= 2 {
+            // So few tries prove nothing on a drive that fails at random.
+            return (failed_reads..READS_BEFORE_DAMAGED)
+                .try_for_each(|_| index.folder.check_drive())
+                .map(|()| None);
         }
     }
 }

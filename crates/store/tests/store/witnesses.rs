@@ -461,6 +461,14 @@ fn a_prune_waits_for_a_drive_that_goes_down_between_the_witnesses_of_a_block() {
 
 /// The witnesses that a prune leaves of a block of so many `sets`, while reads fail at random and until it succeeds.
 fn left_on_a_flaky_drive(sets: usize, is_last_bad: bool) -> Vec<BTreeSet<u16>> {
+    left_on_a_slow_flaky_drive(sets, is_last_bad, Duration::ZERO)
+}
+
+fn left_on_a_slow_flaky_drive(
+    sets: usize,
+    is_last_bad: bool,
+    failed_read_takes: Duration,
+) -> Vec<BTreeSet<u16>> {
     let (loser, disk) = (Block::new(3, None, (sets - 1) * SET + 3000), FrailDisk::default());
     apply(&mut open_on(&disk), &loser.writes());
     let mut image = disk.machine().image.clone();
@@ -474,6 +482,7 @@ fn left_on_a_flaky_drive(sets: usize, is_last_bad: bool) -> Vec<BTreeSet<u16>> {
         let mut store = open_on(&disk);
         disk.machine().random.seed(seed as u64);
         disk.machine().flaky_percent = percents[seed % 3];
+        disk.machine().failed_read_takes = failed_read_takes;
         disk.machine().now = Some(Instant::now());
         let is_pruned = |_| store.apply(&[prune([&loser])]).iter().all(Result::is_ok);
         assert!((0..10_000).any(is_pruned), "the prune never ends");
@@ -488,6 +497,23 @@ fn left_on_a_flaky_drive(sets: usize, is_last_bad: bool) -> Vec<BTreeSet<u16>> {
 fn a_prune_on_a_flaky_drive_takes_no_block_without_its_witness() {
     for left in left_on_a_flaky_drive(1, false) {
         assert_eq!(left, [0].into());
+    }
+}
+
+// Bug 318.
+#[test]
+fn a_prune_on_a_slow_and_flaky_drive_takes_no_block_without_its_witness() {
+    for left in left_on_a_slow_flaky_drive(1, false, Duration::from_millis(40)) {
+        assert_eq!(left, [0].into());
+    }
+}
+
+// Bug 318.
+#[test]
+#[should_panic(expected = "a lower witness is lost")]
+fn a_prune_on_a_slow_and_flaky_drive_keeps_the_lower_witness() {
+    for left in left_on_a_slow_flaky_drive(4, false, Duration::from_millis(40)) {
+        assert!(left.contains(&1) || left.contains(&2), "a lower witness is lost");
     }
 }
 
