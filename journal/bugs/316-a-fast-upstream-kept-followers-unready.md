@@ -30,3 +30,8 @@ A pair that names only the fast validator and each other is still not ready. Tha
 ## Failed tries
 
 Looking for the asker among the vouchers by its index changed nothing. A node has one index as an upstream and another as a follower, so the keys are compared.
+
+## Review
+
+An independent tester attacked the fix on real processes, at `f0d1b61`, and found no wrong `ready` and no follower that stayed unready.
+The tester did find [bug 319](319-a-follower-refused-its-sibling-a-feed.md), which this fix caused, and which is open. The fix stays, since this bug took one fault and that one takes two.

@@ -282,3 +282,59 @@ fn followers_with_clocks_two_seconds_slow_and_full_disks_stop_being_ready_within
 fn followers_with_clocks_one_second_slow_and_no_shreds_stop_being_ready_within_five_seconds() {
     assert_slow_followers_find_that_they_are_behind(1000, Fault::NoLongDatagrams);
 }
+
+/// A follower names validator 0 and two siblings, which each name another validator. One sibling names
+/// that follower too, and feeds a line of tiers. The link to its validator is cut in slot 100.
+fn assert_sibling_fails_over(fast_ms: i64) {
+    let leaders = (0..3).map(|it| key(it).public()).collect();
+    let (mut net, mut chain) = (Net::new(ValidatorFile { leaders, ..file([1; 3]) }), Vec::new());
+    for node in &mut net.nodes {
+        node.protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 2 });
+    }
+    let first = follower(&mut net, &[0, 4, 5]);
+    let sibling = follower(&mut net, &[1, first]);
+    follower(&mut net, &[2]);
+    let mut line = vec![sibling];
+    for tier in 0..3 {
+        line.push(follower(&mut net, &[line[tier]]));
+    }
+    extend(&mut net, &mut chain, 30, &line);
+    net.run(200);
+    net.set_clock(0, fast_ms);
+    for slot in 30..250 {
+        net.run_to_slot(slot);
+        let (parent, early) = (chain.last().copied(), Slot(slot + SLOTS_IN_FIVE_SECONDS as u64));
+        if net.cluster.leader(Slot(slot)).get() != 0 {
+            chain.push(net.publish(slot, parent, &bytes(2000, slot)));
+        }
+        // Validator 0 leads by its own clock, and nobody builds on its blocks.
+        if fast_ms > 0 && slot >= 50 && net.cluster.leader(early).get() == 0 {
+            net.with(0, |protocol, now| {
+                protocol.begin_block(now, early, parent).unwrap();
+                protocol.append_block(now, early, bytes(2000, early.0).into()).unwrap();
+                protocol.finish_block(now, early).unwrap();
+            });
+        }
+        let is_fed = |&node: &usize| net.nodes[node].protocol.feed_status().depth.is_some();
+        if slot == 100 {
+            assert!(line.iter().all(is_fed));
+            let is_cut = move |ends| ends == (1, sibling) || ends == (sibling, 1);
+            net.meddler = Box::new(move |from, to, body| (!is_cut((from, to))).then_some(body));
+        } else if slot >= 200 {
+            assert!(is_ready(&net, first));
+            assert!(line.iter().all(is_fed), "no feed beside a ready upstream in slot {slot}");
+        }
+    }
+}
+
+#[test]
+fn a_follower_that_loses_its_validator_is_fed_by_its_sibling() {
+    assert_sibling_fails_over(0);
+}
+
+// Bug 319.
+#[test]
+#[should_panic(expected = "no feed beside a ready upstream")]
+fn a_follower_that_loses_its_validator_is_fed_by_a_sibling_whose_validator_has_a_fast_clock() {
+    assert_sibling_fails_over(5000);
+}
