@@ -78,3 +78,5 @@ Each target ran for ten minutes on a busy machine, built with the stable toolcha
 | `message` | 11,376,348 | `store` | 74,768 |
 
 At `0a78825` each of the eight targets ran for ten minutes on a stable toolchain, and none failed. On that busy machine `protocol` made only 5,354 runs, and `following` 21,292.
+
+At `2ac8c42` and again at `dce9fa4`, each target ran for ten minutes. All passed but `protocol` in the second run, which found [bug 320](bugs/320-a-shred-was-sent-twice-under-map-2.md).

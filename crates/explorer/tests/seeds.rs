@@ -23,3 +23,11 @@ fn one_seed_gives_one_story() {
         assert!(run(seed) == run(seed), "seed {seed}");
     }
 }
+
+// Bug 321. A seed's story changes with the code, so if this passes, look for the bug with other seeds.
+#[test]
+#[should_panic(expected = "goes over its disk limit")]
+fn a_node_that_is_restored_from_an_old_backup_catches_up_within_its_limit() {
+    let story = run(890_016_284);
+    assert!(story.failures.is_empty(), "{}", story.abridged());
+}

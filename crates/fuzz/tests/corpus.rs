@@ -19,6 +19,13 @@ mod no_kept_input_breaks {
     replay!(datagram, message, proof, config, scenario, store, protocol, following);
 }
 
+// Bug 320.
+#[test]
+#[should_panic(expected = "R2: relayed twice")]
+fn a_rebuilt_shred_that_names_map_2_is_not_relayed_again_under_that_map() {
+    kestrel_fuzz::protocol(include_bytes!("open/relayed-twice"));
+}
+
 fn replay(name: &str, target: fn(&[u8])) {
     inputs(name).for_each(|input| target(&input));
 }
