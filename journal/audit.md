@@ -198,3 +198,18 @@ None shows a wrong byte, a lost or denied final block, or a slot that an honest 
 | `archive_damage` | As before. |
 
 `bigcatch` held, in 15 s. In single runs beside it `d1fd3b9` took 10 s at half the load, and `cfd07c8` 32 s.
+
+## The promises at `591456a`
+
+A third independent tester ran the whole list, unchanged, at a mean load of 211: 253 runs, of which 241 held, and 26 random ones with a new seed, which all held. The list's records hold 90,771 final blocks, 4,617 kills and 312 power cuts.
+None shows a wrong byte, a lost or denied final block, or a slot that an honest node signed twice.
+
+| alarms | what the record shows |
+| --- | --- |
+| 8 | Bugs 29, 69, 80, 105, 141, 189, 207 and 231, which are open. |
+| `storm_views`, `capacity` | Bugs 282 and 291. |
+| `later_waves` | Six blocks were up to 0.38 s late, while nodes waited for a core 21 times as long as they ran. It held with less load. The packets were not traced. |
+| `archive_damage` | It wants `DATA_LOSS`, and gets the right bytes, since verified headers are cached for 5 s. It holds after a pause. |
+
+Its 50 runs of new trials, for TLS, followers, replays and a lying S3 among others, found bugs 281 and 287.
+It also ran trials without four of the adaptations, and found that those hide where fixes have narrowed P50, P83, P86, P88 and P89. The table of promises now counts every narrowed promise as broken.
