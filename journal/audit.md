@@ -213,3 +213,16 @@ None shows a wrong byte, a lost or denied final block, or a slot that an honest 
 
 Its 50 runs of new trials, for TLS, followers, replays and a lying S3 among others, found bugs 281 and 287.
 It also ran trials without four of the adaptations, and found that those hide where fixes have narrowed P50, P83, P86, P88 and P89. The table of promises now counts every narrowed promise as broken.
+
+## The promises at `dce9fa4`
+
+A fourth independent tester ran the whole list, unchanged, after the last change of the code. Nothing else ran, but the trials themselves made a mean load of 70 on 32 cores. Of 253 runs 243 held, and no new bug was found.
+The records hold 96,385 final blocks, 4,697 kills, 393 power cuts and 1,405,246 reads that were checked by their hashes. None shows a wrong byte, a lost or denied final block, or a slot that an honest node signed twice.
+
+| alarms | what the record shows |
+| --- | --- |
+| 8 | Bugs 29, 69, 80, 105, 141, 189, 207 and 231, which are open. |
+| `archive_damage` | As before. |
+| `refusals` | A start that was refused after the store had opened dropped the unclaimed sets of an unfinished rival, as any start does. The trial wants no byte changed, which is more than P61 says. It repeated 4 times in 60, and once in 60 at `591456a`. The trial was left as it is. |
+
+The trials of bugs 282, 287 and 291 now held, and that of bug 281 still fails. The other fixes since `591456a` have no trial of their own in the list.
