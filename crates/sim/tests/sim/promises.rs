@@ -219,7 +219,7 @@ fn nodes_recover_from_clock_steps_either_way_while_running_or_across_a_boot() {
 
 #[test]
 fn the_promises_hold_when_consensus_opens_a_hundred_slots_a_second_and_halts() {
-    let text = include_str!("../../../scenarios/consensus-slots.toml");
+    let text = include_str!("../../../../scenarios/consensus-slots.toml");
     let report = report(&text.replace("count = 50", "count = 20"));
     assert!(report.passed(), "{:#?}", report.findings);
     assert!(report.per_block.len() > 150);

@@ -52,7 +52,7 @@ fn withholding_row(nodes: &str) -> String {
 #[test]
 fn the_threat_model_gives_the_withholding_that_the_planner_works_out() {
     let rows = ["20", "100", "2,000"].map(withholding_row);
-    let text = include_str!("../../../docs/threat-model.md");
+    let text = include_str!("../../../../docs/threat-model.md");
     let is_current = rows.iter().all(|row| text.contains(row));
     assert!(is_current, "the document must have these rows:\n{}", rows.join("\n"));
 }

@@ -106,7 +106,7 @@ fn a_node_that_its_leader_cannot_reach_is_on_time_on_every_seed() {
 // Bug 71.
 #[test]
 fn hostile_slots_together_make_no_honest_block_late() {
-    assert_on_time(include_str!("../../../../scenarios/jams-together.toml"), []);
+    assert_on_time(include_str!("../../../../../scenarios/jams-together.toml"), []);
 }
 
 #[test]

@@ -24,8 +24,8 @@ fn shipped(text: &str, changes: &[&str]) -> Scenario {
     changes.iter().fold(Scenario::parse(text).unwrap(), |it, change| it.set(change).unwrap())
 }
 
-const HALF_CAPACITY: &str = include_str!("../../../scenarios/half-capacity.toml");
-const OVERLOADED: &str = include_str!("../../../scenarios/overloaded.toml");
+const HALF_CAPACITY: &str = include_str!("../../../../scenarios/half-capacity.toml");
+const OVERLOADED: &str = include_str!("../../../../scenarios/overloaded.toml");
 
 /// The stream of these blocks takes about 52 Mbit/s on a link.
 const SMALL_CLUSTER: &str = "

@@ -1,0 +1,4 @@
+//! Sets and shreds, through the public interface.
+
+mod garbling;
+mod properties;

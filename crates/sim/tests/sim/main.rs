@@ -1,0 +1,8 @@
+//! The real protocol in the simulator, judged by the checker.
+
+mod attackers;
+mod followers;
+mod late_blocks;
+mod overload;
+mod promises;
+mod withholding_feeders;
