@@ -221,6 +221,9 @@ pub struct SignedHeader {
 }
 
 impl SignedHeader {
+    /// The length of a header's encoding together with its signature.
+    pub const BYTES: usize = Header::BYTES + size_of::<Signature>();
+
     /// Pairs a header with a signature, and checks nothing.
     pub fn new(header: Header, signature: Signature) -> Self {
         Self { header, id: header.id(), signature }
@@ -234,6 +237,17 @@ impl SignedHeader {
     /// The signature.
     pub fn signature(&self) -> &Signature {
         &self.signature
+    }
+
+    /// The header's encoding, followed by the signature.
+    pub fn to_signed_bytes(&self) -> [u8; Self::BYTES] {
+        padded(&[&self.header.to_bytes(), &self.signature])
+    }
+
+    /// Parses that. The signature is not checked.
+    pub fn from_signed_bytes(bytes: &[u8; Self::BYTES]) -> Result<Self, Malformed> {
+        let (header, signature) = bytes.first_chunk().zip(bytes.last_chunk()).ok_or(Malformed)?;
+        Ok(Self::new(Header::from_bytes(header)?, *signature))
     }
 
     /// Checks that the header's own signer signed it for `cluster`. Anyone can make such a header,

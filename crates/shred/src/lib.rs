@@ -39,6 +39,7 @@ mod proof;
 mod set;
 mod shred;
 mod shredder;
+mod witness;
 
 pub use bare::{BareShred, Place, UnhashedBare};
 pub use coder::warm_up;
@@ -51,3 +52,4 @@ pub use proof::{BadProof, EquivocationProof};
 pub use set::{BadCode, CodedSet, Set, UnsignedSet};
 pub use shred::{Shred, Unhashed, VerifiedShred};
 pub use shredder::{Shredder, UnsignedShredder};
+pub use witness::Witness;
