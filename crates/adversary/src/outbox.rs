@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    Authenticator, Body, Message, Nonce, Packet, RelayMapPart, Time, ValidatorIndex,
+    Authenticator, Body, Message, Nonce, Packet, RelayMapPart, Route, Time, ValidatorIndex,
 };
 use kestrel_scenario::rng::Rng;
 use kestrel_scenario::time::Micros;
@@ -25,6 +25,17 @@ impl Datagram {
         match self {
             Self::Packet(packet) => packet.wire_len(),
             Self::Raw(bytes) => bytes.len(),
+        }
+    }
+
+    /// Whether it is anything but a shred for a node that may lack it. A shred that is only shown
+    /// as evidence is control traffic too.
+    pub fn is_control(&self) -> bool {
+        match self {
+            Self::Packet(packet) => {
+                matches!(packet.body, Body::Message(_) | Body::Shred(Route::Evidence, _))
+            }
+            Self::Raw(_) => true,
         }
     }
 

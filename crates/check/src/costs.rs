@@ -3,10 +3,10 @@
 use kestrel_scenario::record::{Counters, Mode};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{Cheat, ScriptedSlot};
-use kestrel_scenario::time::{NEVER, Span};
+use kestrel_scenario::time::{NEVER, SECOND, Span};
 
 use crate::history::Run;
-use crate::report::Costs;
+use crate::report::{Costs, MeanAndMax};
 
 pub(crate) fn measure(run: &Run) -> Costs {
     let block_bytes = block_bytes(run);
@@ -15,12 +15,13 @@ pub(crate) fn measure(run: &Run) -> Costs {
     // counts.
     let any_untouched = run.nodes.iter().any(|history| history.touches.is_empty());
     let (mut all, mut live, mut live_count) = (Counters::default(), Counters::default(), 0.0);
-    let mut most_sent = 0;
+    let (mut most_sent, mut most_control) = (0, 0);
     for history in &run.nodes {
         all += history.counters;
         if history.touches.is_empty() || !any_untouched {
             live += history.counters;
             live_count += 1.0;
+            most_control = most_control.max(history.counters.control_packets);
         }
         if !history.touched_by(Span::new(-NEVER, NEVER), FaultKind::is_dishonest) {
             most_sent = most_sent.max(history.counters.bytes_sent);
@@ -29,12 +30,18 @@ pub(crate) fn measure(run: &Run) -> Costs {
     let ratio = |part: u64, whole: f64| (whole > 0.0).then(|| part as f64 / whole);
     let real = run.record.mode == Mode::Cluster;
     let live_mb = live_count * block_bytes / 1e6;
+    let slots = run.script.slots_span();
+    let seconds = (slots.until - slots.from) as f64 / SECOND as f64;
     Costs {
         measured_loss: ratio(all.link_losses, all.link_packets as f64)
             .filter(|_| !run.script.scenario.network.external),
         wire_bytes_per_block_byte: ratio(live.bytes_addressed, live_count * block_bytes),
         dead_node_bytes_per_block_byte: ratio(all.bytes_to_dead, block_bytes_while_dead(run)),
         max_egress_per_block_byte: ratio(most_sent, block_bytes),
+        control_packets_per_second: MeanAndMax {
+            mean: live.control_packets as f64 / live_count / seconds,
+            max: most_control as f64 / seconds,
+        },
         cpu_ms_per_node_per_mb: ratio(live.cpu_us, 1e3 * live_mb).filter(|_| real),
         max_rss_mb: real.then_some(all.max_rss_bytes as f64 / 1e6),
         uninjected_drops: real.then_some(all.uninjected_drops),

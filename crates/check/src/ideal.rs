@@ -141,6 +141,7 @@ impl Actor<'_> {
             bytes_sent: bytes * if self.node == 0 { 10 } else { 2 },
             bytes_addressed: bytes * 3,
             link_packets: 100,
+            control_packets: if self.node == 0 { 720 } else { 120 },
             link_losses: 15,
             ..Counters::default()
         };

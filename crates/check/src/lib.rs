@@ -41,6 +41,8 @@ pub fn check(record: &Record) -> Report {
     let mut findings = Findings::default();
     let blocks = pairs::measure(&run);
     let pairs = || blocks.iter().flat_map(|block| &block.pairs);
+    let next_leaders = || blocks.iter().filter_map(|block| block.next_leader_pair(run.script));
+    let within_1s = pairs().filter(|pair| pair.is_complete_within_1s()).count();
     let per_block: Vec<_> = blocks.iter().map(|block| block.report(&run)).collect();
 
     completeness::check(&run, &mut findings);
@@ -71,6 +73,9 @@ pub fn check(record: &Record) -> Report {
         direct_ms: percentiles(pairs().map(|pair| Some(pair.direct))),
         floor_ms: percentiles(pairs().map(|pair| Some(pair.floor))),
         two_thirds_stake_ms: percentiles(blocks.iter().map(|block| block.two_thirds_stake(&run))),
+        next_leader_ms: percentiles(next_leaders().map(|pair| pair.after_last_byte)),
+        next_leader_direct_ms: percentiles(next_leaders().map(|pair| Some(pair.direct))),
+        within_1s_share: within_1s as f64 / pairs().count().max(1) as f64,
         worst_block_on_time: per_block.iter().map(|b| b.on_time).reduce(f64::min).unwrap_or(0.0),
         worst_block_within_1s_of_last_byte: (per_block.iter())
             .map(|block| block.within_1s_of_last_byte)

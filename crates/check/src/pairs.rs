@@ -53,7 +53,12 @@ impl Pair {
 
     /// Like [`Self::on_time`], but timed from the last byte, so that a slow leader shows.
     fn within_1s_of_last_byte(&self) -> bool {
-        !self.repaired && self.after_last_byte.is_some_and(|wait| wait <= ON_TIME)
+        !self.repaired && self.is_complete_within_1s()
+    }
+
+    /// Whether the node had the block within 1 s of the last byte, with repair or without.
+    pub fn is_complete_within_1s(&self) -> bool {
+        self.after_last_byte.is_some_and(|wait| wait <= ON_TIME)
     }
 }
 
@@ -207,6 +212,12 @@ impl Measured<'_> {
         self.pairs.iter().filter(|pair| !pair.on_time())
     }
 
+    /// The pair of the next slot's leader, if that is another node and is live.
+    pub fn next_leader_pair(&self, script: &Script) -> Option<&Pair> {
+        let next = script.slots.get(script.scenario.height_of(self.slot.slot) as usize + 1)?;
+        self.pairs.iter().find(|pair| pair.node == next.leader)
+    }
+
     /// The share of the pairs that completed within 1 s of the last byte, without repair.
     fn share_within_1s_of_last_byte(&self) -> f64 {
         let prompt = self.pairs.iter().filter(|pair| pair.within_1s_of_last_byte());
@@ -233,6 +244,7 @@ impl Measured<'_> {
             zone_sizes,
             later_wave_pairs: self.pairs.iter().filter(|pair| pair.later_wave).count(),
             p99_ms: waits.p99,
+            direct_p99_ms: percentiles(self.pairs.iter().map(|pair| Some(pair.direct))).p99,
             max_ms: waits.max,
         }
     }

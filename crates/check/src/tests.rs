@@ -182,6 +182,42 @@ fn an_ideal_run_passes_with_the_figures_that_it_was_made_with() {
 }
 
 #[test]
+fn control_packets_are_counted_for_each_second_of_the_slots() {
+    let rate = check(&quiet()).costs.control_packets_per_second;
+    assert_eq!((rate.mean, rate.max), (11.0, 60.0));
+}
+
+#[test]
+fn the_share_within_1s_counts_repaired_pairs_and_misses_late_and_unpublished_ones() {
+    let mut record = quiet();
+    if let RecordEvent::Complete { repaired, .. } = &mut entry(&mut record, completes(4)).event {
+        *repaired = true;
+    }
+    assert_eq!(check(&record).within_1s_share, 1.0);
+    entry(&mut record, completes(5)).at += SECOND;
+    record.parts[0]
+        .entries
+        .retain(|it| !completes(9)(&it.event) && it.event != RecordEvent::Sent { slot: Slot(9) });
+    assert_eq!(check(&record).within_1s_share, f64::from(29 * 49 - 1) / f64::from(30 * 49));
+}
+
+#[test]
+fn the_next_leaders_wait_is_taken_at_no_other_node() {
+    let mut record = quiet();
+    entry(&mut record, completes(5)).at += 500 * MILLI;
+    let slots = &record.script.slots;
+    let slot = (0..).find(|&slot| slots[slot].leader != slots[slot + 1].leader).unwrap();
+    let next = slots[slot + 1].leader;
+    let mut entries = record.parts[0].entries.iter_mut();
+    entries.find(|it| it.node == next && completes(slot as u64)(&it.event)).unwrap().at +=
+        7 * MILLI;
+    let report = check(&record);
+    assert_eq!((report.next_leader_ms.p50, report.next_leader_ms.max), (Some(90.0), Some(97.0)));
+    assert_eq!(report.next_leader_direct_ms.max, Some(40.0));
+    assert_eq!(report.per_block[0].direct_p99_ms, Some(40.0));
+}
+
+#[test]
 fn a_run_without_a_pair_fails() {
     let report = check(&with_fault("{ kind = 'crash', share = 1.0 }"));
     assert_eq!((report.pairs, report.exit_code()), (0, 1));

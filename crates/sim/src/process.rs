@@ -52,6 +52,7 @@ pub(crate) struct Process {
     thread: Nanos,
     /// When the send threads are.
     senders: Nanos,
+    cores: Nanos,
     sent_this_turn: usize,
     /// Whether its status has ever said that it is overloaded.
     pub has_been_overloaded: bool,
@@ -99,6 +100,7 @@ impl Process {
             inbox,
             thread,
             senders: thread,
+            cores: script.scenario.validators.cores as Nanos,
             sent_this_turn: 0,
             has_been_overloaded: false,
         })
@@ -273,17 +275,22 @@ impl Process {
 
     fn send(&mut self, to: usize, datagram: Datagram, with: &mut Peripherals, out: &mut Outbox) {
         self.sent_this_turn += 1;
-        let left = if self.sent_this_turn <= rates::INLINE_SENDS {
+        // On a single core, a send thread's time is taken from the packet thread.
+        let left = if self.sent_this_turn <= rates::INLINE_SENDS || self.cores == 1 {
             self.work(rates::SEND);
             self.thread
         } else if self.senders < self.thread + rates::SEND_BACKLOG {
-            self.senders = self.senders.max(self.thread) + rates::SEND / rates::SEND_THREADS;
+            let threads = self.cores.min(rates::MOST_SEND_THREADS);
+            self.senders = self.senders.max(self.thread) + rates::SEND / threads;
             self.senders
         } else {
             return;
         };
         let len = datagram.wire_len();
         out.bytes_addressed[to] += len as u64;
+        if datagram.is_control() {
+            with.link.count_control_packet(left.div_euclid(MICRO));
+        }
         let arrivals = with.link.send(left.div_euclid(MICRO), to, len);
         for (mut datagram, arrival) in std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals) {
             if let Some(damage) = arrival.damage {

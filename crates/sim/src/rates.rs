@@ -42,7 +42,7 @@ pub(crate) const SOCKET_PACKETS: usize = 3_640;
 pub(crate) const LONGEST_READ: Nanos = 10_000 * MICRO;
 /// The packets of one turn that the packet thread sends itself.
 pub(crate) const INLINE_SENDS: usize = 256;
-/// The threads that send the rest.
-pub(crate) const SEND_THREADS: Nanos = 4;
+/// A node sends the rest on one thread for each core, up to this many.
+pub(crate) const MOST_SEND_THREADS: Nanos = 8;
 /// A packet that would wait longer than this for them is dropped.
 pub(crate) const SEND_BACKLOG: Nanos = 100_000 * MICRO;

@@ -49,6 +49,12 @@ pub struct Report {
     /// For each block, the wait from the last byte until two thirds of the live stake has completed
     /// it.
     pub two_thirds_stake_ms: Percentiles,
+    /// The wait after the last byte at each block's next leader, where that is another node.
+    pub next_leader_ms: Percentiles,
+    /// The time of one direct packet, for the pairs of `next_leader_ms`.
+    pub next_leader_direct_ms: Percentiles,
+    /// The share of all pairs that were complete within 1 s of the last byte, with repair or without.
+    pub within_1s_share: f64,
     /// The share of pairs that were on time, for the block where that share is lowest.
     pub worst_block_on_time: f64,
     /// Like `worst_block_on_time`, but timed from the last byte, so that a slow leader shows.
@@ -156,12 +162,23 @@ pub struct Costs {
     pub dead_node_bytes_per_block_byte: Option<f64>,
     /// The bytes that the busiest honest node sent, for each byte of block.
     pub max_egress_per_block_byte: Option<f64>,
+    /// The packets that a live node sent in a second of the slots, other than shreds for a node
+    /// that may lack them.
+    pub control_packets_per_second: MeanAndMax,
     /// Real processes only: the mean of the live nodes' user and system time.
     pub cpu_ms_per_node_per_mb: Option<f64>,
     /// Real processes only: the most memory that any node had resident.
     pub max_rss_mb: Option<f64>,
     /// Real processes only: packets dropped by overflowing sockets and queues.
     pub uninjected_drops: Option<u64>,
+}
+
+/// A figure that each live node has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub struct MeanAndMax {
+    pub mean: f64,
+    pub max: f64,
 }
 
 /// One node during one `slow` fault.
@@ -218,6 +235,8 @@ pub struct BlockReport {
     pub later_wave_pairs: usize,
     /// The 99th percentile of the wait after the last byte.
     pub p99_ms: Option<f64>,
+    /// The same for one packet straight from the leader.
+    pub direct_p99_ms: Option<f64>,
     /// The longest wait after the last byte.
     pub max_ms: Option<f64>,
 }

@@ -5,7 +5,8 @@ use std::fmt::{Display, Formatter, Result};
 use kestrel_scenario::record::Mode;
 
 use super::{
-    Concern, Costs, Equivocations, Finding, Followers, Percentiles, Report, SlowedNode, Verdict,
+    Concern, Costs, Equivocations, Finding, Followers, MeanAndMax, Percentiles, Report, SlowedNode,
+    Verdict,
 };
 
 /// How many findings of each concern the summary lists. The JSON report has more.
@@ -58,6 +59,8 @@ impl Report {
         )?;
         let followers =
             self.followers.map(|it| ("at followers, after the last byte", it.after_last_byte_ms));
+        let next_leaders = (self.next_leader_direct_ms.max)
+            .map(|_| ("at the next leader, after the last byte", self.next_leader_ms));
         let members = [
             ("after the leader got the last byte", self.after_last_byte_ms),
             ("after the leader sent the last shred", self.after_last_shred_ms),
@@ -66,7 +69,9 @@ impl Report {
             ("for comparison: one packet sent direct", self.direct_ms),
             ("the floor: that, and the leader's link", self.floor_ms),
         ];
-        for (label, Percentiles { p50, p99, p999, max }) in members.into_iter().chain(followers) {
+        for (label, Percentiles { p50, p99, p999, max }) in
+            members.into_iter().chain(next_leaders).chain(followers)
+        {
             write!(f, "  {label:<42}")?;
             for wait in [p50, p99, p999, max] {
                 write!(f, "{:>8}", wait.map_or("never".into(), |ms| format!("{ms:.0}")))?;
@@ -81,6 +86,11 @@ impl Report {
         )?;
         let prompt = percent(self.worst_block_within_1s_of_last_byte);
         writeln!(f, "              {prompt} for the worst block, when timed from its last byte")?;
+        let within_1s = percent(self.within_1s_share);
+        writeln!(
+            f,
+            "              {within_1s} of all pairs within 1 s of the last byte, with repair or without"
+        )?;
         if let Some(Followers {
             count,
             worst_block_within_1s,
@@ -125,6 +135,10 @@ impl Report {
                 .map(|bytes| format!("{bytes:.2} to a dead node")),
             egress.map(|bytes| format!("{bytes:.2} from the busiest")),
         ];
+        let MeanAndMax { mean, max } = self.costs.control_packets_per_second;
+        let control = [Some(format!(
+            "{mean:.0} packets a second from a live node, {max:.0} from the busiest"
+        ))];
         let loss = [measured_loss.map(|loss| format!("{:.1}% of packets", loss * 100.0))];
         let processes = [
             cpu_ms_per_node_per_mb.map(|ms| format!("{ms:.1} ms of CPU per node per MB")),
@@ -143,6 +157,7 @@ impl Report {
         for (label, parts) in [
             ("cheating", &cheats[..]),
             ("traffic", &traffic),
+            ("control", &control),
             ("loss", &loss),
             ("processes", &processes),
             ("clocks", &clocks),

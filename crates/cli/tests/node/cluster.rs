@@ -121,6 +121,7 @@ fn nodes_come_back_from_every_disk_and_hold_the_chain() {
     assert!(blocks.iter().any(|it| it["zone_sizes"][0] == 8 && it["rate"].as_f64() > Some(1.0)));
     assert!(report["cpu_ms_per_node_per_mb"].as_f64().unwrap() > 0.0);
     assert!(report["measured_loss"].as_f64().unwrap() > 0.01);
+    assert!(report["control_packets_per_second"]["mean"].as_f64().unwrap() > 1.0);
     assert!(bench.is_clean());
 
     let record = fs::read_to_string(bench.path("events/host-0.jsonl")).unwrap();

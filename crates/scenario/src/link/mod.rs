@@ -13,7 +13,7 @@ mod tests;
 use std::sync::Arc;
 
 pub use self::queue::OVERHEAD_BYTES;
-use self::queue::Queue;
+use self::queue::{Capacity, Queue};
 use crate::record::Counters;
 use crate::rng::{self, Rng};
 use crate::scenario::{self, FaultKind};
@@ -31,6 +31,7 @@ pub struct Network {
     usual_loss: LossAfter,
     /// For each node, the times at which it is crashed, paused or cut off.
     dead_spans: Vec<Box<[Span]>>,
+    slots_span: Span,
 }
 
 /// The chance of losing a packet if the previous packet got through, and the chance if it was lost.
@@ -77,6 +78,7 @@ impl Network {
                 .map(|(fault, it)| (fault.span, loss_after(it)))
                 .collect(),
             usual_loss: if external { [0.0; 2] } else { loss_after(script.usual_weather()) },
+            slots_span: script.slots_span(),
             script,
         })
     }
@@ -113,14 +115,19 @@ impl Network {
         Some(penalty)
     }
 
-    /// The capacity of a node's link, each way; 0 is unlimited.
-    fn mbit(&self, node: usize, now: Micros) -> u32 {
+    /// The capacity of a node's link, each way.
+    fn capacity(&self, node: usize, now: Micros) -> Capacity {
         let slowed = self.link_faults(node, now).filter_map(|link_fault| match link_fault.kind {
             FaultKind::Slow { link_mbit: mbit @ 1.., .. } => Some(mbit),
             _ => None,
         });
-        let external = self.script.scenario.network.external;
-        slowed.min().unwrap_or(if external { 0 } else { self.script.world.nodes[node].link_mbit })
+        let scenario::Network { external, packets_per_second, .. } = self.script.scenario.network;
+        let usual = if external {
+            Capacity::default()
+        } else {
+            Capacity { mbit: self.script.world.nodes[node].link_mbit, packets_per_second }
+        };
+        Capacity { mbit: slowed.min().unwrap_or(usual.mbit), ..usual }
     }
 }
 
@@ -229,10 +236,15 @@ impl Link {
         arrivals.into_iter().take(copies)
     }
 
+    /// Counts a datagram that is sent `now` and brings nobody a block, if the slots are running.
+    pub fn count_control_packet(&mut self, now: Micros) {
+        self.counters.control_packets += u64::from(self.network.slots_span.contains(now));
+    }
+
     /// Queues a datagram that arrived at `at`, and returns when the node gets it, or `None` if the
     /// queue is full. Arrivals must be given roughly in the order of their times.
     pub fn receive(&mut self, at: Micros, len: usize) -> Option<Micros> {
-        self.ingress.pass(at, len, self.network.mbit(self.node, at))
+        self.ingress.pass(at, len, self.network.capacity(self.node, at))
     }
 
     /// What this link has sent and lost. `bytes_addressed` is left at 0, because only the runner
@@ -243,7 +255,7 @@ impl Link {
 
     /// When the datagram arrives, before jitter, or `None` if it is dropped or lost.
     fn travel(&mut self, now: Micros, to: usize, len: usize) -> Option<Micros> {
-        let left = self.egress.pass(now, len, self.network.mbit(self.node, now))?;
+        let left = self.egress.pass(now, len, self.network.capacity(self.node, now))?;
         let penalty = self.network.penalty(self.node, to, now)?;
         let loss = self.network.loss_after(now)[usize::from(self.lost_last)];
         self.lost_last = loss > 0.0 && self.rng.f64() < loss;

@@ -61,6 +61,24 @@ fn a_full_link_queues_for_100_ms_and_then_drops_each_way() {
 }
 
 #[test]
+fn a_packet_takes_the_time_of_the_tighter_of_a_links_two_limits_each_way() {
+    for (keys, len, passed) in
+        [("", 972, 101), ("link_mbit = 4", 20, 101), ("link_mbit = 4", 972, 51)]
+    {
+        let link = &mut links(&format!("packets_per_second = 1000\n{keys}"))[0];
+        assert_eq!((0..200).flat_map(|_| link.send(0, 1, len)).count(), passed);
+        assert_eq!((0..200).filter_map(|_| link.receive(0, len)).count(), passed);
+    }
+}
+
+#[test]
+fn control_packets_count_only_while_the_slots_run() {
+    let link = &mut links("")[0];
+    [-1, 0, SECOND - 1, SECOND].into_iter().for_each(|at| link.count_control_packet(at));
+    assert_eq!(link.counters().control_packets, 2);
+}
+
+#[test]
 fn a_policer_drops_what_would_wait_longer_than_its_short_queue() {
     let link = &mut links("link_mbit = 8\nqueue_ms = 2")[0];
     assert_eq!((0..200).flat_map(|_| link.send(0, 1, 972)).count(), 3);
@@ -110,7 +128,9 @@ fn a_slow_node_is_slow_both_ways() {
 
 #[test]
 fn nothing_is_injected_into_an_external_network() {
-    let links = &mut links("external = true\nloss = 1.0\njitter_ms = 5\nlink_mbit = 1");
+    let links = &mut links(
+        "external = true\nloss = 1.0\njitter_ms = 5\nlink_mbit = 1\npackets_per_second = 1",
+    );
     assert_eq!(arrival(links, 7, 0, 1), Some(7));
 }
 

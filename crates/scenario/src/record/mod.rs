@@ -189,6 +189,9 @@ pub struct Counters {
     pub bytes_addressed: u64,
     /// Bytes that the node sent to nodes that were crashed, paused or cut off at the time.
     pub bytes_to_dead: u64,
+    /// Packets that the node sent during [`Script::slots_span`], other than shreds for a node that
+    /// may lack them.
+    pub control_packets: u64,
     /// Packets that were exposed to the links' random loss.
     pub link_packets: u64,
     /// How many of those packets were lost. Packets dropped by a cut, a partition or a full queue
@@ -207,6 +210,7 @@ impl std::ops::AddAssign for Counters {
         self.bytes_sent += other.bytes_sent;
         self.bytes_addressed += other.bytes_addressed;
         self.bytes_to_dead += other.bytes_to_dead;
+        self.control_packets += other.control_packets;
         self.link_packets += other.link_packets;
         self.link_losses += other.link_losses;
         self.uninjected_drops += other.uninjected_drops;

@@ -28,7 +28,7 @@ pub use self::fault::{
 pub use self::followers::Followers;
 pub use self::values::{Latency, Pick, Region, Size, Sizes, Stake};
 
-/// A cluster allows blocks of this size even if the scenario makes none so large.
+/// Without `blocks.max`, a cluster allows blocks of this size even if the scenario makes none so large.
 const LEAST_BLOCK_LIMIT: u64 = 8_000_000;
 
 /// Why a scenario cannot be run. Commands exit with 2 on any of these.
@@ -115,6 +115,8 @@ impl Default for Scenario {
 pub struct Validators {
     /// How many nodes there are.
     pub count: usize,
+    /// The cores of each simulated node. `kestrel cluster` ignores it.
+    pub cores: usize,
     /// How stake is spread over the nodes.
     pub stake: Stake,
     /// How many of the nodes, the last ones, are the keys of a single attacker.
@@ -135,6 +137,7 @@ impl Validators {
 
     fn check_ranges(&self) -> Result<(), String> {
         within("validators.count", self.count, 2..=65_535)?;
+        within("validators.cores", self.cores, 1..=1024)?;
         within("validators.sybils", self.sybils, 0..=self.count - 1)?;
         within("validators.sybil_stake", self.sybil_stake, 0.0..=0.99)?;
         if self.sybils == 0 && (self.sybil_stake > 0.0 || self.sybil_region.is_some()) {
@@ -148,6 +151,7 @@ impl Default for Validators {
     fn default() -> Self {
         Self {
             count: 20,
+            cores: 4,
             stake: Stake::Mainnet,
             sybils: 0,
             sybil_stake: 0.0,
@@ -163,6 +167,9 @@ impl Default for Validators {
 pub struct Blocks {
     /// Each slot's block size is drawn from this list.
     pub size: Sizes,
+    /// The cluster's limit on one block, if it is not the default of [`Scenario::max_block_len`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max: Option<Size>,
     /// How the leader is handed the bytes.
     pub feed: Feed,
     /// Slots by which the root trails the tip.
@@ -171,7 +178,12 @@ pub struct Blocks {
 
 impl Default for Blocks {
     fn default() -> Self {
-        Self { size: Sizes(vec![Size(1_000_000)]), feed: Feed::Stream, finalize_after: 4 }
+        Self {
+            size: Sizes(vec![Size(1_000_000)]),
+            max: None,
+            feed: Feed::Stream,
+            finalize_after: 4,
+        }
     }
 }
 
@@ -207,6 +219,10 @@ pub struct Network {
     pub link_mbit: u32,
     /// The capacity of the tenth of the nodes with most stake, if it differs from `link_mbit`.
     pub top_link_mbit: Option<u32>,
+    /// What the validator file claims for every link, if that is not its true capacity.
+    pub declared_link_mbit: Option<u32>,
+    /// The most packets that a node's link carries, each way; 0 is unlimited. No node is told of it.
+    pub packets_per_second: u32,
     /// A link drops a packet that would wait longer than this in its queue.
     pub queue_ms: f64,
     /// Each node's clock is off by up to this much.
@@ -234,6 +250,8 @@ impl Default for Network {
             dead_pairs: 0.0,
             link_mbit: 0,
             top_link_mbit: None,
+            declared_link_mbit: None,
+            packets_per_second: 0,
             queue_ms: 100.0,
             clock_skew_ms: 0.0,
             external: false,
@@ -301,9 +319,11 @@ impl Scenario {
         self.validators.count + self.followers.as_ref().map_or(0, |followers| followers.count)
     }
 
-    /// The largest block that the cluster allows.
+    /// The largest block that the cluster allows: `blocks.max`, or else the largest of
+    /// `blocks.size` and 8 MB.
     pub fn max_block_len(&self) -> u64 {
-        self.blocks.size.0.iter().map(|size| size.0).fold(LEAST_BLOCK_LIMIT, u64::max)
+        let sizes = self.blocks.size.0.iter().map(|size| size.0);
+        self.blocks.max.map_or_else(|| sizes.fold(LEAST_BLOCK_LIMIT, u64::max), |max| max.0)
     }
 
     /// The `[protocol]` table, as the nodes will read it.
@@ -331,6 +351,9 @@ impl Scenario {
         }
         for size in &self.blocks.size.0 {
             within("blocks.size", size.0, 0..=MAX_BLOCK_BYTES as u64)?;
+            if let Some(max) = self.blocks.max {
+                within("blocks.max", max.0, size.0.max(1)..=MAX_BLOCK_BYTES as u64)?;
+            }
         }
         let network = &self.network;
         within("network.jitter_ms", network.jitter_ms, 0.0..=60_000.0)?;

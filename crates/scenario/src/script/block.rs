@@ -152,6 +152,12 @@ impl Script {
         self.span_of(slot.slot).from + lateness
     }
 
+    /// From the start of the first slot to the end of the last.
+    pub fn slots_span(&self) -> Span {
+        let span_at = |height| self.span_of(self.scenario.slot_of(height));
+        Span::new(span_at(0).from, span_at(self.scenario.slots - 1).until)
+    }
+
     /// When the block's last byte is due to the leader.
     pub fn last_byte_at(&self, slot: &ScriptedSlot) -> Micros {
         match self.scenario.blocks.feed {

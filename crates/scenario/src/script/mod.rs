@@ -93,6 +93,12 @@ impl Script {
         script.faults.extend(epochs::absences(&script));
         script.faults.sort_by_key(|fault| fault.span.from);
         consensus::play(&mut script, &leaders);
+        let max = script.scenario.max_block_len() as usize;
+        if let Some(ScriptedSlot { slot, len, .. }) = script.slots.iter().find(|it| it.len > max) {
+            return Err(ScenarioError::Invalid(format!(
+                "`blocks.max` is {max}, but the cheat in slot {slot} needs a block of {len} bytes"
+            )));
+        }
         script.usurped = epochs::usurped_slots(&script)?;
         // Drop faults that begin after the last slot has been answered and outlast the run. The run
         // does not wait for them, so they must not excuse any node.

@@ -419,3 +419,22 @@ fn a_jammer_has_the_largest_block_and_a_large_link_that_it_does_not_declare() {
     assert_eq!((slot.len, jammer.link_mbit, jammer.declared_link_mbit), (8_000_000, 10_000, 1000));
     assert_eq!(script.slots[3].parent, Some(script.slots[1].block()));
 }
+
+#[test]
+fn the_validator_file_has_the_declared_links_and_the_limit_on_blocks() {
+    let script = script(
+        "blocks.max = '50kB'
+         network = { link_mbit = 500, top_link_mbit = 700, declared_link_mbit = 1000 }",
+    );
+    let file = script.validator_file(0, offline_address);
+    assert_eq!(file.max_block_bytes, 50_000);
+    assert!(script.offline_epoch(0).validators.iter().all(|it| it.link_mbit == 1000));
+    assert_eq!([0, 19].map(|node| script.world.nodes[node].link_mbit), [700, 500]);
+}
+
+#[test]
+fn a_cheat_that_needs_a_block_beyond_the_limit_is_refused() {
+    let text = "blocks = { size = '1kB', max = '50kB' }\n[[fault]]\nkind = 'truncate'";
+    let error = Script::new(Scenario::parse(text).unwrap(), 1).unwrap_err();
+    assert!(error.to_string().contains("`blocks.max`"), "{error}");
+}

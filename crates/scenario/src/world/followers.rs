@@ -49,7 +49,7 @@ pub(super) fn add(
                 city,
                 region,
                 link_mbit: network.link_mbit,
-                declared_link_mbit: network.link_mbit,
+                declared_link_mbit: network.declared_link_mbit.unwrap_or(network.link_mbit),
                 clock_skew: rng.i64(-most_skew..=most_skew),
                 tier: nodes[above.start].tier + 1,
                 upstreams,

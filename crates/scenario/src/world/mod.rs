@@ -46,7 +46,7 @@ pub struct Node {
     pub region: Option<Region>,
     /// The capacity of the node's link, in each direction. A capacity of 0 is unlimited.
     pub link_mbit: u32,
-    /// The capacity that the validator file gives for the node. Only attackers misstate it.
+    /// The capacity that the validator file gives for the node, which need not be the true one.
     pub declared_link_mbit: u32,
     /// How far the node's clock is ahead of true time.
     pub clock_skew: Micros,
@@ -88,7 +88,7 @@ impl World {
                 city,
                 region,
                 link_mbit,
-                declared_link_mbit: link_mbit,
+                declared_link_mbit: network.declared_link_mbit.unwrap_or(link_mbit),
                 clock_skew: rng.i64(-most_skew..=most_skew),
                 tier: 0,
                 upstreams: Vec::new(),

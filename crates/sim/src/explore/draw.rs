@@ -81,6 +81,7 @@ fn blocks(rng: &mut Rng) -> Blocks {
     let mut size = Sizes((0..rng.usize(1..=4)).map(|_| one_of(rng, &sizes)).collect());
     size.0.extend((rng.u8(..25) == 0).then_some(Size(4_000_000)));
     Blocks {
+        max: None,
         size,
         feed: one_of(rng, &[Feed::Stream, Feed::Burst]),
         finalize_after: one_of(rng, &[0, 1, 4, 4, 8]),

@@ -44,6 +44,23 @@ fn one_seed_gives_one_record_on_any_number_of_threads() {
 }
 
 #[test]
+fn a_whole_block_takes_longer_on_one_core_or_under_a_limit_on_packets() {
+    let base = "slots = 3\nblocks = { size = '4MB', max = '32MB', feed = 'burst' }
+        network.latency = '1ms'\n";
+    let usual = p50(base);
+    assert!(p50(&format!("{base}validators.cores = 1")) > usual);
+    // The data alone is 3,907 packets.
+    assert!(p50(&format!("{base}network.packets_per_second = 20000")) > usual.max(195.0));
+}
+
+#[test]
+fn control_packets_leave_out_the_shreds() {
+    // The data alone is 2,400 packets a second for each node.
+    let rate = report("slots = 5\nblocks.size = '1MB'").costs.control_packets_per_second;
+    assert!((10.0..1000.0).contains(&rate.mean) && rate.max > rate.mean, "{rate:?}");
+}
+
+#[test]
 fn no_block_is_faster_than_light_or_than_the_leaders_link() {
     let base = "slots = 3\nslot_ms = 1000\nblocks = { size = '1MB', feed = 'burst' }\n";
     assert!(p50(&format!("{base}network.latency = '100ms'")) > 100.0);

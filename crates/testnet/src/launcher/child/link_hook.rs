@@ -83,6 +83,9 @@ impl LinkHook {
 
     fn send(&mut self, wire: &mut Wire, to: usize, datagram: Datagram) {
         let (now, len, peer) = (self.now(wire), datagram.wire_len(), ValidatorIndex(to as u32));
+        if datagram.is_control() {
+            self.link.count_control_packet(now);
+        }
         let arrivals = self.link.send(now, to, len);
         let copies = std::iter::repeat_n(datagram, arrivals.len());
         for (arrival, mut copy) in arrivals.zip(copies) {
