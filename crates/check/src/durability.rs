@@ -1,6 +1,6 @@
 //! Durability: rooted blocks survive restarts, are never pruned, and reach every node in the end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
 use kestrel_scenario::digest::Digest;
@@ -156,18 +156,17 @@ pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
         }
     }
     for (node, history) in run.histories().filter(|&(node, _)| script.must_catch_up(node)) {
-        let mut held = BTreeSet::new();
+        // By block, whether its last read was right. A node that has died was not read at all.
+        let mut was_right = BTreeMap::new();
         for (_, event) in &history.entries {
             if let RecordEvent::Read { block, hash, occasion: ReadReason::Final } = **event {
-                _ = if is_right(script, block, hash) {
-                    held.insert(block)
-                } else {
-                    held.remove(&block)
-                };
+                was_right.insert(block, is_right(script, block, hash));
             }
         }
-        let mut lacking = script.chain.iter().filter(|block| !held.contains(block));
-        let lost_one = lacking.clone().any(|&block| completed_on_last_disk(history, block));
+        let mut lacking = script.chain.iter().filter(|block| was_right.get(block) != Some(&true));
+        let lost_one = lacking
+            .clone()
+            .any(|&block| was_right.contains_key(&block) && completed_on_last_disk(history, block));
         if let Some(first) = lacking.next() {
             outcome.nodes_behind += 1;
             if lost_one {
@@ -175,8 +174,9 @@ pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
             } else if first_unsent.is_some_and(|unsent| unsent <= first.slot) {
                 outcome.nodes_stalled_by_leaders += 1;
             }
+            let what = if was_right.contains_key(first) { "lacked" } else { "gave no answer for" };
             let why =
-                format!("lacked this rooted block at the end, and {} later ones", lacking.count());
+                format!("{what} this rooted block at the end, and {} later ones", lacking.count());
             findings.add(Durability, node, first.slot, why);
         }
     }

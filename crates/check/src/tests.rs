@@ -1035,6 +1035,17 @@ mod candour {
     }
 
     #[test]
+    fn a_node_that_was_not_read_at_the_end_fails_the_run_but_has_not_lost_data() {
+        let mut record = with_unsent_block();
+        record.parts[0].entries.retain(|it| {
+            !matches!(it.event, RecordEvent::Read { occasion: ReadReason::Final, .. })
+        });
+        let report = check(&record);
+        assert!(!report.data_lost && report.to_string().contains("gave no answer for"), "{report}");
+        assert!(!report.promises.durability);
+    }
+
+    #[test]
     fn a_slow_leader_does_not_hide_a_block_that_a_node_really_lost() {
         let mut record = with_unsent_block();
         let (block, at) = (block(&record, 9), record.script.deadline());

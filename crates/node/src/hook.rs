@@ -2,10 +2,12 @@
 //!
 //! A [`Hook`] sees incoming datagrams before they are parsed, and outgoing packets before they are
 //! batched. It may forward, alter, delay or drop each one, and may send packets of its own. It does not
-//! see the greetings between followers and their upstreams.
+//! see incoming greetings.
+
+use std::net::SocketAddr;
 
 use bytes::Bytes;
-use kestrel_protocol::{Event, Protocol, Time, Transmit, ValidatorIndex};
+use kestrel_protocol::{Event, Greeting, Protocol, Time, Transmit, ValidatorIndex};
 
 use crate::net::outbox::{Datagram, Destination, Outbox};
 
@@ -13,9 +15,16 @@ use crate::net::outbox::{Datagram, Destination, Outbox};
 ///
 /// A hook runs on the packet thread, so it must not block.
 pub trait Hook: Send {
-    /// Called for each packet that the node wants to send.
+    /// Called for each packet that the node wants to send. Its recipient may be a
+    /// [guest](ValidatorIndex::is_guest) even without followers, since a stalled member asks the
+    /// others to feed it.
     fn outgoing(&mut self, wire: &mut Wire, transmit: Transmit) {
         wire.send(transmit);
+    }
+
+    /// Called for each greeting that the node wants to send.
+    fn outgoing_greeting(&mut self, wire: &mut Wire, to: SocketAddr, greeting: Greeting) {
+        wire.greet(to, greeting);
     }
 
     /// Called with each batch of datagrams that arrives.
@@ -58,6 +67,11 @@ impl Wire<'_> {
     /// Puts a packet on the network.
     pub fn send(&mut self, transmit: Transmit) {
         self.outbox.push_packet(self.protocol, transmit);
+    }
+
+    /// Puts a greeting on the network.
+    pub fn greet(&mut self, to: SocketAddr, greeting: Greeting) {
+        self.outbox.push_greeting(to, greeting);
     }
 
     /// Puts any bytes on the network, as one datagram.

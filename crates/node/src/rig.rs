@@ -74,7 +74,7 @@ impl Host for Queues {
     }
 
     /// With no socket there are no source addresses, so a stepped node neither follows nor is followed.
-    fn greet(&mut self, _: SocketAddr, _: Greeting) {}
+    fn greet(&mut self, _: Time, _: &mut Protocol, _: SocketAddr, _: Greeting) {}
 
     fn observe(&mut self, _: Time, _: &mut Protocol, event: &Event) {
         self.turn.events.push(event.clone());

@@ -130,6 +130,37 @@ fn nodes_come_back_from_every_disk_and_hold_the_chain() {
 }
 
 #[test]
+fn a_node_that_is_cut_off_until_it_asks_to_be_fed_survives_and_catches_up() {
+    let bench = Bench::new("[[fault]]\nkind = 'cut'\nfrom_slot = 2\nuntil_slot = 16\ncount = 1\n");
+    assert_safe(&bench.report(bench.cluster("--slots 18")));
+}
+
+#[test]
+fn nodes_that_are_still_catching_up_when_the_run_ends_have_not_lost_data() {
+    let bench = Bench::new("");
+    let scenario = "
+        slots = 100
+        slot_ms = 200
+        settle_s = 0
+        validators.count = 20
+        blocks = { size = '20kB', finalize_after = 1 }
+        [[fault]]
+        kind = 'slow'
+        pick = 'nodes:12,13,14,15,16,17,18,19'
+        link_mbit = 2
+        from_slot = 100
+        [[fault]]
+        pick = 'nodes:12,13,14,15,16,17,18,19'
+        disk = 'empty'
+        from_slot = 99.5
+        until_slot = 100";
+    fs::write(bench.path("scenario.toml"), scenario).unwrap();
+    let report = bench.report(bench.cluster(""));
+    assert!(report["not_caught_up"].as_u64() >= Some(8));
+    assert_eq!(report["data_lost"], false);
+}
+
+#[test]
 fn nodes_come_back_from_wrong_clocks_and_hold_the_chain() {
     let clock = |(node, step_ms)| {
         format!(

@@ -24,7 +24,7 @@ use crate::stats::Stats;
 pub(crate) trait Host {
     /// Queues a packet. The protocol is passed for the sake of a [`Hook`](crate::Hook).
     fn send(&mut self, now: Time, protocol: &mut Protocol, transmit: Transmit);
-    fn greet(&mut self, to: SocketAddr, greeting: Greeting);
+    fn greet(&mut self, now: Time, protocol: &mut Protocol, to: SocketAddr, greeting: Greeting);
     /// Sees each event before the clients do.
     fn observe(&mut self, now: Time, protocol: &mut Protocol, event: &Event);
     /// Queues a write. `awaited` says that a byte stream is waiting for it.
@@ -103,7 +103,7 @@ impl<H: Host> Core<H> {
     pub(super) fn drain(&mut self) {
         loop {
             while let Some((to, greeting)) = self.protocol.poll_greeting() {
-                self.host.greet(to, greeting);
+                self.host.greet(self.now, &mut self.protocol, to, greeting);
             }
             while let Some(transmit) = self.protocol.poll_transmit() {
                 self.host.send(self.now, &mut self.protocol, transmit);

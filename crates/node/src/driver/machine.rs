@@ -13,7 +13,7 @@ use crate::hook::{Hook, Wire};
 use crate::net::flood_filter::FloodFilter;
 use crate::net::link_watch::LinkWatch;
 use crate::net::listener::Listener;
-use crate::net::outbox::{Datagram, Destination, Outbox};
+use crate::net::outbox::Outbox;
 use crate::net::resolver::Resolver;
 use crate::stats::{NetworkStats, Stats};
 
@@ -53,12 +53,11 @@ impl Host for Machine {
         }
     }
 
-    fn greet(&mut self, to: SocketAddr, greeting: Greeting) {
-        self.outbox.push(
-            Destination::Address(to),
-            Datagram::Raw(greeting.to_bytes().into()),
-            false,
-        );
+    fn greet(&mut self, now: Time, protocol: &mut Protocol, to: SocketAddr, greeting: Greeting) {
+        match self.hook_and_wire(now, protocol) {
+            None => self.outbox.push_greeting(to, greeting),
+            Some((hook, mut wire)) => hook.outgoing_greeting(&mut wire, to, greeting),
+        }
     }
 
     fn observe(&mut self, now: Time, protocol: &mut Protocol, event: &Event) {

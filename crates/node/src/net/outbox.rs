@@ -15,7 +15,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, select_biased};
-use kestrel_protocol::{MAX_DATAGRAM_BYTES, Packet, Protocol, Transmit, ValidatorIndex};
+use kestrel_protocol::{Greeting, MAX_DATAGRAM_BYTES, Packet, Protocol, Transmit, ValidatorIndex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::net::message::{BATCH, GsoBatch};
@@ -301,6 +301,10 @@ impl Outbox {
         if let Some(peer) = Destination::of(protocol, transmit.to) {
             self.push(peer, Datagram::Packet(transmit.packet), transmit.is_bulk);
         }
+    }
+
+    pub(crate) fn push_greeting(&mut self, to: SocketAddr, greeting: Greeting) {
+        self.push(Destination::Address(to), Datagram::Raw(greeting.to_bytes().into()), false);
     }
 
     /// Sends every queued datagram, or hands it to the send threads. Returns whether any was handed

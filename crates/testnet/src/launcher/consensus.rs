@@ -248,8 +248,9 @@ impl Consensus {
     }
 
     /// Reads the whole rooted chain. A block that the node lacks is asked for again until the
-    /// deadline, because the node may still fetch it.
-    pub async fn read_final(&self) {
+    /// deadline, because the node may still fetch it. Returns the blocks that it lacked.
+    pub async fn read_final(&self) -> Vec<BlockRef> {
+        let mut lacked = Vec::new();
         for &block in &self.run.script.chain {
             let hash = loop {
                 match self.read(block).await {
@@ -258,12 +259,14 @@ impl Consensus {
                         sleep(RETRY_DELAY).await
                     }
                     Some(None) => break None,
-                    None => return,
+                    None => return lacked,
                 }
             };
             self.run
                 .note(self.node, RecordEvent::Read { block, hash, occasion: ReadReason::Final });
+            lacked.extend(hash.is_none().then_some(block));
         }
+        lacked
     }
 
     async fn read_once(&self, block: BlockRef, occasion: ReadReason) {
@@ -291,10 +294,14 @@ impl Consensus {
             // A status has a source only if the connection failed, in which case it is not the
             // node's answer.
             Err(status) if status.source().is_some() => None,
-            Err(status) => {
-                let lacks = [Code::NotFound, Code::Unavailable, Code::DataLoss];
-                lacks.contains(&status.code()).then_some(None)
-            }
+            Err(status) => match status.code() {
+                Code::NotFound | Code::DataLoss => Some(None),
+                // A node that is stopping says this to every call.
+                Code::Unavailable => {
+                    timeout(READ_TIMEOUT, self.calls.status()).await.ok()?.ok().map(|_| None)
+                }
+                _ => None,
+            },
         }
     }
 }

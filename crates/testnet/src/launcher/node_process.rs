@@ -165,6 +165,11 @@ impl NodeProcess {
         self.calls.abort_all();
     }
 
+    /// Cancels the calls, and waits until none of them can record anything more.
+    pub async fn end_calls(&mut self) {
+        self.calls.shutdown().await;
+    }
+
     pub async fn kill(self) {
         self.process.kill().await;
     }

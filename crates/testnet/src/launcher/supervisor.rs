@@ -98,13 +98,16 @@ impl NodeSupervisor {
         // The final read is the checker's work, so its CPU time is not charged to the node.
         process.stop_counting_cpu();
         let Some(consensus) = process.consensus().filter(|_| !process.is_paused()) else { return };
+        let mut unread = self.run.script.chain.clone();
         if must_catch_up {
-            return self.idle(consensus.read_final()).await;
+            self.idle(async { unread = consensus.read_final().await }).await;
         }
-        // The node may go on completing blocks, and every recorded completion must be read back. So
-        // stop following its events first.
-        process.cancel_calls();
-        self.idle(consensus.read_each(self.held(), ReadReason::Final)).await;
+        let Some(process) = self.process.as_mut().filter(|_| !unread.is_empty()) else { return };
+        // The node may go on completing blocks, and a block's last read must come after its last
+        // recorded completion. So stop following its events first.
+        process.end_calls().await;
+        unread.retain(|&block| self.seen_events.borrow().has_completed(block));
+        self.idle(consensus.read_each(unread, ReadReason::Final)).await;
     }
 
     /// The rooted chain's blocks that the node has completed on its present disk, newest first. The

@@ -7,11 +7,12 @@
 //! network.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use kestrel_adversary::{Adversary, Datagram};
 use kestrel_node::{Hook, Wire};
-use kestrel_protocol::{Cluster, Time, Transmit, Uncached, ValidatorIndex};
+use kestrel_protocol::{Cluster, Greeting, Time, Transmit, Uncached, ValidatorIndex};
 use kestrel_scenario::link::{Link, Network};
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
@@ -31,6 +32,8 @@ pub(super) struct LinkHook {
     link: Link,
     adversary: Option<Adversary>,
     throttle: Throttle,
+    /// Guests and greetings go by address. One that is not here is outside the scenario's network.
+    node_at: BTreeMap<SocketAddr, usize>,
     /// By node: when it is a crashed process of this host. Its packets are counted but not sent,
     /// because this same kernel would have to answer each one with an error.
     crashed: Vec<Box<[Span]>>,
@@ -67,6 +70,7 @@ impl LinkHook {
             grain,
             adversary: Adversary::new(script, &Arc::new(cluster.clone()), node, &Uncached, now),
             throttle: Throttle::new(script.clone(), node),
+            node_at: cluster.indices().map(|it| (cluster.address(it, Time(0)), it.get())).collect(),
             crashed: (0..script.world.nodes.len()).map(|to| crashes(script, node, to)).collect(),
             held: BTreeMap::new(),
             emptied: Vec::new(),
@@ -147,13 +151,25 @@ fn release(wire: &mut Wire, to: ValidatorIndex, datagram: Datagram) {
 }
 
 impl Hook for LinkHook {
-    fn outgoing(&mut self, wire: &mut Wire, Transmit { to, packet, .. }: Transmit) {
-        let now = self.now(wire);
+    fn outgoing(&mut self, wire: &mut Wire, transmit: Transmit) {
+        let (now, peer) = (self.now(wire), transmit.to);
+        let guest = || self.node_at.get(&wire.protocol().guest_address(peer)?).copied();
+        let Some(to) = (if peer.is_guest() { guest() } else { Some(peer.get()) }) else {
+            return wire.send(transmit);
+        };
         match &mut self.adversary {
-            Some(adversary) => adversary.pass(now, to.get(), packet),
-            None => return self.send(wire, to.get(), Datagram::Packet(packet)),
+            Some(adversary) if peer.is_guest() => adversary.pass_to_guest(now, to, transmit.packet),
+            Some(adversary) => adversary.pass(now, to, transmit.packet),
+            None => return self.send(wire, to, Datagram::Packet(transmit.packet)),
         }
         self.drain_adversary(wire);
+    }
+
+    fn outgoing_greeting(&mut self, wire: &mut Wire, to: SocketAddr, greeting: Greeting) {
+        match self.node_at.get(&to) {
+            Some(&node) => self.send(wire, node, Datagram::Raw(greeting.to_bytes().into())),
+            None => wire.greet(to, greeting),
+        }
     }
 
     fn incoming(&mut self, wire: &mut Wire, datagrams: &[&[u8]]) {
