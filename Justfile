@@ -9,8 +9,13 @@ export PATH := env("PATH") + ":" + justfile_directory() / "target/tools/bin"
 default:
     @just --list --unsorted
 
-# Run before each commit: lints, the library's weight, and the tests. Needs no outside tools.
-check: lint weight test test-library
+# Run before each commit: formatting, clippy, and all but the long tests.
+check: && test-quick
+    cargo fmt --all --check
+    cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# Run before each merge: every lint and test that needs no tool but cargo-nextest.
+check-all: lint weight test test-docs test-library
 
 # Format the code.
 fmt:
@@ -23,9 +28,22 @@ lint:
     cargo clippy --package kestrel-shred --package kestrel-node --all-targets --locked -- -D warnings
     RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
 
-# Run every test, with the fast coder and batched hashing. Arguments go to `cargo test`.
+# Run every test, with the fast coder and batched hashing. Arguments go to `cargo nextest run`.
 test *args:
-    cargo test --workspace --locked "$@"
+    cargo nextest run --workspace --locked "$@"
+
+# The same without the tests that .config/long-tests.txt lists.
+test-quick *args:
+    @cargo nextest run --workspace --locked "$@" -- $(sed 's/^/--skip /' .config/long-tests.txt)
+
+# Write that list anew, from the tests that took three seconds or more in the last `just test`.
+list-long-tests:
+    sed -nE 's/.*<testcase name="([^"]*)".* time="([0-9.]*)".*/\2 \1/p' target/nextest/default/junit.xml \
+        | awk '$1 >= 3 { print $2 }' | LC_ALL=C sort -u >.config/long-tests.txt
+
+# Run the examples in the API documentation and the README.
+test-docs:
+    cargo test --workspace --locked --doc
 
 # Test the default coder and hasher, which embedders get, against the same golden vectors.
 test-library *args:
