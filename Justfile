@@ -28,6 +28,10 @@ lint:
     cargo clippy --package kestrel-shred --package kestrel-node --all-targets --locked -- -D warnings
     RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
 
+# Check the Python with ruff and mypy.
+lint-python:
+    .ci/lint-python
+
 # Run every test, with the fast coder and batched hashing. Arguments go to `cargo nextest run`.
 test *args:
     cargo nextest run --workspace --locked "$@"
@@ -47,7 +51,7 @@ test-docs:
 
 # Test the default coder and hasher, which embedders get, against the same golden vectors.
 test-library *args:
-    cargo test --package kestrel-shred --package kestrel-protocol --locked "$@"
+    cargo nextest run --package kestrel-shred --package kestrel-protocol --locked "$@"
 
 # Check that `kestrel-node` needs fewer than 90 packages, and that no version is pinned.
 weight:
@@ -79,7 +83,7 @@ explore-nodes seeds="2000" first="0":
 
 # Run the protocol's tests on other random streams.
 seeds count="20":
-    for seed in $(seq "$1"); do echo "NET_SEED=$seed"; NET_SEED=$seed cargo test --package kestrel-protocol --locked --quiet || exit; done
+    for seed in $(seq "$1"); do echo "NET_SEED=$seed"; NET_SEED=$seed just test --test protocol || exit; done
 
 # Audit real processes under faults. Needs nft, ip and Python. Arguments go to pytest.
 audit *args:

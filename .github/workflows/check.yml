@@ -15,7 +15,7 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - uses: ./.github/actions/setup
-      - run: just lint weight operator-build package
+      - run: just lint lint-python weight operator-build package
 
   dependencies:
     runs-on: ubuntu-24.04
@@ -35,7 +35,7 @@ jobs:
       - uses: ./.github/actions/setup
         with:
           toolchain: ${{ matrix.toolchain }}
-      - run: just test test-library
+      - run: just test test-docs test-library
 
   # The protocol's tests must not pass by luck. The nightly workflow tries more seeds.
   seeds:

@@ -14,4 +14,4 @@ runs:
     - uses: Swatinem/rust-cache@v2
     - uses: taiki-e/install-action@v2
       with:
-        tool: just,cargo-deny
+        tool: just,cargo-deny,cargo-nextest
