@@ -31,6 +31,11 @@ groups:
         expr: kestrel_disk_fault == 1
         labels: { severity: critical }
         annotations: { summary: "Writes are failing, so no block completes. Is the disk full?" }
+      - alert: KestrelAwaitsSigningFloor
+        expr: kestrel_awaits_signing_floor == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "This validator has had no floor since it started, so it publishes nothing. See kestrel allow-signing --help." }
       - alert: KestrelSignerFault
         expr: kestrel_signer_fault == 1
         for: 1m

@@ -56,10 +56,15 @@ def main():
     parser.add_argument("leader", help="HOST:PORT of a node with stake")
     parser.add_argument("token_file", type=Path, help="that node's token")
     parser.add_argument("other", help="HOST:PORT of any node")
+    parser.add_argument("--floor", type=int, help="the lowest slot that a restarted leader may sign")
     args = parser.parse_args()
     leader = services.TurbineStub(grpc.insecure_channel(args.leader))
     other = services.TurbineStub(grpc.insecure_channel(args.other))
     credentials = [("authorization", f"Bearer {args.token_file.read_text().strip()}")]
+
+    if args.floor is not None:
+        floor = proto.AllowSigningFromRequest(slot=args.floor)
+        leader.AllowSigningFrom(floor, metadata=credentials, timeout=TIMEOUT_S)
 
     block = os.urandom(1_000_000)
     name = publish(leader, credentials, block)

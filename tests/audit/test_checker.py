@@ -44,6 +44,7 @@ class Story(list):
         self.add("setup", file=FILE, nodes=[0, 1], honest_keys=PUBLIC[:2])
         for node in 0, 1:
             self.add("start", node, disk="empty")
+            self.add("ask_floor", node, slot=0)
             self.add("up", node)
         for block in TRUNK, LOSER, WINNER:
             made = dict(slot=int(block[0]), parent=PARENTS[block], recipe=[[block, 100]])
@@ -153,11 +154,11 @@ def deny_after_losing_the_disk(story):
 
 
 def follow_consensus(story):
-    """The same story where slots follow consensus: nodes open them, and the leader has a floor."""
+    """The same story where slots follow consensus, and nodes open them."""
     story[0]["file"] = FILE | dict(schedule="consensus")
     for up in [e for e in story if e.op == "up"]:
-        for op, slot in [("ask_floor", 0), *(("ask_open", slot) for slot in range(5))]:
-            story.insert_before(up, op, slot=slot)
+        for slot in range(5):
+            story.insert_before(up, "ask_open", slot=slot)
     story.first(op="status", life=2).update(ready=True, tip=ONE)
     for missing in (e for e in story if e.kind == "missing" and not e.replayed):
         missing.update(at=5.3)
@@ -347,6 +348,7 @@ BREAKS = {
         lambda s: usurp(s, opened=True),
     ],
     "leaders_keep_to_their_floor": [
+        lambda s: s.remove(s.first(op="ask_floor")),
         lambda s: s.remove(follow_consensus(s).first(op="ask_floor")),
         lambda s: follow_consensus(s).first(op="ask_floor").update(op="floor", code="OK", slot=1),
         lambda s: follow_consensus(s).add(**s.first(op="published") | dict(began=9)),

@@ -99,9 +99,8 @@ def test_no_slot_is_signed_twice_on_a_kept_restored_or_lost_disk(make_cluster):
             engine.attached.discard(node)
             floor = engine.slot + 1
             node.restart_on(disk)
-            if disk == "empty":
-                assert sign_again() == {"FAILED_PRECONDITION"}
             if disk != "kept":
+                assert sign_again() == {"FAILED_PRECONDITION"}
                 assert node.allow_signing_from(floor).code == "OK"
                 assert node.allow_signing_from(0).code == "OK", "a floor never falls"
             assert sign_again() == {"ALREADY_EXISTS"}

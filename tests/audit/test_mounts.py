@@ -1,6 +1,5 @@
 """The data disk is really unmounted under a node, and is really mounted after the node's start."""
 
-import os
 import shutil
 import subprocess
 
@@ -27,8 +26,8 @@ class DataDisk:
         subprocess.run(["umount", "--lazy", self.point], check=True)
 
 
-def refusal(node, wrapper=()):
-    command = [*wrapper, KESTREL, "node", "--config", "node.toml"]
+def refusal(node):
+    command = [KESTREL, "node", "--config", "node.toml"]
     run = subprocess.run(command, cwd=node.folder, capture_output=True, text=True, timeout=PATIENCE)
     assert run.returncode == 2, run.stderr
     return run.stderr
@@ -71,53 +70,28 @@ def test_a_node_does_not_start_before_its_disk_is_mounted(make_cluster, mounted)
 
     def start_too_early():
         disk.unmount()
-        assert "mount that disk" in refusal(node)
+        assert "mount its disk" in refusal(node)
         assert not list(disk.point.iterdir()), "the node wrote under the mount point"
         disk.mount()
 
     node.restart_alone(meanwhile=start_too_early)
 
-    # A disk that is mounted and empty is a new one.
+    # A disk that is mounted and empty must be formatted.
     node.kill()
     for entry in disk.store.iterdir():
         shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    assert "kestrel format" in refusal(node)
     node.start("empty")
 
 
-@pytest.mark.skipif(not os.path.isfile("/etc/fstab"), reason="there is no fstab to cover")
-def test_a_first_start_waits_for_a_disk_that_fstab_lists(make_cluster):
+def test_a_first_start_waits_for_its_disk(make_cluster):
     cluster = make_cluster([1000] * 4)
     node = cluster.nodes[0]
     disk = DataDisk(cluster, node.folder / "disk")
-    fstab = cluster.folder / "fstab"
-    fstab.write_text("/dev/data " + str(disk.point).replace(" ", r"\040") + " ext4 nofail 0 2\n")
-    # Only this start sees that table.
-    cover = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/fstab && exec "$@"', fstab]
-    assert "which /etc/fstab lists" in refusal(node, cover)
+    assert "mount its disk" in refusal(node)
     assert not list(disk.point.iterdir()), "the node wrote under the mount point"
     disk.mount()
     cluster.start()
-
-
-@pytest.mark.skipif(not os.path.isfile("/etc/fstab"), reason="there is no fstab to cover")
-def test_a_container_that_is_given_its_data_folder_starts_whatever_its_fstab_lists(make_cluster):
-    """It sees the table of its host, and the folder without the mount above it."""
-    cluster = make_cluster([1000] * 4)
-    node = cluster.nodes[0]
-    (node.folder / "disk").mkdir(exist_ok=True)
-    DataDisk(cluster, node.folder / "disk/data").mount()
-    fstab = cluster.folder / "fstab"
-    point = str(node.folder / "disk").replace(" ", r"\040")
-    fstab.write_text(f"/dev/data {point} ext4 nofail 0 2\n")
-    cover = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/fstab && exec "$@"', fstab]
-    command = [*cover, KESTREL, "node", "--config", "node.toml"]
-    with subprocess.Popen(command, cwd=node.folder, stderr=subprocess.DEVNULL) as process:
-        made = node.data / "identity"
-        try:
-            wait_for(lambda: made.exists() or process.poll() is not None, "the node to start")
-        finally:
-            process.kill()
-    assert made.exists(), "the node was refused"
 
 
 def test_a_node_does_not_start_before_a_directory_of_the_same_name_is_mounted(make_cluster):
@@ -136,7 +110,7 @@ def test_a_node_does_not_start_before_a_directory_of_the_same_name_is_mounted(ma
 
     def start_too_early():
         disk.unmount()
-        assert "mount that disk" in refusal(node)
+        assert "mount its disk" in refusal(node)
         disk.mount()
 
     node.restart_alone(meanwhile=start_too_early)
@@ -160,55 +134,30 @@ def test_a_disk_that_is_mounted_over_a_running_node_is_neither_changed_nor_used(
         wait_for_disk_fault(node)
         ledger.wait_for_progress()
 
-    def start_on_the_disk():
-        # What the node has confirmed is under the mount.
-        assert "is not on the mount where this node last kept its data" in refusal(node)
+    def take_the_disk_away():
         assert contents() == before
         disk.unmount()
 
-    node.restart_alone(meanwhile=start_on_the_disk)
+    node.restart_alone(meanwhile=take_the_disk_away)
 
 
-def test_a_mount_file_in_the_mount_point_lets_no_slot_be_signed_twice(make_cluster):
-    """Bug 114. The mount hides the folder of a start that came too early, and the note of it too."""
+def test_a_late_mount_that_hides_a_folder_lets_no_slot_be_signed_twice(make_cluster):
+    """Bugs 114 and 151. The operator has formatted the mount point, and then formats the disk too."""
     cluster = make_cluster([1000] * 4, schedule="consensus")
     node = cluster.nodes[0]
     disk = DataDisk(cluster, node.folder / "disk")
-    node.configure(before='mount_file = "disk/mount"\n')
     cluster.start()
     node.allow_signing_from(0)
-    cluster.finalize(publish(cluster, 1, node))
+    block = publish(cluster, 1, node)
+    cluster.wait_complete(block)
     node.kill()
+    node.cut()
     disk.mount()
-    assert "is directly in the mount point" in refusal(node)
+    assert "there is no data folder" in refusal(node)
     assert not list(disk.point.iterdir()), "the node wrote to the disk"
-    disk.unmount()
-
-
-def test_a_mount_file_deeper_in_the_disk_lets_no_slot_be_signed_twice(make_cluster):
-    """Bug 151. Its directory is under the mount point too."""
-    cluster = make_cluster([1000] * 4, schedule="consensus")
-    node = cluster.nodes[0]
-    disk = DataDisk(cluster, node.folder / "disk")
-    (disk.point / "notes").mkdir(), (disk.store / "notes").mkdir()
-    node.configure(before='mount_file = "disk/notes/mount"\n')
-    cluster.start()
-    node.allow_signing_from(0)
-    cluster.finalize(publish(cluster, 1, node))
-    node.kill()
-    disk.mount()
-    assert "is on the data disk" in refusal(node)
-    assert not (disk.point / "data").exists(), "the node wrote to the disk"
-    disk.unmount()
-
-
-def test_a_mount_file_may_be_in_the_mount_point_if_the_config_is_there_too(make_cluster):
-    """As in a container with one volume. No start can come before that mount."""
-    cluster = make_cluster([1000] * 4)
-    node = cluster.nodes[0]
-    volume = shutil.move(node.folder, cluster.folder / "volume")
-    node.folder.mkdir()
-    subprocess.run(["mount", "--bind", volume, node.folder], check=True)
-    cluster.mount_points.append(node.folder)
-    cluster.start()
-    assert (volume / "node.toml.mount").exists()
+    node.start("empty")
+    node.set_no_root()
+    node.open_slot(1)
+    assert node.publish(1, None, [["again", 77]]).code == "FAILED_PRECONDITION"
+    node.heal()
+    cluster.finalize(block)

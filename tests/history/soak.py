@@ -82,6 +82,11 @@ class Node:
             command = [KESTREL, "node", "--config", self.folder / "node.toml"]
             self.process = subprocess.Popen(command, stderr=log)
 
+    def wipe(self):
+        shutil.rmtree(self.folder / "data")
+        command = [KESTREL, "format", "--config", self.folder / "node.toml"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
     def kill(self):
         has_crashed = self.process.poll() not in (None, -signal.SIGKILL)
         assert not has_crashed, (self.folder / "log").read_text()[-2000:]
@@ -132,6 +137,9 @@ class Ledger:
         return chain if chain and self.parents[chain[-1]] == self.root else []
 
     def publish(self, node, slot, parent):
+        # Slots are published once each and in order, so this one is a true floor.
+        if (status := node.status(0.1)) and not status.HasField("signing_floor"):
+            attempt(lambda: node.api.AllowSigningFrom(pb.AllowSigningFromRequest(slot=slot), 5))
         begin = pb.PublishRequest.Begin(slot=slot)
         if parent:
             begin.parent.slot, begin.parent.id = parent
@@ -187,7 +195,7 @@ def fall_behind(node, ledger, options, done):
             node.kill()
             had = len(ledger.parents)
             if how == "on an empty folder":
-                shutil.rmtree(node.folder / "data")
+                node.wipe()
                 had = 0
             while (len(ledger.parents) - had) * block_mb < 1.5 * limit_mb:
                 assert not done.wait(0.1), "the run is too short for a node to fall behind"
@@ -235,7 +243,7 @@ def catch_up(node, ledger, behind_mb):
 def join_late(node, ledger):
     """Restarts a node on an empty folder, from the root, and times how soon it is ready."""
     node.kill()
-    shutil.rmtree(node.folder / "data")
+    node.wipe()
     (slot, block_id), began = (root := ledger.root), time.monotonic()
     with open(node.folder / "node.toml", "a") as config:
         config.write(f'[start]\nblock = "{slot}/{block_id.hex()}"\n')

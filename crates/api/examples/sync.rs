@@ -42,8 +42,8 @@ fn cluster() -> Result<Cluster> {
 }
 
 fn start(cluster: &Cluster, index: u8, folder: &Path) -> Result<Node> {
-    let mut config = Config::new(cluster.clone(), key(index), folder);
-    config.mount_file = Some(folder.with_added_extension("mount"));
+    let config = Config::new(cluster.clone(), key(index), folder);
+    Node::format(&config)?;
     Ok(Node::start(config)?)
 }
 

@@ -35,10 +35,8 @@ pub struct NodeFile {
     remote_signer: Option<RemoteSigner>,
     pub validator_file: PathBuf,
     pub data_dir: PathBuf,
-    mount_file: Option<PathBuf>,
-    /// Where this was read from.
-    #[serde(skip)]
-    path: Option<PathBuf>,
+    #[serde(default, rename = "mount_file", deserialize_with = "refuse_mount_file")]
+    _mount_file: (),
     bind: Option<SocketAddr>,
     #[serde(default)]
     upstreams: Vec<Upstream>,
@@ -65,6 +63,13 @@ pub struct NodeFile {
 
 fn remote_signer<'de, D: Deserializer<'de>>(key: D) -> Result<Option<RemoteSigner>, D::Error> {
     PublicKey::deserialize(key).map(|key| Some(RemoteSigner::new(key)))
+}
+
+fn refuse_mount_file<'de, D: Deserializer<'de>>(_: D) -> Result<(), D::Error> {
+    Err(serde::de::Error::custom(
+        "mount_file has been removed: delete this line and the file that it names. The data folder \
+         stays as it is, and a new one is now made by `kestrel format`",
+    ))
 }
 
 /// The `[start]` table.
@@ -138,13 +143,11 @@ impl NodeFile {
         });
         let required = [&mut file.key_file, &mut file.validator_file, &mut file.data_dir];
         let optional = [&mut file.signing_key_file, token_file, tls_certificate_file, tls_key_file];
-        let optional = optional.into_iter().flatten().chain(&mut file.mount_file);
+        let optional = optional.into_iter().flatten();
         let epoch_file = file.start.as_mut().and_then(|start| start.epoch_file.as_mut());
         for relative in sockets.chain(required).chain(optional).chain(epoch_file) {
             *relative = path.parent().unwrap_or(path).join(&*relative);
         }
-        file.mount_file.get_or_insert_with(|| path.with_added_extension("mount"));
-        file.path = Some(path.into());
         if let Some(history) = file.history.as_mut().filter(|it| !it.archive.contains("://")) {
             let folder = path.parent().unwrap_or(path).join(&history.archive);
             history.archive = folder.to_str().context("the archive's path is not UTF-8")?.into();
@@ -169,7 +172,6 @@ impl NodeFile {
             (None, Some(remote)) => Some(Arc::new(remote.clone())),
             (Some(_), Some(_)) => bail!("give signing_key_file or remote_signer, and not both"),
         };
-        (config.mount_file, config.config_file) = (self.mount_file.clone(), self.path.clone());
         (config.bind, config.public_ip) = (self.bind, self.public_ip);
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
         config.link_mbit = self.link_mbit;

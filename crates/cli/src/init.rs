@@ -7,15 +7,16 @@ use std::process::ExitCode;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use kestrel_node::{generate_key, write_key_file};
+use kestrel_node::{Config, Node, generate_key, write_key_file};
 use kestrel_protocol::{Cluster, Validator, ValidatorFile};
 use kestrel_scenario::scenario::Size;
 use kestrel_shred::{ClusterId, SecretKey};
 
 use crate::Outcome;
 use crate::client::sign::note_new_key;
+use crate::launch_note::LaunchNote;
 
-/// Write keys, a validator file and a config for each node of a new cluster on this machine.
+/// Write keys, a validator file, and a config and a data folder for each node of a new cluster on this machine.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to make. It must not exist, or be empty.
@@ -74,7 +75,9 @@ pub fn run(args: Args) -> Outcome {
 
     let last = args.count() - 1;
     let config = |node| format!("--config {}", args.folder(node).join("node.toml").display());
-    confirm!("Wrote {dir}/validators.toml, and a key, token and config for each node.");
+    confirm!(
+        "Wrote {dir}/validators.toml, and a key, token, config and data folder for each node."
+    );
     confirm!("\nStart the nodes:\n");
     for node in 0..=last {
         let log = args.folder(node).join("log");
@@ -144,9 +147,15 @@ impl Args {
     fn write(&self, keys: &[Keys], validators: &ValidatorFile) -> Result<()> {
         fs::create_dir_all(&self.dir)?;
         fs::write(self.dir.join("validators.toml"), toml::to_string(validators)?)?;
+        let cluster = Cluster::new(validators.clone())?;
         for (node, keys) in (0..).zip(keys) {
             let (api, metrics) = (self.address(node), self.address(self.count() + node));
-            write_node(&self.folder(node), keys, &self.following(node), api, metrics)?;
+            let (folder, validator) =
+                (self.folder(node), keys.signing.as_ref().unwrap_or(&keys.own));
+            write_node(&folder, keys, &self.following(node), api, metrics)?;
+            Node::format(&Config::new(cluster.clone(), keys.own.clone(), folder.join("data")))?;
+            LaunchNote::beside(&folder.join("node.key"), validator.public(), cluster.id())
+                .write()?;
         }
         Ok(())
     }

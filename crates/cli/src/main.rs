@@ -30,11 +30,13 @@ mod client;
 mod completions;
 mod config;
 mod doctor;
+mod format;
 mod init;
 mod inspect;
 mod keygen;
 #[cfg(feature = "lab")]
 mod lab;
+mod launch_note;
 mod log;
 mod log_queue;
 mod node;
@@ -60,6 +62,7 @@ enum Command {
     Plan(plan::Args),
     Init(init::Args),
     Keygen(keygen::Args),
+    Format(format::Args),
     Doctor(doctor::Args),
     Node(node::Args),
     #[command(subcommand)]
@@ -83,6 +86,7 @@ fn main() -> ExitCode {
         Command::Plan(args) => plan::run(args),
         Command::Init(args) => init::run(args),
         Command::Keygen(args) => keygen::run(args),
+        Command::Format(args) => format::run(args),
         Command::Doctor(args) => on_runtime(doctor::run(args)),
         Command::Node(args) => node::run(args),
         Command::Archive(command) => archive::run(command),

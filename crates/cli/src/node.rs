@@ -3,12 +3,14 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::{Context, Result};
 use kestrel_api::server::Signals;
-use kestrel_node::Node;
+use kestrel_node::{Node, ScheduleKind, Slot, block_on};
 
 use crate::Outcome;
 use crate::client::sign::note_use_in_node;
 use crate::config::NodeFile;
+use crate::launch_note::LaunchNote;
 
 /// Run one validator or follower, until SIGTERM or Ctrl-C.
 #[derive(clap::Args)]
@@ -24,7 +26,7 @@ pub fn run(args: Args) -> Outcome {
     let mut signals = Signals::catch()?;
     let file = signals.exit_during(|| NodeFile::read(&args.config))?;
     let (config, api) = signals.exit_during(|| anyhow::Ok((file.node()?, file.api()?)))?;
-    let cluster = config.cluster.id();
+    let (cluster, joins_late) = (config.cluster.id(), config.start.is_some());
     file.log.around(|| {
         let node = signals.exit_during(|| Node::start(config))?;
         let version = env!("CARGO_PKG_VERSION");
@@ -33,7 +35,27 @@ pub fn run(args: Args) -> Outcome {
             signals.exit_during(|| note_use_in_node(key_file, node.key(), cluster))?;
         }
         tracing::info!(version, key = %node.key(), udp = %node.address(), "started");
+        let note = LaunchNote::beside(&file.key_file, node.key(), cluster);
+        signals.exit_during(|| block_on(launch(&node, &note, joins_late)))?;
         signals.serve(node, &api)?;
         Ok(ExitCode::SUCCESS)
     })
+}
+
+/// Makes the calls that `kestrel init` has left for the first process, or says that a floor is needed.
+async fn launch(node: &Node, note: &LaunchNote, joins_late: bool) -> Result<()> {
+    let advice = || format!("cannot use up {}; remove it", note.path().display());
+    let (is_launch, status) = (note.take().with_context(advice)?, node.status().await?);
+    if is_launch && !joins_late && status.root.is_none() {
+        node.set_last_root(None).await?;
+    }
+    // An engine that opens the slots gives the floor itself.
+    if is_launch && status.schedule == ScheduleKind::Clock {
+        node.allow_signing_from(Slot(0)).await?;
+    } else if status.stake > 0 {
+        tracing::info!(
+            "this node leads once it has a floor, from AllowSigningFrom or `kestrel allow-signing`"
+        );
+    }
+    Ok(())
 }

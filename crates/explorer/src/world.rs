@@ -33,7 +33,7 @@ pub const RECOVERY_TIME: Duration = ms(3000);
 #[derive(Default)]
 pub struct Engine {
     pub subscriber: Subscriber,
-    /// Whether the disk has been restored from a backup, and the node has not confirmed a floor.
+    /// Whether the disk is an old or a new one, and the node has not confirmed a true floor since.
     pub owes_floor: bool,
     /// Whether the node is to start from a recent block if it has no root.
     pub joins_late: bool,

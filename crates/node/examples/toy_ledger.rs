@@ -33,8 +33,8 @@ fn main() -> Result<()> {
 
     let (mut nodes, mut ledgers) = (Vec::new(), Vec::new());
     for (name, key) in NAMES.into_iter().zip(keys) {
-        let mut config = Config::new(cluster.clone(), key, folder.path().join(name));
-        config.mount_file = Some(config.data_dir.with_extension("mount"));
+        let config = Config::new(cluster.clone(), key, folder.path().join(name));
+        Node::format(&config)?;
         let node = Node::start(config)?;
         let (leader, follower) = (node.clone(), node.clone());
         thread::spawn(move || block_on(lead(&leader, name)));
@@ -51,6 +51,8 @@ fn main() -> Result<()> {
 
 /// Publishes a payment in each of this validator's slots, until the node stops.
 async fn lead(node: &Node, name: &str) -> Result<()> {
+    // The key is new. A ledger that restarts gives the slot after the last that it proposed in.
+    node.allow_signing_from(Slot(0)).await?;
     node.ready().await?;
     loop {
         let status = node.status().await?;

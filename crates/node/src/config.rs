@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_protocol::{Cluster, EpochSpec, FeedPolicy};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, SecretKey, Slot};
-use kestrel_store::{Archive, Disk};
+use kestrel_store::{Archive, Disk, OsDisk};
 
 use crate::clock::ClockOffset;
 use crate::hook::Hook;
@@ -69,20 +69,8 @@ pub struct Config {
     /// each block waits for it once: 5 ms more with a signer that takes 5 ms. Set it if the key
     /// lives in a hardware module or on another machine. See `journal/keys.md`.
     pub signer: Option<Arc<dyn Signer>>,
-    /// Where blocks are kept. Only one node can have it open. It is made if need be, which takes a `mount_file`.
+    /// Where blocks are kept. [`Node::format`](crate::Node::format) makes it, and only one node can have it open.
     pub data_dir: PathBuf,
-    /// A file in which the node notes where `data_dir` is mounted, so that it refuses to start while
-    /// that disk is absent. Put it on another disk. Without it the node cannot tell an empty mount point
-    /// from a new disk, and so starts only on a data folder that exists.
-    ///
-    /// With it, nothing is confirmed under an empty mount point; there is no figure for that gain.
-    /// It is off because a library cannot know a place on another disk. Set it whenever there is
-    /// one, as the `kestrel` command does. See
-    /// `journal/bugs/02-blocks-were-confirmed-under-a-mount-point.md`.
-    pub mount_file: Option<PathBuf>,
-    /// A file without which the program could not have made this config. If it is on the data disk, no
-    /// start can come before the mount, and only then may `mount_file` be directly in the mount point.
-    pub config_file: Option<PathBuf>,
     /// The UDP address to listen on. By default the node uses the port that the running epoch lists
     /// for it, on every interface, or only on the listed address if that is a loopback address.
     /// With the default, the node also moves when an epoch lists another port. A follower that no
@@ -131,13 +119,6 @@ pub struct Config {
     /// The size of the cache of sets that were stored in the last second. It lets a client read a
     /// new block without a disk read. Make it about one and a half times the usual block size.
     pub cache_bytes: usize,
-    /// The call [`allow_signing_from`](crate::Node::allow_signing_from), made as the node starts. It is a
-    /// promise about the past, so never give a constant: 0 is true only until the key has first signed.
-    ///
-    /// It lets a node on a new disk lead without that call; there is no figure for that gain. It is
-    /// off because a wrong floor lets the key sign a slot twice. Set it only from a record of what
-    /// the key has signed. See `journal/consensus-slots.md`.
-    pub signing_floor: Option<Slot>,
     /// Where a new node begins. By default it fetches the whole chain, from genesis.
     ///
     /// A start spares the node the earlier blocks and their epochs. The time that it saves was not
@@ -169,8 +150,6 @@ impl Config {
             key,
             signer: None,
             data_dir: data_dir.into(),
-            mount_file: None,
-            config_file: None,
             bind: None,
             upstreams: Vec::new(),
             public_ip: None,
@@ -183,7 +162,6 @@ impl Config {
             flood_filter_threads: (cores / 2).min(2),
             scrub_bytes_per_second: 2_000_000,
             cache_bytes: 12_000_000,
-            signing_floor: None,
             start: None,
             history: None,
             hook: None,
@@ -195,6 +173,10 @@ impl Config {
     /// The key that names this validator.
     pub fn validator_key(&self) -> PublicKey {
         self.signer().public_key()
+    }
+
+    pub(crate) fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone().unwrap_or_else(|| Arc::new(OsDisk))
     }
 
     pub(crate) fn signer(&self) -> Arc<dyn Signer> {

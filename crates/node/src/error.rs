@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 
 use kestrel_protocol::{BadCluster, OpenError, PublishError, RootError};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
@@ -23,48 +22,6 @@ pub enum StartError {
     Unlisted(PublicKey),
     #[error("the blocks before slot {0} have moved to an archive, and the node was given none")]
     NoArchive(Slot),
-    #[error(
-        "{} is not on the mount where this node last kept its data: mount that disk; or, if the \
-         folder was moved on purpose and with all its files, remove {}",
-        data_dir.display(),
-        mount_file.display()
-    )]
-    OtherMount { data_dir: PathBuf, mount_file: PathBuf },
-    #[error(
-        "the data folder is under {}, which /etc/fstab lists and which is not mounted: mount that \
-         disk; or, if it is no longer used, take it out of /etc/fstab",
-        .0.display()
-    )]
-    NotMounted(PathBuf),
-    #[error(
-        "there is no data folder at {}: mount its disk; or, to have a new one made, set \
-         Config::mount_file to a path that is not on that disk",
-        .0.display()
-    )]
-    NoData(PathBuf),
-    #[error(
-        "cannot note the data folder's mount in {}: {}; set mount_file to a path that this user \
-         can write, and that is not on the data disk",
-        .0.display(),
-        .1
-    )]
-    MountFile(PathBuf, io::Error),
-    #[error(
-        "{} is directly in the mount point of the data disk, so it cannot show a start that came \
-         before the mount: unmount the disk and look for a data folder underneath, which has what \
-         such a start has signed; then set mount_file to a path that is not on that disk",
-        .0.display()
-    )]
-    MountFileInMountPoint(PathBuf),
-    #[error(
-        "{} is on the data disk, which /etc/fstab does not list, so it cannot show a start that came \
-         before {} was mounted: unmount the disk and look for a data folder underneath, which has \
-         what such a start has signed; then set mount_file to a path that is not on that disk, or \
-         list the mount",
-        mount_file.display(),
-        point.display()
-    )]
-    MountFileOnDataDisk { mount_file: PathBuf, point: PathBuf },
     #[error("cannot start from the given block and epoch: {0}")]
     Start(Error),
     #[error("cannot listen on UDP {0}: {1}")]

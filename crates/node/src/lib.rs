@@ -5,7 +5,7 @@
 //! [events](Node::subscribe), and tells the node which block is [final](Node::set_root).
 //!
 //! ```
-//! use kestrel_node::{Cluster, ClusterId, Config, Event, Node, Validator, ValidatorFile};
+//! use kestrel_node::{Cluster, ClusterId, Config, Event, Node, Slot, Validator, ValidatorFile};
 //!
 //! # let folder = tempfile::tempdir()?;
 //! # let address = std::net::UdpSocket::bind("127.0.0.1:0")?.local_addr()?;
@@ -15,10 +15,12 @@
 //! let me = Validator::new(key.public(), 1, address);
 //! let cluster = Cluster::new(ValidatorFile::new(ClusterId([7; 32]), genesis_unix_ms, vec![me]))?;
 //!
-//! let mut config = Config::new(cluster, key, folder.path().join("data"));
-//! config.mount_file = Some(folder.path().join("mount")); // A real one is not on the data disk.
+//! let config = Config::new(cluster, key, folder.path().join("data"));
+//! Node::format(&config)?; // Only once, when the disk is new.
 //! let node = Node::start(config)?;
 //! kestrel_node::block_on(async {
+//!     // Each start needs the lowest slot that is safe to sign. This key has never signed.
+//!     node.allow_signing_from(Slot(0)).await?;
 //!     node.ready().await?;
 //!     let mut events = node.subscribe(None).await?;
 //!     let status = node.status().await?;
@@ -75,7 +77,6 @@ mod error;
 mod files;
 mod hook;
 mod joiner;
-mod mount_file;
 pub mod net;
 mod node;
 mod open;

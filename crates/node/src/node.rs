@@ -9,6 +9,7 @@ use kestrel_protocol::{
     BadCluster, Cluster, EpochSpec, PeerTable, RootError, RootStatus, SignerFault, Uncached,
 };
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
+use kestrel_store::Store;
 use tokio::sync::watch;
 
 use crate::client::block::BlockReader;
@@ -69,7 +70,16 @@ pub struct Node {
 }
 
 impl Node {
-    /// Opens the data folder, binds the socket and starts the node's threads.
+    /// Makes the config's data folder, and fails if there is one already.
+    ///
+    /// Call it when a disk is set up, and never as a part of starting. A folder that is absent at a start
+    /// may be on a disk that is not mounted yet, and the mount would hide what a new one had stored.
+    pub fn format(config: &Config) -> Result<(), StartError> {
+        Ok(Store::format(config.disk(), &config.data_dir, config.cluster.id())?)
+    }
+
+    /// Opens the data folder that [`format`](Self::format) has made, binds the socket and starts the node's
+    /// threads. The node signs nothing until it is [given a floor](Self::allow_signing_from).
     ///
     /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
     /// key that it shares with that validator.
@@ -198,9 +208,9 @@ impl Node {
     /// call gave changes nothing. A block of an earlier slot that has been begun, and is not fully
     /// signed yet, is given up.
     ///
-    /// If slots follow consensus, a node whose disk records no signed slot does not lead until it
-    /// has been told this. Give 0 at the cluster's launch. After a disk has been lost or restored
-    /// from a backup, give a slot above every view that the validator may have reached before.
+    /// A node does not lead until it has been told this, **after every start**, since it cannot tell whether
+    /// its disk is an old copy or its clock is behind. Give the slot after the last in which you may have asked
+    /// this key to publish, from a record of your own. So 0 is right only for a key that has never signed.
     pub async fn allow_signing_from(&self, lowest: Slot) -> Result<(), Error> {
         self.mailer().call(|reply| Command::AllowSigningFrom(lowest, reply)).await
     }

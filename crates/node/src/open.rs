@@ -6,12 +6,11 @@ use kestrel_protocol::{
     BadCluster, Compute, DiskRoom, EpochSpec, Identity, NodeKeys, Protocol, Time, WallOffset,
 };
 use kestrel_shred::PublicKey;
-use kestrel_store::{OsDisk, Reader, Store};
+use kestrel_store::{Reader, Store};
 
 use crate::config::{Config, Start};
 use crate::error::{Error, StartError};
 use crate::files::sync_file_system;
-use crate::mount_file;
 
 /// A node that has no socket or threads yet.
 pub(crate) struct Opened {
@@ -28,27 +27,16 @@ pub(crate) fn open(
     compute: Arc<dyn Compute>,
     read_clock: impl FnOnce() -> (Time, WallOffset),
 ) -> Result<Opened, StartError> {
-    let disk = config.disk.clone().unwrap_or_else(|| Arc::new(OsDisk));
-    let (data_dir, mount) = (&config.data_dir, config.mount_file.as_ref());
-    if let Some(file) = mount {
-        mount_file::check_apart(file, data_dir, config.config_file.as_deref())?;
-        mount_file::check(file, data_dir)?;
-    }
+    let data_dir = &config.data_dir;
     if config.disk.is_none() {
-        mount_file::check_fstab(data_dir)?;
-        if mount.is_none() && kestrel_store::is_vacant(data_dir) {
-            return Err(StartError::NoData(data_dir.clone()));
-        }
         // The folder may just have been moved or restored, and opening it syncs only the latest blocks.
         sync_file_system(data_dir).map_err(|cause| kestrel_store::Error::Io {
             path: data_dir.clone(),
             cause: cause.into(),
         })?;
     }
-    // The file outlives a disk that is wiped or replaced.
-    let has_mount_file = mount.is_some_and(|file| file.exists());
-    let (mut store, recovered) = Store::open_on(disk, data_dir, config.cluster.id())?;
-    mount.map_or(Ok(()), |file| mount_file::record(file, data_dir))?;
+    let (mut store, recovered) =
+        Store::open_formatted(config.disk(), data_dir, config.cluster.id())?;
     store.set_cache_bytes(config.cache_bytes);
     if recovered.root.is_some() || !recovered.blocks.is_empty() {
         for file in store.reader().damaged_states() {
@@ -66,7 +54,7 @@ pub(crate) fn open(
     let identity = Identity { keys: NodeKeys { key, transport_key: config.key.clone() }, seed };
     let stored_fill = recovered.instructions.fill_from;
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
-    if !store.is_new() || has_mount_file {
+    if !store.is_new() {
         protocol.note_earlier_process();
     }
     for lost in protocol.cluster().lost_epochs() {
@@ -90,9 +78,6 @@ pub(crate) fn open(
             now,
             DiskRoom { limit_bytes, free_bytes: 0, excess_bytes: 0, is_freeing: true },
         );
-    }
-    if let Some(lowest) = config.signing_floor {
-        protocol.allow_signing_from(lowest);
     }
     if let Some(mut start) = config.start.clone() {
         // The configuration is applied at every start, and must not undo a call that asked for more.
@@ -173,7 +158,8 @@ mod tests {
         let probe = Authenticator::new(&cluster, peer).seal(ValidatorIndex(0), probe).to_bytes();
         let folder = tempfile::tempdir().unwrap();
         let mut config = Config::new(cluster, own.clone(), folder.path().join("data"));
-        config.disk = Some(Arc::new(OsDisk));
+        config.disk = Some(Arc::new(kestrel_store::OsDisk));
+        crate::Node::format(&config).unwrap();
         let refused = [1, 2].map(|seed| {
             let clock = || (started, WallOffset(0));
             let mut opened = open(&config, own.public(), seed, Arc::new(Uncached), clock).unwrap();
@@ -190,8 +176,8 @@ mod tests {
         let entry = Validator::new(key.public(), 1, ([127, 0, 0, 1], 1).into());
         let file = ValidatorFile::new(ClusterId([7; 32]), GENESIS_MS, vec![entry]);
         let cluster = Cluster::new(ValidatorFile { schedule, ..file }).unwrap();
-        let mut config = Config::new(cluster, key, folder.join("data"));
-        config.mount_file = Some(folder.join("mount"));
+        let config = Config::new(cluster, key, folder.join("data"));
+        crate::Node::format(&config).unwrap();
         config
     }
 
@@ -210,11 +196,12 @@ mod tests {
 
     // Bug 29, on a disk that was wiped.
     #[test]
-    fn a_node_that_has_lost_its_disk_and_kept_its_mount_file_does_not_launch_again() {
+    #[should_panic(expected = "it was ready without its chain")]
+    fn a_node_that_has_lost_its_disk_does_not_launch_again() {
         let folder = tempfile::tempdir().unwrap();
         let config = || sole_validator(ScheduleKind::Clock, folder.path());
         assert!(says_ready(config()));
-        std::fs::remove_dir_all(config().data_dir).unwrap();
+        std::fs::remove_dir_all(folder.path().join("data")).unwrap();
         assert!(!says_ready(config()), "it was ready without its chain");
     }
 

@@ -41,6 +41,9 @@ pub struct Status {
     pub disk_fault: bool,
     /// That its signer is down, or else why that last failed, unless it has signed in time since.
     pub signer_fault: Option<SignerFault>,
+    /// The floor below which it signs nothing. While this is `None` it does not lead at all, and waits for
+    /// [`allow_signing_from`](crate::Node::allow_signing_from).
+    pub signing_floor: Option<Slot>,
     /// The slot of a block that its client has named or that it must mend, if no peer has sent that for
     /// 10 s. See [`UNSERVED_ADVICE`].
     pub unserved_slot: Option<Slot>,
@@ -89,6 +92,7 @@ impl Status {
             readiness: protocol.readiness(now),
             disk_fault: protocol.has_disk_fault(),
             signer_fault: protocol.signer_fault().cloned(),
+            signing_floor: protocol.signing_floor(),
             unserved_slot: protocol.unserved_slot(now),
             root: protocol.root(),
             start: protocol.start().map(|start| start.block),

@@ -90,11 +90,9 @@ impl Client {
         (self.epoch_held, self.epoch_due) = (epoch_held, epoch_held);
         self.unopened = 0..0;
         let script = &self.shared.script;
-        if script.scenario.consensus.is_some() {
-            // An earlier process can have signed only the slots that have begun.
-            let lowest = if now < 0 { Slot(0) } else { script.slot_at(now).next() };
-            self.schedule(now, Call::AllowSigningFrom(lowest));
-        }
+        // An earlier process can have been asked to sign only the slots that have truly begun.
+        let lowest = if now < 0 { Slot(0) } else { script.slot_at(now).next() };
+        self.schedule(now, Call::AllowSigningFrom(lowest));
         for epoch in 1..=epoch_held {
             self.note(
                 now,

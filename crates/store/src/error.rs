@@ -33,6 +33,20 @@ pub enum Error {
         .0.display()
     )]
     Displaced(PathBuf),
+    /// Nothing has been formatted at the path.
+    #[error(
+        "there is no data folder at {}: mount its disk; or, if the disk is new, make one with \
+         `kestrel format` (Node::format)",
+        .0.display()
+    )]
+    Unformatted(PathBuf),
+    /// The path that was to be formatted has a data folder.
+    #[error(
+        "there is a data folder at {} already, and none is ever overwritten: start the node on it, \
+         or move it away first",
+        .0.display()
+    )]
+    Formatted(PathBuf),
     /// The path is not a data folder.
     #[error("{} is not a data folder: it has no identity file", .0.display())]
     NoIdentity(PathBuf),

@@ -483,7 +483,6 @@ impl History {
             (Some(Slot(0)), [76, 77].map(|it| BlockRef::made_up(Slot(it), 0)));
         Instructions {
             signing_floor: Some(Slot(u64::MAX)),
-            signer: Some(std::num::NonZeroU64::MAX),
             start,
             fill_from,
             vouched: vouched.into(),

@@ -11,9 +11,12 @@ use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_api::Address;
+use kestrel_node::store::{OsDisk, Store};
+use kestrel_shred::ClusterId;
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 
 /// The hidden subcommand of `kestrel` that calls [`janitor`]. Its argument is the run's folder.
@@ -176,4 +179,9 @@ fn remove(folder: &Path) -> io::Result<()> {
         std::thread::sleep(Duration::from_millis(100));
     }
     Err(io::ErrorKind::DirectoryNotEmpty.into())
+}
+
+/// Makes a node's data folder, as `kestrel format` would.
+pub(crate) fn format(data: &Path, cluster: ClusterId) -> io::Result<()> {
+    Store::format(Arc::new(OsDisk), data, cluster).map_err(io::Error::other)
 }

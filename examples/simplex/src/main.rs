@@ -57,12 +57,15 @@ struct Settings {
     briefing: Briefing,
 }
 
-// What an operator tells a validator that starts on an empty folder.
+// What an operator tells a validator as it starts.
 #[derive(Args, Default)]
 struct Briefing {
     /// A slot above all that its key may have signed.
     #[arg(long, hide = true)]
     floor: Option<u64>,
+    /// Whether its disk is new, and is to be formatted.
+    #[arg(long, hide = true)]
+    new_disk: bool,
     /// The last block of the first epoch, if that is over.
     #[arg(long, hide = true)]
     handover: Option<BlockId>,
@@ -74,7 +77,12 @@ struct Briefing {
 impl Briefing {
     /// For a key that has never signed.
     fn fresh() -> Self {
-        Self { floor: Some(0), ..Self::default() }
+        Self { floor: Some(0), new_disk: true, ..Self::default() }
+    }
+
+    /// For a validator without which the others have gone on, so that they are past every view that it has reached.
+    fn returning(ledger: &Ledger) -> Result<Self> {
+        Ok(Self { floor: Some(ledger.latest()?.slot().next().0), ..Self::default() })
     }
 }
 
@@ -111,7 +119,7 @@ fn cause_faults(ledger: &mut Ledger) -> Result<()> {
     let last = VALIDATORS - 1;
     ledger.kill(last)?;
     ledger.await_new_blocks("a validator was killed")?;
-    ledger.start(last, Briefing::default())?;
+    ledger.start(last, Briefing::returning(ledger)?)?;
     ledger.await_new_blocks("its restart")?;
     // From here on there is no quorum without the validator that has restarted.
     ledger.kill(0)?;
@@ -133,10 +141,8 @@ fn make_changes(ledger: &mut Ledger, settings: &Settings) -> Result<()> {
     ledger.await_block_of(newcomer, &epoch)?;
 
     ledger.wipe(wiped)?;
-    // Once the others have gone on without it, they are past every view that it can have reached.
     ledger.await_new_blocks("a validator lost its disk")?;
-    let floor = Some(ledger.latest()?.slot().next().0);
-    ledger.start(wiped, Briefing { floor, handover, start: None })?;
+    ledger.start(wiped, Briefing { new_disk: true, handover, ..Briefing::returning(ledger)? })?;
     ledger.await_new_blocks("it came back, and fetched the chain from genesis")?;
     ledger.await_block_of(wiped, &epoch)
 }

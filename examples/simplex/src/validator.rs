@@ -71,11 +71,9 @@ fn start_kestrel(settings: &Settings, index: u16, folder: &Path) -> Result<Node>
     let file =
         ValidatorFile::following_consensus(ClusterId([1; 32]), kestrel_validators(settings, 0));
     let mut config = Config::new(Cluster::new(file)?, kestrel_key(index), folder.join("blocks"));
-    // A real validator keeps this file on another disk than its data.
-    std::fs::create_dir_all(folder)?;
-    config.mount_file = Some(folder.join("blocks.mount"));
-    // On an empty folder, only the operator knows these two.
-    config.signing_floor = settings.briefing.floor.map(Slot);
+    if settings.briefing.new_disk {
+        Node::format(&config)?;
+    }
     config.start = settings.briefing.start.map(Start::from);
     // A newcomer has no address in the validator file.
     config.bind = Some(address(settings, index));
@@ -100,6 +98,9 @@ pub fn run(settings: &Settings, index: u16, folder: &Path) -> Result<()> {
             return std::future::pending().await;
         }
         let node = start_kestrel(settings, index, folder)?;
+        if let Some(floor) = settings.briefing.floor {
+            node.allow_signing_from(Slot(floor)).await?;
+        }
         let mut chain = node.rooted_chain(Slot(0));
         loop {
             let glue = Glue::new(node.clone(), epoch.clone(), settings).await?;

@@ -363,16 +363,21 @@ def only_a_slots_leader_counts(history):
 
 @rule
 def leaders_keep_to_their_floor(history):
-    """If slots follow consensus they sign only rising slots, and on an empty disk, none untold."""
-    for disk in history.every_disk() if history.rules.follows_consensus else ():
-        told, bars = disk[0].disk != "empty", []
-        for e in disk:
+    """No process signs until it is given one. If slots follow consensus, signed slots only rise."""
+    for life in history.every_life():
+        told = False
+        for e in life:
             told |= e.op == "ask_floor"
+            if e.op == "published" and e.code == "OK" and not told:
+                yield f"node {e.node} signed slot {e.slot} without a floor"
+    for disk in history.every_disk() if history.rules.follows_consensus else ():
+        bars = []
+        for e in disk:
             if e.op == "floor" and e.code == "OK":
                 bars.append((e.t, e.slot))
             elif e.op == "published" and e.code == "OK":
-                if not told or any(t < e.began and e.slot < slot for t, slot in bars):
-                    yield f"node {e.node} signed slot {e.slot} below its floor, or without one"
+                if any(t < e.began and e.slot < slot for t, slot in bars):
+                    yield f"node {e.node} signed slot {e.slot} below its floor"
                 bars.append((e.t, e.slot + 1))
 
 

@@ -87,10 +87,18 @@ class Node:
 
     # The process
 
+    def format(self):
+        command = [KESTREL, "format", "--config", "node.toml"]
+        environment = os.environ | self.environment
+        run = subprocess.run(command, cwd=self.folder, env=environment, capture_output=True)
+        assert run.returncode == 0, run.stderr
+
     def start(self, disk="kept"):
         """Starts the node on its folder as it is, which `disk` describes, and follows it."""
         self.note("start", life=self.life + 1, disk=disk)
         self.events = []
+        if disk == "empty" or not self.life:
+            self.format()
         if self._start_in_config and disk == "empty":
             start = dict(block=self._start_in_config, start=True)
             self.note("ask_root", **start)
@@ -107,6 +115,9 @@ class Node:
         self._follower = threading.Thread(target=self._follow, args=[stream])
         self._follower.start()
         stream.initial_metadata()
+        # This floor rules nothing out, so the node's record and its clock stay under test.
+        if disk == "kept" or not self.cluster.rules.follows_consensus:
+            self.allow_signing_from(0)
         self.status()
         self.note("up")
         self.is_up = True

@@ -160,6 +160,8 @@ pub struct NodeStatus {
     pub signer_fault: Option<String>,
     pub signer_down: bool,
     pub unserved_slot: Option<Slot>,
+    /// The floor below which it signs nothing; `None` while it waits for one, and so does not lead.
+    pub signing_floor: Option<Slot>,
     pub disk_free_bytes: u64,
     pub disk_filling: bool,
     pub archive: Option<proto::ArchiveStatus>,
@@ -202,6 +204,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             disk_fault: status.disk_fault,
             signer_fault: Some(status.signer_fault).filter(|why| !why.is_empty()),
             signer_down: status.signer_down,
+            signing_floor: status.signing_floor.map(Slot),
             unserved_slot: status.unserved_slot.map(Slot),
             disk_free_bytes: status.disk_free_bytes,
             disk_filling: status.disk_filling,

@@ -108,6 +108,11 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             "1 while the signer is down, or has failed and has not signed since.",
             status.signer_fault.is_some().into(),
         ),
+        (
+            "awaits_signing_floor",
+            "1 while the node has stake, and does not lead because it has not been given a floor.",
+            (status.stake > 0 && status.signing_floor.is_none()).into(),
+        ),
         ("overloaded", "1 while the waves fail the node in most slots.", status.overloaded.into()),
         (
             "capacity_bytes_per_second",

@@ -174,7 +174,7 @@ mod tests {
         let file = ValidatorFile::new(ClusterId([7; 32]), genesis_unix_ms, vec![me]);
         let cluster = Cluster::new(ValidatorFile { schedule, ..file }).unwrap();
         let mut config = Config::new(cluster, key, folder.join("data"));
-        config.mount_file = Some(folder.join("mount"));
+        Node::format(&config).unwrap();
         config.bind = "127.0.0.1:0".parse().ok();
         Node::start(config).unwrap()
     }
@@ -245,6 +245,7 @@ mod tests {
         let mut events = node.subscribe(None).await.unwrap();
         let monitor = Monitor::new(node.clone());
 
+        node.allow_signing_from(Slot(0)).await.unwrap();
         // A block completes after a scrape's first question, and before it has seen the answer.
         let mut scrape = pin!(monitor.scrape());
         let cx = &mut Context::from_waker(Waker::noop());

@@ -285,6 +285,7 @@ impl Turbine for Service {
             ready: status.readiness.is_ok(),
             not_ready: status.readiness.err().map(|why| proto::NotReady::from(why).into()),
             disk_fault: status.disk_fault,
+            signing_floor: status.signing_floor.map(|slot| slot.0),
             unserved_slot: status.unserved_slot.map(|slot| slot.0),
             signer_down: status.signer_fault == Some(SignerFault::Down),
             signer_fault: status.signer_fault.map(|why| why.to_string()).unwrap_or_default(),

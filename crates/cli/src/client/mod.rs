@@ -2,6 +2,7 @@
 //! naming a block.
 
 mod add_epoch;
+mod allow_signing;
 mod fill;
 mod first_wave;
 mod forks;
@@ -35,6 +36,7 @@ pub enum Command {
     Status(status::Args),
     Peers(peers::Args),
     Top(top::Args),
+    AllowSigning(allow_signing::Args),
     Publish(publish::Args),
     Watch(watch::Args),
     Get(get::Args),
@@ -51,6 +53,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Status(args) => status::run(args).await,
         Command::Peers(args) => peers::run(args).await,
         Command::Top(args) => top::run(args).await,
+        Command::AllowSigning(args) => allow_signing::run(args).await,
         Command::Publish(args) => publish::run(args).await,
         Command::Watch(args) => watch::run(args).await,
         Command::Get(args) => get::run(args).await,

@@ -97,6 +97,7 @@ fn as_text(status: &NodeStatus) -> String {
     let rows = [
         ("state", state(status)),
         ("key", status.key.to_string()),
+        ("signs", super::allow_signing::describe(status)),
         ("address", status.address.clone()),
         ("cluster", status.cluster.to_string()),
         ("members", status.validators.to_string()),
@@ -150,6 +151,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "not_ready": status.not_ready.map(|why| why.to_string()),
         "disk_fault": status.disk_fault,
         "signer_fault": status.signer_fault,
+        "signing_floor": status.signing_floor,
         "unserved_slot": status.unserved_slot,
         "disk_free_bytes": status.disk_free_bytes,
         "disk_filling": status.disk_filling,

@@ -119,6 +119,10 @@ pub fn disk(config: &Config) -> Finding {
             return Finding::Failure(format!("cannot write in {}: {error}", dir.display()), fix);
         }
     };
+    if kestrel_store::is_vacant(dir) {
+        let fix = "mount its disk; or, if the disk is new, run `kestrel format`".into();
+        return Finding::Failure(format!("there is no data folder at {}", dir.display()), fix);
+    }
     let slot_len = config.cluster.clock().slot_len;
     let hours = slot_len.as_secs_f64() * (free / len as u64) as f64 / 3600.0;
     let seen = format!(

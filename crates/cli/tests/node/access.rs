@@ -56,6 +56,7 @@ async fn with_no_token_only_the_unix_socket_changes_the_node() {
     net.up(0).await;
     net.run("set-root --none --api unix:node-0/api.sock").ok();
     net.ready(0).await;
+    net.run("allow-signing 0 --api unix:node-0/api.sock").ok();
     net.run("publish validators.toml --api unix:node-0/api.sock").ok();
     net.signal(0, Signal::TERM);
     assert!(!socket.exists());

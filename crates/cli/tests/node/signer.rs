@@ -165,6 +165,7 @@ async fn a_signer_finds_its_restarted_node_and_keeps_it_from_signing_a_slot_twic
     pair.net.signal(1, Signal::KILL);
     pair.net.signal(0, Signal::KILL);
     std::fs::remove_dir_all(pair.net.path("node-0/data")).unwrap();
+    pair.net.at(0, "format").ok();
     pair.net.start(0);
     pair.clients = vec![pair.net.ready(0).await];
     pair.await_signer(0, true).await;
@@ -342,6 +343,7 @@ async fn a_signer_does_not_take_a_key_that_has_signed_inside_a_node_for_a_new_on
         pair.net.edit("node-0/node.toml", old, new);
         pair.net.start(0);
         pair.clients[0] = pair.net.ready(0).await;
+        pair.clients[0].allow_signing_from(Slot(0)).await.unwrap();
     };
     restart_with(&mut pair, &remote, local).await;
     pair.publish(3, 0).await.unwrap();

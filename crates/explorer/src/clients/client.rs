@@ -149,6 +149,7 @@ impl Client {
     pub async fn allow_signing_from(&self, floor: Slot) -> bool {
         let asked = self.model().stored.floor_asked;
         self.model().stored.floor_asked = asked.max(Some(floor));
+        self.model().running.is_floor_asked = true;
         let call = self.node.allow_signing_from(floor);
         let answer = self.call(format!("allow_signing_from {floor}"), call).await;
         self.check(|model, _, now| model.check_floor(now, floor, &answer));

@@ -63,8 +63,8 @@ async fn lag(client: &Client, probability: f64) {
 /// Gives the node some of what it lacks: its floor, its start, epochs, and the latest root.
 async fn catch_up(client: &Client) {
     let (world, plan) = (&client.world, &client.world.plan);
-    let has_floor = client.model().stored.floor.is_some();
-    if (client.engine().owes_floor || !(has_floor || plan.is_clock())) && !world.mishap(0.3) {
+    let has_floor = client.model().running.has_floor;
+    if !has_floor && (client.me == KEEPER || !world.mishap(0.3)) {
         give_floor(client).await;
     }
     let mut epochs = Vec::from_iter(1..plan.epochs.len());
@@ -87,8 +87,13 @@ async fn catch_up(client: &Client) {
     }
 }
 
-/// Gives the lowest floor that is true.
+/// Gives the lowest floor that is true. If the disk has recorded all that was signed, it may give 0 in its place.
 async fn give_floor(client: &Client) {
+    let is_record_whole = !client.engine().owes_floor && !client.model().stored.is_state_damaged;
+    if is_record_whole && client.world.chance(0.5) {
+        client.allow_signing_from(Slot(0)).await;
+        return;
+    }
     let floor = client.model().attempts.last_key_value().map_or(Slot(0), |(slot, _)| slot.next());
     if client.allow_signing_from(floor).await {
         client.engine().owes_floor = false;
@@ -141,9 +146,6 @@ pub async fn enter(client: &Client, slot: Slot) {
 
 pub async fn lead(client: &Client, slot: Slot) {
     let world = &client.world;
-    if client.engine().owes_floor {
-        return;
-    }
     let (parent, bytes) = (consensus::choose_parent(world, slot), consensus::new_bytes(world));
     let version = world.ledger.borrow_mut().make(client.me, slot, parent, bytes);
     let patience = ms(if world.mishap(0.05) { world.draw(0..=30) } else { 1_000_000 });

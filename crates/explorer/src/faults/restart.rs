@@ -14,7 +14,7 @@ use crate::clients::engine;
 use crate::model::node::Stored;
 use crate::model::subscriber::Subscriber;
 use crate::plan::{KEEPER, ms};
-use crate::rig::machine::{PROOFS, slot_of_block};
+use crate::rig::machine::{PROOFS, format, slot_of_block};
 use crate::story::{Failure, Weight};
 use crate::world::{Engine, World};
 
@@ -72,7 +72,6 @@ fn restore_backup(world: &World, node: usize) {
     let Some((image, stored)) = member.backup.borrow().clone() else { return };
     world.note(node, Weight::Fault, "has its disk restored from a backup".into());
     replace_disk(world, node, image, stored);
-    member.engine.borrow_mut().owes_floor = true;
 }
 
 /// Makes the disk like a backup that was copied while the node ran, with the state files last. It then
@@ -98,13 +97,14 @@ fn lose_late_writes(world: &World, node: usize) {
 fn empty_disk(world: &World, node: usize) {
     world.note(node, Weight::Fault, "gets an empty disk".into());
     replace_disk(world, node, Image::default(), Stored::default());
+    format(&world.plan, node, &world.nodes[node].machine.borrow().disk);
     world.nodes[node].engine.borrow_mut().joins_late = world.chance(0.6);
 }
 
 fn replace_disk(world: &World, node: usize, image: Image, stored: Stored) {
     let member = &world.nodes[node];
     let joins_late = stored.start.is_some() || !stored.starts_asked.is_empty();
-    *member.engine.borrow_mut() = Engine { joins_late, ..Engine::default() };
+    *member.engine.borrow_mut() = Engine { joins_late, owes_floor: true, ..Engine::default() };
     member.model.borrow_mut().stored = stored;
     let machine = member.machine.borrow();
     machine.disk.machine().image = image;
@@ -232,7 +232,8 @@ fn clear_ruined_file(world: &World, node: usize, error: &str) -> bool {
     let ruined = member.model.borrow().stored.ruined_files.clone();
     let is_named = |path: &&PathBuf| {
         error.contains(&*path.to_string_lossy())
-            || (path.ends_with("identity") && error.contains("no identity file"))
+            || (path.ends_with("identity")
+                && ["no identity file", "no data folder"].iter().any(|it| error.contains(it)))
     };
     let Some(path) = ruined.iter().find(is_named) else { return false };
     if path.ends_with("identity") {

@@ -83,6 +83,9 @@ pub struct Running {
     /// The latest request to fill in.
     pub fill_asked: Option<Slot>,
     pub was_ready: bool,
+    /// Whether a floor has been given to this process, and whether it has confirmed one.
+    pub is_floor_asked: bool,
+    pub has_floor: bool,
     /// The blocks that the node has called damaged, and when each was next read whole, if it has been.
     pub mended_at: BTreeMap<BlockRef, Time>,
     /// Every event so far, as a subscriber gets it.

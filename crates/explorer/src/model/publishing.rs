@@ -39,7 +39,7 @@ impl NodeModel {
             asked_at: now,
             told_leader: self.told_leader(&ledger.plan, slot),
             floor: self.stored.floor,
-            has_floor: self.stored.floor.is_some() || !self.stored.published.is_empty(),
+            has_floor: self.running.has_floor,
             was_ready: self.running.was_ready,
             had_epoch: self.has_epoch_of(&ledger.plan, slot),
             had_parent: self.has_parent(ledger, version),
@@ -70,8 +70,7 @@ impl NodeModel {
         self.stored.published.insert(block.slot);
         require!(published == block, "publishes other bytes", "{published} for {block}");
         require!(told.is_none_or(|it| it == self.me), "leads another's slot", "{block}");
-        let has_floor = plan.is_clock() || self.stored.floor_asked.is_some();
-        require!(has_floor, "signs on an empty disk without a floor", "{block}");
+        require!(self.running.is_floor_asked, "signs without a floor", "{block}");
         require!(Some(block.slot) >= attempt.floor, "signs below its floor", "{block}");
         Ok(())
     }
@@ -93,7 +92,7 @@ impl NodeModel {
         let is_disk_troubled = now < self.disk_excused_until;
         match why {
             PublishError::NotReady => plan.is_clock() && !attempt.was_ready,
-            PublishError::NoSigningFloor => !attempt.has_floor || self.stored.is_state_damaged,
+            PublishError::NoSigningFloor => !attempt.has_floor,
             PublishError::BelowSigningFloor { lowest, .. } => {
                 slot < *lowest && Some(*lowest) <= attempt.floor_asked.max(self.stored.floor_asked)
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use kestrel_node::rig::SteppedNode;
-use kestrel_node::{Config, History, PendingSignature, Signer, Start, StartError};
+use kestrel_node::{Config, History, Node, PendingSignature, Signer, Start, StartError};
 use kestrel_protocol::{Time, Uncached, WallOffset};
 use kestrel_shred::{PublicKey, SecretKey, Slot};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
@@ -38,7 +38,7 @@ impl Signer for OutsideSigner {
 
 pub struct Machine {
     pub disk: FrailDisk,
-    /// The latest process's way to `disk`. A node starts only on its own disk, as `mount_file` ensures.
+    /// The latest process's way to `disk`.
     pub data_disk: DataDisk,
     pub mount: Option<Arc<Mount>>,
     pub process: Option<Process>,
@@ -53,6 +53,7 @@ impl Machine {
         let capacity = small.map(|it| (it.limit_bytes * 3 / 2 + SMALL_DISK_EXTRA_BYTES) as usize);
         disk.machine().capacity = capacity;
         disk.machine().random = rng.fork();
+        format(plan, node, &disk);
         let home = archiving.map(|it| archives[it.archive].clone());
         let mount = home.map(|home| Arc::new(Mount { home, impostor: None.into() }));
         let data_disk = DataDisk::new(disk.clone());
@@ -144,6 +145,16 @@ impl Machine {
         let files = self.disk.machine().image.files().into_iter();
         files.filter_map(|(path, size)| Some((slot_of_block(&path)?, size as u64)))
     }
+}
+
+/// Replaces all that is on `disk` with a new data folder. That is made elsewhere, so no fault of the disk stops it.
+pub fn format(plan: &Plan, node: usize, disk: &FrailDisk) {
+    let new = FrailDisk::default();
+    new.machine().random = disk.machine().random.fork();
+    let mut config = Config::new(plan.cluster().clone(), plan.keys[node].clone(), FOLDER);
+    config.disk = Some(Arc::new(new.clone()));
+    Node::format(&config).expect("the disk is empty and sound");
+    disk.machine().image = new.machine().image.clone();
 }
 
 /// The slot whose blocks are in this file, if it is a slot's file.

@@ -27,6 +27,7 @@ fn work_of_a_turn(calls: usize, are_cancelled: bool) -> u64 {
     let cluster = Cluster::new(ValidatorFile::new(ClusterId([7; 32]), GENESIS_MS, validators));
     let mut config = Config::new(cluster.unwrap(), key, "/node");
     config.disk = Some(Arc::new(FrailDisk::default()));
+    kestrel_node::Node::format(&config).unwrap();
     let (mut now, wall) = (Time::from_unix_ms(GENESIS_MS), WallOffset(0));
     let (handle, mut node) = SteppedNode::start(config, 0, Arc::new(Uncached), now, wall).unwrap();
     // A node remembers its latest 2,048 events.

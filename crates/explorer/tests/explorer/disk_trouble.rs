@@ -649,6 +649,8 @@ impl Net {
             config.history =
                 self.limit_bytes.map(|local_limit_bytes| History { archive, local_limit_bytes });
         }
+        // This is refused unless the disk is new.
+        _ = Node::format(&config);
         let (compute, now) = (Arc::new(Uncached), self.now);
         let (handle, node) = SteppedNode::start(config, 0, compute, now, WallOffset(0)).unwrap();
         Process { handle, node, inbox: Vec::new(), archive_at: now, busy_until: now, scrub_at: now }

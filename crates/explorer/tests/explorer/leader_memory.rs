@@ -54,6 +54,7 @@ fn most_bytes_held(link_mbit: u32, signer_answers: bool) -> u64 {
                 leader.tick(now);
                 drain(&mut leader, now);
             }
+            leader.allow_signing_from(Slot(0));
             // A leader that is too far behind may refuse a block.
             if leader.begin_block(now, slot, None).is_ok() {
                 let mut pieces = block.chunks(128 << 10).map(|piece| block.slice_ref(piece));

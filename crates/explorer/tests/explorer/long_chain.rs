@@ -125,6 +125,8 @@ impl Net {
         config.disk = Some(Arc::new(self.disks[node].clone()));
         let archive = Arc::new(self.archive.clone());
         config.history = Some(History { archive, local_limit_bytes: 100_000 });
+        // This is refused unless the disk is new.
+        _ = Node::format(&config);
         let (compute, now) = (Arc::new(Uncached), self.now);
         let (handle, node) = SteppedNode::start(config, 0, compute, now, WallOffset(0)).unwrap();
         Process { handle, node, events: None, inbox: Vec::new(), archive_at: now, scrub_at: now }

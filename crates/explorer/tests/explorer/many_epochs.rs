@@ -122,6 +122,7 @@ impl Ledger {
             config
         });
         let now = Time::from_unix_ms(1_800_000_000_000);
+        Node::format(&config()).unwrap();
         let (handle, node) = start(&config, now);
         let mut ledger =
             Self { handle: handle.clone(), node, config, disk, now, root: None, validators };

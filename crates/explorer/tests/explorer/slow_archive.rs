@@ -205,6 +205,8 @@ impl Process {
         config.disk = Some(Arc::new(disk.clone()));
         config.history =
             archive.map(|it| History { archive: Arc::new(it.clone()), local_limit_bytes: 1 << 30 });
+        // This is refused unless the disk is new.
+        _ = Node::format(&config);
         let seed = std::env::var("NET_SEED").map_or(0, |it| it.parse().unwrap()) + node as u64;
         let (handle, node) =
             SteppedNode::start(config, seed, Arc::new(Uncached), BEGINNING, WallOffset(0)).unwrap();

@@ -57,6 +57,7 @@ fn most_bytes_held(leaders: &[usize]) -> (u64, usize) {
         }
     };
     let run = || {
+        node.allow_signing_from(Slot(0));
         for slot in (0..16).map(Slot) {
             while now < cluster.clock().start(slot) {
                 now = now + TURN;

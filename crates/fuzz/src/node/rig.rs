@@ -59,7 +59,9 @@ impl Rig {
         let node =
             Protocol::new(CLUSTER.clone(), identity, recovered, Arc::new(CachedPairKeys), now);
         let (heard, writes, queries, sign_requests) = Default::default();
-        let node = node.unwrap();
+        let mut node = node.unwrap();
+        // This floor rules nothing out, so the disk's record alone must keep a slot from being signed twice.
+        node.allow_signing_from(kestrel_shred::Slot(0));
         Self {
             now,
             node,

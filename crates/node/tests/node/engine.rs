@@ -11,9 +11,9 @@ fn start(signing_floor: u64) -> (Rig, Node) {
     let mut rig = Rig::new(1);
     let file = ValidatorFile::following_consensus(rig.file.cluster, rig.file.validators);
     rig.file = ValidatorFile { slot_ms: 120_000, ..file };
-    let mut config = rig.config(0);
-    config.signing_floor = Some(Slot(signing_floor));
-    (rig, Node::start(config).unwrap())
+    let node = rig.start(0);
+    run(node.allow_signing_from(Slot(signing_floor)));
+    (rig, node)
 }
 
 async fn lead(node: &Node, slot: u64, parent: Option<BlockRef>) -> Result<BlockRef, Error> {
@@ -22,7 +22,7 @@ async fn lead(node: &Node, slot: u64, parent: Option<BlockRef>) -> Result<BlockR
 }
 
 #[test]
-fn a_configured_signing_floor_binds_from_the_start() {
+fn a_signing_floor_bars_the_slots_before_it() {
     let (_rig, node) = start(5);
     run(async {
         let refusal = PublishError::BelowSigningFloor { slot: Slot(4), lowest: Slot(5) };

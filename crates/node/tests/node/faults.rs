@@ -13,9 +13,7 @@ use kestrel_node::protocol::{
 };
 use kestrel_node::shred::{EquivocationProof, Shredder};
 use kestrel_node::store::{OsDisk, Reader, Store};
-use kestrel_node::{
-    BlockRef, Bytes, Error, Event, Hook, Node, Slot, StartError, Time, Wire, generate_key,
-};
+use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire, generate_key};
 use kestrel_testkit::{FillingDisk, stays_unsynced};
 
 use crate::rig::{
@@ -187,29 +185,6 @@ fn a_stop_leaves_a_witness_of_each_set_of_an_unfinished_block() {
 }
 
 #[test]
-fn a_node_does_not_start_before_a_disk_that_has_the_directory_of_its_mount_file() {
-    let rig = Rig::new(1);
-    let (mut config, absent) = (rig.config(0), rig.folder.path().join("on the disk"));
-    (config.data_dir, config.mount_file) = (absent.join("data"), Some(absent.join("mount")));
-    assert!(matches!(Node::start(config), Err(StartError::MountFile(..))));
-    assert!(!absent.exists(), "the mount would hide both the folder and the note of it");
-}
-
-#[test]
-fn a_node_that_cannot_write_its_mount_file_does_not_touch_its_folder() {
-    let rig = Rig::new(1);
-    let mut config = rig.config(0);
-    // Not even the superuser can make a file there.
-    config.mount_file = Some("/proc/self/mount".into());
-    let data_dir = config.data_dir.clone();
-    assert!(matches!(Node::start(config), Err(StartError::MountFile(..))));
-    assert!(
-        !data_dir.exists(),
-        "the folder was opened, which renumbers that of an earlier release"
-    );
-}
-
-#[test]
 fn a_folder_that_has_just_been_copied_is_durable_once_its_node_has_started() {
     let rig = Rig::new(1);
     let start_and_stop = || {
@@ -221,34 +196,6 @@ fn a_folder_that_has_just_been_copied_is_durable_once_its_node_has_started() {
     start_and_stop();
     // It stands for an old block's file, which a start does not read.
     assert!(!stays_unsynced(&rig.config(0).data_dir.join("copied"), start_and_stop));
-}
-
-#[test]
-fn a_node_without_a_mount_file_does_not_start_before_a_disk_that_fstab_does_not_list() {
-    let rig = Rig::new(1);
-    let [disk, point] = ["disk", "point"].map(|name| rig.folder.path().join(name));
-    let start = |has_mount_file: bool| {
-        let mut config = rig.config(0);
-        config.mount_file.take_if(|_| !has_mount_file);
-        (config.data_dir, config.bind) = (point.join("data"), Some(([127, 0, 0, 1], 0).into()));
-        Node::start(config)
-    };
-    // A link stands in for the mount.
-    std::fs::create_dir(&disk).unwrap();
-    std::os::unix::fs::symlink(&disk, &point).unwrap();
-    // Only a node that notes where its folder is makes one.
-    assert!(matches!(start(false), Err(StartError::NoData(_))));
-    for has_mount_file in [true, false] {
-        run(async {
-            start(has_mount_file).unwrap().shutdown().await;
-            Ok(())
-        });
-    }
-    std::fs::remove_file(&point).unwrap();
-    std::fs::create_dir(&point).unwrap();
-    assert!(matches!(start(false), Err(StartError::NoData(_))));
-    assert!(matches!(start(true), Err(StartError::OtherMount { .. })));
-    assert!(!point.join("data").exists(), "the node made a new folder under the mount point");
 }
 
 #[test]
@@ -559,6 +506,7 @@ fn a_follower_greets_its_upstream_and_is_fed_while_that_filters_a_flood() {
         let mut config = rig.config(0);
         (config.key, config.data_dir) = (generate_key(), rig.folder.path().join("follower"));
         config.upstreams = vec![upstream.address().into()];
+        Node::format(&config).unwrap();
         let follower = Node::start(config).unwrap();
         while follower.status().await?.feed.depth != Some(1) {
             flood();

@@ -49,11 +49,15 @@ impl Rig {
         Self { file, keys, folder: tempfile::tempdir().unwrap() }
     }
 
+    /// A node's config. Its folder is formatted if it has none.
     pub fn config(&self, index: usize) -> Config {
         let cluster = Cluster::new(self.file.clone()).unwrap();
         let folder = self.folder.path().join(index.to_string());
-        let mut config = Config::new(cluster, self.keys[index].clone(), &folder);
-        config.mount_file = Some(folder.with_extension("mount"));
+        let is_new = !folder.exists();
+        let config = Config::new(cluster, self.keys[index].clone(), folder);
+        if is_new {
+            Node::format(&config).unwrap();
+        }
         config
     }
 
@@ -84,6 +88,7 @@ pub fn contents(len: usize, seed: u8) -> Vec<u8> {
 /// Begins a block in the next slot that will have it.
 pub async fn begin(leader: &Node, parent: Option<BlockRef>) -> Result<(Slot, Publisher), Error> {
     leader.ready().await?;
+    leader.allow_signing_from(Slot(0)).await?;
     loop {
         let slot = leader.status().await?.next_leader_slots[0];
         match leader.begin_block(slot, parent).await {

@@ -39,7 +39,8 @@ pub enum PublishError {
     #[error("slot {0} has not been opened, so its leader is not known")]
     Unopened(Slot),
     #[error(
-        "the disk has no record of what this validator signed; give the lowest slot that it may sign"
+        "this process has not been told the lowest slot that it may sign: call AllowSigningFrom \
+         (Node::allow_signing_from), or run `kestrel allow-signing`"
     )]
     NoSigningFloor,
     #[error(

@@ -2,7 +2,6 @@
 //! `kestrel_testkit::store_contract` checks every implementation against it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU64;
 
 use kestrel_shred::{
     BlockId, BlockRef, EquivocationProof, Header, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
@@ -45,10 +44,8 @@ impl Ground {
 /// What the client has told the node, and a restart must not undo.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Instructions {
-    /// The lowest slot that the node may sign.
+    /// No earlier slot may be signed. It allows nothing, since each process needs a floor from its client (S3).
     pub signing_floor: Option<Slot>,
-    /// The first bytes of the key of which the floor and the slots led tell. Any other key needs a floor of its own (S3).
-    pub signer: Option<NonZeroU64>,
     /// The block at which the rooted chain is to start.
     pub start: Option<BlockRef>,
     /// The slot back to which the rooted chain is to be filled in.
@@ -61,11 +58,6 @@ pub struct Instructions {
     /// The first slot in which the last start put something in doubt. The folder may lack an epoch from there on,
     /// so no correction explains what is ruled out there. It is kept only with a `file_digest`.
     pub doubted_from: Option<Slot>,
-}
-
-impl Instructions {
-    /// The [`signer`](Self::signer) of a record on which a second key has started, and has not been given a floor.
-    pub const NOBODY: NonZeroU64 = NonZeroU64::MAX;
 }
 
 /// Something that is taken out of the store, and why.

@@ -10,6 +10,7 @@
 
 mod on_clock;
 mod on_evidence;
+mod on_floor;
 mod on_follow;
 mod on_leaders;
 mod on_message;
@@ -22,7 +23,6 @@ mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
-use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -50,7 +50,7 @@ use crate::io::counters::Counters;
 use crate::io::env::Env;
 use crate::io::errors::{NotReady, PublishError, SignerFault, StartError};
 use crate::io::outputs::Outputs;
-use crate::io::storage::{BlockInfo, Dropped, Instructions, Recovered};
+use crate::io::storage::{BlockInfo, Dropped, Recovered};
 use crate::leader::Leader;
 use crate::led_slots::LedSlots;
 use crate::peers::Peers;
@@ -61,7 +61,6 @@ use crate::repair::Repair;
 use crate::repair::server::Server;
 use crate::repair::status::StatusPoller;
 use crate::repair::wants::Reason;
-use crate::schedule::ScheduleKind;
 use crate::signature_budget::SignatureBudget;
 use crate::time::{SlotClock, Time};
 use crate::tree::pace;
@@ -99,6 +98,8 @@ pub struct Protocol {
     leader: Leader,
     /// The slots that this process has signed, and those that an earlier one may have.
     led: LedSlots,
+    /// Whether the client has given this process a floor. The stored one may be an old copy (S3).
+    has_floor: bool,
     /// The blocks that this node has sent and is still writing, each with when its slot was forgotten. They are
     /// those of a few seconds.
     unstored: Vec<(BlockRef, Time)>,
@@ -171,6 +172,7 @@ impl Protocol {
             }),
             leader: Leader::new(keys.transport_key.clone()),
             led: recovered.led.clone(),
+            has_floor: false,
             unstored: Vec::new(),
             clock_at_start: *env.cluster.clock(),
             relay_maps: RelayMaps::default(),
@@ -226,11 +228,6 @@ impl Protocol {
 
     /// Finishes whatever a crash may have interrupted.
     fn resume(&mut self, recovered: &Recovered) {
-        // The key that has left its record here may go on signing elsewhere, and later be given this folder (S3).
-        self.records.instructions.signer = match self.records.instructions.signer {
-            signer @ Some(_) if signer != self.own_signer() => Some(Instructions::NOBODY),
-            _ => self.own_signer(),
-        };
         // The first root may have reached the disk before the instruction. Filling in must not move where the node joined.
         let first_rooted = self.forks.start().map(|info| info.block);
         self.records.instructions.start = self.records.instructions.start.max(first_rooted);
@@ -398,38 +395,6 @@ impl Protocol {
     /// Gives up an open block. If no signature has been asked for yet, the slot may be begun again.
     pub fn abort_block(&mut self, slot: Slot) {
         self.leader.abort(slot);
-    }
-
-    /// Takes the client's word that this validator has never signed `lowest` or any later slot, and
-    /// may have signed any earlier one. A lower value than an earlier call gave changes nothing. A
-    /// block of an earlier slot that is not fully signed yet ends in
-    /// [`Event::PublishFailed`](crate::Event::PublishFailed).
-    pub fn allow_signing_from(&mut self, lowest: Slot) {
-        let floor = &mut self.records.instructions.signing_floor;
-        *floor = (*floor).max(Some(lowest));
-        self.records.instructions.signer = self.own_signer();
-        self.leader.raise_floor(&mut self.out, lowest);
-        self.records.write_next(&mut self.out);
-    }
-
-    /// How the disk's record names this node's key.
-    fn own_signer(&self) -> Option<NonZeroU64> {
-        NonZeroU64::new(u64::from_le_bytes(self.env.public_key.0.as_chunks().0[0]))
-    }
-
-    /// Without a clock to rule out that an earlier process signed `slot`, a node signs only rising slots,
-    /// and needs its disk's record or its client's word to begin from (S3).
-    fn check_signing_floor(&self, slot: Slot) -> Result<(), PublishError> {
-        let floor = self.records.instructions.signing_floor;
-        let lowest = match self.env.schedule().kind() {
-            ScheduleKind::Clock => floor.unwrap_or_default(),
-            ScheduleKind::Consensus => {
-                let after_led = self.led.ranges().last().map(|led| led.end().next());
-                let is_own = self.records.instructions.signer == self.own_signer();
-                after_led.max(floor).filter(|_| is_own).ok_or(PublishError::NoSigningFloor)?
-            }
-        };
-        if slot < lowest { Err(PublishError::BelowSigningFloor { slot, lowest }) } else { Ok(()) }
     }
 
     /// Whether everything is on disk that [`allow_signing_from`](Self::allow_signing_from),

@@ -98,6 +98,12 @@ pub struct Folder {
 }
 
 impl Folder {
+    /// Whether there is a data folder at `path`, even one that has lost its identity.
+    pub fn exists(disk: &dyn Disk, path: &Path) -> Result<bool> {
+        let names = if_found(disk.list(path)).at(path)?.unwrap_or_default();
+        Ok(names.iter().any(|name| name == IDENTITY || name == BLOCKS))
+    }
+
     /// Reads the identity of an existing folder.
     pub fn open(disk: Arc<dyn Disk>, path: &Path) -> Result<Self> {
         let (cluster, salt, manifest_key) = Default::default();

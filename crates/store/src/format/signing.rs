@@ -4,15 +4,13 @@
 //! mistaken for one whose last save was torn. The record therefore fits in one sector, which a
 //! power cut leaves either old or new. A file in which it cannot be read has been damaged.
 
-use std::num::NonZeroU64;
-
 use bytes::{Buf, BufMut};
 use kestrel_protocol::LedSlots;
 use kestrel_shred::Slot;
 
 use crate::io::page::{SECTOR, Salt};
 
-const _: () = assert!(8 + 9 + 1 + 16 * LedSlots::MAX_RANGES + 8 + 4 <= SECTOR);
+const _: () = assert!(8 + 9 + 1 + 16 * LedSlots::MAX_RANGES + 4 <= SECTOR);
 
 #[derive(Clone, Debug, Default)]
 pub struct Signing {
@@ -20,8 +18,6 @@ pub struct Signing {
     pub sequence: u64,
     pub floor: Option<Slot>,
     pub led: LedSlots,
-    /// Whose record this is. An earlier build wrote zeros.
-    pub signer: Option<NonZeroU64>,
 }
 
 impl Signing {
@@ -34,7 +30,6 @@ impl Signing {
             bytes.put_u64_le(range.start().0);
             bytes.put_u64_le(range.end().0);
         }
-        bytes.put_u64_le(self.signer.map_or(0, NonZeroU64::get));
         salt.seal(bytes, SECTOR)
     }
 
@@ -46,8 +41,7 @@ impl Signing {
             .map(|_| Some(Slot(bytes.try_get_u64_le().ok()?)..=Slot(bytes.try_get_u64_le().ok()?)))
             .collect::<Option<_>>()
             .and_then(LedSlots::from_ranges)?;
-        let signer = NonZeroU64::new(bytes.try_get_u64_le().ok()?);
-        Some(Self { sequence, floor, led, signer })
+        Some(Self { sequence, floor, led })
     }
 }
 

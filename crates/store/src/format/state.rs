@@ -124,7 +124,6 @@ impl State {
         let (signing_floor, file_digest) = (self.signing.floor, self.file_digest);
         Instructions {
             signing_floor,
-            signer: self.signing.signer,
             start,
             fill_from,
             vouched,
@@ -134,16 +133,9 @@ impl State {
     }
 
     pub fn instruct(&mut self, instructions: Instructions) {
-        let Instructions {
-            signing_floor,
-            signer,
-            start,
-            fill_from,
-            vouched,
-            file_digest,
-            doubted_from,
-        } = instructions;
-        (self.signing.signer, self.doubted_from) = (signer, doubted_from);
+        let Instructions { signing_floor, start, fill_from, vouched, file_digest, doubted_from } =
+            instructions;
+        self.doubted_from = doubted_from;
         (self.signing.floor, self.start) = (signing_floor, start);
         (self.fill_from, self.vouched, self.file_digest) = (fill_from, vouched, file_digest);
     }

@@ -14,7 +14,7 @@ use crate::format::archive_identity::archive_id;
 use crate::format::archive_record::ArchiveRecord;
 use crate::format::buckets::Bucket;
 use crate::format::epochs::{self, EpochList};
-use crate::format::folder::{EPOCHS, Folder, WITNESSES};
+use crate::format::folder::{BLOCKS, EPOCHS, Folder, WITNESSES};
 use crate::format::proof;
 use crate::format::state::State;
 use crate::io::archive::Archive;
@@ -65,6 +65,31 @@ pub struct Store {
 }
 
 impl Store {
+    /// Makes an empty data folder, and the directories that lead to it. It never overwrites one.
+    pub fn format(disk: Arc<dyn Disk>, folder: &Path, cluster: ClusterId) -> Result<()> {
+        let path = std::path::absolute(folder).at(folder)?;
+        if !Folder::exists(&*disk, &path)? {
+            let (disk, _lock) = make_and_lock(disk, &path)?;
+            if let (_, true) = Folder::open_or_create(&mut Files::new(disk), &path, cluster)? {
+                return Ok(());
+            }
+        }
+        Err(Error::Formatted(path))
+    }
+
+    /// Like [`open_on`](Self::open_on), but it creates nothing where there is no data folder.
+    pub fn open_formatted(
+        disk: Arc<dyn Disk>,
+        folder: &Path,
+        cluster: ClusterId,
+    ) -> Result<(Self, Recovered)> {
+        let path = std::path::absolute(folder).at(folder)?;
+        if !Folder::exists(&*disk, &path)? {
+            return Err(Error::Unformatted(path));
+        }
+        Self::open_on(disk, &path, cluster)
+    }
+
     /// Opens a data folder, or creates it, and keeps other stores out of it until dropped.
     pub fn open(folder: &Path, cluster: ClusterId) -> Result<(Self, Recovered)> {
         Self::open_on(Arc::new(OsDisk), folder, cluster)
@@ -77,19 +102,10 @@ impl Store {
         cluster: ClusterId,
     ) -> Result<(Self, Recovered)> {
         let path = std::path::absolute(folder).at(folder)?;
-        let locked = match pin_and_lock(&disk, &path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                Files::new(disk.clone()).create_dir(&path)?;
-                pin_and_lock(&disk, &path)
-            }
-            locked => locked,
-        };
-        let (disk, lock) = match locked {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(Error::Locked(path)),
-            locked => locked.at(&path)?,
-        };
+        let (disk, lock) = make_and_lock(disk, &path)?;
         let mut files = Files::new(disk);
-        let (folder, is_new) = Folder::open_or_create(&mut files, &path, cluster)?;
+        let (folder, _) = Folder::open_or_create(&mut files, &path, cluster)?;
+        let is_new = folder.disk.list(&path.join(BLOCKS)).is_err();
         let scan = FolderScan::new(folder, Access::Write)?;
         let mut slots = SlotWriter::new(scan.index.clone(), files);
         let cached = scan.clean_up(&mut slots)?;
@@ -121,7 +137,7 @@ impl Store {
             commit,
             next_block: Vec::new(),
             has_prune_failed: false,
-            is_new,
+            is_new: is_new && commit == 0,
             _lock: lock,
         };
         // Anything that cannot be created now is created when it is first needed.
@@ -139,7 +155,7 @@ impl Store {
         }
         let _ = ArchiveRecord::mend_unused(&store.index.folder, &mut store.slots.files);
         if commit == 0 {
-            let _ = store.create_initial_files();
+            store.is_new &= store.create_initial_files().is_ok();
             // Any other folder may owe space to its reserve, whose size is not known yet.
             let _ = store.witnesses.free_spare_pages(&mut store.slots);
         }
@@ -157,7 +173,7 @@ impl Store {
         self.marks.owe_beyond_file(unmarked);
     }
 
-    /// Whether opening has created the folder. Only one store ever says so of it, whatever crashes follow.
+    /// Whether the folder has never been opened before. Only one store ever says so of it, whatever crashes follow.
     pub fn is_new(&self) -> bool {
         self.is_new
     }
@@ -692,5 +708,22 @@ impl Drop for Store {
 impl std::fmt::Debug for Store {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "Store({})", self.index.folder.path.display())
+    }
+}
+
+fn make_and_lock(
+    disk: Arc<dyn Disk>,
+    path: &Path,
+) -> Result<(Arc<dyn Disk>, Box<dyn Send + Sync>)> {
+    let locked = match pin_and_lock(&disk, path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            Files::new(disk.clone()).create_dir(path)?;
+            pin_and_lock(&disk, path)
+        }
+        locked => locked,
+    };
+    match locked {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Err(Error::Locked(path.into())),
+        locked => locked.at(path),
     }
 }

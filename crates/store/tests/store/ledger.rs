@@ -79,7 +79,6 @@ fn instructions(slot: u64) -> Instructions {
     let (slot, start) = (Some(Slot(slot)), Some(BlockRef::made_up(Slot(slot), 0)));
     Instructions {
         signing_floor: slot,
-        signer: slot.and_then(|slot| slot.0.try_into().ok()),
         start,
         fill_from: slot,
         vouched: start.into_iter().collect(),
@@ -209,7 +208,6 @@ impl Ledger {
         self.check_dropped(recovered, &held, &proven);
         let Instructions {
             signing_floor,
-            signer,
             start,
             fill_from,
             ref vouched,
@@ -218,7 +216,6 @@ impl Ledger {
         } = recovered.instructions;
         let (vouched, digest) = (vouched.last().map(|block| block.slot), file_digest.map(Slot));
         let start = start.map(|start| start.slot);
-        assert_eq!(signer.map(|it| Slot(it.get())), signing_floor);
         for slot in [signing_floor, start, fill_from, vouched, digest, doubted_from] {
             assert!((acknowledged.instructed..=asked.instructed).contains(&slot), "{slot:?}");
         }

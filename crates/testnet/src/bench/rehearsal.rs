@@ -166,7 +166,10 @@ impl Rehearsal<'_> {
         let (leader, now, slot) = (&mut self.leader, self.now, self.slot);
         match input {
             Input::Packet(packet) => leader.receive(now, packet),
-            Input::Begin => leader.begin_block(now, slot, None)?,
+            Input::Begin => {
+                leader.allow_signing_from(slot);
+                leader.begin_block(now, slot, None)?
+            }
             Input::Bytes(len) => leader.append_block(now, slot, vec![0; len].into())?,
             Input::Finish => leader.finish_block(now, slot)?,
         }

@@ -129,6 +129,14 @@ impl Consensus {
         Ok(Self { run: run.clone(), node, calls, reads })
     }
 
+    /// Gives the process its floor. An earlier one was asked to sign only the slots that have truly begun.
+    pub async fn give_floor(self) {
+        let now = self.run.clock.now();
+        let lowest = if now < 0 { Slot(0) } else { self.run.script.slot_at(now).next() };
+        // A floor that cannot be stored is in force all the same.
+        _ = self.calls.allow_signing_from(lowest).await;
+    }
+
     /// Hands the leader its block, in the pieces and at the times that the script gives.
     pub async fn publish(self, slot: Slot) {
         let Self { run, node, calls, .. } = &self;

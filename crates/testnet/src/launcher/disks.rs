@@ -13,8 +13,9 @@ use kestrel_protocol::StoreReader;
 use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::rng::Rng;
 use kestrel_scenario::scenario::Disk;
+use kestrel_shred::ClusterId;
 
-use crate::scratch::Layout;
+use crate::scratch::{Layout, format};
 
 /// The kernel's file timestamps come from a coarse clock, which may lag by up to this much.
 const STAMP_ERROR: Duration = Duration::from_millis(20);
@@ -22,6 +23,7 @@ const STAMP_ERROR: Duration = Duration::from_millis(20);
 /// Puts the data folder of `node`, which is not running, into the state `disk`.
 pub(super) fn apply_disk_fault(
     layout: &Layout,
+    cluster: ClusterId,
     node: usize,
     fault: usize,
     disk: Disk,
@@ -32,7 +34,7 @@ pub(super) fn apply_disk_fault(
     let set_aside = || fs::rename(&data, data.with_extension(format!("lost-{fault}")));
     match disk {
         Disk::Kept => Ok(()),
-        Disk::Empty => set_aside().and(fs::create_dir(&data)),
+        Disk::Empty => set_aside().and_then(|()| format(&data, cluster)),
         Disk::Old => set_aside().and(fs::rename(layout.old_data(node), &data)),
         Disk::Corrupt => flip_bits(&data, rng),
     }

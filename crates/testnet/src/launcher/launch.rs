@@ -159,6 +159,8 @@ impl Cluster {
     }
 
     fn start(&mut self) -> Result<(), ClusterError> {
+        // No process is started meanwhile, since a new one briefly shares the locks on other nodes' folders.
+        self.each(async |mut supervisor| (supervisor.format().await, supervisor))?;
         self.each(async |mut supervisor| (supervisor.start().await, supervisor))
     }
 

@@ -56,6 +56,16 @@ impl NodeSupervisor {
         }
     }
 
+    /// Makes the node's data folder.
+    pub async fn format(&mut self) -> io::Result<()> {
+        let (data, cluster) = (self.run.layout.data(self.node), self.run.script.cluster);
+        // A launcher that rejoins a run finds the folders of the one before it.
+        if !data.try_exists()? {
+            spawn_blocking(move || crate::scratch::format(&data, cluster)).await??;
+        }
+        Ok(())
+    }
+
     /// Starts the node and waits for its API. If it dies instead, the error says why.
     pub async fn start(&mut self) -> io::Result<()> {
         self.spawn()?;
@@ -219,9 +229,10 @@ impl NodeSupervisor {
                 self.kill().await;
                 if span.until < NEVER {
                     let (layout, node) = (self.run.layout.clone(), self.node);
+                    let cluster = self.run.script.cluster;
                     let mut rng = rng::stream(self.run.script.scenario.seed, "disk", node as u64);
                     spawn_blocking(move || {
-                        disks::apply_disk_fault(&layout, node, fault, disk, &mut rng)
+                        disks::apply_disk_fault(&layout, cluster, node, fault, disk, &mut rng)
                     })
                     .await??;
                 }
@@ -308,6 +319,7 @@ impl NodeSupervisor {
         process.connect().await?;
         self.run.note(self.node, RecordEvent::Up);
         let script = &self.run.script;
+        process.call(Consensus::give_floor);
         process.call(|consensus| consensus.read_each(held, ReadReason::Restarted));
         process.call(|consensus| consensus.follow(self.seen_events.clone()));
         let now = self.run.clock.now();

@@ -1,0 +1,146 @@
+//! No wiped disk, restored backup or wrong clock makes a validator sign a slot twice.
+
+use std::fs;
+use std::process::Command;
+
+use kestrel_api::{Client, Code};
+use kestrel_node::Slot;
+use rustix::process::Signal;
+
+use crate::devnet::{Devnet, Ran, eventually, publish};
+
+fn copy(net: &Devnet, from: &str, to: &str) {
+    _ = fs::remove_dir_all(net.path(to));
+    Ran::of(Command::new("cp").arg("-a").args([net.path(from), net.path(to)])).ok();
+}
+
+/// Has the node's clock show 3 s before `slot`. To a node that is alone, a later genesis is a clock set back.
+fn set_clock_back(net: &Devnet, slot: Slot) {
+    let file = net.text("validators.toml");
+    let line = file.lines().find(|line| line.starts_with("genesis_unix_ms")).unwrap();
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    net.edit("validators.toml", line, &format!("genesis_unix_ms = {}", now + 3000 - 400 * slot.0));
+}
+
+async fn start(net: &mut Devnet) -> Client {
+    net.start(0);
+    net.up(0).await.set_last_root(None).await.unwrap();
+    net.ready(0).await
+}
+
+/// Asserts that a process which knows nothing of `slot` refuses it, both before and after a true floor.
+async fn assert_refused(net: &Devnet, client: &Client, slot: Slot) {
+    let refusal = client.publish(slot, None, b"again".to_vec()).await.unwrap_err();
+    assert!(refusal.message().contains("kestrel allow-signing"), "{refusal}");
+    net.at(0, &format!("allow-signing {}", slot.next())).ok();
+    let refusal = client.publish(slot, None, b"again".to_vec()).await.unwrap_err();
+    assert_eq!(refusal.code(), Code::AlreadyExists, "{refusal}");
+}
+
+/// Signs a slot, changes the disk, sets the clock back, and asks for the slot again.
+async fn relive_a_slot(mut net: Devnet, change_disk: impl Fn(&Devnet)) {
+    let client = start(&mut net).await;
+    client.allow_signing_from(Slot(0)).await.unwrap();
+    let slot = publish(&client, None, b"first").await.slot;
+    net.signal(0, Signal::KILL);
+    change_disk(&net);
+    set_clock_back(&net, slot);
+    let client = start(&mut net).await;
+    assert_refused(&net, &client, slot).await;
+    eventually(async || (client.status().await.unwrap().slot >= Some(slot)).then_some(())).await;
+    assert!(publish(&client, None, b"later").await.slot > slot);
+}
+
+// Bug 325.
+#[tokio::test]
+async fn a_wiped_disk_and_a_clock_that_is_set_back_sign_no_slot_twice() {
+    relive_a_slot(Devnet::init(1, 0), |net| {
+        fs::remove_dir_all(net.path("node-0/data")).unwrap();
+        net.at(0, "node").says(2, "kestrel format");
+        net.at(0, "doctor").says(1, "kestrel format");
+        assert!(!net.path("node-0/data").exists());
+        net.at(0, "format").ok();
+        net.at(0, "format").says(2, "none is ever overwritten");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restored_backup_and_a_clock_that_is_set_back_sign_no_slot_twice() {
+    let mut net = Devnet::init(1, 0);
+    start(&mut net).await.allow_signing_from(Slot(1)).await.unwrap();
+    net.signal(0, Signal::TERM);
+    copy(&net, "node-0", "backup");
+    relive_a_slot(net, |net| copy(net, "backup", "node-0")).await;
+}
+
+#[tokio::test]
+async fn a_backup_from_before_the_first_start_does_not_launch_again() {
+    let net = Devnet::init(1, 0);
+    copy(&net, "node-0", "backup");
+    relive_a_slot(net, |net| copy(net, "backup", "node-0")).await;
+}
+
+/// Kills a signer when the test ends.
+struct Signer(std::process::Child);
+
+impl Drop for Signer {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+// Bug 324. A signer's records are in the node's directory here, so they are restored with it.
+#[tokio::test]
+async fn a_restored_backup_signs_no_view_twice_with_or_without_a_remote_signer() {
+    for signers in ["", " --remote-signers"] {
+        let options = format!("--nodes 1 --consensus-slots --slot-ms 60000{signers}");
+        let mut net = Devnet::with_options(1, &options);
+        let open = async |net: &mut Devnet, slot| {
+            let client = start(net).await;
+            let status = client.status().await.unwrap();
+            let line = format!(
+                "sign node-0/signing.key --config node-0/node.toml --cluster {}",
+                status.cluster
+            );
+            let signer = status.signer_down.then(|| Signer(net.command(&line).spawn().unwrap()));
+            eventually(async || (!client.status().await.unwrap().signer_down).then_some(())).await;
+            client.open_slot(slot, status.key).await.unwrap();
+            (client, signer)
+        };
+        for slot in [Slot(1), Slot(2)] {
+            copy(&net, "node-0", "backup");
+            let (client, _signer) = open(&mut net, slot).await;
+            client.allow_signing_from(slot).await.unwrap();
+            client.publish(slot, None, b"first".to_vec()).await.unwrap();
+            net.signal(0, Signal::TERM);
+        }
+        copy(&net, "backup", "node-0");
+        let (client, _signer) = open(&mut net, Slot(2)).await;
+        net.at(0, "allow-signing --now").says(2, "give the slot");
+        assert_refused(&net, &client, Slot(2)).await;
+    }
+}
+
+#[tokio::test]
+async fn an_operator_is_told_that_a_restarted_node_needs_a_floor_and_can_give_one() {
+    let (mut net, _) = Devnet::init(1, 0).launch().await;
+    net.at(0, "status").says(0, "from slot 0 on");
+    net.signal(0, Signal::KILL);
+    start(&mut net).await;
+    net.at(0, "status").says(0, "kestrel allow-signing");
+    net.at(0, "publish validators.toml").says(1, "kestrel allow-signing");
+    net.at(0, "allow-signing").says(2, "<SLOT>");
+    net.at(0, "allow-signing 99999999").says(2, "--far-ahead");
+    net.at(0, "allow-signing --now").says(0, "may sign from slot");
+    net.at(0, "publish validators.toml").ok();
+    net.at(0, "allow-signing 99999999 --far-ahead").ok();
+    net.at(0, "allow-signing 0").says(0, "from slot 99999999 on");
+}
+
+#[test]
+fn a_config_with_a_mount_file_is_told_how_to_upgrade() {
+    let net = Devnet::init(1, 0);
+    net.edit("node-0/node.toml", "data_dir", "mount_file = \"mount\"\ndata_dir");
+    net.at(0, "node").says(2, "mount_file has been removed: delete this line");
+}
