@@ -24,12 +24,23 @@ const MAX_WAITING: usize = 256;
 /// The most displaced roots that are remembered: nearly two hours' worth. Beyond this the oldest is forgotten.
 const MAX_DISPLACED: usize = 16_384;
 
+/// When the client named a root.
+#[derive(Clone, Copy)]
+struct Naming {
+    first_at: Time,
+    /// The number of the latest call that named it.
+    call: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Finality {
-    /// The roots that the client has named and that are not durable yet, and when it first did.
-    waiting: BTreeMap<BlockRef, Time>,
-    /// The roots that later ones have pushed out of `waiting`. They are kept only to be refused if they are wrong.
-    displaced: BTreeMap<BlockRef, Time>,
+    /// The roots that the client has named and that are not durable yet.
+    waiting: BTreeMap<BlockRef, Naming>,
+    /// The roots that later ones have pushed out of `waiting`.
+    displaced: BTreeMap<BlockRef, Naming>,
+    calls: u64,
+    /// The root that is fetched. It is kept apart from the others, so that no number of them can push it out.
+    target: Option<NamedRoot>,
     /// The blocks that this node has signed while a later root was waiting, and when. At most [`MAX_WAITING`].
     signed: BTreeMap<BlockRef, Time>,
     pub(crate) trail: Trail,
@@ -81,7 +92,8 @@ impl Finality {
 
     /// The blocks that are known to be final and are connected, oldest first. The root waits for a start.
     fn rootable(&self, forks: &Forks) -> BTreeSet<BlockRef> {
-        let known = self.waiting.keys().copied().chain(self.trail.window());
+        let named = self.waiting.keys().chain(self.displaced.keys().take(MAX_WAITING)).copied();
+        let known = named.chain(self.target.map(|it| it.block)).chain(self.trail.window());
         let connected =
             known.filter(|&block| forks.holds(block) && forks.is_connected(Some(block)));
         connected.filter(|_| forks.awaited_start().is_none()).collect()
@@ -138,13 +150,18 @@ impl Finality {
             return Err(RootError::Future(asked.slot));
         }
         self.premature = None;
-        if forks.awaited_start() == Some(asked) {
-            // Roots that were named earlier would keep the start out of the trail's window.
-            self.trail.forget_before(asked.slot);
+        let earlier = self.waiting.remove(&asked).or(self.displaced.remove(&asked));
+        let named = NamedRoot { block: asked, at: earlier.map_or(env.now, |it| it.first_at) };
+        self.calls += 1;
+        self.waiting.insert(asked, Naming { first_at: named.at, call: self.calls });
+        match forks.awaited_start() == Some(asked) {
+            true => self.trail.start_at(named),
+            false => self.target = Some(named),
         }
-        let at = *self.waiting.entry(asked).or_insert(env.now);
-        self.trail.name(NamedRoot { block: asked, at });
-        self.displaced.remove(&asked);
+        if self.trail.blocks().next().is_none() {
+            // An idle trail takes the root at once. A busy one looks at the latest call in its next round.
+            self.aim_trail(env.now, forks);
+        }
         if self.waiting.len() > MAX_WAITING {
             self.displaced.extend(self.waiting.pop_first());
         }
@@ -153,6 +170,20 @@ impl Finality {
         }
         self.write_next(out, forks);
         Ok(status)
+    }
+
+    /// Points the trail at the root that was named last, of those that lack a block.
+    pub(crate) fn aim_trail(&mut self, now: Time, forks: &Forks) {
+        let is_open = |root: BlockRef| match forks.awaited_start() {
+            Some(start) => root.slot > start.slot,
+            None => forks.may_be_rooted(root) && !forks.is_connected(Some(root)),
+        };
+        if !self.target.is_some_and(|it| is_open(it.block)) {
+            let open = self.waiting.iter().chain(&self.displaced).filter(|it| is_open(*it.0));
+            let latest = open.max_by_key(|(_, naming)| naming.call);
+            self.target = latest.map(|(&block, naming)| NamedRoot { block, at: naming.first_at });
+        }
+        self.trail.aim_at(now, self.target);
     }
 
     /// Starts writing the next root whose blocks are all held.
@@ -209,7 +240,8 @@ impl Finality {
     pub(crate) fn refuse_lost(&mut self, out: &mut Outputs, forks: &Forks) {
         let has_lost = |root: &BlockRef| forks.trace(*root) == Trace::Lost;
         let passed = self.displaced.keys().take_while(|root| forks.is_final(root.slot));
-        let lost = Vec::from_iter(passed.chain(self.waiting.keys()).copied().filter(has_lost));
+        let named = passed.chain(self.waiting.keys()).copied();
+        let lost = Vec::from_iter(named.chain(self.target.map(|it| it.block)).filter(has_lost));
         lost.into_iter().for_each(|root| self.refuse(out, root));
     }
 
@@ -260,21 +292,24 @@ impl Finality {
         let is_fetched =
             |root| !forks.is_connected(Some(root)) && forks.awaited_start() != Some(root);
         let named = self.displaced.iter().chain(&self.waiting);
-        let wrong = named.filter(|&(&root, &at)| is_wrong(root, at) && is_fetched(root));
-        Vec::from_iter(wrong.map(|(&root, _)| root))
+        let named =
+            named.map(|(&block, it)| NamedRoot { block, at: it.first_at }).chain(self.target);
+        let wrong = named.filter(|it| is_wrong(it.block, it.at) && is_fetched(it.block));
+        Vec::from_iter(wrong.map(|it| it.block))
             .into_iter()
             .for_each(|root| self.refuse(out, root));
     }
 
     /// Gives up on a root that the client has named.
     pub(crate) fn refuse(&mut self, out: &mut Outputs, root: BlockRef) {
-        self.trail.forget(root);
-        if self.waiting.remove(&root).or(self.displaced.remove(&root)).is_some() {
+        let was_target = self.target.take_if(|it| it.block == root).is_some();
+        if self.waiting.remove(&root).or(self.displaced.remove(&root)).is_some() || was_target {
             out.emit(Event::RootRefused(root));
-        }
-        // Another named root may have joined the trail as an ancestor of this one.
-        for (&block, &at) in &self.waiting {
-            self.trail.add(block, NamedRoot { block, at });
+            self.trail.keep_named(|block| {
+                self.waiting.contains_key(&block)
+                    || self.displaced.contains_key(&block)
+                    || self.target.is_some_and(|it| it.block == block)
+            });
         }
     }
 

@@ -4,6 +4,7 @@
 pub(crate) mod deadlines;
 pub(crate) mod finality;
 pub(crate) mod forks;
+pub(crate) mod lineage;
 mod patience;
 mod pruning;
 pub(crate) mod records;

@@ -209,6 +209,7 @@ impl Protocol {
                 is_at_limit: self.write_queue.is_at_limit(&self.env) && overdue_blocks == 0,
                 left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),
             };
+            self.finality.aim_trail(self.env.now, &self.forks);
             self.repair.tick(&self.env, &mut self.out, held, &mut self.finality.trail);
             let next = self.finality.trail.next_block().filter(|_| may_use_reserve);
             let sets_of = |block| self.repair.sets_of(&self.ingest.assembly, block);

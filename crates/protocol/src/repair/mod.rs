@@ -29,7 +29,7 @@ use crate::ingest::assembly::Assembly;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
-use crate::repair::requests::{Need, RequestKey, Requests, time_to_ask_for_headers};
+use crate::repair::requests::{Need, RequestKey, Requests};
 use crate::repair::search::Search;
 use crate::repair::walk::{Cover, Holdings, Round, steps_per_round};
 use crate::repair::wants::{Reason, Wants};
@@ -285,7 +285,6 @@ impl Repair {
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, held: Holdings, trail: &mut Trail) {
         self.wants.sweep(env, held.forks);
         self.requests.sweep(env.now);
-        trail.take_turns(env.now, held.forks, time_to_ask_for_headers(env));
         let round =
             Round::new(env, out, held, &mut self.wants, &self.catalogue, &mut self.requests);
         let (wake_at, covered) = round.run(trail);

@@ -103,12 +103,6 @@ fn paced_rate(env: &Env) -> Rate {
     env.link_rate.times(LINK_SHARE).min(MAX_RATE)
 }
 
-/// How much of the pace one request for headers takes.
-pub(super) fn time_to_ask_for_headers(env: &Env) -> Duration {
-    let packets = HEDGE * HEADERS_PER_ANSWER / HEADERS_PER_MESSAGE;
-    paced_rate(env).time_for(packets * MAX_DATAGRAM_BYTES)
-}
-
 /// What a request is for. There is at most one open request for each key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum RequestKey {

@@ -17,7 +17,8 @@ use kestrel_shred::{BlockRef, Header, SetId, Slot};
 
 use crate::chain::deadlines::Deadlines;
 use crate::chain::forks::Forks;
-use crate::chain::trail::{Frontier, Traced, Trail};
+use crate::chain::lineage::Traced;
+use crate::chain::trail::{Frontier, Trail};
 use crate::chain::write_queue::{BLOCK_OVERHEAD_BYTES, Crowding};
 use crate::cluster::MAX_BLOCK_BYTES;
 use crate::equivocation::Equivocations;
@@ -318,17 +319,6 @@ impl<'a> Round<'a> {
             room = room.saturating_sub(bytes + BLOCK_OVERHEAD_BYTES);
             trail.grant(block.slot);
             self.fetch_final(block, since);
-            if place == 0 && self.held.may_fetch {
-                // A dead fork may claim all of the room and never come. Rooting a rival refutes it.
-                frontier.rivals.iter().for_each(|&(rival, since)| self.fetch_final(rival, since));
-            }
-        }
-        self.priority = Priority::Tracing;
-        for &(block, since) in &frontier.to_trace_last {
-            if let Some(traced) = self.trace(block, since) {
-                trail.note_traced(block, traced);
-                self.wake_at = self.env.now;
-            }
         }
     }
 

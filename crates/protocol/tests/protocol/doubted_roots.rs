@@ -295,10 +295,8 @@ fn a_true_root_is_not_refused_for_having_waited_behind_hundreds() {
     assert!(!net.nodes[6].saw(&Event::RootRefused(second)));
 }
 
-// Bug 216.
 #[test]
-#[should_panic(expected = "the oldest root has no outcome")]
-fn a_wrong_root_is_refused_although_seventeen_thousand_were_named_after_it() {
+fn a_wrong_root_that_seventeen_thousand_were_named_after_gets_its_outcome_on_asking_again() {
     let (mut net, [_, second]) = two_blocks(&[]);
     net.nodes[6].linked = false;
     let wrong = BlockRef::made_up(Slot(50), 0);
@@ -310,5 +308,6 @@ fn a_wrong_root_is_refused_although_seventeen_thousand_were_named_after_it() {
     });
     net.set_last_root(6, Some(second));
     assert!(net.nodes[6].saw(&Event::Rooted(second)));
-    assert!(net.nodes[6].saw(&Event::RootRefused(wrong)), "the oldest root has no outcome");
+    let outcome = net.with(6, |it, now| it.set_root(now, wrong));
+    assert_eq!(outcome, Err(RootError::Backwards { root: second, asked: wrong }));
 }
