@@ -30,7 +30,7 @@ impl<D: ?Sized> FillingDisk<D> {
 impl<D: Disk + ?Sized> Disk for FillingDisk<D> {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
         // The store opens a file again for each batch of writes, so failing here fails the writes.
-        if access == Access::Write {
+        if access != Access::Read {
             self.has_room()?;
         }
         self.inner.open(path, access)

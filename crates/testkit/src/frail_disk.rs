@@ -16,17 +16,23 @@ use kestrel_store::{Access, Disk, DiskFile};
 use parking_lot::{Mutex, MutexGuard};
 
 const SECTOR: usize = 512;
+const PAGE: usize = 4096;
 
 #[derive(Clone, Debug)]
 enum Change {
     Write(usize, Arc<[u8]>),
     Truncate(usize),
+    Punch(Range<usize>),
 }
 
 impl Change {
     fn apply(&self, bytes: &mut Vec<u8>, mut survives: impl FnMut() -> bool) {
         match self {
             Self::Truncate(size) => bytes.resize(*size, 0),
+            Self::Punch(range) => {
+                let pages = bytes.chunks_mut(PAGE).take(range.end / PAGE).skip(range.start / PAGE);
+                pages.filter(|_| survives()).for_each(|page| page.fill(0));
+            }
             Self::Write(offset, data) => {
                 bytes.resize(bytes.len().max(offset + data.len()), 0);
                 for (old, new) in bytes[*offset..].chunks_mut(SECTOR).zip(data.chunks(SECTOR)) {
@@ -46,6 +52,14 @@ struct Inode {
     unsynced: Vec<Change>,
     /// An offset in each sector that cannot be read.
     unreadable: BTreeSet<usize>,
+    /// The offset of each page that takes no space.
+    holes: BTreeSet<usize>,
+}
+
+impl Inode {
+    fn allocated(&self) -> usize {
+        self.visible.len() - PAGE * self.holes.range(..self.visible.len() / PAGE * PAGE).count()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -84,7 +98,15 @@ impl Image {
                 }
             }
             let unreadable = inode.unreadable.range(..bytes.len()).copied().collect();
-            Inode { visible: bytes.clone(), durable: bytes, unsynced: Vec::new(), unreadable }
+            let is_hole = |&at: &usize| bytes.get(at..at + PAGE) == Some(&[0; PAGE]);
+            let holes = inode.holes.iter().copied().filter(is_hole).collect();
+            Inode {
+                visible: bytes.clone(),
+                durable: bytes,
+                unsynced: Vec::new(),
+                unreadable,
+                holes,
+            }
         });
         let inodes = inodes.collect();
         Self { inodes, visible: names.clone(), durable: names, unsynced: Vec::new() }
@@ -107,10 +129,16 @@ impl Image {
     /// Durably changes a file, which must exist, as damage does.
     pub fn edit(&mut self, path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
         let inode = self.inode(path);
-        let Inode { visible: mut bytes, unreadable, .. } = std::mem::take(&mut self.inodes[inode]);
+        let Inode { visible: mut bytes, unreadable, holes, .. } =
+            std::mem::take(&mut self.inodes[inode]);
         edit(Arc::make_mut(&mut bytes));
-        self.inodes[inode] =
-            Inode { visible: bytes.clone(), durable: bytes, unsynced: Vec::new(), unreadable };
+        self.inodes[inode] = Inode {
+            visible: bytes.clone(),
+            durable: bytes,
+            unsynced: Vec::new(),
+            unreadable,
+            holes,
+        };
     }
 
     /// Makes the sector at `offset` of a file, which must exist, unreadable.
@@ -154,11 +182,11 @@ impl Image {
         }
     }
 
-    /// The size of all the files in a directory and below it.
+    /// The space that the files in a directory and below it take.
     pub fn bytes_under(&self, dir: &Path) -> usize {
         let sizes = self.under(dir).map(|(_, name)| match name {
             Name::Dir => 0,
-            Name::File(inode) => self.inodes[*inode].visible.len(),
+            Name::File(inode) => self.inodes[*inode].allocated(),
         });
         sizes.sum()
     }
@@ -181,10 +209,16 @@ impl Image {
     fn change(&mut self, inode: usize, change: Change) {
         let inode = &mut self.inodes[inode];
         change.apply(Arc::make_mut(&mut inode.visible), || true);
-        inode.unreadable.retain(|sector| match &change {
+        let is_untouched = |sector: &usize| match &change {
             Change::Write(offset, data) => !(*offset..offset + data.len()).contains(sector),
             Change::Truncate(size) => sector < size,
-        });
+            Change::Punch(range) => !range.contains(sector),
+        };
+        inode.unreadable.retain(is_untouched);
+        inode.holes.retain(is_untouched);
+        if let Change::Punch(range) = &change {
+            inode.holes.extend(range.clone().step_by(PAGE));
+        }
         inode.unsynced.push(change);
     }
 }
@@ -419,6 +453,25 @@ impl DiskFile for FrailFile {
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.disk.step()?.image.change(self.inode, Change::Truncate(size as usize));
         Ok(())
+    }
+
+    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        let growth = range.end.saturating_sub(self.size()?);
+        if growth == 0 {
+            return Ok(());
+        }
+        self.disk.has_room(growth as usize)?;
+        self.truncate(range.end)
+    }
+
+    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        let hole = Change::Punch(range.start as usize..range.end as usize);
+        self.disk.step()?.image.change(self.inode, hole);
+        Ok(())
+    }
+
+    fn allocated(&self) -> io::Result<u64> {
+        Ok(self.disk.machine().image.inodes[self.inode].allocated() as u64)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -43,7 +43,8 @@ impl Ground {
 }
 
 /// What the client has told the node, and a restart must not undo.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default)]
 pub struct Instructions {
     /// The lowest slot that the node may sign.
     pub signing_floor: Option<Slot>,

@@ -6,14 +6,15 @@
 use std::fmt::Debug;
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use rustix::fs::{CWD, Mode, OFlags, openat};
-use rustix::io::Errno;
+use rustix::fs::{CWD, FallocateFlags, Mode, OFlags, fallocate, openat};
+use rustix::io::{Errno, retry_on_intr};
 
 use crate::io::pinned::PinnedDir;
 
@@ -24,6 +25,8 @@ pub enum Access {
     Read,
     /// Reading and writing. The file is created if it is absent, and is not truncated.
     Write,
+    /// Reading and writing a file that exists.
+    Update,
 }
 
 /// A file system. Tests and fault injectors supply their own, or wrap [`OsDisk`].
@@ -83,6 +86,12 @@ pub trait DiskFile: Send {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Sets the length.
     fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Gives `range` space on the disk, so that a write there needs no more. What is new reads as zeros.
+    fn allocate(&self, range: Range<u64>) -> io::Result<()>;
+    /// Gives the space of `range` back to the disk. It then reads as zeros.
+    fn punch(&self, range: Range<u64>) -> io::Result<()>;
+    /// The bytes that the file takes on the disk.
+    fn allocated(&self) -> io::Result<u64>;
     /// Makes the contents durable. If this fails, the unsynced writes may be lost even if a later
     /// sync succeeds.
     fn sync(&self) -> io::Result<()>;
@@ -151,9 +160,9 @@ pub fn open_file(dir: impl AsFd, path: &Path, access: Access) -> io::Result<Box<
     let flags = match access {
         Access::Read => OFlags::CLOEXEC | OFlags::RDONLY,
         Access::Write => OFlags::CLOEXEC | OFlags::RDWR | OFlags::CREATE,
+        Access::Update => OFlags::CLOEXEC | OFlags::RDWR,
     };
-    let open =
-        |flags| rustix::io::retry_on_intr(|| openat(&dir, path, flags, Mode::from_raw_mode(0o666)));
+    let open = |flags| retry_on_intr(|| openat(&dir, path, flags, Mode::from_raw_mode(0o666)));
     Ok(Box::new(match DIRECT.map(|direct| open(flags | direct)) {
         None | Some(Err(Errno::INVAL)) => OsFile { file: open(flags)?.into(), cached: true },
         Some(file) => OsFile { file: file?.into(), cached: false },
@@ -195,6 +204,30 @@ impl DiskFile for OsFile {
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.file.set_len(size)
+    }
+
+    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        let len = range.end - range.start;
+        match retry_on_intr(|| fallocate(&self.file, FallocateFlags::empty(), range.start, len)) {
+            // Such a file system cannot promise space.
+            Err(Errno::OPNOTSUPP) => self.file.set_len(range.end.max(self.size()?)),
+            result => Ok(result?),
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(retry_on_intr(|| fallocate(&self.file, hole, range.start, range.end - range.start))?)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn punch(&self, _: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn allocated(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.blocks() * 512)
     }
 
     fn sync(&self) -> io::Result<()> {

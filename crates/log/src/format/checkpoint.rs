@@ -1,0 +1,56 @@
+//! The checkpoint: what the log amounts to at the beginning of one segment, so that a start reads no
+//! earlier one. It is replaced by a rename, and has every page twice.
+
+use crate::error::{Error, Result};
+use crate::format::codec::{Codec, fields};
+use crate::format::folder::{Folder, Name};
+use crate::format::page::PAYLOAD;
+use crate::format::record::Record;
+use crate::format::run::Run;
+
+#[derive(Clone, Debug, Default)]
+pub struct Checkpoint {
+    /// The first segment that it does not cover.
+    pub segment: u32,
+    /// The index, oldest run first.
+    pub runs: Vec<Run>,
+    /// The records that make the rest of the state out of nothing.
+    pub records: Vec<Record>,
+}
+fields!(Checkpoint: segment, runs, records);
+
+/// What each page begins with: its number, and how many there are.
+type Numbering = (u32, u32);
+
+impl Checkpoint {
+    /// Writes the file that a rename can then make the checkpoint.
+    pub fn prepare(&self, folder: &Folder) -> Result<()> {
+        let (bytes, key) = (self.encode(), folder.key(Name::Checkpoint));
+        let parts = bytes.chunks(PAYLOAD - size_of::<Numbering>());
+        let count = parts.len() as u32;
+        let pages = (0_u32..).zip(parts);
+        let pages =
+            pages.map(|(number, part)| key.seal(&[&(number, count).encode(), part].concat()));
+        folder.create(Name::NewCheckpoint, Vec::from_iter(pages).as_flattened())
+    }
+
+    pub fn load(folder: &Folder) -> Result<Self> {
+        let (key, mut parts) = (folder.key(Name::Checkpoint), Vec::new());
+        let mut error = folder.needs_recovery(Name::Checkpoint);
+        for page in folder.pages(Name::Checkpoint)? {
+            let page = page.unwrap_or_else(|failure| {
+                error = failure;
+                Default::default()
+            });
+            if let Some(mut part) = key.open(&page)
+                && let Some((number, count)) = Numbering::take(&mut part)
+            {
+                parts.resize(count as usize, None);
+                parts[number as usize] = Some(page.slice_ref(part));
+            }
+        }
+        let parts = parts.into_iter().collect::<Option<Vec<_>>>().filter(|it| !it.is_empty());
+        let unknown = || Error::UnknownRecord(folder.path_of(Name::Checkpoint));
+        Self::decode(&parts.ok_or(error)?.concat()).ok_or_else(unknown)
+    }
+}

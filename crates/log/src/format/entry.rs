@@ -1,0 +1,81 @@
+//! An entry of the index: something that is kept for ever, and is looked up by its slot.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use kestrel_protocol::BlockInfo;
+use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
+
+use crate::format::codec::{Codec, fields, via};
+use crate::format::record::Link;
+use crate::format::segment::Position;
+
+/// The lane of every record and entry, until the protocol has several.
+pub const LANE: u8 = 0;
+
+/// What an entry is, which says what its id and its value are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Table {
+    /// By a rooted block's id: its parent, length and signer, and the frame of its manifest.
+    Chain,
+    /// By a set's id: its signed header, or one of its shreds.
+    Evidence,
+    /// With an id of zeros: who led the slot, if that is known.
+    Notes,
+    /// By the signer: a proof of equivocation.
+    Proofs,
+    /// The keys of `Proofs` with no value, so that a start reads no proof.
+    Accused,
+}
+
+impl Table {
+    pub const ALL: [Self; 5] =
+        [Self::Chain, Self::Evidence, Self::Notes, Self::Proofs, Self::Accused];
+
+    pub fn key(self, slot: Slot, id: [u8; 32]) -> Key {
+        Key { table: self, slot, lane: LANE, id }
+    }
+
+    /// Every key of these slots.
+    pub fn keys(self, slots: RangeInclusive<Slot>) -> RangeInclusive<Key> {
+        self.key(*slots.start(), [0; 32])..=self.key(*slots.end(), [u8::MAX; 32])
+    }
+}
+via!(Table, u8, |it| *it as u8, |number| Self::ALL.get(usize::from(number)).copied());
+
+pub const ALL_SLOTS: RangeInclusive<Slot> = Slot(0)..=Slot(u64::MAX);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    pub table: Table,
+    pub slot: Slot,
+    pub lane: u8,
+    pub id: [u8; 32],
+}
+fields!(Key: table, slot, lane, id);
+
+pub type Entry = (Key, Bytes);
+
+/// A link without what its key says. A block's id has its slot in it.
+struct LinkValue {
+    parent: Option<BlockId>,
+    len: u32,
+    signer: PublicKey,
+    frame: Position,
+}
+fields!(LinkValue: parent, len, signer, frame);
+
+impl Link {
+    pub fn entry(&self) -> Entry {
+        let BlockInfo { block, parent, len, signer } = self.info;
+        let value = LinkValue { parent: parent.map(|it| it.id), len, signer, frame: self.frame };
+        (Table::Chain.key(block.slot, block.id.0), Bytes::copy_from_slice(&value.encode()))
+    }
+
+    pub fn from_entry((key, value): &Entry) -> Option<Self> {
+        let LinkValue { parent, len, signer, frame } = LinkValue::decode(value)?;
+        let (block, parent) =
+            (BlockRef { slot: key.slot, id: BlockId(key.id) }, parent.map(Into::into));
+        Some(Self { info: BlockInfo { block, parent, len, signer }, frame })
+    }
+}

@@ -1,0 +1,185 @@
+//! The records of the log and of a checkpoint.
+//!
+//! A record is its kind, its lane, and its fields. Only lane 0 is in use. The records of one frame
+//! take effect together, so a `Root` for each of several lanes is one cut.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Instructions, LedSlots};
+use kestrel_shred::{BlockRef, Set, SetId, SignedHeader, Slot};
+
+use crate::format::codec::{Codec, fields, via};
+use crate::format::entry::{Key, LANE};
+use crate::format::page::checksum;
+use crate::format::segment::{Extent, Position};
+
+macro_rules! records {
+    ($($(#[$doc:meta])* $kind:literal $name:ident $(($($field:ident: $type:ty),+))?,)+) => {
+        #[derive(Clone, Debug, PartialEq)]
+        pub enum Record {
+            $($(#[$doc])* $name $(($($type),+))?,)+
+        }
+
+        impl Codec for Record {
+            fn put(&self, out: &mut Vec<u8>) {
+                match self {
+                    $(Self::$name $(($($field),+))? => {
+                        out.extend([$kind, LANE]);
+                        $($($field.put(out);)+)?
+                    })+
+                }
+            }
+
+            fn take(bytes: &mut &[u8]) -> Option<Self> {
+                match <[u8; 2]>::take(bytes)? {
+                    $([$kind, LANE] => Some(Self::$name $(($(<$type as Codec>::take(bytes)?),+))?),)+
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+records! {
+    /// These pages hold a set. They go back to the disk unless a block claims it.
+    1 Unclaimed(pages: Extent),
+    /// A block is held, as a fork.
+    2 Block(manifest: Arc<Manifest>),
+    /// A held block has some of its sets in new places.
+    3 Mended(manifest: Arc<Manifest>),
+    /// A crash has torn the sets of this block, whose write was never acknowledged.
+    4 Torn(block: BlockRef),
+    /// This fork now ends the rooted chain.
+    5 Root(block: BlockRef),
+    /// This fork now begins the rooted chain.
+    6 Extend(block: BlockRef),
+    /// A block was dropped while the root was in this slot.
+    7 Dropped(root: Slot, what: Dropped),
+    /// The node may have signed this slot.
+    8 Lead(slot: Slot),
+    9 Instructions(instructions: Arc<Instructions>),
+    /// A validator set, in place of any that begins in the same slot.
+    10 Epoch(spec: Arc<EpochSpec>),
+    11 ForgetEpochs(before: Slot),
+    /// A piece of evidence, a note or a proof, as the index keeps it.
+    12 Entry(key: Key, value: Bytes),
+    13 Archived(archived: Archived),
+    /// The log goes on in the next segment, which was durable before this was written.
+    14 Seal,
+    /// Only in a checkpoint: a block that is not rooted.
+    15 Fork(fork: Fork),
+    /// Only in a checkpoint.
+    16 Ends(ends: Ends),
+    /// Only in a checkpoint: every slot that the node may have signed.
+    17 Led(slots: LedSlots),
+}
+
+/// A set, and where its bytes are.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct StoredSet {
+    pub header: SignedHeader,
+    pub at: Position,
+    pub checksum: u32,
+}
+fields!(StoredSet: header, at, checksum);
+
+impl StoredSet {
+    pub fn range(&self) -> std::ops::Range<u64> {
+        self.at.range(self.header.len as usize)
+    }
+
+    pub fn extent(&self) -> Option<Extent> {
+        Extent::within(self.at, self.header.len)
+    }
+
+    /// The set, if these are its bytes.
+    pub fn check(&self, data: Bytes) -> Option<Set> {
+        let set = Set::from_storage_unchecked(self.header, data).ok();
+        set.filter(|set| checksum(set.data()) == self.checksum)
+    }
+}
+
+/// A block's sets, in order. No two blocks share the bytes of a set, even if both have that set.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Manifest {
+    pub info: BlockInfo,
+    pub sets: Vec<StoredSet>,
+}
+via!(Manifest, Vec<StoredSet>, |it| it.sets.clone(), Manifest::new);
+
+impl Manifest {
+    /// `None` unless the sets are a whole block.
+    pub fn new(sets: Vec<StoredSet>) -> Option<Self> {
+        let first = Some(sets.first()?.header).filter(|first| first.number == 0)?;
+        let (block, len) =
+            (sets.last()?.header.block()?, sets.iter().map(|it| it.header.len).sum());
+        let info = BlockInfo { block, parent: first.parent(), len, signer: first.signer };
+        let is_linked = sets.is_sorted_by(|early, late| late.header.previous == early.header.id());
+        is_linked.then_some(Self { info, sets })
+    }
+
+    pub fn set(&self, id: SetId) -> Option<StoredSet> {
+        self.sets.iter().find(|set| set.header.id() == id).copied()
+    }
+}
+
+/// A held block, and the frame that has its manifest.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Link {
+    pub info: BlockInfo,
+    pub frame: Position,
+}
+fields!(Link: info, frame);
+
+/// A block that may yet be dropped.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fork {
+    pub link: Link,
+    /// The pages that dropping it frees, so that a prune need read nothing.
+    pub extents: Vec<Extent>,
+    pub sets: Vec<SetId>,
+}
+fields!(Fork: link, extents, sets);
+
+/// The two ends of the rooted chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Ends {
+    pub root: Option<BlockRef>,
+    /// Its first block, unless that one's parent is genesis.
+    pub start: Option<BlockInfo>,
+}
+fields!(Ends: root, start);
+
+impl Ends {
+    pub fn append(&mut self, info: BlockInfo) {
+        if self.root.replace(info.block).is_none() {
+            self.prepend(info);
+        }
+    }
+
+    pub fn prepend(&mut self, info: BlockInfo) {
+        self.start = info.parent.map(|_| info);
+    }
+
+    /// Whether `block` is the parent of the chain's first block.
+    pub fn follows(&self, block: BlockRef) -> bool {
+        self.start.is_some_and(|start| start.parent == Some(block))
+    }
+
+    /// Whether the chain may have a block in `slot`.
+    pub fn spans(&self, slot: Slot) -> bool {
+        self.root.is_some_and(|root| slot <= root.slot)
+            && self.start.is_none_or(|start| start.block.slot <= slot)
+    }
+}
+
+/// What has moved to the archive.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Archived {
+    /// The segments before this one need not be in the folder.
+    pub before: u32,
+    /// What the archiver must know to find them again.
+    pub note: Bytes,
+}
+fields!(Archived: before, note);

@@ -1,0 +1,102 @@
+//! A segment: one numbered file of the log. It has a label, and then [frames](super::frame).
+//!
+//! The last frame of a *sealed* segment has a `Seal` record. Such a segment changes only in that
+//! sets which no block claims become zeros, and that a damaged page gets its twin's bytes.
+//! A folder never gives two segments one number, but a restored copy of it does so again.
+
+use std::fmt::Debug;
+use std::ops::Range;
+
+use bytes::Bytes;
+use kestrel_shred::ClusterId;
+
+use crate::error::{FORMAT, Result};
+use crate::format::codec::{Codec, fields};
+use crate::format::folder::{Folder, Name};
+use crate::format::page::PageKey;
+use crate::io::buffer::PAGE;
+
+/// A byte of the log. Positions are ordered as they were written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Position {
+    pub segment: u32,
+    pub offset: u32,
+}
+fields!(Position: segment, offset);
+
+impl Position {
+    /// Where a segment's first frame begins, after the two copies of its label.
+    pub fn first_of(segment: u32) -> Self {
+        Self { segment, offset: 2 * PAGE as u32 }
+    }
+
+    pub fn plus(self, bytes: usize) -> Self {
+        Self { offset: self.offset + bytes as u32, ..self }
+    }
+
+    /// The offsets of the `len` bytes from here on.
+    pub fn range(self, len: usize) -> Range<u64> {
+        self.offset.into()..u64::from(self.offset) + len as u64
+    }
+}
+
+/// Whole pages that hold nothing but bytes of one set, and so can be given back to the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Extent {
+    pub start: Position,
+    pub len: u32,
+}
+fields!(Extent: start, len);
+
+impl Extent {
+    /// The whole pages within the `len` bytes from `start` on, if there are any.
+    pub fn within(start: Position, len: u32) -> Option<Self> {
+        let page = PAGE as u32;
+        let (offset, end) =
+            (start.offset.next_multiple_of(page), (start.offset + len) / page * page);
+        (offset < end).then(|| Self { start: Position { offset, ..start }, len: end - offset })
+    }
+}
+
+/// Where the bytes of segments come from. Every read of a segment goes through one of these, and
+/// whoever reads checks what it gives.
+pub trait Source: Debug + Send + Sync {
+    /// As much of `range` as the segment has, which is nothing if it is absent. [`Error::Io`] may
+    /// concern a single sector. Any other error says nothing about the segment, and is passed on.
+    ///
+    /// [`Error::Io`]: crate::Error::Io
+    fn read_at(&self, segment: u32, range: Range<u64>) -> Result<Bytes>;
+
+    /// Whether this also has the segments that have moved to the archive.
+    fn reaches_archive(&self) -> bool {
+        false
+    }
+}
+
+impl Source for Folder {
+    fn read_at(&self, segment: u32, range: Range<u64>) -> Result<Bytes> {
+        self.read(Name::Segment(segment), range)
+    }
+}
+
+/// What a segment says about itself, by which it can be read and checked without its folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label {
+    pub format: u32,
+    pub cluster: ClusterId,
+    /// The [id](Folder::id) of the folder that wrote it.
+    pub folder: [u8; 32],
+    pub number: u32,
+    /// The key of its pages, this one's too. It needs to be secret only until the segment is sealed.
+    pub key: PageKey,
+}
+fields!(Label: format, cluster, folder, number, key);
+
+/// Durably makes a segment that has only its label.
+pub fn create(folder: &Folder, number: u32) -> Result<()> {
+    let (name, cluster) = (Name::Segment(number), folder.identity.cluster);
+    let label =
+        Label { format: FORMAT, cluster, folder: folder.id(), number, key: folder.key(name) };
+    folder.create(name, &label.key.seal(&label.encode()))?;
+    folder.sync_name(name)
+}

@@ -1,0 +1,3 @@
+//! The file operations that the store needs.
+
+pub use kestrel_store::{Access, Disk, DiskFile, OsDisk};

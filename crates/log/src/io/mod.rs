@@ -1,0 +1,4 @@
+//! Files, and the memory through which they are read and written.
+
+pub mod buffer;
+pub mod disk;

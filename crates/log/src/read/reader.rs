@@ -1,0 +1,265 @@
+//! The reader, and what it tells from memory and from the index. None of that needs the archive.
+
+use std::ops::{Bound, RangeBounds};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_protocol::{
+    BlockInfo, Dropped, EpochSpec, KEPT_WITNESSES, Note, Recovered, RootedSigner, StoreReader,
+    Unreadable,
+};
+use kestrel_shred::{
+    BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
+    Slot,
+};
+
+use crate::error::{Error, Result};
+use crate::format::entry::{ALL_SLOTS, Key, Table};
+use crate::format::folder::{Folder, INDEX};
+use crate::format::record::Link;
+use crate::format::segment::Source;
+use crate::io::disk::{Disk, OsDisk};
+use crate::read::lookup::Want;
+use crate::read::replay::Replayed;
+use crate::read::shared::Shared;
+
+/// The blocks that a walk of the rooted chain reads at a time.
+const WALK_BLOCKS: usize = 1024;
+
+/// How often a folder is read before its parts are taken to disagree. A running node may have
+/// changed them between two reads.
+const UNLOCKED_TRIES: usize = 5;
+
+/// A cheap, cloneable handle for reading. Its calls may wait for the disk.
+///
+/// Every byte that it returns has passed its checksum, or has never left memory. A block is visible
+/// only once it is durable, but a set is visible as soon as it has been written.
+#[derive(Clone, Debug)]
+pub struct Reader {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) source: Arc<dyn Source>,
+}
+
+impl Reader {
+    /// A reader of the segments that are in the folder.
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { source: Arc::new(shared.folder.clone()), shared }
+    }
+
+    /// Opens a folder without locking or changing it. If a node is running in the folder, this reader
+    /// keeps the root and the forks as they were at this call, and fails on what the node then removes.
+    pub fn open(folder: &Path) -> Result<Self> {
+        Self::open_on(Arc::new(OsDisk), folder)
+    }
+
+    /// Like [`open`](Self::open), on any [`Disk`].
+    pub fn open_on(disk: Arc<dyn Disk>, folder: &Path) -> Result<Self> {
+        let folder = Folder::open(disk, folder)?;
+        let replay = || Replayed::read(folder.clone());
+        let replayed = (1..UNLOCKED_TRIES).fold(replay(), |last, _| last.or_else(|_| replay()));
+        Ok(Self::new(replayed?.shared))
+    }
+
+    /// The cluster that the folder belongs to.
+    pub fn cluster(&self) -> ClusterId {
+        self.shared.folder.identity.cluster
+    }
+
+    /// The end of the rooted chain.
+    pub fn root(&self) -> Option<BlockRef> {
+        self.shared.state.lock().ends.root
+    }
+
+    /// The first block of the rooted chain, if the node joined late and lacks that block's parent.
+    pub fn start(&self) -> Option<BlockInfo> {
+        self.shared.state.lock().ends.start
+    }
+
+    /// The completed blocks that are not on the rooted chain, by slot.
+    pub fn forks(&self) -> Vec<BlockInfo> {
+        self.shared.state.lock().forks.values().map(|fork| fork.link.info).collect()
+    }
+
+    /// The first `limit` blocks of the rooted chain in `slots`, oldest first.
+    pub fn chain(&self, slots: impl RangeBounds<Slot>, limit: usize) -> Result<Vec<BlockInfo>> {
+        let within = |bound: Bound<&Slot>, step, outermost| match bound {
+            Bound::Included(&slot) => Some(slot),
+            Bound::Excluded(slot) => slot.0.checked_add_signed(step).map(Slot),
+            Bound::Unbounded => Some(Slot(outermost)),
+        };
+        let slots = within(slots.start_bound(), 1, 0).zip(within(slots.end_bound(), -1, u64::MAX));
+        let Some((first, last)) = slots else { return Ok(Vec::new()) };
+        Ok(self.links(first, last, Want::First(limit))?.iter().map(|link| link.info).collect())
+    }
+
+    pub(crate) fn links(&self, first: Slot, last: Slot, want: Want) -> Result<Vec<Link>> {
+        let entries = self.shared.entries(Table::Chain.keys(first..=last), want)?;
+        let links = entries.iter().map(Link::from_entry).collect::<Option<_>>();
+        links.ok_or_else(|| Error::UnknownRecord(self.shared.folder.path.join(INDEX)))
+    }
+
+    /// The rooted chain from `first` on, oldest first. It ends after an error.
+    pub fn walk_chain(&self, first: Slot) -> impl Iterator<Item = Result<BlockInfo>> {
+        let batch = |start| self.chain((start, Bound::Unbounded), WALK_BLOCKS);
+        let batches = std::iter::successors(Some(batch(Bound::Included(first))), move |last| {
+            Some(batch(Bound::Excluded(last.as_ref().ok()?.last()?.block.slot)))
+        });
+        batches.flat_map(|batch| match batch {
+            Ok(blocks) => blocks.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        })
+    }
+
+    /// The block of the rooted chain in this slot.
+    pub fn rooted(&self, slot: Slot) -> Result<Option<BlockInfo>> {
+        Ok(self.chain(slot..=slot, 1)?.pop())
+    }
+
+    pub(crate) fn is_rooted(&self, block: BlockRef) -> Result<bool> {
+        Ok(self.rooted(block.slot)?.is_some_and(|info| info.block == block))
+    }
+
+    /// The completed blocks of a slot, rooted or not.
+    pub fn blocks_at(&self, slot: Slot) -> Result<Vec<BlockInfo>> {
+        Ok(self.links_at(slot)?.iter().map(|link| link.info).collect())
+    }
+
+    pub(crate) fn links_at(&self, slot: Slot) -> Result<Vec<Link>> {
+        // The forks are taken first, since one of them may be rooted at any moment.
+        let mut links = Vec::from_iter(self.shared.state.lock().forks_at(slot));
+        let rooted = self.links(slot, slot, Want::First(1))?.pop();
+        links.extend(rooted.filter(|rooted| links.iter().all(|fork| fork.info != rooted.info)));
+        Ok(links)
+    }
+
+    /// The link of a held block.
+    pub(crate) fn link(&self, block: BlockRef) -> Result<Option<Link>> {
+        if let Some(fork) = self.shared.state.lock().forks.get(&block) {
+            return Ok(Some(fork.link));
+        }
+        let rooted = self.links(block.slot, block.slot, Want::First(1))?.pop();
+        Ok(rooted.filter(|link| link.info.block == block))
+    }
+
+    fn value(&self, key: Key) -> Result<Option<Bytes>> {
+        Ok(self.shared.entries(key..=key, Want::ALL)?.pop().map(|(_, value)| value))
+    }
+
+    /// Reads the proof for a slot and a signer. `None` if there is none, or both copies are damaged,
+    /// which is [reported](Self::take_damaged_proofs). A read that fails is an error, since that may pass.
+    pub fn read_proof(&self, slot: Slot, signer: PublicKey) -> Result<Option<EquivocationProof>> {
+        if !self.shared.state.lock().proofs.contains(&(slot, signer)) {
+            return Ok(None);
+        }
+        let proof = match self.value(Table::Proofs.key(slot, signer.0)) {
+            Err(Error::NeedsRecovery(_)) => None,
+            bytes => bytes?.and_then(|bytes| EquivocationProof::from_bytes(&bytes).ok()),
+        };
+        if proof.is_none() {
+            self.shared.damaged_proofs.add((slot, signer));
+        }
+        Ok(proof)
+    }
+
+    /// The slot and the signer of each proof, in order.
+    pub fn proofs(&self) -> Vec<(Slot, PublicKey)> {
+        self.shared.state.lock().proofs.iter().copied().collect()
+    }
+
+    /// The blocks that were dropped and [are replayed](Dropped::is_replayed) from `root`, oldest first,
+    /// without those that are held again. Only the latest [`Dropped::KEPT`] are remembered. What
+    /// was dropped before the first root counts as dropped at slot 0.
+    pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
+        let state = self.shared.state.lock();
+        let since = state.dropped.iter().filter(|(at, what)| what.is_replayed(*at, root));
+        let is_held = |what: &Dropped| what.block().is_some_and(|it| state.forks.contains_key(&it));
+        since.map(|&(_, what)| what).filter(|what| !is_held(what)).collect()
+    }
+
+    /// The validator sets that are kept, in order.
+    pub fn epochs(&self) -> Vec<EpochSpec> {
+        self.shared.state.lock().epochs.values().map(|spec| EpochSpec::clone(spec)).collect()
+    }
+
+    /// The slot before which the validator sets have been forgotten.
+    pub fn epochs_kept_from(&self) -> Slot {
+        self.shared.state.lock().epochs_kept_from
+    }
+
+    /// Takes the blocks that any reader has found damaged since the last call, so that the protocol
+    /// can fetch them again. This never waits for the disk.
+    pub fn take_damaged(&self) -> Vec<BlockRef> {
+        self.shared.damaged.take()
+    }
+
+    /// The same for the slots and signers whose proofs have been found damaged.
+    pub fn take_damaged_proofs(&self) -> Vec<(Slot, PublicKey)> {
+        self.shared.damaged_proofs.take()
+    }
+
+    /// What the protocol is told at a start.
+    pub(crate) fn recovered(&mut self) -> Result<Recovered> {
+        let latest =
+            self.links(Slot(0), *ALL_SLOTS.end(), Want::Last(Recovered::RECENTLY_ROOTED))?;
+        let witnessed = std::iter::successors(self.last_witnessed(*ALL_SLOTS.end()), |slot| {
+            self.last_witnessed(Slot(slot.0.checked_sub(1)?))
+        });
+        let mut witnessed = Vec::from_iter(witnessed.take(KEPT_WITNESSES));
+        witnessed.reverse();
+        let state = self.shared.state.lock();
+        let (led, instructions) = (state.led.clone(), (*state.instructions).clone());
+        drop(state);
+        Ok(Recovered {
+            root: self.root(),
+            start: self.start(),
+            recently_rooted: latest.iter().map(|link| link.info).collect(),
+            blocks: self.forks(),
+            proofs: self.proofs(),
+            witnessed,
+            dropped: self.dropped_since(Slot(0)),
+            led,
+            instructions,
+            epochs: self.epochs(),
+            epochs_kept_from: self.epochs_kept_from(),
+            ..Recovered::default()
+        })
+    }
+}
+
+impl StoreReader for Reader {
+    fn set(&mut self, slot: Slot, id: SetId) -> Option<Set> {
+        self.read_set(slot, id)
+    }
+
+    fn header(&mut self, slot: Slot, id: SetId) -> Option<SignedHeader> {
+        let loose = self.shared.loose.lock().get(&(slot, id)).map(|set| set.stored);
+        Some(loose.or_else(|| Some(self.claimed_sets(slot, id).next()?.1))?.header)
+    }
+
+    fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
+        self.blocks_at(slot).unwrap_or_default().iter().map(|info| info.block.id).collect()
+    }
+
+    fn rooted_signer(&mut self, slot: Slot) -> RootedSigner {
+        Ok(self.rooted(slot).or(Err(Unreadable))?.map(|info| info.signer))
+    }
+
+    fn note(&mut self, _: Slot) -> Option<Note> {
+        None
+    }
+
+    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+        let entries = self.shared.entries(Table::Evidence.keys(slot..=slot), Want::ALL);
+        entries.iter().flatten().filter_map(|(_, bytes)| Shred::parse(bytes).ok()).collect()
+    }
+
+    fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {
+        let entries = self.shared.entries(Table::Evidence.keys(Slot(0)..=until), Want::Last(1));
+        Some(entries.ok()?.pop()?.0.slot)
+    }
+
+    fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof> {
+        self.read_proof(slot, signer).ok()?
+    }
+}

@@ -1,0 +1,61 @@
+//! A cache of the sets that were written in the last second.
+//!
+//! Writes bypass the page cache, and a client reads nearly every block as soon as it is complete.
+//! Without this cache, every block would be read back from the disk just after it was written.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use kestrel_shred::{Set, SetId};
+
+/// How long a set stays in the cache. After that it is read from the disk, so that the cache cannot
+/// hide damage there.
+const LIFETIME: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub struct RecentSets {
+    /// The most bytes of data to keep.
+    pub limit: usize,
+    bytes: usize,
+    /// The sets, oldest first, each with the time at which it expires.
+    sets: VecDeque<(Instant, Set)>,
+}
+
+impl RecentSets {
+    pub fn keep(&mut self, now: Instant, set: &Set) {
+        self.bytes += set.data().len();
+        self.sets.push_back((now + LIFETIME, set.clone()));
+        while let Some((_, old)) =
+            self.sets.pop_front_if(|(stale_at, _)| *stale_at <= now || self.bytes >= self.limit)
+        {
+            self.bytes -= old.data().len();
+        }
+    }
+
+    pub fn get(&self, now: Instant, id: SetId) -> Option<Set> {
+        let found = self.sets.iter().rfind(|(_, set)| set.header().id() == id);
+        found.filter(|(stale_at, _)| now < *stale_at).map(|(_, set)| set.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_shred::{ClusterId, CodingRule, SecretKey, Shredder, Slot};
+
+    use super::*;
+
+    #[test]
+    fn a_set_is_kept_until_it_is_stale_or_crowded_out() {
+        let (cluster, key) = (ClusterId([1; 32]), SecretKey::from_seed([2; 32]));
+        let sets = [0, 1, 2].map(|slot| {
+            let rule = CodingRule::default();
+            Shredder::new(cluster, key.clone(), rule, Slot(slot), None).next_set(&[0; 100]).set()
+        });
+        let (now, mut recent_sets) =
+            (Instant::now(), RecentSets { limit: 250, ..RecentSets::default() });
+        sets.iter().for_each(|set| recent_sets.keep(now, set));
+        let held = |at| sets.each_ref().map(|set| recent_sets.get(at, set.header().id()).is_some());
+        assert_eq!(held(now), [false, true, true]);
+        assert_eq!(held(now + LIFETIME), [false; 3]);
+    }
+}

@@ -1,0 +1,206 @@
+//! Reading a folder at a start: its checkpoint, and then the log from there on. This changes nothing.
+//!
+//! The head and every record page say how far the log had been synced. What lies beyond the furthest
+//! of those marks is the *tail*. A crash may have torn the tail, so there the log ends at the first
+//! frame that is not whole. A frame that is missing before the tail was durable, and the folder is refused.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_shred::{BlockRef, PublicKey};
+use parking_lot::Mutex;
+
+use crate::error::{Error, Result};
+use crate::format::checkpoint::Checkpoint;
+use crate::format::codec::Codec;
+use crate::format::entry::{ALL_SLOTS, Table};
+use crate::format::folder::{Folder, INDEX, Name, SEGMENTS};
+use crate::format::frame::{self, Cursor, Found, Shape};
+use crate::format::head::Head;
+use crate::format::record::{Record, StoredSet};
+use crate::format::segment::{Position, Source};
+use crate::io::buffer::{HUGE_PAGE, SECTOR};
+use crate::read::lookup::Want;
+use crate::read::shared::Shared;
+use crate::state::State;
+
+pub struct Replayed {
+    pub shared: Arc<Shared>,
+    /// Where the log ends.
+    pub end: Cursor,
+    /// The frames of the tail. They count, though they may not be durable yet.
+    pub tail: Vec<(Position, Shape)>,
+    /// The blocks of the tail that do not count.
+    pub torn: Vec<BlockRef>,
+}
+
+impl Replayed {
+    pub fn read(folder: Folder) -> Result<Self> {
+        // A running node changes nothing in a way that these, read in this order, would not allow.
+        let mut head = Head::load(&folder)?;
+        let Checkpoint { segment, runs, records } = Checkpoint::load(&folder)?;
+        head.checkpointed = head.checkpointed.min(segment);
+        let mut state = State::default();
+        state.index.runs = runs.into();
+        records.into_iter().for_each(|record| state.apply(Position::default(), record));
+
+        let (mut end, mut tail) = (Cursor::first_of(segment), Vec::<Frame>::new());
+        let (source, mut synced) = (ReadAhead::new(&folder), head.synced);
+        let mut frames = Frames::new(&folder, &source, segment);
+        while let Some(frame) = frames.next().transpose()? {
+            synced = synced.max(frames.synced);
+            tail.retain(|earlier| earlier.at >= synced);
+            if frame.follows(end) {
+                frame.records.iter().for_each(|record| state.apply(frame.at, record.clone()));
+                end = end.past(frame.shape);
+                if frame.records.last() == Some(&Record::Seal) {
+                    end = Cursor::first_of(end.at.segment + 1);
+                    frames = Frames::new(&folder, &source, end.at.segment);
+                }
+                tail.extend(Some(frame).filter(|frame| frame.at >= synced));
+            }
+        }
+        check_files(&folder, &state, end.at.segment)?;
+        let goes_on =
+            end.at < synced.max(frames.synced) || has_later_frames(&folder, end.at.segment)?;
+        // A reader that does not lock the folder may have been overtaken by a running node.
+        if end.at < head.synced || goes_on && Head::load(&folder)?.synced == head.synced {
+            return Err(folder.needs_recovery(Name::Segment(end.at.segment)));
+        }
+        tail.retain(|frame| frame.at >= frames.synced);
+
+        let torn = Vec::from_iter(tail.iter().flat_map(|frame| frame.torn_blocks(&folder)));
+        torn.iter().for_each(|&block| state.apply(end.at, Record::Torn(block)));
+        let shared = Shared::new(folder, state, head);
+        let accused = shared.entries(Table::Accused.keys(ALL_SLOTS), Want::ALL)?;
+        shared
+            .state
+            .lock()
+            .proofs
+            .extend(accused.iter().map(|(it, _)| (it.slot, PublicKey(it.id))));
+        Ok(Self { shared, end, tail: tail.iter().map(|it| (it.at, it.shape)).collect(), torn })
+    }
+}
+
+/// Fails unless the folder has every file that the state counts on, up to segment `last`.
+fn check_files(folder: &Folder, state: &State, last: u32) -> Result<()> {
+    let (segments, runs) = (folder.numbers::<u32>(SEGMENTS)?, folder.numbers::<u64>(INDEX)?);
+    let lost_segment =
+        (state.archived.before..=last).find(|it| segments.binary_search(it).is_err());
+    let lost_run = state.index.runs.iter().find(|run| runs.binary_search(&run.number).is_err());
+    let lost = lost_segment.map(Name::Segment).or(lost_run.map(|run| run.name()));
+    lost.map_or(Ok(()), |lost| Err(folder.needs_recovery(lost)))
+}
+
+/// The segment after the last is made ahead of time, and is empty until the last is sealed.
+fn has_later_frames(folder: &Folder, last: u32) -> Result<bool> {
+    Ok(folder.numbers::<u32>(SEGMENTS)?.last() > Some(&(last + 1))
+        || Frames::new(folder, folder, last + 1).next().transpose()?.is_some())
+}
+
+/// A whole frame.
+pub struct Frame {
+    pub at: Position,
+    pub shape: Shape,
+    pub records: Vec<Record>,
+}
+
+impl Frame {
+    pub fn follows(&self, end: Cursor) -> bool {
+        end == Cursor { at: self.at, stamp: self.shape.previous }
+    }
+
+    fn torn_blocks(&self, folder: &Folder) -> impl Iterator<Item = BlockRef> {
+        self.records.iter().filter_map(|record| match record {
+            Record::Block(it) if it.sets.iter().any(|set| is_torn(folder, set)) => {
+                Some(it.info.block)
+            }
+            _ => None,
+        })
+    }
+}
+
+/// A sector that a crash has kept from being written still has the zeros that it was allocated with.
+/// A set that fails in any other way is damaged, and its block stays held, to be mended.
+fn is_torn(folder: &Folder, set: &StoredSet) -> bool {
+    let Ok(data) = folder.read_at(set.at.segment, set.range()) else { return false };
+    let (first, rest) =
+        data.split_at(((set.at.offset as usize).wrapping_neg() % SECTOR).min(data.len()));
+    let mut sectors = first.chunks(SECTOR).chain(rest.chunks(SECTOR));
+    set.check(data.clone()).is_none() && sectors.any(|sector| sector.iter().all(|&byte| byte == 0))
+}
+
+/// The whole frames of one segment, in order, whatever gaps lie between them. Stop at an error.
+pub struct Frames<'a> {
+    folder: &'a Folder,
+    source: &'a dyn Source,
+    /// Where the next frame may begin.
+    pub at: Position,
+    /// How far any page so far has said that the log was synced.
+    pub synced: Position,
+}
+
+impl<'a> Frames<'a> {
+    pub fn new(folder: &'a Folder, source: &'a dyn Source, segment: u32) -> Self {
+        Self { folder, source, at: Position::first_of(segment), synced: Position::default() }
+    }
+
+    fn step(&mut self, next: u32, synced: u32) {
+        self.synced = self.synced.max(Position { offset: synced, ..self.at });
+        self.at.offset = next;
+    }
+}
+
+impl Iterator for Frames<'_> {
+    type Item = Result<Frame>;
+
+    fn next(&mut self) -> Option<Result<Frame>> {
+        let name = Name::Segment(self.at.segment);
+        loop {
+            let at = self.at;
+            match frame::read(self.source, &self.folder.key(name), at) {
+                Ok(Found::Frame(shape, records)) => {
+                    self.step(shape.end(), shape.synced);
+                    let frame =
+                        Record::decode_all(&records).map(|records| Frame { at, shape, records });
+                    return Some(
+                        frame.ok_or_else(|| Error::UnknownRecord(self.folder.path_of(name))),
+                    );
+                }
+                Ok(Found::Gap { next, synced }) => self.step(next, synced),
+                Ok(Found::End) => return None,
+                Err(error) => return Some(Err(error)),
+            }
+        }
+    }
+}
+
+/// A source for reading many small frames in order, which one at a time would take far longer.
+#[derive(Debug)]
+pub struct ReadAhead<'a> {
+    source: &'a dyn Source,
+    /// The segment, the offset and the bytes of the last read. There are no bytes if it failed.
+    window: Mutex<Option<(u32, u64, Option<Bytes>)>>,
+}
+
+impl<'a> ReadAhead<'a> {
+    pub fn new(source: &'a dyn Source) -> Self {
+        Self { source, window: Mutex::default() }
+    }
+}
+
+impl Source for ReadAhead<'_> {
+    fn read_at(&self, segment: u32, range: Range<u64>) -> Result<Bytes> {
+        let (mut window, len) = (self.window.lock(), HUGE_PAGE as u64);
+        window.take_if(|it| it.0 != segment || range.start < it.1 || it.1 + len < range.end);
+        let ahead = || self.source.read_at(segment, range.start..range.end.max(range.start + len));
+        match window.get_or_insert_with(|| (segment, range.start, ahead().ok())) {
+            (_, start, Some(bytes)) => {
+                let within = |offset: u64| ((offset - *start) as usize).min(bytes.len());
+                Ok(bytes.slice(within(range.start)..within(range.end)))
+            }
+            (.., None) => self.source.read_at(segment, range),
+        }
+    }
+}

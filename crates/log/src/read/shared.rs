@@ -1,0 +1,86 @@
+//! What a store's writer, keeper and readers share. No lock is held while the disk is waited for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kestrel_shred::{BlockRef, PublicKey, Set, SetId, Slot};
+use parking_lot::Mutex;
+
+use crate::format::entry::Entry;
+use crate::format::folder::Folder;
+use crate::format::head::Head;
+use crate::format::record::{Manifest, StoredSet};
+use crate::format::segment::Position;
+use crate::read::cache::Cache;
+use crate::read::recent_sets::RecentSets;
+use crate::state::State;
+
+/// The most reports of each kind of damage that wait to be taken. Later reads find the rest again.
+const MAX_DAMAGED: usize = 4096;
+
+type Manifests = Cache<(Position, BlockRef), Arc<Manifest>, { 2 << 20 }>;
+type RunPages = Cache<(u64, u32), Arc<[Entry]>, { 2 << 20 }>;
+
+#[derive(Debug)]
+pub struct Shared {
+    pub folder: Folder,
+    pub state: Mutex<State>,
+    /// What the file `head` may now say.
+    pub head: Mutex<Head>,
+    /// The sets that this process has written, and no block has claimed. Lock `state` first.
+    pub loose: Mutex<BTreeMap<(Slot, SetId), LooseSet>>,
+    pub recent_sets: Mutex<RecentSets>,
+    pub manifests: Mutex<Manifests>,
+    pub run_pages: Mutex<RunPages>,
+    pub damaged: Reports<BlockRef>,
+    pub damaged_proofs: Reports<(Slot, PublicKey)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct LooseSet {
+    pub stored: StoredSet,
+    /// The set itself, while its frame has not been written.
+    pub unwritten: Option<Set>,
+}
+
+impl Shared {
+    pub fn new(folder: Folder, state: State, head: Head) -> Arc<Self> {
+        Arc::new(Self {
+            folder,
+            state: state.into(),
+            head: head.into(),
+            loose: Mutex::default(),
+            recent_sets: Mutex::default(),
+            manifests: Mutex::default(),
+            run_pages: Mutex::default(),
+            damaged: Reports(Mutex::default()),
+            damaged_proofs: Reports(Mutex::default()),
+        })
+    }
+
+    pub fn remember(&self, frame: Position, manifest: &Arc<Manifest>) {
+        let bytes = (manifest.sets.len() + 1) * size_of::<StoredSet>();
+        self.manifests.lock().insert((frame, manifest.info.block), manifest.clone(), bytes);
+    }
+}
+
+/// What reads have found damaged.
+#[derive(Debug)]
+pub struct Reports<T>(Mutex<BTreeSet<T>>);
+
+impl<T: Ord> Reports<T> {
+    pub fn add(&self, damaged: T) {
+        let mut reports = self.0.lock();
+        if reports.len() < MAX_DAMAGED {
+            reports.insert(damaged);
+        }
+    }
+
+    pub fn withdraw(&self, mended: &T) {
+        self.0.lock().remove(mended);
+    }
+
+    pub fn take(&self) -> Vec<T> {
+        Vec::from_iter(std::mem::take(&mut *self.0.lock()))
+    }
+}

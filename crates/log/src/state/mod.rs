@@ -1,0 +1,159 @@
+//! What the log amounts to. [`State::apply`] is the meaning of each record: a commit calls it once the
+//! record is durable, and a start calls it again for every record after the checkpoint.
+
+pub mod index;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_protocol::{Dropped, EpochSpec, Instructions, LedSlots};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, SetId, Slot};
+
+use crate::format::checkpoint::Checkpoint;
+use crate::format::entry::Table;
+use crate::format::record::{Archived, Ends, Fork, Link, Manifest, Record};
+use crate::format::segment::{Extent, Position};
+use crate::state::index::Index;
+
+/// The most witnesses and notes that a checkpoint carries. They are those of undecided slots, which a
+/// root will mostly make needless, while a run would keep them for ever.
+const CARRIED_ENTRIES: usize = 16_384;
+
+#[derive(Debug, Default)]
+pub struct State {
+    pub ends: Ends,
+    pub forks: BTreeMap<BlockRef, Fork>,
+    /// The total length of those blocks.
+    pub fork_bytes: u64,
+    /// What was dropped, oldest first, each with the slot of the root at that moment.
+    pub dropped: VecDeque<(Slot, Dropped)>,
+    pub led: LedSlots,
+    pub instructions: Arc<Instructions>,
+    pub epochs: BTreeMap<Slot, Arc<EpochSpec>>,
+    pub epochs_kept_from: Slot,
+    pub proofs: BTreeSet<(Slot, PublicKey)>,
+    /// The pages that no block claims, and that have not been given back to the disk.
+    pub unclaimed: BTreeSet<Extent>,
+    pub archived: Archived,
+    pub index: Index,
+    /// The checkpoint of the latest seal, until it is durable. It lacks its runs.
+    pub due: Option<Arc<Checkpoint>>,
+}
+
+impl State {
+    /// Applies a record of the frame at `frame`.
+    pub fn apply(&mut self, frame: Position, record: Record) {
+        match record {
+            Record::Unclaimed(pages) => _ = self.unclaimed.insert(pages),
+            Record::Block(manifest) => {
+                let fork = self.claim(frame, &manifest);
+                self.add_fork(fork);
+            }
+            Record::Mended(manifest) => self.mend(frame, &manifest),
+            Record::Torn(block) => self.release(block),
+            Record::Root(block) => self.root(block, Ends::append),
+            Record::Extend(block) => self.root(block, Ends::prepend),
+            Record::Dropped(root, what) => {
+                self.dropped.retain(|&(_, earlier)| earlier != what);
+                self.dropped.push_back((root, what));
+                self.dropped.drain(..self.dropped.len().saturating_sub(Dropped::KEPT));
+                what.block().into_iter().for_each(|block| self.release(block));
+            }
+            Record::Lead(slot) => self.led.insert(slot, self.ends.root.map(|root| root.slot)),
+            Record::Instructions(instructions) => self.instructions = instructions,
+            Record::Epoch(spec) => _ = self.epochs.insert(spec.first_slot, spec),
+            Record::ForgetEpochs(before) => {
+                self.epochs_kept_from = self.epochs_kept_from.max(before);
+                self.epochs = self.epochs.split_off(&before);
+            }
+            Record::Entry(key, value) => {
+                if key.table == Table::Proofs {
+                    self.proofs.insert((key.slot, PublicKey(key.id)));
+                    self.index.insert(Table::Accused.key(key.slot, key.id), Bytes::new());
+                }
+                self.index.insert(key, value);
+            }
+            Record::Archived(archived) => self.archived = archived,
+            Record::Seal => self.seal(frame.segment + 1),
+            Record::Fork(fork) => self.add_fork(fork),
+            Record::Ends(ends) => self.ends = ends,
+            Record::Led(slots) => self.led = slots,
+        }
+    }
+
+    pub fn forks_at(&self, slot: Slot) -> impl Iterator<Item = Link> {
+        let [first, last] = [0, u8::MAX].map(|byte| BlockRef { slot, id: BlockId([byte; 32]) });
+        self.forks.range(first..=last).map(|(_, fork)| fork.link)
+    }
+
+    fn claim(&mut self, frame: Position, manifest: &Manifest) -> Fork {
+        let extents = Vec::from_iter(manifest.sets.iter().filter_map(|set| set.extent()));
+        extents.iter().for_each(|pages| _ = self.unclaimed.remove(pages));
+        let sets = manifest.sets.iter().map(|set| set.header.id()).collect();
+        Fork { link: Link { info: manifest.info, frame }, extents, sets }
+    }
+
+    /// The replaced sets of a rooted block keep their pages, which may be bad ones.
+    fn mend(&mut self, frame: Position, manifest: &Manifest) {
+        let mut mended = self.claim(frame, manifest);
+        let Some(old) = self.take_fork(manifest.info.block) else { return self.link(&mended) };
+        let extents = BTreeSet::from_iter(mended.extents.into_iter().chain(old.extents));
+        mended.extents = Vec::from_iter(extents);
+        self.add_fork(mended);
+    }
+
+    fn add_fork(&mut self, fork: Fork) {
+        self.take_fork(fork.link.info.block);
+        self.fork_bytes += u64::from(fork.link.info.len);
+        self.forks.insert(fork.link.info.block, fork);
+    }
+
+    fn take_fork(&mut self, block: BlockRef) -> Option<Fork> {
+        self.forks.remove(&block).inspect(|fork| self.fork_bytes -= u64::from(fork.link.info.len))
+    }
+
+    fn release(&mut self, block: BlockRef) {
+        let fork = self.take_fork(block);
+        self.unclaimed.extend(fork.into_iter().flat_map(|fork| fork.extents));
+    }
+
+    fn root(&mut self, block: BlockRef, join: fn(&mut Ends, kestrel_protocol::BlockInfo)) {
+        if let Some(fork) = self.take_fork(block) {
+            join(&mut self.ends, fork.link.info);
+            self.dropped.retain(|(_, what)| what.block() != Some(block));
+            self.link(&fork);
+        }
+    }
+
+    /// Enters a rooted block in the index, where it stands for its own witnesses and its slot's note.
+    fn link(&mut self, rooted: &Fork) {
+        let (key, value) = rooted.link.entry();
+        self.index.insert(key, value);
+        self.index.forget(Table::Evidence, key.slot, |it| rooted.sets.contains(&SetId(it.id)));
+        self.index.forget(Table::Notes, key.slot, |_| true);
+    }
+
+    /// Makes a checkpoint due, which covers the segments before `segment`.
+    pub fn seal(&mut self, segment: u32) {
+        let mut places = 0..CARRIED_ENTRIES;
+        self.index.freeze(|key| {
+            matches!(key.table, Table::Evidence | Table::Notes)
+                && !self.ends.spans(key.slot)
+                && places.next().is_some()
+        });
+        let mut records = vec![
+            Record::Ends(self.ends),
+            Record::Led(self.led.clone()),
+            Record::Instructions(self.instructions.clone()),
+            Record::ForgetEpochs(self.epochs_kept_from),
+            Record::Archived(self.archived.clone()),
+        ];
+        records.extend(self.epochs.values().cloned().map(Record::Epoch));
+        records.extend(self.dropped.iter().map(|&(root, what)| Record::Dropped(root, what)));
+        records.extend(self.forks.values().cloned().map(Record::Fork));
+        records.extend(self.unclaimed.iter().copied().map(Record::Unclaimed));
+        records.extend(self.index.fresh.iter().map(|(&key, it)| Record::Entry(key, it.clone())));
+        self.due = Some(Arc::new(Checkpoint { segment, runs: Vec::new(), records }));
+    }
+}

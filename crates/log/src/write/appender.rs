@@ -1,0 +1,176 @@
+//! Appending frames to the log's last segment.
+//!
+//! A frame goes only where the segment has zeros. So when a write or a sync fails, all that followed
+//! the last good sync is given up, and is durably erased before anything else is written.
+
+use std::io::{self, ErrorKind};
+
+use crate::error::{At, Error, Result};
+use crate::format::folder::{Folder, Name};
+use crate::format::frame::{self, Cursor};
+use crate::format::segment::Position;
+use crate::io::buffer::{Buffer, HUGE_PAGE, PAGE};
+use crate::io::disk::{Access, DiskFile};
+
+/// A set of this size begins at a page, so that nearly all its space can be given back.
+const ALIGNED_SET_BYTES: usize = 4 * PAGE;
+
+pub struct Appender {
+    folder: Folder,
+    /// Why nothing may be written during this batch.
+    pub refusal: Option<Error>,
+    /// The segment, while a batch of writes is being applied.
+    file: Option<Box<dyn DiskFile>>,
+    /// The end of what has been written.
+    end: Cursor,
+    /// The end of what is durable.
+    synced: Cursor,
+    /// The offset up to which the segment has its space.
+    allocated: u64,
+    /// The offset up to which the segment may have something else than zeros after `end`.
+    dirty: u64,
+    /// The next frame so far: a blank page and the bytes of its sets; and its records.
+    data: Buffer,
+    records: Vec<u8>,
+}
+
+impl Appender {
+    /// Goes on from a durable `end`, in a segment that has zeros from offset `dirty` on.
+    pub fn new(folder: Folder, end: Cursor, dirty: u64) -> Self {
+        let mut data = Buffer::default();
+        data.resize(PAGE);
+        Self {
+            folder,
+            refusal: None,
+            file: None,
+            end,
+            synced: end,
+            allocated: end.at.offset.into(),
+            dirty,
+            data,
+            records: Vec::new(),
+        }
+    }
+
+    /// Where the next frame begins.
+    pub fn end(&self) -> Position {
+        self.end.at
+    }
+
+    pub fn synced(&self) -> Position {
+        self.synced.at
+    }
+
+    /// The bytes of sets and records that wait for the next frame.
+    pub fn unwritten(&self) -> usize {
+        self.data.len() - PAGE + self.records.len()
+    }
+
+    /// The offset at which the next frame would end, with so many more bytes of sets and of records.
+    pub fn end_with(&self, data: usize, records: usize) -> u64 {
+        let data = self.place_for(data) - PAGE + data;
+        self.end.at.range(frame::size(data, self.records.len() + records)).end
+    }
+
+    fn place_for(&self, len: usize) -> usize {
+        self.data.len().next_multiple_of(if len >= ALIGNED_SET_BYTES { PAGE } else { 1 })
+    }
+
+    /// Fails unless the segment can be written up to offset `end`, and gives up nothing if it does.
+    pub fn allocate(&mut self, end: u64) -> Result<()> {
+        let more = self.allocated..end.next_multiple_of(PAGE as u64);
+        self.erase()?;
+        self.with_file(|file| match u32::try_from(more.end) {
+            Ok(_) if more.is_empty() => Ok(()),
+            Ok(_) => file.allocate(more.clone()),
+            Err(_) => Err(ErrorKind::FileTooLarge.into()),
+        })?;
+        self.allocated = self.allocated.max(more.end);
+        Ok(())
+    }
+
+    /// Adds the bytes of a set to the next frame, and says where they will be.
+    pub fn push_data(&mut self, bytes: &[u8]) -> Position {
+        let place = self.place_for(bytes.len());
+        self.data.resize(place);
+        self.data.push(bytes);
+        self.end.at.plus(place)
+    }
+
+    pub fn push_records(&mut self, encoded: &[u8]) {
+        self.records.extend_from_slice(encoded);
+    }
+
+    /// Writes the next frame. If this fails, [give up](Self::give_up).
+    pub fn write(&mut self) -> Result<()> {
+        let (at, key) = (self.end.at, self.folder.key(Name::Segment(self.end.at.segment)));
+        let mut frame = std::mem::take(&mut self.data);
+        self.end = frame::finish(&mut frame, &key, &self.records, self.end, self.synced.at.offset);
+        let written = self.with_file(|file| file.write_at(&frame, at.offset.into()));
+        self.data = frame;
+        self.clear();
+        written
+    }
+
+    /// Makes what has been written durable. If this fails, [give up](Self::give_up).
+    pub fn sync(&mut self) -> Result<()> {
+        self.with_file(|file| file.sync())?;
+        self.synced = self.end;
+        Ok(())
+    }
+
+    /// Goes back to the last good sync.
+    pub fn give_up(&mut self) {
+        self.dirty = self.dirty.max(self.end.at.offset.into());
+        self.end = self.synced;
+        // A sync that fails may lose the segment's length too.
+        self.allocated = self.end.at.offset.into();
+        self.clear();
+        // If this fails, the next write tries again.
+        let _ = self.erase();
+    }
+
+    fn clear(&mut self) {
+        self.data.resize(PAGE);
+        self.records.clear();
+    }
+
+    fn erase(&mut self) -> Result<()> {
+        let dirty = u64::from(self.end.at.offset)..self.dirty;
+        if !dirty.is_empty() {
+            self.with_file(|file| {
+                let mut zeros = Buffer::default();
+                for offset in dirty.clone().step_by(HUGE_PAGE) {
+                    zeros.resize(HUGE_PAGE.min((dirty.end - offset) as usize));
+                    file.write_at(&zeros, offset)?;
+                }
+                file.sync()
+            })?;
+        }
+        self.dirty = 0;
+        Ok(())
+    }
+
+    /// Leaves a segment whose seal is durable for the next, which has space up to offset `allocated`.
+    pub fn move_on(&mut self, allocated: u64) {
+        let Position { segment, offset } = self.end.at;
+        // A failure only wastes space.
+        let _ = self.with_file(|file| file.truncate(offset.into()));
+        self.end = Cursor::first_of(segment + 1);
+        (self.synced, self.allocated, self.file) = (self.end, allocated, None);
+    }
+
+    /// Closes the segment. The next batch opens it by its name, and so fails if it has been removed.
+    pub fn close(&mut self) {
+        self.file = None;
+    }
+
+    fn with_file(&mut self, work: impl FnOnce(&dyn DiskFile) -> io::Result<()>) -> Result<()> {
+        self.refusal.clone().map_or(Ok(()), Err)?;
+        let path = || self.folder.path_of(Name::Segment(self.end.at.segment));
+        let file =
+            self.file.take().map_or_else(|| self.folder.disk.open(&path(), Access::Update), Ok);
+        file.and_then(|file| work(&**self.file.insert(file)))
+            .or_else(|error| Err(error).at(&path()))
+    }
+}

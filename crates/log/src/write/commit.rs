@@ -1,0 +1,210 @@
+//! Commits. Records are *staged* in the frames that follow the last sync. One sync then makes them all
+//! durable, and only then do they change the state that readers see.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_shred::{Set, SetId, Slot};
+
+use crate::error::Result;
+use crate::format::codec::Codec;
+use crate::format::entry::Key;
+use crate::format::folder::Name;
+use crate::format::page::checksum;
+use crate::format::record::{Record, StoredSet};
+use crate::format::segment::Position;
+use crate::io::buffer::PAGE;
+use crate::io::disk::Access;
+use crate::read::shared::{LooseSet, Shared};
+use crate::write::appender::Appender;
+use crate::write::keeper::Keeper;
+use crate::write::room::{Rank, Reserve};
+
+/// A start reads a whole segment, and an archive takes one in a call.
+const SEGMENT_BYTES: u64 = 64 << 20;
+
+/// More than the records that a frame gets without asking for room: a set's `Unclaimed`, and a `Seal`.
+const UNASKED_RECORD_BYTES: usize = 32;
+
+/// The end of the log, and what has been staged there.
+pub struct Log {
+    shared: Arc<Shared>,
+    keeper: Keeper,
+    pub appender: Appender,
+    pub reserve: Reserve,
+    /// A commit that ends beyond this offset seals its segment.
+    pub segment_bytes: u64,
+    /// The staged records, each with its frame.
+    staged: Vec<(Position, Record)>,
+    /// The loose sets that staged blocks claim.
+    claimed: BTreeSet<(Slot, SetId)>,
+    /// The loose sets whose bytes are in the next frame.
+    unwritten: Vec<(Slot, SetId)>,
+    /// The encoded records of the entries that readers see already. Each commit takes them along,
+    /// until one succeeds.
+    shown: Vec<u8>,
+}
+
+impl Log {
+    pub fn new(shared: Arc<Shared>, keeper: Keeper, appender: Appender) -> Self {
+        let (reserve, staged, claimed, unwritten, shown) = Default::default();
+        let segment_bytes = SEGMENT_BYTES;
+        Self { shared, keeper, appender, reserve, segment_bytes, staged, claimed, unwritten, shown }
+    }
+
+    /// Fails unless a write of this rank may add so many bytes of sets and of records.
+    pub fn make_room(&mut self, rank: Rank, data: usize, records: usize) -> Result<()> {
+        let shown = if rank == Rank::Freeing { 0 } else { self.shown.len() };
+        let end = self.appender.end_with(data, records + shown + UNASKED_RECORD_BYTES);
+        let reserve = self.reserve.left_by(rank, &self.shared.state.lock());
+        self.appender.allocate(end + reserve)
+    }
+
+    /// Stages all these records in one frame, or else none of them.
+    pub fn stage(&mut self, rank: Rank, records: Vec<Record>) -> Result<()> {
+        let mut encoded = Vec::new();
+        records.iter().for_each(|record| record.put(&mut encoded));
+        self.make_room(rank, 0, encoded.len())?;
+        self.appender.push_records(&encoded);
+        for record in records {
+            if let Record::Block(manifest) | Record::Mended(manifest) = &record {
+                self.claimed
+                    .extend(manifest.sets.iter().map(|it| (it.header.slot, it.header.id())));
+            }
+            self.staged.push((self.appender.end(), record));
+        }
+        Ok(())
+    }
+
+    fn stage_unasked(&mut self, record: Record) {
+        self.appender.push_records(&record.encode());
+        self.staged.push((self.appender.end(), record));
+    }
+
+    /// Appends a set, which is loose and readable from now on.
+    pub fn put(&mut self, rank: Rank, set: &Set) -> Result<StoredSet> {
+        let key = (set.header().slot, set.header().id());
+        // A set that a staged block claims must stay loose, or the keeper would free it.
+        if let Some(claimed) =
+            self.shared.loose.lock().get(&key).filter(|_| self.claimed.contains(&key))
+        {
+            return Ok(claimed.stored);
+        }
+        self.make_room(rank, set.data().len(), 0)?;
+        let (header, at) = (*set.header(), self.appender.push_data(set.data()));
+        let stored = StoredSet { header, at, checksum: checksum(set.data()) };
+        if let Some(pages) = stored.extent() {
+            self.stage_unasked(Record::Unclaimed(pages));
+        }
+        self.shared.loose.lock().insert(key, LooseSet { stored, unwritten: Some(set.clone()) });
+        self.shared.recent_sets.lock().keep(self.shared.folder.disk.now(), set);
+        self.unwritten.push(key);
+        Ok(stored)
+    }
+
+    /// A loose set that no staged block claims.
+    pub fn unclaimed(&self, slot: Slot, id: SetId) -> Option<StoredSet> {
+        let stored = self.shared.loose.lock().get(&(slot, id))?.stored;
+        (!self.claimed.contains(&(slot, id))).then_some(stored)
+    }
+
+    /// Forgets those of a slot's unclaimed sets that are not wanted. The keeper frees their pages.
+    pub fn discard(&mut self, slot: Slot, is_unwanted: impl Fn(SetId) -> bool) {
+        let of_slot = (slot, SetId([0; 32]))..=(slot, SetId([u8::MAX; 32]));
+        let goes =
+            |key: &(Slot, SetId), _: &mut _| is_unwanted(key.1) && !self.claimed.contains(key);
+        self.shared.loose.lock().extract_if(of_slot, goes).for_each(drop);
+    }
+
+    /// Shows an entry to readers at once, and has the next commit take it along.
+    pub fn show(&mut self, key: Key, value: Bytes) {
+        Record::Entry(key, value.clone()).put(&mut self.shown);
+        self.shared.state.lock().index.insert(key, value);
+    }
+
+    /// The size of the entries that are shown and not durable.
+    pub fn shown_bytes(&self) -> usize {
+        self.shown.len()
+    }
+
+    pub fn has_staged(&self) -> bool {
+        !self.staged.is_empty()
+    }
+
+    /// Whether the next commit would try to seal the segment.
+    pub fn is_segment_full(&self) -> bool {
+        self.appender.end_with(0, 0) >= self.segment_bytes
+    }
+
+    /// Writes the next frame, without a sync. A failure gives up everything that is staged.
+    pub fn write(&mut self) -> Result<()> {
+        self.appender.write().inspect_err(|_| self.give_up())?;
+        let mut loose = self.shared.loose.lock();
+        for key in self.unwritten.drain(..) {
+            loose.entry(key).and_modify(|set| set.unwritten = None);
+        }
+        Ok(())
+    }
+
+    /// Makes everything that is staged durable, or else gives it all up.
+    pub fn commit(&mut self) -> Result<()> {
+        // What frees the disk does not wait for entries that the disk has no room for.
+        let takes_shown = self.make_room(Rank::Freeing, 0, self.shown.len()).is_ok();
+        if takes_shown {
+            self.appender.push_records(&self.shown);
+        } else {
+            self.make_room(Rank::Freeing, 0, 0).inspect_err(|_| self.give_up())?;
+        }
+        // While no next segment can be made, this one grows on.
+        let next_allocated = self.is_segment_full().then(|| self.prepare_next().ok()).flatten();
+        if next_allocated.is_some() {
+            self.stage_unasked(Record::Seal);
+        }
+        self.write()?;
+        self.appender.sync().inspect_err(|_| self.give_up())?;
+        if takes_shown {
+            self.shown.clear();
+        }
+        if let Some(allocated) = next_allocated {
+            self.appender.move_on(allocated);
+            // The reserve takes back the space that the sealed segment has just given up.
+            let _ = self.make_room(Rank::Ordinary, 0, 0);
+        }
+        self.take_effect();
+        Ok(())
+    }
+
+    /// Has the next segment made, with the space that freeing the disk takes. Returns its size.
+    fn prepare_next(&mut self) -> Result<u64> {
+        let first = Position::first_of(self.appender.end().segment + 1);
+        let reserve = self.reserve.left_by(Rank::Needed, &self.shared.state.lock());
+        let space = first.range((reserve as usize).next_multiple_of(PAGE));
+        self.keeper.make_segment(first.segment)?;
+        let name = Name::Segment(first.segment);
+        self.shared.folder.with(name, Access::Update, |file| file.allocate(space.clone()))?;
+        Ok(space.end)
+    }
+
+    fn take_effect(&mut self) {
+        let mut state = self.shared.state.lock();
+        for (frame, record) in self.staged.drain(..) {
+            if let Record::Block(manifest) | Record::Mended(manifest) = &record {
+                self.shared.remember(frame, manifest);
+            }
+            state.apply(frame, record);
+        }
+        let mut loose = self.shared.loose.lock();
+        std::mem::take(&mut self.claimed).iter().for_each(|key| _ = loose.remove(key));
+        self.shared.head.lock().synced = self.appender.synced();
+    }
+
+    fn give_up(&mut self) {
+        let synced = self.appender.synced();
+        self.shared.loose.lock().retain(|_, set| set.stored.at < synced);
+        self.appender.give_up();
+        self.staged.clear();
+        self.claimed.clear();
+        self.unwritten.clear();
+    }
+}

@@ -1,0 +1,170 @@
+//! The upkeep of a folder, which no write has to wait for. Any of it may fail, or be cut short by a
+//! crash, and is then done later.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::error::Result;
+use crate::format::checkpoint::Checkpoint;
+use crate::format::folder::{Folder, INDEX, Lock, Name};
+use crate::format::head::Head;
+use crate::format::page::PAYLOAD;
+use crate::format::run::Run;
+use crate::format::segment::{self, Extent};
+use crate::io::disk::Access;
+use crate::read::shared::Shared;
+use crate::state::index::Entries;
+
+/// A run of this many pages is not merged again. That bounds the work of a checkpoint, and ten million
+/// blocks still make only a few hundred runs.
+const FULL_RUN_PAGES: usize = 1024;
+
+/// Advances the head, gives the space of dropped blocks back, writes the checkpoint and the index after
+/// a seal, and makes the next segment. The folder stays locked as long as a keeper exists.
+#[derive(Clone)]
+pub struct Keeper(Arc<Inner>);
+
+struct Inner {
+    shared: Arc<Shared>,
+    /// What the file `head` says. It is locked for a whole step.
+    head: Mutex<Head>,
+    /// The latest segment that this process has made. One that it found may not be durable.
+    made: Mutex<u32>,
+    _lock: Lock,
+}
+
+impl Keeper {
+    pub(crate) fn new(shared: Arc<Shared>, last_segment: u32, lock: Lock) -> Self {
+        let head = *shared.head.lock();
+        Self(Arc::new(Inner { shared, head: head.into(), made: last_segment.into(), _lock: lock }))
+    }
+
+    /// Does all the upkeep that is due, and returns the first failure.
+    pub fn step(&self) -> Result<()> {
+        self.tidy().and_then(|()| self.make_segment(self.head().synced.segment + 1))
+    }
+
+    /// The part of a step that the writer would not do by itself when it is needed.
+    pub(crate) fn tidy(&self) -> Result<()> {
+        let mut written = self.0.head.lock();
+        let results = [self.write_head(&mut written), self.free(), self.write_checkpoint()];
+        results.into_iter().collect::<Result<()>>().and_then(|()| self.write_head(&mut written))
+    }
+
+    fn head(&self) -> Head {
+        *self.0.shared.head.lock()
+    }
+
+    pub(crate) fn make_segment(&self, number: u32) -> Result<()> {
+        let mut made = self.0.made.lock();
+        if *made < number {
+            segment::create(&self.0.shared.folder, number)?;
+            *made = number;
+        }
+        Ok(())
+    }
+
+    fn write_head(&self, written: &mut Head) -> Result<()> {
+        let head = self.head();
+        if head != *written {
+            head.overwrite(&self.0.shared.folder)?;
+            *written = head;
+        }
+        Ok(())
+    }
+
+    /// Gives back the pages that neither a block nor a loose set has.
+    fn free(&self) -> Result<()> {
+        let shared = &*self.0.shared;
+        let mut state = shared.state.lock();
+        let first_local = state.archived.before;
+        state.unclaimed.retain(|pages| pages.start.segment >= first_local);
+        let loose =
+            BTreeSet::from_iter(shared.loose.lock().values().filter_map(|it| it.stored.extent()));
+        let unused = Vec::from_iter(state.unclaimed.difference(&loose).copied());
+        drop(state);
+        for extents in unused.chunk_by(|a, b| a.start.segment == b.start.segment) {
+            punch(&shared.folder, extents, extents[0].start.segment < self.head().synced.segment)?;
+            let mut state = shared.state.lock();
+            extents.iter().for_each(|pages| _ = state.unclaimed.remove(pages));
+        }
+        Ok(())
+    }
+
+    fn write_checkpoint(&self) -> Result<()> {
+        let Shared { folder, state, head, .. } = &*self.0.shared;
+        let (due, frozen, old_runs) = {
+            let state = state.lock();
+            let Some(due) = state.due.clone() else { return Ok(()) };
+            (due, state.index.frozen.clone(), state.index.runs.clone())
+        };
+        let runs = add_run(folder, &old_runs, &frozen)?;
+        let checkpoint = Checkpoint { runs, ..Checkpoint::clone(&due) };
+        let prepared = checkpoint.prepare(folder);
+        prepared.and_then(|()| folder.rename(Name::NewCheckpoint, Name::Checkpoint)).inspect_err(
+            |_| {
+                let unused = checkpoint.runs.last().filter(|run| !old_runs.contains(run));
+                unused.into_iter().for_each(|run| _ = folder.remove(run.name()));
+            },
+        )?;
+        // If this fails, a start may find either checkpoint, so the runs of both stay.
+        folder.sync_name(Name::Checkpoint)?;
+
+        let mut state = state.lock();
+        state.index.runs = checkpoint.runs.clone().into();
+        state.index.frozen.drain(..frozen.len());
+        state.due.take_if(|latest| latest.segment == due.segment);
+        drop(state);
+        head.lock().checkpointed = due.segment;
+        remove_other_runs(folder, &checkpoint.runs)
+    }
+}
+
+/// Makes holes of these extents, which are in order and of one segment. Until that is sealed only the
+/// writer syncs it, since the writer must be the one to hear if a sync fails.
+fn punch(folder: &Folder, extents: &[Extent], is_sealed: bool) -> Result<()> {
+    folder.with(Name::Segment(extents[0].start.segment), Access::Update, |file| {
+        for adjacent in extents.chunk_by(|a, b| a.start.plus(a.len as usize) == b.start) {
+            let len = adjacent.iter().map(|pages| pages.len as usize).sum();
+            match file.punch(adjacent[0].start.range(len)) {
+                Err(error) if error.kind() == ErrorKind::Unsupported => return Ok(()),
+                punched => punched?,
+            }
+        }
+        if is_sealed { file.sync() } else { Ok(()) }
+    })
+}
+
+/// The runs of an index that also has these entries. The new run takes in the latest old ones while they
+/// are not much larger than it is, so there are few small runs, and an entry is rewritten only a few times.
+pub fn add_run(folder: &Folder, runs: &[Run], newer: &[Arc<Entries>]) -> Result<Vec<Run>> {
+    let mut runs = runs.to_vec();
+    let newer = newer.iter().flat_map(|entries| entries.iter().map(|(&key, it)| (key, it.clone())));
+    let mut parts = VecDeque::from([Vec::from_iter(newer)]);
+    let bytes: usize = parts[0].iter().map(|(key, value)| size_of_val(key) + value.len()).sum();
+    let mut pages = bytes.div_ceil(PAYLOAD);
+    // A run that cannot be read stays as it is.
+    while let Some(run) =
+        runs.last().filter(|it| (it.pages as usize) < FULL_RUN_PAGES.min(2 * pages))
+        && let Ok(older) = run.all_pages(folder).collect::<Result<Vec<_>>>()
+    {
+        pages += older.len();
+        older.into_iter().for_each(|page| parts.push_front(page));
+        runs.pop();
+    }
+    if pages > 0 {
+        let mut entries = Entries::new();
+        entries.extend(parts.into_iter().flatten());
+        runs.push(Run::create(folder, &entries)?);
+    }
+    Ok(runs)
+}
+
+pub fn remove_other_runs(folder: &Folder, kept: &[Run]) -> Result<()> {
+    let kept = BTreeSet::from_iter(kept.iter().map(|run| run.number));
+    let mut others = folder.numbers(INDEX)?.into_iter().filter(|number| !kept.contains(number));
+    others.try_for_each(|number| folder.remove(Name::Run(number)))
+}

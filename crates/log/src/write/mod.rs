@@ -1,0 +1,9 @@
+//! Changing a data folder.
+
+pub mod appender;
+pub mod commit;
+pub mod keeper;
+pub mod opening;
+pub mod room;
+pub mod stage;
+pub mod store;

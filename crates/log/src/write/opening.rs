@@ -1,0 +1,108 @@
+//! Making a folder, and making what a start has found in one durable.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+
+use crate::error::{At, Error, FORMAT, Result};
+use crate::format::checkpoint::Checkpoint;
+use crate::format::folder::{self, Folder, INDEX, Name, SEGMENTS};
+use crate::format::frame::{Cursor, Shape};
+use crate::format::head::Head;
+use crate::format::identity::Identity;
+use crate::format::page::PageKey;
+use crate::format::segment::{self, Position};
+use crate::io::buffer::{self, Buffer, HUGE_PAGE, PAGE};
+use crate::io::disk::{Access, Disk, DiskFile};
+use crate::write::appender::Appender;
+
+/// Makes an empty data folder. It becomes one at the last step, so this can be repeated after a crash.
+pub fn format(disk: Arc<dyn Disk>, path: &Path, cluster: kestrel_shred::ClusterId) -> Result<()> {
+    let path = std::path::absolute(path).at(path)?;
+    let refuse_folder = |disk: &dyn Disk| match folder::exists(disk, &path)? {
+        true => Err(Error::Formatted(path.clone())),
+        false => Ok(()),
+    };
+    refuse_folder(&*disk)?;
+    create_dirs(&*disk, &path)?;
+    let mut secret = PageKey([0; 32]);
+    disk.fill_random(&mut secret.0).at(&path)?;
+    let identity = Identity { format: FORMAT, cluster, secret };
+    let folder = Folder { disk: folder::pin(disk, &path)?.0, path: path.clone(), identity };
+    let _lock = folder.lock()?;
+    refuse_folder(&*folder.disk)?;
+
+    // This name marks the rest as unfinished, so it is never removed, even to be made anew.
+    let pages = Buffer::copy_of(&identity.page().repeat(2));
+    folder.with(Name::NewIdentity, Access::Write, |it| {
+        it.write_at(&pages, 0).and_then(|()| it.sync())
+    })?;
+    folder.sync_name(Name::NewIdentity)?;
+    [SEGMENTS, INDEX].iter().try_for_each(|dir| create_dirs(&*folder.disk, &path.join(dir)))?;
+    segment::create(&folder, 0)?;
+    Head::default().create(&folder)?;
+    Checkpoint::default().prepare(&folder)?;
+    folder.rename(Name::NewCheckpoint, Name::Checkpoint)?;
+    folder.sync_name(Name::Checkpoint)?;
+    folder.rename(Name::NewIdentity, Name::Identity)?;
+    folder
+        .sync_name(Name::Identity)
+        .inspect_err(|_| _ = folder.rename(Name::Identity, Name::NewIdentity))
+}
+
+/// Durably makes a directory and those that lead to it.
+pub fn create_dirs(disk: &dyn Disk, dir: &Path) -> Result<()> {
+    let Some(parent) = dir.parent().filter(|_| disk.list(dir).is_err()) else { return Ok(()) };
+    create_dirs(disk, parent)?;
+    match disk.create_dir(dir) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(()),
+        made => made.at(dir)?,
+    }
+    disk.sync_dir(parent).at(parent).inspect_err(|_| _ = disk.remove_dir(dir))
+}
+
+/// Writes the frames of the tail over themselves, and syncs them. A sync alone would not do: after one
+/// that has failed, a cache may show pages that it will never write. Each record page gets both its copies.
+pub fn save_tail(folder: &Folder, tail: &[(Position, Shape)]) -> Result<()> {
+    for frames in tail.chunk_by(|a, b| a.0.segment == b.0.segment) {
+        let name = Name::Segment(frames[0].0.segment);
+        let key = folder.key(name);
+        folder.with(name, Access::Update, |file| {
+            for &(_, shape) in frames {
+                rewrite(file, shape.data())?;
+                for copies in shape.copies() {
+                    let mut pages =
+                        copies.iter().flat_map(|&at| buffer::read(file, at..at + PAGE as u64));
+                    let sound = pages.find(|page| shape.has_page(&key, page));
+                    let sound = Buffer::copy_of(&sound.ok_or(ErrorKind::InvalidData)?);
+                    copies.iter().try_for_each(|&at| file.write_at(&sound, at))?;
+                }
+            }
+            file.sync()
+        })?;
+    }
+    Ok(())
+}
+
+/// Leaves out the pages that cannot be read.
+fn rewrite(file: &dyn DiskFile, range: std::ops::Range<u64>) -> std::io::Result<()> {
+    match buffer::read(file, range.clone()) {
+        Ok(bytes) if bytes.is_empty() => Ok(()),
+        Ok(bytes) => file.write_at(&Buffer::copy_of(&bytes), range.start),
+        Err(_) if range.end - range.start <= PAGE as u64 => Ok(()),
+        Err(_) => range.step_by(PAGE).try_for_each(|at| rewrite(file, at..at + PAGE as u64)),
+    }
+}
+
+/// An appender that goes on from `end`, once it has erased what a crash has left after that.
+pub fn appender(folder: &Folder, end: Cursor) -> Result<Appender> {
+    folder.with(Name::Segment(end.at.segment), Access::Read, |file| {
+        let size = file.size()? / PAGE as u64 * PAGE as u64;
+        let parts = (u64::from(end.at.offset)..size).step_by(HUGE_PAGE);
+        let parts = parts.map(|start| start..size.min(start + HUGE_PAGE as u64));
+        let is_blank = |bytes: bytes::Bytes| bytes.chunks(PAGE).all(|page| page == [0; PAGE]);
+        let dirty =
+            parts.filter(|part| !buffer::read(file, part.clone()).is_ok_and(is_blank)).last();
+        Ok(Appender::new(folder.clone(), end, dirty.map_or(0, |part| part.end)))
+    })
+}

@@ -1,0 +1,59 @@
+//! Who gets room on the disk.
+//!
+//! Freeing a disk takes space first. So the last segment is allocated beyond its end, by the
+//! *reserve*, and a write is refused unless it leaves as much of that as its [`Rank`] demands.
+
+use crate::io::buffer::PAGE;
+use crate::state::State;
+
+/// The space of a commit that has few records.
+const SMALL_COMMIT: u64 = 2 * PAGE as u64;
+
+/// So many forks can be rooted or pruned one by one on a full disk. Any more must share commits.
+const FORKS_ONE_BY_ONE: u64 = 1024;
+
+/// More than the two copies of the record that roots or drops a block.
+const FORK_RECORDS: u64 = 128;
+
+/// How many small commits are set aside for the archiver, and how many more for the writes that keep a
+/// node working.
+const FREEING_COMMITS: u64 = 4;
+const NEEDED_COMMITS: u64 = 12;
+
+/// How much of the reserve a write may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rank {
+    /// All of it: a root, a prune, or the archiver's record.
+    Freeing,
+    /// All that those do not need: the next finalized block, the signing record, instructions and notes.
+    Needed,
+    /// None.
+    Ordinary,
+}
+
+#[derive(Debug, Default)]
+pub struct Reserve {
+    largest_block: u64,
+    /// The most that the forks have taken at once. A node with small blocks sets little aside.
+    most_fork_bytes: u64,
+}
+
+impl Reserve {
+    pub fn allow_for(&mut self, block_bytes: usize) {
+        self.largest_block = self.largest_block.max(block_bytes as u64);
+    }
+
+    /// The bytes that a write of this rank must leave.
+    pub fn left_by(&mut self, rank: Rank, state: &State) -> u64 {
+        self.most_fork_bytes = self.most_fork_bytes.max(state.fork_bytes);
+        let forks = state.forks.len() as u64;
+        let commits = FREEING_COMMITS + forks.min(FORKS_ONE_BY_ONE);
+        let for_freeing = commits * SMALL_COMMIT + forks * FORK_RECORDS;
+        let for_blocks = self.most_fork_bytes.min(3 * self.largest_block) / 8 * 9;
+        match rank {
+            Rank::Freeing => 0,
+            Rank::Needed => for_freeing,
+            Rank::Ordinary => for_freeing + NEEDED_COMMITS * SMALL_COMMIT + for_blocks,
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The store: opening a folder, and the calls of its one writer.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use kestrel_protocol::{Recovered, Write};
+use kestrel_shred::ClusterId;
+use parking_lot::Mutex;
+
+use crate::error::{Error, Result};
+use crate::format::folder::{Folder, Name};
+use crate::format::head::Head;
+use crate::format::record::Record;
+use crate::io::disk::{Access, Disk, OsDisk};
+use crate::read::reader::Reader;
+use crate::read::replay::Replayed;
+use crate::write::commit::Log;
+use crate::write::keeper::Keeper;
+use crate::write::opening;
+use crate::write::stage::Writer;
+
+/// The only writer of a data folder. It starts no threads, and between calls it holds no open file
+/// but the folder itself.
+pub struct Store {
+    reader: Reader,
+    /// The archiver appends to the log too.
+    pub(crate) writer: Arc<Mutex<Writer>>,
+    keeper: Keeper,
+    /// Whether the caller runs the keeper.
+    has_lent_keeper: bool,
+    is_new: bool,
+}
+
+impl Store {
+    /// Makes an empty data folder, and the directories that lead to it. It never overwrites one.
+    pub fn format(disk: Arc<dyn Disk>, folder: &Path, cluster: ClusterId) -> Result<()> {
+        opening::format(disk, folder, cluster)
+    }
+
+    /// Opens a data folder, and keeps other stores out of it until dropped. It never makes one, and
+    /// changes nothing in one that it refuses.
+    pub fn open(folder: &Path, cluster: ClusterId) -> Result<(Self, Recovered)> {
+        Self::open_on(Arc::new(OsDisk), folder, cluster)
+    }
+
+    /// Like [`open`](Self::open), on any [`Disk`].
+    pub fn open_on(
+        disk: Arc<dyn Disk>,
+        folder: &Path,
+        cluster: ClusterId,
+    ) -> Result<(Self, Recovered)> {
+        let folder = Folder::open(disk, folder)?;
+        let lock = folder.lock()?;
+        if folder.identity.cluster != cluster {
+            return Err(Error::OtherCluster { found: folder.identity.cluster, expected: cluster });
+        }
+        let Replayed { shared, end, tail, torn } = Replayed::read(folder.clone())?;
+        let mut reader = Reader::new(shared.clone());
+        let recovered = reader.recovered()?;
+
+        opening::save_tail(&folder, &tail)?;
+        let found = *shared.head.lock();
+        let keeper = Keeper::new(shared.clone(), end.at.segment, lock);
+        shared.head.lock().synced = end.at;
+        let log = Log::new(shared, keeper.clone(), opening::appender(&folder, end)?);
+        let mut writer = Writer::new(log, reader.clone());
+        if !torn.is_empty() {
+            writer.append(torn.into_iter().map(Record::Torn).collect())?;
+        }
+        let is_new = found == Head::default()
+            && Head { synced: end.at, ..found }.overwrite(&folder).is_ok()
+            && folder.with(Name::Head, Access::Update, |file| file.sync()).is_ok()
+            && tail.is_empty();
+        let writer = Arc::new(Mutex::new(writer));
+        Ok((Self { reader, writer, keeper, has_lent_keeper: false, is_new }, recovered))
+    }
+
+    /// Whether the folder has never been opened before. Only one store ever says so of it, whatever
+    /// crashes follow.
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    /// Sets the size of the cache that serves the sets written in the last second. The default is 0.
+    pub fn set_cache_bytes(&mut self, bytes: usize) {
+        self.reader.shared.recent_sets.lock().limit = bytes;
+    }
+
+    /// Sets the size at which a segment is sealed. The default is 64 MiB.
+    pub fn set_segment_bytes(&mut self, bytes: u64) {
+        self.writer.lock().log.segment_bytes = bytes;
+    }
+
+    /// Has the store also set aside the space that the next finalized blocks take on a full disk, if
+    /// blocks have at most this size or that of a later epoch.
+    pub fn keep_reserve(&mut self, largest_block_bytes: usize) {
+        self.writer.lock().log.reserve.allow_for(largest_block_bytes);
+    }
+
+    /// A reader, which other threads can use while this store writes.
+    pub fn reader(&self) -> Reader {
+        self.reader.clone()
+    }
+
+    /// Leaves the folder's upkeep to the caller, who should run a [step](Keeper::step) after each
+    /// batch of writes, on any thread. Otherwise [`apply`](Self::apply) does it before it returns.
+    pub fn keeper(&mut self) -> Keeper {
+        self.has_lent_keeper = true;
+        self.keeper.clone()
+    }
+
+    /// Applies writes in order, and returns one result for each. Pass all the writes that are
+    /// queued, so that they can share a sync.
+    ///
+    /// After an error the store stays usable, and the write may be tried again. If the disk failed,
+    /// the sets that were written since the last sync must be written again too. A write that was
+    /// reported as failed may still turn out to be on disk after a restart.
+    pub fn apply(&mut self, writes: &[Write]) -> Vec<Result<()>> {
+        let results = self.writer.lock().apply(writes);
+        if !self.has_lent_keeper {
+            // What fails is tried again after the next batch.
+            let _ = self.keeper.tidy();
+        }
+        results
+    }
+
+    /// Saves the witnesses that wait for a commit, and finishes the upkeep. Dropping a store without
+    /// this is like a kill.
+    pub fn close(self) {
+        let mut writer = self.writer.lock();
+        if writer.log.shown_bytes() > 0 {
+            let _ = writer.append(Vec::new());
+        }
+        let _ = self.keeper.tidy();
+    }
+}
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Store").field(&self.reader.shared.folder.path).finish()
+    }
+}
