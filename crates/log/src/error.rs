@@ -71,6 +71,16 @@ pub enum Error {
         .0.display()
     )]
     NeedsRecovery(PathBuf),
+    /// Both copies of the folder's identity are lost, and with them the key of every other file.
+    #[error(
+        "{} is missing or damaged, and nothing can be read without it: put back any copy of it, or \
+         move the data folder away and make a new one with `kestrel format`",
+        .0.display()
+    )]
+    LostIdentity(PathBuf),
+    /// Segments have moved to an archive, and none was given.
+    #[error("a part of the data folder has moved to an archive: name that archive in the config")]
+    NoArchive,
     /// The store should hold the block, but cannot read it. `Reader::take_damaged` reports the
     /// block too.
     #[error("block {0} is damaged on disk, and must be fetched again")]

@@ -10,7 +10,7 @@
 //! what the records say, so that a start and a lookup are quick. `docs/storage.md` specifies the format.
 //!
 //! A set is *loose* until a completed block *claims* it. In the source, each module imports only those
-//! before it: `io`, `format`, `state`, `read` and `write`.
+//! before it: `io`, `format`, `state`, `read`, `check` and `write`.
 //!
 //! ```
 //! use kestrel_protocol::{BlockInfo, Write};
@@ -38,6 +38,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod check;
 mod error;
 mod format;
 mod io;
@@ -45,9 +46,13 @@ mod read;
 mod state;
 mod write;
 
+pub use check::copies::Flaw;
+pub use check::scrub::Scrubber;
+pub use check::verify::VerifyReport;
 pub use error::{Error, FORMAT};
 pub use io::disk::{Access, Disk, DiskFile, OsDisk};
 pub use read::blocks::BlockSets;
 pub use read::reader::Reader;
 pub use write::keeper::Keeper;
+pub use write::recover::{Recovery, RecoveryReport};
 pub use write::store::Store;

@@ -1,8 +1,8 @@
 //! A disk in memory that is as unhelpful as POSIX allows.
 //!
 //! A power cut keeps any subset of the unsynced sectors, truncations and names. A failed write
-//! leaves a part of itself. A failed sync drops what it should have saved, while reads go on
-//! showing it and the next sync succeeds, as on Linux. A sector that cannot be read stays so until it
+//! leaves a part of itself. A failed sync, of a file or a directory, drops what it should have saved, while
+//! reads go on showing it and the next sync succeeds, as on Linux. A sector that cannot be read stays so until it
 //! is written.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -74,7 +74,8 @@ pub struct Image {
     inodes: Vec<Inode>,
     visible: BTreeMap<PathBuf, Name>,
     durable: BTreeMap<PathBuf, Name>,
-    unsynced: Vec<(PathBuf, Option<Name>)>,
+    /// Each name that has changed, what it leads to, and the name that a rename took away with that.
+    unsynced: Vec<(PathBuf, Option<Name>, Option<PathBuf>)>,
 }
 
 impl Image {
@@ -84,7 +85,8 @@ impl Image {
         let (of_changes, of_sectors) =
             [(0.0, 0.0), (1.0, 0.995), (0.7, 1.0), (0.8, 0.8)][seed.min(1 + seed % 3) as usize];
         let mut names = self.durable.clone();
-        for (path, name) in self.unsynced.iter().filter(|_| random.f64() < of_changes) {
+        for (path, name, old) in self.unsynced.iter().filter(|_| random.f64() < of_changes) {
+            old.iter().for_each(|old| set_name(&mut names, old, None));
             set_name(&mut names, path, *name);
         }
         let reachable =
@@ -164,12 +166,12 @@ impl Image {
     pub fn lose(&mut self, path: &Path) {
         self.visible.remove(path);
         self.durable.remove(path);
-        self.unsynced.retain(|(name, _)| name != path);
+        self.unsynced.retain(|(name, ..)| name != path);
     }
 
     /// Frees the bytes of the files that not even a power cut could bring back. None of them may be open.
     pub fn free_removed_files(&mut self) {
-        let unsynced = self.unsynced.iter().filter_map(|(_, name)| name.as_ref());
+        let unsynced = self.unsynced.iter().filter_map(|(_, name, _)| name.as_ref());
         let names = self.visible.values().chain(self.durable.values()).chain(unsynced);
         let named = BTreeSet::from_iter(names.filter_map(|name| match name {
             Name::Dir => None,
@@ -198,7 +200,7 @@ impl Image {
 
     fn name(&mut self, path: &Path, name: Option<Name>) {
         set_name(&mut self.visible, path, name);
-        self.unsynced.push((path.into(), name));
+        self.unsynced.push((path.into(), name, None));
     }
 
     fn find(&self, path: &Path) -> io::Result<Name> {
@@ -357,21 +359,25 @@ impl Disk for FrailDisk {
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         let is_idle = |image: &Image| image.unsynced.iter().all(|it| it.0.parent() != Some(dir));
-        self.sync_step(is_idle)?;
+        let result = self.sync_step(is_idle);
         let mut machine = self.machine();
         machine.syncs += 1;
         machine.image.find(dir)?;
         let Image { durable, unsynced, .. } = &mut machine.image;
-        for (path, name) in unsynced.extract_if(.., |(path, _)| path.parent() == Some(dir)) {
-            set_name(durable, &path, name);
+        for (path, name, old) in unsynced.extract_if(.., |it| it.0.parent() == Some(dir)) {
+            if result.is_ok() {
+                old.iter().for_each(|old| set_name(durable, old, None));
+                set_name(durable, &path, name);
+            }
         }
-        Ok(())
+        result
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         let image = &mut self.step()?.image;
-        image.name(to, Some(image.find(from)?));
-        image.name(from, None);
+        let name = image.visible.remove(from).ok_or(ErrorKind::NotFound)?;
+        image.visible.insert(to.into(), name);
+        image.unsynced.push((to.into(), Some(name), Some(from.into())));
         Ok(())
     }
 

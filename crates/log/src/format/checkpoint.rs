@@ -1,6 +1,8 @@
 //! The checkpoint: what the log amounts to at the beginning of one segment, so that a start reads no
 //! earlier one. It is replaced by a rename, and has every page twice.
 
+use bytes::Bytes;
+
 use crate::error::{Error, Result};
 use crate::format::codec::{Codec, fields};
 use crate::format::folder::{Folder, Name};
@@ -35,6 +37,12 @@ impl Checkpoint {
     }
 
     pub fn load(folder: &Folder) -> Result<Self> {
+        let unknown = || Error::UnknownRecord(folder.path_of(Name::Checkpoint));
+        Self::decode(&Self::parts(folder)?.concat()).ok_or_else(unknown)
+    }
+
+    /// What each page has of the checkpoint's encoding.
+    pub fn parts(folder: &Folder) -> Result<Vec<Bytes>> {
         let (key, mut parts) = (folder.key(Name::Checkpoint), Vec::new());
         let mut error = folder.needs_recovery(Name::Checkpoint);
         for page in folder.pages(Name::Checkpoint)? {
@@ -49,8 +57,6 @@ impl Checkpoint {
                 parts[number as usize] = Some(page.slice_ref(part));
             }
         }
-        let parts = parts.into_iter().collect::<Option<Vec<_>>>().filter(|it| !it.is_empty());
-        let unknown = || Error::UnknownRecord(folder.path_of(Name::Checkpoint));
-        Self::decode(&parts.ok_or(error)?.concat()).ok_or_else(unknown)
+        parts.into_iter().collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()).ok_or(error)
     }
 }

@@ -208,7 +208,10 @@ fn read(disk: &dyn Disk, path: &Path, range: Range<u64>) -> Result<Bytes> {
 
 fn read_identity(disk: &dyn Disk, folder: &Path) -> Result<Identity> {
     let path = folder.join(Name::Identity.to_string());
-    either_copy(disk, &path, [0, PAGE as u64], |page| Identity::from_page(page))?
+    match either_copy(disk, &path, [0, PAGE as u64], |page| Identity::from_page(page)) {
+        Err(Error::NeedsRecovery(path)) => Err(Error::LostIdentity(path)),
+        identity => identity?,
+    }
 }
 
 /// What `open` makes of the first sound copy of a page. If there is none, a failed read is the

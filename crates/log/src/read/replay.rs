@@ -29,6 +29,8 @@ pub struct Replayed {
     pub shared: Arc<Shared>,
     /// Where the log ends.
     pub end: Cursor,
+    /// Where each sealed segment after the checkpoint ends.
+    pub sealed: Vec<Position>,
     /// The frames of the tail. They count, though they may not be durable yet.
     pub tail: Vec<(Position, Shape)>,
     /// The blocks of the tail that do not count.
@@ -39,15 +41,13 @@ impl Replayed {
     pub fn read(folder: Folder) -> Result<Self> {
         // A running node changes nothing in a way that these, read in this order, would not allow.
         let mut head = Head::load(&folder)?;
-        let Checkpoint { segment, runs, records } = Checkpoint::load(&folder)?;
+        let checkpoint = Checkpoint::load(&folder)?;
+        let (segment, mut state) = (checkpoint.segment, State::at(checkpoint));
         head.checkpointed = head.checkpointed.min(segment);
-        let mut state = State::default();
-        state.index.runs = runs.into();
-        records.into_iter().for_each(|record| state.apply(Position::default(), record));
 
         let (mut end, mut tail) = (Cursor::first_of(segment), Vec::<Frame>::new());
         let (source, mut synced) = (ReadAhead::new(&folder), head.synced);
-        let mut frames = Frames::new(&folder, &source, segment);
+        let (mut frames, mut sealed) = (Frames::new(&folder, &source, segment), Vec::new());
         while let Some(frame) = frames.next().transpose()? {
             synced = synced.max(frames.synced);
             tail.retain(|earlier| earlier.at >= synced);
@@ -55,6 +55,7 @@ impl Replayed {
                 frame.records.iter().for_each(|record| state.apply(frame.at, record.clone()));
                 end = end.past(frame.shape);
                 if frame.records.last() == Some(&Record::Seal) {
+                    sealed.push(end.at);
                     end = Cursor::first_of(end.at.segment + 1);
                     frames = Frames::new(&folder, &source, end.at.segment);
                 }
@@ -79,7 +80,13 @@ impl Replayed {
             .lock()
             .proofs
             .extend(accused.iter().map(|(it, _)| (it.slot, PublicKey(it.id))));
-        Ok(Self { shared, end, tail: tail.iter().map(|it| (it.at, it.shape)).collect(), torn })
+        Ok(Self {
+            shared,
+            end,
+            sealed,
+            tail: tail.iter().map(|it| (it.at, it.shape)).collect(),
+            torn,
+        })
     }
 }
 
@@ -111,7 +118,7 @@ impl Frame {
         end == Cursor { at: self.at, stamp: self.shape.previous }
     }
 
-    fn torn_blocks(&self, folder: &Folder) -> impl Iterator<Item = BlockRef> {
+    pub fn torn_blocks(&self, folder: &Folder) -> impl Iterator<Item = BlockRef> {
         self.records.iter().filter_map(|record| match record {
             Record::Block(it) if it.sets.iter().any(|set| is_torn(folder, set)) => {
                 Some(it.info.block)

@@ -42,6 +42,13 @@ pub struct State {
 }
 
 impl State {
+    pub fn at(checkpoint: Checkpoint) -> Self {
+        let mut state = Self::default();
+        state.index.runs = checkpoint.runs.into();
+        checkpoint.records.into_iter().for_each(|record| state.apply(Position::default(), record));
+        state
+    }
+
     /// Applies a record of the frame at `frame`.
     pub fn apply(&mut self, frame: Position, record: Record) {
         match record {

@@ -72,6 +72,11 @@ impl Appender {
         self.end.at.range(frame::size(data, self.records.len() + records)).end
     }
 
+    /// The space that the segment is known to have after the next frame.
+    pub fn room(&self) -> u64 {
+        self.allocated.saturating_sub(self.end_with(0, 0))
+    }
+
     fn place_for(&self, len: usize) -> usize {
         self.data.len().next_multiple_of(if len >= ALIGNED_SET_BYTES { PAGE } else { 1 })
     }

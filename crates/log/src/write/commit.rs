@@ -168,17 +168,17 @@ impl Log {
         }
         if let Some(allocated) = next_allocated {
             self.appender.move_on(allocated);
-            // The reserve takes back the space that the sealed segment has just given up.
-            let _ = self.make_room(Rank::Ordinary, 0, 0);
         }
         self.take_effect();
         Ok(())
     }
 
-    /// Has the next segment made, with the space that freeing the disk takes. Returns its size.
+    /// Has the next segment made, with what is left of the reserve. Returns its size.
     fn prepare_next(&mut self) -> Result<u64> {
         let first = Position::first_of(self.appender.end().segment + 1);
-        let reserve = self.reserve.left_by(Rank::Needed, &self.shared.state.lock());
+        let [least, most] = [Rank::Needed, Rank::Ordinary]
+            .map(|it| self.reserve.left_by(it, &self.shared.state.lock()));
+        let reserve = self.appender.room().clamp(least, most);
         let space = first.range((reserve as usize).next_multiple_of(PAGE));
         self.keeper.make_segment(first.segment)?;
         let name = Name::Segment(first.segment);

@@ -94,13 +94,17 @@ impl Keeper {
         Ok(())
     }
 
-    fn write_checkpoint(&self) -> Result<()> {
+    pub(crate) fn write_checkpoint(&self) -> Result<()> {
         let Shared { folder, state, head, .. } = &*self.0.shared;
         let (due, frozen, old_runs) = {
             let state = state.lock();
             let Some(due) = state.due.clone() else { return Ok(()) };
             (due, state.index.frozen.clone(), state.index.runs.clone())
         };
+        // No later start would cut these to their length again. A failure only wastes space.
+        for sealed in (self.head().checkpointed..due.segment).map(Name::Segment) {
+            _ = folder.with(sealed, Access::Update, |file| file.sync());
+        }
         let runs = add_run(folder, &old_runs, &frozen)?;
         let checkpoint = Checkpoint { runs, ..Checkpoint::clone(&due) };
         let prepared = checkpoint.prepare(folder);
@@ -140,7 +144,7 @@ fn punch(folder: &Folder, extents: &[Extent], is_sealed: bool) -> Result<()> {
 
 /// The runs of an index that also has these entries. The new run takes in the latest old ones while they
 /// are not much larger than it is, so there are few small runs, and an entry is rewritten only a few times.
-pub fn add_run(folder: &Folder, runs: &[Run], newer: &[Arc<Entries>]) -> Result<Vec<Run>> {
+fn add_run(folder: &Folder, runs: &[Run], newer: &[Arc<Entries>]) -> Result<Vec<Run>> {
     let mut runs = runs.to_vec();
     let newer = newer.iter().flat_map(|entries| entries.iter().map(|(&key, it)| (key, it.clone())));
     let mut parts = VecDeque::from([Vec::from_iter(newer)]);
@@ -163,7 +167,7 @@ pub fn add_run(folder: &Folder, runs: &[Run], newer: &[Arc<Entries>]) -> Result<
     Ok(runs)
 }
 
-pub fn remove_other_runs(folder: &Folder, kept: &[Run]) -> Result<()> {
+fn remove_other_runs(folder: &Folder, kept: &[Run]) -> Result<()> {
     let kept = BTreeSet::from_iter(kept.iter().map(|run| run.number));
     let mut others = folder.numbers(INDEX)?.into_iter().filter(|number| !kept.contains(number));
     others.try_for_each(|number| folder.remove(Name::Run(number)))

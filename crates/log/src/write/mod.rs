@@ -4,6 +4,7 @@ pub mod appender;
 pub mod commit;
 pub mod keeper;
 pub mod opening;
+pub mod recover;
 pub mod room;
 pub mod stage;
 pub mod store;

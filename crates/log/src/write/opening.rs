@@ -25,6 +25,10 @@ pub fn format(disk: Arc<dyn Disk>, path: &Path, cluster: kestrel_shred::ClusterI
     };
     refuse_folder(&*disk)?;
     create_dirs(&*disk, &path)?;
+    // Whoever made these may not have synced them. One that this user may not read is older than that.
+    for dir in path.ancestors().skip(1).filter(|dir| disk.list(dir).is_ok()) {
+        disk.sync_dir(dir).at(dir)?;
+    }
     let mut secret = PageKey([0; 32]);
     disk.fill_random(&mut secret.0).at(&path)?;
     let identity = Identity { format: FORMAT, cluster, secret };

@@ -43,9 +43,14 @@ impl Reserve {
         self.largest_block = self.largest_block.max(block_bytes as u64);
     }
 
+    /// Notes that the forks are about to take so many more bytes.
+    pub fn expect(&mut self, bytes: u32, state: &State) {
+        self.most_fork_bytes = self.most_fork_bytes.max(state.fork_bytes + u64::from(bytes));
+    }
+
     /// The bytes that a write of this rank must leave.
     pub fn left_by(&mut self, rank: Rank, state: &State) -> u64 {
-        self.most_fork_bytes = self.most_fork_bytes.max(state.fork_bytes);
+        self.expect(0, state);
         let forks = state.forks.len() as u64;
         let commits = FREEING_COMMITS + forks.min(FORKS_ONE_BY_ONE);
         let for_freeing = commits * SMALL_COMMIT + forks * FORK_RECORDS;

@@ -64,7 +64,8 @@ impl Writer {
         for write in writes {
             let had_room = !self.log.is_segment_full();
             let outcome = self.stage(write);
-            self.outcomes.push(outcome);
+            self.outcomes
+                .push(outcome.map_err(|why| self.log.appender.refusal.clone().unwrap_or(why)));
             if had_room && self.log.is_segment_full() {
                 _ = self.commit();
             }
@@ -137,6 +138,7 @@ impl Writer {
         if let Some(link) = self.reader.link(block)? {
             self.mend(link, ids)?;
         } else {
+            self.log.reserve.expect(info.len, &self.reader.shared.state.lock());
             let sets = ids.iter().map(|&id| self.own_copy(block, id)).collect::<Result<_>>()?;
             self.stage_manifest(info, sets, Record::Block)?;
         }

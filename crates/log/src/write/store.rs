@@ -17,6 +17,7 @@ use crate::read::replay::Replayed;
 use crate::write::commit::Log;
 use crate::write::keeper::Keeper;
 use crate::write::opening;
+use crate::write::room::Rank;
 use crate::write::stage::Writer;
 
 /// The only writer of a data folder. It starts no threads, and between calls it holds no open file
@@ -54,16 +55,28 @@ impl Store {
         if folder.identity.cluster != cluster {
             return Err(Error::OtherCluster { found: folder.identity.cluster, expected: cluster });
         }
-        let Replayed { shared, end, tail, torn } = Replayed::read(folder.clone())?;
+        let Replayed { shared, end, sealed, tail, torn } = Replayed::read(folder.clone())?;
         let mut reader = Reader::new(shared.clone());
         let recovered = reader.recovered()?;
 
         opening::save_tail(&folder, &tail)?;
         let found = *shared.head.lock();
+        if found == Head::default() {
+            // The folder's maker may have been killed before its last sync.
+            folder.sync_name(Name::Identity)?;
+        }
         let keeper = Keeper::new(shared.clone(), end.at.segment, lock);
         shared.head.lock().synced = end.at;
         let log = Log::new(shared, keeper.clone(), opening::appender(&folder, end)?);
         let mut writer = Writer::new(log, reader.clone());
+        // A power cut may have undone the reserve's move to the last segment.
+        for end in sealed {
+            _ = folder.with(Name::Segment(end.segment), Access::Update, |it| {
+                it.truncate(end.offset.into())
+            });
+        }
+        _ = writer.log.make_room(Rank::Ordinary, 0, 0);
+        writer.log.appender.close();
         if !torn.is_empty() {
             writer.append(torn.into_iter().map(Record::Torn).collect())?;
         }

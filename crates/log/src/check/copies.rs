@@ -1,0 +1,194 @@
+//! Checking that every page which is kept twice still has both its copies, and restoring a lost one.
+
+use std::path::PathBuf;
+
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::error::{Error, Result};
+use crate::format::checkpoint::Checkpoint;
+use crate::format::codec::Codec;
+use crate::format::folder::Name;
+use crate::format::frame::{self, Found};
+use crate::format::identity::Identity;
+use crate::format::record::Record;
+use crate::format::segment::Position;
+use crate::io::buffer::{self, Buffer, PAGE};
+use crate::io::disk::Access;
+use crate::read::shared::Shared;
+
+/// How many pages of a file, or frames of a segment, one step checks.
+const STEP: u32 = 16;
+
+/// Something wrong with a data folder.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Flaw {
+    /// A block or file cannot be read, or fails its checksum.
+    #[error(transparent)]
+    Unreadable(#[from] Error),
+    /// A file has only one sound copy of a page that was written twice. The scrub restores the other.
+    #[error("{} has lost one of the two copies of a page, and the other is sound", .0.display())]
+    OneCopy(PathBuf),
+    /// A segment has lost both copies of some records. The checkpoint and the index have what they said.
+    #[error("{} has lost records, so `kestrel recover` could not rebuild the index from it", .0.display())]
+    LostRecords(PathBuf),
+    /// The index and the block's own headers disagree.
+    #[error("block {0} is not the child of the rooted block before it")]
+    BrokenChain(BlockRef),
+    /// Encoding a set's data again does not give the Merkle root in its header.
+    #[error("set {1} of block {0} does not match its signed Merkle root")]
+    WrongData(BlockRef, u16),
+    /// The header of a set has the wrong signature.
+    #[error("set {1} of block {0} is not signed by the slot's leader")]
+    WrongSigner(BlockRef, u16),
+    /// A proof is damaged, or proves nothing.
+    #[error("the proof for slot {0} is damaged, or is not signed by the key that it accuses")]
+    BadProof(Slot),
+}
+
+/// One round through the files of a folder.
+#[derive(Debug, Default)]
+pub struct Round {
+    /// The files that are left, each with the page, or for a segment the offset, from which to go on.
+    left: Vec<(Name, u32)>,
+    mends: bool,
+}
+
+impl Round {
+    pub fn new(shared: &Shared, mends: bool) -> Self {
+        let last = shared.head.lock().synced.segment;
+        let state = shared.state.lock();
+        let names = (state.archived.before..=last).map(Name::Segment);
+        let names = names.chain(state.index.runs.iter().map(|run| run.name()));
+        let names = names.chain([Name::Checkpoint, Name::Head, Name::Identity]);
+        Self { left: names.map(|name| (name, 0)).collect(), mends }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.left.is_empty()
+    }
+
+    /// Checks a few pages, and returns how many bytes it has read.
+    pub fn step(&mut self, shared: &Shared, flaws: &mut Vec<Flaw>) -> u64 {
+        let Some((name, from)) = self.left.pop() else { return 0 };
+        let (mut pages, mut found) = (Vec::new(), Vec::new());
+        let next = match name {
+            Name::Segment(segment) => {
+                frame_pages(shared, Position { segment, offset: from }, &mut pages, &mut found)
+            }
+            _ => page_count(shared, name).map(|count| {
+                let numbers = from..count.min(from + STEP);
+                pages.extend(
+                    numbers.map(|it| [it, count + it].map(|it| u64::from(it) * PAGE as u64)),
+                );
+                Some(from + STEP).filter(|&next| next < count)
+            }),
+        };
+        self.left.extend(next.iter().flatten().map(|&next| (name, next)));
+        found.extend(next.err().map(Flaw::from));
+        if let Err(flaw) = compare(shared, name, &pages, Access::Read) {
+            // A checkpoint that has just been replaced may have another length.
+            let is_same = name != Name::Checkpoint
+                || page_count(shared, name).is_ok_and(|count| {
+                    pages
+                        .iter()
+                        .all(|[first, second]| second - first == u64::from(count) * PAGE as u64)
+                });
+            found.extend(Some(flaw).filter(|_| is_same));
+            if self.mends && is_same {
+                // If this fails, the next round tries again.
+                let _ = compare(shared, name, &pages, Access::Update);
+            }
+        }
+        if is_in_use(shared, name) {
+            flaws.append(&mut found);
+        }
+        (2 * PAGE * pages.len()) as u64
+    }
+}
+
+/// A segment may have moved to the archive since the round began, and a run may have been merged.
+fn is_in_use(shared: &Shared, name: Name) -> bool {
+    let state = shared.state.lock();
+    match name {
+        Name::Segment(number) => number >= state.archived.before,
+        Name::Run(_) => state.index.runs.iter().any(|run| run.name() == name),
+        _ => true,
+    }
+}
+
+/// How many different pages a file has, which is not a segment.
+fn page_count(shared: &Shared, name: Name) -> Result<u32> {
+    let runs = shared.state.lock().index.runs.clone();
+    match name {
+        Name::Checkpoint => Ok(Checkpoint::parts(&shared.folder)?.len() as u32),
+        Name::Run(_) => Ok(runs.iter().find(|run| run.name() == name).map_or(0, |run| run.pages)),
+        _ => Ok(1),
+    }
+}
+
+/// Lists the record pages of a few durable frames from `at` on, or at offset 0 the label. Returns where to go on.
+fn frame_pages(
+    shared: &Shared,
+    mut at: Position,
+    pages: &mut Vec<[u64; 2]>,
+    flaws: &mut Vec<Flaw>,
+) -> Result<Option<u32>> {
+    let (folder, name, synced) =
+        (&shared.folder, Name::Segment(at.segment), shared.head.lock().synced);
+    if at.offset == 0 {
+        pages.push([0, PAGE as u64]);
+        at = Position::first_of(at.segment);
+    }
+    for _ in 0..STEP {
+        if at >= synced {
+            return Ok(None);
+        }
+        at.offset = match frame::read(folder, &folder.key(name), at)? {
+            Found::Frame(shape, records) => {
+                pages.extend(shape.copies());
+                if Record::decode_all(&records).is_some_and(|it| it.last() == Some(&Record::Seal)) {
+                    return Ok(None);
+                }
+                shape.end()
+            }
+            lost => {
+                flaws.push(Flaw::LostRecords(folder.path_of(name)));
+                let Found::Gap { next, .. } = lost else { return Ok(None) };
+                next
+            }
+        };
+    }
+    Ok(Some(at.offset))
+}
+
+/// Fails unless both copies of each page are sound. With `Access::Update`, a sound one replaces the other.
+fn compare(shared: &Shared, name: Name, pages: &[[u64; 2]], access: Access) -> Result<(), Flaw> {
+    let (folder, key) = (&shared.folder, shared.folder.key(name));
+    let is_sound = |page: &bytes::Bytes| match name {
+        Name::Identity => Identity::from_page(page).is_some(),
+        _ => key.open(page).is_some(),
+    };
+    folder.with(name, access, |file| {
+        let mut verdict = Ok(());
+        for &offsets in pages {
+            let copies =
+                offsets.map(|at| buffer::read(file, at..at + PAGE as u64).ok().filter(is_sound));
+            let (sound, lost) = match copies {
+                [Some(_), Some(_)] => continue,
+                [Some(sound), None] => (sound, offsets[1]),
+                [None, Some(sound)] => (sound, offsets[0]),
+                [None, None] => return Ok(Err(folder.needs_recovery(name).into())),
+            };
+            verdict = Err(Flaw::OneCopy(folder.path_of(name)));
+            if access == Access::Update {
+                file.write_at(&Buffer::copy_of(&sound), lost)?;
+                // The writer must be the one to hear if a sync of its segment fails.
+                if name != Name::Segment(shared.head.lock().synced.segment) {
+                    file.sync()?;
+                }
+            }
+        }
+        Ok(verdict)
+    })?
+}

@@ -1,0 +1,5 @@
+//! Looking for damage before anybody needs what it has hit.
+
+pub mod copies;
+pub mod scrub;
+pub mod verify;

@@ -1,0 +1,115 @@
+//! Bad sectors, and bytes that are made to look like something else.
+
+use kestrel_log::{Error, Flaw};
+use kestrel_protocol::{StoreReader, Write};
+use kestrel_shred::Slot;
+
+use crate::blocks::{Block, SET, apply, prune, witness};
+use crate::folders::{Decay, Frail, PAGE};
+use crate::script::Script;
+
+#[test]
+fn one_bad_sector_anywhere_costs_at_most_the_blocks_in_it_and_everything_is_mended() {
+    let script = Script::new(3, 20);
+    let (frail, model) = script.run();
+    let (sound, mut mended) = (frail.image(), 0);
+    for (file, size) in sound.files() {
+        for (page, decay) in
+            (0..size).step_by(PAGE).flat_map(|it| Decay::ALL.map(|decay| (it, decay)))
+        {
+            let mut image = sound.clone();
+            decay.strike(&mut image, &file, page);
+            let mut damaged = Frail::open(image);
+            let places =
+                script.blocks.keys().flat_map(|&it| frail.store.reader().locate(it)).flatten();
+            let hit = places.filter(|(path, it)| {
+                *path == file && it.start < page as u64 + 4096 && it.end > page as u64
+            });
+            let blocks = script.mend(&mut damaged);
+            assert!(blocks <= hit.count());
+            mended += blocks;
+            let reopened = Frail::open(damaged.image());
+            script.check(&reopened, &model);
+            let flaws = reopened.scrub();
+            assert!(flaws.is_empty(), "{decay:?} at {page}: {flaws:?}");
+        }
+    }
+    assert!(mended > 100);
+}
+
+#[test]
+fn a_bad_sector_in_the_last_commit_before_a_power_cut_is_not_taken_for_a_torn_write() {
+    let (mut frail, block) = (Frail::new(), Block::new(1, None, 9000));
+    apply(&mut frail.store, &[block.writes(), vec![Write::Lead(Slot(2))]].concat());
+    let (segment, _) = frail.store.reader().locate(block.info.block).unwrap().remove(0);
+    for (sector, decay) in
+        (0..8 * PAGE).step_by(512).flat_map(|it| Decay::ALL.map(|decay| (it, decay)))
+    {
+        let mut image = frail.image().after_power_cut(0);
+        decay.strike(&mut image, &segment, sector);
+        let recovered = Frail::open(image).recovered;
+        assert!(recovered.led.contains(Slot(2)), "{decay:?} at {sector}");
+        // Zeros in the bytes of a set are just what a torn write leaves.
+        assert!(recovered.blocks == [block.info] || matches!(decay, Decay::Zeroed));
+    }
+}
+
+#[test]
+fn the_scrub_restores_a_copy_before_the_other_fails() {
+    let script = Script::new(4, 20);
+    let (frail, model) = script.run();
+    let mut image = frail.image();
+    let files = image.files().into_iter().filter(|file| !file.0.starts_with("/data/segments"));
+    for (file, size) in files {
+        for copy in [0, size / 2] {
+            image.spoil(&file, copy);
+            let frail = Frail::open(image);
+            assert!(matches!(&frail.scrub()[..], [Flaw::OneCopy(found)] if *found == file));
+            script.check(&frail, &model);
+            image = frail.image().after_power_cut(0);
+        }
+    }
+}
+
+#[test]
+fn the_bytes_of_a_block_never_pass_for_records() {
+    let segment = "/data/segments/0000000000".as_ref();
+    let mut other = Frail::new();
+    (0..3).for_each(|slot| apply(&mut other.store, &[Write::Lead(Slot(slot))]));
+    // These land at the very offsets at which the other folder has them.
+    let forged = Block::of(9, None, other.image().read(segment)[3 * PAGE..8 * PAGE].to_vec());
+    let mut frail = Frail::new();
+    apply(&mut frail.store, &forged.writes());
+    let mut image = frail.image().after_power_cut(0);
+    Decay::Zeroed.strike(&mut image, segment, 2 * PAGE);
+    let recovered = Frail::open(image).recovered;
+    assert_eq!((recovered.blocks, recovered.led.ranges()), (vec![forged.info], &[][..]));
+}
+
+#[test]
+fn a_block_is_not_called_damaged_while_the_drive_reads_nothing() {
+    let (mut frail, block) = (Frail::new(), Block::new(1, None, 9000));
+    apply(&mut frail.store, &block.writes());
+    frail.disk.machine().failing_reads = 0..usize::MAX;
+    assert!(matches!(frail.store.reader().read_block(block.info.block), Err(Error::Io { .. })));
+    assert_eq!(frail.store.reader().take_damaged(), []);
+}
+
+// Bugs 187, 301, 313, 318 and 322.
+#[test]
+fn a_damaged_fork_is_pruned_at_once_and_keeps_every_witness_although_the_drive_reads_nothing() {
+    let (mut frail, fork) = (Frail::new(), Block::new(1, None, 9 * SET));
+    apply(&mut frail.store, &Vec::from_iter(fork.sets.iter().map(witness).chain(fork.writes())));
+    let mut image = frail.image();
+    for (file, bytes) in frail.store.reader().locate(fork.info.block).unwrap() {
+        image.spoil(&file, bytes.start as usize);
+    }
+    let mut frail = Frail::open(image);
+    frail.disk.machine().failing_reads = 0..usize::MAX;
+    let reads = frail.disk.machine().reads;
+    apply(&mut frail.store, &[prune([&fork])]);
+    assert_eq!(frail.disk.machine().reads, reads);
+    let frail = Frail::open(frail.image().after_power_cut(0));
+    assert_eq!(frail.recovered.blocks, []);
+    assert_eq!(frail.store.reader().witnesses(Slot(1)).len(), fork.sets.len());
+}

@@ -1,0 +1,200 @@
+//! Kills, power cuts, and writes, syncs and reads that fail. None may lose what was confirmed, and none may
+//! need a recovery, which [`Frail::open`] asserts each time.
+
+use kestrel_log::Error;
+use kestrel_protocol::Write;
+use kestrel_testkit::{FrailDisk, Image, ModelStore};
+
+use crate::blocks::apply;
+use crate::folders::{DATA, Decay, Frail, try_open};
+use crate::script::{Script, after};
+
+/// Calls `test` with the disk and the model as they are before each batch of two scripts.
+fn before_each_batch(test: impl Fn(&Script, &Image, &ModelStore, &[Write])) {
+    for script in [0, 1].map(|seed| Script::new(seed, 25)) {
+        let (mut frail, mut model) = (Frail::new(), ModelStore::default());
+        for batch in &script.batches {
+            let mut whole = script.repeated(batch);
+            whole.truncate(whole.len() / 2);
+            test(&script, &frail.image(), &model, &whole);
+            apply(&mut frail.store, batch);
+            model = after(&model, batch);
+        }
+    }
+}
+
+/// The disk before each step of `work`.
+fn steps_of(disk: &FrailDisk, work: impl FnOnce()) -> Vec<Image> {
+    disk.machine().history = Some(Vec::new());
+    work();
+    disk.machine().history.take().unwrap()
+}
+
+fn confirmed(frail: &mut Frail, batch: &[Write]) -> Vec<bool> {
+    frail.store.apply(batch).iter().map(Result::is_ok).collect()
+}
+
+/// Opens a store, and checks that a power cut takes nothing of what it has found.
+#[track_caller]
+fn restart(image: Image) -> Frail {
+    let frail = Frail::open(image);
+    assert_eq!(Frail::open(frail.image().after_power_cut(0)).recovered, frail.recovered);
+    frail
+}
+
+#[test]
+fn a_kill_or_a_power_cut_at_any_step_loses_nothing_acknowledged() {
+    before_each_batch(|script, image, model, batch| {
+        let Frail { disk, mut store, .. } = Frail::open(image.clone());
+        for image in steps_of(&disk, || apply(&mut store, batch)) {
+            for left in (0..7).map(|seed| image.after_power_cut(seed)).chain([image.clone()]) {
+                script.check_between(&restart(left), model, batch, &[]);
+            }
+        }
+        let cut = disk.machine().image.after_power_cut(0);
+        script.check(&Frail::open(cut), &after(model, batch));
+    });
+}
+
+#[test]
+fn a_second_power_cut_during_recovery_loses_nothing_either() {
+    before_each_batch(|script, image, model, batch| {
+        let Frail { disk, mut store, .. } = Frail::open(image.clone());
+        for (seed, image) in (1..).zip(steps_of(&disk, || apply(&mut store, batch))) {
+            let disk = FrailDisk::new(image.after_power_cut(seed));
+            let restart = || apply(&mut try_open(&disk).unwrap().0, &[Write::Trial(0)]);
+            for (seed, image) in (seed..).zip(steps_of(&disk, restart)) {
+                script.check_between(&Frail::open(image.after_power_cut(seed)), model, batch, &[]);
+            }
+        }
+    });
+}
+
+// Bug 330.
+#[test]
+fn failures_from_any_step_lose_nothing_acknowledged_and_the_store_recovers() {
+    before_each_batch(|script, image, model, batch| {
+        let Frail { disk, mut store, .. } = Frail::open(image.clone());
+        let steps = steps_of(&disk, || apply(&mut store, batch)).len();
+        for (step, len) in (0..steps).flat_map(|step| [1, 2, 3, 1000].map(|len| (step, len))) {
+            let mut frail = Frail::open(image.clone());
+            let first = frail.disk.machine().steps + step;
+            frail.disk.machine().failing = first..first + len;
+            let confirmed = confirmed(&mut frail, batch);
+            frail.disk.machine().failing = 0..0;
+            let cut = Frail::open(frail.image().after_power_cut(step as u64));
+            let killed = restart(frail.image());
+            [&cut, &killed]
+                .iter()
+                .for_each(|it| script.check_between(it, model, batch, &confirmed));
+
+            let again = script.repeated(batch);
+            for mut frail in [frail, killed] {
+                apply(&mut frail.store, &again);
+                script.check(&Frail::open(frail.image().after_power_cut(0)), &after(model, &again));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_store_whose_drive_fails_to_read_for_a_while_opens_with_all_that_it_had_or_not_at_all() {
+    let script = Script::new(2, 25);
+    let (frail, model) = script.run();
+    for image in [frail.image(), frail.image().after_power_cut(0)] {
+        let reads = Frail::open(image.clone()).disk.machine().reads;
+        for (first, len) in (0..reads).flat_map(|it| [1, 2, 3, 5, 20, 10_000].map(|len| (it, len)))
+        {
+            let disk = FrailDisk::new(image.clone());
+            disk.machine().failing_reads = first..first + len;
+            let opened = try_open(&disk);
+            disk.machine().failing_reads = 0..0;
+            match opened {
+                Ok((store, recovered)) => {
+                    script.check(&Frail { disk: disk.clone(), store, recovered }, &model)
+                }
+                Err(error) => assert!(len > 1 && matches!(error, Error::Io { .. }), "{error}"),
+            }
+            let left = disk.machine().image.clone();
+            script.check(&Frail::open(left), &model);
+        }
+    }
+}
+
+#[test]
+fn a_store_opens_on_a_disk_that_takes_no_writes() {
+    let script = Script::new(2, 25);
+    let (frail, model) = script.run();
+    let disk = FrailDisk::new(frail.image());
+    disk.machine().failing = 0..usize::MAX;
+    let (store, recovered) = try_open(&disk).unwrap();
+    script.check(&Frail { disk, store, recovered }, &model);
+}
+
+/// `KESTREL_STORE_SEEDS` says how many seeds to try.
+#[test]
+fn random_faults_of_every_kind_in_any_order_leave_what_the_model_has() {
+    let seeds = std::env::var("KESTREL_STORE_SEEDS").map_or(60, |it| it.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let (script, mut random) = (Script::new(seed, 40), fastrand::Rng::with_seed(seed));
+        let (mut frail, mut model) = (Frail::new(), ModelStore::default());
+        for batch in &script.batches {
+            draw_faults(&frail.disk, &mut random);
+            let mut confirmed = confirmed(&mut frail, batch);
+            let crashed = end_faults(&frail.disk).inspect(|_| confirmed.clear());
+            if let Some(mut image) =
+                crashed.or_else(|| (random.u8(..4) == 0).then(|| frail.image()))
+            {
+                if random.bool() {
+                    image = image.after_power_cut(random.u64(..20));
+                }
+                frail = restart(image);
+                script.check_between(&frail, &model, batch, &confirmed);
+            }
+            model = after(&model, batch);
+            if confirmed.is_empty() || confirmed.contains(&false) {
+                apply(&mut frail.store, &script.repeated(batch));
+                model = after(&model, &script.repeated(batch));
+            }
+            if random.u8(..4) == 0 {
+                frail = Frail::open(with_bad_sector(frail.image(), &mut random));
+                script.mend(&mut frail);
+                script.check(&frail, &model);
+                frail.disk.machine().image.heal();
+            }
+        }
+        script.check(&Frail::open(frail.image().after_power_cut(0)), &model);
+    }
+}
+
+fn draw_faults(disk: &FrailDisk, random: &mut fastrand::Rng) {
+    let mut machine = disk.machine();
+    let (step, read) = (machine.steps + random.usize(..20), machine.reads + random.usize(..4));
+    let len = random.choice([1, 2, 3, 1000]).unwrap();
+    match random.u8(..6) {
+        0 | 1 => machine.failing = step..step + len,
+        2 => machine.failing_reads = read..read + len,
+        3 => {
+            machine.capacity =
+                Some(machine.image.bytes_under(DATA.as_ref()) + random.usize(..90_000))
+        }
+        _ => {}
+    }
+    machine.crash_at = Some(machine.steps + random.usize(..60));
+}
+
+/// Returns what the crash has left, if it has come.
+fn end_faults(disk: &FrailDisk) -> Option<Image> {
+    let mut machine = disk.machine();
+    (machine.failing, machine.failing_reads) = (0..0, 0..0);
+    (machine.capacity, machine.crash_at) = (None, None);
+    machine.crashed.take()
+}
+
+fn with_bad_sector(mut image: Image, random: &mut fastrand::Rng) -> Image {
+    let files = Vec::from_iter(image.files().into_iter().filter(|file| file.1 > 0));
+    let (file, size) = random.choice(files).unwrap();
+    random.choice(Decay::ALL).unwrap().strike(&mut image, &file, random.usize(..size / 512) * 512);
+    image
+}

@@ -1,0 +1,91 @@
+//! A full disk still roots, prunes and frees itself.
+
+use kestrel_protocol::{StoreReader, Write};
+use kestrel_shred::Slot;
+
+use crate::blocks::{Block, SET, SYNC, apply, chain, prune, root, witness};
+use crate::folders::{DATA, Frail};
+
+fn used(frail: &Frail) -> usize {
+    frail.image().bytes_under(DATA.as_ref())
+}
+
+fn fill(frail: &Frail) {
+    frail.disk.machine().capacity = Some(used(frail));
+}
+
+#[test]
+fn a_full_disk_roots_and_prunes_every_fork_one_by_one_although_others_take_all_that_it_frees() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..100, None, 100));
+    let rivals = Vec::from_iter((0..100).map(|slot| Block::new(slot, None, 200)));
+    blocks.iter().chain(&rivals).for_each(|block| apply(&mut frail.store, &block.writes()));
+    let mut frail = Frail::open(frail.image().after_power_cut(0));
+    frail.disk.machine().is_full = true;
+    let leads =
+        (0..1000).take_while(|&slot| frail.store.apply(&[Write::Lead(Slot(slot))])[0].is_ok());
+    assert!((8..1000).contains(&leads.count()));
+    for (block, rival) in blocks.iter().zip(&rivals) {
+        apply(&mut frail.store, &[root([block])]);
+        apply(&mut frail.store, &[prune([rival])]);
+    }
+    let recovered = Frail::open(frail.image().after_power_cut(0)).recovered;
+    assert_eq!((recovered.root, recovered.dropped.len()), (Some(blocks[99].info.block), 100));
+}
+
+#[test]
+fn a_full_disk_refuses_sets_and_trials_until_a_prune_has_freed_it() {
+    let (mut frail, [fork, next]) =
+        (Frail::new(), [20, 10].map(|sets| Block::new(sets, None, sets as usize * SET)));
+    apply(&mut frail.store, &fork.writes());
+    fill(&frail);
+    let refused = frail.store.apply(&[next.set_writes().remove(0), Write::Trial(SET)]);
+    assert!(refused.iter().all(Result::is_err));
+    apply(&mut frail.store, &[prune([&fork])]);
+    apply(&mut frail.store, &[vec![Write::Trial(SET)], next.writes()].concat());
+}
+
+#[test]
+fn the_space_of_a_pruned_fork_and_of_loose_sets_comes_back_wherever_the_power_is_cut() {
+    let [fork, unfinished] = [1, 2].map(|slot| Block::new(slot, None, 40 * SET));
+    let mut frail = Frail::new();
+    frail.store.set_segment_bytes(1_000_000);
+    apply(&mut frail.store, &[unfinished.set_writes(), fork.writes()].concat());
+    frail.disk.machine().history = Some(Vec::new());
+    apply(&mut frail.store, &[prune([&fork])]);
+    let history = frail.disk.machine().history.take().unwrap();
+    for image in history {
+        let mut frail = Frail::open(image.after_power_cut(0));
+        apply(&mut frail.store, &[prune([&fork])]);
+        assert!(used(&frail) < 12 * SET, "{} bytes are left", used(&frail));
+    }
+}
+
+// Bug 302.
+#[test]
+fn only_the_next_finalized_block_takes_the_reserve_even_after_a_restart() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..3, None, 20 * SET));
+    frail.store.keep_reserve(20 * SET);
+    apply(&mut frail.store, &[blocks[0].writes(), vec![root([&blocks[0]])]].concat());
+    let mut frail = Frail::open(frail.image().after_power_cut(0));
+    frail.store.keep_reserve(20 * SET);
+    frail.disk.machine().is_full = true;
+    assert!(frail.store.apply(&blocks[2].writes()).pop().unwrap().is_err());
+    let named = Write::UseReserve(blocks[1].sets.iter().map(|set| set.header().id()).collect());
+    apply(&mut frail.store, &[vec![named], blocks[1].writes(), vec![root([&blocks[1]])]].concat());
+}
+
+// Bug 86.
+#[test]
+fn a_full_disk_keeps_each_witness_that_it_has_confirmed_and_refuses_the_others() {
+    let mut frail = Frail::new();
+    frail.disk.machine().capacity = Some(500_000);
+    let kept = Vec::from_iter((0..100).map(|slot| {
+        let writes = [witness(&Block::new(slot, None, 5000).sets[0]), SYNC];
+        frail.store.apply(&writes).iter().all(Result::is_ok)
+    }));
+    assert!(kept[0] && !kept[99]);
+    let mut reader = Frail::open(frail.image().after_power_cut(0)).store.reader();
+    assert!(
+        (0..).zip(kept).all(|(slot, is_kept)| !is_kept || reader.witnesses(Slot(slot)).len() == 1)
+    );
+}

@@ -1,0 +1,14 @@
+//! The store, through its public interface: on a real disk, and on one that fails on demand.
+
+mod blocks;
+mod contract;
+mod costs;
+mod damage;
+mod faults;
+mod folder;
+mod folders;
+mod full_disk;
+mod reading;
+mod recovery;
+mod script;
+mod verify;
