@@ -75,6 +75,8 @@ impl Store {
                 it.truncate(end.offset.into())
             });
         }
+        let largest = recovered.recently_rooted.iter().map(|info| info.len).max();
+        writer.log.reserve.expect(largest.unwrap_or(0), &reader.shared.state.lock());
         _ = writer.log.make_room(Rank::Ordinary, 0, 0);
         writer.log.appender.close();
         if !torn.is_empty() {

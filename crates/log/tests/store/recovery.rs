@@ -157,7 +157,8 @@ fn a_recovery_that_is_cut_short_at_any_step_goes_on_where_it_was() {
             script.check(&Frail::open(image), &model);
         }
     }
-    assert!(work[0] > 5 && work[work.len() - 1] <= 1, "{work:?}");
+    work.dedup();
+    assert!((0..segments(&frail.image()).len()).all(|left| work.contains(&left)), "{work:?}");
 }
 
 // Bug 282.
