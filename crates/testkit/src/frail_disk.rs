@@ -1,8 +1,8 @@
 //! A disk in memory that is as unhelpful as POSIX allows.
 //!
 //! A power cut keeps any subset of the unsynced sectors, truncations and names. A failed write
-//! leaves a part of itself. A failed sync drops what it should have saved, while reads go on
-//! showing it and the next sync succeeds, as on Linux. A sector that cannot be read stays so until it
+//! leaves a part of itself. A failed sync, of a file or a directory, drops what it should have saved, while
+//! reads go on showing it and the next sync succeeds, as on Linux. A sector that cannot be read stays so until it
 //! is written.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,17 +16,23 @@ use kestrel_store::{Access, Disk, DiskFile};
 use parking_lot::{Mutex, MutexGuard};
 
 const SECTOR: usize = 512;
+const PAGE: usize = 4096;
 
 #[derive(Clone, Debug)]
 enum Change {
     Write(usize, Arc<[u8]>),
     Truncate(usize),
+    Punch(Range<usize>),
 }
 
 impl Change {
     fn apply(&self, bytes: &mut Vec<u8>, mut survives: impl FnMut() -> bool) {
         match self {
             Self::Truncate(size) => bytes.resize(*size, 0),
+            Self::Punch(range) => {
+                let pages = bytes.chunks_mut(PAGE).take(range.end / PAGE).skip(range.start / PAGE);
+                pages.filter(|_| survives()).for_each(|page| page.fill(0));
+            }
             Self::Write(offset, data) => {
                 bytes.resize(bytes.len().max(offset + data.len()), 0);
                 for (old, new) in bytes[*offset..].chunks_mut(SECTOR).zip(data.chunks(SECTOR)) {
@@ -46,6 +52,14 @@ struct Inode {
     unsynced: Vec<Change>,
     /// An offset in each sector that cannot be read.
     unreadable: BTreeSet<usize>,
+    /// The offset of each page that takes no space.
+    holes: BTreeSet<usize>,
+}
+
+impl Inode {
+    fn allocated(&self) -> usize {
+        self.visible.len() - PAGE * self.holes.range(..self.visible.len() / PAGE * PAGE).count()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +74,8 @@ pub struct Image {
     inodes: Vec<Inode>,
     visible: BTreeMap<PathBuf, Name>,
     durable: BTreeMap<PathBuf, Name>,
-    unsynced: Vec<(PathBuf, Option<Name>)>,
+    /// Each name that has changed, what it leads to, and the name that a rename took away with that.
+    unsynced: Vec<(PathBuf, Option<Name>, Option<PathBuf>)>,
 }
 
 impl Image {
@@ -70,7 +85,8 @@ impl Image {
         let (of_changes, of_sectors) =
             [(0.0, 0.0), (1.0, 0.995), (0.7, 1.0), (0.8, 0.8)][seed.min(1 + seed % 3) as usize];
         let mut names = self.durable.clone();
-        for (path, name) in self.unsynced.iter().filter(|_| random.f64() < of_changes) {
+        for (path, name, old) in self.unsynced.iter().filter(|_| random.f64() < of_changes) {
+            old.iter().for_each(|old| set_name(&mut names, old, None));
             set_name(&mut names, path, *name);
         }
         let reachable =
@@ -84,7 +100,15 @@ impl Image {
                 }
             }
             let unreadable = inode.unreadable.range(..bytes.len()).copied().collect();
-            Inode { visible: bytes.clone(), durable: bytes, unsynced: Vec::new(), unreadable }
+            let is_hole = |&at: &usize| bytes.get(at..at + PAGE) == Some(&[0; PAGE]);
+            let holes = inode.holes.iter().copied().filter(is_hole).collect();
+            Inode {
+                visible: bytes.clone(),
+                durable: bytes,
+                unsynced: Vec::new(),
+                unreadable,
+                holes,
+            }
         });
         let inodes = inodes.collect();
         Self { inodes, visible: names.clone(), durable: names, unsynced: Vec::new() }
@@ -107,10 +131,16 @@ impl Image {
     /// Durably changes a file, which must exist, as damage does.
     pub fn edit(&mut self, path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
         let inode = self.inode(path);
-        let Inode { visible: mut bytes, unreadable, .. } = std::mem::take(&mut self.inodes[inode]);
+        let Inode { visible: mut bytes, unreadable, holes, .. } =
+            std::mem::take(&mut self.inodes[inode]);
         edit(Arc::make_mut(&mut bytes));
-        self.inodes[inode] =
-            Inode { visible: bytes.clone(), durable: bytes, unsynced: Vec::new(), unreadable };
+        self.inodes[inode] = Inode {
+            visible: bytes.clone(),
+            durable: bytes,
+            unsynced: Vec::new(),
+            unreadable,
+            holes,
+        };
     }
 
     /// Makes the sector at `offset` of a file, which must exist, unreadable.
@@ -136,12 +166,12 @@ impl Image {
     pub fn lose(&mut self, path: &Path) {
         self.visible.remove(path);
         self.durable.remove(path);
-        self.unsynced.retain(|(name, _)| name != path);
+        self.unsynced.retain(|(name, ..)| name != path);
     }
 
     /// Frees the bytes of the files that not even a power cut could bring back. None of them may be open.
     pub fn free_removed_files(&mut self) {
-        let unsynced = self.unsynced.iter().filter_map(|(_, name)| name.as_ref());
+        let unsynced = self.unsynced.iter().filter_map(|(_, name, _)| name.as_ref());
         let names = self.visible.values().chain(self.durable.values()).chain(unsynced);
         let named = BTreeSet::from_iter(names.filter_map(|name| match name {
             Name::Dir => None,
@@ -154,11 +184,11 @@ impl Image {
         }
     }
 
-    /// The size of all the files in a directory and below it.
+    /// The space that the files in a directory and below it take.
     pub fn bytes_under(&self, dir: &Path) -> usize {
         let sizes = self.under(dir).map(|(_, name)| match name {
             Name::Dir => 0,
-            Name::File(inode) => self.inodes[*inode].visible.len(),
+            Name::File(inode) => self.inodes[*inode].allocated(),
         });
         sizes.sum()
     }
@@ -170,7 +200,7 @@ impl Image {
 
     fn name(&mut self, path: &Path, name: Option<Name>) {
         set_name(&mut self.visible, path, name);
-        self.unsynced.push((path.into(), name));
+        self.unsynced.push((path.into(), name, None));
     }
 
     fn find(&self, path: &Path) -> io::Result<Name> {
@@ -181,10 +211,16 @@ impl Image {
     fn change(&mut self, inode: usize, change: Change) {
         let inode = &mut self.inodes[inode];
         change.apply(Arc::make_mut(&mut inode.visible), || true);
-        inode.unreadable.retain(|sector| match &change {
+        let is_untouched = |sector: &usize| match &change {
             Change::Write(offset, data) => !(*offset..offset + data.len()).contains(sector),
             Change::Truncate(size) => sector < size,
-        });
+            Change::Punch(range) => !range.contains(sector),
+        };
+        inode.unreadable.retain(is_untouched);
+        inode.holes.retain(is_untouched);
+        if let Change::Punch(range) = &change {
+            inode.holes.extend(range.clone().step_by(PAGE));
+        }
         inode.unsynced.push(change);
     }
 }
@@ -323,21 +359,25 @@ impl Disk for FrailDisk {
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         let is_idle = |image: &Image| image.unsynced.iter().all(|it| it.0.parent() != Some(dir));
-        self.sync_step(is_idle)?;
+        let result = self.sync_step(is_idle);
         let mut machine = self.machine();
         machine.syncs += 1;
         machine.image.find(dir)?;
         let Image { durable, unsynced, .. } = &mut machine.image;
-        for (path, name) in unsynced.extract_if(.., |(path, _)| path.parent() == Some(dir)) {
-            set_name(durable, &path, name);
+        for (path, name, old) in unsynced.extract_if(.., |it| it.0.parent() == Some(dir)) {
+            if result.is_ok() {
+                old.iter().for_each(|old| set_name(durable, old, None));
+                set_name(durable, &path, name);
+            }
         }
-        Ok(())
+        result
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         let image = &mut self.step()?.image;
-        image.name(to, Some(image.find(from)?));
-        image.name(from, None);
+        let name = image.visible.remove(from).ok_or(ErrorKind::NotFound)?;
+        image.visible.insert(to.into(), name);
+        image.unsynced.push((to.into(), Some(name), Some(from.into())));
         Ok(())
     }
 
@@ -419,6 +459,25 @@ impl DiskFile for FrailFile {
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.disk.step()?.image.change(self.inode, Change::Truncate(size as usize));
         Ok(())
+    }
+
+    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        let growth = range.end.saturating_sub(self.size()?);
+        if growth == 0 {
+            return Ok(());
+        }
+        self.disk.has_room(growth as usize)?;
+        self.truncate(range.end)
+    }
+
+    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        let hole = Change::Punch(range.start as usize..range.end as usize);
+        self.disk.step()?.image.change(self.inode, hole);
+        Ok(())
+    }
+
+    fn allocated(&self) -> io::Result<u64> {
+        Ok(self.disk.machine().image.inodes[self.inode].allocated() as u64)
     }
 
     fn sync(&self) -> io::Result<()> {

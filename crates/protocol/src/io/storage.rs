@@ -42,7 +42,8 @@ impl Ground {
 }
 
 /// What the client has told the node, and a restart must not undo.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default)]
 pub struct Instructions {
     /// No earlier slot may be signed. It allows nothing, since each process needs a floor from its client (S3).
     pub signing_floor: Option<Slot>,

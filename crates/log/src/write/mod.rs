@@ -1,0 +1,10 @@
+//! Changing a data folder.
+
+pub mod appender;
+pub mod commit;
+pub mod keeper;
+pub mod opening;
+pub mod recover;
+pub mod room;
+pub mod stage;
+pub mod store;
