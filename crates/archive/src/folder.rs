@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_store::Archive;
-use rustix::fs::{AtFlags, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
 use rustix::io::Errno;
 
 /// The folder is open only while it is in use, so that it can be unmounted between uses.
@@ -34,6 +34,10 @@ impl Archive for Folder {
 
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
         self.open()?.get(name, range)
+    }
+
+    fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        self.open()?.list(prefix)
     }
 
     fn pinned(&self) -> io::Result<Option<Arc<dyn Archive>>> {
@@ -106,6 +110,24 @@ impl Archive for OpenFolder {
         file.sync_data().map_err(|cause| self.explain(cause))?;
         self.sync_names(name)?;
         Ok(Some(bytes.into()))
+    }
+
+    fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let dir = match self.open(prefix, OFlags::RDONLY | OFlags::DIRECTORY) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            Err(error) if error.kind() == ErrorKind::NotADirectory => {
+                return Ok(vec![prefix.into()]);
+            }
+            dir => Dir::new(dir?)?,
+        };
+        let mut names = Vec::new();
+        for entry in dir {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if !name.starts_with('.') {
+                names.extend(self.list(&format!("{prefix}/{name}"))?);
+            }
+        }
+        Ok(names)
     }
 }
 

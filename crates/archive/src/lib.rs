@@ -117,6 +117,16 @@ impl Archive for Remote {
             }
         })
     }
+
+    fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        // One directory at a time fits in the time of a call, however long the history is.
+        let listed = self.wait(self.store.list_with_delimiter(Some(&Path::from(prefix))))?;
+        let mut names = Vec::from_iter(listed.objects.iter().map(|it| it.location.to_string()));
+        for directory in listed.common_prefixes {
+            names.extend(self.list(directory.as_ref())?);
+        }
+        Ok(names)
+    }
 }
 
 impl Drop for Remote {
@@ -148,6 +158,12 @@ mod tests {
                 assert_eq!(archive.get("a/b", range)?, Some(part.into()));
             }
             assert_eq!(archive.get("a/c", 0..10)?, None);
+            ["a/c/d", "ab/c"].iter().try_for_each(|name| archive.put(name, "more".into()))?;
+            let names = std::collections::BTreeSet::from_iter(archive.list("a")?);
+            assert_eq!(
+                (Vec::from_iter(names), archive.list("b")?),
+                (vec!["a/b".into(), "a/c/d".into()], vec![])
+            );
         }
         Ok(())
     }

@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use kestrel_shred::{BlockRef, ClusterId};
 
+use crate::archive::identity::WrongArchive;
+
 /// The format of the data folders that this program reads and writes.
 pub const FORMAT: u32 = 7;
 
@@ -91,6 +93,15 @@ pub enum Error {
     /// A part of the block has moved to the archive, which this reader does not call.
     #[error("block {0} has moved to the archive")]
     Archived(BlockRef),
+    /// The archive refused or failed.
+    #[error("the archive failed: {0}")]
+    Archive(Arc<io::Error>),
+    /// The archive answers, but is not the one that holds this folder's segments.
+    #[error(transparent)]
+    WrongArchive(#[from] WrongArchive),
+    /// A bulk write would take the folder over its limit. That is no fault: try it again soon.
+    #[error("the data folder is at its limit, until more has moved to the archive")]
+    NoRoom,
     /// The block cannot be the next root.
     #[error("block {0} does not extend the rooted chain")]
     OffChain(BlockRef),

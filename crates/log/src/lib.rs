@@ -38,6 +38,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod archive;
 mod check;
 mod error;
 mod format;
@@ -46,13 +47,19 @@ mod read;
 mod state;
 mod write;
 
+pub use archive::archiver::Archiver;
+pub use archive::identity::{ArchiveId, WrongArchive, archive_id, init_archive};
+pub use archive::link::ArchiveCounts;
+pub use archive::serving::{Download, Plan, Presence};
 pub use check::copies::Flaw;
 pub use check::scrub::Scrubber;
 pub use check::verify::VerifyReport;
 pub use error::{Error, FORMAT};
+pub use io::archive::Archive;
 pub use io::disk::{Access, Disk, DiskFile, OsDisk};
 pub use read::blocks::BlockSets;
 pub use read::reader::Reader;
 pub use write::keeper::Keeper;
+pub use write::limit::{DiskSpace, Limit};
 pub use write::recover::{Recovery, RecoveryReport};
 pub use write::store::Store;

@@ -86,6 +86,14 @@ impl Archive for FrailArchive {
         shelf.bytes_read += end - start;
         Ok(Some(object.slice(start..end)))
     }
+
+    fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let (shelf, prefix) = (self.shelf(), format!("{prefix}/"));
+        if shelf.fault == Some(ArchiveFault::Down) {
+            return Err(io::Error::other("refused"));
+        }
+        Ok(shelf.objects.keys().filter(|name| name.starts_with(&prefix)).cloned().collect())
+    }
 }
 
 /// The object with one bit of the byte `at` changed.

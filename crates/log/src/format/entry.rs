@@ -26,11 +26,13 @@ pub enum Table {
     Proofs,
     /// The keys of `Proofs` with no value, so that a start reads no proof.
     Accused,
+    /// By a segment's number in place of a slot, with an id of zeros: its object in the archive.
+    Segments,
 }
 
 impl Table {
-    pub const ALL: [Self; 5] =
-        [Self::Chain, Self::Evidence, Self::Notes, Self::Proofs, Self::Accused];
+    pub const ALL: [Self; 6] =
+        [Self::Chain, Self::Evidence, Self::Notes, Self::Proofs, Self::Accused, Self::Segments];
 
     pub fn key(self, slot: Slot, id: [u8; 32]) -> Key {
         Key { table: self, slot, lane: LANE, id }

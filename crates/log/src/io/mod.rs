@@ -1,4 +1,5 @@
 //! Files, and the memory through which they are read and written.
 
+pub mod archive;
 pub mod buffer;
 pub mod disk;

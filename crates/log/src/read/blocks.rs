@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockRef, Set, SetId, Slot};
+use kestrel_shred::{BlockRef, CodedSet, Set, SetId, Slot};
 
 use crate::error::{Error, Result};
 use crate::format::codec::Codec;
@@ -66,7 +67,8 @@ impl Reader {
 
     pub(crate) fn manifest(&self, link: Link) -> Result<Arc<Manifest>> {
         let cached = self.shared.manifests.lock().get((link.frame, link.info.block));
-        cached.map_or_else(|| self.read_manifest(link), Ok)
+        let found = cached.map_or_else(|| self.source.manifest(link), |it| Ok(Some(it)))?;
+        found.map_or_else(|| self.read_manifest(link), Ok)
     }
 
     /// Reads a manifest from its segment, and keeps the others of its frame, which are often wanted next.
@@ -100,7 +102,16 @@ impl Reader {
             Err(Error::Io { .. }) => read(),
             data => data,
         };
-        Ok(set.check(data?))
+        Ok(self.check(set, data?))
+    }
+
+    /// The set, if these are its bytes. Whoever can write to the archive can also make a checksum fit, so
+    /// a set from there must have its leader's signature, and code to the Merkle root that was signed.
+    fn check(&self, stored: &StoredSet, data: Bytes) -> Option<Set> {
+        stored.check(data).filter(|set| {
+            !self.has_moved(stored.at)
+                || set.header().verify(self.cluster()).is_ok() && CodedSet::encode(set).is_ok()
+        })
     }
 
     fn recent(&self, set: &StoredSet) -> Option<Set> {
@@ -129,6 +140,9 @@ impl Reader {
         } else if self.is_out_of_reach(at) {
             Error::Archived(block)
         } else {
+            if let Some(archive) = self.shared.archive.get().filter(|_| self.has_moved(at)) {
+                archive.counts.lock().damaged += 1;
+            }
             self.shared.damaged.add(block);
             Error::Damaged(block)
         })
@@ -136,7 +150,11 @@ impl Reader {
 
     /// Whether that segment has moved to an archive which this reader does not call.
     pub(crate) fn is_out_of_reach(&self, at: Position) -> bool {
-        !self.source.reaches_archive() && at.segment < self.shared.state.lock().archived.before
+        !self.source.reaches_archive() && self.has_moved(at)
+    }
+
+    fn has_moved(&self, at: Position) -> bool {
+        at.segment < self.shared.state.lock().archived.before
     }
 }
 
@@ -159,14 +177,20 @@ impl BlockSets {
     /// Reads the next sets, up to 1 MiB of them, which is much cheaper than reading them one by
     /// one. The result is empty after the last set.
     pub fn next_run(&mut self) -> Result<Vec<Set>> {
-        let run = self.read_run().unwrap_or_default();
+        self.run_from(self.next, usize::MAX)
+    }
+
+    /// The same from set number `first` on, for at `most` so many sets.
+    pub(crate) fn run_from(&mut self, first: usize, most: usize) -> Result<Vec<Set>> {
+        self.next = first.min(self.manifest.sets.len());
+        let run = self.read_run(most).unwrap_or_default();
         self.next += run.len();
         if run.is_empty() { self.next().into_iter().collect() } else { Ok(run) }
     }
 
     /// The next sets that lie near each other, up to the first that is not sound.
-    fn read_run(&self) -> Option<Vec<Set>> {
-        let left = &self.manifest.sets[self.next..];
+    fn read_run(&self, most: usize) -> Option<Vec<Set>> {
+        let left = &self.manifest.sets[self.next..][..most.min(self.len())];
         let (segment, start) = (left.first()?.at.segment, left[0].range().start);
         let near = left.iter().take_while(|set| {
             let range = set.range();
@@ -177,7 +201,7 @@ impl BlockSets {
             let bytes = self.reader.source.read_at(segment, start..end).ok()?;
             Some(Vec::from_iter(near.map_while(|set| {
                 let data = bytes.get((set.range().start - start) as usize..)?;
-                set.check(bytes.slice_ref(data.get(..set.header.len as usize)?))
+                self.reader.check(set, bytes.slice_ref(data.get(..set.header.len as usize)?))
             })))
         })
     }

@@ -1,11 +1,12 @@
 //! What a store's writer, keeper and readers share. No lock is held while the disk is waited for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use kestrel_shred::{BlockRef, PublicKey, Set, SetId, Slot};
 use parking_lot::Mutex;
 
+use crate::archive::link::ArchiveLink;
 use crate::format::entry::Entry;
 use crate::format::folder::Folder;
 use crate::format::head::Head;
@@ -32,6 +33,9 @@ pub struct Shared {
     pub recent_sets: Mutex<RecentSets>,
     pub manifests: Mutex<Manifests>,
     pub run_pages: Mutex<RunPages>,
+    pub archive: OnceLock<Arc<ArchiveLink>>,
+    /// The segments that have had pages freed since the archiver last measured them.
+    pub punched: Mutex<BTreeSet<u32>>,
     pub damaged: Reports<BlockRef>,
     pub damaged_proofs: Reports<(Slot, PublicKey)>,
 }
@@ -53,6 +57,8 @@ impl Shared {
             recent_sets: Mutex::default(),
             manifests: Mutex::default(),
             run_pages: Mutex::default(),
+            archive: OnceLock::new(),
+            punched: Mutex::default(),
             damaged: Reports(Mutex::default()),
             damaged_proofs: Reports(Mutex::default()),
         })

@@ -30,7 +30,7 @@ const UNASKED_RECORD_BYTES: usize = 32;
 /// The end of the log, and what has been staged there.
 pub struct Log {
     shared: Arc<Shared>,
-    keeper: Keeper,
+    pub keeper: Keeper,
     pub appender: Appender,
     pub reserve: Reserve,
     /// A commit that ends beyond this offset seals its segment.
@@ -174,7 +174,7 @@ impl Log {
     }
 
     /// Has the next segment made, with what is left of the reserve. Returns its size.
-    fn prepare_next(&mut self) -> Result<u64> {
+    pub fn prepare_next(&mut self) -> Result<u64> {
         let first = Position::first_of(self.appender.end().segment + 1);
         let [least, most] = [Rank::Needed, Rank::Ordinary]
             .map(|it| self.reserve.left_by(it, &self.shared.state.lock()));

@@ -88,6 +88,7 @@ impl Keeper {
         drop(state);
         for extents in unused.chunk_by(|a, b| a.start.segment == b.start.segment) {
             punch(&shared.folder, extents, extents[0].start.segment < self.head().synced.segment)?;
+            shared.punched.lock().extend(shared.archive.get().map(|_| extents[0].start.segment));
             let mut state = shared.state.lock();
             extents.iter().for_each(|pages| _ = state.unclaimed.remove(pages));
         }

@@ -3,6 +3,7 @@
 pub mod appender;
 pub mod commit;
 pub mod keeper;
+pub mod limit;
 pub mod opening;
 pub mod recover;
 pub mod room;

@@ -45,7 +45,7 @@ pub struct Recovery {
     pub(crate) reader: Reader,
     keeper: Keeper,
     /// The segments to read.
-    segments: Range<u32>,
+    pub(crate) segments: Range<u32>,
     /// The head as it was found.
     head: Head,
     incomplete: Vec<PathBuf>,

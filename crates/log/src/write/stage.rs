@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Dropped, Write};
 use kestrel_shred::{BlockRef, SetId, Slot};
+use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
 use crate::format::entry::{Key, Table};
@@ -17,6 +18,7 @@ use crate::format::page::PAYLOAD;
 use crate::format::record::{Ends, Link, Manifest, Record, StoredSet};
 use crate::read::reader::Reader;
 use crate::write::commit::Log;
+use crate::write::limit::Limit;
 use crate::write::room::Rank;
 
 /// Within a batch, a frame is written once it has this much, which bounds its buffer.
@@ -39,6 +41,8 @@ enum Due {
 
 pub struct Writer {
     pub log: Log,
+    /// The limit of a folder that has an archive.
+    pub limit: Option<Arc<Mutex<Limit>>>,
     reader: Reader,
     /// The ends of the chain, as they will be once all that is staged is durable.
     ends: Ends,
@@ -56,7 +60,7 @@ impl Writer {
     pub fn new(log: Log, reader: Reader) -> Self {
         let ends = reader.shared.state.lock().ends;
         let (named, extensions, next_block, outcomes) = Default::default();
-        Self { log, reader, ends, named, extensions, next_block, outcomes }
+        Self { log, limit: None, reader, ends, named, extensions, next_block, outcomes }
     }
 
     pub fn apply(&mut self, writes: &[Write]) -> Vec<Result<()>> {

@@ -23,6 +23,12 @@ pub trait Archive: Debug + Send + Sync {
     /// it. The store takes that for damage if it lasts while the archive's identity can be read.
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>>;
 
+    /// The whole names of the objects under the directory `prefix`, at any depth and in any order. Only
+    /// `kestrel recover` calls this, and it refuses an archive that cannot.
+    fn list(&self, _prefix: &str) -> io::Result<Vec<String>> {
+        Err(io::Error::new(io::ErrorKind::Unsupported, "it does not implement `Archive::list`"))
+    }
+
     /// If the archive's location can come to lead elsewhere, as a mount point can, this returns a
     /// handle that stays with whatever is there now. The store makes a series of calls through the
     /// handle, so that the archive whose identity it checks is the one that took the blocks.
@@ -30,7 +36,7 @@ pub trait Archive: Debug + Send + Sync {
         Ok(None)
     }
 
-    /// Whether the archiver should move several blocks at once, each in a thread of its own. Only a
+    /// Whether the archiver should move several segments at once, each in a thread of its own. Only a
     /// test that must be repeatable says no.
     fn wants_threads(&self) -> bool {
         true

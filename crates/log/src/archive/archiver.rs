@@ -1,0 +1,283 @@
+//! Moving the oldest segments to the archive.
+//!
+//! A move stores each segment's object and reads it back, records that in the log, and only then removes
+//! the file. A file that is still there after its record is a *leftover*: a crash came in between, or a held
+//! block is damaged in it. It moves again, and holds up no later segment meanwhile.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use kestrel_shred::Slot;
+use parking_lot::Mutex;
+
+use crate::archive::identity::ArchiveId;
+use crate::archive::link::{ArchiveCounts, ArchiveLink, Visit};
+use crate::archive::object::{Note, Object};
+use crate::archive::packing::{Packed, pack};
+use crate::archive::tally::{Tally, size_of_segment};
+use crate::error::Result;
+use crate::format::folder::Name;
+use crate::format::record::Record;
+use crate::io::archive::Archive;
+use crate::read::lookup::Want;
+use crate::read::reader::Reader;
+use crate::write::limit::{DiskSpace, Limit};
+use crate::write::stage::Writer;
+use crate::write::store::Store;
+
+/// The most segments that move at once, each in a thread of its own. A step makes nine calls in a row, so at
+/// 100 ms a call it takes this many to move 100 MB/s.
+const SEGMENTS_AT_ONCE: usize = 8;
+
+/// So many damaged segments stay in the folder until their blocks have been mended, so that a restart finds the
+/// damage again. More could fill the disk that mending needs.
+const KEPT_DAMAGED: usize = 4;
+
+/// Such a segment is looked at again after this long.
+const LOOK_AGAIN: Duration = Duration::from_secs(2);
+
+/// Keeps a store's segments within a limit. See [`Store::archive_to`].
+///
+/// It works beside the store's writer, and never makes the writer wait for the archive. Once the
+/// store has been dropped, it changes nothing in the folder.
+pub struct Archiver {
+    reader: Reader,
+    link: Arc<ArchiveLink>,
+    writer: Weak<Mutex<Writer>>,
+    limit: Arc<Mutex<Limit>>,
+    tally: Mutex<Tally>,
+    /// When to look at each damaged leftover again. This is locked for a whole step, so steps never overlap.
+    kept: Mutex<BTreeMap<u32, Instant>>,
+}
+
+impl Store {
+    /// Gives the store an archive, and a limit for the segments in its folder. This does not call the archive,
+    /// and nothing moves until the caller runs [`Archiver::step`].
+    pub fn archive_to(&mut self, archive: Arc<dyn Archive>, limit_bytes: u64) -> Archiver {
+        let (reader, limit) = (self.reader(), Limit::new(limit_bytes));
+        self.set_segment_bytes(limit.segment_bytes());
+        let (link, limit) = (reader.link_to(archive), Arc::new(Mutex::new(limit)));
+        self.writer.lock().limit = Some(limit.clone());
+        let (tally, kept) = Default::default();
+        Archiver { reader, link, writer: Arc::downgrade(&self.writer), limit, tally, kept }
+    }
+
+    /// Makes `archive` the folder's own, whatever it holds, and returns its identity. The blocks that have
+    /// moved and are not in it then count as damaged.
+    pub fn adopt_archive(&mut self, archive: &dyn Archive) -> Result<ArchiveId> {
+        let id = crate::archive_id(archive)?;
+        let archived = self.reader().shared.state.lock().archived.clone();
+        let note = Note { archive: Some(id), last: None, ..Note::of(&archived) };
+        self.writer.lock().append(vec![Record::Archived(note.archived(archived.before))])?;
+        Ok(id)
+    }
+}
+
+impl Archiver {
+    /// Makes it keep this much of the limit free, or half of the limit if that is less.
+    pub fn set_headroom(&self, bytes: u64) {
+        self.limit.lock().headroom_bytes = bytes;
+    }
+
+    /// Says how much space the disk itself has left.
+    pub fn set_disk_space(&self, space: DiskSpace) {
+        self.limit.lock().space = space;
+    }
+
+    /// What has been done with the archive.
+    pub fn counts(&self) -> ArchiveCounts {
+        *self.link.counts.lock()
+    }
+
+    /// Checks that the archive answers, and is the folder's own.
+    pub fn check(&self) -> Result<()> {
+        self.link.visit()?.check(Note::latest(&self.reader.shared)).map(drop)
+    }
+
+    /// The space that the folder's segments take, without the reserve. This never waits for a step.
+    pub fn local_bytes(&self) -> Result<u64> {
+        let (shared, mut tally) = (&self.reader.shared, self.tally.lock());
+        let end = shared.head.lock().synced;
+        tally.update(shared, end.segment)?;
+        self.limit.lock().note_sealed(tally.bytes, end.segment);
+        let last = size_of_segment(&shared.folder, end.segment)?.unwrap_or(0);
+        Ok(tally.bytes + last.min(end.offset.into()))
+    }
+
+    /// Moves a few segments to the archive, if any need to go, and returns whether it has changed anything.
+    /// After an error, those that did not move are still in the folder.
+    pub fn step(&self) -> Result<bool> {
+        let (mut kept, now) = (self.kept.lock(), self.reader.shared.folder.disk.now());
+        self.link.downloads.sweep(now);
+        let stepped = self.due(&kept, now).and_then(|due| match due[..] {
+            [] => self.seal_if_oversized(),
+            _ => self.move_segments(&due, &mut kept),
+        });
+        self.limit.lock().is_archive_failing = stepped.is_err();
+        stepped
+    }
+
+    /// The leftovers that are to be looked at, and the oldest segments that the limit has no room for.
+    fn due(&self, kept: &BTreeMap<u32, Instant>, now: Instant) -> Result<Vec<u32>> {
+        let (shared, mut local_bytes) = (&self.reader.shared, self.local_bytes()?);
+        let (before, recent) = (self.moved_before(), self.first_recent_segment());
+        let movable = before..shared.head.lock().checkpointed.max(before);
+        let (tally, limit) = (self.tally.lock(), self.limit.lock());
+        let leftovers = tally.sizes.range(..before).filter(|(it, _)| kept.get(it) <= Some(&now));
+        let oldest = tally.sizes.range(movable).take_while(|&(&number, &bytes)| {
+            let must_move = limit.must_move(local_bytes, number >= recent);
+            local_bytes = local_bytes.saturating_sub(bytes);
+            must_move
+        });
+        let due = leftovers.take(SEGMENTS_AT_ONCE / 2).chain(oldest).take(SEGMENTS_AT_ONCE);
+        Ok(due.map(|(&number, _)| number).collect())
+    }
+
+    fn moved_before(&self) -> u32 {
+        self.reader.shared.state.lock().archived.before
+    }
+
+    /// The first segment that has a part of the root, of a fork or of an unfinished block.
+    fn first_recent_segment(&self) -> u32 {
+        let (reader, shared) = (&self.reader, &self.reader.shared);
+        let root = reader.root().and_then(|root| reader.manifest(reader.link(root).ok()??).ok());
+        let root = root.iter().flat_map(|manifest| &manifest.sets).map(|set| set.at).min();
+        let loose = shared.loose.lock().values().map(|set| set.stored.at).min();
+        let state = shared.state.lock();
+        let forks = state.forks.values().flat_map(|fork| {
+            fork.extents.first().map(|pages| pages.start).into_iter().chain([fork.link.frame])
+        });
+        let recent = forks.chain(root).chain(loose).map(|at| at.segment);
+        recent.filter(|&segment| segment >= state.archived.before).min().unwrap_or(u32::MAX)
+    }
+
+    /// A disk that fills long before its limit may have no sealed segment, and no room for a write that would seal one.
+    fn seal_if_oversized(&self) -> Result<bool> {
+        let Some(writer) = self.writer.upgrade() else { return Ok(false) };
+        let bytes = self.limit.lock().segment_bytes();
+        let mut writer = writer.lock();
+        let checkpointed = self.reader.shared.head.lock().checkpointed;
+        writer.log.segment_bytes = bytes;
+        // A commit that could not seal would only use up the reserve.
+        if writer.log.is_segment_full() && writer.log.prepare_next().is_ok() {
+            writer.append(Vec::new())?;
+        }
+        let keeper = writer.log.keeper.clone();
+        drop(writer);
+        // No write may follow that would have the keeper's own thread make the checkpoint.
+        let _ = keeper.tidy();
+        Ok(self.reader.shared.head.lock().checkpointed > checkpointed)
+    }
+
+    fn move_segments(&self, due: &[u32], kept: &mut BTreeMap<u32, Instant>) -> Result<bool> {
+        let (visit, note) = (self.link.visit()?, Note::latest(&self.reader.shared));
+        let note = Note { archive: Some(visit.check(note)?), ..note };
+        let store = |&segment: &u32| self.store(&visit, segment, kept.contains_key(&segment));
+        let results: Vec<_> = match visit.wants_threads() {
+            true => std::thread::scope(|scope| {
+                let threads = Vec::from_iter(due.iter().map(|it| scope.spawn(move || store(it))));
+                threads.into_iter().map(|it| it.join().expect("a move does not panic")).collect()
+            }),
+            false => due.iter().map(store).collect(),
+        };
+        let failure = results.iter().find_map(|result| result.as_ref().err().cloned());
+        let (mut before, mut stored) = (self.moved_before(), Vec::new());
+        for packed in results.into_iter().flatten() {
+            if packed.object.id.segment <= before {
+                before = before.max(packed.object.id.segment + 1);
+                stored.push(packed);
+            }
+        }
+        let records = self.records(&visit, note, before, &stored)?;
+        // This keeps the folder locked until the files are gone.
+        let Some(writer) = self.writer.upgrade() else { return Ok(false) };
+        let mut has_changed = !records.is_empty();
+        if has_changed {
+            writer.lock().append(records)?;
+        }
+        for packed in stored {
+            has_changed |= self.remove_unless_damaged(packed, kept)?;
+        }
+        failure.filter(|_| !has_changed).map_or(Ok(has_changed), Err)
+    }
+
+    /// Makes the archive hold a segment. A leftover that `was_kept` is still damaged more often than not.
+    fn store(&self, visit: &Visit, segment: u32, was_kept: bool) -> Result<Packed> {
+        let (packed, bytes) = pack(&self.reader, segment)?;
+        match Object::find(&self.reader.shared, segment)? {
+            Some(object) if object == packed.object && was_kept && !object.is_sound => Ok(packed),
+            // The file may have been damaged since it was stored.
+            Some(object) if object.is_sound && visit.holds(&object)? => {
+                Ok(Packed { object, damaged: Vec::new(), ..packed })
+            }
+            _ => visit.store(&packed.object, bytes).map(|()| packed),
+        }
+    }
+
+    /// The records that the log lacks of these objects. They are returned only if the archive is still the right one.
+    fn records(
+        &self,
+        visit: &Visit,
+        mut note: Note,
+        before: u32,
+        stored: &[Packed],
+    ) -> Result<Vec<Record>> {
+        let mut records = Vec::new();
+        visit.check(note)?;
+        for Packed { object, .. } in stored {
+            if Object::find(&self.reader.shared, object.id.segment)?.as_ref() != Some(object)
+                || object.id.segment >= self.moved_before()
+            {
+                records.push(object.record());
+                note.last = Some(object.id);
+            }
+        }
+        if let Some(last) = note.last.filter(|_| !records.is_empty()) {
+            visit.write_receipt(last)?;
+            note.before_slot = self.first_local_slot(note.before_slot, before)?;
+            records.push(Record::Archived(note.archived(before)));
+        }
+        Ok(records)
+    }
+
+    /// The slot after the rooted blocks, from `slot` on, that all end before this segment.
+    fn first_local_slot(&self, mut slot: Slot, before: u32) -> Result<Slot> {
+        loop {
+            let links = self.reader.links(slot, Slot(u64::MAX), Want::First(256))?;
+            match links.iter().take_while(|link| link.frame.segment < before).last() {
+                Some(link) if link.info.block.slot.0 < u64::MAX => {
+                    slot = link.info.block.slot.next()
+                }
+                _ => return Ok(slot),
+            }
+        }
+    }
+
+    /// Returns whether the file is gone. A page that cannot be read may be sound, so it is never given up.
+    fn remove_unless_damaged(
+        &self,
+        packed: Packed,
+        kept: &mut BTreeMap<u32, Instant>,
+    ) -> Result<bool> {
+        let (shared, segment) = (&self.reader.shared, packed.object.id.segment);
+        packed.damaged.iter().for_each(|&block| shared.damaged.add(block));
+        let may_stay = kept.remove(&segment).is_some() || kept.len() < KEPT_DAMAGED;
+        if !packed.object.is_sound && (may_stay || packed.has_unread_pages) {
+            kept.insert(segment, shared.folder.disk.now() + LOOK_AGAIN);
+            return Ok(false);
+        }
+        shared.folder.remove(Name::Segment(segment))?;
+        self.link.counts.lock().moved_blocks += packed.blocks as u64;
+        let mut tally = self.tally.lock();
+        self.limit.lock().note_moved(tally.sizes.get(&segment).copied().unwrap_or(0));
+        tally.remove(segment);
+        Ok(true)
+    }
+}
+
+impl std::fmt::Debug for Archiver {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Archiver").field(&self.reader.shared.folder.path).finish()
+    }
+}

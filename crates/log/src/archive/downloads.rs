@@ -1,0 +1,158 @@
+//! The parts of objects that have lately been downloaded, or are about to be.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::archive::object::{Manifests, ObjectId};
+use crate::error::Result;
+
+/// The most bytes that are kept.
+pub const KEPT_BYTES: u64 = 64 << 20;
+
+/// A segment is downloaded for peers in aligned chunks of this size.
+pub const CHUNK_BYTES: u64 = 1 << 20;
+
+/// A peer repeats a refused request within 2.2 s and a round trip. For so long, no planned download pushes out
+/// a part that has not been used up. So many peers share the downloads, and do not undo each other's.
+const ASKS_AGAIN_WITHIN: Duration = Duration::from_millis(2500);
+
+/// What is kept expires, so that it cannot hide damage in the archive.
+const LIFETIME: Duration = Duration::from_secs(5);
+
+/// A chunk of a segment, or a table of its manifests.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Part {
+    pub object: ObjectId,
+    pub range: Range<u64>,
+}
+
+impl Part {
+    /// The chunks that have `range` of a segment.
+    pub fn chunks(object: ObjectId, range: Range<u64>) -> impl Iterator<Item = Self> {
+        let len = u64::from(object.len);
+        let starts = range.start / CHUNK_BYTES * CHUNK_BYTES..range.end.min(len);
+        let chunk = move |start| Self { object, range: start..len.min(start + CHUNK_BYTES) };
+        starts.step_by(CHUNK_BYTES as usize).map(chunk)
+    }
+
+    pub fn is_table(&self) -> bool {
+        self.range.start >= self.object.len.into()
+    }
+
+    fn len(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    /// A least weight bounds the number of parts.
+    fn weight(&self) -> u64 {
+        self.len().max(CHUNK_BYTES / 16)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Content {
+    Chunk(Bytes),
+    /// A damaged table has no manifests.
+    Table(Arc<Manifests>),
+}
+
+/// Oldest first.
+#[derive(Debug, Default)]
+pub struct Downloads(Mutex<VecDeque<Entry>>);
+
+#[derive(Debug)]
+struct Entry {
+    part: Part,
+    since: Instant,
+    /// How many of its bytes have been read.
+    used: u64,
+    /// This is locked during the download, so that there is only one however many want it.
+    content: Arc<Mutex<Option<Content>>>,
+}
+
+impl Entry {
+    /// Records and padding take some of a chunk, so it is never read in full.
+    fn is_awaited(&self, now: Instant) -> bool {
+        now < self.since + ASKS_AGAIN_WITHIN && self.used < self.part.len() / 8 * 7
+    }
+}
+
+impl Downloads {
+    /// Whether the part is here. This never waits for a download.
+    pub fn has(&self, now: Instant, part: &Part) -> bool {
+        self.take(now, part, 0).is_some()
+    }
+
+    /// The same, for a caller that reads so many `bytes` of it.
+    pub fn take(&self, now: Instant, part: &Part, bytes: u64) -> Option<Content> {
+        let mut kept = self.fresh(now);
+        let entry = kept.iter_mut().find(|entry| entry.part == *part)?;
+        let content = entry.content.try_lock()?.clone()?;
+        entry.used += bytes;
+        Some(content)
+    }
+
+    /// Like [`Self::take`], but makes the download or waits for it. No other part waits meanwhile.
+    pub fn take_or_download(
+        &self,
+        now: Instant,
+        part: &Part,
+        bytes: u64,
+        download: impl FnOnce() -> Result<Content>,
+    ) -> Result<Content> {
+        let mut kept = self.fresh(now);
+        let entry = Self::place(&mut kept, now, part);
+        entry.used += bytes;
+        let content = entry.content.clone();
+        drop(kept);
+        let mut content = content.lock();
+        match &*content {
+            Some(content) => Ok(content.clone()),
+            None => Ok(content.insert(download()?).clone()),
+        }
+    }
+
+    /// Makes a place for a part, unless that would leave more than `most_bytes` awaited. Returns whether
+    /// the place is new, if it has one.
+    pub fn reserve(&self, now: Instant, part: &Part, most_bytes: u64) -> Option<bool> {
+        let mut kept = self.fresh(now);
+        if kept.iter().any(|entry| entry.part == *part) {
+            return Some(false);
+        }
+        let awaited = kept.iter().filter(|it| it.is_awaited(now)).map(|it| it.part.weight());
+        (awaited.sum::<u64>() + part.weight() <= most_bytes).then_some(())?;
+        Self::place(&mut kept, now, part);
+        Some(true)
+    }
+
+    /// Frees what has expired, which otherwise only the next read would do.
+    pub fn sweep(&self, now: Instant) {
+        drop(self.fresh(now));
+    }
+
+    fn fresh(&self, now: Instant) -> MutexGuard<'_, VecDeque<Entry>> {
+        let mut kept = self.0.lock();
+        while kept.pop_front_if(|entry| now >= entry.since + LIFETIME).is_some() {}
+        kept
+    }
+
+    fn place<'a>(kept: &'a mut VecDeque<Entry>, now: Instant, part: &Part) -> &'a mut Entry {
+        if let Some(known) = kept.iter().position(|entry| entry.part == *part) {
+            return &mut kept[known];
+        }
+        let mut bytes = kept.iter().map(|entry| entry.part.weight()).sum::<u64>() + part.weight();
+        while bytes > KEPT_BYTES
+            && let Some(gone) =
+                kept.remove(kept.iter().position(|it| !it.is_awaited(now)).unwrap_or(0))
+        {
+            bytes -= gone.part.weight();
+        }
+        kept.push_back(Entry { part: part.clone(), since: now, used: 0, content: Arc::default() });
+        kept.back_mut().expect("one has just been added")
+    }
+}

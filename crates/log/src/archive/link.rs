@@ -1,0 +1,156 @@
+//! A folder's link to its archive: the calls to it, and the check that it is the folder's own.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::archive::downloads::Downloads;
+use crate::archive::identity::{ArchiveId, WrongArchive, archive_id};
+use crate::archive::object::{self, Note, Object, ObjectId};
+use crate::error::{Error, Result};
+use crate::format::folder::Folder;
+use crate::io::archive::Archive;
+
+/// The most bytes of an object that one call reads back. That is over half of a usual segment.
+const READ_BACK_BYTES: usize = 10 << 20;
+
+/// What has been done with the archive since the store was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct ArchiveCounts {
+    /// The blocks whose local copy was removed.
+    pub moved_blocks: u64,
+    /// The segments that were written to the archive.
+    pub uploads: u64,
+    /// The parts of segments that were read from the archive for a client or a peer.
+    pub reads: u64,
+    /// The calls to the archive that failed.
+    pub errors: u64,
+    /// How often an archived block was found to be absent or damaged.
+    pub damaged: u64,
+}
+
+#[derive(Debug)]
+pub struct ArchiveLink {
+    archive: Arc<dyn Archive>,
+    prefix: String,
+    pub(super) downloads: Downloads,
+    pub counts: Mutex<ArchiveCounts>,
+}
+
+impl ArchiveLink {
+    pub fn new(archive: Arc<dyn Archive>, folder: &Folder) -> Self {
+        let (downloads, counts) = Default::default();
+        Self { archive, prefix: object::prefix(folder), downloads, counts }
+    }
+
+    pub(super) fn visit(&self) -> Result<Visit<'_>> {
+        let pinned = self.archive.pinned().map_err(|cause| self.failed(cause))?;
+        Ok(Visit { link: self, archive: pinned.unwrap_or_else(|| self.archive.clone()) })
+    }
+
+    fn failed(&self, cause: impl Into<Arc<io::Error>>) -> Error {
+        self.counts.lock().errors += 1;
+        Error::Archive(cause.into())
+    }
+}
+
+/// A series of calls that all reach one archive, even if something else is mounted in its place meanwhile.
+pub(super) struct Visit<'a> {
+    link: &'a ArchiveLink,
+    archive: Arc<dyn Archive>,
+}
+
+impl Visit<'_> {
+    pub fn wants_threads(&self) -> bool {
+        self.archive.wants_threads()
+    }
+
+    /// Returns the archive's identity, if it is the archive that `note` describes. The identity alone
+    /// would not show that the archive has been emptied, or is an old copy.
+    pub fn check(&self, note: Note) -> Result<ArchiveId> {
+        let found = match archive_id(&*self.archive) {
+            Err(Error::Archive(cause)) => return Err(self.link.failed(cause)),
+            found => found?,
+        };
+        if let Some(expected) = note.archive.filter(|&expected| expected != found) {
+            return Err(WrongArchive::OtherIdentity { found, expected }.into());
+        }
+        if let Some(last) = note.last
+            && self.get(&last.receipt(&self.link.prefix), 0..1)?.is_none()
+            && self.get(&last.name(&self.link.prefix), 0..1)?.is_none()
+        {
+            return Err(WrongArchive::Incomplete(last.segment).into());
+        }
+        Ok(found)
+    }
+
+    /// As much of `range` as an object has. An absent one has nothing, but only in the archive of `note`.
+    pub fn read(&self, note: Note, id: ObjectId, range: Range<u64>) -> Result<Bytes> {
+        let name = id.name(&self.link.prefix);
+        if let Some(bytes) = self.get(&name, range.clone())? {
+            self.link.counts.lock().reads += 1;
+            return Ok(bytes);
+        }
+        // A bucket that is away seems empty, and may be back by the time of the check.
+        self.check(note)?;
+        Ok(self.get(&name, range)?.unwrap_or_default())
+    }
+
+    /// Whether the archive has the very bytes of this object.
+    pub fn holds(&self, object: &Object) -> Result<bool> {
+        let (name, mut hasher) = (object.id.name(&self.link.prefix), blake3::Hasher::new());
+        for start in (0..object.size()).step_by(READ_BACK_BYTES) {
+            let end = object.size().min(start + READ_BACK_BYTES as u64);
+            let Some(part) = self.get(&name, start..end)? else { return Ok(false) };
+            hasher.update(&part);
+        }
+        Ok(object::digest(hasher.finalize()) == object.id.digest)
+    }
+
+    /// Makes the archive hold an object, and reads it back. One that is there is not written again, since it
+    /// may be all that another copy of the folder has left, and a write can go wrong.
+    pub fn store(&self, object: &Object, bytes: Bytes) -> Result<()> {
+        if self.holds(object)? {
+            return Ok(());
+        }
+        self.put(&object.id.name(&self.link.prefix), bytes)?;
+        self.link.counts.lock().uploads += 1;
+        let differs = || io::Error::other("it does not return the segment that it was given");
+        self.holds(object)?.then_some(()).ok_or_else(|| self.link.failed(differs()))
+    }
+
+    pub fn write_receipt(&self, id: ObjectId) -> Result<()> {
+        self.put(&id.receipt(&self.link.prefix), Bytes::from_static(b"verified\n"))
+    }
+
+    /// The objects of this folder, and of any copies of it.
+    pub fn list(&self) -> Result<Vec<ObjectId>> {
+        let names =
+            self.archive.list(&self.link.prefix).map_err(|cause| self.link.failed(cause))?;
+        Ok(names.iter().filter_map(|name| ObjectId::parse(name)).collect())
+    }
+
+    /// An object with a bad sector in `range` gives no bytes, and so fails its checks like any other damaged
+    /// object. A drive that cannot read the identity either is down.
+    fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        let is_bad_sector = |cause: &io::Error| {
+            cause.kind() == io::ErrorKind::InvalidData && archive_id(&*self.archive).is_ok()
+        };
+        // The drive may have come back between the first try and the read of the identity.
+        for _ in 0..2 {
+            match self.archive.get(name, range.clone()) {
+                Err(cause) if is_bad_sector(&cause) => {}
+                got => return got.map_err(|cause| self.link.failed(cause)),
+            }
+        }
+        Ok(Some(Bytes::new()))
+    }
+
+    fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.archive.put(name, bytes).map_err(|cause| self.link.failed(cause))
+    }
+}

@@ -1,0 +1,176 @@
+//! Reading segments that have moved to the archive.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use kestrel_shred::{BlockRef, Set, Slot};
+
+use crate::archive::downloads::{Content, Part};
+use crate::archive::link::ArchiveLink;
+use crate::archive::object::{self, Note, Object};
+use crate::error::{Error, Result};
+use crate::format::record::{Link, Manifest};
+use crate::format::segment::Source;
+use crate::io::archive::Archive;
+use crate::read::reader::Reader;
+use crate::read::shared::Shared;
+
+/// The segments of the folder, and behind them those of the archive.
+#[derive(Debug)]
+pub(super) struct Tiers {
+    pub shared: Arc<Shared>,
+    pub link: Arc<ArchiveLink>,
+    /// For a peer, which asks for a set at a time: how many more downloads it may wait for. They are of
+    /// whole chunks, which are kept. Without this, just the range that is asked for is read.
+    waits: Option<AtomicUsize>,
+}
+
+impl Tiers {
+    /// Downloads a part unless it is kept, and counts so many of its `bytes` as read.
+    pub fn download(&self, part: &Part, bytes: u64) -> Result<Content> {
+        self.link.downloads.take_or_download(self.shared.folder.disk.now(), part, bytes, || {
+            let note = Note::latest(&self.shared);
+            let bytes = self.link.visit()?.read(note, part.object, part.range.clone())?;
+            Ok(match part.is_table() {
+                true => Content::Table(object::read_table(&bytes).unwrap_or_default().into()),
+                false => Content::Chunk(bytes),
+            })
+        })
+    }
+
+    fn content(&self, part: &Part, bytes: u64) -> Result<Content> {
+        if let Some(kept) = self.link.downloads.take(self.shared.folder.disk.now(), part, bytes) {
+            return Ok(kept);
+        }
+        let spend =
+            |waits: &AtomicUsize| waits.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1));
+        match self.waits.as_ref().map(spend) {
+            Some(Err(_)) => Err(Error::Archive(Arc::new(std::io::ErrorKind::WouldBlock.into()))),
+            _ => self.download(part, bytes),
+        }
+    }
+
+    /// The table that has a block's manifest, if that has moved.
+    pub fn table_of(&self, link: Link) -> Result<Option<Part>> {
+        let part =
+            |it: Object| Some(Part { object: it.id, range: it.table_of(link.frame.offset)? });
+        Ok(self.moved(link.frame.segment)?.and_then(part))
+    }
+
+    pub fn moved(&self, segment: u32) -> Result<Option<Object>> {
+        let has_moved = segment < self.shared.state.lock().archived.before;
+        if has_moved { Object::find(&self.shared, segment) } else { Ok(None) }
+    }
+
+    fn read_chunks(&self, object: &Object, range: Range<u64>) -> Result<Bytes> {
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        for part in Part::chunks(object.id, range.clone()) {
+            let [start, end] = [range.start, range.end]
+                .map(|at| (at.clamp(part.range.start, part.range.end) - part.range.start) as usize);
+            match self.content(&part, (end - start) as u64)? {
+                Content::Chunk(chunk) if end <= chunk.len() => bytes.extend(&chunk[start..end]),
+                _ => break,
+            }
+        }
+        Ok(bytes.into())
+    }
+}
+
+impl Source for Tiers {
+    fn read_at(&self, segment: u32, range: Range<u64>) -> Result<Bytes> {
+        let local = self.shared.folder.read_at(segment, range.clone());
+        if local.as_ref().is_ok_and(|bytes| !bytes.is_empty()) {
+            return local;
+        }
+        let Some(object) = Object::find(&self.shared, segment)? else { return local };
+        let range = range.start..range.end.min(object.id.len.into());
+        match self.waits {
+            _ if range.is_empty() => Ok(Bytes::new()),
+            Some(_) => self.read_chunks(&object, range),
+            None => self.link.visit()?.read(Note::latest(&self.shared), object.id, range),
+        }
+    }
+
+    fn reaches_archive(&self) -> bool {
+        true
+    }
+
+    fn manifest(&self, link: Link) -> Result<Option<Arc<Manifest>>> {
+        Ok(match self.table_of(link)?.map(|part| self.content(&part, 0)).transpose()? {
+            Some(Content::Table(table)) => {
+                table.get(&(link.frame.offset, link.info.block)).cloned()
+            }
+            _ => None,
+        })
+    }
+}
+
+impl Reader {
+    /// Gives a reader from [`Reader::open`] the archive of its folder. A folder has one archive, so
+    /// only the first call has any effect.
+    pub fn set_archive(&self, archive: Arc<dyn Archive>) {
+        self.link_to(archive);
+    }
+
+    pub(super) fn link_to(&self, archive: Arc<dyn Archive>) -> Arc<ArchiveLink> {
+        let link = || Arc::new(ArchiveLink::new(archive, &self.shared.folder));
+        self.shared.archive.get_or_init(link).clone()
+    }
+
+    pub(super) fn tiers(&self, waits: Option<usize>) -> Option<Tiers> {
+        let (shared, link) = (self.shared.clone(), self.shared.archive.get()?.clone());
+        Some(Tiers { shared, link, waits: waits.map(AtomicUsize::new) })
+    }
+
+    pub(super) fn with_tiers(&self, waits: Option<usize>) -> Self {
+        let with = |tiers| Self { source: Arc::new(tiers), ..self.clone() };
+        self.tiers(waits).map_or_else(|| self.clone(), with)
+    }
+
+    /// A reader that reads from the archive what this one calls [`Error::Archived`], if the store has been
+    /// given one. That may be slow, so use it on a thread that nothing urgent depends on.
+    pub fn with_archive(&self) -> Self {
+        self.with_tiers(None)
+    }
+
+    /// Every rooted block before this slot has moved to the archive, but for those that have been filled in
+    /// or mended since. It is 0 if none has.
+    pub fn archived_before(&self) -> Slot {
+        Note::latest(&self.shared).before_slot
+    }
+
+    /// The same, unless nothing at all has moved to the archive.
+    pub fn needs_archive_before(&self) -> Option<Slot> {
+        let has_moved = self.shared.state.lock().archived.before > 0;
+        has_moved.then(|| self.archived_before())
+    }
+
+    /// Checks that `archive` is the one to which this folder's segments have moved. If none has, any
+    /// archive with an identity passes.
+    pub fn check_archive(&self, archive: Arc<dyn Archive>) -> Result<()> {
+        let link = ArchiveLink::new(archive, &self.shared.folder);
+        link.visit()?.check(Note::latest(&self.shared)).map(drop)
+    }
+
+    /// A block's sets, [wherever they are](Self::with_archive).
+    pub fn read_archived(&self, block: BlockRef) -> Result<Vec<Set>> {
+        let mut sets = Vec::new();
+        while let run @ [_, ..] = &self.read_archived_sets(block, sets.len(), usize::MAX)?[..] {
+            sets.extend_from_slice(run);
+        }
+        Ok(sets)
+    }
+
+    /// The same for at most 1 MiB, and at `most` so many sets, from set number `first` on. The result is
+    /// empty after the last set.
+    pub fn read_archived_sets(
+        &self,
+        block: BlockRef,
+        first: usize,
+        most: usize,
+    ) -> Result<Vec<Set>> {
+        self.with_archive().block_sets(block)?.run_from(first, most)
+    }
+}

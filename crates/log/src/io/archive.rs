@@ -1,0 +1,3 @@
+//! What the store needs from an archive.
+
+pub use kestrel_store::Archive;

@@ -1,0 +1,113 @@
+//! The limit on a folder's segments: when they must move to the archive, and whether a bulk write gets room.
+//!
+//! Segments start to move once less than the *headroom* is free. Bulk writes may take three quarters of that,
+//! and so follow the archive's pace. The last quarter is for live writes, which the limit never refuses.
+
+use std::time::{Duration, Instant};
+
+/// A segment is this share of the limit, and so is the least headroom.
+const SHARE: u64 = 16;
+
+/// The smallest segment holds a few commits, so that the record of a move does not fill one. The largest
+/// bounds the memory of a move.
+const SEGMENT_BYTES: [u64; 2] = [32 << 10, 16 << 20];
+
+/// Catching up matters more than the limit. So bulk writes pass it once they have waited this long for an archive
+/// that fails, or the longer time for one that only moves nothing.
+const WAIT_IF_FAILING: Duration = Duration::from_secs(2);
+const WAIT_IF_SILENT: Duration = Duration::from_secs(30);
+
+/// How much space a disk has left, whatever the limit is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DiskSpace {
+    /// Only the limit counts.
+    #[default]
+    Ample,
+    /// Segments move although the limit has room for them.
+    Short,
+    /// Besides, bulk writes get only a part of the space that those moves free.
+    Low,
+}
+
+/// The rules of a store's limit, apart from any disk, so that a store in memory can follow them too.
+#[derive(Clone, Debug, Default)]
+pub struct Limit {
+    bytes: u64,
+    /// How much of the limit should be free, which is a few of the largest blocks.
+    pub headroom_bytes: u64,
+    /// What the disk itself has left.
+    pub space: DiskSpace,
+    /// Whether the last attempt to move has failed.
+    pub is_archive_failing: bool,
+    /// What the segments before `counted_to` take.
+    sealed_bytes: u64,
+    counted_to: u32,
+    /// What bulk writes may take although there is no room. It may be overdrawn by one write.
+    credit: i64,
+    /// Since when bulk writes have waited, with no move.
+    waiting_since: Option<Instant>,
+}
+
+impl Limit {
+    /// A limit of so many bytes.
+    pub fn new(bytes: u64) -> Self {
+        Self { bytes, ..Self::default() }
+    }
+
+    /// Whether a bulk write of `len` bytes gets room in a store that holds `local_bytes`.
+    pub fn admits(&mut self, now: Instant, local_bytes: u64, len: u64) -> bool {
+        let is_low = self.space == DiskSpace::Low;
+        let room = if is_low { 0 } else { self.bytes - self.headroom() / 4 };
+        // The last segment cannot move, so waiting would not make room.
+        if local_bytes + len <= room || local_bytes <= self.segment_bytes() {
+            self.credit = 0;
+            return true;
+        } else if self.credit > 0 && local_bytes > room {
+            self.credit -= len as i64;
+            return true;
+        }
+        let wait = if self.is_archive_failing { WAIT_IF_FAILING } else { WAIT_IF_SILENT };
+        now >= *self.waiting_since.get_or_insert(now) + wait && !is_low
+    }
+
+    /// Notes that so many bytes have moved to the archive. If live writes keep the store over its limit, bulk
+    /// writes still get half of that, and so never stop.
+    pub fn note_moved(&mut self, bytes: u64) {
+        self.sealed_bytes = self.sealed_bytes.saturating_sub(bytes);
+        self.credit += (bytes / 2) as i64;
+        self.waiting_since = None;
+    }
+
+    /// Whether the oldest segment must move. One that `is_recent` has the root or a fork, which peers and
+    /// the client will soon read, so even a tiny limit leaves a few blocks' worth of those.
+    pub(crate) fn must_move(&self, local_bytes: u64, is_recent: bool) -> bool {
+        let kept = if self.space != DiskSpace::Ample {
+            0
+        } else if self.waiting_since.is_some() {
+            // Each step takes several calls, so it should free as much as it can.
+            self.bytes.saturating_sub(self.headroom().max(8 * self.segment_bytes()))
+        } else {
+            (self.bytes - self.headroom()).max(if is_recent { self.headroom_bytes } else { 0 })
+        };
+        local_bytes > kept
+    }
+
+    pub(crate) fn segment_bytes(&self) -> u64 {
+        let whole = if self.space == DiskSpace::Ample { self.bytes } else { self.sealed_bytes };
+        (whole.min(self.bytes) / SHARE).clamp(SEGMENT_BYTES[0], SEGMENT_BYTES[1])
+    }
+
+    pub(crate) fn note_sealed(&mut self, bytes: u64, before: u32) {
+        (self.sealed_bytes, self.counted_to) = (bytes, before);
+    }
+
+    /// About what the segments take, if the log ends at this offset of this segment.
+    pub fn local_bytes(&self, segment: u32, offset: u64) -> u64 {
+        let uncounted = u64::from(segment.saturating_sub(self.counted_to));
+        self.sealed_bytes + uncounted * self.segment_bytes() + offset
+    }
+
+    fn headroom(&self) -> u64 {
+        self.headroom_bytes.clamp(self.bytes / SHARE, self.bytes / 2)
+    }
+}
