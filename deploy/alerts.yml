@@ -86,7 +86,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "Over a fifth of the slots end with no block here." }
       - alert: KestrelBlocksLate
-        expr: histogram_quantile(0.99, rate(kestrel_completion_delay_seconds_bucket[5m])) > 1
+        expr: rate(kestrel_late_blocks_total[5m]) > 0.01 * rate(kestrel_complete_blocks_total[5m])
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Over 1% of blocks complete more than 1 s after their slot." }

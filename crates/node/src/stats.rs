@@ -1,8 +1,9 @@
 //! A running node's statistics, from which an operator can tell why a block was late.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use kestrel_protocol::{Counters, Event, FirstWaveSummary};
+use kestrel_protocol::{Counters, Event, FirstWaveSummary, Time};
 use kestrel_shred::Slot;
 use kestrel_store::{ArchiveCounts, WrongArchive};
 
@@ -28,11 +29,17 @@ pub struct Stats {
     pub subscribers: usize,
     /// The subscriptions and byte streams that were cut off for falling behind.
     pub subscribers_cut_off: u64,
-    /// The time from the end of a block's slot until the block was complete; zero if it was
-    /// complete sooner.
+    /// The time from the start or opening of a block's slot until the block was complete.
     pub completion_delay: Histogram,
     /// How long each turn of the packet thread took. Arriving packets wait during a turn.
     pub turn_time: Histogram,
+}
+
+impl Stats {
+    pub(crate) fn time_completion(&mut self, now: Time, slot: Range<Time>) {
+        self.completion_delay.record(now - slot.start);
+        self.outcomes.late += u64::from(now - slot.end > Duration::from_secs(1));
+    }
 }
 
 /// How many blocks and slots had each outcome, counted from the node's events.
@@ -45,6 +52,8 @@ pub struct OutcomeStats {
     pub repaired: u64,
     /// Completed blocks that needed a later wave.
     pub later_wave: u64,
+    /// Blocks completed over 1 s after the end of their slot.
+    pub late: u64,
     /// Slots reported missing, skipped ones too.
     pub missing: u64,
     /// Slots with a badly coded version.
@@ -190,5 +199,21 @@ impl Histogram {
     pub fn buckets(&self) -> impl Iterator<Item = (Duration, u64)> {
         let bounds = (0..self.counts.len() - 1).map(|i| Self::FIRST_BOUND * (1 << i));
         bounds.chain([Duration::MAX]).zip(self.counts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_is_timed_from_its_slots_start_and_is_late_a_second_after_its_end() {
+        let (mut stats, ms) = (Stats::default(), |ms: u64| Time(ms * 1_000_000));
+        stats.time_completion(ms(1030), ms(1000)..ms(1400));
+        assert_eq!(stats.completion_delay.sum(), Duration::from_millis(30));
+        stats.time_completion(ms(2400), ms(1000)..ms(1400));
+        assert_eq!(stats.outcomes.late, 0);
+        stats.time_completion(ms(2401), ms(1000)..ms(1400));
+        assert_eq!(stats.outcomes.late, 1);
     }
 }

@@ -40,11 +40,12 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
     ])
 }
 
-fn outcome_counts(it: &OutcomeStats) -> [(&'static str, &'static str, u64); 7] {
+fn outcome_counts(it: &OutcomeStats) -> [(&'static str, &'static str, u64); 8] {
     [
         ("complete_blocks", "Blocks completed.", it.complete),
         ("repaired_blocks", "Completed blocks that needed repair.", it.repaired),
         ("later_wave_blocks", "Completed blocks that needed a later wave.", it.later_wave),
+        ("late_blocks", "Blocks completed over 1 s after their slot's end.", it.late),
         ("missing_slots", "Slots reported missing, skipped ones too.", it.missing),
         ("invalid_slots", "Slots with a badly coded version.", it.invalid),
         ("equivocations", "Slots whose leader signed two versions.", it.equivocations),
@@ -80,7 +81,7 @@ pub(super) fn page(status: &Status, stats: &Stats, peers: &PeerTable) -> String 
     for (name, help, times) in [
         (
             "completion_delay_seconds",
-            "Time from a slot's end until its block was complete.",
+            "Time from a slot's start until its block was complete.",
             &stats.completion_delay,
         ),
         ("packet_turn_seconds", "Duration of each turn of the packet thread.", &stats.turn_time),

@@ -156,6 +156,7 @@ async fn the_metrics_count_blocks_and_have_all_that_the_alerts_and_the_guide_nam
     let counted = |page: &String| page.contains("\nkestrel_complete_blocks_total 1\n");
     let page = eventually(async || scrape().await.filter(counted)).await;
     assert!(page.contains("\nkestrel_completion_delay_seconds_bucket{le=\"+Inf\"} 1\n"), "{page}");
+    assert!(!page.contains("\nkestrel_completion_delay_seconds_sum 0\n"), "{page}");
     assert!(page.contains("\nkestrel_first_wave_zones 1\n"), "{page}");
     net.at(0, "status").says(0, "for each 128 of data, to one zone of 1");
 

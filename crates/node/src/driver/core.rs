@@ -138,8 +138,8 @@ impl<H: Host> Core<H> {
             return self.subscribers.deliver(TimedEvent { at: Time(0), event, replayed: true });
         }
         if let Event::Complete { info, .. } = event {
-            let slot_end = self.protocol.cluster().schedule().end(info.block.slot);
-            self.stats.completion_delay.record(self.now - slot_end);
+            let (schedule, slot) = (self.protocol.cluster().schedule(), info.block.slot);
+            self.stats.time_completion(self.now, schedule.start(slot)..schedule.end(slot));
         }
         self.stats.outcomes.count(&event);
         self.log.note(self.now, &event);
