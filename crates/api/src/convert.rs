@@ -3,7 +3,9 @@
 //! A message that does not convert gives `INVALID_ARGUMENT`, and names the field at fault.
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, NotReady, Validator};
+use kestrel_protocol::{
+    BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, HeldProof, NotReady, Validator,
+};
 use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, Header, PublicKey, SignRequest, Slot,
 };
@@ -140,24 +142,25 @@ impl TryFrom<proto::BlockInfo> for BlockInfo {
     }
 }
 
-impl From<EquivocationProof> for proto::EquivocationProof {
-    fn from(proof: EquivocationProof) -> Self {
+impl From<HeldProof> for proto::EquivocationProof {
+    fn from(HeldProof { proof, leader_confirmed }: HeldProof) -> Self {
         Self {
             slot: proof.slot().0,
             encoded: proof.to_bytes().into(),
             conflict: proof.conflict().to_string(),
             signer: name_bytes(proof.signer().0),
-            leader_unknown: proof.is_leader_unknown(),
+            leader_unknown: !leader_confirmed,
+            leader_confirmed,
         }
     }
 }
 
-impl TryFrom<proto::EquivocationProof> for EquivocationProof {
+impl TryFrom<proto::EquivocationProof> for HeldProof {
     type Error = Status;
 
     fn try_from(proof: proto::EquivocationProof) -> Result<Self, Status> {
-        Self::from_bytes(&proof.encoded)
-            .map(|it| it.with_leader_unknown(proof.leader_unknown))
+        EquivocationProof::from_bytes(&proof.encoded)
+            .map(|it| Self { proof: it, leader_confirmed: proof.leader_confirmed })
             .map_err(|why| Status::invalid_argument(why.to_string()))
     }
 }

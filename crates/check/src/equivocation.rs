@@ -22,14 +22,10 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
     let mut verdicts = HashMap::new();
     let mut proved = Proved::new();
     for (node, history) in run.histories() {
-        for (entry, &(at, event)) in history.entries.iter().enumerate() {
+        for &(at, event) in &history.entries {
             let &RecordEvent::Equivocation { slot, proof } = event else { continue };
             match verdicts.entry((slot, proof)).or_insert_with(|| verify(run, slot, proof)) {
                 Ok(()) => _ = proved.entry((slot, node)).or_insert(at),
-                // A node that lacks the slot's epoch takes the former leader for the true one.
-                Err(_)
-                    if accuses_usurper(run, slot, proof)
-                        && !history.can_tell_usurper(run.script, slot, entry) => {}
                 Err(why) => {
                     counts.false_reports += 1;
                     findings.add(Equivocation, node, slot, why);
@@ -72,7 +68,7 @@ fn verify(run: &Run, slot: Slot, digest: Digest) -> Result<(), String> {
 }
 
 /// Whether the proof shows that a former leader signed two versions of a slot that it usurped.
-pub(crate) fn accuses_usurper(run: &Run, slot: Slot, digest: Digest) -> bool {
+fn accuses_usurper(run: &Run, slot: Slot, digest: Digest) -> bool {
     let proof =
         run.record.proofs.get(&digest).and_then(|bytes| EquivocationProof::from_bytes(bytes).ok());
     proof.zip(run.script.usurped_slot(slot)).is_some_and(|(proof, usurped)| {

@@ -817,18 +817,23 @@ mod epochs {
     }
 
     #[test]
-    fn a_proof_against_a_former_leader_is_false_once_the_node_has_the_epoch() {
+    fn a_proof_against_a_former_leader_is_false_unless_it_is_told_as_unconfirmed() {
         let mut record = usurped(false);
         let forged = record.script.usurped[0].clone();
         let proof = ideal::proof(&record.script, &forged);
         let told = RecordEvent::Equivocation { slot: forged.slot, proof: Digest::of(&proof) };
         record.proofs.insert(Digest::of(&proof), proof);
-        add(&mut record, BEFORE_THE_EPOCH_CAME, told.clone());
-        assert!(expect(&record, &[Concern::Equivocation]).to_string().contains("never voided"));
-        add(&mut record, BEFORE_THE_EPOCH_CAME, RecordEvent::ProofVoided { slot: forged.slot });
+        add(
+            &mut record,
+            BEFORE_THE_EPOCH_CAME,
+            RecordEvent::UnconfirmedProof { slot: forged.slot },
+        );
         expect(&record, &[]);
-        add(&mut record, AFTER_THE_EPOCH_CAME, told);
-        assert_eq!(expect(&record, &[Concern::Equivocation]).equivocations.false_reports, 1);
+        for at in [BEFORE_THE_EPOCH_CAME, AFTER_THE_EPOCH_CAME] {
+            let mut record = record.clone();
+            add(&mut record, at, told.clone());
+            assert_eq!(expect(&record, &[Concern::Equivocation]).equivocations.false_reports, 1);
+        }
     }
 
     #[test]

@@ -2,17 +2,15 @@
 //!
 //! A node that lacks the new epoch cannot tell such a block from a true one, unless it knows that
 //! the old epoch has ended. Once it can tell, it must not take such a block, and must withdraw any
-//! that it took. The same goes for a proof against the former leader, whose validity
-//! [`equivocation`](crate::equivocation) judges.
+//! that it took.
 
 use std::collections::BTreeSet;
 
 use kestrel_scenario::record::RecordEvent;
 
-use crate::equivocation::accuses_usurper;
 use crate::findings::Findings;
 use crate::history::{History, Run};
-use crate::report::Concern::{Equivocation, Integrity};
+use crate::report::Concern::Integrity;
 
 /// Returns the number of wrong blocks. A block counts once for each node at which it is wrong.
 pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
@@ -42,20 +40,16 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
 /// whatever it had reported from the usurpers of that epoch's slots.
 fn check_withdrawals(run: &Run, node: usize, history: &History, findings: &mut Findings) {
     let script = run.script;
-    let (mut blocks, mut proofs) = (BTreeSet::new(), BTreeSet::new());
+    let mut blocks = BTreeSet::new();
     for (_, event) in &history.entries {
         match **event {
-            RecordEvent::Up => (blocks, proofs) = Default::default(),
+            RecordEvent::Up => blocks.clear(),
             RecordEvent::Complete { block, .. } if script.is_usurped(block) => {
                 _ = blocks.insert(block)
             }
             RecordEvent::Voided { block } | RecordEvent::Pruned { block } => {
                 _ = blocks.remove(&block)
             }
-            RecordEvent::Equivocation { slot, proof } if accuses_usurper(run, slot, proof) => {
-                proofs.insert(slot);
-            }
-            RecordEvent::ProofVoided { slot } => _ = proofs.remove(&slot),
             RecordEvent::EpochAdded { first_slot } => {
                 let governs = |slot| script.epoch_number(slot) == script.epoch_number(first_slot);
                 for block in blocks.extract_if(.., |block| governs(block.slot)) {
@@ -64,14 +58,6 @@ fn check_withdrawals(run: &Run, node: usize, history: &History, findings: &mut F
                         node,
                         block.slot,
                         "never voided a former leader's block",
-                    );
-                }
-                for slot in proofs.extract_if(.., |&slot| governs(slot)) {
-                    findings.add(
-                        Equivocation,
-                        node,
-                        slot,
-                        "never voided a proof against a former leader",
                     );
                 }
             }

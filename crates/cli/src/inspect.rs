@@ -104,8 +104,7 @@ fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Res
             .ok()
             .flatten()
             .map(|proof| proof.conflict().to_string());
-        let note = note(Dropped::ProofSetAside(slot, signer));
-        writeln!(out, "{slot:>10}  {}{note}", conflict.as_deref().unwrap_or("damaged"))?;
+        writeln!(out, "{slot:>10}  {}  by {signer:.8}", conflict.as_deref().unwrap_or("damaged"))?;
     }
     Ok(is_whole)
 }

@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use arbitrary::Arbitrary;
-use kestrel_protocol::{BlockInfo, Ground, Write};
+use kestrel_protocol::{BlockInfo, Write};
 use kestrel_shred::{BlockRef, EquivocationProof, Slot};
 use kestrel_store::{Disk, Error, Store};
 use kestrel_testkit::Image;
@@ -60,7 +60,7 @@ static FOLDER: LazyLock<Image> = LazyLock::new(|| {
     let (mut store, _) = folder.open_store().unwrap();
     let epoch = Write::Epoch(cast::epoch(Slot(500), cast::STAKES));
     let blocks = BLOCKS.iter().flat_map(|block| block.writes.clone());
-    let others = [root(), Write::Lead(Slot(4)), Write::Proof(PROOF.clone(), Ground::File), epoch];
+    let others = [root(), Write::Lead(Slot(4)), Write::Proof(PROOF.clone()), epoch];
     assert!(store.apply(&Vec::from_iter(blocks.chain(others))).iter().all(Result::is_ok));
     folder.disk.machine().image.clone()
 });

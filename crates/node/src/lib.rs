@@ -103,8 +103,8 @@ pub use files::{
 };
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{
-    self as protocol, BlockInfo, Cluster, EpochSpec, Event, FeedPolicy, FeedStatus, NotReady,
-    PeerTable, ScheduleKind, SignerFault, Time, Validator, ValidatorFile,
+    self as protocol, BlockInfo, Cluster, EpochSpec, Event, FeedPolicy, FeedStatus, HeldProof,
+    NotReady, PeerTable, ScheduleKind, SignerFault, Time, Validator, ValidatorFile,
 };
 pub use kestrel_shred::{
     self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, SecretKey, SetId,

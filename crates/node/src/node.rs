@@ -6,9 +6,10 @@ use std::thread;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BadCluster, Cluster, EpochSpec, PeerTable, RootError, RootStatus, SignerFault, Uncached,
+    BadCluster, Cluster, EpochSpec, HeldProof, PeerTable, RootError, RootStatus, SignerFault,
+    Uncached,
 };
-use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use kestrel_store::Store;
 use tokio::sync::watch;
 
@@ -425,9 +426,9 @@ impl Node {
     }
 
     /// The proofs of equivocation for up to `limit` slots, from the slot `from` on, in order. A slot has more
-    /// than one only if its [leader is unknown](EquivocationProof::is_leader_unknown).
+    /// than one only if its leader was unknown. Each says whether its signer is known by now to have led its slot.
     /// If one is damaged on disk, this fails with [`Error::DamagedProof`] until a peer has sent it again.
-    pub async fn proofs(&self, from: Slot, limit: usize) -> Result<Vec<EquivocationProof>, Error> {
+    pub async fn proofs(&self, from: Slot, limit: usize) -> Result<Vec<HeldProof>, Error> {
         let (proofs, damaged) = self.sound_proofs(from, limit).await?;
         damaged.map_or(Ok(proofs), |slot| Err(Error::DamagedProof(slot)))
     }
@@ -437,19 +438,15 @@ impl Node {
         &self,
         from: Slot,
         limit: usize,
-    ) -> Result<(Vec<EquivocationProof>, Option<Slot>), Error> {
-        let hidden = self.mailer().call(Command::GetHiddenProofs).await?;
+    ) -> Result<(Vec<HeldProof>, Option<Slot>), Error> {
+        let cluster = self.cluster().await?;
         let read = self.reads.start(move |reader| {
             let (mut held, mut damaged) = (reader.proofs(), None);
-            held.retain(|proof| proof.0 >= from && !hidden.contains(proof));
+            held.retain(|proof| proof.0 >= from);
             let mut read = |&(slot, signer): &_| {
                 let proof = reader.read_proof(slot, signer).transpose();
-                // One that has been voided meanwhile is not damaged.
-                if proof.is_none() && damaged.is_none() && reader.proofs().contains(&(slot, signer))
-                {
-                    damaged = Some(slot);
-                }
-                proof
+                damaged = damaged.or(proof.is_none().then_some(slot));
+                Some(proof?.map(|it| HeldProof::new(it, &cluster, &mut reader.clone())))
             };
             let slots = held
                 .chunk_by(|a, b| a.0 == b.0)

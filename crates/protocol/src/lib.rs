@@ -67,6 +67,7 @@ pub use cluster::settings::{BadSettings, Settings};
 pub use cluster::{
     BadCluster, Cluster, KEPT_EPOCHS, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile,
 };
+pub use equivocation::leaders::HeldProof;
 pub use follow::upstreams::UPSTREAM_PATHS;
 pub use follow::{FeedPolicy, FeedStatus};
 pub use io::action::{Action, Event, Transmit};
@@ -77,8 +78,8 @@ pub use io::errors::{
 };
 pub use io::query::{Answer, Query};
 pub use io::storage::{
-    BlockInfo, Dropped, Ground, Instructions, KEPT_WITNESSES, Note, Recovered, RootedSigner,
-    StoreReader, Unreadable, Write, WriteFailed, leaves_lower_witness,
+    BlockInfo, Dropped, Ground, Instructions, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader,
+    Unreadable, Write, WriteFailed, leaves_lower_witness,
 };
 pub use leader::forecast;
 pub use led_slots::LedSlots;

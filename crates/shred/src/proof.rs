@@ -1,4 +1,4 @@
-//! Proof that a leader equivocated: two of its signed shreds that cannot be part of one block.
+//! Proof that a key signed a slot twice: two of its signed shreds that cannot be part of one block.
 
 use crate::header::Conflict;
 use crate::ids::{ClusterId, PublicKey, Slot};
@@ -14,7 +14,6 @@ const FORMAT: u8 = 2;
 pub struct EquivocationProof {
     shreds: [Shred; 2],
     conflict: Conflict,
-    is_leader_unknown: bool,
 }
 
 /// Why some bytes are not an equivocation proof.
@@ -36,7 +35,7 @@ impl EquivocationProof {
     /// Pairs two shreds, if they conflict. Their signatures are not checked.
     pub fn new(first: Shred, second: Shred) -> Option<Self> {
         let conflict = first.signed_header().conflict(second.signed_header())?;
-        Some(Self { shreds: [first, second], conflict, is_leader_unknown: false })
+        Some(Self { shreds: [first, second], conflict })
     }
 
     /// The slot that was signed twice.
@@ -49,18 +48,6 @@ impl EquivocationProof {
         self.shreds[0].signed_header().signer
     }
 
-    /// Whether the node that reports this proof could not tell who led the slot. The signer has then signed
-    /// twice all the same, but only the ledger can say whether it was the leader. This is no part of the
-    /// [encoding](Self::to_bytes).
-    pub fn is_leader_unknown(&self) -> bool {
-        self.is_leader_unknown
-    }
-
-    /// The same proof, with this answer to [`is_leader_unknown`](Self::is_leader_unknown).
-    pub fn with_leader_unknown(self, is_leader_unknown: bool) -> Self {
-        Self { is_leader_unknown, ..self }
-    }
-
     /// The two shreds.
     pub fn shreds(&self) -> &[Shred; 2] {
         &self.shreds
@@ -71,7 +58,7 @@ impl EquivocationProof {
         self.conflict
     }
 
-    /// Checks that `leader`, who must be the slot's leader, signed both shreds for `cluster`.
+    /// Checks that `leader` signed both shreds for `cluster`. Whether that key led the slot is for the caller to know.
     pub fn verify(&self, cluster: ClusterId, leader: &PublicKey) -> Result<(), BadSignature> {
         let mut headers = self.shreds.iter().map(Shred::signed_header);
         headers.try_for_each(|header| header.verify_from(cluster, leader).map(drop))

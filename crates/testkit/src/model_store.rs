@@ -6,8 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use kestrel_protocol::{
     BlockInfo, Dropped, EpochDigest, EpochSpec, Ground, Instructions, KEPT_WITNESSES, LedSlots,
-    Note, Recovered, RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
-    leaves_lower_witness,
+    Recovered, RootedSigner, StoreReader, Unreadable, Write, WriteFailed, leaves_lower_witness,
 };
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
@@ -35,14 +34,12 @@ pub struct ModelStore {
     /// The sets that were written and have not been claimed since, by slot.
     loose: BTreeMap<Slot, Vec<SetId>>,
     rooted: BTreeSet<BlockRef>,
-    /// Every proof, with its ground. This is all that a copy of the proofs has.
-    pub proofs: BTreeMap<(Slot, PublicKey), (EquivocationProof, Ground)>,
-    /// The proofs that have been put in doubt or voided, and not written since.
-    doubted_proofs: BTreeSet<(Slot, PublicKey)>,
+    /// Every proof.
+    pub proofs: BTreeMap<(Slot, PublicKey), EquivocationProof>,
     witnesses: BTreeMap<(Slot, SetId), Shred>,
-    notes: BTreeMap<Slot, Option<Note>>,
+    notes: BTreeMap<Slot, PublicKey>,
     /// The notes whose writes have failed. They can be read, and are lost with the process.
-    unsaved_notes: BTreeMap<Slot, Option<Note>>,
+    unsaved_notes: BTreeMap<Slot, PublicKey>,
     /// What was dropped, oldest first, each with the slot of the root at that moment.
     dropped: VecDeque<(Slot, Dropped)>,
     led: LedSlots,
@@ -101,13 +98,7 @@ impl ModelStore {
             Write::Witnesses(shreds) | Write::LowerWitnesses(shreds) => {
                 shreds.into_iter().for_each(|it| self.keep_witness(it))
             }
-            Write::Proof(proof, ground) => {
-                let (slot, signer) = (proof.slot(), proof.signer());
-                self.dropped.retain(|&(_, it)| it != Dropped::ProofSetAside(slot, signer));
-                self.doubted_proofs.remove(&(slot, signer));
-                self.proofs.insert((slot, signer), (proof, ground));
-            }
-            Write::DoubtProofs(proofs) => self.doubted_proofs.extend(proofs),
+            Write::Proof(proof) => _ = self.proofs.insert((proof.slot(), proof.signer()), proof),
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
             Write::Instructions(instructions) => self.instructions = instructions,
             Write::Epoch(spec) if self.epochs.contains(&spec) => {}
@@ -167,11 +158,7 @@ impl ModelStore {
             self.dropped.drain(..self.dropped.len().saturating_sub(Dropped::KEPT));
             match entry {
                 Dropped::Pruned(block) | Dropped::Voided(block) => self.remove(block),
-                Dropped::SetAside(_) | Dropped::ProofSetAside(..) => {}
-                Dropped::ProofVoided(slot, signer) => {
-                    self.proofs.remove(&(slot, signer));
-                    self.doubted_proofs.insert((slot, signer));
-                }
+                Dropped::SetAside(_) => {}
             }
         }
         Ok(())
@@ -268,7 +255,7 @@ impl ModelStore {
     /// A proof for `slot`, against any key.
     pub fn proof(&self, slot: Slot) -> Option<EquivocationProof> {
         let from_slot = self.proofs.range((slot, PublicKey::default())..);
-        from_slot.map(|(_, (proof, _))| proof).next().filter(|proof| proof.slot() == slot).cloned()
+        from_slot.map(|(_, proof)| proof).next().filter(|proof| proof.slot() == slot).cloned()
     }
 
     /// What was dropped and is replayed from `root`, oldest first, unless it is held again.
@@ -276,8 +263,6 @@ impl ModelStore {
         let is_held = |entry: &Dropped| match *entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.holds(block),
             Dropped::SetAside(block) => self.is_rooted(block),
-            Dropped::ProofSetAside(..) => false,
-            Dropped::ProofVoided(slot, signer) => self.proofs.contains_key(&(slot, signer)),
         };
         let since =
             self.dropped.iter().filter(|(at, it)| it.is_replayed(*at, root)).map(|&(_, it)| it);
@@ -292,7 +277,6 @@ impl ModelStore {
         let (set_aside, blocks) = blocks.into_iter().partition(|it| self.is_set_aside(it.block));
         rooted.drain(..rooted.len().saturating_sub(Recovered::RECENTLY_ROOTED));
         let grounds = self.blocks.iter().map(|(&block, held)| (block, held.2));
-        let beyond_file = self.proofs.iter().filter(|(_, held)| held.1 != Ground::File);
         let mut witnessed = self.witnesses.keys().rev().map(|it| it.0);
         Recovered {
             root: self.root(),
@@ -301,11 +285,7 @@ impl ModelStore {
             blocks,
             set_aside,
             grounds: grounds.filter(|it| it.1 != Ground::File && !self.is_rooted(it.0)).collect(),
-            proofs_beyond_file: beyond_file.map(|(&accusation, _)| accusation).collect(),
             proofs: self.proofs.keys().copied().collect(),
-            doubted_proofs: Vec::from_iter(
-                self.doubted_proofs.iter().copied().filter(|it| self.proofs.contains_key(it)),
-            ),
             witnessed: Vec::from_iter(BTreeSet::from_iter(witnessed.by_ref().take(KEPT_WITNESSES))),
             older_witnesses_until: witnessed.next(),
             dropped: self.dropped_since(Slot(0)),
@@ -395,8 +375,8 @@ impl StoreReader for ModelStore {
         if self.is_chain_unreadable { Err(Unreadable) } else { Ok(rooted.map(|it| it.0.signer)) }
     }
 
-    fn note(&mut self, slot: Slot) -> Option<Note> {
-        *self.unsaved_notes.get(&slot).or(self.notes.get(&slot))?
+    fn noted_leader(&mut self, slot: Slot) -> Option<PublicKey> {
+        self.unsaved_notes.get(&slot).or(self.notes.get(&slot)).copied()
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
@@ -409,7 +389,7 @@ impl StoreReader for ModelStore {
     }
 
     fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof> {
-        self.proofs.get(&(slot, signer)).map(|(proof, _)| proof.clone())
+        self.proofs.get(&(slot, signer)).cloned()
     }
 }
 

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochSpec, Ground, Instructions, KEPT_WITNESSES, Note, Recovered,
-    StoreReader, Validator, Write,
+    BlockInfo, Dropped, EpochSpec, Ground, Instructions, KEPT_WITNESSES, Recovered, StoreReader,
+    Validator, Write,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodedSet, CodingRule, EquivocationProof, SecretKey, Set, Shred, Shredder,
@@ -74,12 +74,9 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         what_is_held_again_is_not_listed_as_dropped,
         a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned,
         writing_a_block_erases_its_mark_and_no_other,
-        a_proof_that_is_set_aside_is_kept_and_is_marked_until_it_is_written_again,
-        a_proof_is_in_doubt_until_it_is_written_again_or_voided,
-        what_let_a_block_or_a_proof_in_is_kept_with_it,
+        what_let_a_block_in_is_kept_with_it,
         only_the_latest_drops_are_remembered,
-        a_proof_keeps_the_mark_that_its_leader_is_unknown,
-        the_proofs_of_a_slot_are_kept_and_voided_by_their_signers,
+        the_proofs_of_a_slot_are_kept_by_their_signers,
         a_dropped_block_leaves_a_witness_of_its_last_set,
         lower_witnesses_are_kept_like_the_others,
         a_lost_block_of_small_sets_leaves_one_witness,
@@ -204,32 +201,28 @@ fn what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time(
     let [voided, root, pruned, absent] = [9, 3, 2, 1].map(|slot| Block::new(slot, None, b"end"));
     apply(store, [&voided, &root, &pruned].map(Block::writes).concat());
     let rootless = Dropped::Voided(BlockRef::made_up(Slot(1), 0));
-    let early = vec![
-        rootless,
-        Dropped::ProofVoided(Slot(8), key(1).public()),
-        Dropped::Voided(voided.id()),
-    ];
+    let early = vec![rootless, Dropped::Voided(voided.id())];
     let late = vec![Dropped::Pruned(pruned.id()), Dropped::Pruned(absent.id())];
-    apply(store, [Write::Proof(proof(8), Ground::File), Write::Drop(vec![rootless])]);
+    apply(store, [Write::Proof(proof(8)), Write::Drop(vec![rootless])]);
     apply(store, [Write::Root(vec![root.id()]), Write::Drop([&early[1..], &late].concat())]);
     let all = [early.clone(), late].concat();
     for _ in 0..2 {
         let listed = [0, 3, 4, 9, 10].map(|root| store.dropped_since(Slot(root)));
-        assert_eq!(listed, [&all[..], &all, &early, &early, &early[..2]]);
-        assert_eq!(store.reader().proof_against(Slot(8), key(1).public()), None);
+        assert_eq!(listed, [&all[..], &all, &early, &early, &early[..1]]);
+        assert_eq!(store.reader().proof_against(Slot(8), key(1).public()), Some(proof(8)));
         assert!(!voided.is_held(store) && !pruned.is_held(store));
         let recovered = store.reopen();
-        assert_eq!((recovered.dropped, recovered.proofs), (all.clone(), vec![]));
+        assert_eq!(
+            (recovered.dropped, recovered.proofs),
+            (all.clone(), vec![(Slot(8), key(1).public())])
+        );
     }
 }
 
 fn what_is_held_again_is_not_listed_as_dropped(store: &mut dyn Subject) {
     let block = Block::new(3, None, b"end");
-    let writes = [block.writes(), vec![Write::Proof(proof(3), Ground::File)]].concat();
-    let drop = Write::Drop(vec![
-        Dropped::Voided(block.id()),
-        Dropped::ProofVoided(Slot(3), key(1).public()),
-    ]);
+    let writes = [block.writes(), vec![Write::Proof(proof(3))]].concat();
+    let drop = Write::Drop(vec![Dropped::Voided(block.id())]);
     apply(store, [writes.clone(), vec![drop], writes].concat());
     assert_eq!((store.dropped_since(Slot(0)), store.reopen().dropped), (vec![], vec![]));
     apply(store, [Write::Root(vec![block.id()])]);
@@ -264,32 +257,7 @@ fn writing_a_block_erases_its_mark_and_no_other(store: &mut dyn Subject) {
     assert_eq!(recovered.dropped, [Dropped::SetAside(other.id())]);
 }
 
-fn a_proof_that_is_set_aside_is_kept_and_is_marked_until_it_is_written_again(
-    store: &mut dyn Subject,
-) {
-    let mark = Dropped::ProofSetAside(Slot(3), key(1).public());
-    apply(store, [Write::Proof(proof(3), Ground::File), Write::Drop(vec![mark])]);
-    assert_eq!(store.reopen().dropped, [mark]);
-    assert_eq!(store.reader().proof_against(Slot(3), key(1).public()), Some(proof(3)));
-    apply(store, [Write::Proof(proof(3), Ground::File)]);
-    assert_eq!(store.reopen().dropped, []);
-}
-
-fn a_proof_is_in_doubt_until_it_is_written_again_or_voided(store: &mut dyn Subject) {
-    let all = [3, 4, 5].map(|slot| (Slot(slot), key(1).public()));
-    apply(store, [3, 4, 5].map(|slot| Write::Proof(proof(slot), Ground::File)));
-    apply(store, [Write::DoubtProofs(all.into()), Write::DoubtProofs(all.into())]);
-    let recovered = store.reopen();
-    assert_eq!((recovered.proofs, recovered.doubted_proofs), (all.into(), all.into()));
-    assert_eq!(store.reader().proof_against(all[0].0, all[0].1), Some(proof(3)));
-    let voided = Write::Drop(vec![Dropped::ProofVoided(all[1].0, all[1].1)]);
-    apply(store, [Write::Proof(proof(3), Ground::File), voided]);
-    assert_eq!(store.reopen().doubted_proofs, all[2..]);
-    apply(store, [Write::Proof(proof(4), Ground::File)]);
-    assert_eq!(store.reopen().doubted_proofs, all[2..]);
-}
-
-fn what_let_a_block_or_a_proof_in_is_kept_with_it(store: &mut dyn Subject) {
+fn what_let_a_block_in_is_kept_with_it(store: &mut dyn Subject) {
     let [by_file, by_epoch, by_root, rival] =
         [(3, b"a"), (6, b"a"), (6, b"b"), (6, b"c")].map(|(slot, end)| Block::new(slot, None, end));
     let vouching = Instructions { vouched: [by_root.id()].into(), ..Instructions::default() };
@@ -303,11 +271,6 @@ fn what_let_a_block_or_a_proof_in_is_kept_with_it(store: &mut dyn Subject) {
     apply(store, [Write::Instructions(Instructions::default()), by_root.claim(), rival.prune()]);
     let grounds = [(by_epoch.id(), Ground::Epoch(Slot(5))), (by_root.id(), Ground::Other)];
     assert_eq!(store.reopen().grounds, grounds.into());
-
-    apply(store, [1, 2, 3].map(|slot| Write::Proof(proof(slot), Ground::Other)));
-    apply(store, [2, 4].map(|slot| Write::Proof(proof(slot), Ground::File)));
-    apply(store, [Write::Drop(vec![Dropped::ProofVoided(Slot(3), key(1).public())])]);
-    assert_eq!(store.reopen().proofs_beyond_file, [(Slot(1), key(1).public())].into());
 }
 
 fn only_the_latest_drops_are_remembered(store: &mut dyn Subject) {
@@ -320,25 +283,11 @@ fn only_the_latest_drops_are_remembered(store: &mut dyn Subject) {
     assert!(store.reopen().dropped == entries[100..]);
 }
 
-fn a_proof_keeps_the_mark_that_its_leader_is_unknown(store: &mut dyn Subject) {
-    let proofs = [proof(3).with_leader_unknown(true), proof(4)];
-    apply(store, proofs.clone().map(|it| Write::Proof(it, Ground::File)));
-    store.reopen();
-    assert_eq!(
-        [3, 4].map(|slot| store.reader().proof_against(Slot(slot), key(1).public())),
-        proofs.map(Some)
-    );
-}
-
-fn the_proofs_of_a_slot_are_kept_and_voided_by_their_signers(store: &mut dyn Subject) {
+fn the_proofs_of_a_slot_are_kept_by_their_signers(store: &mut dyn Subject) {
     let [one, other] = [1, 2].map(|signer| key(signer).public());
-    apply(store, [proof_by(1, 3), proof_by(2, 3)].map(|it| Write::Proof(it, Ground::File)));
+    apply(store, [proof_by(1, 3), proof_by(2, 3)].map(Write::Proof));
     assert_eq!(store.reopen().proofs, [(Slot(3), one.min(other)), (Slot(3), one.max(other))]);
     assert_eq!(store.reader().proof_against(Slot(3), one), Some(proof_by(1, 3)));
-    let voided = vec![Dropped::ProofVoided(Slot(3), one)];
-    apply(store, [Write::Drop(voided.clone())]);
-    let recovered = store.reopen();
-    assert_eq!((recovered.proofs, recovered.dropped), (vec![(Slot(3), other)], voided));
     assert_eq!(store.reader().proof_against(Slot(3), other), Some(proof_by(2, 3)));
 }
 
@@ -418,13 +367,12 @@ fn the_sets_of_a_rooted_block_keep_no_witnesses(store: &mut dyn Subject) {
 }
 
 fn a_slot_has_its_latest_note(store: &mut dyn Subject) {
-    let note = |it, is_sure| Some(Note { leader: key(it).public(), is_sure });
-    for notes in [[note(1, true), note(2, false)], [note(2, true), None], [None, note(1, false)]] {
+    for notes in [[1, 2], [2, 2], [2, 1]].map(|keys| keys.map(|it| key(it).public())) {
         let slots = [0x1_2345, 0x1_2346].map(Slot);
         apply(store, [0, 1].map(|it| Write::NoteLeader(slots[it], notes[it])));
         store.reopen();
-        assert_eq!(slots.map(|slot| store.reader().note(slot)), notes);
-        assert_eq!(store.reader().note(Slot(0x1_2347)), None);
+        assert_eq!(slots.map(|slot| store.reader().noted_leader(slot)), notes.map(Some));
+        assert_eq!(store.reader().noted_leader(Slot(0x1_2347)), None);
     }
 }
 
@@ -466,7 +414,7 @@ impl History {
         let others = [
             Write::Root(self.rooted.iter().map(Block::id).collect()),
             self.pruned.prune(),
-            Write::Proof(proof(5), Ground::File),
+            Write::Proof(proof(5)),
             Write::Lead(Slot(9)),
             Write::Instructions(self.instructions()),
             Write::Epoch(epoch(50, 3)),

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, FeedStatus, FirstWaveSummary, NotReady, SlotClock, Time};
+use kestrel_protocol::{
+    BlockInfo, FeedStatus, FirstWaveSummary, HeldProof, NotReady, SlotClock, Time,
+};
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, SetId, Slot};
 use tonic::Status;
 
@@ -33,6 +35,7 @@ pub enum Event {
     Missing(Slot),
     Invalid(Slot),
     Equivocation(EquivocationProof),
+    UnconfirmedProof(EquivocationProof),
     Rooted(BlockRef),
     RootRefused(BlockRef),
     Pruned(BlockRef),
@@ -42,7 +45,6 @@ pub enum Event {
     Ready,
     NotReady(NotReady),
     Voided(BlockRef),
-    ProofVoided(Slot, PublicKey),
     EpochAdded(Slot),
     DiskFault,
     DiskRecovered,
@@ -59,7 +61,8 @@ impl TryFrom<proto::Event> for Event {
             Kind::Connected(block) => Self::Connected(block.try_into()?),
             Kind::Missing(slot) => Self::Missing(Slot(slot)),
             Kind::Invalid(slot) => Self::Invalid(Slot(slot)),
-            Kind::Equivocation(proof) => Self::Equivocation(proof.try_into()?),
+            Kind::Equivocation(proof) => Self::Equivocation(HeldProof::try_from(proof)?.proof),
+            Kind::UnconfirmedProof(it) => Self::UnconfirmedProof(HeldProof::try_from(it)?.proof),
             Kind::Rooted(block) => Self::Rooted(block.try_into()?),
             Kind::RootRefused(block) => Self::RootRefused(block.try_into()?),
             Kind::Pruned(block) => Self::Pruned(block.try_into()?),
@@ -69,10 +72,6 @@ impl TryFrom<proto::Event> for Event {
             Kind::Ready(_) => Self::Ready,
             Kind::NotReady(why) => Self::NotReady(not_ready(why)),
             Kind::Voided(block) => Self::Voided(block.try_into()?),
-            Kind::ProofVoided(slot) => Self::ProofVoided(
-                Slot(slot),
-                PublicKey(name("voided_signer", &event.voided_signer)?),
-            ),
             Kind::EpochAdded(slot) => Self::EpochAdded(Slot(slot)),
             Kind::DiskFault(_) => Self::DiskFault,
             Kind::DiskRecovered(_) => Self::DiskRecovered,
@@ -231,7 +230,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_proof_names_its_signer_and_says_whether_the_leader_is_unknown() {
+    fn a_proof_names_its_signer_and_says_whether_that_is_known_to_have_led() {
         let key = SecretKey::from_seed([1; 32]);
         let [one, other] = [b"a", b"b"].map(|data| {
             let (cluster, rule) = (ClusterId([2; 32]), CodingRule::default());
@@ -239,10 +238,10 @@ mod tests {
         });
         let proof = EquivocationProof::new(one, other).unwrap();
         for is_unknown in [false, true] {
-            let proof = proof.clone().with_leader_unknown(is_unknown);
+            let proof = HeldProof { proof: proof.clone(), leader_confirmed: !is_unknown };
             let sent = proto::EquivocationProof::from(proof.clone());
             assert_eq!((&sent.signer[..], sent.leader_unknown), (&key.public().0[..], is_unknown));
-            assert_eq!(EquivocationProof::try_from(sent).unwrap(), proof);
+            assert_eq!(HeldProof::try_from(sent).unwrap(), proof);
         }
     }
 

@@ -27,8 +27,8 @@ use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, EpochSpec, PeerTable};
-use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
+use kestrel_protocol::{BlockInfo, EpochSpec, HeldProof, PeerTable};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use tokio::net::lookup_host;
 use tokio_stream::StreamExt;
 use tonic::codegen::http::uri::Authority;
@@ -280,17 +280,13 @@ impl Client {
     }
 
     /// The proofs of equivocation for the slot `from` and later ones. A damaged one gives `DATA_LOSS`.
-    pub async fn proofs(&self, from: Slot) -> Result<Vec<EquivocationProof>, Status> {
+    pub async fn proofs(&self, from: Slot) -> Result<Vec<HeldProof>, Status> {
         let mut proofs = Vec::new();
         self.read_proofs(from, &mut proofs).await.map(|()| proofs)
     }
 
     /// The same, but it appends them to `proofs`, which after `DATA_LOSS` has all that are sound.
-    pub async fn read_proofs(
-        &self,
-        from: Slot,
-        proofs: &mut Vec<EquivocationProof>,
-    ) -> Result<(), Status> {
+    pub async fn read_proofs(&self, from: Slot, proofs: &mut Vec<HeldProof>) -> Result<(), Status> {
         let request = self.request(proto::ListProofsRequest { from_slot: from.0 });
         let mut listed = self.stub().list_proofs(request).await?.into_inner();
         while let Some(proof) = listed.next().await {

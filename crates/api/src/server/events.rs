@@ -1,6 +1,6 @@
 //! Converts a node's events to the .proto's messages.
 
-use kestrel_node::{Piece, TimedEvent};
+use kestrel_node::{HeldProof, Piece, TimedEvent};
 use kestrel_protocol::Event;
 
 use crate::convert::name_bytes;
@@ -11,7 +11,6 @@ use crate::proto::{self, Nothing};
 /// instead.
 #[warn(clippy::wildcard_enum_match_arm, reason = "each variant that exists must be mapped")]
 pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
-    let mut voided_signer = Default::default();
     let kind = match timed.event {
         Event::SetAvailable { .. } | Event::ProofMended(_) => return None,
         Event::Complete { info, repaired, later_wave } => {
@@ -20,7 +19,12 @@ pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
         Event::Connected(block) => Kind::Connected(block.into()),
         Event::Missing(slot) => Kind::Missing(slot.0),
         Event::Invalid(slot) => Kind::Invalid(slot.0),
-        Event::Equivocation(proof) => Kind::Equivocation(proof.into()),
+        Event::Equivocation(proof) => {
+            Kind::Equivocation(HeldProof { proof, leader_confirmed: true }.into())
+        }
+        Event::UnconfirmedProof(proof) => {
+            Kind::UnconfirmedProof(HeldProof { proof, leader_confirmed: false }.into())
+        }
         Event::Rooted(block) => Kind::Rooted(block.into()),
         Event::RootRefused(block) => Kind::RootRefused(block.into()),
         Event::Pruned(block) => Kind::Pruned(block.into()),
@@ -32,21 +36,12 @@ pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
         Event::Ready => Kind::Ready(Nothing {}),
         Event::NotReady(why) => Kind::NotReady(proto::NotReady::from(why).into()),
         Event::Voided(block) => Kind::Voided(block.into()),
-        Event::ProofVoided(slot, signer) => {
-            voided_signer = name_bytes(signer.0);
-            Kind::ProofVoided(slot.0)
-        }
         Event::EpochAdded(slot) => Kind::EpochAdded(slot.0),
         Event::DiskFault => Kind::DiskFault(Nothing {}),
         Event::DiskRecovered => Kind::DiskRecovered(Nothing {}),
         _ => return None,
     };
-    Some(proto::Event {
-        unix_nanos: timed.at.0,
-        replayed: timed.replayed,
-        voided_signer,
-        kind: Some(kind),
-    })
+    Some(proto::Event { unix_nanos: timed.at.0, replayed: timed.replayed, kind: Some(kind) })
 }
 
 pub(super) fn verified_bytes(piece: Piece) -> proto::VerifiedBytes {

@@ -39,16 +39,16 @@ pub async fn run(args: Args) -> Outcome {
             let saved = fs::create_dir_all(dir).and_then(|()| fs::write(&path, proof.to_bytes()));
             saved.with_context(|| path.display().to_string())?;
         }
-        writeln!(Output, "slot {}: {}", proof.slot(), finding(proof))?;
+        writeln!(Output, "slot {}: {}", proof.slot(), finding(proof, proof.leader_confirmed))?;
     }
     listed?;
     Ok(ExitCode::SUCCESS)
 }
 
 /// What a proof shows, for people to read.
-pub fn finding(proof: &EquivocationProof) -> String {
+pub fn finding(proof: &EquivocationProof, leader_confirmed: bool) -> String {
     let (conflict, signer) = (proof.conflict(), proof.signer());
-    if proof.is_leader_unknown() {
+    if !leader_confirmed {
         format!("{conflict}; signed by {signer}, who is not known to have led the slot")
     } else {
         conflict.to_string()

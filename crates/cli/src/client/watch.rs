@@ -66,7 +66,7 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
         Event::Equivocation(proof) => slot("equivocation", &proof.slot()),
         Event::PublishFailed(it, _) => slot("publish_failed", it),
         Event::Voided(it) => block("voided", it),
-        Event::ProofVoided(it, _) => slot("proof_voided", it),
+        Event::UnconfirmedProof(proof) => slot("unconfirmed_proof", &proof.slot()),
         Event::EpochAdded(it) => slot("epoch_added", it),
         Event::Ready => ("ready", None, None),
         Event::NotReady(_) => ("not_ready", None, None),
@@ -92,8 +92,8 @@ fn as_text(timed: &TimedEvent, clock: Option<SlotClock>) -> String {
             }
             detail + if *repaired { ", repaired" } else { "" }
         }
-        Event::Equivocation(proof) => format!(": {}", super::proofs::finding(proof)),
-        Event::ProofVoided(_, signer) => format!(", against {signer}"),
+        Event::Equivocation(proof) => format!(": {}", super::proofs::finding(proof, true)),
+        Event::UnconfirmedProof(proof) => format!(": {}", super::proofs::finding(proof, false)),
         Event::FirstWave(wave) => format!(": {}", first_wave::as_text(wave)),
         Event::PublishFailed(_, reason) => format!(": {reason}"),
         Event::NotReady(why) => why.to_string(),
@@ -114,12 +114,11 @@ fn as_json(timed: &TimedEvent) -> serde_json::Value {
                 "later_wave": later_wave,
             })
         }
-        Event::Equivocation(proof) => json!({
+        Event::Equivocation(proof) | Event::UnconfirmedProof(proof) => json!({
             "proof": hex::encode(proof.to_bytes()),
             "signer": proof.signer(),
-            "leader_unknown": proof.is_leader_unknown(),
+            "leader_confirmed": matches!(timed.event, Event::Equivocation(_)),
         }),
-        Event::ProofVoided(_, signer) => json!({ "signer": signer }),
         Event::FirstWave(wave) => first_wave::as_json(wave),
         Event::PublishFailed(_, reason) => json!({ "reason": reason }),
         Event::NotReady(why) => json!({ "reason": why.to_string() }),
@@ -135,14 +134,22 @@ fn as_json(timed: &TimedEvent) -> serde_json::Value {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_shred::{ClusterId, CodingRule, EquivocationProof, Shredder};
+
     use super::*;
 
     #[test]
-    fn a_voided_proof_is_told_with_its_signer() {
-        let signer = kestrel_node::generate_key().public();
-        let event = Event::ProofVoided(Slot(5), signer);
+    fn an_unconfirmed_proof_is_told_with_its_signer() {
+        let key = kestrel_node::generate_key();
+        let [one, other] = [b"a", b"b"].map(|data| {
+            let (cluster, rule) = (ClusterId([2; 32]), CodingRule::default());
+            Shredder::new(cluster, key.clone(), rule, Slot(5), None).next_set(data).shred(0).into()
+        });
+        let event = Event::UnconfirmedProof(EquivocationProof::new(one, other).unwrap());
+        let signer = key.public();
         let timed = TimedEvent { event, at: Time(0), replayed: false };
         assert_eq!(as_json(&timed)["signer"], json!(signer));
+        assert_eq!(as_json(&timed)["leader_confirmed"], json!(false));
         assert!(as_text(&timed, None).contains(&signer.to_string()));
     }
 }

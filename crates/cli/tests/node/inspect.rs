@@ -4,8 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochSpec, Ground, Instructions, KEPT_WITNESSES, Note, Validator,
-    ValidatorFile, Write,
+    BlockInfo, Dropped, EpochSpec, Instructions, KEPT_WITNESSES, Validator, ValidatorFile, Write,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Shred, Shredder, Slot,
@@ -107,7 +106,7 @@ fn it_fails_a_folder_with_any_page_damaged_or_any_file_lost() {
     let (dir, [_, fork]) = fixture([4, 5]);
     let (proof, address) = (proof(3), "127.0.0.1:7000".parse().unwrap());
     let epoch = EpochSpec::new(Slot(9), vec![Validator::new(proof.signer(), 1, address)]);
-    let note = Some(Note { leader: proof.signer(), is_sure: true });
+    let note = proof.signer();
     write(&dir, &Vec::from_iter((10..1000).map(|slot| Write::NoteLeader(Slot(slot), note))));
     // The next note makes the earliest move to their bucket.
     write(&dir, &[Write::NoteLeader(Slot(1000), note)]);
@@ -115,15 +114,7 @@ fn it_fails_a_folder_with_any_page_damaged_or_any_file_lost() {
     // The earliest of these has to move to the older ones.
     let witnesses = (0..=KEPT_WITNESSES as u64).map(|slot| shred(10 + slot, b"a")).collect();
     let prune = Write::Drop(vec![Dropped::Pruned(fork)]);
-    write(
-        &dir,
-        &[
-            Write::Proof(proof, Ground::File),
-            Write::Epoch(epoch),
-            prune,
-            Write::Witnesses(witnesses),
-        ],
-    );
+    write(&dir, &[Write::Proof(proof), Write::Epoch(epoch), prune, Write::Witnesses(witnesses)]);
     let args = "data --verify --validators right.toml";
     expect(&dir, args, 0, "flaws: 0");
 
@@ -156,9 +147,9 @@ fn it_fails_a_folder_with_any_page_damaged_or_any_file_lost() {
 fn it_passes_what_is_set_aside_or_vouched_for_although_another_key_leads() {
     let (dir, [_, voided, vouched]) = fixture([4, 5, 6]);
     let (args, proof) = ("data --verify --validators wrong.toml", proof(7));
-    let marks = vec![Dropped::SetAside(voided), Dropped::ProofSetAside(Slot(7), proof.signer())];
-    write(&dir, &[Write::Proof(proof, Ground::File)]);
-    expect(&dir, args, 1, "flaws: 3");
+    let marks = vec![Dropped::SetAside(voided)];
+    write(&dir, &[Write::Proof(proof)]);
+    expect(&dir, args, 1, "flaws: 2");
     let instructions = Instructions { vouched: [vouched].into(), ..Instructions::default() };
     write(&dir, &[Write::Drop(marks), Write::Instructions(instructions)]);
     expect(&dir, args, 0, "(voided, and set aside)");

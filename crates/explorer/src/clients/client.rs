@@ -122,6 +122,7 @@ impl Client {
             let model = &mut *self.model();
             model.running.openings_asked.insert((slot, leader));
             model.ever_opened.insert(slot);
+            model.stored.opened_for_rogue.extend((leader == plan.rogue()).then_some(slot));
             (model.told_leader(plan, slot), model.has_epoch_of(plan, slot))
         };
         let call = self.node.open_slot(slot, plan.public_keys[leader]);

@@ -51,8 +51,11 @@ impl NodeModel {
                 running.wrong_roots.remove(&block);
                 running.roots_named.remove(&block);
             }
-            Event::Equivocation(ref proof) => _ = stored.proofs.insert(proof.slot()),
-            Event::ProofVoided(slot, _) => _ = stored.proofs.remove(&slot),
+            Event::Equivocation(ref proof) => {
+                stored.proofs.insert(proof.slot());
+                stored.confirmed_proofs.insert(proof.slot());
+            }
+            Event::UnconfirmedProof(ref proof) => _ = stored.proofs.insert(proof.slot()),
             Event::EpochAdded(slot) => _ = stored.epochs.insert(ledger.plan.epoch_of(slot)),
             Event::Ready => running.was_ready = true,
             _ => {}
@@ -93,7 +96,12 @@ impl NodeModel {
                 require!(false, "calls a well-coded block invalid", "slot {slot}");
             }
             Event::Equivocation(ref proof) => {
-                self.check_proof(ledger, proof)?;
+                self.check_proof(ledger, proof, true)?;
+                let is_new = !self.stored.confirmed_proofs.contains(&proof.slot());
+                require!(is_new, "confirms a proof twice", "slot {}", proof.slot());
+            }
+            Event::UnconfirmedProof(ref proof) => {
+                self.check_proof(ledger, proof, false)?;
                 let slot = proof.slot();
                 require!(!self.stored.proofs.contains(&slot), "tells a proof twice", "slot {slot}");
             }
@@ -154,10 +162,18 @@ impl NodeModel {
         Ok(())
     }
 
-    pub(super) fn check_proof(&self, ledger: &Ledger, proof: &EquivocationProof) -> Checked {
+    pub(super) fn check_proof(
+        &self,
+        ledger: &Ledger,
+        proof: &EquivocationProof,
+        leader_confirmed: bool,
+    ) -> Checked {
         let (plan, slot) = (&ledger.plan, proof.slot());
         let is_real = proof.verify(plan.cluster().id(), &plan.public_keys[plan.rogue()]).is_ok();
         require!(is_real, "reports a proof that is forged or accuses a node", "slot {slot}");
+        let has_led =
+            plan.leader(slot) == plan.rogue() || self.stored.opened_for_rogue.contains(&slot);
+        require!(has_led || !leader_confirmed, "confirms a key that did not lead", "slot {slot}");
         Ok(())
     }
 

@@ -23,6 +23,10 @@ pub struct Stored {
     /// The completed blocks that have not been rooted, pruned or voided.
     pub forks: BTreeSet<BlockRef>,
     pub proofs: BTreeSet<Slot>,
+    /// Those of them that the node has told as proofs against their slots' leaders.
+    pub confirmed_proofs: BTreeSet<Slot>,
+    /// The slots that any client of the node has ever opened for the rogue.
+    pub opened_for_rogue: BTreeSet<Slot>,
     /// Every block that has been completed, whatever has become of it.
     pub completed: BTreeSet<BlockRef>,
     /// The proofs that may have lost both copies. They may be listed and not served.

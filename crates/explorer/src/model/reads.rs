@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use kestrel_node::{Error, Forks, Piece, Status};
+use kestrel_protocol::HeldProof;
 use kestrel_protocol::{BlockInfo, Time};
-use kestrel_shred::{BlockId, BlockRef, EquivocationProof, SetId, Slot};
+use kestrel_shred::{BlockId, BlockRef, SetId, Slot};
 
 use crate::model::events::check_info;
 use crate::model::ledger::Ledger;
@@ -187,7 +188,7 @@ impl NodeModel {
         Ok(())
     }
 
-    pub fn check_proofs(&self, ledger: &Ledger, proofs: &[EquivocationProof]) -> Checked {
-        proofs.iter().try_for_each(|proof| self.check_proof(ledger, proof))
+    pub fn check_proofs(&self, ledger: &Ledger, proofs: &[HeldProof]) -> Checked {
+        proofs.iter().try_for_each(|proof| self.check_proof(ledger, proof, proof.leader_confirmed))
     }
 }

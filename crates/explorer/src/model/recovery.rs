@@ -25,7 +25,7 @@ impl NodeModel {
         let proofs = BTreeSet::from_iter(store.proofs().into_iter().map(|(slot, _)| slot));
         let checked = self
             .check_recovered(ledger, (first, node.root()), &forks, &epochs)
-            .and(self.check_proofs_kept(ledger, &proofs));
+            .and(self.check_proofs_kept(&proofs));
 
         self.running = Running::default();
         self.running.connected.extend(node.forks().filter(|it| it.1).map(|(info, _)| info.block));
@@ -37,6 +37,7 @@ impl NodeModel {
             store.epochs().map(|all| all.into_iter().map(|it| plan.epoch_of(it.first_slot)));
         stored.epochs = on_disk.map_or_else(|_| epochs.clone(), Iterator::collect);
         stored.epochs_asked = epochs;
+        stored.confirmed_proofs.retain(|slot| proofs.contains(slot));
         stored.proofs = proofs;
         if std::mem::take(&mut stored.may_lose_last_save) {
             // The request to fill in may have been in the save that is lost.
@@ -77,11 +78,10 @@ impl NodeModel {
         Ok(())
     }
 
-    fn check_proofs_kept(&self, ledger: &Ledger, kept: &BTreeSet<Slot>) -> Checked {
-        let (stored, plan) = (&self.stored, &ledger.plan);
+    fn check_proofs_kept(&self, kept: &BTreeSet<Slot>) -> Checked {
+        let stored = &self.stored;
         for &slot in stored.proofs.difference(kept) {
-            let is_sound = plan.leader(slot) == plan.rogue() && self.is_undeceived(plan, slot);
-            let is_excused = !is_sound || stored.damaged_proofs.contains(&slot);
+            let is_excused = stored.damaged_proofs.contains(&slot);
             require!(is_excused, "loses a proof in a restart", "slot {slot}");
         }
         Ok(())

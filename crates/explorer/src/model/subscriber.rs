@@ -75,7 +75,8 @@ impl Cursor {
             Event::Pruned(block) => {
                 require!(!ledger.is_final(block), "prunes a finalized block", "{block}");
             }
-            Event::Equivocation(ref proof) => node.check_proof(ledger, proof)?,
+            Event::Equivocation(ref proof) => node.check_proof(ledger, proof, true)?,
+            Event::UnconfirmedProof(ref proof) => node.check_proof(ledger, proof, false)?,
             Event::Missing(slot) if slot >= self.start_slot && slot < node.start_slot(ledger) => {}
             Event::Missing(slot) => {
                 node.check_missing(ledger, now, slot)?;
@@ -101,8 +102,9 @@ impl Subscriber {
                 self.held.remove(&block);
                 self.judged.insert(block.slot);
             }
-            Event::Equivocation(ref proof) => _ = self.proofs.insert(proof.slot()),
-            Event::ProofVoided(slot, _) => _ = self.proofs.remove(&slot),
+            Event::Equivocation(ref proof) | Event::UnconfirmedProof(ref proof) => {
+                _ = self.proofs.insert(proof.slot())
+            }
             Event::Rooted(block) if Some(block) > self.root => {
                 let previous = self.root.replace(block);
                 self.first_root.get_or_insert(block);
@@ -144,12 +146,7 @@ impl Subscriber {
         require!(untold.is_none(), "a subscriber misses a dropped block", "{}", untold.unwrap());
         let untold =
             self.proofs.difference(&stored.proofs).find(|it| !stored.damaged_proofs.contains(it));
-        require!(
-            untold.is_none(),
-            "a subscriber misses a voided proof",
-            "slot {}",
-            untold.unwrap()
-        );
+        require!(untold.is_none(), "a proof that was told is gone", "slot {}", untold.unwrap());
         Ok(())
     }
 }

@@ -1,6 +1,5 @@
 //! Everything that a client can ask of the packet thread.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -69,8 +68,6 @@ pub(crate) enum Command {
     /// These two are answered when the instruction is on disk.
     AllowSigningFrom(Slot, Replier<()>),
     FillFrom(Slot, Replier<()>),
-    /// Asks which proofs do not count, although they may be in the store.
-    GetHiddenProofs(Replier<BTreeSet<(Slot, PublicKey)>>),
     /// Answered when the epoch is on disk. The block is the epoch's first rooted one, if that has had to be
     /// looked up in the store.
     AddEpoch {

@@ -17,7 +17,7 @@ use std::ops::Range;
 
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Dropped, Event, Protocol, Schedule, Time};
+use kestrel_protocol::{BlockInfo, Cluster, Dropped, Event, HeldProof, Protocol, Schedule, Time};
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::Reader;
 
@@ -55,8 +55,8 @@ pub(crate) struct Snapshot {
     /// What the remembered events report. The replay does not reconstruct these from the store as
     /// well.
     remembered: HashSet<Fact>,
-    /// The stored proofs that did not count. If one comes to count, a live event says so.
-    hidden_proofs: BTreeSet<(Slot, PublicKey)>,
+    /// It says whether the signers of the stored proofs led. If that becomes known later, a live event says so.
+    cluster: Arc<Cluster>,
 }
 
 /// Something that an event reports, without the event's details.
@@ -78,13 +78,14 @@ fn facts(event: &Event) -> Vec<Fact> {
         }
         Event::Connected(block) => vec![Fact::Connected(block)],
         Event::Rooted(block) => vec![Fact::Rooted(block)],
-        Event::Equivocation(ref proof) => vec![Fact::Proof(proof.slot(), proof.signer())],
+        Event::Equivocation(ref proof) | Event::UnconfirmedProof(ref proof) => {
+            vec![Fact::Proof(proof.slot(), proof.signer())]
+        }
         Event::Missing(slot) | Event::Invalid(slot) => {
             vec![Fact::Verdict(slot)]
         }
         Event::Pruned(block) => vec![Fact::Dropped(Dropped::Pruned(block))],
         Event::Voided(block) => vec![Fact::Dropped(Dropped::Voided(block))],
-        Event::ProofVoided(slot, signer) => vec![Fact::Dropped(Dropped::ProofVoided(slot, signer))],
         _ => Vec::new(),
     }
 }
@@ -104,7 +105,7 @@ fn slot_of(event: &Event) -> Option<Slot> {
         | Event::Voided(block)
         | Event::Sent(block) => Some(block.slot),
         Event::FirstWave(ref wave) => Some(wave.slot),
-        Event::Equivocation(_) | Event::ProofVoided(..) => None,
+        Event::Equivocation(_) | Event::UnconfirmedProof(_) => None,
         // The rest are about the node, not about a slot.
         _ => None,
     }
@@ -119,8 +120,7 @@ impl Snapshot {
         // A slot just before `from` is not missing if it has a rooted block, though that is not replayed.
         let earlier =
             reader.chain(self.judged.start..self.from.max(self.judged.start), usize::MAX)?;
-        let mut proofs = reader.proofs();
-        proofs.retain(|proof| !self.hidden_proofs.contains(proof));
+        let proofs = reader.proofs();
         let proven = proofs.chunk_by(|a, b| a.0 == b.0).map(|proofs| proofs[0].0);
         let proven = Vec::from_iter(proven.filter(|&slot| slot >= first).take(PAGE + 1));
         let judged = self.schedule.judged_from(first.max(self.judged.start));
@@ -154,7 +154,10 @@ impl Snapshot {
         let mut damaged = Vec::new();
         for (slot, signer) in proofs.into_iter().filter(|(slot, _)| is_on_page(slot)) {
             match reader.read_proof(slot, signer)? {
-                Some(proof) => events.entry(slot).or_default().push(Event::Equivocation(proof)),
+                Some(proof) => {
+                    let held = HeldProof::new(proof, &self.cluster, &mut reader.clone());
+                    events.entry(slot).or_default().push(held.into());
+                }
                 None if self.remembered.contains(&Fact::Proof(slot, signer)) => {}
                 None => damaged.push((slot, signer)),
             }
@@ -305,7 +308,7 @@ impl Replay {
             schedule,
             undecided: protocol.undecided_slots(now).collect(),
             remembered: recent.iter().flat_map(|timed| facts(&timed.event)).collect(),
-            hidden_proofs: protocol.hidden_proofs(),
+            cluster: protocol.cluster().clone(),
         });
         let shared = snapshot.clone();
         let dropped = Some(reads.start(move |reader| Ok(shared.dropped(reader))));
@@ -372,7 +375,7 @@ impl Replay {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_protocol::{Cluster, Validator, ValidatorFile};
+    use kestrel_protocol::{Validator, ValidatorFile};
     use kestrel_shred::{BlockId, ClusterId, SecretKey};
     use kestrel_store::Store;
     use kestrel_testkit::FrailDisk;
@@ -405,7 +408,7 @@ mod tests {
             judged: Slot(0)..Slot(0),
             undecided: BTreeSet::new(),
             remembered: HashSet::new(),
-            hidden_proofs: BTreeSet::new(),
+            cluster: Arc::new(cluster),
         };
         let disk = Arc::new(FrailDisk::default());
         let (store, _) = Store::open_on(disk, "/node".as_ref(), id).unwrap();

@@ -42,7 +42,7 @@ impl Subscription {
             let timed = self.live.next().await?;
             let Event::ProofMended(proof) = timed.event else { return Ok(timed) };
             if self.owed.remove(&(proof.slot(), proof.signer())) {
-                return Ok(TimedEvent { event: Event::Equivocation(proof), ..timed });
+                return Ok(TimedEvent { event: proof.into(), ..timed });
             }
         }
     }

@@ -53,8 +53,7 @@ fn log(event: &Event) {
     match event {
         Event::SetAvailable { .. } => {}
         Event::Equivocation(proof) => {
-            let (slot, leader_unknown) = (proof.slot().0, proof.is_leader_unknown());
-            tracing::warn!(slot, conflict = %proof.conflict(), leader_unknown, "equivocation");
+            tracing::warn!(slot = proof.slot().0, conflict = %proof.conflict(), "equivocation");
         }
         Event::Invalid(slot) => tracing::warn!(slot = slot.0, "a badly coded block"),
         Event::PublishFailed(slot, error) => {
@@ -65,8 +64,9 @@ fn log(event: &Event) {
         Event::Voided(block) => {
             tracing::warn!(%block, "a block is void: its slot has another leader")
         }
-        Event::ProofVoided(slot, signer) => {
-            tracing::warn!(slot = slot.0, %signer, "a late epoch voids a proof")
+        Event::UnconfirmedProof(proof) => {
+            let (slot, signer) = (proof.slot().0, proof.signer());
+            tracing::warn!(slot, %signer, "a key that is not known to have led a slot signed it twice");
         }
         Event::EpochAdded(slot) => tracing::info!(first_slot = slot.0, "epoch added"),
         Event::DiskRecovered => tracing::info!("the disk works again"),

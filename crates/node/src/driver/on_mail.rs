@@ -62,7 +62,6 @@ impl<H: Host> Core<H> {
             Command::GetStanding(slot, id, reply) => {
                 answer(reply, Ok(Standing::of(&self.protocol, now, slot, id)))
             }
-            Command::GetHiddenProofs(reply) => answer(reply, Ok(self.protocol.hidden_proofs())),
             Command::SetRoot { block, kind, status, written } => {
                 // An event that answers an earlier call must not be taken for this one's.
                 self.drain();

@@ -8,12 +8,14 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_node::protocol::{
-    Body, Counter, Ground, RelayMapId, Route, ScheduleKind, StoreReader, Transmit, ValidatorIndex,
+    Body, Counter, RelayMapId, Route, ScheduleKind, StoreReader, Transmit, ValidatorIndex,
     WIRE_VERSION, Write,
 };
 use kestrel_node::shred::{EquivocationProof, Shredder};
 use kestrel_node::store::{OsDisk, Reader, Store};
-use kestrel_node::{BlockRef, Bytes, Error, Event, Hook, Node, Slot, Time, Wire, generate_key};
+use kestrel_node::{
+    BlockRef, Bytes, Error, Event, HeldProof, Hook, Node, Slot, Time, Wire, generate_key,
+};
 use kestrel_testkit::{FillingDisk, stays_unsynced};
 
 use crate::rig::{
@@ -150,7 +152,7 @@ fn a_proof_is_listed_and_is_replayed_after_a_restart() {
         let block = publish(&leader, None, b"yes").await?;
         let proof = loop {
             match witness.proofs(Slot(0), 10).await?.pop() {
-                Some(proof) => break proof,
+                Some(held) => break held.proof,
                 None => pause().await,
             }
         };
@@ -203,7 +205,7 @@ fn a_proof_that_cannot_be_read_for_a_while_is_an_error_and_is_not_left_out() {
     let rig = Rig::new(1);
     let [first, second] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
     let proof = EquivocationProof::new(first, second).unwrap();
-    store(&rig, 0, &[Write::Proof(proof.clone(), Ground::File)]);
+    store(&rig, 0, &[Write::Proof(proof.clone())]);
     let (node, folder) = (rig.start(0), rig.config(0).data_dir);
     let (proofs, aside) = (folder.join("proofs"), folder.join("aside"));
     run(async {
@@ -226,7 +228,7 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
         let rig = Rig::new(2);
         let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
         let proof = EquivocationProof::new(one, other).unwrap();
-        (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone(), Ground::File)]));
+        (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone())]));
         let mut config = rig.config(1);
         config.scrub_bytes_per_second = scrub;
         let folder = config.data_dir.clone();
@@ -244,7 +246,10 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
                 pause().await;
             }
             told(&node, Event::Equivocation(proof.clone())).await?;
-            assert_eq!(node.proofs(Slot(0), 10).await?, [proof]);
+            assert_eq!(
+                node.proofs(Slot(0), 10).await?,
+                [HeldProof { proof, leader_confirmed: true }]
+            );
             Ok(())
         });
     }
@@ -254,7 +259,7 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
 fn a_list_of_proofs_does_not_leave_a_damaged_one_out_in_silence() {
     let rig = Rig::new(1);
     let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
-    store(&rig, 0, &[Write::Proof(EquivocationProof::new(one, other).unwrap(), Ground::File)]);
+    store(&rig, 0, &[Write::Proof(EquivocationProof::new(one, other).unwrap())]);
     let node = rig.start(0);
     let file = std::fs::read_dir(rig.config(0).data_dir.join("proofs")).unwrap().next().unwrap();
     std::fs::write(file.unwrap().path(), [0; 8192]).unwrap();
@@ -274,7 +279,7 @@ fn a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended() {
     let rig = Rig::new(2);
     let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
     let proof = EquivocationProof::new(one, other).unwrap();
-    (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone(), Ground::File)]));
+    (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone())]));
     let (_peer, node, event) = (rig.start(0), rig.start(1), Event::Equivocation(proof));
     run(async {
         let mut early = node.subscribe(Some(Slot(0))).await?;

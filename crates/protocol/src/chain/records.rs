@@ -1,5 +1,5 @@
 //! What the client's calls have changed in memory and must also change on disk: the client's
-//! instructions, the epochs, and the blocks and proofs that those have voided.
+//! instructions, the epochs, and the blocks that those have voided.
 //!
 //! A change is in force at once, and is confirmed to the client only when it is durable. A write
 //! that fails is tried again until it succeeds.
@@ -11,7 +11,6 @@ use kestrel_shred::{BlockRef, Slot};
 use crate::chain::forks::Forks;
 use crate::cluster::MAX_WAITING_EPOCHS;
 use crate::cluster::epoch::EpochSpec;
-use crate::equivocation::Accusation;
 use crate::io::action::Event;
 use crate::io::outputs::Outputs;
 use crate::io::storage::{Dropped, Instructions, Recovered, Write, WriteFailed};
@@ -26,15 +25,11 @@ pub(crate) struct Records {
     voided: Vec<Dropped>,
     /// The blocks that the store is to stop marking as set aside. It is no more than the node held.
     restored: BTreeSet<BlockRef>,
-    /// The stored proofs that the store is still to mark as in doubt.
-    pub(crate) doubted: BTreeSet<Accusation>,
     /// At most [`MAX_WAITING_EPOCHS`], in the order in which they were given.
     epochs: VecDeque<EpochSpec>,
     /// Whether the instructions have been written since the first of those was given. It then goes ahead of
     /// newer ones, or on a slow disk the vouching for each new block would keep it waiting for ever.
     is_epochs_turn: bool,
-    /// How many queries about proofs are open. An epoch waits for them, since it may void those proofs.
-    pub(crate) open_queries: usize,
     /// The store is still to forget the epochs that begin before this slot.
     forget_before: Option<Slot>,
     /// Only one write is made at a time, which keeps the confirmations in order.
@@ -51,10 +46,8 @@ impl Records {
             saved,
             voided,
             restored: BTreeSet::new(),
-            doubted: BTreeSet::new(),
             epochs,
             is_epochs_turn: false,
-            open_queries: 0,
             forget_before: None,
             is_writing: false,
         }
@@ -91,11 +84,6 @@ impl Records {
         self.epochs.iter().any(|epoch| epoch.first_slot == first)
     }
 
-    /// Where the first of the epochs begins that may not be on disk yet.
-    pub(crate) fn unsaved_epochs_from(&self) -> Option<Slot> {
-        self.epochs.iter().map(|epoch| epoch.first_slot).min()
-    }
-
     pub(crate) fn has_room_for(&self, epoch: &EpochSpec) -> bool {
         self.epochs.len() < MAX_WAITING_EPOCHS || self.epochs.contains(epoch)
     }
@@ -111,10 +99,9 @@ impl Records {
     }
 
     /// The slot before which the store is to forget the epochs now. The oldest epoch that stays must
-    /// be on disk first, and no older one may follow. The proofs that they rule out must have been judged.
+    /// be on disk first, and no older one may follow.
     fn due_forgetting(&self) -> Option<Slot> {
-        let before = self.forget_before.filter(|_| self.open_queries == 0);
-        before.filter(|&slot| self.epochs.iter().all(|epoch| epoch.first_slot > slot))
+        self.forget_before.filter(|&slot| self.epochs.iter().all(|epoch| epoch.first_slot > slot))
     }
 
     pub(crate) fn add_voided(&mut self, voided: impl IntoIterator<Item = Dropped>) {
@@ -144,14 +131,9 @@ impl Records {
         } else if !self.has_saved_instructions() && !self.is_epochs_turn {
             (self.saved, self.is_epochs_turn) = (None, !self.epochs.is_empty());
             Write::Instructions(self.instructions.clone())
-        } else if !self.doubted.is_empty() {
-            Write::DoubtProofs(self.doubted.iter().copied().collect())
         } else if let Some(slot) = self.due_forgetting() {
             Write::ForgetEpochs(slot)
         } else if let Some(epoch) = self.epochs.front() {
-            if self.open_queries > 0 {
-                return;
-            }
             self.is_epochs_turn = false;
             Write::Epoch(epoch.clone())
         } else if !self.restored.is_empty() {
@@ -180,7 +162,6 @@ impl Records {
                 self.voided.drain(..dropped.len()).for_each(|dropped| out.emit(dropped.into()));
             }
             Write::Restore(blocks) => blocks.iter().for_each(|it| _ = self.restored.remove(it)),
-            Write::DoubtProofs(proofs) => proofs.iter().for_each(|it| _ = self.doubted.remove(it)),
             Write::Instructions(instructions) => {
                 self.vouched_on_disk.clone_from(&instructions.vouched);
                 self.saved = Some(instructions);

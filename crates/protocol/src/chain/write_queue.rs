@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kestrel_shred::{Set, SetId, Slot};
+use kestrel_shred::{PublicKey, Set, SetId, Slot};
 
 use crate::BlockInfo;
 use crate::chain::patience::Patience;
@@ -12,7 +12,7 @@ use crate::ingest::assembly::Assembly;
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::io::storage::{Note, Write, WriteFailed};
+use crate::io::storage::{Write, WriteFailed};
 use crate::time::{Time, ms};
 
 /// The most block bytes that may wait for the disk. Further sets are dropped, and fetched again
@@ -120,7 +120,7 @@ pub(crate) struct WriteQueue {
     queued_bytes: usize,
     queued_notes: usize,
     /// The latest note, if its write has failed, and when to try it again.
-    failed_note: Option<(Time, Slot, Option<Note>)>,
+    failed_note: Option<(Time, Slot, PublicKey)>,
     /// When each set and each record of a led slot that still waits was queued, the oldest first.
     queued_at: VecDeque<Time>,
     /// When the latest write failed; `None` unless there is a disk fault.
@@ -333,7 +333,7 @@ impl WriteQueue {
     }
 
     /// Hands a note to the store at once, so that it is ahead of any later root.
-    pub(crate) fn offer_note(&mut self, out: &mut Outputs, slot: Slot, note: Option<Note>) {
+    pub(crate) fn offer_note(&mut self, out: &mut Outputs, slot: Slot, note: PublicKey) {
         if self.queued_notes < MAX_QUEUED_NOTES {
             self.queued_notes += 1;
             out.write(Write::NoteLeader(slot, note));

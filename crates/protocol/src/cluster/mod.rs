@@ -404,11 +404,6 @@ impl Cluster {
         self.governs(slot) && !(self.may_lead(slot, &info.signer) && fits())
     }
 
-    /// Whether a known epoch governs `slot`, and `key` cannot have led it.
-    pub(crate) fn rules_out_signer(&self, slot: Slot, key: &PublicKey) -> bool {
-        self.governs(slot) && !self.may_lead(slot, key)
-    }
-
     /// Whether a known epoch governs `slot` and allows `key` to lead it. Until the client names the
     /// leader, that is any key with stake.
     pub fn may_lead(&self, slot: Slot, key: &PublicKey) -> bool {

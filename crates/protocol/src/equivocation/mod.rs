@@ -4,12 +4,11 @@
 //! miss, or that was away, gets the proof when it next asks a peer for its status. A proof is two
 //! shreds, which do not fit one datagram, so it travels as two *halves*.
 //!
-//! [`versions`] sees to it that the versions of a slot meet. [`vouches`] counts the peers that have a
-//! proof whose leader this node cannot know. The protocol decides whom a proof may accuse, and has the
-//! store keep a [note](crate::Note) of each leader that it may forget.
+//! A proof says only that a key signed a slot twice. That stays true, so no proof is ever withdrawn.
+//! [`leaders`] works out whether the key led the slot, and [`versions`] sees to it that the versions of a slot meet.
 
+pub(crate) mod leaders;
 pub(crate) mod versions;
-pub(crate) mod vouches;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,15 +17,15 @@ use std::time::Duration;
 
 use kestrel_shred::{EquivocationProof, PublicKey, Shred, Slot};
 
-use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::equivocation::leaders::HeldProof;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
-use crate::io::query;
-use crate::io::storage::{Ground, Write, WriteFailed};
+use crate::io::query::{self, Lookup, Query};
+use crate::io::storage::{Write, WriteFailed};
 use crate::rate_limiter::RateLimiter;
 use crate::signature_budget::SignatureBudget;
 use crate::time::{Time, ms};
@@ -45,7 +44,7 @@ const PUSHES_TO_FOLLOWER: usize = 3;
 
 /// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
 /// all its past slots at once, so old proofs are rationed, as are those of slots that may be gaps in
-/// the numbering. The others need no ration, since each slot has at most one.
+/// the numbering or whose leader is unknown. The others need no ration, since each slot has at most one.
 pub(crate) const OLD_AFTER: Duration = ms(4000);
 
 /// A node adopts ten old proofs a second, from all its peers together, and 40 in a burst. Any that
@@ -73,13 +72,6 @@ const DRAWN_FROM: usize = 128;
 /// A slot, and a key that has signed two versions of it.
 pub(crate) type Accusation = (Slot, PublicKey);
 
-/// The key that led `slot`, if the node can tell without its store. A rooted block says more than an
-/// epoch or an opening, which the node may lack, or have forgotten.
-pub(crate) fn accused(env: &Env, forks: &Forks, slot: Slot) -> Option<PublicKey> {
-    let leader = || env.signer(slot).ok().filter(|_| slot >= env.first_known_slot);
-    forks.rooted_at(slot).map(|info| info.signer).or_else(leader)
-}
-
 fn accusation(proof: &EquivocationProof) -> Accusation {
     (proof.slot(), proof.signer())
 }
@@ -93,50 +85,31 @@ pub(crate) enum Source {
     Own,
 }
 
-/// What says that the slot of a peer's proof took place, and that the signer led it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Backing {
-    /// The node knows the slot.
-    Known,
-    /// Enough peers vouch for the proof, or one does and the epoch lists the signer as the leader.
-    Vouched,
-    /// Nothing, unless the store has a note of the signer.
-    Lacking,
-}
-
 #[derive(Default)]
 pub(crate) struct Equivocations {
     /// Every slot that has a proof, and who signed it twice, in order. The proofs themselves are on disk. A
-    /// slot has several only if its leader is unknown, and over a third of the stake is hostile.
+    /// slot has several only if its leader was unknown.
     proven: BTreeMap<Slot, Vec<PublicKey>>,
-    /// Those of them that are not on disk yet, so that the client has not been told, each with what let it in.
-    untold: BTreeMap<Accusation, Ground>,
+    /// Those of them that are not on disk yet, so that the client has not been told.
+    untold: BTreeSet<Accusation>,
+    /// Those of them whose leaders the store is to note first, so that a proof which is told as confirmed stays so.
+    pub(crate) unnoted: BTreeSet<Accusation>,
+    /// The proofs, damaged or not, whose signers are not known to have led their slots.
+    unconfirmed: BTreeSet<Accusation>,
+    /// Those of them whose signers now seem to have led. The store reads them one at a time.
+    to_review: VecDeque<Accusation>,
+    is_reviewing: bool,
     /// The proofs whose files are damaged. They are not in `proven` until they are adopted again.
     damaged: BTreeSet<Accusation>,
-    /// Old proofs, those that wait for an epoch, and those whose write is to be tried again. They go to the store one at a time,
+    /// Old proofs, and those whose write is to be tried again. They go to the store one at a time,
     /// because blocks wait in the same queue, and each proof costs two syncs.
     waiting: VecDeque<EquivocationProof>,
     /// The proof from `waiting` that the store has now.
     writing: Option<Accusation>,
-    /// The slots whose voided proofs are still on disk, once for each voiding. A new proof of such a slot
-    /// waits, since the store might drop it along with the old one.
-    voiding: Vec<Slot>,
-    /// Where the first epoch begins that is in force and not on disk. The proofs from there on wait for it,
-    /// since a start without that epoch would put them in doubt.
-    unsaved_epochs_from: Option<Slot>,
-    /// The slots whose proofs the epochs seem to rule out, and whose rooted blocks the store has yet to name.
-    /// Each has a proof. If the store could not read one, the next sweep asks again.
-    pub(crate) unjudged: BTreeSet<Slot>,
-    /// The proofs that the start found ruled out, each with whether a change of the validator file explains
-    /// that. Only a rooted block has them deleted (I8).
-    pub(crate) ruled_out_at_start: BTreeMap<Accusation, bool>,
-    /// The proofs that a joiner has adopted on its peers' word, although an epoch that may not be their slot's
-    /// rules them out (E2). Each is in `proven` or `damaged`.
-    pub(crate) against_guess: BTreeSet<Accusation>,
     /// Proofs whose write failed. The next sweep moves them to `waiting`.
     failed: Vec<EquivocationProof>,
-    /// The unpaired halves that each peer has sent, when each arrived, and whether it came as evidence.
-    halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time, bool)>>,
+    /// The unpaired halves that each peer has sent, and when each arrived.
+    halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time)>>,
     /// The slot whose proof has last been sent unasked.
     turn: Slot,
     old_proofs: RateLimiter,
@@ -146,18 +119,17 @@ pub(crate) struct Equivocations {
 }
 
 impl Equivocations {
-    pub(crate) fn new(proven: Vec<Accusation>) -> Self {
-        let mut this = Self::default();
-        proven.into_iter().for_each(|accusation| this.insert(accusation));
-        this
+    /// Whether there is a proof against the leader of `slot`. One against another key must not hide that.
+    pub(crate) fn has(&self, slot: Slot) -> bool {
+        self.against_leader(slot).is_some()
     }
 
-    pub(crate) fn has(&self, slot: Slot) -> bool {
-        self.proven.contains_key(&slot)
+    fn against_leader(&self, slot: Slot) -> Option<Accusation> {
+        self.signers(slot).iter().map(|&key| (slot, key)).find(|it| !self.unconfirmed.contains(it))
     }
 
     /// The keys that have a proof against them in `slot`.
-    pub(crate) fn signers(&self, slot: Slot) -> &[PublicKey] {
+    fn signers(&self, slot: Slot) -> &[PublicKey] {
         self.proven.get(&slot).map_or(&[], Vec::as_slice)
     }
 
@@ -165,11 +137,8 @@ impl Equivocations {
         self.signers(slot).binary_search(&signer).is_ok()
     }
 
-    pub(crate) fn is_untold(&self, accusation: Accusation) -> bool {
-        self.untold.contains_key(&accusation)
-    }
-
-    fn insert(&mut self, (slot, signer): Accusation) {
+    pub(crate) fn insert(&mut self, (slot, signer): Accusation, is_confirmed: bool) {
+        self.unconfirmed.extend((!is_confirmed).then_some((slot, signer)));
         let signers = self.proven.entry(slot).or_insert_with(|| Vec::with_capacity(1));
         if let Err(at) = signers.binary_search(&signer) {
             signers.insert(at, signer);
@@ -184,25 +153,18 @@ impl Equivocations {
         }
     }
 
-    /// One of the proofs of a slot that has any.
+    /// The proof against the leader of `slot`, or else any of the slot's proofs. It must have one.
     fn any_of(&self, out: &mut Outputs, slot: Slot) -> Accusation {
-        match self.signers(slot) {
-            &[only] => (slot, only),
-            signers => (slot, signers[out.rng.usize(..signers.len())]),
-        }
+        let signers = self.signers(slot);
+        self.against_leader(slot).unwrap_or_else(|| (slot, signers[out.rng.usize(..signers.len())]))
     }
 
     /// The slots from `from` on that have a proof, as many as a status request holds. One of those whose
-    /// leader `is_unknown` may be left out, since the peer may have its proof against another key (E3).
+    /// leader is unknown may be left out, since the peer may have its proof against another key (E3).
     /// None is always left out, since a peer asks back only for what is listed.
-    pub(crate) fn page(
-        &self,
-        out: &mut Outputs,
-        from: Slot,
-        is_unknown: impl Fn(Slot) -> bool,
-    ) -> Vec<Slot> {
+    pub(crate) fn page(&self, out: &mut Outputs, from: Slot) -> Vec<Slot> {
         let slots = || self.proven.range(from..).map(|(&slot, _)| slot);
-        let unknown = slots().take(PROOF_SLOTS_PER_MESSAGE).filter(|&slot| is_unknown(slot));
+        let unknown = slots().take(PROOF_SLOTS_PER_MESSAGE).filter(|&slot| !self.has(slot));
         let left_out = out.rng.choice(Vec::from_iter(unknown)).filter(|_| out.rng.bool());
         slots().filter(|&slot| Some(slot) != left_out).take(PROOF_SLOTS_PER_MESSAGE).collect()
     }
@@ -246,77 +208,65 @@ impl Equivocations {
         Some(self.any_of(out, self.turn))
     }
 
-    /// Keeps half of a proof, or returns the proof if `from` has sent its other half, and whether `from`
-    /// vouches for it. It does if each half `is_evidence`.
+    /// Keeps half of a proof, or returns the proof if `from` has sent its other half.
     pub(crate) fn pair(
         &mut self,
         now: Time,
         from: ValidatorIndex,
         half: Shred,
-        is_evidence: bool,
-    ) -> Option<(EquivocationProof, bool)> {
+    ) -> Option<EquivocationProof> {
         let waiting = self.halves.entry(from).or_default();
-        let proof = waiting.iter().rev().find_map(|(other, _, was_evidence)| {
-            let proof = EquivocationProof::new(other.clone(), half.clone())?;
-            Some((proof, is_evidence && *was_evidence))
-        });
+        let mut others = waiting.iter().rev();
+        let proof =
+            others.find_map(|(other, _)| EquivocationProof::new(other.clone(), half.clone()));
         if proof.is_none() {
             waiting.drain(..waiting.len().saturating_sub(HALVES_PER_PEER - 1));
-            waiting.push((half, now, is_evidence));
+            waiting.push((half, now));
         }
         proof
     }
 
-    /// Adopts a proof if both its signatures are good (E2), and then stores it
-    /// and pushes it on (E1).
-    pub(crate) fn adopt(
-        &mut self,
+    /// Whether a new proof may be adopted: the ration has room for it, and its signatures are good (E2).
+    pub(crate) fn check(
+        &self,
         env: &Env,
         out: &mut Outputs,
         signatures: &mut SignatureBudget,
         source: Source,
-        proof: EquivocationProof,
+        proof: &EquivocationProof,
         is_rationed: bool,
     ) -> Result<(), DropReason> {
-        let (slot, leader) = (proof.slot(), proof.signer());
-        if self.holds((slot, leader)) {
-            return Ok(());
-        }
-        let must_wait = is_rationed || self.voiding.contains(&slot);
-        let awaits_epoch = self.awaits_epoch(slot);
-        if (must_wait && !self.has_room_for_old_proof(env.now, leader))
-            || (awaits_epoch && self.unsaved() >= MAX_UNSAVED)
-        {
+        if is_rationed && !self.has_room_for_old_proof(env.now, proof.signer()) {
             return Err(DropReason::OverBudget);
         }
-        if let Source::Peer(from) = source {
-            for shred in proof.shreds() {
-                signatures.verify_header(env, out, from, shred.signed_header())?;
-            }
+        let Source::Peer(from) = source else { return Ok(()) };
+        for shred in proof.shreds() {
+            signatures.verify_header(env, out, from, shred.signed_header())?;
         }
-        self.insert((slot, leader));
-        self.ruled_out_at_start.remove(&(slot, leader));
-        if proof.is_leader_unknown() && env.cluster.rules_out_signer(slot, &leader) {
-            self.against_guess.insert((slot, leader));
-        }
-        let ground = match env.cluster.may_lead(slot, &leader) {
-            true => env.cluster.ground(slot),
-            false => Ground::Other,
-        };
-        self.untold.insert((slot, leader), ground);
+        Ok(())
+    }
+
+    /// Stores a proof that has passed that check, and pushes it on (E1).
+    pub(crate) fn adopt(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        held: HeldProof,
+        is_rationed: bool,
+    ) {
+        let HeldProof { proof, leader_confirmed } = held;
+        self.insert(accusation(&proof), leader_confirmed);
+        self.untold.insert(accusation(&proof));
         push(env, out, &proof);
-        if must_wait {
+        if is_rationed {
             // Only now is the proof charged for, so that forgeries cannot use up the budget.
             self.old_proofs.charge(env.now, OLD_PROOF_COST);
-            self.last_convicted.insert(leader, env.now);
-        }
-        if must_wait || awaits_epoch {
+            self.last_convicted.insert(proof.signer(), env.now);
             self.waiting.push_back(proof);
             self.write_next(out);
         } else {
-            out.write(Write::Proof(proof, ground));
+            self.write(out, proof);
         }
-        Ok(())
     }
 
     fn has_room_for_old_proof(&self, now: Time, leader: PublicKey) -> bool {
@@ -329,25 +279,19 @@ impl Equivocations {
         self.waiting.len() + self.failed.len()
     }
 
-    fn awaits_epoch(&self, slot: Slot) -> bool {
-        self.unsaved_epochs_from.is_some_and(|first| slot >= first)
-    }
-
-    /// Notes where the first epoch begins that is still to be saved, if any is.
-    pub(crate) fn note_unsaved_epochs(&mut self, out: &mut Outputs, from: Option<Slot>) {
-        self.unsaved_epochs_from = from;
-        self.write_next(out);
+    fn write(&mut self, out: &mut Outputs, proof: EquivocationProof) {
+        if self.unnoted.remove(&accusation(&proof)) {
+            out.write(Write::NoteLeader(proof.slot(), proof.signer()));
+        }
+        out.write(Write::Proof(proof));
     }
 
     fn write_next(&mut self, out: &mut Outputs) {
-        let is_due = |slot| !self.voiding.contains(&slot) && !self.awaits_epoch(slot);
         if self.writing.is_none()
-            && self.waiting.front().is_some_and(|proof| is_due(proof.slot()))
             && let Some(proof) = self.waiting.pop_front()
         {
             self.writing = Some(accusation(&proof));
-            let ground = self.untold.get(&accusation(&proof)).copied();
-            out.write(Write::Proof(proof, ground.unwrap_or(Ground::Other)));
+            self.write(out, proof);
         }
     }
 
@@ -359,18 +303,16 @@ impl Equivocations {
         result: Result<(), WriteFailed>,
     ) {
         let written = accusation(&proof);
-        if !self.holds(written) {
-            // The proof was voided while it was being written.
-            return;
-        }
         self.writing.take_if(|it| *it == written);
         match result {
-            _ if !self.untold.contains_key(&written) => {}
+            _ if !self.untold.contains(&written) => {}
             Ok(()) => {
                 self.untold.remove(&written);
+                let held =
+                    HeldProof { proof, leader_confirmed: !self.unconfirmed.contains(&written) };
                 match self.damaged.remove(&written) {
-                    true => out.emit(Event::ProofMended(proof)),
-                    false => out.emit(Event::Equivocation(proof)),
+                    true => out.emit(Event::ProofMended(held)),
+                    false => out.emit(held.into()),
                 }
             }
             Err(_) if self.unsaved() < MAX_UNSAVED => self.failed.push(proof),
@@ -379,7 +321,7 @@ impl Equivocations {
                 self.untold.remove(&written);
                 self.remove(written);
                 if !self.damaged.contains(&written) {
-                    self.against_guess.remove(&written);
+                    self.unconfirmed.remove(&written);
                 }
             }
         }
@@ -388,63 +330,73 @@ impl Equivocations {
 
     /// Sets aside a stored proof that the store has found damaged, so that it is adopted again (E3).
     pub(crate) fn note_damaged(&mut self, accusation: Accusation) {
-        if self.holds(accusation) && !self.untold.contains_key(&accusation) {
+        if self.holds(accusation) && !self.untold.contains(&accusation) {
             self.remove(accusation);
             self.damaged.insert(accusation);
         }
     }
 
     /// The proofs of these slots, damaged or not.
-    pub(crate) fn in_slots(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = Accusation> {
-        let from_first = self.damaged.range((*slots.start(), PublicKey::default())..).copied();
-        let last = *slots.end();
-        let damaged = from_first.take_while(move |it| it.0 <= last).filter(|&it| !self.holds(it));
-        let proven = self.proven.range(slots);
-        proven.flat_map(|(&slot, signers)| signers.iter().map(move |&it| (slot, it))).chain(damaged)
+    pub(crate) fn in_slots(&self, slots: RangeInclusive<Slot>) -> Vec<Accusation> {
+        let damaged = self.damaged.iter().copied().filter(|it| slots.contains(&it.0));
+        let proven = self.proven.range(slots.clone());
+        let sound = proven.flat_map(|(&slot, signers)| signers.iter().map(move |&it| (slot, it)));
+        sound.chain(damaged).collect()
     }
 
-    /// Counts a proof as not held.
-    pub(crate) fn forget(&mut self, accusation: Accusation) {
-        self.remove(accusation);
-        self.untold.remove(&accusation);
-        self.against_guess.remove(&accusation);
-        self.damaged.remove(&accusation);
+    /// Notes that another key led the slot of a proof, as a root may show although the client named this one.
+    pub(crate) fn note_other_leader(&mut self, accusation: Accusation) {
+        self.unconfirmed.insert(accusation);
     }
 
-    /// Forgets these proofs, which are not against their slots' leaders.
-    pub(crate) fn void(&mut self, voided: &[Accusation]) {
-        for &accusation in voided {
-            self.forget(accusation);
-            self.voiding.push(accusation.0);
+    /// Notes that the signer of a proof that a start has found was known before to have led its slot.
+    pub(crate) fn recall_confirmed(&mut self, accusation: Accusation) {
+        self.unconfirmed.remove(&accusation);
+    }
+
+    /// Has the store say whether the signer of an unconfirmed proof is now known to have led its slot.
+    pub(crate) fn review(&mut self, out: &mut Outputs, accusation: Accusation) {
+        if self.unconfirmed.contains(&accusation) && !self.to_review.contains(&accusation) {
+            self.to_review.push_back(accusation);
+            self.review_next(out);
         }
-        self.waiting.retain(|proof| !voided.contains(&accusation(proof)));
-        self.failed.retain(|proof| !voided.contains(&accusation(proof)));
-        // The result of a voided proof's write is ignored, so nothing may wait for it.
-        self.writing.take_if(|it| voided.contains(it));
     }
 
-    /// Notes that the store has dropped a voided proof of `slot`.
-    pub(crate) fn voiding_done(&mut self, out: &mut Outputs, slot: Slot) {
-        if let Some(at) = self.voiding.iter().position(|&it| it == slot) {
-            self.voiding.swap_remove(at);
+    fn review_next(&mut self, out: &mut Outputs) {
+        if let Some(&(slot, signer)) = self.to_review.front().filter(|_| !self.is_reviewing) {
+            self.is_reviewing = true;
+            out.query(Query::own(Lookup::Review(slot, signer)));
         }
-        self.write_next(out);
+    }
+
+    /// Tells the client of a proof that has become confirmed. One that the store could not read is tried
+    /// again at a later sweep.
+    pub(crate) fn end_review(&mut self, out: &mut Outputs, read: Option<HeldProof>) {
+        self.is_reviewing = false;
+        let told = read.filter(|it| !self.untold.contains(&accusation(it)));
+        let Some(held) = told else { return self.to_review.rotate_left(1) };
+        self.to_review.pop_front();
+        if held.leader_confirmed && self.unconfirmed.remove(&accusation(&held)) {
+            out.emit(held.into());
+        }
+        self.review_next(out);
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.halves.remove(&peer);
     }
 
-    /// Tries the failed writes again, and drops the halves whose second half never came.
+    /// Tries the failed writes and reads again, and drops the halves whose second half never came.
     pub(crate) fn sweep(&mut self, env: &Env, out: &mut Outputs) {
         debug_assert!(
-            self.unsaved() <= MAX_UNSAVED && self.untold.keys().all(|&it| self.holds(it))
+            self.unsaved() <= MAX_UNSAVED && self.untold.iter().all(|&it| self.holds(it))
         );
         self.waiting.extend(self.failed.drain(..));
         self.write_next(out);
+        self.review_next(out);
         self.last_convicted.retain(|_, at| env.now < *at + REPEAT_OFFENDER_PERIOD);
         self.halves.retain(|_, waiting| {
-            waiting.retain(|(_, came, _)| env.now < *came + HALF_LIFETIME);
+            waiting.retain(|(_, came)| env.now < *came + HALF_LIFETIME);
             !waiting.is_empty()
         });
     }

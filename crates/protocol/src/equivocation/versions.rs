@@ -12,13 +12,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, Shred, Slot};
+use kestrel_shred::{BlockRef, Shred, Slot};
 
-use crate::equivocation::{Accusation, some_peers};
+use crate::equivocation::some_peers;
 use crate::ingest::assembly::Assembly;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::io::query::Query;
+use crate::io::query::{Lookup, Query};
 use crate::io::storage::{KEPT_WITNESSES, Write};
 use crate::time::ms;
 use crate::wire::packet::{Body, Route};
@@ -48,8 +48,6 @@ pub(crate) struct Versions {
     older_turn: Option<Slot>,
     /// A verified last shred that a peer has shown, for each recent slot that is no gap.
     shown: BTreeMap<Slot, Shred>,
-    /// The stored proofs that are in doubt or set aside (I8). Their halves count as witnesses until they are adopted again.
-    pub(crate) doubted_proofs: BTreeSet<Accusation>,
     /// The slots that wait to be compared, each with the number of peers to show it to afterwards.
     due: BTreeMap<Slot, usize>,
     /// That number for the comparison that the store is making.
@@ -64,19 +62,14 @@ impl Versions {
 
     /// Whether the store may have a witness of `slot`.
     pub(crate) fn is_witnessed(&self, slot: Slot) -> bool {
-        self.witnessed.contains(&slot)
-            || !self.doubted(slot).is_empty()
-            || Some(slot) <= self.older_until
+        self.witnessed.contains(&slot) || Some(slot) <= self.older_until
     }
 
     /// The slots of this range that may have a witness. Of the older ones it has only the range's first,
     /// and leaves the rest to their turns.
     pub(crate) fn witnessed(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = Slot> {
         let first = Some(*slots.start()).filter(|&first| Some(first) <= self.older_until);
-        let doubted = self.doubted_proofs.range((*slots.start(), PublicKey::default())..);
-        let last = *slots.end();
-        let doubted = doubted.map(|it| it.0).take_while(move |&slot| slot <= last);
-        first.into_iter().chain(self.witnessed.range(slots).copied()).chain(doubted)
+        first.into_iter().chain(self.witnessed.range(slots).copied())
     }
 
     pub(crate) fn note_witness(&mut self, slot: Slot) {
@@ -92,11 +85,8 @@ impl Versions {
 
     /// The witnessed slot whose turn it is, going backwards and round again.
     pub(crate) fn next_turn(&mut self, is_proven: impl Fn(Slot) -> bool) -> Option<Slot> {
-        let last_before = |end: Slot| {
-            let witnessed = self.witnessed.range(..end).copied().rfind(|&slot| !is_proven(slot));
-            let doubted = self.doubted_proofs.range(..(end, PublicKey::default()));
-            witnessed.max(doubted.map(|it| it.0).rfind(|&slot| !is_proven(slot)))
-        };
+        let last_before =
+            |end| self.witnessed.range(..end).copied().rfind(|&slot| !is_proven(slot));
         self.turn = last_before(self.turn).or_else(|| last_before(Slot(u64::MAX)))?;
         Some(self.turn)
     }
@@ -106,7 +96,7 @@ impl Versions {
         if let Some(until) = self.older_until
             && let Some(turn) = self.older_turn.take()
         {
-            out.query(Query::last_witnessed(turn.min(until)));
+            out.query(Query::own(Lookup::LastWitnessed(turn.min(until))));
         }
     }
 
@@ -149,14 +139,8 @@ impl Versions {
             && let Some((slot, peers)) = self.due.pop_last()
         {
             self.comparing = Some(peers);
-            out.query(Query::versions(slot, self.in_memory(assembly, slot), self.doubted(slot)));
+            out.query(Query::own(Lookup::Versions(slot, self.in_memory(assembly, slot))));
         }
-    }
-
-    /// The keys whose proofs of `slot` are in doubt.
-    pub(crate) fn doubted(&self, slot: Slot) -> Vec<PublicKey> {
-        let from_slot = self.doubted_proofs.range((slot, PublicKey::default())..);
-        from_slot.take_while(|it| it.0 == slot).map(|it| it.1).collect()
     }
 
     /// Ends the comparison that the store was making, and returns how many peers are to be shown the slot.
@@ -183,16 +167,6 @@ impl Versions {
 fn is_recent(env: &Env, slot: Slot) -> bool {
     let live = env.schedule().live(slot);
     (live.start..live.end + SHOWN_ON_FOR).contains(&env.now)
-}
-
-/// Sends both halves of a proof that this node cannot judge to this many random peers, who may know the
-/// leader (E4). As evidence they would say that their signer led the slot (E2), and as answers they do not.
-pub(crate) fn show_rivals(env: &Env, out: &mut Outputs, proof: &EquivocationProof, peers: usize) {
-    for peer in some_peers(env, out, peers) {
-        for half in proof.shreds() {
-            out.send(env, peer, Body::Shred(Route::Repair, half.clone()));
-        }
-    }
 }
 
 /// Sends `shred` to this many random peers, to be compared with what they have (E4).

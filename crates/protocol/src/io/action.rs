@@ -1,8 +1,9 @@
 //! What the protocol asks of its driver, and what it tells its client.
 
-use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, SetId, SignRequest, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, SetId, SignRequest, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
+use crate::equivocation::leaders::HeldProof;
 use crate::io::errors::{NotReady, PublishError};
 use crate::io::query::Query;
 use crate::io::storage::{BlockInfo, Dropped, Write};
@@ -73,12 +74,15 @@ pub enum Event {
     Missing(Slot),
     /// A version of the slot is badly coded, and no node will ever complete that version.
     Invalid(Slot),
-    /// The slot's leader signed two versions. This is reported once for each slot, or if the slot's
-    /// [leader is unknown](EquivocationProof::is_leader_unknown), once for each signer.
+    /// The slot's leader signed two versions. That it led follows from the slot's rooted block, the client's
+    /// opening, or an epoch with an end, so this is never taken back.
     Equivocation(EquivocationProof),
+    /// A key signed two versions of a slot, and the node cannot tell whether it led the slot. If it learns
+    /// that the key did, `Equivocation` follows with the same proof.
+    UnconfirmedProof(EquivocationProof),
     /// The damaged copy of a proof that was reported before has been replaced. This is no news to a client,
     /// unless a replay had to leave the proof out.
-    ProofMended(EquivocationProof),
+    ProofMended(HeldProof),
     /// The block is durably on the rooted chain. This is reported for each block, oldest first.
     Rooted(BlockRef),
     /// A root that the client asked for, and that had to be fetched first, turned out not to
@@ -100,9 +104,6 @@ pub enum Event {
     /// A late epoch or opening shows that the slot's leader did not sign this block, and it is gone
     /// from memory and disk. Its descendants stay, but are no longer connected.
     Voided(BlockRef),
-    /// A late epoch shows that this key did not lead this slot, and the proof against it is
-    /// gone from memory and disk.
-    ProofVoided(Slot, PublicKey),
     /// The epoch that starts at this slot is on disk and in force.
     EpochAdded(Slot),
     /// Writes have begun to fail. The node goes on relaying, and reports no block as complete that
@@ -117,9 +118,6 @@ impl From<Dropped> for Event {
         match dropped {
             Dropped::Pruned(block) => Self::Pruned(block),
             Dropped::Voided(block) | Dropped::SetAside(block) => Self::Voided(block),
-            Dropped::ProofVoided(slot, signer) | Dropped::ProofSetAside(slot, signer) => {
-                Self::ProofVoided(slot, signer)
-            }
         }
     }
 }

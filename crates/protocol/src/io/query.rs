@@ -10,9 +10,9 @@ use kestrel_shred::{
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::Precedence;
-use crate::equivocation::Backing;
+use crate::equivocation::leaders::StoredLeader;
 use crate::io::compute::Compute;
-use crate::io::storage::{Note, RootedSigner, StoreReader};
+use crate::io::storage::StoreReader;
 use crate::wire::message::{HEADERS_PER_MESSAGE, Message};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, Route};
@@ -53,18 +53,14 @@ pub(crate) enum Lookup {
     Proof(Slot, PublicKey),
     /// Whether this shred, whose signature is unchecked, conflicts with a stored version (E1).
     Conflict(Shred),
-    /// Who signed the rooted block, if there is one, in the slot of this proof that a peer has sent (E2).
-    /// Failing that, the stored proof against the `other` key may name the slot's leader.
-    Leader {
-        proof: Box<EquivocationProof>,
-        other: Option<PublicKey>,
-        backing: Backing,
-    },
-    /// Who signed the rooted blocks of these slots, whose proofs the epochs seem to rule out (I8).
-    Signers(Vec<Slot>),
-    /// How the stored versions of a slot, these verified shreds of it, and the halves of its stored proofs
-    /// against these keys compare with each other (E1).
-    Versions(Slot, Vec<Shred>, Vec<PublicKey>),
+    /// Who led the slot of this proof, which a peer has sent (E2).
+    Leader(EquivocationProof),
+    /// Who led these slots, whose proofs a start has found.
+    Leaders(Vec<Slot>),
+    /// A stored proof that was told as unconfirmed, and who led its slot.
+    Review(Slot, PublicKey),
+    /// How the stored versions of a slot and these verified shreds of it compare with each other (E1).
+    Versions(Slot, Vec<Shred>),
     /// The latest slot up to this one that has a witness (E4).
     LastWitnessed(Slot),
     /// A shred of any stored version of this block's slot, other than this block (E4).
@@ -100,13 +96,10 @@ pub struct Answer {
 #[derive(Debug)]
 pub(crate) enum Found {
     Reply(Vec<Body>),
-    /// A conflict with a stored version, if there is one, the signer of the slot's rooted block, and the slot's note.
-    /// The new shred's signature is still unchecked.
-    Conflict(Option<(EquivocationProof, RootedSigner, Option<Note>)>),
-    /// The proof of a [`Lookup::Leader`], its backing, that signer, and the slot's note.
-    Leader(EquivocationProof, Backing, RootedSigner, Option<Note>),
-    /// Each slot of a [`Lookup::Signers`], with that signer.
-    Signers(Vec<(Slot, RootedSigner)>),
+    /// A proof whose signatures are still unchecked, and what the store knows of its slot's leader.
+    Proof(Option<(EquivocationProof, StoredLeader)>),
+    Leaders(Vec<(Slot, StoredLeader)>),
+    Review(Option<(EquivocationProof, StoredLeader)>),
     Versions(Comparison),
     LastWitnessed(Option<Slot>),
     /// The sets for a slot's ancestor wave, the last one first, as far as they could be read.
@@ -117,12 +110,10 @@ pub(crate) enum Found {
 #[derive(Debug)]
 pub(crate) struct Comparison {
     pub(crate) slot: Slot,
-    pub(crate) rooted_signer: RootedSigner,
-    pub(crate) note: Option<Note>,
+    pub(crate) leader: StoredLeader,
     /// One for each key that signed twice.
     pub(crate) proofs: Vec<EquivocationProof>,
-    /// A shred of the highest set of each other key. Only these may be shown to peers, who take two
-    /// shreds that conflict for the sender's word that their signer led the slot (E2).
+    /// A shred of the highest set of each other key.
     pub(crate) unrivalled: Vec<Shred>,
     /// Those keys' lower sets whose successors are unknown. A set's id covers the sets before it, so if two
     /// nodes have sets that conflict, one of these or of the highest conflicts with a set at the other node.
@@ -130,17 +121,8 @@ pub(crate) struct Comparison {
 }
 
 impl Query {
-    /// A comparison that the node makes for itself, so that its answer goes to no peer.
-    pub(crate) fn versions(slot: Slot, in_memory: Vec<Shred>, doubted: Vec<PublicKey>) -> Self {
-        Self::own(Lookup::Versions(slot, in_memory, doubted))
-    }
-
-    /// The same for a [`Lookup::Signers`].
-    pub(crate) fn signers(slots: Vec<Slot>) -> Self {
-        Self::own(Lookup::Signers(slots))
-    }
-
-    fn own(lookup: Lookup) -> Self {
+    /// A query that the node makes for itself, so that its answer goes to no peer.
+    pub(crate) fn own(lookup: Lookup) -> Self {
         Self { peer: ValidatorIndex(u32::MAX), precedence: Precedence::Member, lookup }
     }
 
@@ -154,11 +136,6 @@ impl Query {
         self.precedence
     }
 
-    /// The same for a [`Lookup::LastWitnessed`].
-    pub(crate) fn last_witnessed(until: Slot) -> Self {
-        Self::own(Lookup::LastWitnessed(until))
-    }
-
     /// The slot whose blocks the query reads first; `None` if it has no use for an archived block.
     pub fn block_slot(&self) -> Option<Slot> {
         match &self.lookup {
@@ -168,8 +145,9 @@ impl Query {
             Lookup::Conflict(shred) => Some(shred.signed_header().slot),
             Lookup::Rival(block) | Lookup::Ancestor { ancestor: block, .. } => Some(block.slot),
             Lookup::Proof(..)
-            | Lookup::Leader { .. }
-            | Lookup::Signers(_)
+            | Lookup::Leader(_)
+            | Lookup::Leaders(_)
+            | Lookup::Review(..)
             | Lookup::Versions(..)
             | Lookup::LastWitnessed(_) => None,
         }
@@ -240,24 +218,21 @@ impl Query {
             }
             Lookup::Conflict(shred) => {
                 let slot = shred.signed_header().slot;
-                let (proof, store) = (reader.conflict(&shred), reader.store);
-                Found::Conflict(proof.map(|it| (it, store.rooted_signer(slot), store.note(slot))))
+                let proof = reader.conflict(&shred);
+                Found::Proof(proof.map(|it| (it, StoredLeader::read(reader.store, slot))))
             }
-            Lookup::Leader { proof, other, backing } => {
-                let other = other.and_then(|key| reader.store.proof_against(proof.slot(), key));
-                let named = other.filter(|it| !it.is_leader_unknown()).map(|it| it.signer());
-                let rooted_signer = reader.store.rooted_signer(proof.slot());
-                let note = reader.store.note(proof.slot());
-                Found::Leader(*proof, backing, rooted_signer.map(|it| it.or(named)), note)
+            Lookup::Leader(proof) => {
+                let leader = StoredLeader::read(reader.store, proof.slot());
+                Found::Proof(Some((proof, leader)))
             }
-            Lookup::Signers(slots) => Found::Signers(
-                slots.into_iter().map(|slot| (slot, reader.store.rooted_signer(slot))).collect(),
+            Lookup::Leaders(slots) => Found::Leaders(
+                slots.into_iter().map(|it| (it, StoredLeader::read(reader.store, it))).collect(),
             ),
-            Lookup::Versions(slot, mut shreds, doubted) => {
-                let proofs = doubted.iter().filter_map(|&it| reader.store.proof_against(slot, it));
-                shreds.extend(proofs.flat_map(|proof| proof.shreds().clone()));
-                Found::Versions(reader.compare(slot, shreds))
+            Lookup::Review(slot, signer) => {
+                let proof = reader.store.proof_against(slot, signer);
+                Found::Review(proof.map(|it| (it, StoredLeader::read(reader.store, slot))))
             }
+            Lookup::Versions(slot, shreds) => Found::Versions(reader.compare(slot, shreds)),
             Lookup::LastWitnessed(until) => {
                 Found::LastWitnessed(reader.store.last_witnessed(until))
             }
@@ -369,8 +344,7 @@ impl Reader<'_> {
         }
         Comparison {
             slot,
-            rooted_signer: self.store.rooted_signer(slot),
-            note: self.store.note(slot),
+            leader: StoredLeader::read(self.store, slot),
             proofs,
             unrivalled,
             below_gaps,

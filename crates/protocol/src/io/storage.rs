@@ -23,7 +23,7 @@ pub struct BlockInfo {
     pub signer: PublicKey,
 }
 
-/// What let a block or a proof in. It is stored with that, since the rest of a copied folder may be older (I8).
+/// What let a block in. It is stored with that, since the rest of a copied folder may be older (I8).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Ground {
     /// The validator file's epoch. So it is taken to be for whatever an earlier build has stored.
@@ -70,12 +70,6 @@ pub enum Dropped {
     /// A block that an epoch has voided. A later epoch may show it to be right, so the store only marks
     /// it, and keeps its bytes until it is [restored](Write::Restore), written again, rooted or pruned.
     SetAside(BlockRef),
-    /// The proof for this slot against this key, which does not lead it. Even an old copy of it is not held, until
-    /// it is [written again](Write::Proof).
-    ProofVoided(Slot, PublicKey),
-    /// A proof that a changed validator file has voided. The change may be a mistake, so the store only marks
-    /// the proof, and keeps it. [Writing it again](Write::Proof) erases the mark.
-    ProofSetAside(Slot, PublicKey),
 }
 
 impl Dropped {
@@ -86,13 +80,12 @@ impl Dropped {
     pub fn block(&self) -> Option<BlockRef> {
         match *self {
             Self::Pruned(block) | Self::Voided(block) | Self::SetAside(block) => Some(block),
-            Self::ProofVoided(..) | Self::ProofSetAside(..) => None,
         }
     }
 
     /// Whether a subscriber that resumes from the root of slot `from` must hear of this, which was
     /// dropped while the root was at `at`. It may not have heard yet. Or an earlier replay from `from`
-    /// may have told it of the block or the proof again, and have been cut off before the drop.
+    /// may have told it of the block again, and have been cut off before the drop.
     ///
     /// What was dropped before the first root has `at` 0, and is always replayed. A node that fills
     /// in its chain replays roots that it never reported, so a subscriber's root does not show that
@@ -118,16 +111,6 @@ pub fn leaves_lower_witness(header: &Header) -> bool {
     header.number > 0
         && (u32::from(header.number) + 1).is_power_of_two()
         && header.len >= MIN_LOWER_WITNESS_SET_BYTES
-}
-
-/// Who led a slot, as the node once knew it. It outlives the slot's opening and its epoch (E1).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Note {
-    /// The leader.
-    pub leader: PublicKey,
-    /// Whether that does not rest on the guess that no later epoch governs the slot. Only such a note
-    /// bars the proofs against other keys (E2).
-    pub is_sure: bool,
 }
 
 /// One change to the store. Every write except `Set`, `Discard` and `UseReserve` must be durable
@@ -169,14 +152,11 @@ pub enum Write {
     /// The same for a version's lower sets, and for the highest so far of a block that may yet be completed. They take
     /// none of the room that a full disk has set aside.
     LowerWitnesses(Vec<Shred>),
-    /// Replace this slot's note, or take it back. It is kept for ever, unless the slot's block is rooted. If the
+    /// Note who led this slot, in place of any earlier note. It is kept for ever, unless the slot's block is rooted. If the
     /// write fails, the note can be read all the same, and the store tries it again with the next note or root.
-    NoteLeader(Slot, Option<Note>),
-    /// Keep the proof, in place of any other of its slot and signer, for ever unless it is voided.
-    Proof(EquivocationProof, Ground),
-    /// Remember that the proofs of these slots and signers do not count, until each is written again.
-    /// The store remembers the same of a proof that is voided, in case an old copy of it comes back.
-    DoubtProofs(Vec<(Slot, PublicKey)>),
+    NoteLeader(Slot, PublicKey),
+    /// Keep the proof, in place of any other of its slot and signer, for ever.
+    Proof(EquivocationProof),
     /// Remember that this node may have signed this slot.
     Lead(Slot),
     /// Replace the client's instructions. A crash may leave some fields old and others new.
@@ -212,10 +192,6 @@ pub struct Recovered {
     pub grounds: BTreeMap<BlockRef, Ground>,
     /// The slot and the signer of each proof, in order.
     pub proofs: Vec<(Slot, PublicKey)>,
-    /// Those of them that are [in doubt](Write::DoubtProofs), in order.
-    pub doubted_proofs: Vec<(Slot, PublicKey)>,
-    /// The proofs whose [`Ground`] is not the validator file.
-    pub proofs_beyond_file: BTreeSet<(Slot, PublicKey)>,
     /// The latest slots that have a witness, in order and each once.
     pub witnessed: Vec<Slot>,
     /// No later slot than this has a witness that `witnessed` leaves out.
@@ -264,7 +240,7 @@ pub trait StoreReader {
     fn rooted_signer(&mut self, slot: Slot) -> RootedSigner;
 
     /// The latest [note](Write::NoteLeader) of this slot.
-    fn note(&mut self, slot: Slot) -> Option<Note>;
+    fn noted_leader(&mut self, slot: Slot) -> Option<PublicKey>;
 
     /// The witnesses of a slot. A block that is being dropped has its witness before it is gone.
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred>;

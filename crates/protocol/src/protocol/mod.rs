@@ -21,7 +21,6 @@ mod on_write;
 mod timers;
 mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -40,7 +39,6 @@ use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
 use crate::equivocation::versions::Versions;
-use crate::equivocation::vouches::Vouches;
 use crate::feedback::Feedback;
 use crate::follow::{Following, Secrets};
 use crate::ingest::Ingest;
@@ -119,15 +117,12 @@ pub struct Protocol {
     is_extending: bool,
     equivocations: Equivocations,
     versions: Versions,
-    vouches: Vouches,
     repair: Repair,
     server: Server,
     freshness: Freshness,
     status_poller: StatusPoller,
     readiness: Readiness,
     sweep_at: Time,
-    /// The epochs that are not forgotten before these times, since those that followed them may be on their way.
-    awaiting_successors: BTreeMap<Slot, Time>,
     /// The first slot of the epoch whose addresses and transport keys are in force.
     addressed_by: Slot,
     /// The indices that have been released and are not free yet, each with the end of its rest.
@@ -185,17 +180,15 @@ impl Protocol {
             finality: Finality::default(),
             records: Records::new(&recovered),
             is_extending: false,
-            equivocations: Equivocations::new(take(&mut recovered.proofs)),
+            equivocations: Equivocations::default(),
             versions: Versions::new(
                 take(&mut recovered.witnessed),
                 recovered.older_witnesses_until,
             ),
-            vouches: Vouches::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, is_first_start),
             sweep_at: now,
-            awaiting_successors: BTreeMap::new(),
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             signatures: SignatureBudget::default(),
             released: Vec::new(),
@@ -203,19 +196,8 @@ impl Protocol {
             env,
             out,
         };
-        for &accusation in &recovered.doubted_proofs {
-            this.equivocations.forget(accusation);
-            this.versions.doubted_proofs.insert(accusation);
-        }
-        // A crash may have come between the voiding of a proof and its doubt.
-        for &dropped in &recovered.dropped {
-            if let Dropped::ProofSetAside(slot, signer) = dropped
-                && this.equivocations.holds((slot, signer))
-            {
-                this.hide_proof((slot, signer));
-            }
-        }
         this.resume(&recovered);
+        this.recall_proofs(recovered.proofs);
         Ok(this)
     }
 
@@ -232,11 +214,8 @@ impl Protocol {
         let first_rooted = self.forks.start().map(|info| info.block);
         self.records.instructions.start = self.records.instructions.start.max(first_rooted);
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
-        self.recall_proofs_against_guess(recovered);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
-        let stored = self.env.cluster.clone();
         self.forget_old_epochs();
-        self.doubt_proofs_of_forgotten_epochs(&stored, recovered);
         self.note_first_known_slot();
         self.restore_allowed_blocks();
         self.doubt_what_is_ruled_out(recovered);
@@ -463,16 +442,6 @@ impl Protocol {
     pub fn voided_blocks(&self, slot: Slot) -> Vec<BlockRef> {
         let voiding = self.voided().iter().filter_map(Dropped::block).filter(|it| it.slot == slot);
         self.forks.set_aside_in(slot).chain(voiding).collect()
-    }
-
-    /// The slot and the signer of each proof that does not count, although the store may have it. It is
-    /// being voided, is set aside, or is in doubt (I8).
-    pub fn hidden_proofs(&self) -> BTreeSet<(Slot, PublicKey)> {
-        let voiding = self.voided().iter().filter_map(|dropped| match *dropped {
-            Dropped::ProofVoided(slot, signer) => Some((slot, signer)),
-            _ => None,
-        });
-        voiding.chain(self.versions.doubted_proofs.iter().copied()).collect()
     }
 
     /// What has been voided and no longer counts, although the store has not confirmed that yet.

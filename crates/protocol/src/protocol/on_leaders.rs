@@ -1,6 +1,6 @@
 //! The calls that say who leads a slot: adding an epoch, and opening a slot (S1, S2).
 //!
-//! Either may come late, when the node already holds blocks and proofs that somebody else signed.
+//! Either may come late, when the node already holds blocks that somebody else signed.
 //! Every header names its signer, so those are simply found and *voided* (I8). Only the client can know
 //! that no other epoch follows the one that it gives, and it may be mistaken. So an epoch only *sets aside* the
 //! blocks that it voids: their bytes stay until the root decides, and a later epoch or a named root *restores* them.
@@ -24,18 +24,16 @@ use crate::repair::wants::Reason;
 use crate::schedule::openings::nearby;
 use crate::time::Time;
 
-/// How long a node waits for the next of the past epochs that its client gives newest first.
-const NEXT_OLDER_EPOCH_WAIT: Duration = Duration::from_secs(60);
-
 impl Protocol {
-    /// Fails if adding an epoch would void a block or a proof on the guess that no later epoch governs its slot.
+    /// Fails if adding an epoch would void a block on the guess that no later epoch governs its slot.
     /// This comes before [`add_epoch`](Self::add_epoch), unless the client has said that the node lacks no later one.
     pub fn check_open_epoch(&self, spec: &EpochSpec) -> Result<(), BadCluster> {
         let first = spec.first_slot;
         let held = || self.forks.in_slots(first..=Slot(u64::MAX));
-        let proofs = || self.equivocations.in_slots(first..=Slot(u64::MAX));
-        let has_nothing = held().next().is_none() && proofs().next().is_none();
-        if spec.last_slot.is_some() || first < self.env.cluster.kept_from() || has_nothing {
+        if spec.last_slot.is_some()
+            || first < self.env.cluster.kept_from()
+            || held().next().is_none()
+        {
             return Ok(());
         }
         let cluster = self.env.cluster.with_epoch(spec.clone())?;
@@ -53,9 +51,7 @@ impl Protocol {
                 return Err(BadCluster::EpochMayEnd(block.slot));
             }
         }
-        let is_guessed = |slot| slot > first && cluster.epoch(slot).spec().first_slot == first;
-        let voided = proofs().find(|&it| is_guessed(it.0) && self.seems_false(&cluster, it));
-        voided.map_or(Ok(()), |(slot, _)| Err(BadCluster::EpochMayEnd(slot)))
+        Ok(())
     }
 
     /// Puts a validator set in force, unless the rooted chain contradicts it. If it has no last slot, it is
@@ -97,12 +93,7 @@ impl Protocol {
                 }
                 _ => {}
             }
-            if self.may_lack_epochs_for_proofs_before(first) {
-                let cut_short = self.env.cluster.epoch(first).spec().first_slot;
-                self.awaiting_successors.insert(cut_short, self.env.now + NEXT_OLDER_EPOCH_WAIT);
-            }
             let vouched = self.vouched_blocks();
-            self.correct_notes(&cluster, first);
             self.adopt_cluster(Arc::new(cluster));
             self.enter_epoch(spec, &vouched);
         } else {
@@ -110,16 +101,6 @@ impl Protocol {
         }
         self.records.write_next(&mut self.out);
         Ok(())
-    }
-
-    /// Whether a new epoch at `first` comes out of order, and cuts short one without an end that has let in a
-    /// proof after its first slot. The epochs that are still to come may void that, but only until its slot is forgotten.
-    fn may_lack_epochs_for_proofs_before(&self, first: Slot) -> bool {
-        let cluster = &self.env.cluster;
-        let before = cluster.epoch(first).spec();
-        cluster.epochs().last().is_some_and(|latest| first < latest.spec().first_slot)
-            && before.last_slot.is_none()
-            && self.equivocations.in_slots(before.first_slot.next()..=first).next().is_some()
     }
 
     /// The first block in `slot` or later that is rooted or about to be, if the node knows which that is.
@@ -142,7 +123,6 @@ impl Protocol {
         self.void_usurpers(first..=Slot(u64::MAX), vouched, Dropped::SetAside);
         // The shreds that have waited for the epoch may complete a block, which must see that it is unsaved.
         self.records.add_epoch(spec);
-        self.equivocations.note_unsaved_epochs(&mut self.out, self.records.unsaved_epochs_from());
         self.restore_allowed_blocks();
         self.repair.schedule_round(self.env.now);
         if self.env.now >= self.env.schedule().start(first) {
@@ -157,10 +137,7 @@ impl Protocol {
     pub(super) fn forget_old_epochs(&mut self) {
         let (Some(root), now) = (self.root(), self.env.now) else { return };
         let needed_from = self.env.cluster.needed_from(root.slot, now);
-        self.awaiting_successors.retain(|_, until| now < *until);
-        let needed_from = self.awaiting_successors.keys().copied().fold(needed_from, Slot::min);
         if needed_from > self.env.cluster.kept_from() {
-            self.doubt_unjudged_proofs(needed_from);
             self.env.set_cluster(Arc::new(self.env.cluster.keeping_epochs_from(needed_from)));
             self.forget_waves(|slot| slot < needed_from);
             self.leader.forget_before(&self.env, &mut self.out, needed_from);
@@ -243,37 +220,6 @@ impl Protocol {
         held.filter(|info| self.env.rules_out(info)).map(|info| info.block).collect()
     }
 
-    /// Finds the stored proofs that were adopted against a guess. The validator file has let none of those in.
-    pub(super) fn recall_proofs_against_guess(&mut self, recovered: &Recovered) {
-        let cluster = &self.env.cluster;
-        let proofs = recovered.proofs_beyond_file.iter().copied().filter(|&(slot, signer)| {
-            self.equivocations.holds((slot, signer))
-                && cluster.rules_out_signer(slot, &signer)
-                && self.may_lack_epoch(cluster, slot)
-        });
-        self.equivocations.against_guess = proofs.collect();
-    }
-
-    /// Puts in doubt the proofs that are ruled out by the `stored` epochs which a start has just forgotten. The
-    /// root may have reached the disk before their marks. The validator file's epoch judges only what it let in,
-    /// since it also seems to govern the slots of epochs whose forgetting the store has lost its note of.
-    pub(super) fn doubt_proofs_of_forgotten_epochs(
-        &mut self,
-        stored: &Cluster,
-        recovered: &Recovered,
-    ) {
-        let kept_from = self.env.cluster.kept_from();
-        let proofs =
-            self.equivocations.in_slots(stored.kept_from()..=kept_from).filter(|(slot, signer)| {
-                *slot < kept_from
-                    && (stored.ground(*slot) != Ground::File
-                        || !recovered.proofs_beyond_file.contains(&(*slot, *signer)))
-                    && self.epochs_refute(stored, (*slot, *signer))
-                    && self.forks.rooted_at(*slot).is_none_or(|it| it.signer != *signer)
-            });
-        Vec::from_iter(proofs).into_iter().for_each(|it| self.hide_proof(it));
-    }
-
     /// Puts in doubt what a start finds ruled out, unless a correction of the validator file explains that.
     /// The epoch or the named root that let it in may be missing from the folder, or else the mark of its voiding.
     pub(super) fn doubt_what_is_ruled_out(&mut self, recovered: &Recovered) {
@@ -286,12 +232,6 @@ impl Protocol {
                 && ground.is_none_or(|it| it <= cluster.ground(slot))
                 && (cluster.ground(slot) == Ground::File || cluster.may_lead(slot, &signer))
         };
-        let proofs = self.equivocations.in_slots(all.clone());
-        let proofs = proofs.filter(|&it| self.seems_false(cluster, it));
-        let ground = |it| recovered.proofs_beyond_file.contains(&it).then_some(Ground::Other);
-        self.equivocations.ruled_out_at_start =
-            proofs.map(|it| (it, is_explained(it.0, it.1, ground(it)))).collect();
-
         let covered = self.finality.covered(&self.forks, &self.vouched_blocks());
         let blocks = Vec::from_iter(self.forks.in_slots(all).filter(|info| {
             let ground = recovered.grounds.get(&info.block).copied();
@@ -300,8 +240,7 @@ impl Protocol {
                 && !is_explained(info.block.slot, info.signer, ground)
         }));
         // The new digest reaches the disk only after the voiding has.
-        let proofs = self.equivocations.ruled_out_at_start.iter().filter(|it| !it.1);
-        let slots = proofs.map(|(it, _)| it.0).chain(blocks.iter().map(|info| info.block.slot));
+        let slots = blocks.iter().map(|info| info.block.slot);
         self.records.instructions.doubted_from = slots.min();
         self.records.instructions.file_digest = Some(cluster.file_digest);
 

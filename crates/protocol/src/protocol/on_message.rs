@@ -164,7 +164,11 @@ impl Protocol {
         self.advance_to(now);
         if !matches!(
             answer.found,
-            Found::Ancestor(..) | Found::Signers(_) | Found::Versions(_) | Found::LastWitnessed(_)
+            Found::Ancestor(..)
+                | Found::Review(_)
+                | Found::Leaders(_)
+                | Found::Versions(_)
+                | Found::LastWitnessed(_)
         ) {
             self.server.handle_answer(&self.env, &self.out, &answer);
         }
@@ -174,16 +178,12 @@ impl Protocol {
                 bodies.into_iter().for_each(|b| self.out.send(&self.env, answer.peer, b))
             }
             // The packet has had its outcome counted, and a forgery is charged to the peer.
-            Found::Conflict(Some((proof, rooted_signer, note))) => {
-                let note = self.standing_note(proof.slot(), note);
-                let is_noted = note.is_some_and(|it| it.leader == proof.signer());
-                _ = self.consider(Source::Peer(answer.peer), proof, rooted_signer, is_noted)
+            Found::Proof(Some((proof, leader))) => {
+                _ = self.consider(Source::Peer(answer.peer), proof, leader)
             }
-            Found::Conflict(None) => {}
-            Found::Leader(proof, backing, rooted_signer, note) => {
-                self.handle_leader(answer.peer, proof, backing, rooted_signer, note)
-            }
-            Found::Signers(signers) => self.handle_signers(signers),
+            Found::Proof(None) => {}
+            Found::Review(read) => self.handle_review(read),
+            Found::Leaders(leaders) => self.handle_recalled_leaders(leaders),
             Found::Versions(comparison) => self.handle_comparison(comparison),
             Found::LastWitnessed(slot) => self.handle_older_witness(slot),
         }

@@ -212,7 +212,6 @@ impl Protocol {
     ) -> Outcome {
         let header = shred.signed_header();
         if route == Route::Repair && !self.repair.expects(header) {
-            self.handle_unasked(from, shred);
             return Err(DropReason::ShredSpare);
         }
         let is_tail = route == Route::Repair && !self.repair.is_fetching(header);

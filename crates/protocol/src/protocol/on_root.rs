@@ -216,6 +216,7 @@ impl Protocol {
         let losers = self.forks.extend_backwards(parent);
         self.finality.prune(&self.env, &mut self.out, &self.forks, losers);
         self.follow_roots();
+        self.equivocations.review(&mut self.out, (parent.block.slot, parent.signer));
         self.judge_versions(parent.block.slot..=parent.block.slot);
         self.fill_next();
     }

@@ -88,9 +88,6 @@ impl Protocol {
         if !matches!(&write, Write::Block(info, _) if is_lost(info)) {
             self.write_queue.handle_write_result(env, out, &write, result);
         }
-        if let (Write::Proof(proof, _), Ok(())) = (&write, result) {
-            self.versions.doubted_proofs.remove(&(proof.slot(), proof.signer()));
-        }
         match (write, result) {
             (Write::Set(set), Ok(())) if self.repair.wants().is_refetching(set.header().slot) => {}
             (Write::Set(set), Ok(())) => {
@@ -128,7 +125,7 @@ impl Protocol {
             (Write::LowerWitnesses(_), _) => {}
             // It does the same for a note.
             (Write::NoteLeader(..), _) => {}
-            (Write::Proof(proof, _), _) => {
+            (Write::Proof(proof), _) => {
                 self.equivocations.handle_write_result(out, proof, result);
                 self.repair.schedule_round(now);
             }
@@ -144,13 +141,11 @@ impl Protocol {
             (Write::Restore(blocks), Ok(())) => self.restored(blocks),
             (record @ (Write::Instructions(_) | Write::Epoch(_)), Ok(())) => {
                 self.records.handle_write_result(out, record, result);
-                self.equivocations.note_unsaved_epochs(out, self.records.unsaved_epochs_from());
                 self.store_waiting_blocks();
             }
             (
                 record @ (Write::Drop(_)
                 | Write::Restore(_)
-                | Write::DoubtProofs(_)
                 | Write::Instructions(_)
                 | Write::Epoch(_)
                 | Write::ForgetEpochs(_)),
@@ -173,16 +168,7 @@ impl Protocol {
         for slot in BTreeSet::from_iter(blocks.map(|block| block.slot)) {
             self.deadlines.note_voided(&self.env, &mut self.out, &self.forks, slot);
             self.compare_witnessed(slot, 0);
-        }
-        for dropped in dropped {
-            match dropped {
-                Dropped::ProofVoided(slot, _) | Dropped::ProofSetAside(slot, _) => {
-                    self.equivocations.voiding_done(&mut self.out, slot)
-                }
-                Dropped::Voided(block) | Dropped::SetAside(block) | Dropped::Pruned(block) => {
-                    self.store_blocks(block.slot)
-                }
-            }
+            self.store_blocks(slot);
         }
     }
 

@@ -268,7 +268,6 @@ impl Protocol {
         );
         self.equivocations.sweep(&self.env, &mut self.out);
         self.write_queue.retry_note(&self.env, &mut self.out);
-        self.judge_proofs_again();
         self.sweep_versions();
         self.pass_up_proof();
         self.server.sweep(&self.env);

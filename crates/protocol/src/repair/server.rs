@@ -7,13 +7,13 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, EquivocationProof, Header, PublicKey, Shred, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, Header, Shred, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::Precedence;
-use crate::equivocation::{Accusation, Backing, Equivocations};
+use crate::equivocation::{Accusation, Equivocations};
 use crate::ingest::assembly::Assembly;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
@@ -367,7 +367,7 @@ impl Server {
         }
     }
 
-    /// Has the store name the signer of the rooted block in the slot of a proof that `peer` has sent. A
+    /// Has the store say who led the slot of a proof that `peer` has sent. A
     /// proof that is refused here is offered again.
     pub(crate) fn look_up_leader(
         &mut self,
@@ -375,14 +375,12 @@ impl Server {
         out: &mut Outputs,
         peer: ValidatorIndex,
         proof: EquivocationProof,
-        other: Option<PublicKey>,
-        backing: Backing,
     ) -> Result<(), DropReason> {
         let comparisons = &mut self.askers.entry(peer).or_default().comparisons;
         let is_admitted = self.open_queries < MAX_OPEN_QUERIES / 2
             && comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST);
         is_admitted.then_some(()).ok_or(DropReason::OverBudget)?;
-        self.query(out, peer, Lookup::Leader { proof: Box::new(proof), other, backing });
+        self.query(out, peer, Lookup::Leader(proof));
         Ok(())
     }
 
@@ -412,7 +410,7 @@ impl Server {
         }
         let lacking = listed.iter().filter(|&&slot| slot >= start && !equivocations.has(slot));
         if let Some(&from) = out.rng.choice(Vec::from_iter(lacking)) {
-            let (nonce, proofs) = (out.nonce(env), equivocations.page(out, from, |_| false));
+            let (nonce, proofs) = (out.nonce(env), equivocations.page(out, from));
             out.send_message(env, peer, &Message::Request(nonce, Request::Status { from, proofs }));
         }
     }

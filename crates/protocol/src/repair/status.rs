@@ -8,7 +8,7 @@ use kestrel_shred::Slot;
 
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::{Equivocations, accused};
+use crate::equivocation::Equivocations;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::time::{Time, ms};
@@ -77,7 +77,7 @@ impl StatusPoller {
     ) {
         self.wake_at = env.now + PERIOD;
         let from = self.page_from.max(forks.start_slot());
-        let proofs = equivocations.page(out, from, |slot| accused(env, forks, slot).is_none());
+        let proofs = equivocations.page(out, from);
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
         // Half the polls go to a peer drawn by stake, so that a crowd of silent small validators
         // cannot cut this node off.

@@ -81,11 +81,6 @@ impl Schedule {
         self.openings.as_ref()?.leader(slot)
     }
 
-    /// The slots from `first` on that the client has opened, as far as they are remembered.
-    pub(crate) fn opened_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
-        self.openings.iter().flat_map(move |it| it.opened_from(first))
-    }
-
     /// The time before which the cluster cannot have any block.
     pub(crate) fn genesis(&self) -> Time {
         if self.openings.is_some() { Time(0) } else { self.clock.start(Slot(0)) }

@@ -123,16 +123,12 @@ fn a_former_leader_cannot_leave_blocks_or_proofs_in_an_honest_leaders_slots() {
         assert_eq!(net.nodes[1].protocol.tip(), Some(block));
 
         add(&mut net, 1, EpochSpec { validators, ..epoch(2, 2) }).unwrap();
-        let told = [
-            Event::Voided(block),
-            Event::ProofVoided(Slot(1003), key(0).public()),
-            Event::EpochAdded(Slot(2)),
-        ];
+        let told = [Event::Voided(block), Event::EpochAdded(Slot(2))];
         let events = Vec::from_iter(net.nodes[1].events.iter().map(|(_, event)| event.clone()));
         assert!(events.ends_with(&told));
         for _ in 0..2 {
             let node = &mut net.nodes[1];
-            assert_eq!((node.protocol.forks().count(), node.disk.proof(Slot(1003))), (0, None));
+            assert_eq!(node.protocol.forks().count(), 0);
             assert_eq!(node.protocol.voided_blocks(block.slot), [block]);
             net.restart(1, net.nodes[1].disk.clone());
         }
@@ -174,8 +170,8 @@ fn nothing_slips_past_a_late_epoch_while_the_disk_is_stalled_or_failing() {
     net.run_to_slot(20);
     net.nodes[1].stalled = Some(Vec::new());
     send_stale_block(&mut net, 19, None);
-    send_stale_proof(&mut net, 21);
     add(&mut net, 1, epoch(2, 2)).unwrap();
+    send_stale_proof(&mut net, 21);
     send_stale_block(&mut net, 20, None);
     net.unstall(1);
     assert!(holds_nothing(&mut net, 21));
@@ -213,8 +209,8 @@ fn nothing_is_accepted_beyond_an_epochs_last_slot_until_the_next_is_given() {
     assert_eq!(begun, Err(PublishError::NoEpoch(Slot(2))));
     send_stale_block(&mut net, 2, Some(last));
     send_stale_proof(&mut net, 3);
-    assert_eq!(net.nodes[1].count(Counter::PacketNoEpoch), 2);
-    assert_eq!(net.nodes[1].disk.proof(Slot(3)), None);
+    assert_eq!(net.nodes[1].count(Counter::PacketNoEpoch), 1);
+    assert_eq!(net.nodes[1].when(|it| matches!(it, Event::Equivocation(_))), None);
 
     [0, 2].into_iter().for_each(|node| add(&mut net, node, epoch(2, 2)).unwrap());
     let next = net.publish(3, Some(last), b"in the next epoch");
@@ -356,7 +352,7 @@ fn a_slot_whose_only_block_is_voided_after_its_deadline_is_reported_missing_then
 }
 
 #[test]
-fn an_epoch_drops_the_proofs_and_loose_sets_only_of_slots_that_change_hands() {
+fn an_epoch_drops_no_proof_and_the_loose_sets_only_of_slots_that_change_hands() {
     let mut net = Net::of(3);
     net.run_to_slot(5);
     let unfinished = [4, 6].map(|slot| net.shred(slot, None, &bytes(200_000, slot)).remove(0));
@@ -371,17 +367,17 @@ fn an_epoch_drops_the_proofs_and_loose_sets_only_of_slots_that_change_hands() {
     };
     assert_eq!(held(&mut net), ([true; 2], [true; 2]));
     add(&mut net, 1, epoch(5, 2)).unwrap();
-    assert_eq!(held(&mut net), ([true, false], [true, false]));
+    assert_eq!(held(&mut net), ([true, false], [true; 2]));
 }
 
 #[test]
-fn voiding_a_former_leaders_proof_does_not_drop_a_later_one_against_the_true_leader() {
+fn a_former_leaders_proof_does_not_hide_a_later_one_against_the_true_leader() {
     let mut net = Net::of(3);
     net.nodes[1].linked = false;
     net.run_to_slot(5);
     send_stale_proof(&mut net, 5);
 
-    // The voiding waits for its turn behind another epoch.
+    // The epoch waits for its turn behind another epoch.
     net.nodes[1].stalled = Some(Vec::new());
     add(&mut net, 1, epoch(1000, 0)).unwrap();
     [0, 1].into_iter().for_each(|node| add(&mut net, node, epoch(5, 2)).unwrap());
@@ -392,12 +388,6 @@ fn voiding_a_former_leaders_proof_does_not_drop_a_later_one_against_the_true_lea
     (0..10).for_each(|_| net.apply_one_write(1));
     net.unstall(1);
     net.run(1000);
-    let proof = net.nodes[1].disk.proof(Slot(5)).expect("the true leader signed twice");
-    let events = Vec::from_iter(net.nodes[1].events.iter().map(|(_, event)| event));
-    let position = |wanted: Event| events.iter().position(|&event| *event == wanted).unwrap();
-    assert_eq!(proof.signer(), key(2).public());
-    assert!(
-        position(Event::ProofVoided(Slot(5), key(0).public()))
-            < position(Event::Equivocation(proof))
-    );
+    let proof = net.nodes[1].disk.proofs[&(Slot(5), key(2).public())].clone();
+    assert!(net.nodes[1].saw(&Event::Equivocation(proof)));
 }

@@ -317,7 +317,7 @@ fn forged_old_proofs_do_not_use_up_the_budget_for_true_ones() {
 }
 
 #[test]
-fn a_listed_leader_cannot_fill_the_gaps_in_the_numbering_with_proofs() {
+fn a_listed_leader_that_signs_the_gaps_twice_gets_only_true_proofs_against_itself() {
     let schedule = kestrel_protocol::ScheduleKind::Consensus;
     let mut net = launch(ValidatorFile { schedule, ..file([1; 4]) });
     (0..4).for_each(|node| open_at(&mut net, node, 1 << 16, 0));
@@ -329,8 +329,9 @@ fn a_listed_leader_cannot_fill_the_gaps_in_the_numbering_with_proofs() {
         deliver_proof(&mut net, 0, 1, never_opened);
         net.run(100);
     }
-    let proofs: usize = net.nodes.iter().map(proof_count).sum();
-    assert_eq!(proofs, 0, "one slot has been opened in this minute");
+    for proofs in net.nodes.iter().map(|node| node.disk.recovered().proofs) {
+        assert!(proofs.len() == 600 && proofs.iter().all(|it| it.1 == key(0).public()));
+    }
 }
 
 #[test]

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use kestrel_protocol::{
-    Body, Counter, EpochSpec, Event, KEPT_EPOCHS, Message, Nonce, Recovered, RelayMapId, Request,
-    Route, ScheduleKind, Uncached, ValidatorFile, ValidatorIndex,
+    Body, Counter, EpochSpec, KEPT_EPOCHS, Message, Nonce, Recovered, RelayMapId, Request, Route,
+    ScheduleKind, Uncached, ValidatorFile, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, Shredder, Slot};
 
@@ -234,55 +234,6 @@ fn the_next_holder_of_an_index_inherits_neither_waiting_packets_nor_a_confirmed_
     publish(&mut net, 0, slot.0 + 1, root, 4_000_000);
     net.run(60_000);
     assert!(net.nodes[0].count(Counter::WithheldFromSilentAddresses) > 0);
-}
-
-/// Node 0 holds a proof against the first epoch's leader for skipped slot 2, since it has no other epoch.
-/// Its client then gives it all the others, newest first, with a `pause` before the last twenty.
-fn is_false_proof_voided_by_late_epochs(pause: impl Fn(&mut Net)) -> bool {
-    let leaders = |node| vec![key(node).public()];
-    let epoch = |first| EpochSpec { leaders: leaders(1), ..epoch(first, &[0, 1, 2]) };
-    let mut net = Net::new(ValidatorFile { leaders: leaders(3), ..file(vec![1; 4]) });
-    (1..=ROOT).for_each(|slot| (1..3).for_each(|node| add(&mut net, node, epoch(slot))));
-    net.run_to_slot(2);
-    show_proof(&mut net, 3, 2);
-    net.run(100);
-    assert!(net.nodes[0].disk.proof(Slot(2)).is_some());
-    let root = net.publish(ROOT, None, b"the first block");
-    for slot in (1..=ROOT).rev() {
-        add(&mut net, 0, epoch(slot));
-        net.set_root(0, root);
-        if slot == 21 { pause(&mut net) } else { net.run(200) }
-    }
-    net.run(70_000);
-    assert_eq!(first_slots(&net, 0)[0], KEPT_FROM.0);
-    net.nodes[0].saw(&Event::ProofVoided(Slot(2), key(3).public()))
-}
-
-#[test]
-fn more_late_epochs_than_are_kept_still_void_a_proof_that_the_oldest_rules_out() {
-    assert!(is_false_proof_voided_by_late_epochs(|net| net.run(200)));
-    assert!(is_false_proof_voided_by_late_epochs(|net| net.run(50_000)));
-}
-
-#[test]
-fn a_proof_in_a_new_epoch_does_not_end_the_wait_for_the_late_ones() {
-    assert!(is_false_proof_voided_by_late_epochs(|net| {
-        let slot = net.cluster.clock().next_after(net.now).0;
-        net.run_to_slot(slot);
-        show_proof(net, 1, slot);
-        for first in [slot + 2, slot + 1] {
-            add(net, 0, EpochSpec { leaders: vec![key(1).public()], ..epoch(first, &[0, 1, 2]) });
-        }
-        net.run(5000);
-        assert!(net.nodes[0].disk.proof(Slot(slot)).is_some());
-    }));
-}
-
-// Bug 290.
-#[test]
-#[should_panic(expected = "the false proof stays")]
-fn late_epochs_void_a_proof_although_their_client_pauses_for_over_a_minute() {
-    assert!(is_false_proof_voided_by_late_epochs(|net| net.run(70_000)), "the false proof stays");
 }
 
 /// How many epochs of `len` slots a node keeps in the end, if they come ten slots at a time and newest first,

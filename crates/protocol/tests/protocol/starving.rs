@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use kestrel_protocol::{
-    Body, Counter, Event, Message, Nonce, Note, PeerState, RelayMapId, Request, RootedSigner,
-    Route, ShredBitmap, StoreReader, Uncached, ValidatorIndex,
+    Body, Counter, Event, Message, Nonce, PeerState, RelayMapId, Request, RootedSigner, Route,
+    ShredBitmap, StoreReader, Uncached, ValidatorIndex,
 };
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, EquivocationProof, Header, PublicKey, Set, SetId, Shred,
@@ -308,8 +308,8 @@ impl StoreReader for CountingDisk<'_> {
         self.0.rooted_signer(slot)
     }
 
-    fn note(&mut self, slot: Slot) -> Option<Note> {
-        self.0.note(slot)
+    fn noted_leader(&mut self, slot: Slot) -> Option<PublicKey> {
+        self.0.noted_leader(slot)
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

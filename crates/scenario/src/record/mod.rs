@@ -137,9 +137,8 @@ pub enum RecordEvent {
     EpochAdded { first_slot: Slot },
     /// Event: a late epoch gives the block's slot to another leader, so the block was dropped.
     Voided { block: BlockRef },
-    /// Event: a late epoch gives the slot to another leader, so the slot's equivocation proof was
-    /// dropped.
-    ProofVoided { slot: Slot },
+    /// Event: a key signed the slot twice, and the node cannot tell whether that key led it.
+    UnconfirmedProof { slot: Slot },
     /// Event: writes have begun to fail.
     DiskFault,
 

@@ -38,7 +38,9 @@ macro_rules! to_record_event {
             $Event::RootRefused(root) => Some(RecordEvent::RootRefused { root }),
             $Event::Pruned(block) => Some(RecordEvent::Pruned { block }),
             $Event::Voided(block) => Some(RecordEvent::Voided { block }),
-            $Event::ProofVoided(slot, _) => Some(RecordEvent::ProofVoided { slot }),
+            $Event::UnconfirmedProof(ref it) => {
+                Some(RecordEvent::UnconfirmedProof { slot: it.slot() })
+            }
             $Event::FirstWave(ref wave) => Some(RecordEvent::FirstWave {
                 slot: wave.slot,
                 shreds_per_set: wave.shreds_per_set,

@@ -1,4 +1,4 @@
-//! The log of the latest blocks and proofs that were dropped, from which they can be replayed.
+//! The log of the latest blocks that were dropped, from which they can be replayed.
 //!
 //! The file is a ring of cells that is written out in full when it is made, so a full disk can
 //! still record a prune. Each cell has its own checksum and lies within one sector, so rewriting a
@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use bytes::{Buf, BufMut};
 use kestrel_protocol::Dropped;
-use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::error::{At, Result};
 use crate::format::folder::{DROPPED, Folder};
@@ -17,9 +17,6 @@ use crate::io::page::{PAGE, PageReader, Pages, Salt};
 const CELLS: usize = Dropped::KEPT;
 const CELL_BYTES: usize = 64;
 const PAGE_CELLS: usize = PAGE / CELL_BYTES;
-
-/// The kind that a voided proof had before format 6. Its cell stayed when the proof was written again.
-const FORMER_PROOF_VOIDED: u8 = 3;
 
 /// How many pages the file has.
 pub const LOG_PAGES: usize = CELLS / PAGE_CELLS;
@@ -30,7 +27,8 @@ struct Cell {
     sequence: u64,
     /// The slot of the root when it was recorded.
     root: Slot,
-    entry: Dropped,
+    /// `None` for a proof that an earlier build voided.
+    entry: Option<Dropped>,
 }
 
 /// The contents of the file.
@@ -43,9 +41,8 @@ pub struct DropLog {
 }
 
 impl DropLog {
-    /// Reads the log. A damaged cell is left out, and so are the cells of one page that cannot be read. So is
-    /// a [former voiding](FORMER_PROOF_VOIDED) of one of the `proofs` that are held.
-    pub fn load(folder: &Folder, proofs: &BTreeSet<(Slot, PublicKey)>) -> Result<Self> {
+    /// Reads the log. A damaged cell is left out, and so are the cells of one page that cannot be read.
+    pub fn load(folder: &Folder) -> Result<Self> {
         let (mut log, path) = (Self::default(), folder.path.join(DROPPED));
         let Some(file) = folder.file(&path)? else { return Ok(log) };
         let pages = (file.size().at(&path)? as usize / PAGE).min(LOG_PAGES);
@@ -58,12 +55,6 @@ impl DropLog {
         for (bytes, place) in bytes.chunks(CELL_BYTES).zip(0..) {
             let Some(cell) = Cell::decode(folder.salt.at(place), bytes) else { continue };
             log.put(cell);
-            if let Dropped::ProofVoided(slot, signer) = cell.entry
-                && bytes[0] == FORMER_PROOF_VOIDED
-                && proofs.contains(&(slot, signer))
-            {
-                log.cells[cell.place()] = None;
-            }
         }
         Ok(log)
     }
@@ -79,14 +70,14 @@ impl DropLog {
     /// nothing, so that it cannot push the other entries out.
     pub fn record(&mut self, root: Slot, entries: &[Dropped]) -> BTreeSet<usize> {
         let at_this_root = self.cells.iter().flatten().filter(|cell| cell.root == root);
-        let mut known = BTreeSet::from_iter(at_this_root.map(|cell| cell.entry));
+        let mut known = BTreeSet::from_iter(at_this_root.filter_map(|cell| cell.entry));
         let new = entries.iter().filter(|&&entry| known.insert(entry));
-        new.map(|&entry| self.put(Cell { sequence: self.next, root, entry })).collect()
+        new.map(|&entry| self.put(Cell { sequence: self.next, root, entry: Some(entry) })).collect()
     }
 
     /// Erases the entries that are `stale`, and returns the pages that have changed.
     pub fn erase(&mut self, stale: impl Fn(&Dropped) -> bool) -> BTreeSet<usize> {
-        let is_named = |cell: &mut Cell| stale(&cell.entry);
+        let is_named = |cell: &mut Cell| cell.entry.as_ref().is_some_and(&stale);
         let erased = self.cells.iter_mut().map(|cell| cell.take_if(is_named)).enumerate();
         erased.filter_map(|(place, cell)| cell.map(|_| place / PAGE_CELLS)).collect()
     }
@@ -95,12 +86,15 @@ impl DropLog {
     /// was recorded several times is given once, in its latest place.
     pub fn since(&self, root: Slot) -> Vec<Dropped> {
         let mut cells = Vec::from_iter(
-            self.cells.iter().flatten().filter(|it| it.entry.is_replayed(it.root, root)),
+            self.cells
+                .iter()
+                .flatten()
+                .filter(|it| it.entry.is_some_and(|entry| entry.is_replayed(it.root, root))),
         );
         cells.sort_unstable_by_key(|cell| std::cmp::Reverse(cell.sequence));
         let mut seen = BTreeSet::new();
         cells.retain(|cell| seen.insert(cell.entry));
-        cells.iter().rev().map(|cell| cell.entry).collect()
+        cells.iter().rev().filter_map(|cell| cell.entry).collect()
     }
 
     /// Appends the encoding of one page of the file.
@@ -130,11 +124,10 @@ impl Cell {
 
     fn encode(&self, salt: Salt) -> Vec<u8> {
         let (kind, slot, id) = match self.entry {
-            Dropped::Pruned(block) => (1, block.slot, block.id),
-            Dropped::Voided(block) => (2, block.slot, block.id),
-            Dropped::ProofVoided(slot, signer) => (6, slot, BlockId(signer.0)),
-            Dropped::SetAside(block) => (4, block.slot, block.id),
-            Dropped::ProofSetAside(slot, signer) => (5, slot, BlockId(signer.0)),
+            Some(Dropped::Pruned(block)) => (1, block.slot, block.id),
+            Some(Dropped::Voided(block)) => (2, block.slot, block.id),
+            Some(Dropped::SetAside(block)) => (4, block.slot, block.id),
+            None => (6, Slot(0), BlockId([0; 32])),
         };
         let mut bytes = vec![kind];
         [self.sequence, self.root.0, slot.0].into_iter().for_each(|it| bytes.put_u64_le(it));
@@ -149,11 +142,10 @@ impl Cell {
         let [sequence, root, slot] = [(); 3].map(|()| bytes.get_u64_le());
         let block = BlockRef { slot: Slot(slot), id: BlockId(*bytes.first_chunk()?) };
         let entry = match kind {
-            1 => Dropped::Pruned(block),
-            2 => Dropped::Voided(block),
-            FORMER_PROOF_VOIDED | 6 => Dropped::ProofVoided(block.slot, PublicKey(block.id.0)),
-            4 => Dropped::SetAside(block),
-            5 => Dropped::ProofSetAside(block.slot, PublicKey(block.id.0)),
+            1 => Some(Dropped::Pruned(block)),
+            2 => Some(Dropped::Voided(block)),
+            3 | 5 | 6 => None,
+            4 => Some(Dropped::SetAside(block)),
             _ => return None,
         };
         Some(Self { sequence, root: Slot(root), entry })

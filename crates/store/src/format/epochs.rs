@@ -7,9 +7,6 @@
 //!
 //! The list also says before which slot the epochs have been forgotten on purpose. That is written
 //! before their files are removed, and a file that a crash has left behind is ignored.
-//!
-//! A forgotten epoch can no longer speak against a false proof that an old copy brings back. So the same
-//! record names the proofs that do not count, and no copy has it forget an epoch without them.
 
 use std::collections::BTreeSet;
 
@@ -28,20 +25,15 @@ pub struct EpochList {
     /// The epochs that begin before this slot have been forgotten.
     pub kept_from: Slot,
     epochs: BTreeSet<EpochDigest>,
-    /// The proofs that have been voided or put in doubt, and not written since. Each was once stored.
+    /// What an earlier build had voided or put in doubt. It counts for nothing.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub barred_proofs: BTreeSet<(Slot, PublicKey)>,
+    barred_proofs: BTreeSet<(Slot, PublicKey)>,
 }
 
 impl EpochList {
     pub fn load(folder: &Folder) -> Result<Self> {
         let json = folder.replaceable_document(&folder.path.join(EPOCH_LIST))?;
         Ok(json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
-    }
-
-    /// Whether it names no epoch, as when it has been lost.
-    pub fn is_empty(&self) -> bool {
-        self.epochs.is_empty()
     }
 
     fn save(&self, folder: &Folder, files: &mut Files) -> Result<()> {
@@ -77,19 +69,6 @@ pub fn enlist(folder: &Folder, files: &mut Files, specs: &[EpochSpec]) -> Result
         return files.sync_names();
     }
     list.save(folder, files)
-}
-
-/// Durably makes these the list's barred proofs.
-pub fn bar_proofs(
-    folder: &Folder,
-    files: &mut Files,
-    proofs: &BTreeSet<(Slot, PublicKey)>,
-) -> Result<()> {
-    let list = EpochList::load(folder)?;
-    if list.barred_proofs == *proofs {
-        return files.sync_names();
-    }
-    EpochList { barred_proofs: proofs.clone(), ..list }.save(folder, files)
 }
 
 /// Durably forgets the epochs that begin before `slot`.

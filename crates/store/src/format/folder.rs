@@ -24,8 +24,6 @@ pub const CHAIN: &str = "chain";
 pub const EARLIER_CHAIN: &str = "earlier-chain";
 pub const BLOCKS: &str = "blocks";
 pub const PROOFS: &str = "proofs";
-const DOUBT: &str = "doubted-";
-const BEYOND_FILE: &str = "later-";
 pub const WITNESSES: &str = "witnesses";
 pub const OLDER_WITNESSES: &str = "older-witnesses";
 pub const LATEST_LEADERS: &str = "latest-leaders";
@@ -207,27 +205,13 @@ impl Folder {
         self.path.join(PROOFS).join(format!("{slot}-{signer}"))
     }
 
-    /// The empty file that marks a proof as in doubt.
-    pub fn doubt_file(&self, slot: Slot, signer: PublicKey) -> PathBuf {
-        self.path.join(PROOFS).join(format!("{DOUBT}{slot}-{signer}"))
-    }
-
-    /// The empty file which says that it was not the validator file that let a proof in. It is no part of the
-    /// proof's own file, because opening a folder reads no proof.
-    pub fn ground_file(&self, slot: Slot, signer: PublicKey) -> PathBuf {
-        self.path.join(PROOFS).join(format!("{BEYOND_FILE}{slot}-{signer}"))
-    }
-
-    /// The slot and the signer of each proof that has a file, of each that is marked as in doubt, and of each
-    /// that has a [`ground_file`](Self::ground_file).
-    pub fn proofs(&self) -> Result<[BTreeSet<(Slot, PublicKey)>; 3]> {
+    /// The slot and the signer of each proof that has a file.
+    pub fn proofs(&self) -> Result<BTreeSet<(Slot, PublicKey)>> {
         let parse = |name: &str| {
             let (slot, signer) = name.split_once('-')?;
             Some((Slot(slot.parse().ok()?), signer.parse().ok()?))
         };
-        let names = self.names(PROOFS)?;
-        let with = |prefix| names.iter().filter_map(|it| parse(it.strip_prefix(prefix)?)).collect();
-        Ok([with(""), with(DOUBT), with(BEYOND_FILE)])
+        Ok(self.names(PROOFS)?.iter().filter_map(|name| parse(name)).collect())
     }
 
     /// The entries of one of the folder's directories; none if it does not exist.

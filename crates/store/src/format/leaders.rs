@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use bytes::{Buf, BufMut};
-use kestrel_protocol::Note;
 use kestrel_shred::{PublicKey, Slot};
 
 use crate::error::{At, Result};
@@ -33,7 +32,7 @@ const LEAST_PAGES: usize = 4096 / PAGE_CELLS;
 pub const MOST_NOTES: usize = 1 << 16;
 
 /// A slot and its note; `None` takes back an earlier note.
-pub type Cell = (Slot, Option<Note>);
+pub type Cell = (Slot, Option<PublicKey>);
 
 /// The table of the latest notes. It has one cell for a slot, which overrules the slot's bucket.
 #[derive(Debug, Default)]
@@ -188,9 +187,9 @@ fn encode(
 ) -> Pages {
     let seal = |(cell, place): (Option<Cell>, u64)| {
         let Some((slot, note)) = cell else { return vec![0; CELL_BYTES] };
-        let mut bytes = vec![note.map_or(3, |it| if it.is_sure { 2 } else { 1 })];
+        let mut bytes = vec![if note.is_some() { 2 } else { 3 }];
         bytes.put_u64_le(slot.0);
-        bytes.extend(note.map_or([0; 32], |it| it.leader.0));
+        bytes.extend(note.map_or([0; 32], |it| it.0));
         bytes.put_u16_le(unread.map_or(0, |page| page as u16 + 1));
         salt.at(place).seal(bytes, CELL_BYTES)
     };
@@ -212,6 +211,7 @@ fn decode(salt: Salt, file: &[u8]) -> impl Iterator<Item = Option<Cell>> {
         let kind = *cell.first().filter(|kind| (1..=3).contains(*kind))?;
         let mut bytes = &salt.at(place).unseal(cell)?[1..];
         let (slot, leader) = (Slot(bytes.get_u64_le()), PublicKey(*bytes.first_chunk()?));
-        Some((slot, (kind != 3).then_some(Note { leader, is_sure: kind == 2 })))
+        // Kind 1 is an earlier build's note that rested on a guess, and confirms nothing.
+        Some((slot, (kind == 2).then_some(leader)))
     })
 }

@@ -90,12 +90,6 @@ impl State {
         Ok(())
     }
 
-    /// The slot of the start that the client named, or else of the chain's first block.
-    pub fn joined_at(&self) -> Slot {
-        let start = self.start.max(self.chain.start.map(|info| info.block));
-        start.map_or(Slot(0), |start| start.slot)
-    }
-
     /// How many times one of the two files has both a sound state and a sound signing record.
     pub fn copies(folder: &Folder, index: usize) -> Result<usize> {
         Self::read(folder, index).map(|(states, signing)| states.len().min(signing.len()))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use kestrel_protocol::{Note, RootedSigner, StoreReader};
+use kestrel_protocol::{RootedSigner, StoreReader};
 use kestrel_shred::{
     BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
 };
@@ -321,8 +321,8 @@ impl StoreReader for WithArchived {
         self.local.rooted_signer(slot)
     }
 
-    fn note(&mut self, slot: Slot) -> Option<Note> {
-        self.local.note(slot)
+    fn noted_leader(&mut self, slot: Slot) -> Option<PublicKey> {
+        self.local.noted_leader(slot)
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

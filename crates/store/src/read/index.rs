@@ -67,16 +67,10 @@ pub struct OpenSlot {
 #[derive(Debug, Default)]
 pub struct Tables {
     pub chain: Arc<Chain>,
-    /// The slot at which the node joined, however far it has filled in since. It is 0 unless it joined late.
-    pub joined_at: Slot,
     /// The completed blocks off the rooted chain. The protocol bounds them, and prunes them.
     pub forks: BTreeMap<BlockRef, BlockInfo>,
     /// The slot and the signer of each proof. Each proof takes a leader's equivocation.
     pub proofs: BTreeSet<(Slot, PublicKey)>,
-    /// The proofs that may have a mark of doubt.
-    pub doubted_proofs: BTreeSet<(Slot, PublicKey)>,
-    /// The proofs that are marked as not let in by the validator file.
-    pub proofs_beyond_file: BTreeSet<(Slot, PublicKey)>,
     /// The slots that are being written. The protocol bounds these too, because it ends each slot
     /// with a block or a discard.
     pub open: BTreeMap<Slot, OpenSlot>,
@@ -227,12 +221,7 @@ impl Index {
         let (mut dropped, tables) = (log.since(root), self.lock());
         dropped.retain(|entry| match entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => !tables.forks.contains_key(block),
-            Dropped::SetAside(_) | Dropped::ProofSetAside(..) => true,
-            // Earlier versions recorded no signer, and kept one proof for each slot.
-            Dropped::ProofVoided(slot, signer) if *signer == PublicKey::default() => {
-                tables.proofs.range((*slot, *signer)..).next().is_none_or(|it| it.0 != *slot)
-            }
-            Dropped::ProofVoided(slot, signer) => !tables.proofs.contains(&(*slot, *signer)),
+            Dropped::SetAside(_) => true,
         });
         dropped
     }

@@ -8,9 +8,7 @@ use std::ops::{Bound, Range, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::{
-    BlockInfo, Dropped, EpochSpec, Note, RootedSigner, StoreReader, Unreadable,
-};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, RootedSigner, StoreReader, Unreadable};
 use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
     Slot,
@@ -149,7 +147,6 @@ impl Reader {
 
     /// Reads the proof for a slot and a signer. `None` if there is none, or it is damaged, which is
     /// [reported](Self::take_damaged_proofs). A drive that reads nothing is an error, since that may pass.
-    /// Before the start of a node that joined late, the leader is unknown unless the slot has a rooted block.
     pub fn read_proof(&self, slot: Slot, signer: PublicKey) -> Result<Option<EquivocationProof>> {
         let folder = &self.index.folder;
         if !self.index.lock().proofs.contains(&(slot, signer)) {
@@ -161,10 +158,7 @@ impl Reader {
         if proof.is_none() {
             self.index.report_proof(slot, signer);
         }
-        // It may have been taken before the start was named, on the word of an epoch that had ended.
-        let joined_at = self.index.lock().joined_at;
-        let is_guess = slot < joined_at && !matches!(self.prompt().rooted(slot), Ok(Some(_)));
-        Ok(proof.map(|it| if is_guess { it.with_leader_unknown(true) } else { it }))
+        Ok(proof)
     }
 
     /// The slot and the signer of each proof, in order.
@@ -172,7 +166,7 @@ impl Reader {
         self.index.lock().proofs.iter().copied().collect()
     }
 
-    /// The blocks and proofs that were dropped and [are replayed](Dropped::is_replayed) from `root`, oldest first,
+    /// The blocks that were dropped and [are replayed](Dropped::is_replayed) from `root`, oldest first,
     /// without those that are held again. Only the latest [`Dropped::KEPT`] are remembered. What
     /// was dropped before the first root counts as dropped at slot 0.
     pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
@@ -182,7 +176,7 @@ impl Reader {
             Dropped::Voided(block) | Dropped::SetAside(block) => {
                 !matches!(self.index.is_rooted(block), Ok(true))
             }
-            Dropped::Pruned(_) | Dropped::ProofVoided(..) | Dropped::ProofSetAside(..) => true,
+            Dropped::Pruned(_) => true,
         });
         dropped
     }
@@ -278,7 +272,7 @@ impl StoreReader for Reader {
         Ok(rooted.or(Err(Unreadable))?.map(|info| info.signer))
     }
 
-    fn note(&mut self, slot: Slot) -> Option<Note> {
+    fn noted_leader(&mut self, slot: Slot) -> Option<PublicKey> {
         // The table is read first, since a note may move from there to its bucket at any moment.
         let latest = self.index.notes.lock().get(slot);
         latest.or_else(|| leaders::read_older(&self.index.folder, slot))?.1

@@ -50,18 +50,12 @@ impl FolderScan {
         let way_to = |&slot| std::iter::successors(Some(Bucket::of(slot)), |it| it.parent());
         buckets.extend(state.unsettled.iter().flat_map(way_to));
         let index = Arc::new(Index::new(folder, access, state.chain.clone()));
-        index.lock().joined_at = state.joined_at();
         index.lock().damaged_states =
             state.damaged_files.iter().map(|name| index.folder.path.join(name)).collect();
         index.lock().archived = ArchiveRecord::load(&index.folder)?;
-        let [mut proofs, doubted, beyond_file] = index.folder.proofs()?;
-        *index.dropped.lock() = DropLog::load(&index.folder, &proofs)?;
+        *index.dropped.lock() = DropLog::load(&index.folder)?;
         let dropped = BTreeSet::from_iter(index.dropped.lock().since(Slot(0)));
-        // A crash or an old copy may have left the file of a voided proof. It stays, since the log may be the older.
-        proofs.retain(|&(slot, signer)| !dropped.contains(&Dropped::ProofVoided(slot, signer)));
-        index.lock().proofs = proofs;
-        index.lock().doubted_proofs = doubted;
-        index.lock().proofs_beyond_file = beyond_file;
+        index.lock().proofs = index.folder.proofs()?;
         *index.witnesses.lock() = Witnesses::load(&index.folder)?;
         *index.notes.lock() = LatestNotes::load(&index.folder)?;
         let (mut slots, mut pruned, mut is_in_doubt) = (Vec::new(), Vec::new(), false);
@@ -108,7 +102,6 @@ impl FolderScan {
         let (set_aside, blocks) = tables.forks.values().copied().partition(is_set_aside);
         let mut grounds = self.grounds.clone();
         grounds.retain(|block, _| tables.forks.contains_key(block));
-        let barred = &tables.doubted_proofs | &list.barred_proofs;
         Ok(Recovered {
             root: self.state.chain.root(),
             start: self.state.chain.start,
@@ -117,8 +110,6 @@ impl FolderScan {
             set_aside,
             grounds,
             proofs: tables.proofs.iter().copied().collect(),
-            doubted_proofs: tables.proofs.intersection(&barred).copied().collect(),
-            proofs_beyond_file: &tables.proofs & &tables.proofs_beyond_file,
             // A directory that cannot be listed now may have any slot.
             older_witnesses_until: older_witnesses::last_slot(folder, Slot(u64::MAX), &witnessed)
                 .unwrap_or(Some(Slot(u64::MAX))),

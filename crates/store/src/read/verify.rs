@@ -45,7 +45,7 @@ pub enum Flaw {
     #[error("set {1} of block {0} is not signed by the slot's leader")]
     WrongSigner(BlockRef, u16),
     /// A proof is damaged, or proves nothing.
-    #[error("the proof for slot {0} is damaged, or is not signed by the slot's leader")]
+    #[error("the proof for slot {0} is damaged, or has a bad signature")]
     BadProof(Slot),
 }
 
@@ -87,7 +87,7 @@ impl Reader {
                 marks.contains(&Dropped::SetAside(info.block)) || vouched.contains(&info.block);
             self.verify_block(info, if is_explained { &|_| None } else { leaders }, &mut report);
         }
-        self.verify_proofs(leaders, &marks, &mut report);
+        self.verify_proofs(&mut report);
         report.flaws.extend(verify_files::flaws(&self.index.folder));
         // A store has since written over the state files that it found.
         if self.index.access == Access::Read {
@@ -156,18 +156,13 @@ impl Reader {
         }
     }
 
-    fn verify_proofs(
-        &self,
-        leaders: Leaders<'_>,
-        marks: &BTreeSet<Dropped>,
-        report: &mut VerifyReport,
-    ) {
+    fn verify_proofs(&self, report: &mut VerifyReport) {
         for (slot, signer) in self.proofs() {
-            let leader =
-                leaders(slot).filter(|_| !marks.contains(&Dropped::ProofSetAside(slot, signer)));
-            let is_valid = self.read_proof(slot, signer).ok().flatten().is_some_and(|proof| {
-                proof.verify(self.cluster(), &leader.unwrap_or(signer)).is_ok()
-            });
+            let is_valid = self
+                .read_proof(slot, signer)
+                .ok()
+                .flatten()
+                .is_some_and(|proof| proof.verify(self.cluster(), &signer).is_ok());
             report.proofs += 1;
             report.flaws.extend((!is_valid).then_some(Flaw::BadProof(slot)));
         }

@@ -45,7 +45,7 @@ pub fn manifest_flaw(folder: &Folder, slot: Slot) -> Result<Option<Flaw>> {
 
 /// Whoever reads one of these files reports the loss of both copies.
 fn check_copies(folder: &Folder, flaws: &mut Vec<Flaw>) -> Result<()> {
-    let [proofs, ..] = folder.proofs()?;
+    let proofs = folder.proofs()?;
     let proofs =
         proofs.into_iter().map(|(slot, signer)| (folder.proof_file(slot, signer), folder.salt));
     for (path, salt) in folder.documents()?.into_iter().chain(proofs) {

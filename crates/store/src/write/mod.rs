@@ -4,7 +4,6 @@
 pub(crate) mod archiver;
 pub(crate) mod drop_writer;
 pub(crate) mod note_writer;
-pub(crate) mod proof_marks;
 pub(crate) mod recovery;
 pub(crate) mod removal;
 pub(crate) mod reserve;

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Ground, KEPT_EPOCHS, Recovered, Write};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Ground, Recovered, Write};
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, SetId, Slot};
 
 use crate::archive_id::ArchiveId;
@@ -13,9 +13,8 @@ use crate::error::{At, Error, Result};
 use crate::format::archive_identity::archive_id;
 use crate::format::archive_record::ArchiveRecord;
 use crate::format::buckets::Bucket;
-use crate::format::epochs::{self, EpochList};
+use crate::format::epochs;
 use crate::format::folder::{BLOCKS, EPOCHS, Folder, WITNESSES};
-use crate::format::proof;
 use crate::format::state::State;
 use crate::io::archive::Archive;
 use crate::io::disk::{Access, Disk, OsDisk};
@@ -27,7 +26,6 @@ use crate::read::scan::FolderScan;
 use crate::write::archiver::Archiver;
 use crate::write::drop_writer::DropWriter;
 use crate::write::note_writer::NoteWriter;
-use crate::write::proof_marks::ProofMarks;
 use crate::write::recovery::CachedFiles;
 use crate::write::slot_writer::{Sealed, SlotWriter};
 use crate::write::witness_writer::WitnessWriter;
@@ -44,7 +42,6 @@ pub struct Store {
     drops: DropWriter,
     witnesses: WitnessWriter,
     notes: NoteWriter,
-    marks: ProofMarks,
     /// The first slot of each epoch that is on disk. The validator file's has slot 0, until it is forgotten.
     epoch_starts: BTreeSet<Slot>,
     /// What opening could not make durable, because the disk took no writes.
@@ -109,8 +106,7 @@ impl Store {
         let scan = FolderScan::new(folder, Access::Write)?;
         let mut slots = SlotWriter::new(scan.index.clone(), files);
         let cached = scan.clean_up(&mut slots)?;
-        let mut recovered = scan.recovered()?;
-        let keeps_files_epoch = keeps_files_epoch(&scan.index.folder, &recovered)?;
+        let recovered = scan.recovered()?;
         // A crash may have come between forgetting epochs and removing their files. A failure
         // here is ignored, because a node must start on a full disk.
         let _ =
@@ -120,7 +116,6 @@ impl Store {
         let drops = DropWriter::new(index.clone());
         let witnesses = WitnessWriter::new(index.clone());
         let notes = NoteWriter::new(index.clone());
-        let marks = ProofMarks::new(index.clone(), &recovered)?;
         let starts = recovered.epochs.iter().map(|spec| spec.first_slot).chain([Slot(0)]);
         let epoch_starts = starts.filter(|&first| first >= recovered.epochs_kept_from).collect();
         let mut store = Self {
@@ -129,7 +124,6 @@ impl Store {
             drops,
             witnesses,
             notes,
-            marks,
             epoch_starts,
             cached,
             state,
@@ -142,12 +136,8 @@ impl Store {
         };
         // Anything that cannot be created now is created when it is first needed.
         let _ = store.drops.reserve(&mut store.slots.files);
-        store.mark_older_proofs(&mut recovered, keeps_files_epoch);
-        // The log may be all that speaks against an old copy of a proof, and it forgets.
-        if store.marks.save(&mut store.slots.files).is_ok() {
-            // A crash may have come between writing an epoch's file and adding it to the list.
-            let _ = epochs::enlist(&store.index.folder, &mut store.slots.files, &recovered.epochs);
-        }
+        // A crash may have come between writing an epoch's file and adding it to the list.
+        let _ = epochs::enlist(&store.index.folder, &mut store.slots.files, &recovered.epochs);
         // Only damage then leaves a folder of the present format without this file.
         if let Ok(None) = store.index.folder.file(&path.join(WITNESSES)) {
             let files = &mut store.slots.files;
@@ -160,17 +150,6 @@ impl Store {
             let _ = store.witnesses.free_spare_pages(&mut store.slots);
         }
         Ok((store, recovered))
-    }
-
-    /// Marks the proofs outside the validator file's epoch that have no mark of that. An earlier build made none.
-    fn mark_older_proofs(&mut self, recovered: &mut Recovered, keeps_files_epoch: bool) {
-        let unmarked = recovered.proofs.iter().copied().filter(|it| {
-            let is_files = keeps_files_epoch && self.epoch_ground(it.0) == Ground::File;
-            !is_files && !recovered.proofs_beyond_file.contains(it)
-        });
-        let unmarked = Vec::from_iter(unmarked);
-        recovered.proofs_beyond_file.extend(&unmarked);
-        self.marks.owe_beyond_file(unmarked);
     }
 
     /// Whether the folder has never been opened before. Only one store ever says so of it, whatever crashes follow.
@@ -254,8 +233,7 @@ impl Store {
                 }
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::NoteLeader(..) => self.commit_notes(writes),
-                Write::Proof(proof, ground) => vec![self.write_proof(proof, *ground)],
-                Write::DoubtProofs(proofs) => vec![self.marks.doubt(&mut self.slots.files, proofs)],
+                Write::Proof(proof) => vec![self.write_proof(proof)],
                 Write::Witnesses(shreds) => {
                     vec![self.witnesses.keep(&mut self.slots, shreds.clone())]
                 }
@@ -310,7 +288,7 @@ impl Store {
                 self.next_block.clone_from(sets);
                 return Ok(());
             }
-            Write::NoteLeader(slot, note) => _ = self.notes.hold(&[(*slot, *note)]),
+            Write::NoteLeader(slot, note) => _ = self.notes.hold(&[(*slot, Some(*note))]),
             Write::Witnesses(shreds) => self.index.witnesses.lock().postpone(shreds),
             Write::LowerWitnesses(shreds) => {
                 let mut witnesses = self.index.witnesses.lock();
@@ -546,7 +524,6 @@ impl Store {
         let mut tables = self.index.lock();
         tables.forks.retain(|block, _| !rooted.contains(block));
         tables.chain = Arc::new(state.chain.clone());
-        tables.joined_at = state.joined_at();
         self.state = state;
         Ok(())
     }
@@ -594,22 +571,10 @@ impl Store {
         }
         let root = self.state.chain.root().map_or(Slot(0), |root| root.slot);
         self.drops.record(&mut self.slots.files, root, entries)?;
-        for entry in entries {
-            if let Dropped::ProofVoided(slot, signer) = *entry {
-                self.slots.files.remove(&self.index.folder.proof_file(slot, signer))?;
-                self.index.lock().proofs.remove(&(slot, signer));
-                self.marks.void(&mut self.slots.files, (slot, signer))?;
-            }
-        }
-        // This also makes the removals above durable.
         let pruned = self.prune(forks);
         self.has_prune_failed = pruned.is_err();
         pruned?;
         self.drops.confirm(entries);
-        if entries.iter().any(|it| matches!(it, Dropped::ProofVoided(..))) {
-            // A drop needs no free space. If this fails, it is done before the epochs next change.
-            let _ = self.refill_reserve().and_then(|()| self.marks.save(&mut self.slots.files));
-        }
         // A witness may have been waiting for the space that has just been freed.
         let _ = self.witnesses.save(&mut self.slots);
         Ok(())
@@ -633,28 +598,24 @@ impl Store {
     /// Applies the notes that `writes` starts with.
     fn commit_notes(&mut self, writes: &[Write]) -> Vec<Result<()>> {
         let cells = Vec::from_iter(writes.iter().map_while(|write| match *write {
-            Write::NoteLeader(slot, note) => Some((slot, note)),
+            Write::NoteLeader(slot, note) => Some((slot, Some(note))),
             _ => None,
         }));
         vec![self.notes.keep(&mut self.slots, &cells); cells.len()]
     }
 
-    fn write_proof(&mut self, proof: &EquivocationProof, ground: Ground) -> Result<()> {
+    fn write_proof(&mut self, proof: &EquivocationProof) -> Result<()> {
         let (slot, signer) = (proof.slot(), proof.signer());
         self.refill_reserve()?;
-        self.marks.note_ground(&mut self.slots.files, (slot, signer), ground)?;
-        self.write_document(&self.index.folder.proof_file(slot, signer), &proof::encode(proof))?;
+        self.write_document(&self.index.folder.proof_file(slot, signer), &proof.to_bytes())?;
         self.index.lock().proofs.insert((slot, signer));
-        self.marks.admit(&mut self.slots.files, (slot, signer))?;
-        let stale = [Dropped::ProofVoided(slot, signer), Dropped::ProofSetAside(slot, signer)];
-        self.drops.erase_if(&mut self.slots.files, |it| stale.contains(it))
+        Ok(())
     }
 
     fn write_epoch(&mut self, spec: &EpochSpec) -> Result<()> {
         if self.slots.reserve.is_kept() {
             self.allow_for(spec.max_block_bytes.unwrap_or(0));
         }
-        self.marks.save(&mut self.slots.files)?;
         let json = serde_json::to_vec(spec).expect("an epoch is plain data");
         self.write_document(&self.index.folder.numbered(EPOCHS, spec.first_slot), &json)?;
         self.epoch_starts.insert(spec.first_slot);
@@ -662,7 +623,6 @@ impl Store {
     }
 
     fn forget_epochs(&mut self, before: Slot) -> Result<()> {
-        self.marks.save(&mut self.slots.files)?;
         self.epoch_starts.retain(|&first| first >= before);
         epochs::forget_before(&self.index.folder, &mut self.slots.files, before)
     }
@@ -679,14 +639,6 @@ impl Store {
             }
         })
     }
-}
-
-/// Whether the proofs before the first stored epoch may be taken for the validator file's, unless the list of epochs says
-/// otherwise. An earlier build has marked none, so without the list they may be those of epochs that it has forgotten.
-/// The folder's format does not tell, since the start that renumbered it may have been cut short.
-fn keeps_files_epoch(folder: &Folder, recovered: &Recovered) -> Result<bool> {
-    let may_have_forgotten = recovered.epochs.len() > KEPT_EPOCHS;
-    Ok(!may_have_forgotten || !EpochList::load(folder)?.is_empty())
 }
 
 /// The disk through which the folder at `path` is reached from now on, and the folder's lock.

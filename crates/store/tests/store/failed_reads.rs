@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::{Dropped, Ground, Recovered, Write};
+use kestrel_protocol::{Dropped, Recovered, Write};
 use kestrel_shred::Slot;
 use kestrel_store::{Error, Scrubber, Store};
 use kestrel_testkit::{FrailDisk, Image};
@@ -129,7 +129,7 @@ fn a_read_that_fails_once_beside_an_unreadable_page_does_not_keep_a_store_from_o
 #[test]
 fn a_proof_that_cannot_be_read_is_damaged_unless_the_whole_drive_is_down() {
     let (disk, mut store, _) = open(Image::default());
-    apply(&mut store, &[Write::Proof(proof(2), Ground::File)]);
+    apply(&mut store, &[Write::Proof(proof(2))]);
     let (reader, path) = (store.reader(), format!("/data/proofs/2-{}", proof(2).signer()));
     disk.machine().failing_reads = 0..usize::MAX;
     assert!(

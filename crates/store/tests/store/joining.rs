@@ -3,13 +3,13 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{Ground, Instructions, Recovered, Write};
+use kestrel_protocol::{Recovered, Write};
 use kestrel_shred::Slot;
 use kestrel_store::{Error, Scrubber, Store};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
 use crate::archive::{assert_readable, serve, settle};
-use crate::blocks::{Block, CLUSTER, apply, chain, leader, open, proof, prune, root, store_rooted};
+use crate::blocks::{Block, CLUSTER, apply, chain, leader, open, prune, root, store_rooted};
 use crate::lost_states::{STATES, STATES_AND_ENDS};
 
 pub fn start(block: &Block) -> Vec<Write> {
@@ -237,28 +237,4 @@ fn a_power_cut_while_adopting_held_blocks_leaves_each_on_the_chain_or_among_the_
             assert_chain(&store, &blocks[recovered.blocks.len()..]);
         }
     }
-}
-
-#[test]
-fn a_proof_from_before_the_start_names_no_leader_unless_its_slot_has_a_rooted_block() {
-    let (folder, blocks) = (tempfile::tempdir().unwrap(), chain([1, 4, 6].into_iter(), None, 10));
-    let (mut store, _) = open(folder.path());
-    let unknown = |store: &Store| {
-        [1, 2, 5].map(|slot| {
-            let proof = store.reader().read_proof(Slot(slot), leader().public());
-            proof.unwrap().expect("no start takes a proof away").is_leader_unknown()
-        })
-    };
-    apply(&mut store, &[1, 2, 5].map(|slot| Write::Proof(proof(slot), Ground::File)));
-    assert_eq!(unknown(&store), [false; 3]);
-    for (named, expected) in [(2, [true; 3]), (1, [true, true, false])] {
-        let start = Some(blocks[named].info.block);
-        apply(&mut store, &[Write::Instructions(Instructions { start, ..Default::default() })]);
-        assert_eq!(unknown(&store), expected);
-    }
-    apply(&mut store, &start(&blocks[1]));
-    apply(&mut store, &[blocks[0].writes(), vec![Write::Extend(blocks[0].info.block)]].concat());
-    assert_eq!(unknown(&store), [false, true, false]);
-    drop(store);
-    assert_eq!(unknown(&open(folder.path()).0), [false, true, false]);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::{Dropped, Ground, Instructions, Note, Recovered, StoreReader, Write};
+use kestrel_protocol::{Dropped, Instructions, Recovered, StoreReader, Write};
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::{Error, Store};
 
@@ -27,10 +27,7 @@ impl Script {
         let tip = Block::new(9000, many.last(), 4096);
 
         let voided = Block::new(9001, Some(&tip), 10);
-        let void = vec![
-            Dropped::Voided(voided.info.block),
-            Dropped::ProofVoided(Slot(9001), proof(9001).signer()),
-        ];
+        let void = vec![Dropped::Voided(voided.info.block)];
 
         let batches = vec![
             vec![Write::Lead(Slot(0)), Write::Epoch(epoch(100))],
@@ -39,13 +36,7 @@ impl Script {
             [empty.writes(), vec![root([&first])]].concat(),
             long.set_writes(),
             vec![long.claim()],
-            [
-                twin.writes(),
-                loser.writes(),
-                winner.writes(),
-                vec![Write::Proof(proof(3), Ground::File)],
-            ]
-            .concat(),
+            [twin.writes(), loser.writes(), winner.writes(), vec![Write::Proof(proof(3))]].concat(),
             unfinished.set_writes(),
             vec![note(6), root([&empty]), Write::Lead(Slot(5)), root([&long, &winner])],
             vec![prune([&twin, &loser])],
@@ -56,7 +47,7 @@ impl Script {
             many.iter().flat_map(Block::writes).collect(),
             vec![root(&many), Write::Epoch(epoch(9500))],
             [vec![prune([&late])], tip.writes()].concat(),
-            [voided.writes(), vec![Write::Proof(proof(9001), Ground::File)]].concat(),
+            [voided.writes(), vec![Write::Proof(proof(9001))]].concat(),
             vec![Write::Drop(void)],
             vec![Write::Epoch(epoch(9600)), Write::ForgetEpochs(Slot(9500))],
         ];
@@ -66,12 +57,12 @@ impl Script {
     }
 }
 
-fn note_of(slot: Slot) -> Option<Note> {
-    Some(Note { leader: PublicKey([slot.0 as u8; 32]), is_sure: slot.0.is_multiple_of(4) })
+fn note_of(slot: Slot) -> Option<PublicKey> {
+    Some(PublicKey([slot.0 as u8; 32]))
 }
 
 fn note(slot: u64) -> Write {
-    Write::NoteLeader(Slot(slot), note_of(Slot(slot)))
+    Write::NoteLeader(Slot(slot), PublicKey([slot as u8; 32]))
 }
 
 /// Instructions whose every field is in this slot.
@@ -99,7 +90,6 @@ struct Effects {
     led: BTreeSet<Slot>,
     noted: BTreeSet<Slot>,
     dropped: BTreeSet<Dropped>,
-    voided_proofs: BTreeSet<Slot>,
     /// The slot of the latest [`instructions`].
     instructed: Option<Slot>,
 }
@@ -118,12 +108,12 @@ impl Effects {
             Write::Extend(block) => self.rooted.extend([block]),
             Write::Drop(entries) => entries.iter().for_each(|&entry| self.drop(entry)),
             Write::Instructions(instructions) => self.instructed = instructions.signing_floor,
-            Write::Proof(proof, _) => self.proofs.extend([proof.slot()]),
+            Write::Proof(proof) => self.proofs.extend([proof.slot()]),
             Write::NoteLeader(slot, _) => self.noted.extend([slot]),
             Write::Lead(slot) => self.led.extend([slot]),
             Write::Epoch(spec) => self.epochs.extend([spec.first_slot]),
             Write::ForgetEpochs(slot) => self.epochs_kept_from = *slot,
-            Write::Restore(_) | Write::DoubtProofs(_) => {
+            Write::Restore(_) => {
                 unreachable!("the ledger sets nothing aside")
             }
         }
@@ -133,8 +123,7 @@ impl Effects {
         self.dropped.insert(entry);
         match entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.pruned.insert(block),
-            Dropped::ProofVoided(slot, _) => self.voided_proofs.insert(slot),
-            Dropped::SetAside(_) | Dropped::ProofSetAside(..) => {
+            Dropped::SetAside(_) => {
                 unreachable!("the ledger sets nothing aside")
             }
         };
@@ -152,10 +141,8 @@ impl Ledger {
     pub fn ask(&mut self, writes: &[Write]) {
         for write in writes {
             self.asked.add(write);
-            match write {
-                Write::Block(info, _) => _ = self.acknowledged.pruned.remove(&info.block),
-                Write::Proof(proof, _) => _ = self.acknowledged.voided_proofs.remove(&proof.slot()),
-                _ => {}
+            if let Write::Block(info, _) = write {
+                self.acknowledged.pruned.remove(&info.block);
             }
         }
     }
@@ -195,17 +182,12 @@ impl Ledger {
         }
 
         let proven = BTreeSet::from_iter(recovered.proofs.iter().map(|&(slot, _)| slot));
-        let kept = &acknowledged.proofs - &asked.voided_proofs;
-        assert_between(&kept, &proven, &(&asked.proofs - &acknowledged.voided_proofs));
+        assert_between(&acknowledged.proofs, &proven, &asked.proofs);
         for (slot, signer) in &recovered.proofs {
             assert_eq!(*signer, proof(slot.0).signer());
-            // Before the start, only a rooted block says who led. Slot 3 has one once the root has reached it.
-            let is_rooted = recovered.root.is_some_and(|root| root.slot >= *slot);
-            let is_before_start = recovered.instructions.start.is_some_and(|it| *slot < it.slot);
-            let expected = proof(slot.0).with_leader_unknown(is_before_start && !is_rooted);
-            assert_eq!(reader.read_proof(*slot, *signer).unwrap(), Some(expected));
+            assert_eq!(reader.read_proof(*slot, *signer).unwrap(), Some(proof(slot.0)));
         }
-        self.check_dropped(recovered, &held, &proven);
+        self.check_dropped(recovered, &held);
         let Instructions {
             signing_floor,
             start,
@@ -233,28 +215,23 @@ impl Ledger {
         for slot in slots {
             let [least, most] =
                 [acknowledged, asked].map(|it| note_of(slot).filter(|_| it.noted.contains(&slot)));
-            assert!([least, most].contains(&store.reader().note(slot)), "the note of {slot}");
+            assert!(
+                [least, most].contains(&store.reader().noted_leader(slot)),
+                "the note of {slot}"
+            );
         }
     }
 
     /// Checks that whatever has gone is in the log, even if its drop was not acknowledged.
-    fn check_dropped(
-        &self,
-        recovered: &Recovered,
-        held: &BTreeSet<BlockRef>,
-        proven: &BTreeSet<Slot>,
-    ) {
+    fn check_dropped(&self, recovered: &Recovered, held: &BTreeSet<BlockRef>) {
         let (mut least, mut most) = (BTreeSet::new(), BTreeSet::new());
         for &entry in &self.asked.dropped {
             let (was_held, is_held) = match entry {
-                Dropped::SetAside(_) | Dropped::ProofSetAside(..) => {
+                Dropped::SetAside(_) => {
                     unreachable!("the ledger sets nothing aside")
                 }
                 Dropped::Pruned(block) | Dropped::Voided(block) => {
                     (self.acknowledged.blocks.contains(&block), held.contains(&block))
-                }
-                Dropped::ProofVoided(slot, _) => {
-                    (self.acknowledged.proofs.contains(&slot), proven.contains(&slot))
                 }
             };
             let is_owed = was_held || self.acknowledged.dropped.contains(&entry);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{Note, StoreReader, Write};
+use kestrel_protocol::{StoreReader, Write};
 use kestrel_shred::{PublicKey, Slot};
 use kestrel_store::Store;
 use kestrel_testkit::{FrailDisk, Image};
@@ -17,18 +17,18 @@ fn open_on(disk: &FrailDisk) -> Store {
 }
 
 /// Key 0 stands for no note.
-fn note_by(key: u8) -> Option<Note> {
-    (key > 0).then_some(Note { leader: PublicKey([key; 32]), is_sure: key % 2 == 1 })
+fn note_by(key: u8) -> Option<PublicKey> {
+    (key > 0).then_some(PublicKey([key; 32]))
 }
 
 fn notes(slots: impl IntoIterator<Item = u64>, key: u8) -> Vec<Write> {
-    slots.into_iter().map(|slot| Write::NoteLeader(Slot(slot), note_by(key))).collect()
+    slots.into_iter().map(|slot| Write::NoteLeader(Slot(slot), PublicKey([key; 32]))).collect()
 }
 
 /// Whether each of these slots has the note of one of `keys`, after a power cut.
 fn has_notes(image: &Image, seed: u64, mut slots: impl Iterator<Item = u64>, keys: &[u8]) -> bool {
     let mut reader = open_on(&FrailDisk::new(image.after_power_cut(seed))).reader();
-    slots.all(|slot| keys.iter().any(|&key| reader.note(Slot(slot)) == note_by(key)))
+    slots.all(|slot| keys.iter().any(|&key| reader.noted_leader(Slot(slot)) == note_by(key)))
 }
 
 fn image(disk: &FrailDisk) -> Image {
@@ -48,7 +48,7 @@ fn crowded() -> (FrailDisk, Store) {
 #[test]
 fn a_power_cut_at_any_step_of_moving_notes_loses_none_and_brings_no_old_one_back() {
     let (disk, mut store) = crowded();
-    for (old, new) in [(1, 2), (2, 0), (0, 3)] {
+    for (old, new) in [(1, 2), (2, 4), (4, 3)] {
         for (writes, keys) in [(notes(FIRST, new), [old, new]), (notes([1 << 40], 1), [new; 2])] {
             disk.machine().history = Some(Vec::new());
             apply(&mut store, &writes);
@@ -85,7 +85,7 @@ fn a_full_disk_takes_thousands_of_notes_and_later_ones_wait_for_room() {
     (0..34).for_each(|it| apply(&mut store, &notes(100 * it + 1..100 * it + 101, 1)));
     assert!(has_notes(&image(&disk), 0, 1..3401, &[1]));
     assert!(store.apply(&notes(3401..5000, 1))[0].is_err());
-    assert_eq!(store.reader().note(Slot(4999)), note_by(1));
+    assert_eq!(store.reader().noted_leader(Slot(4999)), note_by(1));
     disk.machine().is_full = false;
     store_rooted(&mut store, &chain(0..1, None, 10));
     assert!(has_notes(&image(&disk), 0, 1..5000, &[1]));
@@ -100,7 +100,7 @@ fn notes_and_roots_go_on_although_the_directory_of_the_older_notes_takes_no_file
     store_rooted(&mut store, &chain(0..1, None, 10));
     drop(store);
     let mut reader = open(folder.path()).0.reader();
-    assert!((1..5001).all(|slot| reader.note(Slot(slot)) == note_by(1)));
+    assert!((1..5001).all(|slot| reader.noted_leader(Slot(slot)) == note_by(1)));
 }
 
 #[test]
@@ -123,9 +123,11 @@ fn a_note_that_is_made_changed_or_taken_back_while_the_folder_is_away_is_saved_w
     let disk = FrailDisk::default();
     let mut store = open_on(&disk);
     apply(&mut store, &notes([2, 3], 1));
-    let later = [(1, 1), (2, 2), (3, 0)];
+    let later = [(1, 1), (2, 2), (3, 4)];
     apply_while_away(&disk, &mut store, &later.map(|(slot, key)| notes([slot], key)).concat());
-    assert!(later.iter().all(|&(slot, key)| store.reader().note(Slot(slot)) == note_by(key)));
+    assert!(
+        later.iter().all(|&(slot, key)| store.reader().noted_leader(Slot(slot)) == note_by(key))
+    );
     store_rooted(&mut store, &chain(4..5, None, 10));
     assert!(later.iter().all(|&(slot, key)| has_notes(&image(&disk), 0, slot..=slot, &[key])));
 }

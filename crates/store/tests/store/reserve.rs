@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{Ground, StoreReader, Write};
+use kestrel_protocol::{StoreReader, Write};
 use kestrel_shred::{CodedSet, Slot};
 use kestrel_store::Store;
 use kestrel_testkit::{FrailArchive, FrailDisk};
@@ -89,7 +89,7 @@ fn only_the_next_finalized_block_takes_the_reserve_even_after_a_restart() {
     drop(store);
     let mut store = open_with_reserve(&disk);
     assert!(is_refused(&mut store, &later));
-    assert!(store.apply(&[Write::Proof(proof(7), Ground::File)])[0].is_err());
+    assert!(store.apply(&[Write::Proof(proof(7))])[0].is_err());
 
     apply(&mut store, &[root([&next]), prune(&losers)]);
     apply(&mut store, &later.writes());
