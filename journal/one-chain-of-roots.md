@@ -46,3 +46,8 @@ Each keeps its fault and its total time.
 | `a_wrong_root_is_refused_although_seventeen_thousand_were_named_after_it` | `a_wrong_root_that_seventeen_thousand_were_named_after_gets_its_outcome_on_asking_again` | the call gives the outcome |
 | `a_mistyped_root_is_given_up_once_an_earlier_one_has_been_rooted` | `a_mistyped_root_outlasts_the_rooting_of_an_earlier_one_until_it_is_taken_back` | it stays until `last` is set |
 | `the_second_window_does_not_hide_that_traced_roots_are_unserved_on_a_slow_link` | `traced_roots_that_nobody_sends_stay_unserved_on_a_slow_link` | only the name changed |
+
+## A bug that the change made
+
+The target was left in place when it was rooted. If a later root went to the disk in the same write, the target then looked lost, and got `root_refused` after `rooted`.
+All of the protocol's tests passed, and one seed of the explorer found it. `a_root_that_is_rooted_on_the_way_to_one_named_before_it_is_not_refused` fails without the fix.

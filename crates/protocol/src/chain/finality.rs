@@ -225,6 +225,7 @@ impl Finality {
         for block in path {
             self.waiting.remove(block);
             self.displaced.remove(block);
+            self.target.take_if(|target| target.block == *block);
             out.emit(Event::Rooted(*block));
         }
         self.pruning.add(env, out, forks.advance(path));

@@ -382,3 +382,14 @@ fn traced_roots_that_nobody_sends_stay_unserved_on_a_slow_link() {
     lose_requests(&mut net, |_| false);
     assert_reaches(&mut net, chain[199], 60_000);
 }
+
+#[test]
+fn a_root_that_is_rooted_on_the_way_to_one_named_before_it_is_not_refused() {
+    let (mut net, chain) = gap(1..=5, 1000);
+    lose_requests(&mut net, |it| matches!(it, Request::Shreds { slot: Slot(1), .. }));
+    name(&mut net, &[chain[4], chain[2]]);
+    net.run(3000);
+    lose_requests(&mut net, |_| false);
+    assert_reaches(&mut net, chain[4], 5000);
+    assert!(!net.nodes[BEHIND].saw(&Event::RootRefused(chain[2])));
+}
