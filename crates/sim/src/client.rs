@@ -344,7 +344,7 @@ impl Client {
 
     /// Verifies the signature of a set that the node writes, whether or not it becomes part of a block.
     pub fn check_signature(&mut self, write: &Write) {
-        let Write::Set(set) = write else { return };
+        let Some(set) = write.set() else { return };
         self.written_sets += 1;
         if !self.shared.memo.is_signed(set.header(), self.shared.script.cluster) {
             self.forged.insert(set.header().slot);

@@ -35,7 +35,9 @@ impl SimDisk {
         let shares_sync =
             |(start, _, waiting): &(_, _, Write)| *start >= now && is_durable(waiting);
         let cost = match &write {
-            Write::Set(set) => transfer(set.data().len()),
+            Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => {
+                transfer(set.data().len())
+            }
             Write::Discard(_) | Write::UseReserve(_) => 0,
             _ if self.writes.back().is_some_and(shares_sync) => 0,
             _ => rates::SYNC,
@@ -97,5 +99,12 @@ pub(crate) fn corrupt(store: &mut ModelStore, rng: &mut Rng) {
 }
 
 fn is_durable(write: &Write) -> bool {
-    !matches!(write, Write::Set(_) | Write::Discard(_) | Write::UseReserve(_))
+    !matches!(
+        write,
+        Write::Set(_)
+            | Write::BulkSet(_)
+            | Write::FinalSet(_)
+            | Write::Discard(_)
+            | Write::UseReserve(_)
+    )
 }

@@ -80,10 +80,14 @@ impl ModelStore {
             }
 
             _ if self.full => return Err(WriteFailed),
-            Write::Set(set) if self.saves_only_state && self.buffers_sets => self.put(set),
+            Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set)
+                if self.saves_only_state && self.buffers_sets =>
+            {
+                self.put(set)
+            }
             _ if self.saves_only_state && !is_state => return Err(WriteFailed),
             Write::Trial(_) => {}
-            Write::Set(set) => self.put(set),
+            Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => self.put(set),
             Write::Block(info, sets) => self.claim(info, sets)?,
             Write::Root(path) | Write::Start(path) => {
                 require(path.iter().all(|&block| self.holds(block)))?;

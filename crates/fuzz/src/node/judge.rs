@@ -182,7 +182,7 @@ impl Judge {
 
     pub fn asked_to_write(&mut self, write: &Write) {
         match write {
-            Write::Set(set) => {
+            Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => {
                 self.check_header(set.header());
                 let coded = CodedSet::encode(set).expect("I4: stored a badly coded set");
                 // A named root overrides the epoch's limit on a block's size, and nothing else does.

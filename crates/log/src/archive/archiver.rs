@@ -22,13 +22,9 @@ use crate::format::record::Record;
 use crate::io::archive::Archive;
 use crate::read::lookup::Want;
 use crate::read::reader::Reader;
-use crate::write::limit::{DiskSpace, Limit};
+use crate::write::limit::{DiskSpace, Limit, SEGMENTS_AT_ONCE};
 use crate::write::stage::Writer;
 use crate::write::store::Store;
-
-/// The most segments that move at once, each in a thread of its own. A step makes nine calls in a row, so at
-/// 100 ms a call it takes this many to move 100 MB/s.
-const SEGMENTS_AT_ONCE: usize = 8;
 
 /// So many damaged segments stay in the folder until their blocks have been mended, so that a restart finds the
 /// damage again. More could fill the disk that mending needs.
@@ -56,7 +52,6 @@ impl Store {
     /// and nothing moves until the caller runs [`Archiver::step`].
     pub fn archive_to(&mut self, archive: Arc<dyn Archive>, limit_bytes: u64) -> Archiver {
         let (reader, limit) = (self.reader(), Limit::new(limit_bytes));
-        self.set_segment_bytes(limit.segment_bytes());
         let (link, limit) = (reader.link_to(archive), Arc::new(Mutex::new(limit)));
         self.writer.lock().limit = Some(limit.clone());
         let (tally, kept) = Default::default();
@@ -80,9 +75,10 @@ impl Archiver {
         self.limit.lock().headroom_bytes = bytes;
     }
 
-    /// Says how much space the disk itself has left.
-    pub fn set_disk_space(&self, space: DiskSpace) {
-        self.limit.lock().space = space;
+    /// Says how large the disk itself is, and how much space it has left.
+    pub fn set_disk_space(&self, total_bytes: u64, space: DiskSpace) {
+        let mut limit = self.limit.lock();
+        (limit.disk_bytes, limit.space) = (Some(total_bytes), space);
     }
 
     /// What has been done with the archive.
@@ -111,7 +107,7 @@ impl Archiver {
         let (mut kept, now) = (self.kept.lock(), self.reader.shared.folder.disk.now());
         self.link.downloads.sweep(now);
         let stepped = self.due(&kept, now).and_then(|due| match due[..] {
-            [] => self.seal_if_oversized(),
+            [] => Ok(self.make_checkpoint()),
             _ => self.move_segments(&due, &mut kept),
         });
         self.limit.lock().is_archive_failing = stepped.is_err();
@@ -152,22 +148,13 @@ impl Archiver {
         recent.filter(|&segment| segment >= state.archived.before).min().unwrap_or(u32::MAX)
     }
 
-    /// A disk that fills long before its limit may have no sealed segment, and no room for a write that would seal one.
-    fn seal_if_oversized(&self) -> Result<bool> {
-        let Some(writer) = self.writer.upgrade() else { return Ok(false) };
-        let bytes = self.limit.lock().segment_bytes();
-        let mut writer = writer.lock();
-        let checkpointed = self.reader.shared.head.lock().checkpointed;
-        writer.log.segment_bytes = bytes;
-        // A commit that could not seal would only use up the reserve.
-        if writer.log.is_segment_full() && writer.log.prepare_next().is_ok() {
-            writer.append(Vec::new())?;
-        }
-        let keeper = writer.log.keeper.clone();
-        drop(writer);
-        // No write may follow that would have the keeper's own thread make the checkpoint.
-        let _ = keeper.tidy();
-        Ok(self.reader.shared.head.lock().checkpointed > checkpointed)
+    /// A sealed segment can move only once a checkpoint covers it. If that has failed, no write may follow
+    /// after which the keeper would try again.
+    fn make_checkpoint(&self) -> bool {
+        let is_due = || self.reader.shared.state.lock().due.is_some();
+        let Some(writer) = self.writer.upgrade().filter(|_| is_due()) else { return false };
+        let keeper = writer.lock().log.keeper.clone();
+        keeper.tidy().is_ok()
     }
 
     fn move_segments(&self, due: &[u32], kept: &mut BTreeMap<u32, Instant>) -> Result<bool> {

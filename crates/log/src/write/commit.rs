@@ -174,7 +174,7 @@ impl Log {
     }
 
     /// Has the next segment made, with what is left of the reserve. Returns its size.
-    pub fn prepare_next(&mut self) -> Result<u64> {
+    fn prepare_next(&mut self) -> Result<u64> {
         let first = Position::first_of(self.appender.end().segment + 1);
         let [least, most] = [Rank::Needed, Rank::Ordinary]
             .map(|it| self.reserve.left_by(it, &self.shared.state.lock()));

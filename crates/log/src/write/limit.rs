@@ -12,6 +12,10 @@ const SHARE: u64 = 16;
 /// bounds the memory of a move.
 const SEGMENT_BYTES: [u64; 2] = [32 << 10, 16 << 20];
 
+/// The most segments that move at once, each in a thread of its own. A move makes nine calls in a row, so at
+/// 100 ms a call it takes this many to reach 100 MB/s.
+pub const SEGMENTS_AT_ONCE: usize = 8;
+
 /// Catching up matters more than the limit. So bulk writes pass it once they have waited this long for an archive
 /// that fails, or the longer time for one that only moves nothing.
 const WAIT_IF_FAILING: Duration = Duration::from_secs(2);
@@ -35,6 +39,8 @@ pub struct Limit {
     bytes: u64,
     /// How much of the limit should be free, which is a few of the largest blocks.
     pub headroom_bytes: u64,
+    /// The size of the whole disk, if that is known.
+    pub disk_bytes: Option<u64>,
     /// What the disk itself has left.
     pub space: DiskSpace,
     /// Whether the last attempt to move has failed.
@@ -51,7 +57,8 @@ pub struct Limit {
 impl Limit {
     /// A limit of so many bytes.
     pub fn new(bytes: u64) -> Self {
-        Self { bytes, ..Self::default() }
+        // Until the segments have been counted, they are taken to fill it.
+        Self { bytes, sealed_bytes: bytes, ..Self::default() }
     }
 
     /// Whether a bulk write of `len` bytes gets room in a store that holds `local_bytes`.
@@ -59,10 +66,10 @@ impl Limit {
         let is_low = self.space == DiskSpace::Low;
         let room = if is_low { 0 } else { self.bytes - self.headroom() / 4 };
         // The last segment cannot move, so waiting would not make room.
-        if local_bytes + len <= room || local_bytes <= self.segment_bytes() {
-            self.credit = 0;
+        if local_bytes.saturating_add(len) <= room || local_bytes <= self.segment_bytes() {
+            (self.credit, self.waiting_since) = (0, None);
             return true;
-        } else if self.credit > 0 && local_bytes > room {
+        } else if self.credit > 0 && (is_low || local_bytes > self.bytes) {
             self.credit -= len as i64;
             return true;
         }
@@ -74,7 +81,8 @@ impl Limit {
     /// writes still get half of that, and so never stop.
     pub fn note_moved(&mut self, bytes: u64) {
         self.sealed_bytes = self.sealed_bytes.saturating_sub(bytes);
-        self.credit += (bytes / 2) as i64;
+        let most = SEGMENTS_AT_ONCE as u64 * bytes.max(self.segment_bytes()) / 2;
+        self.credit = (self.credit + (bytes / 2) as i64).min(most as i64);
         self.waiting_since = None;
     }
 
@@ -85,7 +93,8 @@ impl Limit {
             0
         } else if self.waiting_since.is_some() {
             // Each step takes several calls, so it should free as much as it can.
-            self.bytes.saturating_sub(self.headroom().max(8 * self.segment_bytes()))
+            self.bytes
+                .saturating_sub(self.headroom().max(SEGMENTS_AT_ONCE as u64 * self.segment_bytes()))
         } else {
             (self.bytes - self.headroom()).max(if is_recent { self.headroom_bytes } else { 0 })
         };
@@ -93,8 +102,8 @@ impl Limit {
     }
 
     pub(crate) fn segment_bytes(&self) -> u64 {
-        let whole = if self.space == DiskSpace::Ample { self.bytes } else { self.sealed_bytes };
-        (whole.min(self.bytes) / SHARE).clamp(SEGMENT_BYTES[0], SEGMENT_BYTES[1])
+        (self.bytes.min(self.disk_bytes.unwrap_or(u64::MAX)) / SHARE)
+            .clamp(SEGMENT_BYTES[0], SEGMENT_BYTES[1])
     }
 
     pub(crate) fn note_sealed(&mut self, bytes: u64, before: u32) {
@@ -102,9 +111,9 @@ impl Limit {
     }
 
     /// About what the segments take, if the log ends at this offset of this segment.
-    pub fn local_bytes(&self, segment: u32, offset: u64) -> u64 {
+    pub(crate) fn local_bytes(&self, segment: u32, offset: u64) -> u64 {
         let uncounted = u64::from(segment.saturating_sub(self.counted_to));
-        self.sealed_bytes + uncounted * self.segment_bytes() + offset
+        self.sealed_bytes.saturating_add(uncounted * self.segment_bytes() + offset)
     }
 
     fn headroom(&self) -> u64 {

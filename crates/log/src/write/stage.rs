@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Dropped, Write};
-use kestrel_shred::{BlockRef, SetId, Slot};
+use kestrel_shred::{BlockRef, Set, SetId, Slot};
 use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
@@ -50,8 +50,8 @@ pub struct Writer {
     named: BTreeSet<Slot>,
     /// The blocks that are to begin the chain, once they are durable themselves.
     extensions: Vec<BlockRef>,
-    /// The sets of the next finalized block.
-    next_block: Vec<SetId>,
+    /// The slot of the next finalized block, which may take the reserve.
+    final_slot: Option<Slot>,
     /// The outcome of each write of this batch so far.
     outcomes: Vec<Result<Due>>,
 }
@@ -59,12 +59,15 @@ pub struct Writer {
 impl Writer {
     pub fn new(log: Log, reader: Reader) -> Self {
         let ends = reader.shared.state.lock().ends;
-        let (named, extensions, next_block, outcomes) = Default::default();
-        Self { log, limit: None, reader, ends, named, extensions, next_block, outcomes }
+        let (named, extensions, final_slot, outcomes) = Default::default();
+        Self { log, limit: None, reader, ends, named, extensions, final_slot, outcomes }
     }
 
     pub fn apply(&mut self, writes: &[Write]) -> Vec<Result<()>> {
         self.log.appender.refusal = self.reader.shared.folder.check_place().err();
+        if let Some(limit) = &self.limit {
+            self.log.segment_bytes = limit.lock().segment_bytes();
+        }
         for write in writes {
             let had_room = !self.log.is_segment_full();
             let outcome = self.stage(write);
@@ -91,8 +94,13 @@ impl Writer {
 
     fn stage(&mut self, write: &Write) -> Result<Due> {
         let (rank, record) = match write {
-            Write::Set(set) => {
-                return self.log.put(self.rank_of(set.header().id()), set).map(|_| Due::Now);
+            Write::BulkSet(set) if !self.has_room_for_bulk(set) => return Err(Error::NoRoom),
+            Write::Set(set) | Write::BulkSet(set) => {
+                return self.log.put(Rank::Ordinary, set).map(|_| Due::Now);
+            }
+            Write::FinalSet(set) => {
+                self.final_slot = Some(set.header().slot);
+                return self.log.put(Rank::Needed, set).map(|_| Due::Now);
             }
             Write::Block(info, sets) => return self.block(*info, sets),
             Write::Root(path) => return self.root(path, false),
@@ -101,10 +109,6 @@ impl Writer {
             Write::Drop(entries) => return self.drop_all(entries),
             Write::Discard(slot) => {
                 self.log.discard(*slot, |_| true);
-                return Ok(Due::Now);
-            }
-            Write::UseReserve(sets) => {
-                self.next_block.clone_from(sets);
                 return Ok(Due::Now);
             }
             Write::Trial(bytes) => {
@@ -132,8 +136,16 @@ impl Writer {
         self.log.stage(rank, vec![record]).map(|()| Due::AfterCommit)
     }
 
-    fn rank_of(&self, set: SetId) -> Rank {
-        if self.next_block.contains(&set) { Rank::Needed } else { Rank::Ordinary }
+    fn has_room_for_bulk(&self, set: &Set) -> bool {
+        let Some(mut limit) = self.limit.as_ref().map(|limit| limit.lock()) else { return true };
+        let (appender, len) = (&self.log.appender, set.data().len());
+        let (end, end_with_set) = (appender.end_with(0, 0), appender.end_with(len, 0));
+        let local_bytes = limit.local_bytes(appender.end().segment, end);
+        limit.admits(self.reader.shared.folder.disk.now(), local_bytes, end_with_set - end)
+    }
+
+    fn rank_of(&self, block: BlockRef) -> Rank {
+        if self.final_slot == Some(block.slot) { Rank::Needed } else { Rank::Ordinary }
     }
 
     fn block(&mut self, info: BlockInfo, ids: &[SetId]) -> Result<Due> {
@@ -156,7 +168,7 @@ impl Writer {
             return Ok(unclaimed);
         }
         let set = self.reader.read_set(block.slot, id).ok_or(Error::NotHeld(block))?;
-        self.log.put(self.rank_of(id), &set)
+        self.log.put(self.rank_of(block), &set)
     }
 
     /// Gives a held block a new copy of each set that it cannot read from the folder.
@@ -176,10 +188,10 @@ impl Writer {
         self.reader.shared.damaged.withdraw(&block);
         if on_disk.is_some_and(|old| old.sets == sets) {
             self.log.discard(block.slot, |id| ids.contains(&id));
-            return self.log.make_room(self.rank_of(block.id.into()), 0, 0);
+            return self.log.make_room(self.rank_of(block), 0, 0);
         }
         // An old set may be sound after all, so a new one that a crash can still tear must not replace it.
-        self.log.make_room(self.rank_of(block.id.into()), 0, 0)?;
+        self.log.make_room(self.rank_of(block), 0, 0)?;
         self.commit()?;
         self.stage_manifest(link.info, sets, Record::Mended)
     }
@@ -192,7 +204,7 @@ impl Writer {
     ) -> Result<()> {
         let manifest = Manifest::new(sets).filter(|manifest| manifest.info == info);
         let manifest = Arc::new(manifest.ok_or(Error::NotHeld(info.block))?);
-        self.log.stage(self.rank_of(info.block.id.into()), vec![record(manifest)])
+        self.log.stage(self.rank_of(info.block), vec![record(manifest)])
     }
 
     /// Skips the blocks that are rooted already. If `may_start`, an empty chain can begin at any block.

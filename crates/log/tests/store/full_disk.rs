@@ -70,8 +70,8 @@ fn only_the_next_finalized_block_takes_the_reserve_even_after_a_restart() {
     frail.store.keep_reserve(20 * SET);
     frail.disk.machine().is_full = true;
     assert!(frail.store.apply(&blocks[2].writes()).pop().unwrap().is_err());
-    let named = Write::UseReserve(blocks[1].sets.iter().map(|set| set.header().id()).collect());
-    apply(&mut frail.store, &[vec![named], blocks[1].writes(), vec![root([&blocks[1]])]].concat());
+    let sets = Vec::from_iter(blocks[1].sets.iter().cloned().map(Write::FinalSet));
+    apply(&mut frail.store, &[sets, vec![blocks[1].claim(), root([&blocks[1]])]].concat());
 }
 
 // Bug 86.

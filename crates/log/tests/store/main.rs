@@ -1,5 +1,6 @@
 //! The store, through its public interface: on a real disk, and on one that fails on demand.
 
+mod archive;
 mod blocks;
 mod contract;
 mod costs;

@@ -122,6 +122,12 @@ pub enum Write {
     /// Keep a verified set, and make it readable at once. It replaces a damaged copy. Until a block
     /// claims the set, a restart may drop it.
     Set(Set),
+    /// The same for a set that is fetched long after its slot, as in catching up. A store that is at its limit
+    /// may [put it off](crate::Protocol::handle_no_room), and so sets the pace of catching up.
+    BulkSet(Set),
+    /// The same for a set of the next finalized block during a disk fault. The set and its block may take the
+    /// space that the store has set aside, since rooting that block is what frees a full disk.
+    FinalSet(Set),
     /// Make a block of these sets, given in order. The write fails if any of the sets is not held.
     /// If the block is already held, this replaces its damaged sets, and a rooted block stays
     /// rooted. If it is the parent of the rooted chain's first block, the chain now begins with it.
@@ -169,6 +175,16 @@ pub enum Write {
     ForgetEpochs(Slot),
     /// Change nothing, but fail unless the disk takes writes and has room for this many more bytes.
     Trial(usize),
+}
+
+impl Write {
+    /// The set that this write keeps, whichever of the three kinds it is.
+    pub fn set(&self) -> Option<&Set> {
+        match self {
+            Self::Set(set) | Self::BulkSet(set) | Self::FinalSet(set) => Some(set),
+            _ => None,
+        }
+    }
 }
 
 /// A write did not take effect. The driver logs why.

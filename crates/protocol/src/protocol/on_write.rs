@@ -89,11 +89,12 @@ impl Protocol {
             self.write_queue.handle_write_result(env, out, &write, result);
         }
         match (write, result) {
-            (Write::Set(set), Ok(())) if self.repair.wants().is_refetching(set.header().slot) => {}
-            (Write::Set(set), Ok(())) => {
+            (Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set), Ok(()))
+                if self.repair.wants().is_refetching(set.header().slot) => {}
+            (Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set), Ok(())) => {
                 self.ingest.assembly.stored(out, set.header(), set.header().id())
             }
-            (Write::Set(set), Err(_)) => {
+            (Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set), Err(_)) => {
                 let header = set.header();
                 out.count(Counter::UnstoredSets);
                 self.ingest.assembly.reset_set(header.slot, header.number, header.id());

@@ -221,7 +221,9 @@ impl Store {
         while let Some(first) = writes.first() {
             self.commit += 1;
             let group = match first {
-                Write::Set(_) | Write::Block(..) => self.commit_blocks(writes),
+                Write::Set(_) | Write::BulkSet(_) | Write::FinalSet(_) | Write::Block(..) => {
+                    self.commit_blocks(writes)
+                }
                 Write::Root(_)
                 | Write::Start(_)
                 | Write::Extend(_)
@@ -312,7 +314,11 @@ impl Store {
                 }
             };
             written.push(match write {
-                Write::Set(set) if may_join(set.header().slot) => self.put(set).map(|()| None),
+                Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set)
+                    if may_join(set.header().slot) =>
+                {
+                    self.put(set).map(|()| None)
+                }
                 Write::Block(info, ids) if may_join(info.block.slot) => {
                     sealed.push(info.block.slot);
                     self.seal(*info, ids).map(Some)
