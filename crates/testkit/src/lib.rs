@@ -6,6 +6,7 @@ mod frail_archive;
 mod frail_disk;
 mod model_store;
 mod page_cache;
+mod slow_disk;
 pub mod store_contract;
 
 pub use filling_disk::FillingDisk;
@@ -13,3 +14,4 @@ pub use frail_archive::{ArchiveFault, FrailArchive, Shelf, flipped};
 pub use frail_disk::{FrailDisk, Image, Machine};
 pub use model_store::ModelStore;
 pub use page_cache::stays_unsynced;
+pub use slow_disk::SlowDisk;

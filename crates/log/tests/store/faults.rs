@@ -131,11 +131,12 @@ fn a_store_opens_on_a_disk_that_takes_no_writes() {
     script.check(&Frail { disk, store, recovered }, &model);
 }
 
-/// `KESTREL_STORE_SEEDS` says how many seeds to try.
+/// `KESTREL_STORE_SEEDS=FIRST..END` tries other seeds.
 #[test]
 fn random_faults_of_every_kind_in_any_order_leave_what_the_model_has() {
-    let seeds = std::env::var("KESTREL_STORE_SEEDS").map_or(60, |it| it.parse().unwrap());
-    for seed in 0..seeds {
+    let seeds = std::env::var("KESTREL_STORE_SEEDS").unwrap_or("0..80".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         let (script, mut random) = (Script::new(seed, 40), fastrand::Rng::with_seed(seed));
         let (mut frail, mut model) = (Frail::new(), ModelStore::default());
