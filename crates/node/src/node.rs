@@ -6,9 +6,11 @@ use std::thread;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BadCluster, Cluster, EpochSpec, PeerTable, RootError, RootStatus, SignerFault, Uncached,
+    BadCluster, Cluster, EpochSpec, HeldProof, PeerTable, RootError, RootStatus, SignerFault,
+    Uncached,
 };
-use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
+use kestrel_store::Store;
 use tokio::sync::watch;
 
 use crate::client::block::BlockReader;
@@ -69,7 +71,16 @@ pub struct Node {
 }
 
 impl Node {
-    /// Opens the data folder, binds the socket and starts the node's threads.
+    /// Makes the config's data folder, and fails if there is one already.
+    ///
+    /// Call it when a disk is set up, and never as a part of starting. A folder that is absent at a start
+    /// may be on a disk that is not mounted yet, and the mount would hide what a new one had stored.
+    pub fn format(config: &Config) -> Result<(), StartError> {
+        Ok(Store::format(config.disk(), &config.data_dir, config.cluster.id())?)
+    }
+
+    /// Opens the data folder that [`format`](Self::format) has made, binds the socket and starts the node's
+    /// threads. The node signs nothing until it is [given a floor](Self::allow_signing_from).
     ///
     /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
     /// key that it shares with that validator.
@@ -198,9 +209,9 @@ impl Node {
     /// call gave changes nothing. A block of an earlier slot that has been begun, and is not fully
     /// signed yet, is given up.
     ///
-    /// If slots follow consensus, a node whose disk records no signed slot does not lead until it
-    /// has been told this. Give 0 at the cluster's launch. After a disk has been lost or restored
-    /// from a backup, give a slot above every view that the validator may have reached before.
+    /// A node does not lead until it has been told this, **after every start**, since it cannot tell whether
+    /// its disk is an old copy or its clock is behind. Give the slot after the last in which you may have asked
+    /// this key to publish, from a record of your own. So 0 is right only for a key that has never signed.
     pub async fn allow_signing_from(&self, lowest: Slot) -> Result<(), Error> {
         self.mailer().call(|reply| Command::AllowSigningFrom(lowest, reply)).await
     }
@@ -415,9 +426,9 @@ impl Node {
     }
 
     /// The proofs of equivocation for up to `limit` slots, from the slot `from` on, in order. A slot has more
-    /// than one only if its [leader is unknown](EquivocationProof::is_leader_unknown).
+    /// than one only if its leader was unknown. Each says whether its signer is known by now to have led its slot.
     /// If one is damaged on disk, this fails with [`Error::DamagedProof`] until a peer has sent it again.
-    pub async fn proofs(&self, from: Slot, limit: usize) -> Result<Vec<EquivocationProof>, Error> {
+    pub async fn proofs(&self, from: Slot, limit: usize) -> Result<Vec<HeldProof>, Error> {
         let (proofs, damaged) = self.sound_proofs(from, limit).await?;
         damaged.map_or(Ok(proofs), |slot| Err(Error::DamagedProof(slot)))
     }
@@ -427,19 +438,15 @@ impl Node {
         &self,
         from: Slot,
         limit: usize,
-    ) -> Result<(Vec<EquivocationProof>, Option<Slot>), Error> {
-        let hidden = self.mailer().call(Command::GetHiddenProofs).await?;
+    ) -> Result<(Vec<HeldProof>, Option<Slot>), Error> {
+        let cluster = self.cluster().await?;
         let read = self.reads.start(move |reader| {
             let (mut held, mut damaged) = (reader.proofs(), None);
-            held.retain(|proof| proof.0 >= from && !hidden.contains(proof));
+            held.retain(|proof| proof.0 >= from);
             let mut read = |&(slot, signer): &_| {
                 let proof = reader.read_proof(slot, signer).transpose();
-                // One that has been voided meanwhile is not damaged.
-                if proof.is_none() && damaged.is_none() && reader.proofs().contains(&(slot, signer))
-                {
-                    damaged = Some(slot);
-                }
-                proof
+                damaged = damaged.or(proof.is_none().then_some(slot));
+                Some(proof?.map(|it| HeldProof::new(it, &cluster, &mut reader.clone())))
             };
             let slots = held
                 .chunk_by(|a, b| a.0 == b.0)

@@ -122,6 +122,7 @@ impl Client {
             let model = &mut *self.model();
             model.running.openings_asked.insert((slot, leader));
             model.ever_opened.insert(slot);
+            model.stored.opened_for_rogue.extend((leader == plan.rogue()).then_some(slot));
             (model.told_leader(plan, slot), model.has_epoch_of(plan, slot))
         };
         let call = self.node.open_slot(slot, plan.public_keys[leader]);
@@ -149,6 +150,7 @@ impl Client {
     pub async fn allow_signing_from(&self, floor: Slot) -> bool {
         let asked = self.model().stored.floor_asked;
         self.model().stored.floor_asked = asked.max(Some(floor));
+        self.model().running.is_floor_asked = true;
         let call = self.node.allow_signing_from(floor);
         let answer = self.call(format!("allow_signing_from {floor}"), call).await;
         self.check(|model, _, now| model.check_floor(now, floor, &answer));

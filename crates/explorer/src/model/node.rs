@@ -23,6 +23,10 @@ pub struct Stored {
     /// The completed blocks that have not been rooted, pruned or voided.
     pub forks: BTreeSet<BlockRef>,
     pub proofs: BTreeSet<Slot>,
+    /// Those of them that the node has told as proofs against their slots' leaders.
+    pub confirmed_proofs: BTreeSet<Slot>,
+    /// The slots that any client of the node has ever opened for the rogue.
+    pub opened_for_rogue: BTreeSet<Slot>,
     /// Every block that has been completed, whatever has become of it.
     pub completed: BTreeSet<BlockRef>,
     /// The proofs that may have lost both copies. They may be listed and not served.
@@ -83,6 +87,9 @@ pub struct Running {
     /// The latest request to fill in.
     pub fill_asked: Option<Slot>,
     pub was_ready: bool,
+    /// Whether a floor has been given to this process, and whether it has confirmed one.
+    pub is_floor_asked: bool,
+    pub has_floor: bool,
     /// The blocks that the node has called damaged, and when each was next read whole, if it has been.
     pub mended_at: BTreeMap<BlockRef, Time>,
     /// Every event so far, as a subscriber gets it.

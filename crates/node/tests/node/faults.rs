@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_node::protocol::{
-    Body, Counter, Ground, RelayMapId, Route, ScheduleKind, StoreReader, Transmit, ValidatorIndex,
+    Body, Counter, RelayMapId, Route, ScheduleKind, StoreReader, Transmit, ValidatorIndex,
     WIRE_VERSION, Write,
 };
 use kestrel_node::shred::{EquivocationProof, Shredder};
 use kestrel_node::store::{OsDisk, Reader, Store};
 use kestrel_node::{
-    BlockRef, Bytes, Error, Event, Hook, Node, Slot, StartError, Time, Wire, generate_key,
+    BlockRef, Bytes, Error, Event, HeldProof, Hook, Node, Slot, Time, Wire, generate_key,
 };
 use kestrel_testkit::{FillingDisk, stays_unsynced};
 
@@ -152,7 +152,7 @@ fn a_proof_is_listed_and_is_replayed_after_a_restart() {
         let block = publish(&leader, None, b"yes").await?;
         let proof = loop {
             match witness.proofs(Slot(0), 10).await?.pop() {
-                Some(proof) => break proof,
+                Some(held) => break held.proof,
                 None => pause().await,
             }
         };
@@ -187,29 +187,6 @@ fn a_stop_leaves_a_witness_of_each_set_of_an_unfinished_block() {
 }
 
 #[test]
-fn a_node_does_not_start_before_a_disk_that_has_the_directory_of_its_mount_file() {
-    let rig = Rig::new(1);
-    let (mut config, absent) = (rig.config(0), rig.folder.path().join("on the disk"));
-    (config.data_dir, config.mount_file) = (absent.join("data"), Some(absent.join("mount")));
-    assert!(matches!(Node::start(config), Err(StartError::MountFile(..))));
-    assert!(!absent.exists(), "the mount would hide both the folder and the note of it");
-}
-
-#[test]
-fn a_node_that_cannot_write_its_mount_file_does_not_touch_its_folder() {
-    let rig = Rig::new(1);
-    let mut config = rig.config(0);
-    // Not even the superuser can make a file there.
-    config.mount_file = Some("/proc/self/mount".into());
-    let data_dir = config.data_dir.clone();
-    assert!(matches!(Node::start(config), Err(StartError::MountFile(..))));
-    assert!(
-        !data_dir.exists(),
-        "the folder was opened, which renumbers that of an earlier release"
-    );
-}
-
-#[test]
 fn a_folder_that_has_just_been_copied_is_durable_once_its_node_has_started() {
     let rig = Rig::new(1);
     let start_and_stop = || {
@@ -224,39 +201,11 @@ fn a_folder_that_has_just_been_copied_is_durable_once_its_node_has_started() {
 }
 
 #[test]
-fn a_node_without_a_mount_file_does_not_start_before_a_disk_that_fstab_does_not_list() {
-    let rig = Rig::new(1);
-    let [disk, point] = ["disk", "point"].map(|name| rig.folder.path().join(name));
-    let start = |has_mount_file: bool| {
-        let mut config = rig.config(0);
-        config.mount_file.take_if(|_| !has_mount_file);
-        (config.data_dir, config.bind) = (point.join("data"), Some(([127, 0, 0, 1], 0).into()));
-        Node::start(config)
-    };
-    // A link stands in for the mount.
-    std::fs::create_dir(&disk).unwrap();
-    std::os::unix::fs::symlink(&disk, &point).unwrap();
-    // Only a node that notes where its folder is makes one.
-    assert!(matches!(start(false), Err(StartError::NoData(_))));
-    for has_mount_file in [true, false] {
-        run(async {
-            start(has_mount_file).unwrap().shutdown().await;
-            Ok(())
-        });
-    }
-    std::fs::remove_file(&point).unwrap();
-    std::fs::create_dir(&point).unwrap();
-    assert!(matches!(start(false), Err(StartError::NoData(_))));
-    assert!(matches!(start(true), Err(StartError::OtherMount { .. })));
-    assert!(!point.join("data").exists(), "the node made a new folder under the mount point");
-}
-
-#[test]
 fn a_proof_that_cannot_be_read_for_a_while_is_an_error_and_is_not_left_out() {
     let rig = Rig::new(1);
     let [first, second] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
     let proof = EquivocationProof::new(first, second).unwrap();
-    store(&rig, 0, &[Write::Proof(proof.clone(), Ground::File)]);
+    store(&rig, 0, &[Write::Proof(proof.clone())]);
     let (node, folder) = (rig.start(0), rig.config(0).data_dir);
     let (proofs, aside) = (folder.join("proofs"), folder.join("aside"));
     run(async {
@@ -279,7 +228,7 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
         let rig = Rig::new(2);
         let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
         let proof = EquivocationProof::new(one, other).unwrap();
-        (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone(), Ground::File)]));
+        (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone())]));
         let mut config = rig.config(1);
         config.scrub_bytes_per_second = scrub;
         let folder = config.data_dir.clone();
@@ -297,7 +246,10 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
                 pause().await;
             }
             told(&node, Event::Equivocation(proof.clone())).await?;
-            assert_eq!(node.proofs(Slot(0), 10).await?, [proof]);
+            assert_eq!(
+                node.proofs(Slot(0), 10).await?,
+                [HeldProof { proof, leader_confirmed: true }]
+            );
             Ok(())
         });
     }
@@ -307,7 +259,7 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
 fn a_list_of_proofs_does_not_leave_a_damaged_one_out_in_silence() {
     let rig = Rig::new(1);
     let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
-    store(&rig, 0, &[Write::Proof(EquivocationProof::new(one, other).unwrap(), Ground::File)]);
+    store(&rig, 0, &[Write::Proof(EquivocationProof::new(one, other).unwrap())]);
     let node = rig.start(0);
     let file = std::fs::read_dir(rig.config(0).data_dir.join("proofs")).unwrap().next().unwrap();
     std::fs::write(file.unwrap().path(), [0; 8192]).unwrap();
@@ -327,7 +279,7 @@ fn a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended() {
     let rig = Rig::new(2);
     let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
     let proof = EquivocationProof::new(one, other).unwrap();
-    (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone(), Ground::File)]));
+    (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone())]));
     let (_peer, node, event) = (rig.start(0), rig.start(1), Event::Equivocation(proof));
     run(async {
         let mut early = node.subscribe(Some(Slot(0))).await?;
@@ -559,6 +511,7 @@ fn a_follower_greets_its_upstream_and_is_fed_while_that_filters_a_flood() {
         let mut config = rig.config(0);
         (config.key, config.data_dir) = (generate_key(), rig.folder.path().join("follower"));
         config.upstreams = vec![upstream.address().into()];
+        Node::format(&config).unwrap();
         let follower = Node::start(config).unwrap();
         while follower.status().await?.feed.depth != Some(1) {
             flood();

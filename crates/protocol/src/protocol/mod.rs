@@ -10,6 +10,7 @@
 
 mod on_clock;
 mod on_evidence;
+mod on_floor;
 mod on_follow;
 mod on_leaders;
 mod on_message;
@@ -20,9 +21,7 @@ mod on_write;
 mod timers;
 mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
-use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -40,7 +39,6 @@ use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
 use crate::equivocation::versions::Versions;
-use crate::equivocation::vouches::Vouches;
 use crate::feedback::Feedback;
 use crate::follow::{Following, Secrets};
 use crate::ingest::Ingest;
@@ -50,7 +48,7 @@ use crate::io::counters::Counters;
 use crate::io::env::Env;
 use crate::io::errors::{NotReady, PublishError, SignerFault, StartError};
 use crate::io::outputs::Outputs;
-use crate::io::storage::{BlockInfo, Dropped, Instructions, Recovered};
+use crate::io::storage::{BlockInfo, Dropped, Recovered};
 use crate::leader::Leader;
 use crate::led_slots::LedSlots;
 use crate::peers::Peers;
@@ -61,7 +59,6 @@ use crate::repair::Repair;
 use crate::repair::server::Server;
 use crate::repair::status::StatusPoller;
 use crate::repair::wants::Reason;
-use crate::schedule::ScheduleKind;
 use crate::signature_budget::SignatureBudget;
 use crate::time::{SlotClock, Time};
 use crate::tree::pace;
@@ -99,6 +96,8 @@ pub struct Protocol {
     leader: Leader,
     /// The slots that this process has signed, and those that an earlier one may have.
     led: LedSlots,
+    /// Whether the client has given this process a floor. The stored one may be an old copy (S3).
+    has_floor: bool,
     /// The blocks that this node has sent and is still writing, each with when its slot was forgotten. They are
     /// those of a few seconds.
     unstored: Vec<(BlockRef, Time)>,
@@ -118,15 +117,12 @@ pub struct Protocol {
     is_extending: bool,
     equivocations: Equivocations,
     versions: Versions,
-    vouches: Vouches,
     repair: Repair,
     server: Server,
     freshness: Freshness,
     status_poller: StatusPoller,
     readiness: Readiness,
     sweep_at: Time,
-    /// The epochs that are not forgotten before these times, since those that followed them may be on their way.
-    awaiting_successors: BTreeMap<Slot, Time>,
     /// The first slot of the epoch whose addresses and transport keys are in force.
     addressed_by: Slot,
     /// The indices that have been released and are not free yet, each with the end of its rest.
@@ -171,6 +167,7 @@ impl Protocol {
             }),
             leader: Leader::new(keys.transport_key.clone()),
             led: recovered.led.clone(),
+            has_floor: false,
             unstored: Vec::new(),
             clock_at_start: *env.cluster.clock(),
             relay_maps: RelayMaps::default(),
@@ -183,17 +180,15 @@ impl Protocol {
             finality: Finality::default(),
             records: Records::new(&recovered),
             is_extending: false,
-            equivocations: Equivocations::new(take(&mut recovered.proofs)),
+            equivocations: Equivocations::default(),
             versions: Versions::new(
                 take(&mut recovered.witnessed),
                 recovered.older_witnesses_until,
             ),
-            vouches: Vouches::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, is_first_start),
             sweep_at: now,
-            awaiting_successors: BTreeMap::new(),
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             signatures: SignatureBudget::default(),
             released: Vec::new(),
@@ -201,19 +196,8 @@ impl Protocol {
             env,
             out,
         };
-        for &accusation in &recovered.doubted_proofs {
-            this.equivocations.forget(accusation);
-            this.versions.doubted_proofs.insert(accusation);
-        }
-        // A crash may have come between the voiding of a proof and its doubt.
-        for &dropped in &recovered.dropped {
-            if let Dropped::ProofSetAside(slot, signer) = dropped
-                && this.equivocations.holds((slot, signer))
-            {
-                this.hide_proof((slot, signer));
-            }
-        }
         this.resume(&recovered);
+        this.recall_proofs(recovered.proofs);
         Ok(this)
     }
 
@@ -226,20 +210,12 @@ impl Protocol {
 
     /// Finishes whatever a crash may have interrupted.
     fn resume(&mut self, recovered: &Recovered) {
-        // The key that has left its record here may go on signing elsewhere, and later be given this folder (S3).
-        self.records.instructions.signer = match self.records.instructions.signer {
-            signer @ Some(_) if signer != self.own_signer() => Some(Instructions::NOBODY),
-            _ => self.own_signer(),
-        };
         // The first root may have reached the disk before the instruction. Filling in must not move where the node joined.
         let first_rooted = self.forks.start().map(|info| info.block);
         self.records.instructions.start = self.records.instructions.start.max(first_rooted);
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
-        self.recall_proofs_against_guess(recovered);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
-        let stored = self.env.cluster.clone();
         self.forget_old_epochs();
-        self.doubt_proofs_of_forgotten_epochs(&stored, recovered);
         self.note_first_known_slot();
         self.restore_allowed_blocks();
         self.doubt_what_is_ruled_out(recovered);
@@ -400,38 +376,6 @@ impl Protocol {
         self.leader.abort(slot);
     }
 
-    /// Takes the client's word that this validator has never signed `lowest` or any later slot, and
-    /// may have signed any earlier one. A lower value than an earlier call gave changes nothing. A
-    /// block of an earlier slot that is not fully signed yet ends in
-    /// [`Event::PublishFailed`](crate::Event::PublishFailed).
-    pub fn allow_signing_from(&mut self, lowest: Slot) {
-        let floor = &mut self.records.instructions.signing_floor;
-        *floor = (*floor).max(Some(lowest));
-        self.records.instructions.signer = self.own_signer();
-        self.leader.raise_floor(&mut self.out, lowest);
-        self.records.write_next(&mut self.out);
-    }
-
-    /// How the disk's record names this node's key.
-    fn own_signer(&self) -> Option<NonZeroU64> {
-        NonZeroU64::new(u64::from_le_bytes(self.env.public_key.0.as_chunks().0[0]))
-    }
-
-    /// Without a clock to rule out that an earlier process signed `slot`, a node signs only rising slots,
-    /// and needs its disk's record or its client's word to begin from (S3).
-    fn check_signing_floor(&self, slot: Slot) -> Result<(), PublishError> {
-        let floor = self.records.instructions.signing_floor;
-        let lowest = match self.env.schedule().kind() {
-            ScheduleKind::Clock => floor.unwrap_or_default(),
-            ScheduleKind::Consensus => {
-                let after_led = self.led.ranges().last().map(|led| led.end().next());
-                let is_own = self.records.instructions.signer == self.own_signer();
-                after_led.max(floor).filter(|_| is_own).ok_or(PublishError::NoSigningFloor)?
-            }
-        };
-        if slot < lowest { Err(PublishError::BelowSigningFloor { slot, lowest }) } else { Ok(()) }
-    }
-
     /// Whether everything is on disk that [`allow_signing_from`](Self::allow_signing_from),
     /// [`start_from`](Self::start_from) and [`fill_from`](Self::fill_from) have been told.
     pub fn has_saved_instructions(&self) -> bool {
@@ -498,16 +442,6 @@ impl Protocol {
     pub fn voided_blocks(&self, slot: Slot) -> Vec<BlockRef> {
         let voiding = self.voided().iter().filter_map(Dropped::block).filter(|it| it.slot == slot);
         self.forks.set_aside_in(slot).chain(voiding).collect()
-    }
-
-    /// The slot and the signer of each proof that does not count, although the store may have it. It is
-    /// being voided, is set aside, or is in doubt (I8).
-    pub fn hidden_proofs(&self) -> BTreeSet<(Slot, PublicKey)> {
-        let voiding = self.voided().iter().filter_map(|dropped| match *dropped {
-            Dropped::ProofVoided(slot, signer) => Some((slot, signer)),
-            _ => None,
-        });
-        voiding.chain(self.versions.doubted_proofs.iter().copied()).collect()
     }
 
     /// What has been voided and no longer counts, although the store has not confirmed that yet.

@@ -209,6 +209,7 @@ impl Protocol {
                 is_at_limit: self.write_queue.is_at_limit(&self.env) && overdue_blocks == 0,
                 left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),
             };
+            self.finality.aim_trail(self.env.now, &self.forks);
             self.repair.tick(&self.env, &mut self.out, held, &mut self.finality.trail);
             let next = self.finality.trail.next_block().filter(|_| may_use_reserve);
             let sets_of = |block| self.repair.sets_of(&self.ingest.assembly, block);
@@ -267,7 +268,6 @@ impl Protocol {
         );
         self.equivocations.sweep(&self.env, &mut self.out);
         self.write_queue.retry_note(&self.env, &mut self.out);
-        self.judge_proofs_again();
         self.sweep_versions();
         self.pass_up_proof();
         self.server.sweep(&self.env);

@@ -90,12 +90,6 @@ impl State {
         Ok(())
     }
 
-    /// The slot of the start that the client named, or else of the chain's first block.
-    pub fn joined_at(&self) -> Slot {
-        let start = self.start.max(self.chain.start.map(|info| info.block));
-        start.map_or(Slot(0), |start| start.slot)
-    }
-
     /// How many times one of the two files has both a sound state and a sound signing record.
     pub fn copies(folder: &Folder, index: usize) -> Result<usize> {
         Self::read(folder, index).map(|(states, signing)| states.len().min(signing.len()))
@@ -124,7 +118,6 @@ impl State {
         let (signing_floor, file_digest) = (self.signing.floor, self.file_digest);
         Instructions {
             signing_floor,
-            signer: self.signing.signer,
             start,
             fill_from,
             vouched,
@@ -134,16 +127,9 @@ impl State {
     }
 
     pub fn instruct(&mut self, instructions: Instructions) {
-        let Instructions {
-            signing_floor,
-            signer,
-            start,
-            fill_from,
-            vouched,
-            file_digest,
-            doubted_from,
-        } = instructions;
-        (self.signing.signer, self.doubted_from) = (signer, doubted_from);
+        let Instructions { signing_floor, start, fill_from, vouched, file_digest, doubted_from } =
+            instructions;
+        self.doubted_from = doubted_from;
         (self.signing.floor, self.start) = (signing_floor, start);
         (self.fill_from, self.vouched, self.file_digest) = (fill_from, vouched, file_digest);
     }

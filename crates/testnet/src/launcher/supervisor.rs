@@ -56,6 +56,16 @@ impl NodeSupervisor {
         }
     }
 
+    /// Makes the node's data folder.
+    pub async fn format(&mut self) -> io::Result<()> {
+        let (data, cluster) = (self.run.layout.data(self.node), self.run.script.cluster);
+        // A launcher that rejoins a run finds the folders of the one before it.
+        if !data.try_exists()? {
+            spawn_blocking(move || crate::scratch::format(&data, cluster)).await??;
+        }
+        Ok(())
+    }
+
     /// Starts the node and waits for its API. If it dies instead, the error says why.
     pub async fn start(&mut self) -> io::Result<()> {
         self.spawn()?;
@@ -98,13 +108,16 @@ impl NodeSupervisor {
         // The final read is the checker's work, so its CPU time is not charged to the node.
         process.stop_counting_cpu();
         let Some(consensus) = process.consensus().filter(|_| !process.is_paused()) else { return };
+        let mut unread = self.run.script.chain.clone();
         if must_catch_up {
-            return self.idle(consensus.read_final()).await;
+            self.idle(async { unread = consensus.read_final().await }).await;
         }
-        // The node may go on completing blocks, and every recorded completion must be read back. So
-        // stop following its events first.
-        process.cancel_calls();
-        self.idle(consensus.read_each(self.held(), ReadReason::Final)).await;
+        let Some(process) = self.process.as_mut().filter(|_| !unread.is_empty()) else { return };
+        // The node may go on completing blocks, and a block's last read must come after its last
+        // recorded completion. So stop following its events first.
+        process.end_calls().await;
+        unread.retain(|&block| self.seen_events.borrow().has_completed(block));
+        self.idle(consensus.read_each(unread, ReadReason::Final)).await;
     }
 
     /// The rooted chain's blocks that the node has completed on its present disk, newest first. The
@@ -216,9 +229,10 @@ impl NodeSupervisor {
                 self.kill().await;
                 if span.until < NEVER {
                     let (layout, node) = (self.run.layout.clone(), self.node);
+                    let cluster = self.run.script.cluster;
                     let mut rng = rng::stream(self.run.script.scenario.seed, "disk", node as u64);
                     spawn_blocking(move || {
-                        disks::apply_disk_fault(&layout, node, fault, disk, &mut rng)
+                        disks::apply_disk_fault(&layout, cluster, node, fault, disk, &mut rng)
                     })
                     .await??;
                 }
@@ -305,6 +319,7 @@ impl NodeSupervisor {
         process.connect().await?;
         self.run.note(self.node, RecordEvent::Up);
         let script = &self.run.script;
+        process.call(Consensus::give_floor);
         process.call(|consensus| consensus.read_each(held, ReadReason::Restarted));
         process.call(|consensus| consensus.follow(self.seen_events.clone()));
         let now = self.run.clock.now();
