@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochSpec, KEPT_WITNESSES, Note, Recovered, RootedSigner, StoreReader,
-    Unreadable,
+    BlockInfo, Dropped, EpochSpec, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader, Unreadable,
 };
 use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
@@ -15,6 +14,7 @@ use kestrel_shred::{
 };
 
 use crate::error::{Error, Result};
+use crate::format::codec::Codec;
 use crate::format::entry::{ALL_SLOTS, Key, Table};
 use crate::format::folder::{Folder, INDEX};
 use crate::format::record::Link;
@@ -245,8 +245,8 @@ impl StoreReader for Reader {
         Ok(self.rooted(slot).or(Err(Unreadable))?.map(|info| info.signer))
     }
 
-    fn note(&mut self, _: Slot) -> Option<Note> {
-        None
+    fn noted_leader(&mut self, slot: Slot) -> Option<PublicKey> {
+        PublicKey::decode(&self.value(Table::Notes.key(slot, [0; 32])).ok()??)
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {

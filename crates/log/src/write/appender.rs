@@ -15,6 +15,9 @@ use crate::io::disk::{Access, DiskFile};
 /// A set of this size begins at a page, so that nearly all its space can be given back.
 const ALIGNED_SET_BYTES: usize = 4 * PAGE;
 
+/// A commit that has come to this size is expected to double.
+const LARGE_COMMIT: u64 = 512 << 10;
+
 pub struct Appender {
     folder: Folder,
     /// Why nothing may be written during this batch.
@@ -83,8 +86,17 @@ impl Appender {
 
     /// Fails unless the segment can be written up to offset `end`, and gives up nothing if it does.
     pub fn allocate(&mut self, end: u64) -> Result<()> {
-        let more = self.allocated..end.next_multiple_of(PAGE as u64);
         self.erase()?;
+        // A call to the file system for each set of a large commit would take as long as writing them.
+        let so_far = self.end_with(0, 0) - u64::from(self.synced.at.offset);
+        if end > self.allocated && so_far >= LARGE_COMMIT && self.grow_to(end + so_far).is_ok() {
+            return Ok(());
+        }
+        self.grow_to(end)
+    }
+
+    fn grow_to(&mut self, end: u64) -> Result<()> {
+        let more = self.allocated..end.next_multiple_of(PAGE as u64);
         self.with_file(|file| match u32::try_from(more.end) {
             Ok(_) if more.is_empty() => Ok(()),
             Ok(_) => file.allocate(more.clone()),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Dropped, Write};
-use kestrel_shred::{BlockRef, SetId, Slot};
+use kestrel_shred::{BlockRef, PublicKey, SetId, Slot};
 
 use crate::error::{Error, Result};
 use crate::format::entry::{Key, Table};
@@ -111,8 +111,8 @@ impl Writer {
                 let key = Table::Evidence.key(header.slot, header.id().0);
                 return self.witness(key, shreds[0].as_bytes().to_vec().into());
             }
-            Write::NoteLeader(slot, Some(note)) => return self.note(*slot, note.leader),
-            Write::Proof(proof, ..) => {
+            Write::NoteLeader(slot, leader) => return self.note(*slot, *leader),
+            Write::Proof(proof) => {
                 let key = Table::Proofs.key(proof.slot(), proof.signer().0);
                 (Rank::Ordinary, Record::Entry(key, proof.to_bytes().into()))
             }
@@ -252,7 +252,7 @@ impl Writer {
     }
 
     /// A note is shown even if the disk refuses it.
-    fn note(&mut self, slot: Slot, leader: kestrel_shred::PublicKey) -> Result<Due> {
+    fn note(&mut self, slot: Slot, leader: PublicKey) -> Result<Due> {
         self.show(Table::Notes.key(slot, [0; 32]), Bytes::copy_from_slice(&leader.0))?;
         self.log.make_room(Rank::Needed, 0, 0).map(|()| Due::AfterCommit)
     }

@@ -93,14 +93,11 @@ pub fn epoch(first_slot: u64) -> EpochSpec {
 }
 
 pub fn prove(slot: u64) -> Write {
-    Write::Proof(proof(slot), kestrel_protocol::Ground::File)
+    Write::Proof(proof(slot))
 }
 
 pub fn note(slot: u64) -> Write {
-    Write::NoteLeader(
-        Slot(slot),
-        Some(kestrel_protocol::Note { leader: leader().public(), is_sure: true }),
-    )
+    Write::NoteLeader(Slot(slot), leader().public())
 }
 
 pub fn witness(set: &Set) -> Write {

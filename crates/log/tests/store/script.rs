@@ -200,7 +200,8 @@ impl Script {
         for slot in (0..=self.slot).map(Slot) {
             let rooted = chain.iter().find(|block| block.slot == slot);
             if rooted.is_none() {
-                assert!([least.note(slot), most.note(slot), None].contains(&reader.note(slot)));
+                let allowed = [least.noted_leader(slot), most.noted_leader(slot)];
+                assert!(allowed.contains(&reader.noted_leader(slot)), "the note of {slot}");
             }
             let held = reader.witnesses(slot);
             let mut lost = before.witnesses(slot).into_iter().filter(|it| !held.contains(it));
