@@ -5,7 +5,7 @@
 //! | where it is | in a zone that the liars outweigh | the liars take that zone over ([`Plan`]) |
 //! | who failed it | every honest validator | they are demoted |
 //! | how much arrives | everything | leaders send fewer shreds |
-//! | what it has of a block | nothing, not even the parent | leaders spend their spare capacity |
+//! | what it has of a block | nothing, not even the parent | leaders and partners spend their spare capacity |
 //! | for a round trip, as a landmark | late, if the asker is rich | the rich cannot defend the poor |
 //!
 //! A validator takes most of a minute to believe that a round trip has grown, and an attacker can
@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use kestrel_protocol::{Ack, Body, Cluster, Message, Report, ValidatorIndex};
+use kestrel_protocol::{Ack, Body, Cluster, Message, Report, Status, ValidatorIndex};
 use kestrel_scenario::script::{Script, ScriptedFault};
 use kestrel_scenario::time::{Micros, NEVER, Span};
 use kestrel_shred::Slot;
@@ -68,6 +68,10 @@ impl Liar {
                 let mut ack = Ack::new([]);
                 ack.lacking_ancestor = Some(1);
                 out.seal(to, Message::Ack(slot, ack).encode())
+            }
+            Ok(Message::Status(Status { until, .. })) => {
+                let status = Status { until, spare_mbit: u16::MAX, ..Status::default() };
+                out.seal(to, Message::Status(status).encode())
             }
             _ => return false,
         }

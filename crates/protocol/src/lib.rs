@@ -24,6 +24,7 @@
 //! | `relay` | sending shreds on down their trees |
 //! | `ingest` | collecting shreds into sets, and sets into blocks |
 //! | `feedback` | probing, judging each slot, and what a node tells the leaders |
+//! | `partners` | telling a few peers what this node lacks, and pushing them what they lack |
 //! | `follow` | following through upstreams, and feeding followers |
 //! | `repair` | asking peers for what the trees did not bring, and answering their requests |
 //! | `readiness` | deciding whether the node has caught up with its peers |
@@ -42,6 +43,7 @@ mod ingest;
 mod io;
 mod leader;
 mod led_slots;
+mod partners;
 mod peer_table;
 mod peers;
 mod policy;
@@ -103,3 +105,4 @@ pub use wire::packet::{
 };
 pub use wire::relay_map::{Assignment, RelayMap, RelayMapId, RelayMapPart, WaveShape};
 pub use wire::shred_bitmap::ShredBitmap;
+pub use wire::status::{BlockStatus, Need, Status};

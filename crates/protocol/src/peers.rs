@@ -281,6 +281,24 @@ impl Peers {
         }
     }
 
+    /// Confirms the address of `peer` by the answer to a probe, and returns whether that was genuine.
+    pub(crate) fn confirm(
+        &mut self,
+        now: Time,
+        peer: ValidatorIndex,
+        (nonce, echoed): (Nonce, u64),
+    ) -> bool {
+        if echoed != self.challenge(peer, nonce) {
+            return false;
+        }
+        let (address, until) =
+            (&mut self.addresses[peer.get()], nonce.time() + CONFIRMATION_LIFETIME);
+        if until > address.confirmed_until.max(now) {
+            (address.confirmed_until, address.used_bytes) = (until, 0);
+        }
+        true
+    }
+
     /// Takes the answer to a probe, and returns whether it was genuine. A replay changes nothing.
     pub(crate) fn answered(
         &mut self,
@@ -290,13 +308,8 @@ impl Peers {
         (nonce, echoed): (Nonce, u64),
         report: Option<Report>,
     ) -> bool {
-        if echoed != self.challenge(peer, nonce) {
+        if !self.confirm(now, peer, (nonce, echoed)) {
             return false;
-        }
-        let (address, until) =
-            (&mut self.addresses[peer.get()], nonce.time() + CONFIRMATION_LIFETIME);
-        if until > address.confirmed_until.max(now) {
-            (address.confirmed_until, address.used_bytes) = (until, 0);
         }
         let Some(watched) = self.watched.get_mut(&peer).filter(|it| it.answered_for < nonce.time())
         else {

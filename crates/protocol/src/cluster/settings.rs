@@ -36,6 +36,12 @@ pub struct Settings {
     pub zones: bool,
     /// Whether a leader pushes more shreds to the nodes that have not acknowledged its block.
     pub later_waves: bool,
+    /// Whether partners and an echo make up for the first wave, in place of acknowledgements and of later waves to single
+    /// members. All nodes must agree on it.
+    ///
+    /// It mends a sudden failure sooner and takes about a tenth fewer bytes. It is off because it has yet to be compared
+    /// with later waves under attack and on full links. Turn it on only to make that comparison.
+    pub partners: bool,
     /// Whether nodes acknowledge blocks. Turning it off shows what happens when every
     /// acknowledgement is lost: all the later waves are sent to everyone.
     pub acknowledge: bool,
@@ -74,6 +80,7 @@ impl Default for Settings {
             relay_maps: true,
             zones: true,
             later_waves: true,
+            partners: false,
             acknowledge: true,
             duty_cap_percent: 2.0,
             link_cap_percent: 40,

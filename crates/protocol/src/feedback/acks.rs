@@ -31,6 +31,8 @@ const NEARLY_CONNECTED_SLOTS: u64 = 4;
 struct Schedule {
     due: Time,
     is_whole: bool,
+    /// With partners, a block is acknowledged only once an ancestor of it has been found lacking.
+    is_needed: bool,
     /// How many acknowledgements have been sent of the unfinished block, and of the whole.
     partial: u32,
     whole: usize,
@@ -76,6 +78,7 @@ impl Acknowledger {
         let schedule = self.slots.entry(slot).or_insert(Schedule {
             due,
             is_whole: false,
+            is_needed: !env.cluster.settings().partners,
             partial: 0,
             whole: 0,
         });
@@ -99,8 +102,11 @@ impl Acknowledger {
             let mut ack = Ack::new(assembly.whole_sets(slot));
             ack.shortfall = assembly.shortfall(slot, ack.first_lacking()).unwrap_or(u8::MAX);
             ack.lacking_ancestor = lacking_ancestor(assembly, forks, slot);
-            out.send_message(env, env.cluster.leader(slot), &Message::Ack(slot, ack));
-            out.count(Counter::AcksSent);
+            schedule.is_needed |= ack.lacking_ancestor.is_some();
+            if schedule.is_needed {
+                out.send_message(env, env.cluster.leader(slot), &Message::Ack(slot, ack));
+                out.count(Counter::AcksSent);
+            }
             let pause = schedule.advance(partial_ack_period(env));
             schedule.due = pause.map_or(Time::NEVER, |pause| env.now + pause);
         }

@@ -74,6 +74,10 @@ pub enum Counter {
     UnrelayedShreds,
     /// Acknowledgements sent to leaders.
     AcksSent,
+    /// Statuses sent to partners, and as an echo to leaders.
+    StatusesSent,
+    /// Shreds pushed to members that have this node as a partner.
+    PushedShreds,
     /// Times that a relay delivered so little that this node began to report it to leaders.
     RelaysSuspected,
     /// First waves in which the leader's relay map made this node a head or a relay.
@@ -132,6 +136,10 @@ pub enum Counter {
     LaterWaves,
     /// The recipients of those later waves, added up.
     LaterWaveRecipients,
+    /// Shreds that it added to its first waves, because the echo showed them to be short.
+    TopUpShreds,
+    /// Shreds that it sent in laps, because the echo was silent or showed that far too few had arrived.
+    LapShreds,
     /// Times that it sent an ancestor of its block, because many validators lacked that.
     AncestorWaves,
     /// Relay maps that it announced.

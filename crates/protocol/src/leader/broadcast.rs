@@ -20,6 +20,7 @@ use super::send::announcement::Announcement;
 use super::send::audience::{Audience, Urgency};
 use super::send::batch::Wave;
 use super::send::first_wave::FirstWave;
+use super::send::laps::Laps;
 use super::send::later_waves::LaterWaves;
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
@@ -35,6 +36,7 @@ use crate::relay::maps::RelayMaps;
 use crate::time::Time;
 use crate::wire::feedback::Ack;
 use crate::wire::relay_map::RelayMapId;
+use crate::wire::status::Status;
 
 /// What all of a leader's broadcasts share.
 pub(super) struct Shared<'a> {
@@ -64,6 +66,8 @@ pub(super) struct Broadcast {
     stage: Stage,
     first_wave: FirstWave,
     later_waves: LaterWaves,
+    /// With partners, these take the place of the later waves.
+    laps: Option<Laps>,
 }
 
 impl Broadcast {
@@ -103,7 +107,8 @@ impl Broadcast {
         let first_wave = FirstWave::new(env, slot, id, &plan, announcement);
         let later_waves =
             LaterWaves::new(Audience::new(env, &out.peers, first_wave.trees(), plan.demoted));
-        Self { slot, stage: Stage::FirstWave, first_wave, later_waves }
+        let laps = env.cluster.settings().partners.then(|| Laps::new(env, &first_wave));
+        Self { slot, stage: Stage::FirstWave, first_wave, later_waves, laps }
     }
 
     /// How the waves other than the first rank. They are urgent only while the block's second is running.
@@ -121,7 +126,7 @@ impl Broadcast {
     }
 
     pub(super) fn is_later_wave_behind(&self, now: Time) -> bool {
-        self.later_waves.is_behind(now)
+        self.later_waves.is_behind(now) || self.laps.as_ref().is_some_and(|laps| laps.is_behind)
     }
 
     /// The memory that the block's coded sets take.
@@ -135,6 +140,7 @@ impl Broadcast {
         if !matches!(self.stage, Stage::FirstWave) {
             (self.stage, self.first_wave.sets) = (Stage::Finished, Vec::new());
             self.later_waves.drop_queued();
+            self.laps = None;
         }
     }
 
@@ -142,6 +148,11 @@ impl Broadcast {
         if let Some(rank) = env.cluster.epoch(self.slot).rank(from) {
             self.later_waves.audience.progress[rank].note_ack(env.now, ack);
         }
+    }
+
+    /// Returns whether the status is part of this block's echo.
+    pub(super) fn note_status(&mut self, now: Time, from: ValidatorIndex, status: &Status) -> bool {
+        self.laps.as_mut().is_some_and(|laps| laps.echo.note_status(now, from, status))
     }
 
     /// A new epoch governs the slot, so every member may have another rank.
@@ -285,6 +296,14 @@ impl Broadcast {
         out: &mut Outputs,
         shared: &mut Shared,
     ) -> Option<Time> {
+        if let Some(laps) = &mut self.laps {
+            let pace = (
+                &mut *shared.spare_capacity_pace,
+                super::send::batch::spare_time_per_shred(env, self.slot),
+            );
+            let first_wave = (&mut self.first_wave, self.later_waves.audience.first_wave_ended);
+            return laps.tick(env, out, shared.maps, pace, first_wave);
+        }
         let signer = (shared.key, &mut *shared.maps);
         self.later_waves.tick(
             env,

@@ -49,6 +49,7 @@ use crate::rate_limiter::RateLimiter;
 use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
 use crate::wire::feedback::Ack;
+use crate::wire::status::Status;
 
 /// Later waves go first only while the waiting sets would take the link no longer than this. Otherwise a
 /// leader with slots in a row would fall further behind in each, and its first wave would run into the next slot's.
@@ -314,6 +315,18 @@ impl Leader {
         let broadcast = self.broadcasts.get_mut(&slot).ok_or(DropReason::Unsolicited)?;
         broadcast.note_ack(env, from, ack);
         Ok(())
+    }
+
+    /// Takes a status, and returns whether it is part of the echo of one of this node's blocks.
+    pub(crate) fn handle_status(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        status: &Status,
+    ) -> bool {
+        self.broadcasts
+            .values_mut()
+            .fold(false, |is_echo, it| it.note_status(now, from, status) | is_echo)
     }
 
     /// Takes the sets that the store has read for the ancestor wave of `slot`.

@@ -51,6 +51,7 @@ use crate::io::outputs::Outputs;
 use crate::io::storage::{BlockInfo, Dropped, Recovered};
 use crate::leader::Leader;
 use crate::led_slots::LedSlots;
+use crate::partners::Partners;
 use crate::peers::Peers;
 use crate::readiness::{Observed, Readiness};
 use crate::relay::Relay;
@@ -107,6 +108,7 @@ pub struct Protocol {
     relay: Relay,
     ingest: Ingest,
     feedback: Feedback,
+    partners: Partners,
     following: Following,
     write_queue: WriteQueue,
     deadlines: Deadlines,
@@ -174,6 +176,7 @@ impl Protocol {
             relay: Relay::default(),
             ingest: Ingest::default(),
             feedback: Feedback::default(),
+            partners: Partners::default(),
             write_queue: WriteQueue::default(),
             deadlines: Deadlines::new(&env, &recovered),
             forks: Forks::new(&recovered),

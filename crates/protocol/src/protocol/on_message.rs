@@ -36,6 +36,12 @@ impl Protocol {
                 let report = report_for.map(|slot| self.feedback.report(env, &out.peers, slot));
                 out.answer_probe(env, from, nonce, challenge, report);
             }
+            // The table of peers would take such an answer for one to its own probes, and go without a report.
+            Message::Alive(nonce, challenge, None) if self.partners.circle.awaits(from, nonce) => {
+                let is_genuine = out.peers.confirm(env.now, from, (nonce, challenge));
+                is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
+                self.partners.circle.note_answer(env.now, from, nonce);
+            }
             Message::Alive(nonce, challenge, report) => {
                 let has_stake =
                     env.cluster.epoch_at(env.now).member(from).is_some_and(|it| it.stake > 0);
@@ -45,6 +51,11 @@ impl Protocol {
                 self.following.upstreams.note_heard(env, from, nonce.time());
             }
             Message::Ack(slot, ack) => self.leader.handle_ack(env, from, slot, ack)?,
+            Message::Status(status) => {
+                let is_echo = self.leader.handle_status(env.now, from, &status);
+                let is_from_ward = self.partners.handle_status(env, out, from, &status);
+                (is_echo || is_from_ward).then_some(()).ok_or(DropReason::Unsolicited)?;
+            }
             Message::RelayMap(part) => {
                 let awaited = Awaited::RelayMap(part.slot, part.id);
                 if self.relay_maps.learn(env, out, &mut self.signatures, from, part)? {

@@ -336,13 +336,16 @@ impl Protocol {
         self.store_set(coded);
     }
 
-    fn relay_and_acknowledge(&mut self, coded: &CodedSet) {
+    fn relay_and_acknowledge(&mut self, coded: &Arc<CodedSet>) {
         let (env, out, header) = (&self.env, &mut self.out, coded.header());
         // A set that had to be repaired is too late to be of use to the leaves.
         let set = self.ingest.assembly.find(header.slot, Some(header.number), header.id());
         if let Some(set) = set.filter(|set| env.cluster.settings().relay_rebuilt && !set.repaired) {
             let first_wave_sufficed = set.arrived.count() >= header.shape.data();
             self.relay.relay_rebuilt(env, out, &mut self.relay_maps, coded, first_wave_sufficed);
+        }
+        if set.is_some_and(|set| !set.repaired) {
+            self.partners.note_rebuilt(env, coded);
         }
         let first_wave = self.relay.first_wave_id(env, &mut self.relay_maps, header.slot);
         if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave) {
@@ -404,6 +407,7 @@ impl Protocol {
         if !self.is_fed(slot) {
             if !route.is_repair() {
                 self.feedback.judge.set_seen(&self.env, slot);
+                self.partners.statuses.note_set(self.env.now);
             }
             self.feedback.acks.note_set(&self.env, &self.ingest.assembly, slot);
         }

@@ -82,6 +82,7 @@ impl Protocol {
         self.relay.forget_peer(peer);
         self.ingest.forget_peer(peer);
         self.feedback.forget_peer(peer);
+        self.partners.forget_peer(peer);
         self.equivocations.forget_peer(peer);
         self.repair.forget_peer(peer);
         self.server.forget_peer(peer);

@@ -8,6 +8,7 @@ use strum::VariantArray;
 use crate::io::action::Event;
 use crate::io::errors::PublishError;
 use crate::leader::Led;
+use crate::partners::Partners;
 use crate::protocol::Protocol;
 use crate::repair::walk::Holdings;
 use crate::schedule::openings::nearby;
@@ -30,6 +31,9 @@ enum Timer {
     Leader,
     Relay,
     Acks,
+    Circle,
+    Statuses,
+    Pushes,
     Ingest,
     Judge,
     Deadlines,
@@ -72,6 +76,7 @@ impl Protocol {
         let largest = self.env.cluster.largest_block_bytes();
         let room = STARVED_BYTES.max(6 * largest).saturating_sub(self.write_queue.queued_bytes());
         self.leader.shrink_to(room);
+        self.partners.pushes.shrink_to(largest);
         // The last slot that is kept may have nearly all its shreds.
         let taken = self.leader.held_bytes() + largest / PAYLOAD_BYTES * MAX_DATAGRAM_BYTES;
         self.ingest.assembly.shrink_to(room.saturating_sub(taken));
@@ -87,6 +92,9 @@ impl Protocol {
             Timer::Leader => self.leader.wake_at(),
             Timer::Relay => self.relay.wake_at(),
             Timer::Acks => self.feedback.acks.wake_at(),
+            Timer::Circle => self.partners.circle.wake_at(&self.env),
+            Timer::Statuses => self.partners.statuses.wake_at(&self.env),
+            Timer::Pushes => self.partners.pushes.wake_at(),
             Timer::Ingest => self.ingest.wake_at(),
             Timer::Probing => self.feedback.probing.wake_at(),
             Timer::Judge => self.feedback.judge.wake_at(&self.env),
@@ -109,6 +117,18 @@ impl Protocol {
             Timer::Leader => self.lead(),
             Timer::Relay => self.relay.tick(env, out, &mut self.relay_maps),
             Timer::Acks => self.feedback.acks.tick(env, out, &self.ingest.assembly, &self.forks),
+            Timer::Circle => self.partners.circle.tick(env, out),
+            Timer::Statuses => {
+                let Partners { statuses, circle, .. } = &mut self.partners;
+                statuses.tick(
+                    env,
+                    out,
+                    circle,
+                    &self.ingest.assembly,
+                    (&self.relay, &mut self.relay_maps),
+                );
+            }
+            Timer::Pushes => self.partners.pushes.tick(env, out),
             Timer::Ingest => self.ingest.tick(env, out),
             Timer::Probing => {
                 self.feedback.probing.tick(env, out);

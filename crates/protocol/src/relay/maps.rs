@@ -21,7 +21,7 @@ use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::signature_budget::SignatureBudget;
-use crate::tree::{WaveTrees, default_map};
+use crate::tree::{WaveTrees, fixed_map, is_fixed};
 use crate::wire::message::Message;
 use crate::wire::relay_map::{RelayMap, RelayMapId, RelayMapPart};
 
@@ -90,7 +90,7 @@ impl RelayMaps {
         }
         let (number, count) = (usize::from(part.number), usize::from(part.count));
         let most_parts = env.cluster.epoch(part.slot).members().len().div_ceil(MEMBERS_PER_PART);
-        if env.now >= live.end || count > most_parts {
+        if env.now >= live.end || count > most_parts || is_fixed(&env.cluster, part.id) {
             return Err(DropReason::Unsolicited);
         }
         if let Some(contest) = self.maps.get_mut(&name).and_then(|map| map.contest.as_mut()) {
@@ -155,18 +155,18 @@ impl RelayMaps {
         slot: Slot,
         id: RelayMapId,
     ) -> Option<&Arc<WaveTrees>> {
-        let is_default = id == RelayMapId::DEFAULT;
+        let is_fixed = is_fixed(&env.cluster, id);
         let is_live = || env.schedule().live(slot).contains(&env.now) && env.signer(slot).is_ok();
-        let known = match is_default && !self.maps.contains_key(&(slot, id)) && is_live() {
+        let known = match is_fixed && !self.maps.contains_key(&(slot, id)) && is_live() {
             true => self.maps.entry((slot, id)).or_default(),
             false => self.maps.get_mut(&(slot, id)).filter(|map| map.is_whole())?,
         };
         let KnownMap { parts, trees, .. } = known;
         let lay_out = || {
             let members = env.cluster.epoch(slot).members().len();
-            let map = match is_default {
-                true => default_map(&env.cluster, slot),
-                false => RelayMap::from_parts(parts.iter().flatten(), members)?,
+            let map = match fixed_map(&env.cluster, slot, id) {
+                Some(map) => map,
+                None => RelayMap::from_parts(parts.iter().flatten(), members)?,
             };
             Some(env.compute.trees(&env.cluster, slot, id, &map))
         };

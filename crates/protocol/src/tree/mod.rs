@@ -34,6 +34,31 @@ pub fn default_map(cluster: &Cluster, slot: Slot) -> RelayMap {
     RelayMap { shape, members: vec![Assignment::new(Some(0), true, true); members] }
 }
 
+/// The most laps of one set, and the maps that each lap has.
+pub(crate) const LAPS: usize = 3;
+pub(crate) const MAPS_PER_LAP: usize = 2;
+
+/// The map with this id, if nobody chooses it. That is so for the default map, and with partners for every later wave,
+/// which is then a lap. Its heads serve all members, and are drawn by stake and by keys in turn.
+pub(crate) fn fixed_map(cluster: &Cluster, slot: Slot, id: RelayMapId) -> Option<RelayMap> {
+    let lap = || RelayMap {
+        shape: WaveShape {
+            relays: u16::MAX,
+            ignores_stake: id.get() % 2 == 1,
+            ..WaveShape::default()
+        },
+        members: vec![Assignment::new(Some(0), false, true); cluster.epoch(slot).members().len()],
+    };
+    is_fixed(cluster, id)
+        .then(|| if id.is_later_wave() { lap() } else { default_map(cluster, slot) })
+}
+
+/// Whether `id` has a [`fixed_map`].
+pub(crate) fn is_fixed(cluster: &Cluster, id: RelayMapId) -> bool {
+    id == RelayMapId::DEFAULT
+        || (cluster.settings().partners && id.is_later_wave() && id != RelayMapId::ANCESTOR)
+}
+
 /// How many shreds a first wave sends of a set with `data` data shreds, where a full set has `full`.
 ///
 /// Luck evens out less in a short set, so its spare shreds shrink only with the square root of its size.
@@ -92,7 +117,7 @@ pub struct WaveTrees {
 }
 
 /// The `n`th output of SplitMix64.
-fn split_mix(seed: u64, n: u64) -> u64 {
+pub(crate) fn split_mix(seed: u64, n: u64) -> u64 {
     let z = seed.wrapping_add((n + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     let z = (z ^ (z >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let z = (z ^ (z >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -100,7 +125,7 @@ fn split_mix(seed: u64, n: u64) -> u64 {
 }
 
 /// Maps a uniform 64-bit draw onto `0..bound`.
-fn scale(draw: u64, bound: usize) -> usize {
+pub(crate) fn scale(draw: u64, bound: usize) -> usize {
     ((u128::from(draw) * bound as u128) >> 64) as usize
 }
 

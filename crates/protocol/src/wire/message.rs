@@ -11,6 +11,7 @@ use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, Route};
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shred_bitmap::ShredBitmap;
+use crate::wire::status::Status;
 
 /// The most headers in one [`Message::Headers`].
 pub(crate) const HEADERS_PER_MESSAGE: usize = 11;
@@ -29,6 +30,8 @@ pub enum Message {
     RelayMap(RelayMapPart),
     /// The sets of a slot that the sender has rebuilt. It goes to the slot's leader.
     Ack(Slot, Ack),
+    /// What the sender lacks of the blocks under way. It goes to its partners, and as an echo to leaders.
+    Status(Status),
     /// A request.
     Request(Nonce, Request),
     /// I do not have that, or am too busy. Ask someone else.
@@ -125,6 +128,7 @@ const ACK: u8 = 12;
 const CLOCK: u8 = 13;
 const FOLLOW: u8 = 20;
 const OFFER: u8 = 21;
+const STATUS: u8 = 30;
 
 /// Every message starts with its type and one 64-bit word.
 fn start(kind: u8, word: u64) -> Vec<u8> {
@@ -149,7 +153,7 @@ pub(crate) enum Flow {
 impl Body {
     pub(crate) fn flow(&self) -> Flow {
         match self {
-            Self::Shred(Route::Tree(_) | Route::Ancestor(_), _) | Self::Bare(..) => {
+            Self::Shred(Route::Tree(_) | Route::Ancestor(_) | Route::Push, _) | Self::Bare(..) => {
                 Flow::AmongMembers
             }
             Self::Shred(Route::Repair, _) => Flow::Answer,
@@ -179,6 +183,11 @@ impl Message {
             Self::Ack(slot, ack) => {
                 let mut out = start(ACK, slot.0);
                 ack.write_to(&mut out);
+                out
+            }
+            Self::Status(status) => {
+                let mut out = vec![STATUS];
+                status.write_to(&mut out);
                 out
             }
             Self::Follow(nonce, follow) => {
@@ -271,6 +280,7 @@ impl Message {
                 Self::Alive(nonce, challenge, report)
             }
             ACK => Self::Ack(Slot(word), Ack::read(take(rest))?),
+            STATUS => Self::Status(Status::read(Slot(word), rest)?),
             NOTHING => Self::Nothing(nonce),
             CLOCK => Self::Clock(nonce, Nonce(rest.try_get_u64_le().ok()?)),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),

@@ -10,3 +10,4 @@ pub(crate) mod packet;
 pub(crate) mod peer_clocks;
 pub(crate) mod relay_map;
 pub(crate) mod shred_bitmap;
+pub(crate) mod status;

@@ -25,6 +25,7 @@ const EVIDENCE: u8 = 0x22;
 const FEED: u8 = 0x23;
 /// This kind has no envelope: see [`Greeting`](crate::Greeting).
 pub(crate) const GREETING: u8 = 0x24;
+const PUSH: u8 = 0x25;
 const BARE_IN_TREE: u8 = 0x30;
 /// The age of the ancestor is added to this.
 const ANCESTOR: u8 = 0x40;
@@ -55,6 +56,8 @@ pub enum Route {
     Evidence,
     /// An upstream pushes it to a follower that it feeds.
     Feed,
+    /// A partner pushes it to a member whose status lacks it.
+    Push,
 }
 
 impl Route {
@@ -71,7 +74,7 @@ impl Route {
             Self::Ancestor(age) => {
                 Some((Slot(slot.0.checked_add(age.into())?), RelayMapId::ANCESTOR))
             }
-            Self::Repair | Self::Evidence | Self::Feed => None,
+            Self::Repair | Self::Evidence | Self::Feed | Self::Push => None,
         }
     }
 
@@ -80,9 +83,9 @@ impl Route {
         matches!(self, Self::Repair | Self::Ancestor(_))
     }
 
-    /// Whether the shred belongs to one of the later waves.
+    /// Whether the shred makes up for the first wave unasked: in a later wave, or from a partner.
     pub fn is_later_wave(self) -> bool {
-        matches!(self, Self::Tree(id) if id.is_later_wave())
+        self == Self::Push || matches!(self, Self::Tree(id) if id.is_later_wave())
     }
 }
 
@@ -131,6 +134,7 @@ impl Body {
             Self::Shred(Route::Repair, _) => REPAIR,
             Self::Shred(Route::Evidence, _) => EVIDENCE,
             Self::Shred(Route::Feed, _) => FEED,
+            Self::Shred(Route::Push, _) => PUSH,
             Self::Message(_) => MESSAGE,
         }
     }
@@ -208,6 +212,7 @@ impl<'a> UnhashedPacket<'a> {
             REPAIR => whole(Route::Repair),
             EVIDENCE => whole(Route::Evidence),
             FEED => whole(Route::Feed),
+            PUSH => whole(Route::Push),
 
             ANCESTOR.. => Some(kind - ANCESTOR)
                 .filter(|age| (1..=Route::OLDEST_ANCESTOR).contains(age))

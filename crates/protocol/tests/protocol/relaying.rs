@@ -76,7 +76,7 @@ fn no_relay_sends_a_shred_to_a_node_twice_in_one_wave() {
                 assert!(shown[from].insert(to));
             }
             Route::Repair | Route::Ancestor(_) => panic!("nobody lacks a block"),
-            Route::Feed => panic!("there are no followers"),
+            Route::Feed | Route::Push => panic!("there are no followers and no partners"),
         }
     }
     assert!(shown.iter().all(|peers| peers.len() == 4), "{shown:?}");

@@ -7,7 +7,7 @@
 use kestrel_shred::{BareShred, Slot};
 
 use crate::io::env::Env;
-use crate::policy::{MARGIN, UNNOTICED_FAILURES};
+use crate::policy::{MARGIN, MARGIN_WITH_PARTNERS, UNNOTICED_FAILURES};
 use crate::tree::pace::{self, USABLE_SHARE};
 
 /// What a first wave takes on a link for each shred, counting the whole shreds among the bare.
@@ -32,7 +32,10 @@ pub(super) fn shreds_per_set(env: &Env, slot: Slot, delivery: f64, block_bytes: 
     if settings.shreds_per_set > 0 {
         return usize::from(settings.shreds_per_set).clamp(shape.data(), shape.total());
     }
-    let wanted = enough_shreds(shape.data(), delivery * (1.0 - UNNOTICED_FAILURES));
+    let wanted = match settings.partners {
+        true => enough_shreds(shape.data(), delivery, MARGIN_WITH_PARTNERS),
+        false => enough_shreds(shape.data(), delivery * (1.0 - UNNOTICED_FAILURES), MARGIN),
+    };
 
     // Loss may be caused by full links, and then more shreds would make it worse. If blocks of the
     // recent size do not fit at any rate, this block is presumably smaller.
@@ -53,8 +56,8 @@ impl Path {
     }
 }
 
-/// The `n` at which `n × delivery`, less [`MARGIN`] standard deviations, is `needed`.
-fn enough_shreds(needed: usize, delivery: f64) -> f64 {
-    let spread = MARGIN * (1.0 - delivery).sqrt() / 2.0;
+/// The `n` at which `n × delivery`, less `margin` standard deviations, is `needed`.
+pub(in crate::leader) fn enough_shreds(needed: usize, delivery: f64, margin: f64) -> f64 {
+    let spread = margin * (1.0 - delivery).sqrt() / 2.0;
     (spread + (spread * spread + needed as f64).sqrt()).powi(2) / delivery
 }

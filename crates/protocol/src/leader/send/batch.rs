@@ -43,7 +43,7 @@ struct Batch {
 
 /// One wave's trees, and the shreds that wait to go down them.
 pub(in crate::leader) struct Wave {
-    id: RelayMapId,
+    pub(super) id: RelayMapId,
     pub(super) trees: Arc<WaveTrees>,
     /// Each shred that starts a tree is charged this much, since everyone downstream must carry it.
     time_per_shred: Duration,

@@ -77,6 +77,10 @@ impl FirstWave {
         }
     }
 
+    pub(super) fn id(&self) -> RelayMapId {
+        self.wave.id
+    }
+
     pub(in crate::leader) fn trees(&self) -> &WaveTrees {
         &self.wave.trees
     }

@@ -5,5 +5,6 @@ pub(super) mod announcement;
 pub(super) mod audience;
 pub(super) mod batch;
 pub(super) mod first_wave;
+pub(super) mod laps;
 pub(super) mod later_waves;
 pub(super) mod progress;

@@ -1,0 +1,197 @@
+//! Sending everyone more of the sets that the [echo](crate::partners::echo) shows to be short.
+//!
+//! A short set tells the leader what share of the first wave arrives. That set and every later one are then *topped up*
+//! with further indices down the first wave's trees. If the code has too few indices for that, they get a *lap*: whole
+//! shreds through heads from the whole world, which serve every member themselves. The maps of laps are fixed, so a
+//! leader signs none and cannot aim one at a victim. A set that stays short gets further laps.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kestrel_shred::Slot;
+
+use super::first_wave::FirstWave;
+use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::{Outputs, Priority};
+use crate::leader::routing::rate::enough_shreds;
+use crate::partners::echo::{Echo, Way};
+use crate::policy::{MARGIN, REVIEW_PERIOD, WAVES_END_AFTER};
+use crate::rate_limiter::RateLimiter;
+use crate::relay::forward::packets_owed;
+use crate::relay::maps::RelayMaps;
+use crate::time::Time;
+use crate::tree::{LAPS, MAPS_PER_LAP};
+use crate::wire::relay_map::RelayMapId;
+
+/// At the promised loss, with a tenth of the heads down, this share of a lap arrives.
+const LAP_DELIVERY: f64 = 0.85 * 0.85 * 0.9;
+
+/// What one set has been sent beyond its first wave.
+#[derive(Clone, Copy, Default)]
+struct Extra {
+    laps: usize,
+    queued: usize,
+    /// When the last of those shreds left.
+    sent_at: Time,
+}
+
+/// Consecutive indices of one set that wait to be sent. After the set's last index they go on from 0.
+struct Run {
+    number: usize,
+    indices: std::ops::Range<usize>,
+}
+
+pub(in crate::leader) struct Laps {
+    slot: Slot,
+    pub(in crate::leader) echo: Echo,
+    /// By set number.
+    extras: Vec<Extra>,
+    /// The number of the latest set that the first wave's trees left short, and the share of it that they brought.
+    delivery: Option<(usize, f64)>,
+    /// The top-ups, and then each lap. The sets of a queue take turns, which spreads a run of losses over them.
+    queues: [VecDeque<Run>; 1 + LAPS],
+    /// By rank, as of the last review.
+    is_up: Vec<bool>,
+    review_at: Time,
+    /// Whether queued shreds were last held up by the leader's own link.
+    pub(in crate::leader) is_behind: bool,
+}
+
+impl Laps {
+    pub(in crate::leader) fn new(env: &Env, first_wave: &FirstWave) -> Self {
+        Self {
+            slot: first_wave.trees().slot(),
+            echo: Echo::new(&env.cluster, first_wave.trees()),
+            extras: Vec::new(),
+            delivery: None,
+            queues: Default::default(),
+            is_up: Vec::new(),
+            review_at: Time(0),
+            is_behind: false,
+        }
+    }
+
+    /// Reviews and sends whatever is due, at one shred in `time_per_shred`. Returns when to go on, unless the time for
+    /// laps is over.
+    pub(in crate::leader) fn tick(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        maps: &mut RelayMaps,
+        (pace, time_per_shred): (&mut RateLimiter, Duration),
+        (first_wave, ended): (&mut FirstWave, Time),
+    ) -> Option<Time> {
+        self.is_behind = false;
+        if !env.cluster.settings().later_waves || env.now >= ended + WAVES_END_AFTER {
+            return None;
+        } else if env.now >= self.review_at {
+            self.review(env, out, first_wave);
+        }
+        while let Some(lap) = self.queues.iter().position(|queue| !queue.is_empty()) {
+            // A later lap may run less far ahead of the pace, and so yields to the earlier laps of the leader's other slots.
+            let burst = REVIEW_PERIOD * (1 + LAPS - lap) as u32 / 2;
+            if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
+                self.is_behind = true;
+                return Some(go_on);
+            } else if !pace.admit(env.now, time_per_shred, burst + env.lateness) {
+                return Some(pace.drains_to(burst * 3 / 4).min(self.review_at));
+            }
+            self.send_next(env, out, maps, first_wave, lap);
+        }
+        Some(self.review_at)
+    }
+
+    /// Asks the echo about each set that has nothing queued.
+    fn review(&mut self, env: &Env, out: &mut Outputs, first_wave: &mut FirstWave) {
+        self.review_at = env.now + REVIEW_PERIOD;
+        let (epoch, sets) = (env.cluster.epoch(self.slot), &mut first_wave.sets);
+        let observations = out.peers.observations(env.now, epoch);
+        self.echo.observe(epoch, &observations);
+        self.is_up = observations.iter().map(|it| it.is_up).collect();
+        self.extras.resize(sets.len(), Extra::default());
+        let began = sets[0].sent_at;
+        for (number, (set, extra)) in sets.iter_mut().zip(&mut self.extras).enumerate() {
+            if extra.queued > 0 || extra.laps == LAPS {
+                continue;
+            }
+            let (header, sent) = (set.coded.header(), set.indices_sent);
+            let (data, total) = (header.shape.data(), header.shape.total());
+            let way = if extra.laps == 0 { Way::FirstWave } else { Way::Lap };
+            let mut shortfall =
+                self.echo.shortfall(env.now, header, began, (way, set.sent_at.max(extra.sent_at)));
+            let mut top_up = None;
+            if extra.laps == 0 {
+                if shortfall > 0 {
+                    self.delivery = Some((number, (data - shortfall) as f64 / sent as f64));
+                }
+                let Some((_, delivery)) = self.delivery.filter(|&(from, _)| from <= number) else {
+                    continue;
+                };
+                let enough = enough_shreds(data, delivery, MARGIN) as usize;
+                top_up = (enough <= total).then(|| enough.saturating_sub(sent));
+                shortfall = data.saturating_sub((sent as f64 * delivery) as usize).max(1);
+            }
+            extra.laps += usize::from(top_up.is_none());
+            let lap = || (enough_shreds(shortfall, LAP_DELIVERY, MARGIN) as usize).min(total);
+            extra.queued = top_up.unwrap_or_else(lap);
+            set.indices_sent += extra.queued;
+            self.queues[extra.laps].extend(
+                (extra.queued > 0).then_some(Run { number, indices: sent..set.indices_sent }),
+            );
+        }
+    }
+
+    /// Sends one shred from the queue of `lap`, where 0 stands for the top-ups.
+    fn send_next(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        maps: &mut RelayMaps,
+        first_wave: &FirstWave,
+        lap: usize,
+    ) {
+        let Some(Run { number, indices }) = self.queues[lap].pop_front() else { return };
+        let (set, extra) = (&first_wave.sets[number].coded, &mut self.extras[number]);
+        let shred = set.shred((indices.start % set.header().shape.total()) as u8);
+        (extra.queued, extra.sent_at) = (extra.queued - 1, env.now);
+        self.queues[lap].extend(
+            (extra.queued > 0).then_some(Run { number, indices: indices.start + 1..indices.end }),
+        );
+
+        let (id, trees) = if lap == 0 {
+            out.count(Counter::TopUpShreds);
+            (first_wave.id(), Some(first_wave.trees()))
+        } else {
+            out.count(Counter::LapShreds);
+            let id = self.map_for(env, maps, lap, (number as u16, shred.index()));
+            (id, maps.trees(env, self.slot, id).map(|it| &**it))
+        };
+        let Some(trees) = trees else { return };
+        for (head, body) in packets_owed(env.cluster.settings(), trees, id, trees.leader(), &shred)
+        {
+            out.send(env, head, body);
+        }
+    }
+
+    /// Indices take turns at the maps of `lap`, and pass over one whose head for them is down.
+    fn map_for(
+        &self,
+        env: &Env,
+        maps: &mut RelayMaps,
+        lap: usize,
+        (number, index): (u16, u8),
+    ) -> RelayMapId {
+        let nth = |nth| {
+            RelayMapId::later_wave(
+                (lap - 1) * MAPS_PER_LAP + (usize::from(index) + nth) % MAPS_PER_LAP,
+            )
+        };
+        let is_usable = |&id: &RelayMapId| {
+            let head = maps.trees(env, self.slot, id).map(|it| it.tree(number, index).head());
+            let rank = head.and_then(|head| env.cluster.epoch(self.slot).rank(head));
+            rank.is_some_and(|rank| self.is_up.get(rank) == Some(&true))
+        };
+        (0..MAPS_PER_LAP).map(nth).find(is_usable).unwrap_or(nth(0))
+    }
+}

@@ -1,0 +1,156 @@
+//! A node's *circle*: the few dozen members among which it chooses its partners, and which alone may choose it.
+//!
+//! Whether two members are in each other's circles follows from their keys. So members that claim to lack everything
+//! cannot gather at one node, and a new epoch changes few circles. A node probes its circle to learn who is near and
+//! who is up, which takes no positions from anyone and keeps those addresses confirmed (T4).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::cluster::epoch::{Epoch, ValidatorIndex};
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::policy::UNKNOWN_ROUND_TRIP;
+use crate::time::{Time, ms};
+use crate::tree::{scale, split_mix};
+use crate::wire::nonce::Nonce;
+use crate::wire::packet::KeyPrefix;
+
+/// A circle has about this many members with stake, so a region with a twentieth of the members has a few in it.
+const CIRCLE: usize = 64;
+/// How often a partner is probed. The rest of the circle together is probed about as often as four partners.
+const PROBE_PERIOD: Duration = ms(500);
+/// A peer is down once this many probes in a row have failed. At the promised loss, one run in 170 does so by chance.
+const TRIES: u8 = 4;
+
+#[derive(Default)]
+struct Peer {
+    stake: u64,
+    round_trip: Option<Duration>,
+    /// The probes since its last answer, up to the latest [`TRIES`] and one more.
+    unanswered: Vec<Nonce>,
+    probed_at: Time,
+}
+
+impl Peer {
+    fn is_down(&self) -> bool {
+        self.unanswered.len() > TRIES.into()
+    }
+
+    fn probe_due(&self, is_partner: bool) -> Time {
+        self.probed_at
+            + if !self.unanswered.is_empty() && !self.is_down() {
+                self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + PROBE_PERIOD / TRIES.into()
+            } else if is_partner {
+                PROBE_PERIOD
+            } else {
+                PROBE_PERIOD * (CIRCLE / 4) as u32
+            }
+    }
+}
+
+/// A peer to which this node sends its statuses.
+#[derive(Clone, Copy)]
+pub(super) struct Partner {
+    pub index: ValidatorIndex,
+    pub round_trip: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Circle {
+    /// The digest of the epoch from which `peers` was drawn.
+    drawn_for: Option<u64>,
+    peers: BTreeMap<ValidatorIndex, Peer>,
+    partners: Vec<Partner>,
+    wake_at: Time,
+}
+
+impl Circle {
+    pub(crate) fn wake_at(&self, env: &Env) -> Time {
+        if env.cluster.settings().partners { self.wake_at } else { Time::NEVER }
+    }
+
+    pub(super) fn partners(&self) -> &[Partner] {
+        &self.partners
+    }
+
+    /// The round trip to `peer`, if it is in the circle.
+    pub(super) fn round_trip(&self, peer: ValidatorIndex) -> Option<Duration> {
+        Some(self.peers.get(&peer)?.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP))
+    }
+
+    /// Chooses the partners afresh, and sends the probes that are due.
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        let epoch = env.cluster.epoch_at(env.now);
+        if self.drawn_for.replace(epoch.short_digest()) != self.drawn_for {
+            self.draw(env, epoch);
+        }
+        self.choose();
+        for (&index, peer) in &mut self.peers {
+            let is_partner = !env.is_idle() && self.partners.iter().any(|it| it.index == index);
+            if env.now >= peer.probe_due(is_partner) {
+                if peer.is_down() {
+                    peer.unanswered.remove(0);
+                }
+                peer.unanswered.push(out.probe(env, index, None));
+                peer.probed_at = env.now;
+            }
+        }
+        self.wake_at = env.now + PROBE_PERIOD / TRIES.into();
+    }
+
+    /// Whether `nonce` is that of one of the circle's own probes, which `peer` has yet to answer.
+    pub(crate) fn awaits(&self, peer: ValidatorIndex, nonce: Nonce) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.unanswered.contains(&nonce))
+    }
+
+    /// Takes the genuine answer to such a probe.
+    pub(crate) fn note_answer(&mut self, now: Time, from: ValidatorIndex, nonce: Nonce) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        // Queues only ever add to a round trip, so a longer one is believed slowly.
+        let sample = now - nonce.time();
+        peer.round_trip = Some(peer.round_trip.map_or(sample, |known| sample.min(known * 9 / 8)));
+        peer.unanswered.clear();
+    }
+
+    pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        if self.peers.remove(&peer).is_some() {
+            self.partners.retain(|it| it.index != peer);
+            self.drawn_for = None;
+        }
+    }
+
+    fn draw(&mut self, env: &Env, epoch: &Epoch) {
+        let mut known = std::mem::take(&mut self.peers);
+        let Some(me) = env.me.and_then(|me| epoch.member(me)) else { return };
+        let prefix = |index| KeyPrefix::from(env.cluster.key(index)).0;
+        for member in epoch.members().iter().filter(|it| it.index != me.index) {
+            let draw =
+                scale(split_mix(prefix(me.index) ^ prefix(member.index), 0), epoch.staked().len());
+            if draw < CIRCLE && me.stake.max(member.stake) > 0 {
+                let peer = known.remove(&member.index).unwrap_or_default();
+                self.peers.insert(member.index, Peer { stake: member.stake, ..peer });
+            }
+        }
+    }
+
+    /// Near partners answer soonest, and farther ones still have a block when a whole region lacks it. The last is the
+    /// richest, whose place cheap keys cannot take.
+    fn choose(&mut self) {
+        let mut rest = Vec::from_iter(self.peers.iter().filter(|(_, it)| it.stake > 0));
+        // If nobody answers, the fault is probably this node's own.
+        if rest.iter().any(|(_, it)| !it.is_down()) {
+            rest.retain(|(_, it)| !it.is_down());
+        }
+        let round_trip = |peer: &Peer| peer.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
+        rest.sort_by_key(|(_, it)| round_trip(it));
+        let count = rest.len();
+        let places = [count * 2 / 3, count / 3, count / 8, 1, 0].map(Some);
+        self.partners.clear();
+        for place in places.into_iter().chain([None]).take(count) {
+            let richest = || (0..rest.len()).rev().max_by_key(|&at| rest[at].1.stake).unwrap_or(0);
+            let (&index, peer) = rest.remove(place.unwrap_or_else(richest).min(rest.len() - 1));
+            self.partners.push(Partner { index, round_trip: round_trip(peer) });
+        }
+    }
+}

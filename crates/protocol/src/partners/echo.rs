@@ -1,0 +1,140 @@
+//! The echo, by which a leader learns whether a set has failed for everyone.
+//!
+//! Two panels send the leader their statuses. The *near* one is made of the first wave's heads, and answers within
+//! milliseconds. Attackers can make themselves heads by standing near a leader, so the promise rests on the *world*
+//! panel, which is drawn by stake and by keys. A set is short if half of either panel lacks it. A member that has fallen
+//! silent is taken to lack all that it has not confirmed, so with every status lost the leader sends everything.
+
+use std::time::Duration;
+
+use kestrel_shred::{Header, Slot};
+
+use super::statuses::STATUS_PERIOD;
+use crate::cluster::Cluster;
+use crate::cluster::epoch::{Epoch, ValidatorIndex};
+use crate::peers::Observation;
+use crate::policy::{HANDLING_TIME, UNKNOWN_ROUND_TRIP};
+use crate::time::Time;
+use crate::tree::{WaveTrees, scale, split_mix};
+use crate::wire::packet::KeyPrefix;
+use crate::wire::status::{Need, Status};
+
+/// The seats of each panel. Attackers with a tenth of the stake and of the keys hold half of one world panel in 16,000.
+const SEATS: u8 = 16;
+/// A member is silent once this many of its statuses in a row have failed to come.
+pub(super) const MISSED_ECHOES: u32 = 3;
+
+/// The seats of the near panel of a first wave. A member may have several.
+pub(super) fn near_panel(trees: &WaveTrees) -> impl Iterator<Item = ValidatorIndex> {
+    (0..SEATS).map(|index| trees.tree(0, index).head())
+}
+
+/// The seats of the world panel of `slot`. A leader has one for a whole epoch, so its echo does not grow with its blocks.
+pub(super) fn world_panel(cluster: &Cluster, slot: Slot) -> impl Iterator<Item = ValidatorIndex> {
+    let epoch = cluster.epoch(slot);
+    let seed = epoch.short_digest() ^ cluster.signer(slot).map_or(0, |key| KeyPrefix::from(key).0);
+    (0..u64::from(SEATS) / 2).flat_map(move |pair| {
+        let [high, low, key] = [0, 1, 2].map(|nth| split_mix(seed, 3 * pair + nth));
+        let by_keys = epoch.staked()[scale(key, epoch.staked().len())].index;
+        [epoch.by_stake(u128::from(high) << 64 | u128::from(low)), by_keys]
+    })
+}
+
+/// The way by which shreds were sent.
+#[derive(Clone, Copy)]
+pub(crate) enum Way {
+    FirstWave,
+    Lap,
+}
+
+struct Seat {
+    member: ValidatorIndex,
+    /// Its latest status, and when that came.
+    heard: Option<(Time, Status)>,
+    /// `None` while the probes show the member to be down.
+    round_trip: Option<Duration>,
+}
+
+/// What the panels have said of one block.
+pub(crate) struct Echo {
+    /// The near panel and the world panel, which stand for the heads of each [`Way`].
+    panels: [Vec<Seat>; 2],
+    /// For each way, the round trip to its farther heads.
+    detours: [Duration; 2],
+    /// What queues and handling add to the way of a set and of its echo.
+    allowance: Duration,
+}
+
+impl Echo {
+    pub(crate) fn new(cluster: &Cluster, first_wave: &WaveTrees) -> Self {
+        let seat = |member| {
+            (member != first_wave.leader()).then_some(Seat {
+                member,
+                heard: None,
+                round_trip: None,
+            })
+        };
+        let near = near_panel(first_wave).filter_map(seat).collect();
+        let world = world_panel(cluster, first_wave.slot()).filter_map(seat).collect();
+        Self { panels: [near, world], detours: Default::default(), allowance: HANDLING_TIME }
+    }
+
+    /// Takes a status, and returns whether its sender has a seat.
+    pub(crate) fn note_status(&mut self, now: Time, from: ValidatorIndex, status: &Status) -> bool {
+        let seats = self.panels.iter_mut().flatten().filter(|seat| seat.member == from);
+        seats.fold(false, |_, seat| {
+            seat.heard = Some((now, status.clone()));
+            true
+        })
+    }
+
+    /// Takes what the probes show of the members of `epoch`, by rank.
+    pub(crate) fn observe(&mut self, epoch: &Epoch, observations: &[Observation]) {
+        let mut queues = Vec::new();
+        for (panel, detour) in self.panels.iter_mut().zip(&mut self.detours) {
+            for seat in panel.iter_mut() {
+                let seen =
+                    epoch.rank(seat.member).map(|rank| observations[rank]).filter(|it| it.is_up);
+                seat.round_trip = seen.map(|it| it.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP));
+                queues.extend(seen.and_then(|it| it.queueing));
+            }
+            *detour = quantile(panel.iter().filter_map(|seat| seat.round_trip).collect(), 3, 4);
+        }
+        // A set makes three hops and its echo one, and each may wait in a queue.
+        self.allowance = HANDLING_TIME + 4 * quantile(queues, 1, 2);
+    }
+
+    /// How many shreds half of a panel lacks of the set of `header`, although those that left by `way` until `sent_at`
+    /// have had time to be counted. The block's first set left at `began`.
+    pub(crate) fn shortfall(
+        &self,
+        now: Time,
+        header: &Header,
+        began: Time,
+        (way, sent_at): (Way, Time),
+    ) -> usize {
+        let detour = self.detours[way as usize];
+        let of_seat = |seat: &Seat| {
+            // The way through a head and back takes between the longer of the two round trips and their sum.
+            let direct = seat.round_trip?;
+            let delay = direct.max(detour) + direct.min(detour) / 2 + self.allowance;
+            let (heard_at, need) = match &seat.heard {
+                Some((at, status)) => (*at, status.need(header.slot, header.number)),
+                None => (Time(0), None),
+            };
+            let is_silent = now >= heard_at.max(began + delay) + STATUS_PERIOD * MISSED_ECHOES;
+            let need = if is_silent { need.or(Some(Need::EVERYTHING)) } else { need };
+            let speaks_for = if is_silent { now } else { heard_at };
+            Some(need.filter(|_| speaks_for >= sent_at + delay).map_or(0, |it| it.of(header.shape)))
+        };
+        let of_panel =
+            |panel: &Vec<Seat>| quantile(panel.iter().filter_map(of_seat).collect(), 1, 2);
+        self.panels.iter().map(of_panel).fold(0, usize::max)
+    }
+}
+
+/// The value that has `below` parts in `parts` of the values before it, or the default if there are none.
+fn quantile<T: Ord + Copy + Default>(mut values: Vec<T>, below: usize, parts: usize) -> T {
+    values.sort_unstable();
+    values.get(values.len() * below / parts).copied().unwrap_or_default()
+}

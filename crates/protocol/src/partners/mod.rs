@@ -1,0 +1,63 @@
+//! Recovery by partners and an echo, which the `partners` setting puts in the place of acknowledgements and of
+//! later waves to single members. `docs/partners.md` has the rules.
+//!
+//! A node tells a few *partners* what it still lacks, and they push it what they have had for long enough. That
+//! mends bad luck and local failures. A failure near the leader strikes everyone, so two small *panels* send the
+//! leader the same status as an *echo*, and the leader sends everyone more when they are short or silent.
+//!
+//! | module | its part |
+//! | --- | --- |
+//! | [`circle`] | the peers that may be partners, and the choice among them |
+//! | [`statuses`] | saying what this node lacks |
+//! | [`pushes`] | sending others what they lack |
+//! | [`echo`] | who is on a leader's panels, and what the leader concludes from them |
+
+mod circle;
+pub(crate) mod echo;
+mod pushes;
+mod statuses;
+
+use std::sync::Arc;
+
+use kestrel_shred::CodedSet;
+
+use self::circle::Circle;
+use self::pushes::Pushes;
+use self::statuses::Statuses;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::wire::status::Status;
+
+#[derive(Default)]
+pub(crate) struct Partners {
+    pub(crate) circle: Circle,
+    pub(crate) statuses: Statuses,
+    pub(crate) pushes: Pushes,
+}
+
+impl Partners {
+    /// Takes a set that this node has rebuilt without repair.
+    pub(crate) fn note_rebuilt(&mut self, env: &Env, set: &Arc<CodedSet>) {
+        self.pushes.keep(env, set);
+    }
+
+    /// Takes the status of a peer, and returns whether that peer may have this node as a partner.
+    pub(crate) fn handle_status(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        status: &Status,
+    ) -> bool {
+        let round_trip = self.circle.round_trip(from);
+        round_trip
+            .map(|it| self.pushes.handle_status(env, &mut out.rng, from, it, status))
+            .is_some()
+    }
+
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.circle.forget_peer(peer);
+        self.pushes.forget_peer(peer);
+    }
+}

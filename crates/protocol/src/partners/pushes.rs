@@ -1,0 +1,251 @@
+//! Pushing shreds to the *wards*, which are the peers that have this node as a partner.
+//!
+//! Whatever reached this node could have reached a ward one hop later. So a status that comes a round trip after a set
+//! was rebuilt here, and still lacks it, shows loss and not distance. The ward is then sent a *round* of the set, and
+//! another whenever a status could have counted the last.
+//!
+//! Pushes take only what both links have spare. The wards take turns, and so do the leaders within each ward's turn. So
+//! a ward that claims to lack everything, or a leader that starves its own block, takes only its own share.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_shred::{CodedSet, PAYLOAD_BYTES, Slot, VerifiedShred};
+
+use super::statuses::QUIET_PERIOD;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
+use crate::policy::{PROMISED_WITHIN, SEND_BY};
+use crate::rate_limiter::{Rate, RateLimiter};
+use crate::time::{Time, ms};
+use crate::wire::packet::{Body, Route};
+use crate::wire::shred_bitmap::ShredBitmap;
+use crate::wire::status::{Need, Status};
+
+/// How much longer than the direct hop a set may take to reach a ward by itself.
+const GRACE: Duration = ms(10);
+/// A round has this many shreds for each that is lacking, and a few more, since luck does not even out in few.
+const SENT_FOR_ONE_LACKING: f64 = 1.3;
+const EXTRA_SHREDS: usize = 3;
+/// A partner takes one part in this many of a ward's spare rate. Seldom are more of them pushing at once.
+const PARTS_OF_SPARE_RATE: u64 = 3;
+/// How far pushes may run ahead of that rate. It passes a policer.
+const BURST: Duration = ms(2);
+/// A ward that has been silent for this long has died, or has chosen another partner.
+const WARD_LIFETIME: Duration = QUIET_PERIOD.saturating_mul(5);
+
+/// A set's slot and number.
+type Place = (Slot, u16);
+
+/// A set that some ward may lack.
+struct Kept {
+    set: Arc<CodedSet>,
+    leader: ValidatorIndex,
+    since: Time,
+}
+
+/// One set's way to one ward, until the ward says that it has the set.
+#[derive(Default)]
+struct Push {
+    /// When the set was rebuilt here, or its last shred was pushed.
+    since: Time,
+    /// What is left of the present round, and how many shreds all rounds have had.
+    owed: usize,
+    granted: usize,
+    /// The indices that the ward had, and the last one that was tried.
+    held: ShredBitmap,
+    index: usize,
+}
+
+impl Push {
+    /// Begins a round, unless the ward has had enough to rebuild the set twice over.
+    fn begin_round(&mut self, rng: &mut fastrand::Rng, set: &CodedSet, need: Need, rivals: u8) {
+        let shape = set.header().shape;
+        let mut wanted = need.of(shape) as f64 * SENT_FOR_ONE_LACKING;
+        if self.granted == 0 {
+            wanted /= (u64::from(rivals) + 1).min(PARTS_OF_SPARE_RATE) as f64;
+            self.index = rng.usize(..shape.total());
+        }
+        if need.held.is_none() {
+            wanted *= shape.total() as f64 / (shape.recovery() + need.of(shape)) as f64;
+        }
+        let most = 2 * shape.data().max(shape.recovery());
+        self.owed = (wanted as usize + EXTRA_SHREDS).min(most - self.granted);
+        self.granted += self.owed;
+    }
+
+    fn next_shred(&mut self, now: Time, set: &CodedSet) -> VerifiedShred {
+        let total = set.header().shape.total();
+        let mut indices = (1..=total).map(|step| (self.index + step) % total);
+        self.index = indices.find(|&it| !self.held.contains(it as u8)).unwrap_or(self.index);
+        (self.owed, self.since) = (self.owed - 1, now);
+        set.shred(self.index as u8)
+    }
+}
+
+#[derive(Default)]
+struct Ward {
+    heard_at: Time,
+    spare_mbit: u16,
+    pace: RateLimiter,
+    pushes: BTreeMap<Place, Push>,
+    /// The rounds that are under way, for each leader in turn.
+    rounds: VecDeque<(ValidatorIndex, VecDeque<Place>)>,
+}
+
+impl Ward {
+    fn ready_at(&self) -> Time {
+        let is_waiting = !self.rounds.is_empty() && self.spare_mbit > 0;
+        if is_waiting { self.pace.drains_to(BURST) } else { Time::NEVER }
+    }
+
+    /// Takes the rounds that have nothing left to send out of the turns.
+    fn drop_ended_rounds(&mut self) {
+        self.rounds.retain_mut(|(_, places)| {
+            places.retain(|place| self.pushes.get(place).is_some_and(|push| push.owed > 0));
+            !places.is_empty()
+        });
+    }
+
+    fn next_body(&mut self, now: Time, kept: &BTreeMap<Place, Kept>) -> Option<Body> {
+        let (leader, mut places) = self.rounds.pop_front()?;
+        let push = self.pushes.get_mut(&places[0])?;
+        let body = Body::Shred(Route::Push, push.next_shred(now, &kept[&places[0]].set).into());
+        places.pop_front_if(|_| push.owed == 0);
+        self.rounds.extend((!places.is_empty()).then_some((leader, places)));
+        let rate = Rate(Rate::mbit(self.spare_mbit.into()).0 / PARTS_OF_SPARE_RATE);
+        self.pace.charge(now, rate.time_for(body.wire_len() + IP_UDP_BYTES));
+        Some(body)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Pushes {
+    /// A set stays until every ward has it, and for at most [`PROMISED_WITHIN`].
+    kept: BTreeMap<Place, Kept>,
+    /// At most one for each member of the circle.
+    wards: BTreeMap<ValidatorIndex, Ward>,
+    /// The ward whose turn was the last.
+    served: Option<ValidatorIndex>,
+    send_at: Option<Time>,
+    sweep_at: Time,
+}
+
+impl Pushes {
+    pub(crate) fn wake_at(&self) -> Time {
+        let sweep_at = if self.kept.is_empty() { Time::NEVER } else { self.sweep_at };
+        sweep_at.min(self.send_at.unwrap_or(Time::NEVER))
+    }
+
+    /// Keeps a set that has just been rebuilt, for the present wards.
+    pub(super) fn keep(&mut self, env: &Env, set: &Arc<CodedSet>) {
+        let place @ (slot, _) = (set.header().slot, set.header().number);
+        let is_of_use = !self.wards.is_empty()
+            && env.now < env.schedule().end(slot) + SEND_BY
+            && !self.kept.contains_key(&place);
+        if is_of_use && let Some(leader) = env.cluster.index_of(&set.header().signer) {
+            self.sweep_at = self.sweep_at.max(env.now);
+            self.kept.insert(place, Kept { set: set.clone(), leader, since: env.now });
+            for ward in self.wards.values_mut() {
+                ward.pushes.insert(place, Push { since: env.now, ..Push::default() });
+            }
+        }
+    }
+
+    /// Ends the pushes that `status` shows to be needless, and begins the rounds that it shows to be due.
+    pub(super) fn handle_status(
+        &mut self,
+        env: &Env,
+        rng: &mut fastrand::Rng,
+        from: ValidatorIndex,
+        round_trip: Duration,
+        status: &Status,
+    ) {
+        let ward = self.wards.entry(from).or_insert_with(|| {
+            let push =
+                |(&place, it): (_, &Kept)| (place, Push { since: it.since, ..Push::default() });
+            Ward { pushes: self.kept.iter().map(push).collect(), ..Ward::default() }
+        });
+        (ward.heard_at, ward.spare_mbit) = (env.now, status.spare_mbit);
+        ward.pushes.retain(|&place, push| {
+            let Some(need) = status.need(place.0, place.1) else { return true };
+            let Kept { set, leader, .. } = &self.kept[&place];
+            push.held = need.held.unwrap_or(push.held);
+            if need.shreds > 0 && push.owed == 0 && env.now >= push.since + round_trip + GRACE {
+                push.begin_round(rng, set, need, status.rivals);
+                match ward.rounds.iter_mut().find(|(it, _)| it == leader) {
+                    Some((_, places)) => places.push_back(place),
+                    None => ward.rounds.push_back((*leader, [place].into())),
+                }
+            }
+            need.shreds > 0
+        });
+        ward.drop_ended_rounds();
+        if ward.ready_at() < self.send_at.unwrap_or(Time::NEVER) {
+            self.send_at = Some(ward.ready_at().max(env.now));
+        }
+    }
+
+    /// Sends what the links have room for, one shred to each ward in turn.
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        if env.now >= self.sweep_at {
+            self.sweep(env.now);
+        }
+        while let Some(index) = self.next_ward(env.now) {
+            self.send_at = out.link_busy_until(env, Priority::Spare);
+            if self.send_at.is_some() {
+                return;
+            }
+            self.served = Some(index);
+            if let Some(body) =
+                self.wards.get_mut(&index).and_then(|it| it.next_body(env.now, &self.kept))
+            {
+                out.send_bulk(env, index, body);
+                out.count(Counter::PushedShreds);
+            }
+        }
+        self.send_at = self.wards.values().map(|ward| ward.ready_at() + BURST / 2).min();
+    }
+
+    fn next_ward(&self, now: Time) -> Option<ValidatorIndex> {
+        let later = self.wards.range((self.served.map_or(Unbounded, Excluded), Unbounded));
+        later.chain(&self.wards).find(|(_, ward)| ward.ready_at() <= now).map(|(&index, _)| index)
+    }
+
+    fn sweep(&mut self, now: Time) {
+        self.sweep_at = now + QUIET_PERIOD / 2;
+        self.wards.retain(|_, ward| now < ward.heard_at + WARD_LIFETIME);
+        self.kept.retain(|place, kept| {
+            now < kept.since + PROMISED_WITHIN
+                && self.wards.values().any(|it| it.pushes.contains_key(place))
+        });
+        self.forget_dropped_sets();
+    }
+
+    /// Drops the sets of the oldest slots, until the rest take no more than `room` bytes.
+    pub(crate) fn shrink_to(&mut self, room: usize) {
+        let bytes = |kept: &Kept| kept.set.header().shape.total() * PAYLOAD_BYTES;
+        let mut held: usize = self.kept.values().map(bytes).sum();
+        while held > room
+            && let Some((_, oldest)) = self.kept.pop_first()
+        {
+            held -= bytes(&oldest);
+        }
+        self.forget_dropped_sets();
+    }
+
+    fn forget_dropped_sets(&mut self) {
+        for ward in self.wards.values_mut() {
+            ward.pushes.retain(|place, _| self.kept.contains_key(place));
+            ward.drop_ended_rounds();
+        }
+    }
+
+    pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.wards.remove(&peer);
+    }
+}

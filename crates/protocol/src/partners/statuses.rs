@@ -1,0 +1,139 @@
+//! Telling the partners, and the leaders on whose panels this node is, what it still lacks.
+//!
+//! One status covers every block, and is sent at a fixed rate. Nothing confirms it, since the next says it all again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_shred::Slot;
+
+use super::circle::Circle;
+use super::echo::{self, MISSED_ECHOES};
+use crate::ingest::assembly::{Assembly, SetState, Stage};
+use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::policy::{PROMISED_WITHIN, SEND_BY};
+use crate::rate_limiter::Rate;
+use crate::relay::Relay;
+use crate::relay::maps::RelayMaps;
+use crate::time::{Time, ms};
+use crate::tree::pace;
+use crate::wire::message::Message;
+use crate::wire::status::{BlockStatus, Need, Status};
+
+/// The time between two statuses while a block is arriving.
+pub(super) const STATUS_PERIOD: Duration = ms(25);
+/// The same at other times, when a status can only show that the node has missed a block altogether.
+pub(super) const QUIET_PERIOD: Duration = ms(100);
+
+#[derive(Default)]
+pub(crate) struct Statuses {
+    sent_at: Time,
+    /// Whether a block is arriving, and since when.
+    is_busy: bool,
+    busy_since: Time,
+}
+
+impl Statuses {
+    pub(crate) fn wake_at(&self, env: &Env) -> Time {
+        let settings = env.cluster.settings();
+        if !settings.partners || !settings.acknowledge || env.is_idle() {
+            return Time::NEVER;
+        }
+        (self.sent_at + if self.is_busy { STATUS_PERIOD } else { QUIET_PERIOD })
+            .max(self.busy_since)
+    }
+
+    /// Notes that the first shred of a set has come.
+    pub(crate) fn note_set(&mut self, now: Time) {
+        if !self.is_busy {
+            (self.is_busy, self.busy_since) = (true, now);
+        }
+    }
+
+    pub(crate) fn tick(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        circle: &Circle,
+        assembly: &Assembly,
+        (relay, maps): (&Relay, &mut RelayMaps),
+    ) {
+        let mut status = status(env, assembly);
+        // A block that is whole is echoed a few more times, since the leader takes silence for a shortfall.
+        let arriving = Vec::from_iter(assembly.slots().filter(|&slot| {
+            let is_open = status.need(slot, u16::MAX) != Some(Need::NOTHING);
+            let patience =
+                if is_open { PROMISED_WITHIN } else { STATUS_PERIOD * (MISSED_ECHOES + 1) };
+            env.now < assembly.fed_by_tree(slot) + patience
+        }));
+        (self.sent_at, self.is_busy) = (env.now, !arriving.is_empty());
+
+        let mut leaders = BTreeSet::from_iter(arriving.into_iter().filter_map(|slot| {
+            let (me, leader) = (env.me?, env.cluster.index_of(env.cluster.signer(slot)?)?);
+            let first_wave = relay.first_wave_id(env, maps, slot);
+            let near =
+                maps.trees(env, slot, first_wave).into_iter().flat_map(|it| echo::near_panel(it));
+            let mut panels = near.chain(echo::world_panel(&env.cluster, slot));
+            (me != leader && panels.any(|it| it == me)).then_some(leader)
+        }));
+        let mut send = |to, rivals: usize| {
+            status.rivals = rivals as u8;
+            out.send_message(env, to, &Message::Status(status.clone()));
+            out.count(Counter::StatusesSent);
+        };
+        for partner in circle.partners() {
+            let gaps =
+                circle.partners().iter().map(|it| it.round_trip.abs_diff(partner.round_trip));
+            send(partner.index, gaps.filter(|&gap| gap < STATUS_PERIOD).count() - 1);
+            leaders.remove(&partner.index);
+        }
+        leaders.into_iter().for_each(|leader| send(leader, 0));
+    }
+}
+
+/// What this node lacks of the live slots.
+fn status(env: &Env, assembly: &Assembly) -> Status {
+    let schedule = env.schedule();
+    let mut blocks = Vec::new();
+    for slot in assembly
+        .slots()
+        .filter(|&slot| schedule.live(slot).contains(&env.now) && slot < slot.next())
+    {
+        let is_done = assembly.has_every_set(slot) || env.now >= schedule.end(slot) + SEND_BY;
+        match blocks.last_mut() {
+            _ if !is_done => blocks.push(open_block(assembly, slot)),
+            Some(BlockStatus::Done(run)) if run.end == slot => run.end = slot.next(),
+            _ => blocks.push(BlockStatus::Done(slot..slot.next())),
+        }
+    }
+    // Shreds that wait for their slot to be opened are not lacking.
+    let running = schedule.running(env.now);
+    let unopened = Some(running.map_or(Slot(0), Slot::next)).filter(|&it| env.awaits_opening(it));
+    let until = unopened.unwrap_or_else(|| schedule.upcoming(env.now, PROMISED_WITHIN).end);
+    let spare = pace::spare_rate(&env.cluster, running.unwrap_or_default()).min(env.link_rate);
+    let spare_mbit = (spare.0 / Rate::mbit(1).0).try_into().unwrap_or(u16::MAX);
+    Status { until, spare_mbit, rivals: 0, blocks }
+}
+
+fn open_block(assembly: &Assembly, slot: Slot) -> BlockStatus {
+    let first =
+        assembly.whole_sets(slot).zip(0..).take_while(|(number, nth)| number == nth).count();
+    let mut sets = Vec::new();
+    for set in assembly.sets(slot) {
+        let offset = usize::from(set.header.number).checked_sub(first);
+        let Some(offset) = offset.filter(|&it| it < Status::MOST_SETS) else { continue };
+        sets.resize(sets.len().max(offset + 1), Need::EVERYTHING);
+        sets[offset] = std::cmp::min_by_key(need(set), sets[offset], |it| it.shreds);
+    }
+    BlockStatus::Open { slot, first: first as u16, sets }
+}
+
+fn need(set: &SetState) -> Need {
+    let Stage::PartialSet(partial) = &set.stage else { return Need::NOTHING };
+    let data = set.header.shape.data();
+    // A set that has enough shreds has garbled ones among them. A quarter more locates an eighth of those.
+    let shreds = if partial.len() < data { data - partial.len() } else { data.div_ceil(4) };
+    Need { shreds: shreds as u8, held: Some(partial.usable()) }
+}
