@@ -191,8 +191,10 @@ impl Archiver {
 
     /// Makes the archive hold a segment. A leftover that `was_kept` is still damaged more often than not.
     fn store(&self, visit: &Visit, segment: u32, was_kept: bool) -> Result<Packed> {
-        let (packed, bytes) = pack(&self.reader, segment)?;
-        match Object::find(&self.reader.shared, segment)? {
+        let earlier = Object::find(&self.reader.shared, segment)?;
+        let suspects = earlier.as_ref().map_or(&[][..], |object| &object.suspects);
+        let (packed, bytes) = pack(&self.reader, segment, suspects)?;
+        match earlier {
             Some(object) if object == packed.object && was_kept && !object.is_sound => Ok(packed),
             // The file may have been damaged since it was stored.
             Some(object) if object.is_sound && visit.holds(&object)? => {

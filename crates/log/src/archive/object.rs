@@ -78,8 +78,10 @@ pub struct Object {
     pub tables: Vec<(u32, u64)>,
     /// Whether every held block was sound in it.
     pub is_sound: bool,
+    /// The slots of the blocks that end in later segments, and may be damaged in this one.
+    pub suspects: Vec<Slot>,
 }
-fields!(Object: id, tables, is_sound);
+fields!(Object: id, tables, is_sound, suspects);
 
 impl Object {
     fn key(segment: u32) -> Key {

@@ -1,9 +1,10 @@
 //! Making a segment's object, and checking the blocks in it on the way.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockRef, Slot};
 
 use crate::archive::object::{self, Object, ObjectId, Row};
 use crate::error::Result;
@@ -16,6 +17,9 @@ use crate::io::disk::Access;
 use crate::read::reader::Reader;
 use crate::read::replay::Frames;
 
+/// The most suspects that fit an entry of the index. With so many, only a segment that can be read whole is sound.
+const MOST_SUSPECTS: usize = 128;
+
 /// A segment as it is on the disk now.
 pub struct Packed {
     pub object: Object,
@@ -27,11 +31,13 @@ pub struct Packed {
     pub has_unread_pages: bool,
 }
 
-/// Returns the object's bytes too.
-pub fn pack(reader: &Reader, segment: u32) -> Result<(Packed, Bytes)> {
+/// Returns the object's bytes too. The `suspects` are those of its earlier object, since the later segments
+/// that would name them may have moved.
+pub fn pack(reader: &Reader, segment: u32, suspects: &[Slot]) -> Result<(Packed, Bytes)> {
     let shared = &reader.shared;
     // This comes first, since a block may claim the set at any moment, in a frame that is searched below.
-    let has_loose = shared.loose.lock().values().any(|set| set.stored.at.segment == segment);
+    let loose = Vec::from_iter(shared.loose.lock().values().map(|set| set.stored));
+    let loose = loose.iter().filter(|set| set.at.segment == segment).map(|set| set.header.slot);
     let (bytes, has_unread_pages) = read(&shared.folder, segment)?;
     let copy = InMemory(bytes.into());
     let (rows, is_whole) = held_manifests(reader, &copy, segment)?;
@@ -45,13 +51,24 @@ pub fn pack(reader: &Reader, segment: u32) -> Result<(Packed, Bytes)> {
             found => later.extend(found.unwrap_or_default().0),
         }
     }
+    for &slot in suspects {
+        for link in reader.links_at(slot)? {
+            later.push((link.frame.offset, reader.with_archive().manifest(link)?));
+        }
+    }
     let is_damaged = |(_, manifest): &&Row| {
         let mut sets = manifest.sets.iter().filter(|set| set.at.segment == segment);
         sets.any(|set| set.check(copy.slice(set.range())).is_none())
     };
     let damaged = rows.iter().chain(&later).filter(is_damaged);
     let damaged = Vec::from_iter(damaged.map(|(_, manifest)| manifest.info.block));
-    let is_sound = damaged.is_empty() && (!has_unread_pages || is_whole && !has_loose);
+    let unlisted =
+        suspects.iter().copied().filter(|_| has_unread_pages && suspects.len() == MOST_SUSPECTS);
+    let suspects = later.iter().filter(is_damaged).map(|(_, manifest)| manifest.info.block.slot);
+    let suspects =
+        BTreeSet::from_iter(suspects.chain(loose.filter(|_| has_unread_pages)).chain(unlisted));
+    let suspects = Vec::from_iter(suspects.into_iter().take(MOST_SUSPECTS));
+    let is_sound = damaged.is_empty() && suspects.is_empty() && (is_whole || !has_unread_pages);
 
     let (len, mut bytes) = (copy.0.len() as u32, Vec::from(copy.0));
     let tables = object::tables(&rows).into_iter().map(|(last_frame, table)| {
@@ -61,7 +78,7 @@ pub fn pack(reader: &Reader, segment: u32) -> Result<(Packed, Bytes)> {
     });
     let tables = tables.collect();
     let id = ObjectId { segment, len, digest: object::digest(blake3::hash(&bytes)) };
-    let object = Object { id, tables, is_sound };
+    let object = Object { id, tables, is_sound, suspects };
     Ok((Packed { object, blocks: rows.len(), damaged, has_unread_pages }, bytes.into()))
 }
 

@@ -67,7 +67,8 @@ impl Recovery {
                     named.entry(object.id.segment).or_insert(object);
                 }
             }
-            let unnamed = Object { id: rivals[0], tables: Vec::new(), is_sound: false };
+            let unnamed =
+                Object { id: rivals[0], tables: Vec::new(), is_sound: false, suspects: Vec::new() };
             let object = named.remove(&segment).unwrap_or(unnamed);
             shared.state.lock().apply(Position::default(), object.record());
         }

@@ -44,6 +44,10 @@ impl Replayed {
         let checkpoint = Checkpoint::load(&folder)?;
         let (segment, mut state) = (checkpoint.segment, State::at(checkpoint));
         head.checkpointed = head.checkpointed.min(segment);
+        if head.checkpointed < segment {
+            // Nothing shows that this checkpoint is durable, so its segments can move only once it is written again.
+            state.seal(segment);
+        }
 
         let (mut end, mut tail) = (Cursor::first_of(segment), Vec::<Frame>::new());
         let (source, mut synced) = (ReadAhead::new(&folder), head.synced);

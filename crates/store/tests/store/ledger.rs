@@ -101,6 +101,8 @@ impl Effects {
             | Write::Discard(_)
             | Write::Witnesses(_)
             | Write::LowerWitnesses(_)
+            | Write::BulkSet(_)
+            | Write::FinalSet(_)
             | Write::UseReserve(_)
             | Write::Trial(_) => {}
             Write::Block(info, _) => self.blocks.extend([info.block]),

@@ -25,9 +25,9 @@ fn another_archive_an_emptied_one_and_a_copy_from_before_the_last_move_are_refus
     let blocks = history();
     let mut rig = Rig::having_moved(&blocks[..20]);
     let stale = rig.archive.shelf().objects.clone();
-    rig.root(&blocks[20..21]);
+    rig.root(&blocks[20..22]);
     rig.settle();
-    rig.root(&blocks[21..]);
+    rig.root(&blocks[22..]);
     let [other, emptied] = [2, 1].map(|id| FrailArchive::new(id).shelf().objects.clone());
     let (right, last) = (rig.archive.shelf().objects.clone(), rig.reader.archived_before().0 - 1);
     for wrong in [other, emptied, stale] {
