@@ -146,10 +146,10 @@ impl NodeFile {
         let optional = optional.into_iter().flatten();
         let epoch_file = file.start.as_mut().and_then(|start| start.epoch_file.as_mut());
         for relative in sockets.chain(required).chain(optional).chain(epoch_file) {
-            *relative = path.parent().unwrap_or(path).join(&*relative);
+            *relative = beside(path, relative)?;
         }
         if let Some(history) = file.history.as_mut().filter(|it| !it.archive.contains("://")) {
-            let folder = path.parent().unwrap_or(path).join(&history.archive);
+            let folder = beside(path, history.archive.as_ref())?;
             history.archive = folder.to_str().context("the archive's path is not UTF-8")?.into();
         }
         Ok(file)
@@ -213,6 +213,18 @@ impl NodeFile {
         options.check().context("[api] needs token_file, tls_certificate_file and tls_key_file")?;
         Ok(options)
     }
+}
+
+/// Where a path in the config file at `config` leads.
+fn beside(config: &Path, path: &Path) -> Result<PathBuf> {
+    let text = path.to_string_lossy();
+    ensure!(
+        !(text.starts_with(['~', '$']) || text.contains("/$")),
+        "{}: no shell reads this file, so the `~` or `$` in \"{text}\" would be taken as a name; \
+         write the whole path",
+        config.display()
+    );
+    Ok(config.parent().unwrap_or(config).join(path))
 }
 
 /// Reads a file, and names it in any error.

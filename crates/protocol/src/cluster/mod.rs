@@ -116,7 +116,9 @@ pub enum BadCluster {
     #[error("slot_ms is {0}, and must be at least {MIN_SLOT_MS}")]
     SlotLength(u32),
     /// The start is so late that the slots' times would overflow.
-    #[error("genesis_unix_ms is {0}, which is centuries away; it must be in milliseconds")]
+    #[error(
+        "genesis_unix_ms is {0}, which is in 1970 or centuries away; it must be in milliseconds"
+    )]
     Genesis(u64),
     #[error("max_block_bytes is {0}, and must be 1 to {MAX_BLOCK_BYTES}")]
     BlockSize(usize),
@@ -180,7 +182,8 @@ impl Cluster {
         }
         check_block_size(file.max_block_bytes)?;
         let genesis = Time::from_unix_ms(file.genesis_unix_ms);
-        if genesis.0 > Time::NEVER.0 / 2 {
+        let is_in_seconds = (1_000_000_000..10_000_000_000).contains(&file.genesis_unix_ms);
+        if is_in_seconds || genesis.0 > Time::NEVER.0 / 2 {
             return Err(BadCluster::Genesis(file.genesis_unix_ms));
         }
         let clock = SlotClock { genesis, slot_len: ms(file.slot_ms.into()), wall: WallOffset(0) };

@@ -278,6 +278,9 @@ impl Scenario {
     /// Reads a scenario file. Paths in it are relative to the file.
     pub fn load(path: &Path) -> Result<Self, ScenarioError> {
         let text = std::fs::read_to_string(path).map_err(|e| ScenarioError::file(path, e))?;
+        if text.parse::<toml::Table>().is_ok_and(|keys| keys.is_empty()) {
+            return Err(ScenarioError::file(path, "the file sets no key; was it saved?"));
+        }
         let mut scenario = Self::parse(&text).map_err(|e| ScenarioError::file(path, e))?;
         let path = std::path::absolute(path).map_err(|e| ScenarioError::file(path, e))?;
         if let Stake::File(file) = &mut scenario.validators.stake {

@@ -9,8 +9,8 @@ use std::path::Path;
 
 use serde::Deserialize;
 
-use super::read_csv;
 use super::stake::Holder;
+use super::table::read_csv;
 use crate::scenario::Region::{self, Africa, Asia, Europe, NorthAmerica, SouthAmerica};
 use crate::scenario::{Latency, ScenarioError};
 use crate::time::{self, Micros};
@@ -123,7 +123,7 @@ impl Atlas {
             to: String,
             rtt_ms: f64,
         }
-        let rows: Vec<Row> = read_csv(path)?;
+        let rows: Vec<Row> = read_csv(path, &["from", "to", "rtt_ms"])?;
         let names: BTreeSet<_> = rows.iter().flat_map(|row| [&row.from, &row.to]).collect();
         let cities: Vec<String> = names.into_iter().cloned().collect();
         let index = |name: &String| cities.partition_point(|city| city < name);
@@ -132,7 +132,13 @@ impl Atlas {
             if !(0.0..=120_000.0).contains(rtt_ms) {
                 return Err(ScenarioError::file(path, format!("{from} to {to} takes {rtt_ms} ms")));
             }
-            listed[index(from)][index(to)] = Some(time::from_ms(rtt_ms / 2.0));
+            let one_way = time::from_ms(rtt_ms / 2.0);
+            if listed[index(from)][index(to)].replace(one_way).is_some_and(|it| it != one_way) {
+                return Err(ScenarioError::file(
+                    path,
+                    format!("{from} to {to} has two different times; keep one"),
+                ));
+            }
         }
         let time = |a: usize, b: usize| {
             listed[a][b].or(listed[b][a]).or((a == b).then_some(WITHIN_A_CITY)).ok_or_else(|| {
@@ -145,7 +151,7 @@ impl Atlas {
     }
 
     fn find(&self, name: &str) -> Option<usize> {
-        self.cities.iter().position(|city| city == name)
+        self.cities.iter().position(|city| city.eq_ignore_ascii_case(name))
     }
 
     /// The city of this name.
@@ -163,7 +169,7 @@ impl Atlas {
     /// candidates.
     pub fn place(&self, holder: &Holder, top: bool, draw: f64) -> Result<Place, ScenarioError> {
         if let Some(name) = &holder.city
-            && (self.from_file || self.find(name).is_some())
+            && (self.from_file || holder.region.is_none() || self.find(name).is_some())
         {
             return self.site(name).map(|(city, region)| (city, holder.region.or(region)));
         }

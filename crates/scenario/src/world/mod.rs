@@ -7,12 +7,10 @@ mod atlas;
 mod followers;
 mod stake;
 mod sybils;
+mod table;
 #[cfg(test)]
 mod tests;
 
-use std::path::Path;
-
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::atlas::Atlas;
@@ -174,14 +172,4 @@ impl EvenSequence {
         self.0 = (self.0 + GOLDEN_RATIO).fract();
         self.0
     }
-}
-
-/// Reads the rows of a CSV file that has a header line. A file without rows is an error.
-fn read_csv<Row: DeserializeOwned>(path: &Path) -> Result<Vec<Row>, ScenarioError> {
-    let rows: Vec<Row> = csv::ReaderBuilder::new()
-        .trim(csv::Trim::All)
-        .from_path(path)
-        .and_then(|reader| reader.into_deserialize().collect())
-        .map_err(|error| ScenarioError::file(path, error))?;
-    if rows.is_empty() { Err(ScenarioError::file(path, "the file has no rows")) } else { Ok(rows) }
 }

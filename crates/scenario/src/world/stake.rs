@@ -9,7 +9,7 @@ use std::path::Path;
 
 use serde::Deserialize;
 
-use super::read_csv;
+use super::table::read_csv;
 use crate::rng;
 use crate::scenario::{Region, Scenario, ScenarioError, Stake};
 
@@ -83,7 +83,15 @@ fn zipf(exponent: f64, count: usize) -> Vec<Holder> {
 /// Resamples a stake file to `count` nodes. Each node takes its location from one of the rows whose
 /// stake it represents, so large stakes stay in the cities where the file has them.
 fn resample(path: &Path, count: usize, seed: u64) -> Result<Vec<Holder>, ScenarioError> {
-    let mut rows: Vec<Holder> = read_csv(path)?;
+    let mut rows: Vec<Holder> = read_csv(path, &["stake", "city", "region"])?;
+    if let [others @ .., last] = &rows[..]
+        && others.len() > 1
+        && last.stake > 0
+        && others.iter().map(|row| u128::from(row.stake)).sum::<u128>() == last.stake.into()
+    {
+        let why = "the last row is the total of the others: remove it, or if it is a validator, move it up";
+        return Err(ScenarioError::file(path, why));
+    }
     rows.sort_by_key(|row| Reverse(row.stake));
     let mut above = vec![0.0];
     for (index, row) in rows.iter().enumerate() {

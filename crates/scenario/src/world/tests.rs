@@ -106,3 +106,41 @@ fn sybils_stand_in_the_city_with_most_stake_of_the_world_or_of_their_region() {
         assert_eq!(sybil.region, region.or(Some(Region::Europe)));
     }
 }
+
+const STAKES: &str = "stake,city,region\n70,Here,europe\n20,There,asia\n10,Here,europe\n";
+const TIMES: &str = "from,to,rtt_ms\nHere,There,80\n";
+
+fn world_of_files(stakes: &str, times: &str) -> Result<String, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let scenario = "validators.stake = 'file:stakes'\nnetwork.latency = 'file:times'";
+    for (name, text) in [("stakes", stakes), ("times", times), ("scenario", scenario)] {
+        std::fs::write(folder.path().join(name), text).unwrap();
+    }
+    let scenario = Scenario::load(&folder.path().join("scenario")).unwrap();
+    World::new(&scenario, 1).map(|world| format!("{world:?}")).map_err(|error| error.to_string())
+}
+
+#[test]
+fn files_from_a_spreadsheet_give_the_same_world() {
+    let clean = world_of_files(STAKES, TIMES).unwrap();
+    for stakes in [
+        STAKES.replace("city,region", "City,Region"),
+        STAKES.replace("10,Here", "10,here"),
+        STAKES.replace('\n', ",note\r\n"),
+        format!("\u{feff},,\n{STAKES},,\n"),
+    ] {
+        assert_eq!(world_of_files(&stakes, TIMES).unwrap(), clean, "{stakes}");
+    }
+}
+
+#[test]
+fn files_that_could_be_misread_are_refused_with_the_cause() {
+    let refusal = |stakes: &str, times: &str| world_of_files(stakes, times).unwrap_err();
+    assert!(refusal(&format!("{STAKES}100,,\n"), TIMES).contains("the total of the others"));
+    assert!(refusal(&STAKES.replace("city", "town"), TIMES).contains("no column `city`"));
+    assert!(refusal(&STAKES.replace(',', ";"), TIMES).contains("with commas between"));
+    assert!(refusal(STAKES, &format!("{TIMES}Here,There,20\n")).contains("two different times"));
+
+    let empty = tempfile::NamedTempFile::new().unwrap();
+    assert!(Scenario::load(empty.path()).unwrap_err().to_string().contains("sets no key"));
+}
