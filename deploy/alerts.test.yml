@@ -89,6 +89,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="KestrelDemoted",instance="leads"}', value: 1 }
           - { labels: '{alertname="KestrelDemoted",instance="never leads"}', value: 1 }
+  - name: an old root and a lasting lack of one raise alerts, and roots that come just before their blocks do not
+    interval: 30s
+    input_series:
+      - { series: 'kestrel_ready{instance="halted"}', values: 1x30 }
+      - { series: 'kestrel_current{instance="halted"}', values: 0x30 }
+      - { series: 'kestrel_ready{instance="wiped"}', values: 0x30 }
+      - { series: 'kestrel_current{instance="wiped"}', values: 0x30 }
+      - { series: 'kestrel_ready{instance="early roots"}', values: 0x30 }
+      - { series: 'kestrel_current{instance="early roots"}', values: 1x30 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="KestrelNotCurrent",instance="halted"}', value: 1 }
+          - { labels: '{alertname="KestrelNotReady",instance="wiped"}', value: 1 }
   - name: a root that stands still raises an alert, and one that moves among sparse slots does not
     interval: 30s
     input_series:

@@ -9,12 +9,17 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The node does not answer." }
       - alert: KestrelNotReady
-        expr: kestrel_ready == 0
+        expr: kestrel_ready == 0 and kestrel_current == 0
         for: 10m
         labels: { severity: critical }
-        annotations: { summary: "The node is behind, or hears too few peers. /readyz and the log say which." }
+        annotations: { summary: "The node lacks its root, its epoch or its engine's word. /ready and the log say which." }
+      - alert: KestrelNotCurrent
+        expr: kestrel_current == 0 and kestrel_ready == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "The node's root is old: the chain has halted, or has left the node and its engine behind." }
       - alert: KestrelCutOff
-        # If slots follow consensus, such a node stays ready. A follower polls no upstream that it has never reached.
+        # A follower polls no upstream that it has never reached.
         expr: avg_over_time(kestrel_unanswered_polls[1m]) >= 7 or (kestrel_feed_depth == -1 and kestrel_upstreams_answering == 0)
         for: 1m
         labels: { severity: critical }

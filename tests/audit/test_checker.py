@@ -85,6 +85,7 @@ class Story(list):
         self.read(1, WINNER)
         self.add("status", 1, ready=False, root=WINNER)
         self.add("heal", 1)
+        self.add("ask_root", 1, block=WINNER)
 
     def add(self, op, node=None, **fields):
         t = 2 + len(self) / 100
@@ -355,6 +356,7 @@ BREAKS = {
     ],
     "readiness_follows_the_named_roots": [
         be_ready_below_a_root,
+        lambda s: s.first(op="status", life=2).update(current=True),
         lambda s: follow_consensus(s).add("status", 0, root=WINNER, why="NOT_READY_BEHIND"),
         lambda s: follow_consensus(s).add("status", 0, root=WINNER, why="NOT_READY_ISOLATED"),
         lambda s: follow_consensus(s).add("status", 0, why="NOT_READY_WRONG_TRANSPORT_KEY"),

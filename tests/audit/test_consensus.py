@@ -128,7 +128,7 @@ def test_a_node_comes_back_during_a_halt_with_its_calls_in_any_order(make_cluste
                 each(cluster.nodes[1:], lambda peer: peer.restart_on("kept"))
                 node.restart_on(disk) if turn else node.start("empty")
                 node.heal()
-                node.wait_ready()
+                assert not node.status().ready
                 slot = engine.skip_round(node.index)
                 calls = [
                     lambda: node.set_root(cluster.root),

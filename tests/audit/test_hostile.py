@@ -217,7 +217,7 @@ def test_a_peer_that_answers_with_lies_only_costs_time(make_cluster, stake):
         if request == wire.ASK_STATUS:
             latest = max(0, cluster.slot())
             tip = wire.u64(latest) + shreds.id_in(latest, chance.randbytes(32))
-            rogue.say(asker, wire.TIP, nonce, b"\x01" + cluster.rules.settings_digest() + tip)
+            rogue.say(asker, wire.TIP, nonce, cluster.rules.settings_digest() + tip)
         elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS, wire.ASK_TAIL):
             forged = shreds.cut(cluster.rules, rogue.key, slot, None, chance.randbytes(9))[0]
             rogue.send(asker, forged[:3], wire.ANSWER)
@@ -225,11 +225,8 @@ def test_a_peer_that_answers_with_lies_only_costs_time(make_cluster, stake):
         else:
             honest_answer(asker, request, nonce, rest)
 
-    # A liar with most of the stake could keep a node from ever being ready (D4), so it starts later.
-    if stake == 1000:
-        rogue.answer = lie
-    cluster.start()
     rogue.answer = lie
+    cluster.start()
     with Ledger(cluster, 200_000, quorum=3) as ledger:
         ledger.wait_for_progress()
         cluster.nodes[0].kill()
@@ -408,7 +405,8 @@ def test_a_quarter_of_the_stake_neither_makes_a_node_ready_nor_keeps_it_from_tha
     for other in cluster.nodes[1:]:
         other.kill()
     node.restart_on("empty")
-    wait_for(lambda: node.status().not_ready == pb.NOT_READY_ISOLATED, "its survey to end")
+    time.sleep(3)
+    assert node.status().not_ready == pb.NOT_READY_UNCONFIRMED
     assert not node.told("ready") and node.read(block).code == "UNAVAILABLE"
     honest_answer = rogue.answer
 
@@ -416,7 +414,7 @@ def test_a_quarter_of_the_stake_neither_makes_a_node_ready_nor_keeps_it_from_tha
         if request != wire.ASK_STATUS:
             return honest_answer(asker, request, nonce, rest)
         tip = wire.u64(cluster.slot()) + shreds.id_in(cluster.slot(), chance.randbytes(32))
-        rogue.say(asker, wire.TIP, nonce, b"\x01" + cluster.rules.settings_digest() + tip)
+        rogue.say(asker, wire.TIP, nonce, cluster.rules.settings_digest() + tip)
 
     rogue.answer = lie
     for other in cluster.nodes[1:]:

@@ -131,7 +131,7 @@ def test_requests_are_answered_once_if_fresh_and_at_the_listed_address(make_clus
 
     cluster.nodes[0].wait_ready()
     settings, epoch = cluster.rules.settings_digest(), wire.u64(0) + cluster.rules.epoch_digest()
-    tip = b"\x01" + settings + wire.u64(slot) + block_id + epoch
+    tip = settings + wire.u64(slot) + block_id + epoch
     assert ask(wire.ASK_STATUS, wire.u64(0), wire.TIP) == tip
     headers = b"".join(bytes(each[0].header) for each in reversed(parent.sets + version.sets))
     assert ask(wire.ASK_HEADERS, wire.u64(slot) + block_id + wire.u64(0), wire.HEADERS) == headers

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, HeldProof, NotReady, Validator,
+    BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady, Validator,
 };
 use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, Header, PublicKey, SignRequest, Slot,
@@ -227,15 +227,10 @@ impl From<NotReady> for proto::NotReady {
     #[warn(clippy::wildcard_enum_match_arm, reason = "each variant that exists must be mapped")]
     fn from(why: NotReady) -> Self {
         match why {
-            NotReady::Starting => Self::Starting,
-            NotReady::Paused => Self::Paused,
-            NotReady::ClockStepped => Self::ClockStepped,
             NotReady::NoEpoch => Self::NoEpoch,
-            NotReady::LateEpoch => Self::LateEpoch,
             NotReady::Unconfirmed => Self::Unconfirmed,
             NotReady::WrongTransportKey => Self::WrongTransportKey,
             NotReady::Behind => Self::Behind,
-            NotReady::Isolated => Self::Isolated,
             NotReady::OtherSettings => Self::OtherSettings,
             NotReady::OtherEpoch => Self::OtherEpoch,
             NotReady::Unknown | _ => Self::Unspecified,
@@ -243,18 +238,37 @@ impl From<NotReady> for proto::NotReady {
     }
 }
 
+impl From<NotCurrent> for proto::NotCurrent {
+    #[warn(clippy::wildcard_enum_match_arm, reason = "each variant that exists must be mapped")]
+    fn from(why: NotCurrent) -> Self {
+        match why {
+            NotCurrent::NotReady => Self::NotReady,
+            NotCurrent::NoNewRoot => Self::NoNewRoot,
+            NotCurrent::OldRoot => Self::OldRoot,
+            NotCurrent::SlowClock => Self::SlowClock,
+            NotCurrent::Unknown | _ => Self::Unspecified,
+        }
+    }
+}
+
+/// Reads a value of the .proto's `NotCurrent`, to which a later release may add.
+pub(crate) fn not_current(number: i32) -> NotCurrent {
+    match proto::NotCurrent::try_from(number) {
+        Ok(proto::NotCurrent::NotReady) => NotCurrent::NotReady,
+        Ok(proto::NotCurrent::NoNewRoot) => NotCurrent::NoNewRoot,
+        Ok(proto::NotCurrent::OldRoot) => NotCurrent::OldRoot,
+        Ok(proto::NotCurrent::SlowClock) => NotCurrent::SlowClock,
+        Ok(proto::NotCurrent::Unspecified) | Err(_) => NotCurrent::Unknown,
+    }
+}
+
 /// Reads a value of the .proto's `NotReady`, to which a later release may add.
 pub(crate) fn not_ready(number: i32) -> NotReady {
     match proto::NotReady::try_from(number) {
-        Ok(proto::NotReady::Starting) => NotReady::Starting,
-        Ok(proto::NotReady::Paused) => NotReady::Paused,
-        Ok(proto::NotReady::ClockStepped) => NotReady::ClockStepped,
         Ok(proto::NotReady::NoEpoch) => NotReady::NoEpoch,
-        Ok(proto::NotReady::LateEpoch) => NotReady::LateEpoch,
         Ok(proto::NotReady::Unconfirmed) => NotReady::Unconfirmed,
         Ok(proto::NotReady::WrongTransportKey) => NotReady::WrongTransportKey,
         Ok(proto::NotReady::Behind) => NotReady::Behind,
-        Ok(proto::NotReady::Isolated) => NotReady::Isolated,
         Ok(proto::NotReady::OtherSettings) => NotReady::OtherSettings,
         Ok(proto::NotReady::OtherEpoch) => NotReady::OtherEpoch,
         Ok(proto::NotReady::Unspecified) | Err(_) => NotReady::Unknown,

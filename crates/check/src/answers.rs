@@ -1,4 +1,4 @@
-//! What a node says: that it is ready, that a block does not exist, and that a slot is missing.
+//! What a node says: that it is ready or current, that a block does not exist, and that a slot is missing.
 //!
 //! A fault may keep a node from knowing, and so make it say that it is not ready or cannot tell.
 //! No fault excuses a wrong answer. Only the simulator records these answers.
@@ -6,26 +6,24 @@
 use std::collections::BTreeSet;
 
 use kestrel_scenario::record::{Mode, RecordEvent};
-use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
-use kestrel_scenario::time::{self, Micros, NEVER, SECOND, Span};
+use kestrel_scenario::time::{self, SECOND};
 use kestrel_shred::BlockRef;
 
-use crate::durability::completed_on_last_disk;
 use crate::findings::Findings;
 use crate::history::{History, Run};
 use crate::report::Concern::{self, Answers};
 
-/// A node is far behind if it has not reached a block that consensus rooted this long ago.
-const FAR_BEHIND: Micros = 5 * SECOND;
-
 pub(crate) fn check(run: &Run, findings: &mut Findings) {
     for (node, history) in run.histories() {
         check_denials(node, history, findings);
-        check_readiness_against_named_roots(node, history, findings);
-        match run.script.scenario.consensus {
-            None => check_readiness_against_the_cluster(run.script, node, history, findings),
-            Some(_) => check_verdicts_against_openings(node, history, findings),
+        check_readiness_against_named_roots(run.script, node, history, findings);
+        check_currency_against_the_cluster(run.script, node, history, findings);
+        if history.touches.is_empty() {
+            check_that_a_recent_root_makes_current(run.script, node, history, findings);
+        }
+        if run.script.scenario.consensus.is_some() {
+            check_verdicts_against_openings(node, history, findings);
         }
     }
     if run.record.mode == Mode::Sim {
@@ -46,13 +44,18 @@ fn check_denials(node: usize, history: &History, findings: &mut Findings) {
     }
 }
 
-/// A node is never ready while it lacks a root that was named to it since it started, or an ancestor
-/// of one. The blocks that it lacks are recorded just after each status.
-fn check_readiness_against_named_roots(node: usize, history: &History, findings: &mut Findings) {
+/// A node is never ready while it lacks the root as of its start, a root that was named to it since, or an
+/// ancestor of one. The blocks that it lacks are recorded just after each status.
+fn check_readiness_against_named_roots(
+    script: &Script,
+    node: usize,
+    history: &History,
+    findings: &mut Findings,
+) {
     let (mut named, mut is_ready) = (BTreeSet::new(), false);
     for &(at, event) in &history.entries {
         match *event {
-            RecordEvent::Up => named.clear(),
+            RecordEvent::Up => named = script.root_at(at).into_iter().collect(),
             RecordEvent::SetRoot { root } => _ = named.insert(root),
             RecordEvent::RootRefused { root } => _ = named.remove(&root),
             RecordEvent::Status { ready, .. } => is_ready = ready,
@@ -89,8 +92,8 @@ fn check_verdicts_against_openings(node: usize, history: &History, findings: &mu
     }
 }
 
-/// On the clock, a node must find out for itself that it is far behind.
-fn check_readiness_against_the_cluster(
+/// A node that is far behind is not current, whatever its client has told it.
+fn check_currency_against_the_cluster(
     script: &Script,
     node: usize,
     history: &History,
@@ -98,17 +101,43 @@ fn check_readiness_against_the_cluster(
 ) {
     let slot_of = |block: Option<BlockRef>| block.map(|block| block.slot);
     for &(at, event) in &history.entries {
-        let RecordEvent::Status { ready: true, tip } = *event else { continue };
-        let Some(root) = script.root_at(at - FAR_BEHIND) else { continue };
+        let RecordEvent::Status { current: true, tip, .. } = *event else { continue };
+        let Some(root) = script.root_at(at - script.max_root_age()) else { continue };
         // Consensus cannot name a root to a node that lacks the root's epoch.
         if slot_of(tip) < Some(root.slot) && history.knows_epoch_of(script, root.slot, at) {
             let why = format!(
-                "said at {:.0} ms that it was ready, but had not reached this block, which had \
+                "said at {:.0} ms that it was current, but had not reached this block, which had \
                  been rooted for {} s",
                 time::to_ms(at),
-                FAR_BEHIND / SECOND,
+                script.max_root_age() / SECOND,
             );
             return findings.add(Answers, node, root.slot, why);
+        }
+    }
+}
+
+/// A ready node without a fault is current while its root is recent, with a second to spare for its clock.
+fn check_that_a_recent_root_makes_current(
+    script: &Script,
+    node: usize,
+    history: &History,
+    findings: &mut Findings,
+) {
+    let lasts = script.max_root_age() - SECOND - script.world.nodes[node].clock_skew.abs();
+    let mut recent = None;
+    for &(at, event) in &history.entries {
+        match *event {
+            RecordEvent::Rooted { root } => recent = Some(root.slot),
+            RecordEvent::Status { ready: true, current: false, .. }
+                if recent.is_some_and(|slot| at < script.span_of(slot).from + lasts) =>
+            {
+                let why = format!(
+                    "said at {:.0} ms that it was not current, with this recent root",
+                    time::to_ms(at)
+                );
+                return findings.add(Answers, node, recent, why);
+            }
+            _ => {}
         }
     }
 }
@@ -120,9 +149,8 @@ fn check_readiness_at_the_end(run: &Run, findings: &mut Findings) {
             // This node is right not to be ready, and the durability check reports that it has not
             // caught up.
             Some((false, tip)) if tip < run.script.chain.last().copied() => {}
-            Some((false, _)) if is_outweighed(run, node) => {}
             Some((false, _)) => {
-                let why = "was not ready at the end, though it had caught up and was not isolated";
+                let why = "was not ready at the end, though it had caught up";
                 findings.add(Answers, node, None, why);
             }
             None => findings.add(Concern::Run, node, None, "was never asked whether it was ready"),
@@ -133,32 +161,7 @@ fn check_readiness_at_the_end(run: &Run, findings: &mut Findings) {
 /// Whether the node last said that it was ready, and its tip then.
 fn last_status(history: &History) -> Option<(bool, Option<BlockRef>)> {
     history.entries.iter().rev().find_map(|(_, event)| match **event {
-        RecordEvent::Status { ready, tip } => Some((ready, tip)),
+        RecordEvent::Status { ready, tip, .. } => Some((ready, tip)),
         _ => None,
     })
-}
-
-/// Whether `node` has to become ready anew after a fault, while over a third of the stake that answers it
-/// names tips that only nodes which withhold or garble have. Its own stake counts for at most a third of
-/// what answers (D4).
-fn is_outweighed(run: &Run, node: usize) -> bool {
-    let (epoch, end) = (run.script.epoch_at(NEVER), run.script.deadline());
-    let withholds = |history: &History| {
-        let serves_nothing =
-            |it| matches!(it, FaultKind::Withhold { .. } | FaultKind::Garble { .. });
-        history.touched_by(Span::new(end - 1, end), serves_nothing)
-    };
-    let is_served = |tip| {
-        run.histories().any(|(peer, history)| {
-            run.script.must_catch_up(peer) && completed_on_last_disk(history, tip)
-        })
-    };
-    let ahead = epoch.stake_share(|peer| {
-        let tip = last_status(&run.nodes[peer]).and_then(|(_, tip)| tip);
-        withholds(&run.nodes[peer]) && tip.is_some_and(|tip| !is_served(tip))
-    });
-    let own = epoch.stake_share(|it| it == node);
-    let answering = (1.0 - own) + own.min((1.0 - own) / 2.0);
-    let is_touched = !run.nodes[node].touches.is_empty();
-    run.script.scenario.consensus.is_none() && is_touched && ahead > answering / 3.0
 }

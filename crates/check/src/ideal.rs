@@ -133,7 +133,14 @@ impl Actor<'_> {
         for &block in &self.script.chain {
             self.read(end, block, ReadReason::Final);
         }
-        self.note(end, RecordEvent::Status { ready: true, tip: self.script.chain.last().copied() });
+        self.note(
+            end,
+            RecordEvent::Status {
+                ready: true,
+                current: true,
+                tip: self.script.chain.last().copied(),
+            },
+        );
         let verified = self.script.chain.len() as u64;
         self.note(end, RecordEvent::Signatures { verified, forged: Vec::new() });
         let bytes: u64 = self.script.slots.iter().map(|slot| slot.len as u64).sum();

@@ -14,7 +14,7 @@ use crate::report::{BlockReport, Followers, Percentiles};
 const MOST_LOSS: f64 = 0.15;
 const MOST_FAULTY: f64 = 0.1;
 
-/// How long a node may take to become ready once its clock is right again.
+/// How long a node may take to catch up once its clock is right again.
 const CLOCK_RECOVERY: Micros = 5 * time::SECOND;
 
 /// A node that opens a slot later than this after its last shred is too late to relay it.
@@ -160,10 +160,7 @@ fn is_caught_up(run: &Run, leader: &History, slot: &ScriptedSlot) -> bool {
             leader.first(restarted, &RecordEvent::Ready).is_some_and(|at| at <= start)
                 && !run.script.is_barred(slot, Span::new(restarted, up))
         }),
-        FaultKind::Clock { .. } if start < touch.span.until + CLOCK_RECOVERY => {
-            holds_root
-                && leader.first(touch.span.until, &RecordEvent::Ready).is_some_and(|at| at <= start)
-        }
+        FaultKind::Clock { .. } if start < touch.span.until + CLOCK_RECOVERY => holds_root,
         kind => !kind.disables_node() || holds_root,
     })
 }

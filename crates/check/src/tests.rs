@@ -641,10 +641,10 @@ mod answers {
     }
 
     #[test]
-    fn a_node_is_not_ready_while_it_lacks_a_block_that_was_rooted_five_seconds_ago() {
+    fn a_node_is_not_current_while_it_lacks_a_block_that_was_rooted_five_seconds_ago() {
         let (rooted_at, root) = quiet().script.roots[3];
         let parent = quiet().script.slot(root.slot).unwrap().parent;
-        for (after, ready, tip, wrong) in [
+        for (after, current, tip, wrong) in [
             (5 * SECOND, true, parent, true),
             (5 * SECOND, true, None, true),
             (5 * SECOND - 1, true, parent, false),
@@ -652,7 +652,7 @@ mod answers {
             (5 * SECOND, true, Some(root), false),
         ] {
             let mut record = bystander_suffers("kind = 'cut', until_slot = 25");
-            add(&mut record, rooted_at + after, RecordEvent::Status { ready, tip });
+            add(&mut record, rooted_at + after, RecordEvent::Status { ready: false, current, tip });
             expect(&record, &[Concern::Answers][..usize::from(wrong)]);
         }
     }
@@ -665,10 +665,20 @@ mod answers {
             {
                 let mut record = ideal::record(&format!("{QUIET}{schedule}"));
                 let (at, block) = (record.script.roots[3].0, block(&record, lacked));
-                add(&mut record, at, RecordEvent::Status { ready, tip: None });
+                add(&mut record, at, RecordEvent::Status { ready, current: ready, tip: None });
                 add(&mut record, at, RecordEvent::Lacks { block, denied: false });
                 expect(&record, &[Concern::Answers][..usize::from(wrong)]);
             }
+        }
+    }
+
+    #[test]
+    fn a_ready_node_with_a_recent_root_must_be_current() {
+        for current in [true, false] {
+            let mut record = quiet();
+            let (at, root) = record.script.roots[3];
+            add(&mut record, at, RecordEvent::Status { ready: true, current, tip: Some(root) });
+            expect(&record, &[Concern::Answers][..usize::from(!current)]);
         }
     }
 
@@ -681,35 +691,34 @@ mod answers {
     }
 
     #[test]
-    fn a_node_must_end_ready_if_over_two_thirds_of_the_stake_is_up() {
-        for (down, wrong) in [("34-49", true), ("33-49", false)] {
+    fn a_node_must_end_ready_however_much_stake_is_down() {
+        for down in ["34-49", "33-49"] {
             let mut record = with_fault(&format!("{{ from_slot = 20, pick = 'nodes:{down}' }}"));
             expect(&record, &[]);
             let tip = record.script.chain.last().copied();
-            entry(&mut record, is_status).event = RecordEvent::Status { ready: false, tip };
-            expect(&record, &[Concern::Answers][..usize::from(wrong)]);
+            entry(&mut record, is_status).event =
+                RecordEvent::Status { ready: false, current: false, tip };
+            expect(&record, &[Concern::Answers]);
         }
     }
 
     #[test]
-    fn withholders_excuse_a_node_that_is_not_ready_only_if_they_name_a_tip_that_nobody_serves() {
+    fn withholders_excuse_no_node_that_is_not_ready_even_if_they_name_a_tip_that_nobody_serves() {
         // Node 0 has 66% of the stake, and the others 17%, 7%, 4%, 3%, 2% and 1%.
         let keys = QUIET.replace("count = 50, stake = 'equal'", "count = 7, stake = 'zipf:2'");
-        for (withholders, is_hidden, is_excused) in
-            [(1..=2, true, true), (1..=2, false, false), (2..=4, true, false)]
-        {
+        for (withholders, is_hidden) in [(1..=2, true), (1..=2, false), (2..=4, true)] {
             let pick = format!("nodes:{}-{}", withholders.start(), withholders.end());
             let mut record = ideal::record(&format!(
                 "{keys}fault = [{{ pick = 'nodes:0', until_slot = 2 }}, {{ kind = 'withhold', pick = '{pick}' }}]"
             ));
             for entry in &mut record.parts[0].entries {
-                let RecordEvent::Status { ready, tip } = &mut entry.event else { continue };
+                let RecordEvent::Status { ready, tip, .. } = &mut entry.event else { continue };
                 *ready &= entry.node != 0;
                 if is_hidden && withholders.contains(&entry.node) {
                     *tip = Some(BlockRef::made_up(Slot(30), 0));
                 }
             }
-            assert_eq!(check(&record).finding_counts.contains_key(&Concern::Answers), !is_excused);
+            assert!(check(&record).finding_counts.contains_key(&Concern::Answers));
         }
     }
 
@@ -766,7 +775,7 @@ mod epochs {
                 later_wave: false,
             },
             RecordEvent::Read { block, hash, occasion: ReadReason::Usurped },
-            RecordEvent::Status { ready: false, tip: Some(block) },
+            RecordEvent::Status { ready: false, current: false, tip: Some(block) },
         ] {
             let mut record = record.clone();
             add(&mut record, BEFORE_THE_EPOCH_CAME, event.clone());
@@ -787,7 +796,7 @@ mod epochs {
                 it.at > BEFORE_THE_EPOCH_CAME && matches!(it.event, RecordEvent::EpochAdded { .. })
             };
             let epoch = entries.iter().position(is_late_epoch).unwrap();
-            let event = RecordEvent::Status { ready: false, tip };
+            let event = RecordEvent::Status { ready: false, current: false, tip };
             entries.insert(epoch + after, Entry { event, ..entries[epoch].clone() });
             expect(&record, concerns);
         }

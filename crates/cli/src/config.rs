@@ -43,6 +43,7 @@ pub struct NodeFile {
     public_ip: Option<IpAddr>,
     #[serde(default)]
     link_mbit: u32,
+    max_root_age_ms: Option<u64>,
     socket_buffer_bytes: Option<usize>,
     offloads: Option<bool>,
     turn_us: Option<u64>,
@@ -175,6 +176,7 @@ impl NodeFile {
         (config.bind, config.public_ip) = (self.bind, self.public_ip);
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
         config.link_mbit = self.link_mbit;
+        config.max_root_age = self.max_root_age_ms.map(Duration::from_millis);
         config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);
         config.offloads = self.offloads.unwrap_or(config.offloads);
         config.turn = self.turn_us.map_or(config.turn, Duration::from_micros);

@@ -101,8 +101,9 @@ pub fn run(args: Args) -> Outcome {
     confirm!("    kestrel status {} --wait 60", config(0));
     confirm!("    kestrel publish {} {dir}/validators.toml", config(0));
     confirm!("    kestrel watch {} --from 0 --blocks 1 --quiet", config(last));
-    confirm!("\nNodes that start over two minutes from now first need `kestrel set-root --none`.");
-    confirm!("Nodes that all restart need that too, or the last final block.");
+    confirm!(
+        "\nA node that restarts needs `kestrel set-root`, with the last final block or --none."
+    );
     Ok(ExitCode::SUCCESS)
 }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use kestrel_node::Error;
-use kestrel_protocol::NotReady;
 use kestrel_shred::BlockRef;
 
 use crate::clients::client::{Client, Naming};
@@ -58,6 +57,11 @@ async fn recover(world: &Rc<World>) -> Result<(), (usize, Failure)> {
         require!(root > tip, "never catches up with a growing chain", "its root is {root:?}");
         let wrong = client.model().running.wrong_roots.first().copied();
         require!(wrong.is_none(), "never gives up a mistaken root", "{}", wrong.unwrap());
+        require!(
+            client.model().running.is_current,
+            "never becomes current",
+            "its root is {root:?}"
+        );
         Ok(())
     })
     .await?;
@@ -83,36 +87,11 @@ async fn settle_during_halt(world: &Rc<World>) -> Result<(), (usize, Failure)> {
         // Only a new root can free such a disk, and the next step demands that it does.
         if is_full_of_forks(client) { Ok(()) } else { has_working_disk(client, "during a halt") }
     };
-    match until_all(world, check).await {
-        Err((node, _)) if is_rightly_unconfirmed(world, node) => {
-            for client in clients(world).filter(is_held_back) {
-                client.spawn(async |client| client.name_last_root().await);
-            }
-            until_all(world, check).await
-        }
-        checked => checked,
-    }
+    until_all(world, check).await
 }
 
 fn is_held_back(client: &Client) -> bool {
     !client.model().running.wrong_roots.is_empty()
-}
-
-/// Whether the node says `Unconfirmed`, and mistaken roots leave under two thirds informed, both by stake and by
-/// head count (D4). The rogue never answers.
-fn is_rightly_unconfirmed(world: &Rc<World>, node: usize) -> bool {
-    let (plan, machine) = (&world.plan, world.nodes[node].machine.borrow());
-    let readiness = machine.process.as_ref().map(|it| it.node.protocol().readiness(world.now()));
-    let validators = &plan.epochs[world.slot.get().map_or(0, |it| plan.epoch_of(it))].validators;
-    let informed = clients(world).filter(|it| !is_held_back(it) || it.model().running.was_ready);
-    let informed = Vec::from_iter(informed.filter_map(|it| validators.get(it.me)));
-    let are_too_few = |weight: fn(u64) -> u64| {
-        let all: u64 = validators.iter().map(|it| weight(it.stake)).sum();
-        3 * informed.iter().map(|it| weight(it.stake)).sum::<u64>() < 2 * all
-    };
-    readiness == Some(Err(NotReady::Unconfirmed))
-        && are_too_few(|stake| stake)
-        && are_too_few(|stake| stake.min(1))
 }
 
 /// Whether connected forks have taken the node over its limit and have filled its disk, and it has nothing to move.

@@ -76,7 +76,7 @@ async fn launch(world: Rc<World>, node: usize) {
         world.nodes[node].engine.borrow_mut().joins_late = world.chance(0.6);
         faults::wait_until(&world, world.now() + ms(world.draw(0..=20_000))).await;
     }
-    restart::boot(&world, node, false).await;
+    restart::boot(&world, node).await;
     world.sleep_ms(0..=8000).await;
     restart::back_up(&world, node);
 }

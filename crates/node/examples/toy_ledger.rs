@@ -36,6 +36,7 @@ fn main() -> Result<()> {
         let config = Config::new(cluster.clone(), key, folder.path().join(name));
         Node::format(&config)?;
         let node = Node::start(config)?;
+        block_on(node.set_last_root(None))?; // No block is final yet.
         let (leader, follower) = (node.clone(), node.clone());
         thread::spawn(move || block_on(lead(&leader, name)));
         ledgers.push(thread::spawn(move || block_on(follow(&follower, name))));

@@ -99,6 +99,9 @@ pub struct Config {
     /// is off because only the operator knows the link. Set it on a follower that feeds others. See
     /// `journal/followers.md`.
     pub link_mbit: u32,
+    /// The node is [current](crate::Node::current) only while its root is younger than this. The default is 5 s, or
+    /// twelve slots if that is longer. Raise it if a block takes nearly as long to become final.
+    pub max_root_age: Option<Duration>,
     /// The size to request for the socket's send and receive buffers. [`Stats`](crate::Stats)
     /// reports the size that the system granted.
     pub socket_buffer_bytes: usize,
@@ -155,6 +158,7 @@ impl Config {
             public_ip: None,
             feed: FeedPolicy::default(),
             link_mbit: 0,
+            max_root_age: None,
             socket_buffer_bytes: 32 << 20,
             offloads: true,
             turn: Duration::from_micros(1500),

@@ -24,6 +24,10 @@ pub enum StartError {
     NoArchive(Slot),
     #[error("cannot start from the given block and epoch: {0}")]
     Start(Error),
+    #[error(
+        "max_root_age must be longer than a slot, which is {0:?}, or the node could not stay current"
+    )]
+    MaxRootAge(std::time::Duration),
     #[error("cannot listen on UDP {0}: {1}")]
     Bind(SocketAddr, io::Error),
     #[error("cannot start the node's threads: {0}")]

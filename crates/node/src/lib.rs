@@ -21,6 +21,7 @@
 //! kestrel_node::block_on(async {
 //!     // Each start needs the lowest slot that is safe to sign. This key has never signed.
 //!     node.allow_signing_from(Slot(0)).await?;
+//!     node.set_last_root(None).await?; // No block is final yet.
 //!     node.ready().await?;
 //!     let mut events = node.subscribe(None).await?;
 //!     let status = node.status().await?;
@@ -104,7 +105,7 @@ pub use files::{
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{
     self as protocol, BlockInfo, Cluster, EpochSpec, Event, FeedPolicy, FeedStatus, HeldProof,
-    NotReady, PeerTable, ScheduleKind, SignerFault, Time, Validator, ValidatorFile,
+    NotCurrent, NotReady, PeerTable, ScheduleKind, SignerFault, Time, Validator, ValidatorFile,
 };
 pub use kestrel_shred::{
     self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, SecretKey, SetId,

@@ -175,15 +175,21 @@ impl Node {
         *self.address.borrow()
     }
 
-    /// Waits until the node is ready: it holds every root that it has been given since it started, and
-    /// has the epoch of the latest slot. If slots follow the clock, it must also be in touch with its
-    /// peers and caught up with them, and it does not lead until it has done so once. If they follow
-    /// consensus, no call needs to wait for this.
+    /// Waits until the node is ready: it has been given the root since it started, holds every root that it was
+    /// given, and has the epoch of the running slot. So first call [`Self::set_root`], or
+    /// [`Self::set_last_root`] with `None` if no block is final yet.
     ///
     /// A node may stop being ready, which [`Event::NotReady`](crate::Event::NotReady) and
     /// [`Self::status`] report.
     pub async fn ready(&self) -> Result<(), Error> {
         self.mailer().call(Command::AwaitReady).await
+    }
+
+    /// Waits until the node is current: it is [ready](Self::ready), and its root is younger than
+    /// [`Config::max_root_age`](crate::Config::max_root_age). No node is current while the chain has halted, so
+    /// consensus must not wait for this.
+    pub async fn current(&self) -> Result<(), Error> {
+        self.mailer().call(Command::AwaitCurrent).await
     }
 
     /// Starts `slot` at this node and names its leader, in a cluster whose slots follow consensus.
@@ -261,7 +267,7 @@ impl Node {
         self.mailer().call(|reply| Command::Subscribe(from, self.mailer().clone(), reply)).await
     }
 
-    /// Subscribes only to the changes of readiness and of the disk's health, from now on. A burst of
+    /// Subscribes only to the changes of readiness, of currency and of the disk's health, from now on. A burst of
     /// other events cannot cut this subscription off.
     pub async fn subscribe_to_health(&self) -> Result<Subscription, Error> {
         self.mailer().call(Command::SubscribeToHealth).await
@@ -362,7 +368,7 @@ impl Node {
     /// Like [`Self::set_root`], and says too that no later block is known to be final. That takes back the
     /// later roots that the node is still fetching, and so cures a mistyped one.
     ///
-    /// `None` says that no block is final yet, which nodes wait to hear if they are
+    /// `None` says that no block is final yet, which a node waits to hear while it is
     /// [`Unconfirmed`](crate::NotReady::Unconfirmed). It changes nothing at a node that has a root.
     pub async fn set_last_root(&self, block: Option<BlockRef>) -> Result<RootOutcome, Error> {
         match block {

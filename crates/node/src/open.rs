@@ -27,6 +27,10 @@ pub(crate) fn open(
     compute: Arc<dyn Compute>,
     read_clock: impl FnOnce() -> (Time, WallOffset),
 ) -> Result<Opened, StartError> {
+    let slot_len = config.cluster.clock().slot_len;
+    if config.max_root_age.is_some_and(|age| age <= slot_len) {
+        return Err(StartError::MaxRootAge(slot_len));
+    }
     let data_dir = &config.data_dir;
     if config.disk.is_none() {
         // The folder may just have been moved or restored, and opening it syncs only the latest blocks.
@@ -63,6 +67,9 @@ pub(crate) fn open(
 
     store.keep_reserve(protocol.cluster().largest_block_bytes());
     protocol.declare_link(config.link_mbit);
+    if let Some(age) = config.max_root_age {
+        protocol.set_max_root_age(age);
+    }
     protocol.set_feed_policy(config.feed.clone());
     if let Some((needed_mbit, link_mbit)) = protocol.feeds_exceed_link() {
         tracing::warn!(
@@ -182,11 +189,16 @@ mod tests {
     }
 
     /// Whether a node that starts 5 s after genesis says within 10 s that it is ready, if only in passing.
-    fn says_ready(config: Config) -> bool {
+    /// If it `is_told`, its client says that no block is final.
+    fn says_ready(config: Config, is_told: bool) -> bool {
         let (now, wall) = (Time::from_unix_ms(GENESIS_MS + 5000), WallOffset(0));
         let (handle, mut node) =
             SteppedNode::start(config, 0, Arc::new(Uncached), now, wall).unwrap();
         let (mut ready, mut context) = (pin!(handle.ready()), Context::from_waker(Waker::noop()));
+        let mut call = pin!(handle.set_last_root(None));
+        if is_told {
+            _ = call.as_mut().poll(&mut context);
+        }
         (0..100).any(|turn| {
             let answer = ready.as_mut().poll(&mut context);
             node.turn(now + Duration::from_millis(100 * turn), wall, &[]);
@@ -196,13 +208,12 @@ mod tests {
 
     // Bug 29, on a disk that was wiped.
     #[test]
-    #[should_panic(expected = "it was ready without its chain")]
     fn a_node_that_has_lost_its_disk_does_not_launch_again() {
         let folder = tempfile::tempdir().unwrap();
         let config = || sole_validator(ScheduleKind::Clock, folder.path());
-        assert!(says_ready(config()));
+        assert!(says_ready(config(), true));
         std::fs::remove_dir_all(folder.path().join("data")).unwrap();
-        assert!(!says_ready(config()), "it was ready without its chain");
+        assert!(!says_ready(config(), false), "it was ready without its chain");
     }
 
     // Bug 190.
@@ -213,6 +224,6 @@ mod tests {
         let validators = config.cluster.epoch(Slot(0)).spec().validators.clone();
         let epoch = Some(EpochSpec::new(Slot(5), validators));
         config.start = Some(Start { block: BlockRef::made_up(Slot(9), 1), epoch, fill_from: None });
-        assert!(!says_ready(config), "it was ready without its start");
+        assert!(!says_ready(config, true), "it was ready without its start");
     }
 }

@@ -1,10 +1,11 @@
 //! Snapshots of a node's state: its [`Status`], and its [`Forks`].
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use kestrel_protocol::{
-    BlockInfo, Cluster, FeedStatus, NotReady, Protocol, ScheduleKind, SignerFault, SlotClock, Time,
-    WallOffset,
+    BlockInfo, Cluster, FeedStatus, NotCurrent, NotReady, Protocol, ScheduleKind, SignerFault,
+    SlotClock, Time, WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 
@@ -35,8 +36,15 @@ pub struct Status {
     pub clock: SlotClock,
     /// The slot that is running; `None` before genesis, or before the client has opened one.
     pub slot: Option<Slot>,
-    /// Whether it is in touch with its peers and has caught up with them, or else why not.
+    /// Whether it has been given the root since it started, and holds every root that it was given, or else why not.
     pub readiness: Result<(), NotReady>,
+    /// Whether it is ready and its root is recent, or else why not. A root whose block is still on its way ends
+    /// readiness at once, and this only after 1 s.
+    pub currency: Result<(), NotCurrent>,
+    /// The time since its root was first named or, on the clock, since the root's slot began if that is longer.
+    pub root_age: Option<Duration>,
+    /// The age at which it stops being current.
+    pub max_root_age: Duration,
     /// Whether its writes are failing.
     pub disk_fault: bool,
     /// That its signer is down, or else why that last failed, unless it has signed in time since.
@@ -90,6 +98,9 @@ impl Status {
             schedule: cluster.schedule().kind(),
             slot: cluster.schedule().running(now),
             readiness: protocol.readiness(now),
+            currency: protocol.currency(now),
+            root_age: protocol.root_age(now),
+            max_root_age: protocol.max_root_age(),
             disk_fault: protocol.has_disk_fault(),
             signer_fault: protocol.signer_fault().cloned(),
             signing_floor: protocol.signing_floor(),

@@ -27,7 +27,7 @@
 //! | `partners` | telling a few peers what this node lacks, and pushing them what they lack |
 //! | `follow` | following through upstreams, and feeding followers |
 //! | `repair` | asking peers for what the trees did not bring, and answering their requests |
-//! | `readiness` | deciding whether the node has caught up with its peers |
+//! | `readiness` | whether the node holds the named roots, and whether they are recent |
 //! | `leader` | signing and sending this node's own blocks |
 //! | `protocol` | [`Protocol`], which hands each packet, write result and timer to those parts |
 //!
@@ -76,7 +76,7 @@ pub use io::action::{Action, Event, Transmit};
 pub use io::compute::{Compute, Uncached};
 pub use io::counters::{Counter, Counters};
 pub use io::errors::{
-    NotReady, OpenError, PublishError, RootError, RootStatus, SignerFault, StartError,
+    NotCurrent, NotReady, OpenError, PublishError, RootError, RootStatus, SignerFault, StartError,
 };
 pub use io::query::{Answer, Query};
 pub use io::storage::{
@@ -88,6 +88,7 @@ pub use led_slots::LedSlots;
 pub use peer_table::{Contact, GuestRow, MemberRow, PeerTable, RelayStanding};
 pub use policy::WATCH_BEFORE_SLOT;
 pub use protocol::{Identity, Protocol};
+pub use readiness::default_max_root_age;
 pub use relay::forward::packets_owed;
 pub use schedule::{Schedule, ScheduleKind};
 pub use time::{SlotClock, Time, WallOffset};
@@ -97,7 +98,7 @@ pub use tree::{Child, Tree, WaveTrees, default_map};
 pub use wire::feedback::{Ack, Bitmap, LANDMARKS, Position, Report};
 pub use wire::greeting::{Greeting, GreetingStep};
 pub use wire::lease::{FeedPlace, Follow, MAX_DEPTH, Offer};
-pub use wire::message::{Digests, Message, PeerState, Probe, Request};
+pub use wire::message::{Digests, Message, Probe, Request};
 pub use wire::nonce::Nonce;
 pub use wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, PairKey, Route,

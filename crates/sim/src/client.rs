@@ -89,6 +89,9 @@ impl Client {
         self.note(now, RecordEvent::Up);
         (self.epoch_held, self.epoch_due) = (epoch_held, epoch_held);
         self.unopened = 0..0;
+        if self.shared.script.root_at(now).is_none() {
+            self.schedule(now, Call::NothingIsFinal);
+        }
         let script = &self.shared.script;
         // An earlier process can have been asked to sign only the slots that have truly begun.
         let lowest = if now < 0 { Slot(0) } else { script.slot_at(now).next() };
@@ -164,13 +167,6 @@ impl Client {
             return;
         }
         self.schedule(now, Call::SetRoot(root));
-    }
-
-    /// Tells a node that has restarted before the first root that there is none, if it needs that.
-    pub fn say_if_nothing_is_final(&mut self, now: Micros) {
-        if self.shared.script.must_say_nothing_is_final(now) {
-            self.schedule(now, Call::NothingIsFinal);
-        }
     }
 
     /// Hands the node its block, piece by piece.

@@ -243,9 +243,6 @@ impl Machine {
             Ok(process) => {
                 self.starting = (process.now(), client.notes.len());
                 client.connect(process.now(), epochs);
-                if was_opened {
-                    client.say_if_nothing_is_final(process.now());
-                }
                 self.probe_at = now;
                 client.resubscribe(process.now(), &mut disk.store);
                 client.read_after_restart(process.now(), &mut disk.store);

@@ -19,6 +19,7 @@ a list of [seed, length] pieces. A *life* is one process of a node, counted from
     awaited    node, life, began, asked, code, block, parent, length, signer
     ask_root   node, block, start              `start` is set if the call is StartFrom
     set_root   node, life, began, block, start, code, rooted
+    ask_no_root  node                          the node is about to be told that no block is final
     no_root    node, life, began, code         the node is told that no block is final
     open, floor, fill, add_epoch     node, life, began, slot, code; each has its ask_ entry before
     leader     slot, key                       who leads a slot that follows consensus
@@ -31,7 +32,7 @@ a list of [seed, length] pieces. A *life* is one process of a node, counted from
     archive_away, archive_back, archive_damaged     blocks, for the last
     copies     node, lacking                   rooted blocks on neither its disk nor its archive
     disk_use   node, most, limit               its block files at their largest, while catching up
-    status     node, life, began, ready, why, root, tip, running, stake, epochs, lost_epochs,
+    status     node, life, began, ready, current, why, root, tip, running, stake, epochs, lost_epochs,
                depth, upstream, feeding
     proofs     node, life, began, proofs       pairs of slot and proof
     forks      node, life, began, blocks

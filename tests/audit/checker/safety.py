@@ -292,7 +292,7 @@ def parents_are_told_of_first(history):
 
 @rule
 def a_node_that_is_behind_claims_nothing(history):
-    """It is not ready while alone, and never denies a block that all its peers had rooted."""
+    """It is not ready while alone and untold, and denies no block that all its peers had rooted."""
     rooted, known, cut, alone = defaultdict(set), {}, set(), set()
     for e in history.entries:
         if e.kind == "rooted":
@@ -301,6 +301,8 @@ def a_node_that_is_behind_claims_nothing(history):
             cut.add(e.node)
         elif e.op == "heal":
             cut.discard(e.node)
+            alone.discard(e.node)
+        elif e.op in ("ask_root", "ask_no_root"):
             alone.discard(e.node)
         elif e.op == "start":
             if e.disk != "kept":
@@ -383,11 +385,14 @@ def leaders_keep_to_their_floor(history):
 
 @rule
 def readiness_follows_the_named_roots(history):
-    """It is not ready below a named root. If slots follow consensus, nothing else is `Behind`."""
+    """It is not ready before a root is named, or below one. Nothing else is `Behind`."""
     rekeyed = {e.node: e.t for e in reversed(history.all("transport_key"))}
     for life in history.every_life():
         asked, confirmed = history.start_of(life), []
+        told = [e.began or e.t for e in life if e.op in ("ask_root", "set_root", "no_root")]
         for e in life:
+            if (e.ready or e.current) and e.t < min(told, default=inf):
+                yield f"node {e.node} was ready before it was given the root"
             if e.op == "ask_root":
                 asked = max(asked, e.block, key=slot_of)
             elif e.op == "set_root" and e.code == "OK" and e.block in history.blocks:
@@ -400,7 +405,7 @@ def readiness_follows_the_named_roots(history):
             elif e.op == "status" and history.rules.follows_consensus:
                 behind = e.why == "NOT_READY_BEHIND" and slot_of(e.root) < slot_of(asked)
                 mute = e.why == "NOT_READY_WRONG_TRANSPORT_KEY" and rekeyed.get(e.node, inf) < e.t
-                usual = e.why in ("NOT_READY_NO_EPOCH", "NOT_READY_STARTING")
+                usual = e.why in ("NOT_READY_NO_EPOCH", "NOT_READY_UNCONFIRMED")
                 if not (behind or mute or usual):
                     yield f"node {e.node} said {e.why}, with every named root held"
 

@@ -25,8 +25,6 @@ from spec.cluster import Rules
 
 _WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
 _BASE_PORTS = itertools.cycle(range(10_000 + 1000 * _WORKER, 11_000 + 1000 * _WORKER, 100))
-# For this many seconds after genesis, a node that starts for the first time needs no call.
-_LAUNCH = 120
 
 
 def each(items, action):
@@ -165,6 +163,7 @@ class Cluster:
         """Gets a block published in one of a node's slots, going on to the next if too late."""
 
         def once():
+            node.name_the_root_if_awaited()
             slot = self.next_slot(node)
             sleep_until(self.rules.start_of(slot) - 0.3)
             result = node.publish(slot, parent, recipe)
@@ -222,16 +221,10 @@ class Cluster:
             self._inform(each(self.nodes, question))
 
     def _inform(self, statuses):
-        """Names the root where D4 has a node wait for that. Any other must get ready by itself."""
-        is_launch = time.time() < self.rules.start_of(0) + _LAUNCH
-        ready_stake = sum(status.stake for status in statuses if status.ready)
-        if 3 * ready_stake > sum(status.stake for status in statuses):
-            return
+        """Names the root at the nodes that wait for it (D4). A node is never told twice."""
         for node, status in zip(self.nodes, statuses):
-            if is_launch and node.life == 1:
-                continue
             if status.not_ready == pb.NOT_READY_UNCONFIRMED and not node.was_ready_or_told():
-                node.set_root(self.root) if self.root else node.set_no_root()
+                node.name_the_root()
 
     def stop(self):
         for companion in self.companions:

@@ -232,7 +232,15 @@ class Node:
             lines += (self.folder / "log").read_text().splitlines()[-6:]
         return "\n    ".join(lines)
 
+    def name_the_root(self) -> None:
+        self.set_root(self.cluster.root) if self.cluster.root else self.set_no_root()
+
+    def name_the_root_if_awaited(self) -> None:
+        if self.status().not_ready == pb.NOT_READY_UNCONFIRMED:
+            self.name_the_root()
+
     def wait_ready(self):
+        self.name_the_root_if_awaited()
         wait_for(lambda: self.status().ready, f"node {self.index} to be ready")
 
     # Calls
@@ -258,6 +266,7 @@ class Node:
         fields, status = self._call("GetStatus", pb.GetStatusRequest())
         assert status, f"node {self.index} gave no status: {fields['code']}"
         fields |= dict(ready=status.ready, why=pb.NotReady.Name(status.not_ready))
+        fields["current"] = status.current
         fields |= dict(epochs=list(status.epochs), lost_epochs=list(status.lost_epochs))
         fields |= dict(running=_if_set(status, "slot"), stake=status.stake)
         fields |= dict(depth=_if_set(status.feed, "depth"), upstream=status.feed.upstream_key.hex())
@@ -306,7 +315,7 @@ class Node:
         return self._name_root("SetRoot", pb.SetRootRequest, block=block)
 
     def set_no_root(self):
-        fields, _ = self._call("SetRoot", pb.SetRootRequest(last=True))
+        fields, _ = self._call("SetRoot", pb.SetRootRequest(last=True), ask=dict(op="ask_no_root"))
         return self.note("no_root", **fields)
 
     def start_from(self, block):

@@ -117,7 +117,7 @@ class Rogue:
             report = wire.encode_report(self.report) if rest[8:] else b""
             self.say(asker, wire.ALIVE, nonce, rest[:8] + report)
         elif request == wire.ASK_STATUS:
-            self.say(asker, wire.TIP, nonce, b"\x01" + self.rules.settings_digest())
+            self.say(asker, wire.TIP, nonce, self.rules.settings_digest())
         elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS) and rest[8:40] in self.served:
             asked = self.served[rest[8:40]]
             if request == wire.ASK_SHREDS:

@@ -11,7 +11,7 @@ from nacl.signing import VerifyKey
 from spec.cluster import kdf
 from spec.shreds import BareShred, Malformed, Shred
 
-VERSION, MAX_DATAGRAM = 5, 1432
+VERSION, MAX_DATAGRAM = 6, 1432
 # The id of a relay map is added to the first two kinds, and an ancestor's age to the third.
 TREE, BARE, ANCESTOR = 0x00, 0x30, 0x40
 MESSAGE, ANSWER, HALF_PROOF = 0x20, 0x21, 0x22

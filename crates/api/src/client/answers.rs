@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, FeedStatus, FirstWaveSummary, HeldProof, NotReady, SlotClock, Time,
+    BlockInfo, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady, SlotClock, Time,
 };
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, SetId, Slot};
 use tonic::Status;
 
-use crate::convert::{name, not_ready, optional, required};
+use crate::convert::{name, not_current, not_ready, optional, required};
 use crate::proto::{self, event::Kind};
 
 /// An event, and when it happened.
@@ -44,6 +44,8 @@ pub enum Event {
     PublishFailed(Slot, String),
     Ready,
     NotReady(NotReady),
+    Current,
+    NotCurrent(NotCurrent),
     Voided(BlockRef),
     EpochAdded(Slot),
     DiskFault,
@@ -71,6 +73,8 @@ impl TryFrom<proto::Event> for Event {
             Kind::PublishFailed(failed) => Self::PublishFailed(Slot(failed.slot), failed.reason),
             Kind::Ready(_) => Self::Ready,
             Kind::NotReady(why) => Self::NotReady(not_ready(why)),
+            Kind::Current(_) => Self::Current,
+            Kind::NotCurrent(why) => Self::NotCurrent(not_current(why)),
             Kind::Voided(block) => Self::Voided(block.try_into()?),
             Kind::EpochAdded(slot) => Self::EpochAdded(Slot(slot)),
             Kind::DiskFault(_) => Self::DiskFault,
@@ -155,6 +159,10 @@ pub struct NodeStatus {
     pub slot: Option<Slot>,
     pub ready: bool,
     pub not_ready: Option<NotReady>,
+    pub current: bool,
+    pub not_current: Option<NotCurrent>,
+    pub root_age: Option<Duration>,
+    pub max_root_age: Duration,
     pub disk_fault: bool,
     pub signer_fault: Option<String>,
     pub signer_down: bool,
@@ -200,6 +208,10 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             slot: status.slot.map(Slot),
             ready: status.ready,
             not_ready: status.not_ready.map(not_ready),
+            current: status.current,
+            not_current: status.not_current.map(not_current),
+            root_age: status.root_age_ms.map(Duration::from_millis),
+            max_root_age: Duration::from_millis(status.max_root_age_ms),
             disk_fault: status.disk_fault,
             signer_fault: Some(status.signer_fault).filter(|why| !why.is_empty()),
             signer_down: status.signer_down,

@@ -35,6 +35,8 @@ pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
         }
         Event::Ready => Kind::Ready(Nothing {}),
         Event::NotReady(why) => Kind::NotReady(proto::NotReady::from(why).into()),
+        Event::Current => Kind::Current(Nothing {}),
+        Event::NotCurrent(why) => Kind::NotCurrent(proto::NotCurrent::from(why).into()),
         Event::Voided(block) => Kind::Voided(block.into()),
         Event::EpochAdded(slot) => Kind::EpochAdded(slot.0),
         Event::DiskFault => Kind::DiskFault(Nothing {}),

@@ -100,8 +100,23 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
     vec![
         (
             "ready",
-            "1 while the node hears its peers and has caught up.",
+            "1 while the node holds the roots that it has been given since it started.",
             status.readiness.is_ok().into(),
+        ),
+        (
+            "current",
+            "1 while the node is ready and its root is recent.",
+            status.currency.is_ok().into(),
+        ),
+        (
+            "root_age_seconds",
+            "The age of the node's root; NaN if the node cannot tell.",
+            status.root_age.map_or(f64::NAN, |age| age.as_secs_f64()),
+        ),
+        (
+            "max_root_age_seconds",
+            "The age of its root at which the node stops being current.",
+            status.max_root_age.as_secs_f64(),
         ),
         ("disk_fault", "1 while writes are failing.", status.disk_fault.into()),
         (

@@ -1,8 +1,9 @@
 //! Liveness and readiness, over gRPC's health service and over HTTP, where the metrics are too.
 //!
-//! A node is *live* while its packet thread answers. It is *ready* while it also hears its peers,
-//! has caught up with them, and can write to its disk. Only then can its client rely on it. Every
-//! answer comes from the node itself, since one that was kept from before a pause would be wrong.
+//! A node is *live* while its packet thread answers. The other two checks also need a disk that works.
+//! `/readyz` asks whether the node is *current*, and so fit to answer. `/ready` asks only whether it is *ready*, which
+//! lasts through a halt. Every answer comes from the node itself, since one that was kept from before a pause would
+//! be wrong.
 
 use std::time::Duration;
 
@@ -76,13 +77,14 @@ impl Monitor {
         self.may_have_changed.send_replace(());
     }
 
-    /// Serves `/metrics`, `/livez` and `/readyz` until the node stops.
+    /// Serves `/metrics`, `/livez`, `/readyz` and `/ready` until the node stops.
     pub(super) async fn serve_http(self, listener: Listener) {
         let node = self.node.clone();
         let routes = Router::new()
             .route("/metrics", get(async |State(it): State<Self>| it.scrape().await))
             .route("/livez", get(async |State(it): State<Self>| it.liveness().await))
-            .route("/readyz", get(async |State(it): State<Self>| it.readiness().await))
+            .route("/readyz", get(async |State(it): State<Self>| it.currency().await))
+            .route("/ready", get(async |State(it): State<Self>| it.readiness().await))
             .layer(from_fn_with_state(listener.connections.clone(), in_turn))
             .with_state(self);
         let stopped = async move { node.stopped().await };
@@ -94,7 +96,8 @@ impl Monitor {
     async fn health(&self, service: &str) -> Result<HealthCheckResponse, Status> {
         let probe = match service {
             "" => self.liveness().await,
-            SERVICE_NAME => self.readiness().await,
+            SERVICE_NAME => self.currency().await,
+            "ready" => self.readiness().await,
             _ => return Err(Status::not_found("service not registered")),
         };
         let status = if probe.is_ok() { ServingStatus::Serving } else { ServingStatus::NotServing };
@@ -106,9 +109,22 @@ impl Monitor {
     }
 
     async fn readiness(&self) -> Result<&'static str, ProbeFailure> {
+        self.status_if_disk_works().await?.readiness.map(|()| "ready\n").map_err(unavailable)
+    }
+
+    async fn currency(&self) -> Result<&'static str, ProbeFailure> {
+        let status = self.status_if_disk_works().await?;
+        match (status.currency, status.readiness) {
+            (Ok(()), _) => Ok("current\n"),
+            (Err(_), Err(why)) => Err(unavailable(why)),
+            (Err(why), Ok(())) => Err(unavailable(why)),
+        }
+    }
+
+    async fn status_if_disk_works(&self) -> Result<kestrel_node::Status, ProbeFailure> {
         match ask(self.node.status()).await? {
             status if status.disk_fault => Err(unavailable("writes to the disk are failing")),
-            status => status.readiness.map(|()| "ready\n").map_err(unavailable),
+            status => Ok(status),
         }
     }
 
@@ -212,6 +228,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let node = sole_validator(folder.path(), ScheduleKind::Consensus);
         node.allow_signing_from(Slot(0)).await.unwrap();
+        node.set_last_root(None).await.unwrap();
         node.ready().await.unwrap();
         let monitor = Monitor::new(node.clone());
 
@@ -241,6 +258,7 @@ mod tests {
     async fn a_page_counts_no_block_that_its_other_figures_lack() {
         let folder = tempfile::tempdir().unwrap();
         let node = sole_validator(folder.path(), ScheduleKind::Clock);
+        node.set_last_root(None).await.unwrap();
         node.ready().await.unwrap();
         let mut events = node.subscribe(None).await.unwrap();
         let monitor = Monitor::new(node.clone());

@@ -33,7 +33,7 @@ pub struct Options {
     /// Set it for a client on another machine. Its gain and its cost were not measured. See
     /// `journal/api-limits.md`.
     pub tls: Option<Tls>,
-    /// Where to serve `/metrics`, `/livez` and `/readyz` over plain HTTP.
+    /// Where to serve `/metrics`, `/livez`, `/readyz` and `/ready` over plain HTTP.
     ///
     /// It is off because it opens a port that asks for no token. Set it for a monitor or a health
     /// check, on a network that you trust. There is no figure for its gain. See

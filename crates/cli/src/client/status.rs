@@ -21,9 +21,12 @@ pub struct Args {
     /// Print one JSON object, with the node's counters too.
     #[arg(long)]
     json: bool,
-    /// Wait this long for the node to start, catch up and have its signer and a working disk, and exit with 1 if it has not.
+    /// Wait this long for the node to start, be ready and have its signer and a working disk, and exit with 1 if it has not.
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
+    /// Wait also until the node is current, which needs a chain that is growing.
+    #[arg(long, requires = "wait")]
+    current: bool,
     #[command(flatten)]
     node: Connection,
 }
@@ -34,7 +37,7 @@ pub async fn run(args: Args) -> Outcome {
     let deadline = Deadline::after(args.wait);
     let status = loop {
         let status = deadline.call(ask(&args.node)).await;
-        let starting = status.as_ref().map_or_else(may_pass, |it| !is_fit(it));
+        let starting = status.as_ref().map_or_else(may_pass, |it| !args.is_fit(it));
         if !starting || args.wait.is_none() {
             break status?;
         } else if !deadline.has_time_left() {
@@ -46,7 +49,11 @@ pub async fn run(args: Args) -> Outcome {
     };
     let text = if args.json { format!("{}\n", as_json(&status)) } else { as_text(&status) };
     Output.write_all(text.as_bytes())?;
-    Ok(if is_fit(&status) || args.wait.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if args.is_fit(&status) || args.wait.is_none() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 /// Whether waiting may help, which it cannot if the address is malformed or a file is missing.
@@ -54,25 +61,35 @@ fn may_pass(why: &anyhow::Error) -> bool {
     why.downcast_ref::<Status>().is_some_and(|status| status.code() != Code::InvalidArgument)
 }
 
-fn is_fit(status: &NodeStatus) -> bool {
-    status.ready && !status.signer_down && !status.disk_fault
+impl Args {
+    fn is_fit(&self, status: &NodeStatus) -> bool {
+        let has_caught_up = status.current || (status.ready && !self.current);
+        has_caught_up && !status.signer_down && !status.disk_fault
+    }
 }
 
 async fn ask(node: &Connection) -> anyhow::Result<NodeStatus> {
     Ok(node.open().await?.status().await?)
 }
 
-/// Whether the node is ready, and what is wrong with it.
+/// The [`state`] of a node with which nothing is wrong.
+pub(super) const HEALTHY: &str = "ready and current";
+
+/// Whether the node is ready and current, and what is wrong with it.
 pub(super) fn state(status: &NodeStatus) -> String {
+    let stale = status.not_current.map(|why| format!("not current: {why}"));
     let state = match status {
         NodeStatus { disk_fault: true, .. } => "writes to the disk are failing".into(),
-        NodeStatus { signer_fault: Some(why), ready: true, .. } => format!("ready, but {why}"),
-        NodeStatus { overloaded: true, ready: true, .. } => "ready, but overloaded".into(),
-        NodeStatus { overloaded: true, not_ready: Some(why), .. } => {
-            format!("not ready: {why}; overloaded")
+        NodeStatus { overloaded, not_ready: Some(why), .. } => {
+            format!("not ready: {why}{}", if *overloaded { "; overloaded" } else { "" })
         }
-        NodeStatus { not_ready: Some(why), .. } => format!("not ready: {why}"),
-        _ => "ready".into(),
+        NodeStatus { signer_fault: None, overloaded: false, not_current: None, .. } => {
+            HEALTHY.into()
+        }
+        NodeStatus { signer_fault, overloaded, .. } => {
+            let faults = [signer_fault.clone(), overloaded.then(|| "overloaded".into()), stale];
+            format!("ready, but {}", Vec::from_iter(faults.into_iter().flatten()).join("; "))
+        }
     };
     match status.unserved_slot {
         Some(slot) => format!("{state}; no peer sends the block of slot {slot}; {UNSERVED_ADVICE}"),
@@ -149,6 +166,10 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
     json!({
         "ready": status.ready,
         "not_ready": status.not_ready.map(|why| why.to_string()),
+        "current": status.current,
+        "not_current": status.not_current.map(|why| why.to_string()),
+        "root_age_ms": status.root_age.map(|age| age.as_millis() as u64),
+        "max_root_age_ms": status.max_root_age.as_millis() as u64,
         "disk_fault": status.disk_fault,
         "signer_fault": status.signer_fault,
         "signing_floor": status.signing_floor,

@@ -70,6 +70,8 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
         Event::EpochAdded(it) => slot("epoch_added", it),
         Event::Ready => ("ready", None, None),
         Event::NotReady(_) => ("not_ready", None, None),
+        Event::Current => ("current", None, None),
+        Event::NotCurrent(_) => ("not_current", None, None),
         Event::DiskFault => ("disk_fault", None, None),
         Event::DiskRecovered => ("disk_recovered", None, None),
         _ => ("unknown", None, None),
@@ -97,6 +99,7 @@ fn as_text(timed: &TimedEvent, clock: Option<SlotClock>) -> String {
         Event::FirstWave(wave) => format!(": {}", first_wave::as_text(wave)),
         Event::PublishFailed(_, reason) => format!(": {reason}"),
         Event::NotReady(why) => why.to_string(),
+        Event::NotCurrent(why) => why.to_string(),
         _ => String::new(),
     };
     format!("{name:14} {}{detail}", about.unwrap_or_default()).trim_end().into()
@@ -122,6 +125,7 @@ fn as_json(timed: &TimedEvent) -> serde_json::Value {
         Event::FirstWave(wave) => first_wave::as_json(wave),
         Event::PublishFailed(_, reason) => json!({ "reason": reason }),
         Event::NotReady(why) => json!({ "reason": why.to_string() }),
+        Event::NotCurrent(why) => json!({ "reason": why.to_string() }),
         _ => json!({}),
     };
     object["event"] = json!(name);

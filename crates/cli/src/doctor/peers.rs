@@ -90,7 +90,7 @@ async fn cannot_bind(file: &NodeFile, bind: SocketAddr, error: io::Error) -> Fin
     match timeout(ROUND * 5, ask).await {
         Ok(Ok(status)) => Finding::Unknown(format!(
             "the node is running and {}; stop it to probe each peer from its port",
-            if status.ready { "has caught up" } else { "has not caught up" }
+            if status.current { "is current" } else { "is not current" }
         )),
         _ => Finding::Failure(
             format!("cannot listen on UDP {bind}: {error}"),

@@ -267,9 +267,17 @@ impl Devnet {
         eventually(async || Client::connect(&self.target(node)).await.ok()).await
     }
 
+    /// Waits until the node is ready. If it awaits its client's word, it is told that its own root is the latest.
     pub async fn ready(&self, node: u16) -> Client {
         let client = self.up(node).await;
-        eventually(async || client.status().await.unwrap().ready.then_some(())).await;
+        eventually(async || {
+            let status = client.status().await.unwrap();
+            if status.not_ready == Some(kestrel_node::NotReady::Unconfirmed) {
+                client.set_last_root(status.root).await.unwrap();
+            }
+            status.ready.then_some(())
+        })
+        .await;
         client
     }
 }

@@ -63,32 +63,55 @@ fn keys_are_private_and_never_overwritten() {
 }
 
 #[tokio::test]
-async fn a_node_is_live_at_once_and_ready_only_when_it_has_caught_up() {
+async fn a_node_is_live_at_once_ready_once_given_the_root_and_current_while_that_is_recent() {
     let mut net = Devnet::init(3, 0);
-    // A node that is alone cannot know what it has missed, so it is not ready.
+    fs::remove_dir_all(net.path("node-0/node.key.launch")).unwrap();
     net.start(0);
     let (client, http) = (net.up(0).await, net.port + 3);
     assert_eq!(health(&client, "").await, ServingStatus::Serving);
+    assert_eq!(health(&client, "ready").await, ServingStatus::NotServing);
     assert_eq!(health(&client, "kestrel.v1.Turbine").await, ServingStatus::NotServing);
     assert!(http_get(http, "/livez").contains(" 200 "));
-    assert!(http_get(http, "/readyz").contains(" 503 "));
+    for answer in ["/readyz", "/ready"].map(|path| http_get(http, path)) {
+        assert!(answer.contains(" 503 ") && answer.contains("kestrel set-root --none"), "{answer}");
+    }
     assert_eq!(client.block(Slot(5), None).await.unwrap_err().code(), Code::Unavailable);
     net.at(0, "status --wait 0").says(1, "not ready: the node");
 
     (1..3).for_each(|node| net.start(node));
-    let serving = async || health(&client, "kestrel.v1.Turbine").await == ServingStatus::Serving;
-    eventually(async || serving().await.then_some(())).await;
-    assert!(http_get(http, "/readyz").contains(" 200 "));
+    net.at(0, "set-root --none").ok();
+    client.allow_signing_from(Slot(0)).await.unwrap();
+    net.at(0, "status --wait 0").says(0, "ready, but not current");
+    net.at(0, "status --wait 0 --current").says(1, "name each block that becomes final");
+    assert!(http_get(http, "/readyz").contains(" 503 "));
 
     // Only a root says that a slot has no block.
     assert_eq!(client.block(Slot(0), None).await.unwrap_err().code(), Code::Unavailable);
-    client.set_root(publish(&client, None, b"a block").await).await.unwrap();
+    let serving = async || health(&client, "kestrel.v1.Turbine").await == ServingStatus::Serving;
+    eventually(async || {
+        let tip = client.status().await.unwrap().tip;
+        client.set_root(publish(&client, tip, b"a block").await).await.unwrap();
+        (serving().await && http_get(http, "/readyz").contains(" 200 ")).then_some(())
+    })
+    .await;
     assert_eq!(client.block(Slot(0), None).await.unwrap_err().code(), Code::NotFound);
 
     (1..3).for_each(|node| _ = net.signal(node, Signal::KILL));
     eventually(async || (!serving().await).then_some(())).await;
-    let says_why = async || http_get(http, "/readyz").contains("too few peers").then_some(());
-    eventually(says_why).await;
+    assert!(http_get(http, "/readyz").contains("older than max_root_age"));
+    assert!(http_get(http, "/metrics").contains("\nkestrel_current 0\n"));
+    assert!(http_get(http, "/ready").contains(" 200 "));
+    assert_eq!(health(&client, "ready").await, ServingStatus::Serving);
+}
+
+#[tokio::test]
+async fn the_greatest_age_of_a_root_is_a_setting_that_must_exceed_a_slot() {
+    let mut net = Devnet::init(1, 0);
+    net.edit("node-0/node.toml", "data_dir =", "max_root_age_ms = 400\ndata_dir =");
+    net.at(0, "node").says(2, "max_root_age must be longer than a slot");
+    net.edit("node-0/node.toml", "= 400", "= 30000");
+    net.start(0);
+    assert_eq!(net.up(0).await.status().await.unwrap().max_root_age.as_secs(), 30);
 }
 
 #[tokio::test]

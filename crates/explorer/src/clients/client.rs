@@ -99,6 +99,7 @@ impl Client {
     /// Names the last block that is final, which takes back a mistaken root.
     pub async fn name_last_root(&self) {
         let Some(block) = self.ledger().tip() else {
+            self.model().running.was_told = true;
             _ = self.call("set_last_root none".into(), self.node.set_last_root(None)).await;
             return;
         };
@@ -221,9 +222,9 @@ impl Client {
 
     /// Asks for the status, and returns whether the node is ready.
     pub async fn status(&self) -> bool {
-        let lacking = self.model().lacking_roots(&self.ledger());
+        let (asked_at, lacking) = (self.world.now(), self.model().lacking_roots(&self.ledger()));
         let Ok(status) = self.call("status".into(), self.node.status()).await else { return false };
-        self.check(|model, ledger, _| model.check_status(ledger, &lacking, &status));
+        self.check(|model, ledger, _| model.check_status(ledger, (asked_at, &lacking), &status));
         status.readiness.is_ok()
     }
 

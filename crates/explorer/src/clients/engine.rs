@@ -9,7 +9,6 @@ use crate::clients::client::{Client, Naming};
 use crate::clients::{consensus, stray_calls};
 use crate::model::subscriber::Cursor;
 use crate::plan::{KEEPER, ms};
-use crate::world::World;
 
 /// Starts the engine of a process that has just started.
 pub fn start(client: &Client) {
@@ -25,33 +24,6 @@ pub fn start(client: &Client) {
             client.world.sleep_ms(100..=400).await;
         }
     });
-}
-
-/// Tells a node that has restarted before the first root that there is none, if too few can vouch for it (D4).
-pub fn say_if_nothing_is_final(client: &Client) {
-    client.spawn(async |client| {
-        let world = &client.world;
-        while world.plan.is_clock()
-            && client.ledger().tip().is_none()
-            && !client.model().running.was_ready
-        {
-            if !is_over_a_third_ready(world) {
-                _ = client.call("set_last_root none".into(), client.node.set_last_root(None)).await;
-                return;
-            }
-            world.tasks.sleep(ms(100)).await;
-        }
-    });
-}
-
-fn is_over_a_third_ready(world: &World) -> bool {
-    let (plan, now) = (&world.plan, world.now());
-    let validators = &plan.epochs[plan.epoch_of(plan.cluster().clock().next_after(now))].validators;
-    let ready = world.nodes.iter().zip(validators).filter(|(member, _)| {
-        let machine = member.machine.borrow();
-        machine.process.as_ref().is_some_and(|it| it.node.protocol().readiness(now).is_ok())
-    });
-    3 * ready.map(|(_, it)| it.stake).sum::<u64>() > validators.iter().map(|it| it.stake).sum()
 }
 
 /// Waits for a moment, or with this probability for seconds.
@@ -77,7 +49,9 @@ async fn catch_up(client: &Client) {
         client.add_epoch(epoch).await;
     }
     let tip = client.ledger().tip();
-    if is_joining(client) {
+    if tip.is_none() && !client.model().running.was_told {
+        client.name_last_root().await;
+    } else if is_joining(client) {
         join(client).await;
     } else if let Some(tip) = tip
         && !client.model().running.roots_named.contains(&tip)

@@ -42,7 +42,7 @@ pub fn crash(world: &Rc<World>, node: usize) {
         if node != KEEPER {
             change_disk(&world, node);
         }
-        boot(&world, node, true).await;
+        boot(&world, node).await;
     });
 }
 
@@ -184,7 +184,7 @@ fn slot_of_proof(path: &Path) -> Option<Slot> {
 }
 
 /// Starts the node, and goes on trying for as long as a fault explains why it does not start.
-pub async fn boot(world: &Rc<World>, node: usize, mut has_run: bool) {
+pub async fn boot(world: &Rc<World>, node: usize) {
     let member = &world.nodes[node];
     loop {
         if world.mishap(0.1) {
@@ -203,16 +203,12 @@ pub async fn boot(world: &Rc<World>, node: usize, mut has_run: bool) {
             &mut world.rng.borrow_mut(),
             now,
         );
-        let is_restart = std::mem::replace(&mut has_run, true);
         if member.machine.borrow().has_crashed() {
             stop(world, node);
             continue;
         }
         let Err(error) = started else {
             check_start(world, node, start);
-            if let Some(client) = Client::of(world, node).filter(|_| is_restart) {
-                engine::say_if_nothing_is_final(&client);
-            }
             return;
         };
         world.note(node, Weight::Fault, format!("does not start: {error}"));

@@ -40,6 +40,7 @@ impl NodeModel {
                 stored.forks.remove(&block);
                 stored.first.get_or_insert(block);
                 stored.root = Some(block);
+                running.rooted_at = Some(now);
                 stored.highest_root = stored.highest_root.max(stored.root);
             }
             Event::Pruned(block) | Event::Voided(block) => {
@@ -58,6 +59,8 @@ impl NodeModel {
             Event::UnconfirmedProof(ref proof) => _ = stored.proofs.insert(proof.slot()),
             Event::EpochAdded(slot) => _ = stored.epochs.insert(ledger.plan.epoch_of(slot)),
             Event::Ready => running.was_ready = true,
+            Event::Current => running.is_current = true,
+            Event::NotCurrent(_) => running.is_current = false,
             _ => {}
         }
         running.events.push(event.clone());
@@ -69,6 +72,10 @@ impl NodeModel {
             Event::Complete { info, .. } => check_info(ledger, info)?,
             Event::Connected(block) => {
                 require!(self.may_connect(ledger, block), "connects a loose block", "{block}");
+            }
+            Event::Ready => {
+                let was_told = self.running.was_told || !self.running.roots_asked.is_empty();
+                require!(was_told, "is ready before its client has named the root", "");
             }
             Event::Rooted(block) => self.check_rooted(ledger, block)?,
             Event::Pruned(block) => {

@@ -90,6 +90,12 @@ pub struct Running {
     /// Whether a floor has been given to this process, and whether it has confirmed one.
     pub is_floor_asked: bool,
     pub has_floor: bool,
+    /// What the node's latest event on the matter said.
+    pub is_current: bool,
+    /// When this process last moved its root.
+    pub rooted_at: Option<Time>,
+    /// Whether the client has said that no block is final.
+    pub was_told: bool,
     /// The blocks that the node has called damaged, and when each was next read whole, if it has been.
     pub mended_at: BTreeMap<BlockRef, Time>,
     /// Every event so far, as a subscriber gets it.

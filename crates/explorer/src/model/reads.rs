@@ -165,7 +165,23 @@ impl NodeModel {
     }
 
     /// Checks a status. `lacking` has the [lacking roots](Self::lacking_roots) when it was asked for.
-    pub fn check_status(&self, ledger: &Ledger, lacking: &[BlockRef], status: &Status) -> Checked {
+    pub fn check_status(
+        &self,
+        ledger: &Ledger,
+        (asked_at, lacking): (Time, &[BlockRef]),
+        status: &Status,
+    ) -> Checked {
+        let is_recent = match ledger.plan.is_clock() {
+            true => status
+                .root
+                .is_some_and(|it| status.now < status.clock.start(it.slot) + status.max_root_age),
+            false => self.running.rooted_at.is_some_and(|at| asked_at < at + status.max_root_age),
+        };
+        require!(
+            status.currency.is_err() || is_recent,
+            "says current with an old root",
+            "{status:?}"
+        );
         let lacking = self.still_lacking(ledger, lacking);
         let is_true = status.readiness.is_err() || lacking.is_none();
         require!(is_true, "says ready while it is behind", "it lacks {}", lacking.unwrap());

@@ -635,6 +635,7 @@ impl Net {
         net.processes = (0..NODES).map(|node| net.start(node)).collect();
         for handle in net.handles() {
             net.call(handle.allow_signing_from(Slot(0))).unwrap();
+            net.call(handle.set_last_root(None)).unwrap();
             net.call(handle.ready()).unwrap();
         }
         net

@@ -35,6 +35,7 @@ fn most_bytes_held(link_mbit: u32, signer_answers: bool) -> u64 {
     let mut leader =
         Protocol::new(cluster.clone(), identity, Recovered::default(), Arc::new(Uncached), now)
             .unwrap();
+    leader.set_last_root(now, None).unwrap();
     let drain = |leader: &mut Protocol, now| {
         while let Some(action) = leader.poll_action() {
             match action {

@@ -135,6 +135,8 @@ impl Net {
     fn attach_engine(&mut self, node: usize) {
         let handle = self.processes[node].handle.clone();
         self.call(handle.allow_signing_from(self.slot)).unwrap();
+        let root = self.processes[node].node.protocol().root();
+        self.call(handle.set_last_root(root)).unwrap();
         self.call(handle.ready()).unwrap();
         self.processes[node].events = Some(self.call(handle.subscribe(None)).unwrap());
     }

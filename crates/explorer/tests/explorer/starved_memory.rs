@@ -38,6 +38,7 @@ fn most_bytes_held(leaders: &[usize]) -> (u64, usize) {
     let mut node =
         Protocol::new(cluster.clone(), identity, Recovered::default(), Arc::new(Uncached), now)
             .unwrap();
+    node.set_last_root(now, None).unwrap();
     let (mut writes, mut sent) = (VecDeque::new(), 0);
     let mut turn = |node: &mut Protocol, now: Time| {
         while let Some((_, write)) = writes.pop_front_if(|(due, _)| *due <= now) {

@@ -3,8 +3,8 @@
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
-    Ack, Body, LANDMARKS, Message, Nonce, PeerState, Position, Probe, RelayMap, RelayMapId, Report,
-    Request, Route, ShredBitmap, Time, ValidatorIndex,
+    Ack, Body, LANDMARKS, Message, Nonce, Position, Probe, RelayMap, RelayMapId, Report, Request,
+    Route, ShredBitmap, Time, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
@@ -295,12 +295,9 @@ impl Reply {
                 return Vec::from_iter(last.map(|set| repair(set.shred(0).into())));
             }
             (Self::Honest, Request::Headers { set, .. }) => headers(*set),
-            (Self::Honest, Request::Status { .. }) => Message::Tip(
-                nonce,
-                rig.node.tip(),
-                PeerState::Ready,
-                rig.node.cluster().digests(rig.node.tip()),
-            ),
+            (Self::Honest, Request::Status { .. }) => {
+                Message::Tip(nonce, rig.node.tip(), rig.node.cluster().digests(rig.node.tip()))
+            }
             (Self::Honest | Self::Nothing | Self::Alive { .. }, _) => Message::Nothing(nonce),
             (Self::Headers(set), _) => {
                 headers(pick(&judge.sets, set).map(|set| set.header().id()).unwrap_or_default())
@@ -310,17 +307,7 @@ impl Reply {
                 let tip = judge.block(block).map(moved);
                 let mut digests = rig.node.cluster().digests(tip);
                 digests.settings ^= u64::from(block % 8 == 7);
-                Message::Tip(
-                    nonce,
-                    tip,
-                    [
-                        PeerState::Ready,
-                        PeerState::Informed,
-                        PeerState::Ready,
-                        PeerState::Uninformed,
-                    ][usize::from(block % 4)],
-                    digests,
-                )
+                Message::Tip(nonce, tip, digests)
             }
         };
         vec![message.encode()]

@@ -62,6 +62,7 @@ impl Rig {
         let mut node = node.unwrap();
         // This floor rules nothing out, so the disk's record alone must keep a slot from being signed twice.
         node.allow_signing_from(kestrel_shred::Slot(0));
+        node.set_last_root(now, node.root()).unwrap();
         Self {
             now,
             node,

@@ -30,6 +30,7 @@ pub(crate) enum RootKind {
 pub(crate) enum Command {
     /// Answered when the node is ready, which may be at once.
     AwaitReady(Replier<()>),
+    AwaitCurrent(Replier<()>),
     /// `begun` is answered at once, and `outcome` when the block is sent and stored, or has failed.
     BeginBlock {
         attempt: Attempt,

@@ -15,6 +15,7 @@ use crate::reply::Replier;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Awaited {
     Ready,
+    Current,
     Rooted(BlockRef),
     EpochAdded(Slot),
     /// The client's instructions are on disk.
@@ -81,6 +82,7 @@ impl Waiters {
     pub(crate) fn observe(&mut self, event: &Event) {
         match *event {
             Event::Ready => self.answer(|call| call == Awaited::Ready, Ok(())),
+            Event::Current => self.answer(|call| call == Awaited::Current, Ok(())),
             Event::Rooted(block) => {
                 self.answer(|call| call == Awaited::Rooted(block), Ok(()));
                 for slot in Vec::from_iter(self.blocks.range(..=block.slot).map(|(&slot, _)| slot))
@@ -135,7 +137,12 @@ impl Waiters {
     /// Fails the calls that are waiting only for a write, because the disk is failing.
     fn fail_for_disk(&mut self) {
         self.answer(
-            |call| !matches!(call, Awaited::Ready | Awaited::Block(_) | Awaited::Mending(..)),
+            |call| {
+                !matches!(
+                    call,
+                    Awaited::Ready | Awaited::Current | Awaited::Block(_) | Awaited::Mending(..)
+                )
+            },
             Err(Error::DiskFault),
         );
         for (slot, block) in self.blocks.extract_if(.., |_, block| block.sent.is_some()) {

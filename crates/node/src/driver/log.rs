@@ -11,13 +11,14 @@ use crate::status::UNSERVED_ADVICE;
 /// every slot. So falling behind is logged at most this often.
 const BEHIND_LOG_PERIOD: Duration = Duration::from_secs(10);
 
-/// How often it is logged that no peer sends a block.
-const UNSERVED_LOG_PERIOD: Duration = Duration::from_secs(60);
+/// How often it is logged that no peer sends a block, or that no client has named the root.
+const WAITING_LOG_PERIOD: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct EventLog {
     next_behind: Time,
     next_unserved: Time,
+    next_unconfirmed: Option<Time>,
     /// Whether the latest loss of readiness was left out, so that its end is left out too.
     is_muted: bool,
 }
@@ -25,8 +26,18 @@ pub(super) struct EventLog {
 impl EventLog {
     pub(super) fn note_unserved(&mut self, now: Time, slot: Option<Slot>) {
         if let Some(slot) = slot.filter(|_| now >= self.next_unserved) {
-            self.next_unserved = now + UNSERVED_LOG_PERIOD;
+            self.next_unserved = now + WAITING_LOG_PERIOD;
             tracing::warn!("no peer sends the block of slot {slot}; {UNSERVED_ADVICE}");
+        }
+    }
+
+    /// Every node starts unconfirmed, so no event says so. It is logged once the client has had time to connect.
+    pub(super) fn note_readiness(&mut self, now: Time, readiness: Result<(), NotReady>) {
+        if let Err(why @ NotReady::Unconfirmed) = readiness
+            && now >= *self.next_unconfirmed.get_or_insert(now + BEHIND_LOG_PERIOD)
+        {
+            self.next_unconfirmed = Some(now + WAITING_LOG_PERIOD);
+            tracing::warn!("not ready: {why}");
         }
     }
 
@@ -59,7 +70,9 @@ fn log(event: &Event) {
         Event::PublishFailed(slot, error) => {
             tracing::warn!(slot = slot.0, %error, "publishing failed");
         }
-        Event::Ready => tracing::info!("ready: caught up"),
+        Event::Ready => tracing::info!("ready: it holds the named root"),
+        Event::Current => tracing::info!("current: its root is recent"),
+        Event::NotCurrent(why) => tracing::warn!("not current: {why}"),
         Event::NotReady(why) => tracing::warn!("not ready: {why}"),
         Event::Voided(block) => {
             tracing::warn!(%block, "a block is void: its slot has another leader")

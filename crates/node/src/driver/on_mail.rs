@@ -44,6 +44,10 @@ impl<H: Host> Core<H> {
                 Ok(()) => answer(reply, Ok(())),
                 Err(_) => self.waiters.add(Awaited::Ready, reply),
             },
+            Command::AwaitCurrent(reply) => match self.protocol.currency(now) {
+                Ok(()) => answer(reply, Ok(())),
+                Err(_) => self.waiters.add(Awaited::Current, reply),
+            },
             Command::BeginBlock { attempt, parent, begun, outcome } => {
                 answer(begun, self.begin_block(attempt, parent, outcome));
             }
@@ -183,7 +187,12 @@ impl<H: Host> Core<H> {
         let live = self.subscribers.events.add_for(|event| {
             matches!(
                 event,
-                Event::Ready | Event::NotReady(_) | Event::DiskFault | Event::DiskRecovered
+                Event::Ready
+                    | Event::NotReady(_)
+                    | Event::Current
+                    | Event::NotCurrent(_)
+                    | Event::DiskFault
+                    | Event::DiskRecovered
             )
         })?;
         Ok(Subscription { live, replay: None, owed: Default::default() })

@@ -461,6 +461,7 @@ fn a_block_that_its_leader_did_not_sign_is_not_returned_as_a_loser_or_from_befor
     config.disk = Some(Arc::new(FillingDisk::new(OsDisk, || true)));
     let node = Node::start(config).unwrap();
     run(async {
+        node.set_root(start).await?;
         let mut answers = Vec::new();
         for block in [early, loser] {
             node.open_slot(block.slot, leader.public()).await?;

@@ -105,6 +105,7 @@ fn archived_blocks_are_read_by_clients_and_served_to_a_peer_with_an_empty_disk()
         }
         wait_for(&nodes[0], |history| history.archive.moved_blocks == 3).await?;
         let newcomer = rig.start(1);
+        newcomer.set_root(chain[3]).await?;
         newcomer.ready().await?;
         told(&newcomer, Event::Connected(chain[3])).await?;
         for (&block, seed) in chain.iter().zip(0..) {

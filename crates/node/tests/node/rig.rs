@@ -10,8 +10,8 @@ use kestrel_node::protocol::{PublishError, Write};
 use kestrel_node::shred::{CodedSet, Shredder};
 use kestrel_node::store::Store;
 use kestrel_node::{
-    BlockInfo, BlockRef, Cluster, ClusterId, Config, Error, Event, Node, Publisher, SecretKey,
-    Slot, Subscription, Validator, ValidatorFile, generate_key,
+    BlockInfo, BlockRef, Cluster, ClusterId, Config, Error, Event, Node, NotReady, Publisher,
+    SecretKey, Slot, Subscription, Validator, ValidatorFile, generate_key,
 };
 use tempfile::TempDir;
 
@@ -61,8 +61,14 @@ impl Rig {
         config
     }
 
+    /// Starts a node. At its first start, it is told that no block is final.
     pub fn start(&self, index: usize) -> Node {
-        Node::start(self.config(index)).unwrap()
+        let is_first = !self.folder.path().join(index.to_string()).exists();
+        let node = Node::start(self.config(index)).unwrap();
+        if is_first {
+            kestrel_node::block_on(tokio::task::unconstrained(node.set_last_root(None))).unwrap();
+        }
+        node
     }
 
     pub fn start_all(&self) -> Vec<Node> {
@@ -85,10 +91,19 @@ pub fn contents(len: usize, seed: u8) -> Vec<u8> {
     (0..len).map(|i| (i % 251) as u8 ^ (i >> 10) as u8 ^ seed).collect()
 }
 
+/// Waits until the node is ready. If it awaits its client's word, it is told that its own root is the latest.
+pub async fn ready(node: &Node) -> Result<(), Error> {
+    let status = node.status().await?;
+    if matches!(status.readiness, Err(why) if why != NotReady::Behind) {
+        node.set_last_root(status.root).await?;
+    }
+    node.ready().await
+}
+
 /// Begins a block in the next slot that will have it.
 pub async fn begin(leader: &Node, parent: Option<BlockRef>) -> Result<(Slot, Publisher), Error> {
-    leader.ready().await?;
     leader.allow_signing_from(Slot(0)).await?;
+    ready(leader).await?;
     loop {
         let slot = leader.status().await?.next_leader_slots[0];
         match leader.begin_block(slot, parent).await {

@@ -61,11 +61,11 @@ impl Finality {
         self.writing.is_some_and(|root| slot <= root.slot)
     }
 
-    /// Whether the client has named a root that is not connected.
-    pub(crate) fn lacks_root(&self, forks: &Forks) -> bool {
-        self.waiting.keys().any(|&root| !forks.is_connected(Some(root)))
-            || forks.awaited_start().is_some()
-            || self.premature.is_some_and(|slot| Some(slot) > forks.tip().map(|tip| tip.slot))
+    /// The slots of the roots that the client has named and that are not connected.
+    pub(crate) fn lacking_roots(&self, forks: &Forks) -> impl Iterator<Item = Slot> {
+        let named = self.waiting.keys().copied().filter(|&root| !forks.is_connected(Some(root)));
+        let premature = self.premature.filter(|&slot| Some(slot) > forks.tip().map(|tip| tip.slot));
+        named.chain(forks.awaited_start()).map(|root| root.slot).chain(premature)
     }
 
     /// The slot of the latest root that the client has named and that is not durable yet.

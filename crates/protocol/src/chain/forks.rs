@@ -172,16 +172,15 @@ impl Forks {
     }
 
     /// Like [`Self::tip_up_to`], among the blocks that are not `damaged` and have no damaged
-    /// ancestor above the root, and whose slots are not `equivocated`.
+    /// ancestor above the root.
     pub(crate) fn undamaged_tip(
         &self,
         last: Option<Slot>,
         damaged: impl Iterator<Item = BlockRef>,
-        equivocated: impl Fn(Slot) -> bool,
     ) -> Option<BlockRef> {
         let mut unusable = BTreeSet::from_iter(damaged.filter(|&block| self.holds(block)));
         let latest = self.tip_up_to(last);
-        if unusable.is_empty() && latest.is_none_or(|it| !equivocated(it.slot)) {
+        if unusable.is_empty() {
             return latest;
         }
         let mut tip = self.root;
@@ -189,7 +188,7 @@ impl Forks {
             if parent.is_some_and(|parent| unusable.contains(&parent)) {
                 unusable.insert(block);
             } else if connected && Some(block.slot) <= last && !unusable.contains(&block) {
-                tip = if equivocated(block.slot) { tip } else { Some(block) };
+                tip = Some(block);
             }
         }
         tip

@@ -129,11 +129,6 @@ pub(crate) struct WriteQueue {
     has_written_since: bool,
     /// Whether a [`Write::Trial`] is under way.
     is_trying: bool,
-    /// The latest slot of which a set or a block has failed to be written. It outlasts the fault, which a small
-    /// write can end on a disk that is still full.
-    failed_slot: Option<Slot>,
-    /// When a set was last offered.
-    offered_at: Time,
     /// The sets of the blocks that may take the store's reserve, at most two, and when a write of one last failed.
     reserved_for: Vec<SetId>,
     reserve_failed_at: Option<Time>,
@@ -284,19 +279,6 @@ impl WriteQueue {
         self.queued_at.front().is_some_and(|&at| now >= at + STALLED_AFTER)
     }
 
-    /// Whether the disk hangs or fails at present (D4). Any failing write counts, since it stops repair. The store
-    /// may confirm a block's sets and then hang on the block, which `is_writing_block` tells.
-    pub(crate) fn is_failing(&self, now: Time, is_writing_block: impl FnOnce() -> bool) -> bool {
-        self.has_fault()
-            || self.is_stalled(now)
-            || (now >= self.offered_at + STALLED_AFTER && is_writing_block())
-    }
-
-    /// Whether the disk has failed to store something of a slot after `tip` (D4).
-    pub(crate) fn has_failed_after(&self, tip: Option<Slot>) -> bool {
-        self.failed_slot > tip
-    }
-
     /// How many more bytes may wait for the disk, if this node's own blocks hold `unrecorded` bytes.
     fn spare_bytes(&self, env: &Env, unrecorded: usize) -> usize {
         let waiting = self.queued_bytes + if self.is_stalled(env.now) { unrecorded } else { 0 };
@@ -317,7 +299,6 @@ impl WriteQueue {
         set: Set,
         unrecorded: usize,
     ) -> bool {
-        self.offered_at = env.now;
         let taken = self.spare_bytes(env, unrecorded) > 0;
         if taken {
             self.queued_at.push_back(env.now);
@@ -382,13 +363,11 @@ impl WriteQueue {
             _ => false,
         };
         if result.is_err() {
-            let (slot, set) = match write {
-                Write::Set(set) => Some((set.header().slot, set.header().id())),
-                Write::Block(info, _) => Some((info.block.slot, info.block.id.into())),
+            let set = match write {
+                Write::Set(set) => Some(set.header().id()),
+                Write::Block(info, _) => Some(info.block.id.into()),
                 _ => None,
-            }
-            .unzip();
-            self.failed_slot = self.failed_slot.max(slot);
+            };
             if set.is_some_and(|set| self.reserved_for.contains(&set)) {
                 self.reserve_failed_at = Some(env.now);
             }

@@ -45,7 +45,6 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
-use crate::readiness::Readiness;
 use crate::repair::search::Sought;
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::lease::{Follow, MAX_DEPTH};
@@ -161,20 +160,14 @@ impl Following {
         out: &mut Outputs,
         from: ValidatorIndex,
         (nonce, follow): (Nonce, Follow),
-        readiness: &Readiness,
     ) -> Result<(), DropReason> {
-        // A node is a way to the validators only while it keeps up with them. A member that follows is
-        // as far from them as any follower.
+        // A member that follows is as far from the validators as any follower.
         let fed = if out.is_following() { self.upstreams.depth(env.now) } else { self.depth(env) };
         let by_repair = self.upstreams.depth_by_repair(env.now);
-        let through = |vouchers| self.upstreams.depth_through(env.now, vouchers);
-        let depth = readiness.vouchers().map_or(fed.or(by_repair), through);
-        let depth = depth.filter(|&depth| readiness.is_source() && depth < MAX_DEPTH);
-        // A voucher that took this node's feed would unsettle the depth from which this node counts its own.
-        let key_of = |peer| out.guests().get(peer).map(|guest| guest.key);
-        let vouchers = readiness.vouchers().unwrap_or_default();
-        let is_voucher = vouchers.iter().any(|&it| key_of(it) == key_of(from));
-        let may_feed = by_repair.is_none() && !is_voucher;
+        // On the clock, a node without the running epoch takes no new block, and so has none to pass on.
+        let is_source = env.schedule().is_opened_by_client() || !env.lacks_epoch_at(env.now);
+        let depth = fed.or(by_repair).filter(|&depth| is_source && depth < MAX_DEPTH);
+        let may_feed = by_repair.is_none();
         let offer = self.leases.renew(env, &self.secrets, from, follow, (depth, may_feed));
         out.offer(env, from, nonce, offer.ok_or(DropReason::Unsolicited)?);
         out.fed = self.leases.fed().map(|(peer, _)| peer).collect();

@@ -69,7 +69,7 @@ pub(crate) struct Reception {
     /// Whether the feed has brought nothing since then, and has not been judged for that.
     is_on_trial: bool,
     sources: BTreeMap<Slot, Sources>,
-    /// The tips with which ready upstreams have answered the polls of the last [`NEW_FOR`], and when each was polled.
+    /// The tips with which upstreams have answered the polls of the last [`NEW_FOR`], and when each was polled.
     tips: VecDeque<(Time, ValidatorIndex, Option<Slot>)>,
 }
 
@@ -122,7 +122,7 @@ impl Reception {
         arrivals.highest = arrivals.highest.max(index);
     }
 
-    /// Notes the tip with which a ready upstream has answered a poll that was sent `at` that time.
+    /// Notes the tip with which an upstream has answered a poll that was sent `at` that time.
     pub(crate) fn note_tip(&mut self, at: Time, from: ValidatorIndex, tip: Option<Slot>) {
         self.tips.retain(|&(polled, ..)| at < polled + NEW_FOR);
         self.tips.push_back((at, from, tip));

@@ -36,9 +36,6 @@ const STANDBY_PERIOD: Duration = ms(500);
 /// An upstream is *silent* once it has not answered for its round trip and this long.
 const PATIENCE: Duration = ms(400);
 
-/// An upstream offers no depth while its own is silent, which a few lost packets can make it for this long.
-const DEPTH_MAY_LAPSE: Duration = ms(1000);
-
 /// A silent upstream is asked again after this share of the time for which it has been silent, and at
 /// least once in `LONGEST_PERIOD`.
 const BACKOFF_DIVISOR: u32 = 8;
@@ -93,8 +90,6 @@ struct Upstream {
     /// The last depth that it offered, and from when that shows a way to the validators.
     last_depth: Option<u8>,
     settles_at: Time,
-    /// Whether that depth grew as in a failover: just once, and soon after a settled one.
-    has_failed_over: bool,
 }
 
 /// How undesirable an upstream's feed is, the weightiest reason first.
@@ -124,11 +119,6 @@ impl Upstream {
 
     fn settled_depth(&self, now: Time) -> Option<u8> {
         self.live_offer(now)?.depth.filter(|_| now >= self.settles_at)
-    }
-
-    fn may_have_way(&self, now: Time) -> bool {
-        let has_depth = self.live_offer(now).is_some_and(|it| it.depth.is_some());
-        has_depth && (self.has_failed_over || now >= self.settles_at)
     }
 
     /// A node asks its upstreams nothing while it is a member, and then does not know whether they are up.
@@ -191,8 +181,6 @@ pub(crate) struct Upstreams {
     /// With the time at which it was chosen.
     successor: Option<(usize, Time)>,
     pub(crate) reception: Reception,
-    /// When an upstream last offered a settled depth, whether or not it had room, or the node last needed none.
-    offered_at: Time,
     /// When the node last had a live feed, or needed none.
     fed_at: Time,
     /// When a member of the running epoch was last known to be alive.
@@ -237,18 +225,6 @@ impl Upstreams {
         self.named[self.feeder?].peer()
     }
 
-    /// Whether no upstream has had a feed to offer for longer than any failover takes.
-    pub(crate) fn offer_nothing(&self, env: &Env) -> bool {
-        env.now - self.offered_at.max(env.started) > LONGEST_RUN_OF_LOSSES
-    }
-
-    /// Whether some upstreams answer, and none of them has had a way to the validators of late.
-    pub(crate) fn answer_without_depth(&self, now: Time) -> bool {
-        now - self.offered_at > DEPTH_MAY_LAPSE
-            && self.answering(now).next().is_some()
-            && !self.named.iter().any(|it| it.may_have_way(now))
-    }
-
     /// This node's depth, if it has a live feed.
     pub(super) fn depth(&self, now: Time) -> Option<u8> {
         Some(self.named[self.feeder?].live_offer(now)?.depth? + 1)
@@ -261,17 +237,6 @@ impl Upstreams {
             self.named.iter().filter(|_| is_unfed).filter_map(|it| it.settled_depth(now)).min()?
                 + 1,
         )
-    }
-
-    /// This node's depth, if it is counted from these upstreams alone.
-    pub(crate) fn depth_through(&self, now: Time, peers: &[ValidatorIndex]) -> Option<u8> {
-        let named = self.named.iter().filter(|it| it.peer().is_some_and(|it| peers.contains(&it)));
-        Some(named.filter_map(|it| it.settled_depth(now)).min()? + 1)
-    }
-
-    /// What `peer` offers, if it is an upstream and is not silent.
-    pub(crate) fn offer_of(&self, now: Time, peer: ValidatorIndex) -> Option<Offer> {
-        self.named.iter().find(|it| it.peer() == Some(peer))?.live_offer(now)
     }
 
     /// The share of its feed that reaches this node, if it has a feed and has measured that.
@@ -349,14 +314,10 @@ impl Upstreams {
         (upstream.offer, upstream.answered, upstream.awaited_since) = (Some(offer), nonce, None);
         let round_trip = upstream.round_trip.map_or(sample, |it| sample.min((it * 7 + sample) / 8));
         (upstream.round_trip, upstream.heard_at) = (Some(round_trip), Some(now));
-        if let Some(depth) = offer.depth {
-            if upstream.last_depth.replace(depth).is_some_and(|last| depth > last) {
-                upstream.has_failed_over =
-                    now >= upstream.settles_at && now - self.offered_at <= DEPTH_MAY_LAPSE;
-                upstream.settles_at = now + DEPTH_SETTLES_AFTER;
-            } else if now >= upstream.settles_at {
-                self.offered_at = now;
-            }
+        if let Some(depth) = offer.depth
+            && upstream.last_depth.replace(depth).is_some_and(|last| depth > last)
+        {
+            upstream.settles_at = now + DEPTH_SETTLES_AFTER;
         }
         if offer.place != FeedPlace::Held {
             // Each new feed is judged afresh, so a withholder could otherwise hide by ending its own.
@@ -455,7 +416,7 @@ impl Upstreams {
             self.fed_at = now;
         }
         if !self.are_needed(env) {
-            (self.feeder, self.successor, self.offered_at) = (None, None, now);
+            (self.feeder, self.successor) = (None, None);
             self.named.iter_mut().for_each(|it| (it.offer, it.awaited_since) = (None, None));
         } else {
             self.choose(env, out, is_fed);
@@ -476,8 +437,7 @@ impl Upstreams {
         self.wake_at = Some(wake_at);
     }
 
-    /// Says whom polls, surveys and repair may ask. If no upstream answers, they go on asking all of them,
-    /// which is how the node finds that it is isolated.
+    /// Says whom polls and repair may ask. If no upstream answers, they go on asking all of them.
     fn list_for_requests(&self, env: &Env, out: &mut Outputs) {
         let mut peers = Vec::from_iter(self.answering(env.now));
         if peers.is_empty() {

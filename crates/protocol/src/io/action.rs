@@ -4,7 +4,7 @@ use kestrel_shred::{BlockRef, EquivocationProof, SetId, SignRequest, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::leaders::HeldProof;
-use crate::io::errors::{NotReady, PublishError};
+use crate::io::errors::{NotCurrent, NotReady, PublishError};
 use crate::io::query::Query;
 use crate::io::storage::{BlockInfo, Dropped, Write};
 use crate::tree::summary::FirstWaveSummary;
@@ -97,10 +97,14 @@ pub enum Event {
     /// A block that this node had accepted for publishing will not be finished, or was sent and could not
     /// be stored.
     PublishFailed(Slot, PublishError),
-    /// The node has caught up with its peers, for the first time or again.
+    /// The node holds the roots that its client has named, for the first time or again.
     Ready,
     /// The node is no longer ready, or is still not ready but for another reason.
     NotReady(NotReady),
+    /// The node has caught up with a recent root, for the first time or again.
+    Current,
+    /// The node is no longer current.
+    NotCurrent(NotCurrent),
     /// A late epoch or opening shows that the slot's leader did not sign this block, and it is gone
     /// from memory and disk. Its descendants stay, but are no longer connected.
     Voided(BlockRef),

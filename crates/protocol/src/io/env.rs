@@ -116,6 +116,11 @@ impl Env {
         self.cluster.rules_out(info)
     }
 
+    /// Whether no known epoch governs the running slot, so that the node refuses every new block.
+    pub(crate) fn lacks_epoch_at(&self, now: Time) -> bool {
+        self.schedule().running(now).is_some_and(|slot| !self.cluster.governs(slot))
+    }
+
     /// Whether the running epoch lists this node.
     pub(crate) fn is_member(&self) -> bool {
         self.me.is_some_and(|me| self.cluster.epoch_at(self.now).member(me).is_some())

@@ -1,4 +1,4 @@
-//! Why the protocol refuses a client's call, cannot start, or is not ready.
+//! Why the protocol refuses a client's call, cannot start, or is not ready or current.
 
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 
@@ -143,37 +143,59 @@ pub enum RootError {
 #[allow(missing_docs, reason = "the messages say it all")]
 #[non_exhaustive]
 pub enum NotReady {
-    #[error("the node has just started, and is asking its peers what it has missed")]
-    Starting,
-    #[error("the node was paused, and is asking its peers what it has missed")]
-    Paused,
-    #[error("the node is behind its peers or its consensus, and is catching up")]
+    #[error(
+        "the node has not been given the root since it started; name the last final block (SetRoot, or \
+         `kestrel set-root`), or say that there is none (`last` with no block, or `kestrel set-root --none`)"
+    )]
+    Unconfirmed,
+    #[error(
+        "the node lacks a root that it was given, and is fetching it; if that root was a mistake, name the last \
+         final block with `kestrel set-root --last`"
+    )]
     Behind,
-    #[error("the node hears too few peers to know what it has missed")]
-    Isolated,
-    #[error("the node's wall clock has stepped, and it is asking its peers what it has missed")]
-    ClockStepped,
-    #[error("no epoch that the node has stored says who leads the running slot")]
+    #[error(
+        "no epoch that the node has stored says who leads the running slot; give it that epoch (AddEpoch, or `kestrel add-epoch`)"
+    )]
     NoEpoch,
-    #[error("the node was given an epoch late, and is asking its peers what it has missed")]
-    LateEpoch,
     #[error(
         "the node's validator file differs from its peers'; compare schedule, genesis_unix_ms, slot_ms, \
-         max_block_bytes, coding, fanout, duty_cap_percent, link_cap_percent and sets_per_tree"
+         max_block_bytes, coding, fanout, duty_cap_percent, link_cap_percent and sets_per_tree, correct the file and restart"
     )]
     OtherSettings,
     #[error(
         "the node's epoch differs from its peers'; compare the keys, stakes, link_mbit, leaders and \
-         max_block_bytes of the epoch, or the validator file, that governs their latest block"
+         max_block_bytes of the epoch, or the validator file, that governs their latest block; a stored \
+         epoch cannot change, so wait for the next or start on a new folder (`kestrel format`)"
     )]
     OtherEpoch,
-    #[error("the node's entry lists another transport key than it holds, so no peer hears it")]
-    WrongTransportKey,
     #[error(
-        "too few nodes are ready, and one that this node does not hear may hold the only copy of the chain; give every \
-         node the last final block (`kestrel set-root`), or say that there is none (`--none`)"
+        "the node's entry lists another transport key than it holds, so no peer hears it; restart it with the listed key"
     )]
-    Unconfirmed,
+    WrongTransportKey,
+    /// No node gives this reason. A client reads it in place of one that a later release added.
+    #[error("the node gives a reason that is newer than this client")]
+    Unknown,
+}
+
+/// Why a node is not current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
+pub enum NotCurrent {
+    #[error("the node is not ready; `kestrel status` says why")]
+    NotReady,
+    #[error(
+        "the node's root has not moved since it started; name each block that becomes final (SetRoot, or \
+         `kestrel set-root`)"
+    )]
+    NoNewRoot,
+    #[error(
+        "the node's root is older than max_root_age, so the chain has halted or has left the node behind; name a \
+         newer root (SetRoot, or `kestrel set-root`), or raise max_root_age_ms if finality is always this slow"
+    )]
+    OldRoot,
+    #[error("by the node's wall clock, the slot of its root has not begun; set the clock")]
+    SlowClock,
     /// No node gives this reason. A client reads it in place of one that a later release added.
     #[error("the node gives a reason that is newer than this client")]
     Unknown,

@@ -5,7 +5,8 @@
 //! packet, [`on_write`] the result of a write, [`on_root`] the calls that name blocks, [`on_leaders`]
 //! those that say who leads a slot, [`on_evidence`] two versions on their way to a proof,
 //! [`on_follow`] those for followers, [`on_peers`] the reuse of a peer's
-//! index, and [`on_clock`] a step of the wall clock. [`timers`] lists what happens as time passes, and
+//! index, and [`on_clock`] a step of the wall clock. [`on_readiness`] says whether the node is fit to
+//! vote and answer. [`timers`] lists what happens as time passes, and
 //! [`view`] gathers what an operator is told of the peers.
 
 mod on_clock;
@@ -16,6 +17,7 @@ mod on_leaders;
 mod on_message;
 mod on_packet;
 mod on_peers;
+mod on_readiness;
 mod on_root;
 mod on_write;
 mod timers;
@@ -46,14 +48,14 @@ use crate::io::action::{Action, Transmit};
 use crate::io::compute::Compute;
 use crate::io::counters::Counters;
 use crate::io::env::Env;
-use crate::io::errors::{NotReady, PublishError, SignerFault, StartError};
+use crate::io::errors::{PublishError, SignerFault, StartError};
 use crate::io::outputs::Outputs;
 use crate::io::storage::{BlockInfo, Dropped, Recovered};
 use crate::leader::Leader;
 use crate::led_slots::LedSlots;
 use crate::partners::Partners;
 use crate::peers::Peers;
-use crate::readiness::{Observed, Readiness};
+use crate::readiness::Readiness;
 use crate::relay::Relay;
 use crate::relay::maps::RelayMaps;
 use crate::repair::Repair;
@@ -159,7 +161,6 @@ impl Protocol {
         let mut out = Outputs::new(now, auth, peers, seed);
         let env = Env::new(now, cluster, keys.key, compute);
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
-        let is_first_start = !holds_blocks && recovered.instructions.start.is_none();
         let mut this = Self {
             server: Server::default(),
             freshness: Freshness::new(&env, out.peers.process_clock(now), holds_blocks),
@@ -190,7 +191,7 @@ impl Protocol {
             ),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
-            readiness: Readiness::new(&env, is_first_start),
+            readiness: Readiness::new(&env),
             sweep_at: now,
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             signatures: SignatureBudget::default(),
@@ -205,10 +206,9 @@ impl Protocol {
     }
 
     /// Says that this node has run before, as a store that was not new shows. Call it first of all. Nothing which an
-    /// earlier process has answered is then answered again (T4), and the node takes no part in a launch (D4).
+    /// earlier process has answered is then answered again (T4).
     pub fn note_earlier_process(&mut self) {
         self.freshness.note_earlier_process();
-        self.readiness.note_earlier_process(&self.env);
     }
 
     /// Finishes whatever a crash may have interrupted.
@@ -240,34 +240,6 @@ impl Protocol {
         }
     }
 
-    fn update_readiness(&mut self) {
-        let tip = self.forks.tip_up_to(self.env.schedule().latest_possible(self.env.now));
-        let tip = tip.map(|block| block.slot);
-        let lacks_root = self.finality.lacks_root(&self.forks);
-        let unanswered_at = self.status_poller.unanswered_at(self.env.now);
-        // Upstreams know a follower by the key that it greets them with, whatever any epoch has listed.
-        // A member with the wrong key follows too, because it hears no other, but it cannot lead.
-        let me = self.env.me.filter(|_| self.env.is_member() || !self.out.is_following());
-        let listed = me.map(|me| *self.env.cluster.transport_key(me));
-        let has_wrong_key = listed.is_some_and(|key| key != self.keys.transport_key.public());
-        let (forks, upstreams) = (&self.forks, &self.following.upstreams);
-        let mut writing = self.ingest.assembly.blocks_being_written(|block| forks.lacks(block));
-        let is_disk_failing =
-            self.write_queue.is_failing(self.env.now, || writing.next().is_some());
-        let cannot_store = is_disk_failing || self.write_queue.has_failed_after(tip);
-        let observed = Observed {
-            forks,
-            tip,
-            lacks_root,
-            cannot_store,
-            is_disk_failing,
-            unanswered_at,
-            has_wrong_key,
-            upstreams,
-        };
-        self.readiness.update(&self.env, &mut self.out, observed);
-    }
-
     /// The next packet to send.
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         self.out.next_transmit()
@@ -297,7 +269,7 @@ impl Protocol {
         let [parent_slot, root_slot] = [parent, self.root()].map(|block| block.map(|b| b.slot));
         if leader != self.env.public_key {
             Err(PublishError::NotLeader { slot, leader })
-        } else if !self.readiness.may_lead(&self.env) {
+        } else if !self.readiness.may_lead() {
             Err(PublishError::NotReady)
         } else if !(root_slot..Some(slot)).contains(&parent_slot)
             || parent.is_some_and(|it| !it.is_consistent())
@@ -398,16 +370,6 @@ impl Protocol {
     /// The keys that this node shares with its peers.
     pub fn authenticator(&self) -> &Authenticator {
         self.out.authenticator()
-    }
-
-    /// Whether the node is ready at `now`, or else why not.
-    ///
-    /// It takes the time so that the answer is right even straight after a pause, before the next
-    /// [`tick`](Self::tick). A node does not lead until it has been ready once, or has lacked only a root.
-    /// After that it leads whether it is ready or not, since refusing would turn a network's bad moment
-    /// into a halt.
-    pub fn readiness(&self, now: Time) -> Result<(), NotReady> {
-        self.readiness.state(now)
     }
 
     /// Whether a block that the store does not hold may be reported as not existing (D6). Without

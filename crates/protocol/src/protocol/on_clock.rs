@@ -34,9 +34,9 @@ impl Protocol {
         if wall.distance(before) > CLOCK_TOLERANCE {
             // Under a wrong clock the node may have heard no blocks, and missed many.
             self.env.expect_blocks();
-            self.readiness.note_clock_step(&self.env, &mut self.out);
             self.out.clocks.forget_clocks();
         }
+        self.update_readiness();
     }
 
     /// Whether `slot` lies ahead only because the clock has been set back since this process

@@ -125,9 +125,6 @@ impl Protocol {
         self.records.add_epoch(spec);
         self.restore_allowed_blocks();
         self.repair.schedule_round(self.env.now);
-        if self.env.now >= self.env.schedule().start(first) {
-            self.readiness.note_late_epoch(&self.env, &mut self.out);
-        }
         self.update_readiness();
         let upcoming = self.env.schedule().upcoming(self.env.now, Duration::ZERO);
         self.release_unopened(Slot(0)..=upcoming.end);

@@ -9,11 +9,10 @@ use crate::ingest::parked::Awaited;
 use crate::io::outcome::DropReason;
 use crate::io::query::{Answer, Found};
 use crate::protocol::Protocol;
-use crate::readiness::survey;
 use crate::repair::server::Servable;
 use crate::repair::wants::Reason;
 use crate::time::{Time, ms};
-use crate::wire::message::{Digests, Message, PeerState, Probe, Request};
+use crate::wire::message::{Digests, Message, Probe, Request};
 use crate::wire::nonce::Nonce;
 
 /// How long repair tries to fetch a block that only a peer's tip has named.
@@ -69,16 +68,15 @@ impl Protocol {
                     let start = self.forks.start_slot();
                     self.server.ask_back(env, out, &self.equivocations, start, from, proofs);
                 }
-                let state = self.readiness.peer_state(env);
                 let Self { ingest: Ingest { assembly, .. }, forks, equivocations, .. } = self;
                 let (wants, relay_maps) = (self.repair.wants(), &self.relay_maps);
-                let held = Servable { assembly, forks, wants, equivocations, relay_maps, state };
+                let held = Servable { assembly, forks, wants, equivocations, relay_maps };
                 self.server.handle_request(&self.env, &mut self.out, held, from, nonce, request)?;
                 self.following.upstreams.note_asked(&self.env, from);
             }
             Message::Follow(nonce, follow) => {
                 self.server.admit_probe(env, from)?;
-                self.following.handle_follow(env, out, from, (nonce, follow), &self.readiness)?;
+                self.following.handle_follow(env, out, from, (nonce, follow))?;
             }
             Message::Offer(nonce, offer) => {
                 let feeder = self.following.upstreams.feeder();
@@ -87,7 +85,6 @@ impl Protocol {
                     // What the old feed has not brought is due for repair now (F6).
                     self.repair.schedule_round(env.now);
                 }
-                self.update_readiness();
             }
             Message::Clock(refused, reading) => {
                 let is_asked = out.ask_again(env, from, refused, reading);
@@ -101,8 +98,8 @@ impl Protocol {
             Message::Tip(_, Some(tip), ..) if !tip.is_consistent() => {
                 return Err(DropReason::Malformed);
             }
-            Message::Tip(nonce, tip, state, digests) => {
-                self.handle_tip(from, nonce, tip, state, digests)?;
+            Message::Tip(nonce, tip, digests) => {
+                self.handle_tip(from, nonce, tip, digests)?;
                 self.following.upstreams.note_heard(&self.env, from, nonce.time());
             }
         }
@@ -114,7 +111,6 @@ impl Protocol {
         from: ValidatorIndex,
         nonce: Nonce,
         tip: Option<BlockRef>,
-        state: PeerState,
         digests: Digests,
     ) -> Result<(), DropReason> {
         let (now, schedule) = (self.env.now, self.env.schedule().clone());
@@ -123,39 +119,20 @@ impl Protocol {
         // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
         let lacking = tip.and_then(|tip| self.forks.first_lacking(tip));
         let tip_slot = if lacking.is_none() { tip_slot.min(own_slot) } else { tip_slot };
-        let depth = self.following.upstreams.offer_of(now, from).and_then(|offer| offer.depth);
-        let answer = survey::Answer { lacking, state, depth };
-        let is_polled = self.status_poller.answered(now, from, nonce, tip_slot);
-        if is_polled {
-            self.readiness.note_digests(&self.env, &mut self.out, from, digests);
-            self.readiness.note_poll(&self.env, &mut self.out, tip, answer);
-            self.repair.timed(from, now - nonce.time());
-            if answer.is_ready() && from.is_guest() {
-                let tip = tip.map(|tip| tip.slot);
-                self.following.upstreams.reception.note_tip(nonce.time(), from, tip);
-            }
-        } else {
-            let is_awaited = self.readiness.note_answer(now, (from, nonce), tip, answer);
-            if !is_awaited.ok_or(DropReason::Unsolicited)? {
-                return Ok(());
-            }
-            self.readiness.note_digests(&self.env, &mut self.out, from, digests);
-            // Surveys favour the large validators, so repair learns of peers from them only when
-            // it is in a hurry. Otherwise every node would come to ask the same few.
-            if self.readiness(now).is_err() {
-                self.repair.timed(from, now - nonce.time());
-            }
-            self.update_readiness();
+        if !self.status_poller.answered(now, from, nonce, tip_slot) {
+            return Err(DropReason::Unsolicited);
         }
-
-        if let Some(block) = lacking {
-            self.readiness.note_lacking(&self.env, block);
+        self.readiness.note_digests(&self.env, from, digests);
+        self.update_readiness();
+        self.repair.timed(from, now - nonce.time());
+        if from.is_guest() {
+            let tip = tip.map(|tip| tip.slot);
+            self.following.upstreams.reception.note_tip(nonce.time(), from, tip);
         }
         if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
             self.server.show_rival(&mut self.out, from, tip);
         }
-        // A survey waits for the peer's tip, even if this node holds a later block of another fork.
-        let is_wanted = tip_slot > own_slot || (!is_polled && lacking.is_some());
+        let is_wanted = tip_slot > own_slot;
         let can_check = |slot| now >= schedule.live(slot).start && self.env.signer(slot).is_ok();
         if let Some(tip) = tip.filter(|tip| is_wanted && can_check(tip.slot)) {
             self.repair.want_chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));

@@ -231,10 +231,6 @@ impl Protocol {
         }
         if route == Route::Repair && is_useful {
             self.repair.got_shred(&self.env, &self.out, from, header);
-            // What cannot be stored is no progress, and would be fetched again for as long as the disk is full.
-            if !self.write_queue.has_fault() {
-                self.readiness.note_repair(self.env.now, header.slot);
-            }
             return self.act_on(outcome).map(|_| Accepted::ShredRepaired);
         }
         self.act_on(outcome)

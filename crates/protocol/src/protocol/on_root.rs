@@ -55,7 +55,8 @@ impl Protocol {
         }
         // A client that names an ancestor of the root is behind the node, and tells it nothing.
         if status.is_ok() && naming != Naming::Recalled && block >= self.forks.root() {
-            self.readiness.note_root(now);
+            let at = self.readiness.roots.time_of_call(now);
+            self.readiness.roots.note(&self.forks, block, at, Some(at));
             if naming == Naming::LastRoot {
                 self.finality.take_back_after(&mut self.out, &self.forks, block);
             }
@@ -73,7 +74,7 @@ impl Protocol {
     }
 
     /// Like [`start_from`](Self::start_from), for a start that was written down earlier, as in a config.
-    /// That does not inform the node (D4).
+    /// That does not make the node ready (D4).
     pub fn recall_start(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
         self.name_start(now, block, Naming::Recalled)
     }
@@ -200,6 +201,7 @@ impl Protocol {
         self.records.forget_vouched(&mut self.out, root);
         path.iter().for_each(|block| self.judge_versions(block.slot..=block.slot));
         self.feedback.probing.note_slot(&self.env, root);
+        self.readiness.roots.note_rooted(path);
         self.update_readiness();
         self.fill_next();
     }

@@ -214,7 +214,6 @@ impl Protocol {
                 forks: &self.forks,
                 deadlines: &self.deadlines,
                 equivocations: &self.equivocations,
-                backed: self.readiness.backed(),
                 feed: &self.following.upstreams.reception,
                 long_over: self.status_poller.reached_by(self.env.now - delay),
                 may_fetch: self.write_queue.has_room(self.env.now),

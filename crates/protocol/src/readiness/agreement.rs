@@ -16,15 +16,6 @@ use crate::wire::message::Digests;
 /// How long an answer counts. That is 30 polls, so a minority hardly ever has all the answers.
 const ANSWER_LIFETIME: Duration = ms(15_000);
 
-/// A difference from most of the stake that has lately answered.
-#[derive(Clone, Copy)]
-pub(crate) struct Difference {
-    pub(crate) reason: NotReady,
-    /// Whether it rests only on the first few peers that the node has heard since it started. Those
-    /// may be a minority, and must not be able to make a node unready.
-    pub(crate) is_premature: bool,
-}
-
 #[derive(Default)]
 pub(crate) struct Agreement {
     /// When each peer last answered, and how it differed. At most one entry for each validator and upstream.
@@ -41,15 +32,15 @@ impl Agreement {
         self.answers.remove(&peer);
     }
 
-    /// Drops the old answers, and weighs the others by stake. A follower weighs its upstreams alike, and
-    /// differs only if it differs from them all.
-    pub(crate) fn judge(&mut self, env: &Env, is_following: bool) -> Option<Difference> {
+    /// Drops the old answers, and weighs the others by stake. A follower has a number of `upstreams`. It weighs
+    /// them alike, and differs only if it differs from them all.
+    pub(crate) fn judge(&mut self, env: &Env, upstreams: Option<usize>) -> Result<(), NotReady> {
         self.answers.retain(|_, (at, _)| env.now < *at + ANSWER_LIFETIME);
         let epoch = env.cluster.epoch_at(env.now);
         let (mut agreeing, mut other_settings, mut other_epoch) = (0, 0, 0);
         let mut has_asked_upstreams = false;
         for (&peer, (_, verdict)) in &self.answers {
-            let is_upstream = peer.is_guest() && is_following;
+            let is_upstream = peer.is_guest() && upstreams.is_some();
             has_asked_upstreams |= is_upstream;
             *match verdict {
                 Ok(()) => &mut agreeing,
@@ -64,9 +55,12 @@ impl Agreement {
         } else {
             NotReady::OtherEpoch
         };
-        let is_premature = !is_over_a_third && env.now < env.started + ANSWER_LIFETIME;
-        (differing > agreeing && (is_over_a_third || agreeing == 0))
-            .then_some(Difference { reason, is_premature })
+        // The first few peers that a node hears may be a minority, which must not make it unready.
+        let has_heard_enough = env.now >= env.started + ANSWER_LIFETIME
+            || (has_asked_upstreams && upstreams.is_some_and(|all| self.answers.len() >= all));
+        let differs =
+            differing > agreeing && (is_over_a_third || (agreeing == 0 && has_heard_enough));
+        if differs { Err(reason) } else { Ok(()) }
     }
 }
 

@@ -126,7 +126,7 @@ pub(super) enum Need {
     Possible,
     /// It is of the parent of a held block.
     Parent,
-    /// The same, on the chain that most peers name, or of a block that the client has awaited.
+    /// The same, of a block that the client has awaited.
     Backed,
     /// The client or the store has named it, or a descendant.
     Named,

@@ -21,11 +21,10 @@ use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
 use crate::io::query::{Answer, HEADERS_PER_ANSWER, Lookup, Query};
 use crate::rate_limiter::{Rate, RateLimiter};
-use crate::readiness::survey;
 use crate::relay::maps::RelayMaps;
 use crate::repair::wants::Wants;
 use crate::time::ms;
-use crate::wire::message::{Message, PeerState, Request};
+use crate::wire::message::{Message, Request};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 
@@ -156,7 +155,6 @@ pub(crate) struct Servable<'a> {
     pub(crate) wants: &'a Wants,
     pub(crate) equivocations: &'a Equivocations,
     pub(crate) relay_maps: &'a RelayMaps,
-    pub(crate) state: PeerState,
 }
 
 #[derive(Default)]
@@ -188,7 +186,7 @@ impl Server {
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        Servable { assembly, forks, wants, equivocations, relay_maps, state }: Servable,
+        Servable { assembly, forks, wants, equivocations, relay_maps }: Servable,
         peer: ValidatorIndex,
         nonce: Nonce,
         request: Request,
@@ -244,16 +242,10 @@ impl Server {
             }
             Request::Status { from, proofs } => {
                 // A starting peer waits until it has this tip, so do not name a block that cannot
-                // be served. Nor, in answer to a survey, a version of an equivocated slot, of which there
-                // can be more than the peer will fetch.
+                // be served.
                 let last = env.schedule().latest_possible(env.now);
-                let is_unfit = |slot| from == survey::NO_PROOFS && equivocations.has(slot);
-                let tip = forks.undamaged_tip(last, wants.damaged(), is_unfit);
-                out.send_message(
-                    env,
-                    peer,
-                    &Message::Tip(nonce, tip, state, env.cluster.digests(tip)),
-                );
+                let tip = forks.undamaged_tip(last, wants.damaged());
+                out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(tip)));
                 // Looking for the proofs that the peer lacks is work too, and is done only if one can be sent.
                 if !self.has_room_for_query(out, peer) || !self.has_budget(env, out, peer) {
                     return Ok(());

@@ -58,11 +58,6 @@ impl StatusPoller {
         self.open.iter().filter(|&&(_, sent)| ages.contains(&(now - sent.time()))).count()
     }
 
-    /// When the latest poll was sent that is unanswered, not counting one that has just been sent.
-    pub(crate) fn unanswered_at(&self, now: Time) -> Option<Time> {
-        self.open.iter().map(|(_, sent)| sent.time()).rfind(|&sent| now >= sent + PERIOD)
-    }
-
     pub(crate) fn wake_at(&self) -> Time {
         self.wake_at
     }

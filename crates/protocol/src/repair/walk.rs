@@ -117,8 +117,6 @@ pub(crate) struct Holdings<'a> {
     pub(crate) forks: &'a Forks,
     pub(crate) deadlines: &'a Deadlines,
     pub(crate) equivocations: &'a Equivocations,
-    /// The latest lacking block of the chain that most peers name.
-    pub(crate) backed: Option<BlockRef>,
     /// What a follower's feed has passed over.
     pub(crate) feed: &'a Reception,
     /// The peers have long had blocks of this slot or later ones, so its broadcast is over.
@@ -369,8 +367,7 @@ impl<'a> Round<'a> {
         // Any of these blocks may not exist. They are shuffled, so that none is always first to use
         // the limited request rate.
         self.out.rng.shuffle(&mut wants);
-        let backed = self.wants.lacking_of_proposals(self.held.forks).chain(self.held.backed);
-        let backed = Vec::from_iter(backed);
+        let backed = Vec::from_iter(self.wants.lacking_of_proposals(self.held.forks));
         for (block, reason) in wants {
             let need = match reason {
                 Reason::Ancestor if backed.contains(&block) => Need::Backed,

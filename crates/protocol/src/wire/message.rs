@@ -38,25 +38,14 @@ pub enum Message {
     Nothing(Nonce),
     /// Part of the answer to [`Request::Headers`]. They need no signatures: their hashes are known.
     Headers(Nonce, Vec<Header>),
-    /// The answer to [`Request::Status`]: my latest connected block, whether I am ready, and how I am set up.
-    Tip(Nonce, Option<BlockRef>, PeerState, Digests),
+    /// The answer to [`Request::Status`]: my latest connected block, and how I am set up.
+    Tip(Nonce, Option<BlockRef>, Digests),
     /// A follower keeps its place at an upstream, and may ask for a feed.
     Follow(Nonce, Follow),
     /// The upstream's answer.
     Offer(Nonce, Offer),
     /// I cannot tell that the first nonce is fresh. Ask again by my clock, which now shows the second.
     Clock(Nonce, Nonce),
-}
-
-/// What a node says of itself with its tip (D4).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PeerState {
-    /// It is not ready, but has been since it started, or holds the root that its client has named.
-    Informed = 0,
-    /// It is ready.
-    Ready = 1,
-    /// It is not ready, and may have lost blocks with its disk. So what it lacks proves nothing.
-    Uninformed = 2,
 }
 
 /// Short digests of what nodes must agree on. [`Cluster::digests`](crate::Cluster::digests) gives them.
@@ -216,9 +205,8 @@ impl Message {
                 let headers = headers.iter().flat_map(Header::to_bytes);
                 start(HEADERS, nonce.0).into_iter().chain(headers).collect()
             }
-            Self::Tip(nonce, tip, state, digests) => {
+            Self::Tip(nonce, tip, digests) => {
                 let mut out = start(TIP, nonce.0);
-                out.put_u8(*state as u8);
                 out.put_u64_le(digests.settings);
                 if let Some(tip) = tip {
                     out.put_u64_le(tip.slot.0);
@@ -291,8 +279,6 @@ impl Message {
                 Self::Headers(nonce, headers.collect::<Result<_, _>>().ok()?)
             }
             TIP => {
-                let states = [PeerState::Informed, PeerState::Ready, PeerState::Uninformed];
-                let state = *states.get(usize::from(rest.try_get_u8().ok()?))?;
                 let settings = rest.try_get_u64_le().ok()?;
                 let tip = match rest {
                     [] => None,
@@ -302,7 +288,7 @@ impl Message {
                     [] => None,
                     _ => Some((slot(rest)?, rest.try_get_u64_le().ok()?)),
                 };
-                Self::Tip(nonce, tip, state, Digests { settings, epoch })
+                Self::Tip(nonce, tip, Digests { settings, epoch })
             }
             _ => Self::Request(nonce, Request::read(kind, rest)?),
         })

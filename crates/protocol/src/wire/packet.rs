@@ -13,7 +13,7 @@ pub const MAX_DATAGRAM_BYTES: usize = 1432;
 pub const ENVELOPE_BYTES: usize = 18;
 
 /// The version of the wire format, and the first byte of every datagram.
-pub const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 6;
 
 const _: () = assert!(ENVELOPE_BYTES + Shred::MAX_BYTES <= MAX_DATAGRAM_BYTES);
 

@@ -19,6 +19,7 @@ fn with_other_fanout(mut file: ValidatorFile) -> ValidatorFile {
 fn restart_with(net: &mut Net, node: usize, file: ValidatorFile) {
     let usual = std::mem::replace(&mut net.cluster, Arc::new(Cluster::new(file).unwrap()));
     net.restart(node, Disk::default());
+    net.set_last_root(node, None);
     net.cluster = usual;
 }
 
@@ -40,13 +41,11 @@ fn a_node_with_other_settings_says_so_until_its_peers_agree_with_it_or_fall_sile
         restart_with(&mut net, 3, with_other_fanout(file.clone()));
         net.run(10_000);
         assert_eq!(readiness(&net, 3), Err(NotReady::OtherSettings));
-        assert!(!schedule.is_clock() || !net.nodes[3].saw(&Event::Ready));
         assert!(!net.nodes[..3].iter().any(was_ever_told_of_a_difference));
 
         net.nodes[3].linked = false;
         net.run(16_000);
-        let alone = if schedule.is_clock() { Err(NotReady::Isolated) } else { Ok(()) };
-        assert_eq!(readiness(&net, 3), alone);
+        assert_eq!(readiness(&net, 3), Ok(()));
         net.nodes[3].linked = true;
         net.run(10_000);
         assert_eq!(readiness(&net, 3), Err(NotReady::OtherSettings));

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Body, Cluster, Counter, Event, LedSlots, Message, Nonce, NotReady, Probe, PublishError,
-    Request, Route, Time, ValidatorFile, WallOffset,
+    Body, Cluster, Counter, Event, LedSlots, Message, Nonce, NotCurrent, NotReady, Probe,
+    PublishError, Request, Route, Time, ValidatorFile, WallOffset,
 };
 use kestrel_shred::{BlockRef, Slot};
 
@@ -36,7 +36,7 @@ impl Net {
         self.cluster = right;
     }
 
-    fn extend_chain(&mut self, chain: &mut Vec<BlockRef>, slots: Range<u64>) {
+    pub fn extend_chain(&mut self, chain: &mut Vec<BlockRef>, slots: Range<u64>) {
         for slot in slots {
             chain.push(self.publish(slot, chain.last().copied(), &bytes(2000, slot)));
         }
@@ -60,10 +60,6 @@ impl Net {
 
     fn next_slot(&self) -> u64 {
         self.cluster.clock().next_after(self.now).0
-    }
-
-    fn is_ready(&self, node: usize) -> bool {
-        self.nodes[node].protocol.readiness(self.now).is_ok()
     }
 }
 
@@ -106,6 +102,7 @@ fn a_node_that_boots_on_a_wrong_clock_works_within_5_s_of_its_being_right() {
         let (mut net, mut chain) = (Net::of(5), Vec::new());
         net.extend_chain(&mut chain, 0..10);
         net.restart_with_clock(1, step);
+        net.say_nothing_is_final(1..2);
         net.extend_chain(&mut chain, 10..20);
         net.set_clock(1, 0);
         assert_recovers(&mut net, &mut chain, step);
@@ -115,35 +112,38 @@ fn a_node_that_boots_on_a_wrong_clock_works_within_5_s_of_its_being_right() {
 
 // Bug 63.
 #[test]
-fn a_node_that_knows_its_peers_process_clocks_is_not_ready_once_its_own_is_an_hour_out() {
+fn a_node_that_knows_its_peers_process_clocks_is_not_current_once_its_own_is_an_hour_out() {
     for step in [HOUR, -HOUR] {
         let mut net = Net::of(5);
-        net.chain(0..2, 1000);
+        let tip = net.chain(0..2, 1000)[1];
         net.run(500);
         // Nodes that start with blocks take no wall times.
         (0..5).for_each(|node| net.restart_with_clock(node, 0));
         net.say_nothing_is_final(0..5);
-        net.run(5000);
-        assert!(net.is_ready(1));
+        net.names_roots = true;
+        let tip = net.grow_for(tip, 5000);
+        assert!(net.is_current(1));
         net.set_clock(1, step);
         for _ in 0..10 {
             net.run(1000);
-            assert!(!net.is_ready(1), "step {step}");
+            assert!(!net.is_current(1), "step {step}");
         }
         net.set_clock(1, 0);
-        net.run(4000);
-        assert!(net.is_ready(1), "step {step}");
+        net.grow_for(tip, 4000);
+        assert!(net.is_current(1), "step {step}");
     }
 }
 
 #[test]
-fn a_node_whose_clock_is_an_hour_out_does_not_say_that_it_is_ready() {
-    for step in [HOUR, -HOUR] {
-        let mut net = Net::of(5);
+fn a_node_whose_clock_is_an_hour_out_does_not_say_that_it_is_current() {
+    for (step, why) in [(HOUR, NotCurrent::OldRoot), (-HOUR, NotCurrent::SlowClock)] {
+        let mut net = Net::of(5).naming_roots();
+        net.publish(9, None, b"final");
         net.run_to_slot(10);
+        assert!(net.is_current(1));
         net.set_clock(1, step);
         net.run(2000);
-        assert!(!net.is_ready(1), "step {step}");
+        assert_eq!(net.currency(1), Err(why));
     }
 }
 
@@ -329,6 +329,7 @@ fn a_slot_signed_before_the_disk_was_lost_is_not_signed_again_after_a_step_back(
         }
         net.run_to_slot(67);
         net.restart(0, Disk::default());
+        net.say_nothing_is_final(0..1);
         // Its peers would otherwise show it the unfinished block.
         net.meddler = Box::new(|_, to, body| match shred_in(&body) {
             Some((_, place)) if to == 0 && place.slot == Slot(65) => None,
@@ -349,6 +350,7 @@ fn a_leader_that_boots_on_a_fast_clock_leads_within_5_s_of_its_being_right() {
         net.extend_chain(&mut chain, 0..5);
         net.run_to_slot(6);
         net.restart_with_clock(0, step);
+        net.say_nothing_is_final(0..1);
         net.run_to_slot(7);
         net.set_clock(0, 0);
         net.extend_chain(&mut chain, 19..20);
@@ -370,6 +372,7 @@ fn a_block_signed_under_a_fast_clock_does_not_hide_that_its_leader_is_behind() {
     net.run(10_000);
     net.nodes[0].events.clear();
     net.set_clock(0, 0);
+    net.set_root(0, missed);
     net.run(3000);
     let connected = net.nodes[0].when(|event| *event == Event::Connected(missed));
     let ready = net.nodes[0].when(|event| *event == Event::Ready);
@@ -386,21 +389,23 @@ fn an_empty_disk_and_a_clock_far_before_genesis_do_not_make_a_node_ready() {
         net.run(10_000);
         assert!(!net.nodes[1].saw(&Event::Ready));
         net.set_clock(1, 0);
+        net.set_root(1, chain[4]);
         assert_recovers(&mut net, &mut chain, step);
     }
 }
 
 #[test]
-fn a_node_that_takes_the_cluster_for_unlaunched_learns_better_from_its_peers() {
+fn a_node_whose_clock_shows_an_unlaunched_cluster_waits_for_its_client() {
     let mut net = Net::of(5);
     // Peers answer only requests that were made after they started.
     net.now = net.now - ms(30_000);
     (0..5).for_each(|node| net.restart(node, Disk::default()));
+    net.say_nothing_is_final(0..5);
     net.chain(0..5, 100);
     net.nodes[1].disk = Disk::default();
     net.restart_with_clock(1, -20_000);
     net.run(6000);
-    assert_eq!(net.nodes[1].protocol.readiness(net.now), Err(NotReady::Behind));
+    assert_eq!(net.nodes[1].protocol.readiness(net.now), Err(NotReady::Unconfirmed));
 }
 
 #[test]
@@ -458,7 +463,7 @@ fn a_node_whose_slow_clock_makes_it_refuse_a_root_is_not_ready_until_it_has_caug
     net.run_to_slot(1);
     (0..4).for_each(|node| net.set_clock(node, -20_000));
     net.run(5000);
-    assert!(net.is_ready(1), "its peers have the same clock, and are not ahead of it");
+    assert!(net.is_ready(1));
     let root = BlockRef::made_up(Slot(net.next_slot() - 2), 1);
     net.with(1, |protocol, now| protocol.set_root(now, root).unwrap_err());
     net.run(10_000);
@@ -536,7 +541,7 @@ fn a_node_that_took_part_in_the_launch_leads_after_a_step_though_its_peers_are_d
     net.set_clock(0, 3000);
     net.set_clock(0, 0);
     net.run_to_slot(12);
-    assert!(!net.is_ready(0));
+    assert!(net.is_ready(0) && !net.is_current(0));
     assert_eq!(net.lead_now(12), Ok(()));
 }
 

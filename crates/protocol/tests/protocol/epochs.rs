@@ -32,6 +32,7 @@ fn no_block_is_lost_when_the_validators_change() {
         net.with(node, |protocol, now| protocol.add_epoch(now, spec.clone())).unwrap();
     }
     net.restart(2, net.nodes[2].disk.clone());
+    net.say_nothing_is_final(2..3);
     let chain = net.chain(0..10, 50_000);
     net.run(2000);
     for node in &net.nodes[1..5] {
@@ -288,6 +289,7 @@ fn a_node_is_not_ready_while_no_epoch_governs_the_running_slot() {
     net.run(900);
     assert!(!is_ready(&net, 1));
     net.restart(0, Disk::default());
+    net.say_nothing_is_final(0..1);
     net.run_to_slot(20);
     assert!(!net.nodes[0].saw(&Event::Ready));
     assert!((0..3).all(|node| net.nodes[node].saw(&Event::NotReady(NotReady::NoEpoch))));
@@ -306,6 +308,7 @@ fn a_node_that_has_lost_the_running_epoch_is_not_ready_until_it_is_given_again()
     let mut disk = net.nodes[1].disk.clone();
     disk.lose_epochs();
     net.restart(1, disk);
+    net.say_nothing_is_final(1..2);
     net.run(5000);
     assert!(!net.nodes[1].saw(&Event::Ready));
     add(&mut net, 1, epoch(2, 2)).unwrap();
@@ -315,17 +318,17 @@ fn a_node_that_has_lost_the_running_epoch_is_not_ready_until_it_is_given_again()
 
 #[test]
 fn a_node_whose_tip_a_late_epoch_voids_is_not_ready_until_it_has_the_true_chain() {
-    // It takes a survey to find that the peers' tip is not on the node's chain.
-    for (late_ms, is_ready_before) in [(2000, true), (10_000, false)] {
+    for late_ms in [2000, 10_000] {
         let mut net = Net::of(3);
         [0, 2].into_iter().for_each(|node| add(&mut net, node, epoch(2, 2)).unwrap());
         net.run_to_slot(3);
         send_stale_block(&mut net, 5, None);
         let missed = net.publish(4, None, b"by the new leader");
         net.run(late_ms);
-        assert_eq!(is_ready(&net, 1), is_ready_before, "after {late_ms} ms");
+        assert!(!net.is_current(1), "after {late_ms} ms");
 
         add(&mut net, 1, epoch(2, 2)).unwrap();
+        net.set_root(1, missed);
         assert!(!is_ready(&net, 1));
         net.nodes[1].events.clear();
         net.run(2000);

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use kestrel_protocol::{
     Ack, Body, Cluster, Counter, EpochSpec, Event, FeedPlace, FeedPolicy, FeedStatus, Follow,
-    Greeting, GreetingStep, Message, Nonce, NotReady, Offer, PathKeys, PeerState, Probe,
+    Greeting, GreetingStep, Message, Nonce, NotCurrent, NotReady, Offer, PathKeys, Probe,
     RelayMapId, Request, Route, ScheduleKind, ShredBitmap, ValidatorFile, ValidatorIndex,
     guest_pair_key,
 };
@@ -153,7 +153,7 @@ fn nothing_that_steers_a_wave_is_taken_from_a_guest() {
         Message::Ack(Slot(0), Ack::new([0])).encode(),
         Message::Probe(nonce, Probe::default()).encode(),
         Message::Alive(nonce, 0, None).encode(),
-        Message::Tip(nonce, Some(block), PeerState::Ready, net.cluster.digests(None)).encode(),
+        Message::Tip(nonce, Some(block), net.cluster.digests(None)).encode(),
         Message::Request(nonce, Request::RelayMap(Slot(0), RelayMapId::FIRST_WAVE)).encode(),
         Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred.clone().into()),
         Body::Shred(Route::Feed, shred.into()),
@@ -183,14 +183,15 @@ fn a_follower_refuses_what_the_leader_did_not_sign() {
 }
 
 #[test]
-fn by_default_a_node_answers_no_stranger_and_its_follower_says_that_it_is_isolated() {
+fn by_default_a_node_answers_no_stranger_and_its_follower_says_that_no_upstream_answers() {
     let mut net = Net::of(VALIDATORS);
     net.run_to_slot(1);
     let node = follower(&mut net, &[0]);
     net.run(4000);
     let hello = hello(&net, 9);
     assert_eq!(greet(&mut net, STRANGER, hello), None);
-    assert_eq!(net.nodes[node].protocol.readiness(net.now), Err(NotReady::Isolated));
+    assert_eq!(net.nodes[node].protocol.readiness(net.now), Err(NotReady::Unconfirmed));
+    assert_eq!(status(&net, node).upstreams_answering, 0);
 }
 
 #[test]
@@ -801,6 +802,7 @@ fn a_former_member_follows_under_any_transport_key() {
     net.run_to_slot(2);
     net.transport_keys.insert(2, key(100));
     net.restart(2, net.nodes[2].disk.clone());
+    net.say_nothing_is_final(2..3);
     name_upstreams(&mut net, 2, &[1]);
     net.run(5000);
     assert_eq!(feeder(&net, 2), Some(1));
@@ -865,9 +867,9 @@ fn a_stranger_whose_polls_draw_more_answers_than_the_link_carries_does_not_stop_
 }
 
 #[test]
-fn a_validator_with_upstreams_is_not_ready_after_an_outage_until_it_has_caught_up() {
+fn a_validator_with_upstreams_is_not_current_after_an_outage_until_it_has_caught_up() {
     for is_paused in [false, true] {
-        let mut net = open_net();
+        let mut net = open_net().naming_roots();
         name_upstreams(&mut net, 2, &[1]);
         net.run_to_slot(1);
         (net.nodes[2].linked, net.nodes[2].paused) = (false, is_paused);
@@ -882,12 +884,12 @@ fn a_validator_with_upstreams_is_not_ready_after_an_outage_until_it_has_caught_u
         net.inject(0, 2, Message::Nothing(Nonce::default()).encode());
         net.nodes[1].protocol.set_feed_policy(FeedPolicy::default());
         net.run(2000);
-        assert!(!net.nodes[2].saw(&Event::Ready), "it has none of the blocks");
+        assert!(!net.nodes[2].saw(&Event::Current), "it has none of the blocks");
 
         net.meddler = Box::new(|_, _, body| Some(body));
-        net.run(3000);
+        net.grow_for(blocks[23], 3000);
         assert!(net.nodes[2].completed(blocks[23]).is_some());
-        assert_eq!(net.nodes[2].protocol.readiness(net.now), Ok(()));
+        assert_eq!(net.nodes[2].protocol.currency(net.now), Ok(()));
     }
 }
 
@@ -978,36 +980,36 @@ fn validators_that_all_began_to_follow_in_an_outage_find_each_other_again() {
 }
 
 #[test]
-fn a_follower_does_not_stay_ready_behind_an_upstream_that_is_isolated() {
-    let mut net = open_net();
+fn a_follower_does_not_stay_current_behind_an_upstream_that_is_isolated() {
+    let mut net = open_net().naming_roots();
     let node = follower(&mut net, &[2]);
     net.chain(0..5, 1000);
     net.meddler = Box::new(|from, to, body| ((from < 2) == (to < 2)).then_some(body));
     net.run(60_000);
-    assert_eq!(net.nodes[2].protocol.readiness(net.now), Err(NotReady::Isolated));
-    assert_eq!(net.nodes[node].protocol.readiness(net.now), Err(NotReady::Isolated));
+    assert_eq!(net.nodes[2].protocol.currency(net.now), Err(NotCurrent::OldRoot));
+    assert_eq!(net.nodes[node].protocol.currency(net.now), Err(NotCurrent::OldRoot));
 }
 
 #[test]
-fn a_validator_that_is_cut_off_is_not_kept_ready_by_its_own_follower() {
-    let mut net = open_net();
+fn a_validator_that_is_cut_off_is_not_kept_current_by_its_own_follower() {
+    let mut net = open_net().naming_roots();
     let rpc = follower(&mut net, &[2]);
     name_upstreams(&mut net, 2, &[rpc]);
     net.chain(0..5, 1000);
     net.meddler = Box::new(|from, to, body| ((from < 2) == (to < 2)).then_some(body));
     net.run(60_000);
-    assert_eq!(net.nodes[2].protocol.readiness(net.now), Err(NotReady::Isolated));
+    assert_eq!(net.nodes[2].protocol.currency(net.now), Err(NotCurrent::OldRoot));
 }
 
 #[test]
-fn followers_that_are_cut_off_do_not_keep_each_other_ready() {
-    let mut net = open_net();
+fn followers_that_are_cut_off_do_not_keep_each_other_current() {
+    let mut net = open_net().naming_roots();
     let node = follower(&mut net, &[2, 4]);
     follower(&mut net, &[2, 3]);
     net.chain(0..5, 1000);
     net.meddler = Box::new(|from, to, body| ((from < 3) == (to < 3)).then_some(body));
     net.run(60_000);
-    assert_eq!(net.nodes[node].protocol.readiness(net.now), Err(NotReady::Isolated));
+    assert_eq!(net.nodes[node].protocol.currency(net.now), Err(NotCurrent::OldRoot));
 }
 
 #[test]
@@ -1052,21 +1054,6 @@ fn the_only_staked_validator_leads_once_it_has_its_epoch_while_its_unstaked_memb
     }
 }
 
-/// Makes the call that D4 asks for at the validators that have `restarted` on kept disks and not been ready since,
-/// but only if they hold a third of the stake, and no more than a third is ready.
-fn say_nothing_is_final_if_none_can_vouch(net: &mut Net, stakes: &[u64], restarted: &[bool]) {
-    let nodes = || 0..stakes.len();
-    let stake = |nodes: &[usize]| nodes.iter().map(|&it| stakes[it]).sum::<u64>();
-    let ready =
-        Vec::from_iter(nodes().filter(|&it| net.nodes[it].protocol.readiness(net.now).is_ok()));
-    let uninformed =
-        Vec::from_iter(nodes().filter(|&it| restarted[it] && !net.nodes[it].saw(&Event::Ready)));
-    let total = stakes.iter().sum();
-    if 3 * stake(&uninformed) >= total && 3 * stake(&ready) <= total {
-        uninformed.into_iter().for_each(|node| net.set_last_root(node, None));
-    }
-}
-
 #[test]
 fn random_networks_of_followers_recover_from_random_faults() {
     let mut failures = Vec::new();
@@ -1074,9 +1061,9 @@ fn random_networks_of_followers_recover_from_random_faults() {
         let mut rng = fastrand::Rng::with_seed(seed);
         let validators = rng.usize(2..6);
         let stakes = Vec::from_iter((0..validators).map(|n| if n > 1 { rng.u64(0..4) } else { 2 }));
-        let mut file = file(stakes.clone());
+        let mut file = file(stakes);
         (file.protocol.zones, file.protocol.relay_maps) = (rng.bool(), rng.bool());
-        let mut net = Net::new(file);
+        let mut net = Net::new(file).naming_roots();
         let all = validators + rng.usize(1..6);
         (validators..all).for_each(|_| net.add_node());
         let named = Vec::from_iter((0..all).map(|node| {
@@ -1093,22 +1080,20 @@ fn random_networks_of_followers_recover_from_random_faults() {
         };
         (0..all).for_each(|node| set_up(&mut net, node));
         let mut tip = net.chain(0..3, 1000)[2];
-        let (mut slot, mut restarted) = (3, vec![false; all]);
+        let mut slot = 3;
         for _ in 0..5 {
             let sides = rng.u32(..);
             net.meddler =
                 Box::new(move |a, b, body| (sides >> a & 1 == sides >> b & 1).then_some(body));
             net.loss = rng.f64() * 0.2;
-            for (node, restarted) in restarted.iter_mut().enumerate().skip(1) {
+            for node in 1..all {
                 match rng.u8(..8) {
                     0 => {
                         net.restart(node, net.nodes[node].disk.clone());
-                        *restarted = true;
                         set_up(&mut net, node);
                     }
                     1 => {
                         net.restart(node, Disk::default());
-                        *restarted = false;
                         set_up(&mut net, node);
                     }
                     2 => net.nodes[node].paused = true,
@@ -1122,11 +1107,10 @@ fn random_networks_of_followers_recover_from_random_faults() {
             net.nodes.iter_mut().for_each(|it| (it.paused, it.linked) = (false, true));
         }
         (net.meddler, net.loss) = (Box::new(|_, _, body| Some(body)), 0.0);
-        say_nothing_is_final_if_none_can_vouch(&mut net, &stakes, &restarted);
         tip = net.publish(slot + 75, Some(tip), b"last");
         net.run(3000);
         for node in 0..all {
-            let state = net.nodes[node].protocol.readiness(net.now);
+            let state = net.nodes[node].protocol.currency(net.now);
             let (had, depth) = (net.nodes[node].completed(tip), status(&net, node).depth);
             if state.is_err() || had != Some(false) || depth.is_none() {
                 failures.push(format!(

@@ -6,9 +6,9 @@ use kestrel_protocol::duty::link_budgets;
 use kestrel_protocol::{
     Ack, Assignment, Authenticator, Bitmap, Body, Cluster, ENVELOPE_BYTES, FeedPlace, Follow,
     Greeting, MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, NodeKeys, Nonce, Offer, Packet,
-    PathKeys, PeerState, Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request,
-    Route, Settings, ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees,
-    default_map, guest_pair_key,
+    PathKeys, Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route,
+    Settings, ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees, default_map,
+    guest_pair_key,
 };
 use kestrel_shred::{
     BareShred, BlockRef, CodedSet, EquivocationProof, PAYLOAD_BYTES, PublicKey, SecretKey,
@@ -146,8 +146,8 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ("nothing", Message::Nothing(NONCE)),
         ("clock", Message::Clock(NONCE, Nonce(1 << 63 | challenge))),
         ("headers_of_the_block_x", Message::Headers(NONCE, vec![header])),
-        ("tip", Message::Tip(NONCE, Some(PARENT), PeerState::Ready, cluster.digests(Some(PARENT)))),
-        ("no_tip", Message::Tip(NONCE, None, PeerState::Informed, cluster.digests(None))),
+        ("tip", Message::Tip(NONCE, Some(PARENT), cluster.digests(Some(PARENT)))),
+        ("no_tip", Message::Tip(NONCE, None, cluster.digests(None))),
         ("ask_relay_map", ask(Request::RelayMap(slot, RelayMapId::FIRST_WAVE))),
         ("follow_with_95_percent", Message::Follow(NONCE, follow)),
         ("offer_that_feeds_at_depth_2", Message::Offer(NONCE, offer)),

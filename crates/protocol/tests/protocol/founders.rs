@@ -52,6 +52,7 @@ fn assert_wait_for_the_epoch(net: &mut Net, founders: usize, last: BlockRef) {
     let spec = net.nodes[founders].protocol.cluster().epoch(last.slot).spec().clone();
     for node in 0..founders {
         net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+        net.set_root(node, last);
     }
     net.run(30_000);
     for node in &net.nodes[..founders] {
@@ -124,10 +125,11 @@ fn a_small_step_of_the_clocks_does_not_take_a_launch_back() {
 }
 
 #[test]
-fn a_cluster_that_starts_long_before_genesis_is_ready_for_it_without_a_call() {
+fn a_cluster_that_starts_long_before_genesis_is_ready_for_it_after_one_call() {
     let mut net = Net::of(3);
     net.now = net.now - ms(300_000);
     (0..3).for_each(|node| net.restart(node, Disk::default()));
+    net.say_nothing_is_final(0..3);
     net.run(200_000);
     net.nodes.iter().for_each(|node| assert_eq!(node.protocol.readiness(net.now), Ok(())));
 }
@@ -155,7 +157,7 @@ fn a_founder_whose_clock_showed_the_launch_does_not_lead_once_that_is_set() {
         net.nodes[0].disk = Disk::default();
         net.restart_with_clock(0, clock_ms - elapsed.as_millis() as i64);
         net.run(10_000);
-        assert!(net.nodes[0].saw(&Event::Ready), "it cannot tell this from a launch");
+        assert!(!net.nodes[0].saw(&Event::Ready), "it took this for a launch");
         net.set_clock(0, 0);
         net.run(10_000);
         assert_eq!(begin_next_slot(&mut net), Err(PublishError::NotReady));
@@ -209,6 +211,7 @@ fn a_small_step_back_does_not_take_an_early_launch_back() {
     let mut net = Net::of(3);
     net.now = net.now - ms(121_000);
     (0..3).for_each(|node| net.restart(node, Disk::default()));
+    net.say_nothing_is_final(0..3);
     net.run_to_slot(LATER);
     (0..3).for_each(|node| net.set_clock(node, -5000));
     net.run(10_000);
@@ -231,14 +234,18 @@ fn no_step_takes_a_launch_back_once_the_clients_have_named_a_root() {
 fn start_on_slow_clocks(
     net: &mut Net,
     (nodes, slot, slow_ms): SlowStart,
+    is_new_cluster: bool,
 ) -> (Vec<Event>, Result<(), PublishError>) {
     net.run_to_slot(slot + 1);
     for node in 0..nodes {
         net.nodes[node].disk = Disk::default();
         net.restart_with_clock(node, -slow_ms);
     }
+    if is_new_cluster {
+        net.say_nothing_is_final(0..nodes);
+    }
     net.run(2000);
-    assert_eq!(net.nodes[0].protocol.readiness(net.now), Ok(()));
+    assert_eq!(net.is_ready(0), is_new_cluster);
     (0..nodes).for_each(|node| net.set_clock(node, 0));
     net.run(20_000);
     let told = net.nodes[0].events.iter().map(|(_, event)| event.clone());
@@ -258,23 +265,25 @@ const SLOW_STARTS: [SlowStart; 2] = [(1, 449, 180_000), (3, 304, 10_000)];
 
 // Bug 207.
 #[test]
-#[should_panic(expected = "the step has taken its launch back")]
 fn a_cluster_that_was_launched_on_slow_clocks_is_ready_once_those_are_set() {
     for case in SLOW_STARTS {
-        let (told, begun) = start_on_slow_clocks(&mut Net::of(case.0), case);
+        let (told, begun) = start_on_slow_clocks(&mut Net::of(case.0), case, true);
         let goes_on = told.last() == Some(&Event::Ready) && begun.is_ok();
         assert!(goes_on, "the step has taken its launch back");
     }
 }
 
-// Bug 167, and why bug 207 is open: these founders lack a final block, and see just what a new cluster sees.
+// Bug 167. These founders lack a final block, and see just what a new cluster sees.
 #[test]
-fn founders_on_slow_clocks_do_as_a_new_cluster_does_and_stop_once_those_are_set() {
+fn founders_on_slow_clocks_that_show_the_launch_are_never_ready() {
     for case @ (founders, slot, _) in SLOW_STARTS {
         let (mut net, last) = founders_come_back(founders, slot, false);
-        let (told, begun) = start_on_slow_clocks(&mut net, case);
-        assert_eq!(told.last(), Some(&Event::NotReady(NotReady::Unconfirmed)), "it lacks {last}");
+        let (told, begun) = start_on_slow_clocks(&mut net, case, false);
+        assert_eq!(
+            (told, net.readiness(0)),
+            (Vec::new(), Err(NotReady::Unconfirmed)),
+            "it lacks {last}"
+        );
         assert_eq!(begun, Err(PublishError::NotReady));
-        assert_eq!((told, begun), start_on_slow_clocks(&mut Net::of(founders), case));
     }
 }

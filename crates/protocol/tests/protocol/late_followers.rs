@@ -1,6 +1,6 @@
-//! Followers that fall behind together, and so vouch for each other (F6).
+//! Followers that fall behind together (F6).
 
-use kestrel_protocol::{Body, FeedPolicy, Message, PeerState, ValidatorFile};
+use kestrel_protocol::{Body, FeedPolicy, Message, ValidatorFile};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::followers::{follower, open_net};
@@ -10,19 +10,22 @@ use crate::traffic::message;
 /// A block of this many slots ago has been final for nearly 5 s.
 const SLOTS_IN_FIVE_SECONDS: usize = 12;
 
-fn is_ready(net: &Net, node: usize) -> bool {
-    net.nodes[node].protocol.readiness(net.now).is_ok()
-}
-
-/// Publishes `count` more blocks. None of the `nodes` may meanwhile be ready without a block of 5 s ago.
+/// Publishes `count` more blocks. None of the `nodes` may meanwhile be current without a block of 5 s ago.
+/// If their clients do not go by their own nodes, consensus gives them each root a slot after its block.
 fn extend(net: &mut Net, chain: &mut Vec<BlockRef>, count: usize, nodes: &[usize]) {
     for _ in 0..count {
         let slot = net.cluster.clock().next_after(net.now).0;
         chain.push(net.publish(slot, chain.last().copied(), &bytes(2000, slot)));
+        if let Some(&root) = chain.iter().rev().nth(1).filter(|_| !net.names_roots) {
+            nodes.iter().for_each(|&node| _ = net.with(node, |it, now| it.set_root(now, root)));
+        }
         let Some(&old) = chain.iter().rev().nth(SLOTS_IN_FIVE_SECONDS) else { continue };
         for &node in nodes {
             let is_behind = net.nodes[node].completed(old).is_none();
-            assert!(!(is_behind && is_ready(net, node)), "ready and behind: {node} in slot {slot}");
+            assert!(
+                !(is_behind && net.is_current(node)),
+                "current and behind: {node} in slot {slot}"
+            );
         }
     }
 }
@@ -32,7 +35,7 @@ fn make_up_tip(net: &mut Net, liar: usize, slot: u64) {
     let tip = Some(BlockRef::made_up(Slot(slot), 1));
     net.meddler = Box::new(move |from, to, body| match message(&body) {
         Some(Message::Tip(nonce, .., digests)) if from == liar && to > 2 => {
-            Some(Message::Tip(nonce, tip, PeerState::Ready, digests).encode())
+            Some(Message::Tip(nonce, tip, digests).encode())
         }
         _ => Some(body),
     });
@@ -41,13 +44,13 @@ fn make_up_tip(net: &mut Net, liar: usize, slot: u64) {
 fn assert_stay_ready(net: &mut Net, nodes: &[usize]) {
     for _ in 0..200 {
         net.run(100);
-        assert!(nodes.iter().all(|&it| is_ready(net, it)));
+        assert!(nodes.iter().all(|&it| net.is_ready(it)));
     }
 }
 
 // Bug 289.
 #[test]
-fn followers_with_slow_clocks_do_not_keep_each_other_ready() {
+fn followers_with_slow_clocks_do_not_keep_each_other_current() {
     for slow_ms in [1000, 2000, 2500, 3000, 3500, 4000, 5000, 8000, 20_000] {
         let (mut net, mut chain) = (open_net(), Vec::new());
         // A first process would not answer requests that are dated so early.
@@ -57,18 +60,18 @@ fn followers_with_slow_clocks_do_not_keep_each_other_ready() {
         let all = [pair[0], pair[1], follower(&mut net, &[pair[0]])];
         extend(&mut net, &mut chain, 80, &all);
         net.run(200);
-        assert!(all.iter().all(|&it| is_ready(&net, it)));
+        assert!(all.iter().all(|&it| net.is_current(it)));
         pair.iter().for_each(|&it| net.set_clock(it, -slow_ms));
         extend(&mut net, &mut chain, 120, &all);
         pair.iter().for_each(|&it| net.set_clock(it, 0));
         extend(&mut net, &mut chain, 25, &all);
-        assert!(all.iter().all(|&it| is_ready(&net, it)), "{slow_ms} ms");
+        assert!(all.iter().all(|&it| net.is_current(it)), "{slow_ms} ms");
     }
 }
 
 // Bug 289.
 #[test]
-fn followers_whose_clocks_drift_slow_do_not_keep_each_other_ready() {
+fn followers_whose_clocks_drift_slow_do_not_keep_each_other_current() {
     let (mut net, mut chain) = (open_net(), Vec::new());
     let pair = [follower(&mut net, &[0, 4]), follower(&mut net, &[1, 3])];
     let all = [pair[0], pair[1], follower(&mut net, &[pair[0]])];
@@ -80,8 +83,8 @@ fn followers_whose_clocks_drift_slow_do_not_keep_each_other_ready() {
 }
 
 #[test]
-fn followers_with_an_honest_way_are_ready_beside_an_upstream_that_names_a_future_tip() {
-    let (mut net, mut chain) = (open_net(), Vec::new());
+fn followers_with_an_honest_way_are_current_beside_an_upstream_that_names_a_future_tip() {
+    let (mut net, mut chain) = (open_net().naming_roots(), Vec::new());
     net.nodes[2].protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 8 });
     let honest = follower(&mut net, &[1]);
     let first = follower(&mut net, &[2, honest]);
@@ -91,8 +94,8 @@ fn followers_with_an_honest_way_are_ready_beside_an_upstream_that_names_a_future
     make_up_tip(&mut net, 2, u64::MAX);
     for slot in 0..150 {
         extend(&mut net, &mut chain, 1, &all);
-        assert!(is_ready(&net, first), "after {slot} slots");
-        assert!(slot < 50 || all.iter().all(|&it| is_ready(&net, it)), "after {slot} slots");
+        assert!(net.is_current(first), "after {slot} slots");
+        assert!(slot < 50 || all.iter().all(|&it| net.is_current(it)), "after {slot} slots");
     }
     // The chain halts.
     assert_stay_ready(&mut net, &all);
@@ -137,7 +140,7 @@ fn assert_tiers_find_that_they_are_behind(
     let mut chain = Vec::new();
     let faulty = tiers(&mut net, count);
     extend(&mut net, &mut chain, sound_slots, &faulty);
-    assert!(faulty.iter().all(|&it| is_ready(&net, it)));
+    assert!(faulty.iter().all(|&it| net.is_current(it)));
     begin_fault(&mut net, &faulty, fault);
     extend(&mut net, &mut chain, 50, &faulty);
 
@@ -156,45 +159,50 @@ fn assert_tiers_find_that_they_are_behind(
 
 // Bug 292.
 #[test]
-fn a_few_tiers_of_followers_that_stall_together_stop_being_ready_within_five_seconds() {
+fn a_few_tiers_of_followers_that_stall_together_stop_being_current_within_five_seconds() {
     for (fault, count) in [(Fault::HungDisk, 4), (Fault::FullDisk, 4), (Fault::NoLongDatagrams, 2)]
     {
         (60..65).for_each(|slots| {
-            assert_tiers_find_that_they_are_behind(open_net(), count, fault, slots)
+            assert_tiers_find_that_they_are_behind(open_net().naming_roots(), count, fault, slots)
         });
     }
 }
 
 // Bug 292.
 #[test]
-fn fourteen_tiers_of_followers_whose_disks_fail_together_stop_being_ready_within_five_seconds() {
+fn fourteen_tiers_of_followers_whose_disks_fail_together_stop_being_current_within_five_seconds() {
     for fault in [Fault::HungDisk, Fault::FullDisk] {
-        (100..103)
-            .for_each(|slots| assert_tiers_find_that_they_are_behind(open_net(), 14, fault, slots));
+        (100..103).for_each(|slots| {
+            assert_tiers_find_that_they_are_behind(open_net().naming_roots(), 14, fault, slots)
+        });
     }
 }
 
 // Bug 292.
 #[test]
-#[should_panic(expected = "ready and behind")]
-fn fourteen_distant_tiers_of_followers_that_stall_together_stop_being_ready_within_five_seconds() {
-    let mut net = open_net();
+fn fourteen_distant_tiers_of_followers_that_stall_together_stop_being_current_within_five_seconds()
+{
+    let mut net = open_net().naming_roots();
     net.distance = |from, to| if from.max(to) > 2 { 100 } else { 20 };
     assert_tiers_find_that_they_are_behind(net, 14, Fault::HungDisk, 200);
 }
 
 // Bug 292.
 #[test]
-#[should_panic(expected = "ready and behind")]
-fn fourteen_tiers_of_followers_that_get_no_shreds_stop_being_ready_within_five_seconds() {
-    assert_tiers_find_that_they_are_behind(open_net(), 14, Fault::NoLongDatagrams, 100);
+fn fourteen_tiers_of_followers_that_get_no_shreds_stop_being_current_within_five_seconds() {
+    assert_tiers_find_that_they_are_behind(
+        open_net().naming_roots(),
+        14,
+        Fault::NoLongDatagrams,
+        100,
+    );
 }
 
 // Bug 309.
 #[test]
 #[should_panic(expected = "the ring feeds itself")]
 fn a_ring_of_three_followers_is_fed_again_soon_after_their_validator_has_restarted() {
-    let (mut net, mut chain) = (open_net(), Vec::new());
+    let (mut net, mut chain) = (open_net().naming_roots(), Vec::new());
     let allow = |net: &mut Net| {
         net.nodes[2].protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 8 })
     };
@@ -215,9 +223,10 @@ fn a_ring_of_three_followers_is_fed_again_soon_after_their_validator_has_restart
 
 // Bug 316.
 #[test]
-fn followers_with_an_honest_way_are_ready_beside_a_validator_whose_clock_is_fast() {
+fn followers_with_an_honest_way_are_current_beside_a_validator_whose_clock_is_fast() {
     let leaders = (0..3).map(|it| key(it).public()).collect();
-    let (mut net, mut chain) = (Net::new(ValidatorFile { leaders, ..file([1; 3]) }), Vec::new());
+    let (mut net, mut chain) =
+        (Net::new(ValidatorFile { leaders, ..file([1; 3]) }).naming_roots(), Vec::new());
     for node in &mut net.nodes {
         node.protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 2 });
     }
@@ -243,7 +252,7 @@ fn followers_with_an_honest_way_are_ready_beside_a_validator_whose_clock_is_fast
         for node in all.into_iter().filter(|_| slot >= 100) {
             let tip = net.nodes[node].protocol.tip().unwrap();
             assert!(tip.slot >= chain[chain.len() - 5].slot);
-            assert!(is_ready(&net, node), "caught up and not ready: {node} in slot {slot}");
+            assert!(net.is_current(node), "caught up and not current: {node} in slot {slot}");
         }
     }
 }
@@ -262,7 +271,7 @@ fn assert_slow_followers_find_that_they_are_behind(slow_ms: i64, fault: Fault) {
 }
 
 #[test]
-fn followers_with_sound_clocks_stop_being_ready_within_five_seconds_of_a_stall() {
+fn followers_with_sound_clocks_stop_being_current_within_five_seconds_of_a_stall() {
     for fault in [Fault::FullDisk, Fault::HungDisk, Fault::NoLongDatagrams] {
         assert_slow_followers_find_that_they_are_behind(0, fault);
         assert_slow_followers_find_that_they_are_behind(400, fault);
@@ -271,15 +280,13 @@ fn followers_with_sound_clocks_stop_being_ready_within_five_seconds_of_a_stall()
 
 // Bug 317.
 #[test]
-#[should_panic(expected = "ready and behind")]
-fn followers_with_clocks_two_seconds_slow_and_full_disks_stop_being_ready_within_five_seconds() {
+fn followers_with_clocks_two_seconds_slow_and_full_disks_stop_being_current_within_five_seconds() {
     assert_slow_followers_find_that_they_are_behind(2200, Fault::FullDisk);
 }
 
 // Bug 317.
 #[test]
-#[should_panic(expected = "ready and behind")]
-fn followers_with_clocks_one_second_slow_and_no_shreds_stop_being_ready_within_five_seconds() {
+fn followers_with_clocks_one_second_slow_and_no_shreds_stop_being_current_within_five_seconds() {
     assert_slow_followers_find_that_they_are_behind(1000, Fault::NoLongDatagrams);
 }
 
@@ -287,7 +294,8 @@ fn followers_with_clocks_one_second_slow_and_no_shreds_stop_being_ready_within_f
 /// that follower too, and feeds a line of tiers. The link to its validator is cut in slot 100.
 fn assert_sibling_fails_over(fast_ms: i64) {
     let leaders = (0..3).map(|it| key(it).public()).collect();
-    let (mut net, mut chain) = (Net::new(ValidatorFile { leaders, ..file([1; 3]) }), Vec::new());
+    let (mut net, mut chain) =
+        (Net::new(ValidatorFile { leaders, ..file([1; 3]) }).naming_roots(), Vec::new());
     for node in &mut net.nodes {
         node.protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 2 });
     }
@@ -321,8 +329,8 @@ fn assert_sibling_fails_over(fast_ms: i64) {
             let is_cut = move |ends| ends == (1, sibling) || ends == (sibling, 1);
             net.meddler = Box::new(move |from, to, body| (!is_cut((from, to))).then_some(body));
         } else if slot >= 200 {
-            assert!(is_ready(&net, first));
-            assert!(line.iter().all(is_fed), "no feed beside a ready upstream in slot {slot}");
+            assert!(net.is_current(first));
+            assert!(line.iter().all(is_fed), "no feed beside a current upstream in slot {slot}");
         }
     }
 }
@@ -334,7 +342,6 @@ fn a_follower_that_loses_its_validator_is_fed_by_its_sibling() {
 
 // Bug 319.
 #[test]
-#[should_panic(expected = "no feed beside a ready upstream")]
 fn a_follower_that_loses_its_validator_is_fed_by_a_sibling_whose_validator_has_a_fast_clock() {
     assert_sibling_fails_over(5000);
 }

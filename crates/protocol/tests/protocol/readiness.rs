@@ -1,16 +1,13 @@
-//! When a node says that it is ready, and when it says that a block does not exist.
+//! When a node says that it is ready or current, and when it says that a block does not exist.
 
 use std::ops::Range;
 
-use kestrel_protocol::{Body, Event, Message, NotReady, PeerState, ValidatorFile, Write};
+use kestrel_protocol::{Body, Event, Message, NotCurrent, NotReady, ValidatorFile, Write};
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
+use crate::fitness::ONE_LAPSE;
 use crate::net::{Disk, Net, file, key};
 use crate::traffic::{message, shred_in};
-
-fn readiness(net: &Net, node: usize) -> Result<(), NotReady> {
-    net.nodes[node].protocol.readiness(net.now)
-}
 
 fn can_deny(net: &Net, node: usize, slot: u64, id: Option<BlockId>) -> bool {
     net.nodes[node].protocol.can_deny(net.now, Slot(slot), id)
@@ -38,11 +35,11 @@ fn wipe(net: &mut Net, nodes: Range<usize>) {
     nodes.for_each(|node| net.restart(node, Disk::default()));
 }
 
-/// Has the `liars` say that they are ready, and that their tip is `tip`.
+/// Has the `liars` say that their tip is `tip`.
 fn lie(net: &mut Net, liars: Range<usize>, tip: Option<BlockRef>) {
     net.meddler = Box::new(move |from, _, body: Body| match message(&body) {
         Some(Message::Tip(nonce, .., digests)) if liars.contains(&from) => {
-            Some(Message::Tip(nonce, tip, PeerState::Ready, digests).encode())
+            Some(Message::Tip(nonce, tip, digests).encode())
         }
         _ => Some(body),
     });
@@ -56,80 +53,88 @@ fn assert_became_ready_only_with(net: &Net, node: usize, tip: BlockRef) {
 }
 
 #[test]
-fn a_paused_node_is_not_ready_until_it_has_fetched_what_it_missed() {
-    let mut net = Net::of(5);
+fn a_paused_node_is_not_current_until_it_has_fetched_what_it_missed() {
+    let mut net = Net::of(5).naming_roots();
+    let mut chain = net.chain(0..1, 1000);
     net.run_to_slot(1);
+    assert!(net.is_current(1));
     net.nodes[1].paused = true;
-    let chain = net.chain(2..15, 1000);
+    net.extend_chain(&mut chain, 2..15);
     net.run(300);
     net.nodes[1].events.clear();
     net.nodes[1].paused = false;
 
     // This is asked before the node has had a tick.
-    assert_eq!(readiness(&net, 1), Err(NotReady::Paused));
-    net.set_root(1, chain[10]);
-    assert!(!can_deny(&net, 1, chain[10].slot.0, Some(chain[10].id)));
-    net.run(2000);
-    assert_eq!(changes(&net, 1)[0], Err(NotReady::Paused));
-    assert_became_ready_only_with(&net, 1, chain[12]);
+    assert_eq!(net.currency(1), Err(NotCurrent::OldRoot));
+    net.set_root(1, chain[13]);
+    assert!(!can_deny(&net, 1, chain[11].slot.0, Some(chain[11].id)));
+    net.grow_for(chain[13], 2000);
+    assert_became_ready_only_with(&net, 1, chain[13]);
+    let when = |wanted| net.nodes[1].when(|event| *event == wanted);
+    assert!(net.is_current(1) && when(Event::Current) >= when(Event::Connected(chain[13])));
 }
 
 #[test]
-fn a_node_whose_peers_have_gone_says_so_once_and_is_ready_when_they_return() {
+fn a_node_whose_peers_have_gone_says_so_once_and_is_current_when_they_return() {
     for count in [2, 7, 60] {
-        let mut net = Net::of(count);
+        let mut net = Net::of(count).naming_roots();
+        let root = net.publish(9, None, b"final");
         net.run_to_slot(10);
         link(&mut net, 1..count, false);
         net.run(7000);
-        assert_eq!(readiness(&net, 0), Err(NotReady::Isolated));
+        assert_eq!(net.currency(0), Err(NotCurrent::OldRoot));
         net.run(20_000);
         link(&mut net, 1..count, true);
-        net.run(2000);
-        assert_eq!(changes(&net, 0), [Ok(()), Err(NotReady::Isolated), Ok(())]);
+        net.grow_for(root, 2000);
+        assert_eq!(net.currency_changes(0), ONE_LAPSE);
+        assert_eq!(changes(&net, 0), [Ok(())]);
     }
 }
 
 #[test]
-fn the_smaller_side_of_a_partition_stops_being_ready() {
-    let mut net = Net::of(7);
+fn the_smaller_side_of_a_partition_stops_being_current() {
+    let mut net =
+        Net::new(ValidatorFile { leaders: vec![key(3).public()], ..file([1; 7]) }).naming_roots();
+    let root = net.publish(4, None, b"final");
     net.run_to_slot(5);
     net.meddler = Box::new(|from, to, body| ((from < 3) == (to < 3)).then_some(body));
-    net.run(12_000);
-    (0..3).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Isolated)));
-    (3..7).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
+    net.grow_for(root, 12_000);
+    (0..3).for_each(|node| assert_eq!(net.currency(node), Err(NotCurrent::OldRoot)));
+    (3..7).for_each(|node| assert_eq!(net.currency_changes(node), [Ok(())]));
 }
 
 #[test]
 fn a_node_that_falls_behind_says_so_until_it_has_caught_up() {
-    let mut net = Net::of(5);
+    let mut net = Net::of(5).naming_roots();
     net.nodes[1].disk.full = true;
     net.chain(0..20, 1000);
-    assert_eq!(readiness(&net, 1), Err(NotReady::Behind));
+    assert_eq!(net.currency(1), Err(NotCurrent::NoNewRoot));
     net.nodes[1].disk.full = false;
     net.run(4000);
-    assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
+    assert_eq!(net.currency_changes(1), [Ok(())]);
 }
 
 /// Three of four have the block, which is enough to make it final, and then one of them loses it.
 #[test]
-fn a_peer_that_is_catching_up_does_not_keep_a_node_ready_that_has_fallen_behind() {
-    let mut net = Net::of(4);
+fn a_peer_that_is_catching_up_does_not_keep_a_node_current_that_has_fallen_behind() {
+    let mut net = Net::of(4).naming_roots();
     let chain = net.chain(0..3, 1000);
     net.nodes[1].disk.full = true;
-    net.publish(3, Some(chain[2]), b"missed");
+    let missed = net.publish(3, Some(chain[2]), b"missed");
     net.run(100);
     wipe(&mut net, 3..4);
     net.nodes[3].disk.full = true;
     net.run(4900);
-    assert_eq!(readiness(&net, 1), Err(NotReady::Behind));
+    assert_eq!(net.currency(1), Err(NotCurrent::OldRoot));
     net.nodes[1].disk.full = false;
-    net.run(4000);
-    assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
+    net.grow_for(missed, 4000);
+    assert_eq!(net.currency_changes(1), ONE_LAPSE);
 }
 
 #[test]
-fn nodes_that_cannot_store_a_final_block_are_not_ready_although_most_of_its_holders_are_cut_off() {
-    let mut net = Net::of(7);
+fn nodes_that_cannot_store_a_final_block_are_not_current_although_most_of_its_holders_are_cut_off()
+{
+    let mut net = Net::of(7).naming_roots();
     let chain = net.chain(0..3, 1000);
     (5..7).for_each(|node| net.nodes[node].disk.full = true);
     let last = net.publish(3, Some(chain[2]), b"final");
@@ -137,12 +142,12 @@ fn nodes_that_cannot_store_a_final_block_are_not_ready_although_most_of_its_hold
     (2..5).for_each(|node| net.nodes[node].linked = false);
     net.run(10_000);
     assert!((0..7).all(|node| (net.nodes[node].protocol.tip() == Some(last)) == (node < 5)));
-    assert!(readiness(&net, 5).is_err(), "it is ready without a final block");
+    assert_eq!(net.currency(5), Err(NotCurrent::OldRoot));
 }
 
-/// Seven nodes with a chain of three blocks, and the last of those.
+/// Seven nodes with a rooted chain of three blocks, and the last of those.
 fn seven_with_a_chain() -> (Net, Option<BlockRef>) {
-    let mut net = Net::of(7);
+    let mut net = Net::of(7).naming_roots();
     let tip = net.chain(0..3, 1000).pop();
     net.run_to_slot(3);
     (net, tip)
@@ -150,8 +155,8 @@ fn seven_with_a_chain() -> (Net, Option<BlockRef>) {
 
 /// The disk of node 5 hangs on the block's set, and that of node 6 only on the block itself.
 #[test]
-fn nodes_with_hung_disks_are_behind_within_five_seconds_and_ready_once_they_have_stored_the_block()
-{
+fn nodes_with_hung_disks_are_behind_within_five_seconds_and_current_once_they_have_stored_the_block()
+ {
     let (mut net, tip) = seven_with_a_chain();
     (5..7).for_each(|node| net.nodes[node].stalled = Some(Vec::new()));
     let last = net.publish(3, tip, b"final");
@@ -160,22 +165,22 @@ fn nodes_with_hung_disks_are_behind_within_five_seconds_and_ready_once_they_have
     assert!(matches!(net.nodes[6].stalled.as_deref(), Some([Write::Block(..)])));
     link(&mut net, 2..5, false);
     net.run(4900);
-    (5..7).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Behind)));
+    (5..7).for_each(|node| assert_eq!(net.currency(node), Err(NotCurrent::OldRoot)));
     net.run(20_000);
     (5..7).for_each(|node| net.unstall(node));
-    net.run(4000);
+    let last = net.grow_for(last, 4000);
     for node in 5..7 {
         assert_eq!(net.nodes[node].protocol.tip(), Some(last));
-        assert_eq!(changes(&net, node), [Ok(()), Err(NotReady::Behind), Ok(())]);
+        assert_eq!(net.currency_changes(node), ONE_LAPSE);
     }
     (0..2).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
 }
 
 /// Node 0 has 70% of the stake, so its block is final. It is cut off, and the two others could not store the block.
 #[test]
-fn a_node_that_failed_to_store_a_block_is_behind_with_no_peer_ahead_until_it_holds_a_later_one() {
+fn a_node_that_failed_to_store_a_block_is_behind_with_no_peer_ahead_until_it_roots_a_later_one() {
     let leaders = vec![key(0).public(), key(1).public()];
-    let mut net = Net::new(ValidatorFile { leaders, ..file([70, 15, 15]) });
+    let mut net = Net::new(ValidatorFile { leaders, ..file([70, 15, 15]) }).naming_roots();
     let slot_of = |net: &Net, node, from| {
         (from..).find(|&slot| net.cluster.leader(Slot(slot)).get() == node).unwrap()
     };
@@ -186,24 +191,24 @@ fn a_node_that_failed_to_store_a_block_is_behind_with_no_peer_ahead_until_it_hol
     net.run(100);
     link(&mut net, 0..1, false);
     net.run(4900);
-    (1..3).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Behind)));
+    (1..3).for_each(|node| assert_eq!(net.currency(node), Err(NotCurrent::OldRoot)));
 
     // A small write ends the fault, as it may on a disk that is still full.
     (1..3).for_each(|node| net.nodes[node].disk.full = false);
     net.run(30_000);
     for node in 1..3 {
         assert!(net.nodes[node].saw(&Event::DiskRecovered));
-        assert_eq!(changes(&net, node), [Ok(()), Err(NotReady::Behind)]);
+        assert_eq!(net.currency_changes(node), ONE_LAPSE[..2]);
     }
 
     net.publish(slot_of(&net, 1, 120), tip, b"later");
     net.run(4000);
-    (1..3)
-        .for_each(|node| assert_eq!(changes(&net, node), [Ok(()), Err(NotReady::Behind), Ok(())]));
+    (1..3).for_each(|node| assert_eq!(net.currency_changes(node), ONE_LAPSE));
 }
 
 #[test]
-fn a_withheld_block_that_a_node_could_not_store_holds_it_back_only_while_most_stake_is_silent() {
+fn a_withheld_block_that_a_node_could_not_store_does_not_end_its_readiness_while_most_stake_is_silent()
+ {
     let mut net = Net::new(file([10, 10, 10, 70]));
     let tip = net.chain(0..3, 1000).pop();
     net.run_to_slot(3);
@@ -214,9 +219,8 @@ fn a_withheld_block_that_a_node_could_not_store_holds_it_back_only_while_most_st
     net.meddler = Box::new(|_, _, body| shred_in(&body).is_none().then_some(body));
     net.run(10_000);
     link(&mut net, 3..4, true);
-    // Nobody vouches, so the leader's claim is awaited for 3 s.
     net.run(6000);
-    assert_eq!(changes(&net, 1), [Ok(()), Err(NotReady::Behind), Ok(())]);
+    assert_eq!(changes(&net, 1), [Ok(())]);
 }
 
 /// Only a root can free such disks, and a consensus may wait for its nodes to be ready.
@@ -238,14 +242,19 @@ fn a_minority_that_has_filled_every_other_disk_makes_nobody_unready_by_its_tip_o
         net.run(3000);
         (2..7).for_each(|node| net.nodes[node].paused = false);
         net.run(20_000);
-        (2..7).for_each(|node| assert_eq!(readiness(&net, node), Ok(())));
+        (2..7).for_each(|node| assert_eq!(net.readiness(node), Ok(())));
     }
 }
 
 /// The root is tried again so often that repair never fetches, so no write of the missed block fails.
 #[test]
-fn nodes_that_cannot_write_a_root_are_not_ready_without_a_final_block_that_they_have_missed() {
-    let (mut net, tip) = seven_with_a_chain();
+fn nodes_that_cannot_write_a_root_are_not_current_without_a_final_block_that_they_have_missed() {
+    let mut net = Net::of(7);
+    let chain = net.chain(0..3, 1000);
+    let tip = chain.last().copied();
+    net.run_to_slot(3);
+    net.finalize(0..7, chain[1]);
+    net.names_roots = true;
     for node in 5..7 {
         net.nodes[node].disk.full = true;
         net.set_root(node, tip.unwrap());
@@ -257,46 +266,47 @@ fn nodes_that_cannot_write_a_root_are_not_ready_without_a_final_block_that_they_
     link(&mut net, 5..7, true);
     net.run(10_000);
     assert_eq!(net.nodes[0].protocol.tip(), Some(last));
-    (5..7).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Behind)));
+    (5..7).for_each(|node| assert_eq!(net.currency(node), Err(NotCurrent::OldRoot)));
     (5..7).for_each(|node| net.nodes[node].disk.full = false);
-    net.run(6000);
+    let last = net.grow_for(last, 6000);
     for node in 5..7 {
-        assert_eq!((net.nodes[node].protocol.tip(), readiness(&net, node)), (Some(last), Ok(())));
+        assert_eq!((net.nodes[node].protocol.tip(), net.currency(node)), (Some(last), Ok(())));
     }
 }
 
 /// Nodes 0 and 1 have voted for the block, and name the tip before it.
 #[test]
-fn a_minority_that_denies_a_final_block_does_not_keep_nodes_ready_that_cannot_store_it() {
+fn a_minority_that_denies_a_final_block_does_not_keep_nodes_current_that_cannot_store_it() {
     for stakes in [[1; 7], [16, 16, 12, 12, 12, 16, 16], [16, 16, 12, 12, 12, 30, 2]] {
-        let mut net = Net::new(ValidatorFile { leaders: vec![key(2).public()], ..file(stakes) });
+        let mut net = Net::new(ValidatorFile { leaders: vec![key(2).public()], ..file(stakes) })
+            .naming_roots();
         let tip = net.chain(0..3, 1000).pop();
         net.run_to_slot(3);
         (5..7).for_each(|node| net.nodes[node].disk.full = true);
         lie(&mut net, 0..2, tip);
         net.publish(3, tip, b"final");
         net.run(25_000);
-        (5..7).for_each(|node| assert_eq!(changes(&net, node), [Ok(()), Err(NotReady::Behind)]));
+        (5..7).for_each(|node| assert_eq!(net.currency_changes(node), ONE_LAPSE[..2]));
     }
 }
 
 /// Node 0 lies, and node 2 stands for one that has not yet noticed that it lacks the block too.
 #[test]
-fn a_node_that_cannot_store_a_final_block_is_not_ready_although_most_stake_vouches_for_it() {
+fn a_node_that_cannot_store_a_final_block_is_not_current_although_most_stake_names_its_tip() {
     let leaders = vec![key(1).public()];
-    let mut net = Net::new(ValidatorFile { leaders, ..file([32, 36, 30, 2]) });
+    let mut net = Net::new(ValidatorFile { leaders, ..file([32, 36, 30, 2]) }).naming_roots();
     let tip = net.chain(0..3, 1000).pop();
     net.run_to_slot(3);
     net.nodes[3].disk.full = true;
     net.meddler = Box::new(move |from, _, body: Body| match message(&body) {
         Some(Message::Tip(nonce, .., digests)) if from != 1 => {
-            Some(Message::Tip(nonce, tip, PeerState::Ready, digests).encode())
+            Some(Message::Tip(nonce, tip, digests).encode())
         }
         _ => Some(body),
     });
     net.publish(3, tip, b"final");
     net.run(25_000);
-    assert_eq!(changes(&net, 3), [Ok(()), Err(NotReady::Behind)]);
+    assert_eq!(net.currency_changes(3), ONE_LAPSE[..2]);
 }
 
 #[test]
@@ -305,28 +315,29 @@ fn nodes_that_their_full_disks_hold_back_take_a_root_and_are_ready_once_there_is
     (3..7).for_each(|node| net.nodes[node].disk.full = true);
     let last = net.publish(3, tip, b"one fork too many");
     net.run(10_000);
-    (3..7).for_each(|node| assert_eq!(readiness(&net, node), Err(NotReady::Behind)));
+    (3..7).for_each(|node| assert_eq!(net.currency(node), Err(NotCurrent::OldRoot)));
     (0..7).for_each(|node| net.set_root(node, last));
+    (3..7).for_each(|node| assert_eq!(net.readiness(node), Err(NotReady::Behind)));
     (3..7).for_each(|node| net.nodes[node].disk.full = false);
     net.run(6000);
     for node in 0..7 {
-        assert_eq!((net.nodes[node].protocol.root(), readiness(&net, node)), (Some(last), Ok(())));
+        assert_eq!((net.nodes[node].protocol.root(), net.readiness(node)), (Some(last), Ok(())));
     }
 }
 
 // Bug 257.
 #[test]
-#[should_panic(expected = "a later fork hides the final block")]
-fn a_node_that_failed_to_store_a_final_block_is_not_made_ready_by_a_later_fork() {
+fn a_node_that_failed_to_store_a_final_block_is_not_made_current_by_a_later_fork() {
     let mut net = Net::new(ValidatorFile { leaders: vec![key(0).public()], ..file([1; 7]) });
     let tip = net.chain(0..3, 1000).pop();
     net.run_to_slot(3);
+    net.finalize(0..7, tip.unwrap());
     (5..7).for_each(|node| net.nodes[node].disk.full = true);
     let last = net.publish(3, tip, b"final");
     net.run(100);
     link(&mut net, 2..5, false);
     net.run(7000);
-    assert_eq!(readiness(&net, 5), Err(NotReady::Behind));
+    assert_eq!(net.currency(5), Err(NotCurrent::OldRoot));
 
     // The disks have room for a small block, and are not given the final one again.
     let is_final = move |body: &Body| shred_in(body).is_some_and(|(_, it)| it.slot == last.slot);
@@ -336,7 +347,12 @@ fn a_node_that_failed_to_store_a_final_block_is_not_made_ready_by_a_later_fork()
     net.publish(30, tip, b"later");
     net.run(10_000);
     let holds_it = net.nodes[5].completed(last).is_some();
-    assert!(holds_it || readiness(&net, 5).is_err(), "a later fork hides the final block");
+    assert!(
+        holds_it || net.currency_changes(5) == ONE_LAPSE[..2],
+        "a later fork hides the final block"
+    );
+    net.set_root(5, last);
+    assert_eq!(net.readiness(5), Err(NotReady::Behind));
 }
 
 #[test]
@@ -351,12 +367,12 @@ fn a_block_that_never_connects_does_not_unsettle_a_node_with_a_healthy_disk_whil
 }
 
 #[test]
-fn two_of_four_that_fall_behind_together_do_not_keep_each_other_ready() {
-    let mut net = Net::of(4);
+fn two_of_four_that_fall_behind_together_do_not_make_each_other_current() {
+    let mut net = Net::of(4).naming_roots();
     (2..4).for_each(|node| net.nodes[node].disk.full = true);
     net.chain(0..20, 1000);
-    (2..4).for_each(|node| assert_eq!(changes(&net, node), [Ok(()), Err(NotReady::Behind)]));
-    (0..2).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
+    (2..4).for_each(|node| assert_eq!(net.currency_changes(node), []));
+    (0..2).for_each(|node| assert_eq!(net.currency_changes(node), [Ok(())]));
 }
 
 #[test]
@@ -378,7 +394,7 @@ fn a_node_is_behind_as_soon_as_consensus_finalizes_an_overdue_block_that_it_lack
     let block = net.publish(0, None, b"missed");
     net.run(2700);
     net.set_root(1, block);
-    assert_eq!(readiness(&net, 1), Err(NotReady::Behind));
+    assert_eq!(net.readiness(1), Err(NotReady::Behind));
 }
 
 #[test]
@@ -389,7 +405,7 @@ fn a_node_is_behind_when_an_overdue_root_is_lacking_though_consensus_keeps_namin
         net.set_root(1, BlockRef::made_up(Slot(slot), 1));
         net.run(400);
     }
-    assert_eq!(readiness(&net, 1), Err(NotReady::Behind));
+    assert_eq!(net.readiness(1), Err(NotReady::Behind));
 }
 
 #[test]
@@ -400,6 +416,7 @@ fn nodes_on_empty_disks_do_not_vouch_for_each_other() {
         net.run(5000);
         net.distance = |from, to| if from.min(to) == 0 { 150 } else { 1 };
         wipe(&mut net, 7 - wiped..7);
+        net.finalize(7 - wiped..7, chain[4]);
         net.run(8000);
         (7 - wiped..7).for_each(|node| assert_became_ready_only_with(&net, node, chain[4]));
     }
@@ -412,8 +429,9 @@ fn a_bare_majority_on_empty_disks_waits_for_the_nodes_that_have_the_chain() {
     net.run(5000);
     link(&mut net, 0..3, false);
     wipe(&mut net, 3..7);
+    net.finalize(3..7, chain[4]);
     net.run(30_000);
-    (3..7).for_each(|node| assert_eq!(changes(&net, node), [Err(NotReady::Isolated)]));
+    (3..7).for_each(|node| assert_eq!(changes(&net, node), [Err(NotReady::Behind)]));
     link(&mut net, 0..3, true);
     net.run(4000);
     (3..7).for_each(|node| assert_became_ready_only_with(&net, node, chain[4]));
@@ -426,6 +444,7 @@ fn a_validator_with_most_of_the_stake_still_catches_up_from_the_others() {
     net.run(5000);
     wipe(&mut net, 3..4);
     net.nodes[3].disk.full = true;
+    net.set_root(3, chain[4]);
     net.run(70_000);
     net.nodes[3].disk.full = false;
     net.run(4000);
@@ -441,7 +460,7 @@ fn those_with_nearly_all_the_stake_restart_and_lead_while_most_heads_are_down() 
     restart(&mut net, 0..3);
     net.say_nothing_is_final(0..3);
     net.run(1200);
-    (0..3).for_each(|node| assert_eq!(readiness(&net, node), Ok(())));
+    (0..3).for_each(|node| assert_eq!(net.readiness(node), Ok(())));
     let block = net.publish(9, Some(chain[2]), b"the chain goes on");
     net.run(3000);
     assert!(net.linked().all(|node| node.completed(block).is_some()));
@@ -449,7 +468,7 @@ fn those_with_nearly_all_the_stake_restart_and_lead_while_most_heads_are_down() 
 
 #[test]
 fn with_the_largest_tenth_down_the_rest_stay_ready_and_can_all_restart_at_once() {
-    // More validators than a survey asks, and the last 15 hold 99% of the stake.
+    // The last 15 hold 99% of the stake.
     let mut net = Net::new(file((0..150).map(|node| if node < 135 { 1 } else { 1000 })));
     net.loss = 0.15;
     net.run_to_slot(1);
@@ -476,6 +495,7 @@ fn liars_with_under_a_third_of_the_stake_cannot_make_a_node_ready_too_soon() {
     let (mut net, chain) = net_with_many_quick_liars();
     lie(&mut net, 3..13, None);
     wipe(&mut net, 1..2);
+    net.set_root(1, chain[2]);
     net.run(4000);
     assert_became_ready_only_with(&net, 1, chain[2]);
 }
@@ -485,15 +505,16 @@ fn liars_with_under_a_third_of_the_stake_cannot_hold_back_a_node_or_a_whole_clus
     let (mut net, _) = net_with_many_quick_liars();
     lie(&mut net, 3..13, Some(BlockRef::made_up(Slot(19), 1)));
     restart(&mut net, 1..2);
+    net.say_nothing_is_final(1..2);
     net.run(500);
-    assert_eq!(readiness(&net, 1), Ok(()));
+    assert_eq!(net.readiness(1), Ok(()));
     net.run(20_000);
     (0..3).for_each(|node| assert_eq!(changes(&net, node), [Ok(())]));
 
     restart(&mut net, 0..3);
     net.say_nothing_is_final(0..3);
     net.run(5000);
-    (0..3).for_each(|node| assert_eq!(readiness(&net, node), Ok(())));
+    (0..3).for_each(|node| assert_eq!(net.readiness(node), Ok(())));
 }
 
 #[test]
@@ -501,7 +522,7 @@ fn a_node_that_has_been_ready_goes_on_leading_while_it_hears_few_peers() {
     let mut net = Net::of(7);
     link(&mut net, 2..7, false);
     net.run_to_slot(25);
-    assert_eq!(readiness(&net, 0), Err(NotReady::Isolated));
+    assert!(net.is_ready(0) && !net.is_current(0));
     let block = net.publish(26, None, b"consensus asked for it");
     net.run(3000);
     assert!(net.nodes[1].completed(block).is_some());
@@ -538,12 +559,12 @@ fn a_node_that_lacks_the_finalized_block_is_behind_even_if_it_holds_a_later_fork
     net.nodes[1].linked = true;
     let fork = net.publish(1, None, b"a fork");
     net.run(10_000);
-    assert_eq!((net.nodes[1].protocol.tip(), readiness(&net, 1)), (Some(fork), Ok(())));
+    assert_eq!((net.nodes[1].protocol.tip(), net.readiness(1)), (Some(fork), Ok(())));
     net.set_root(1, finalized);
-    assert_eq!(readiness(&net, 1), Err(NotReady::Behind));
+    assert_eq!(net.readiness(1), Err(NotReady::Behind));
     net.meddler = Box::new(|_, _, body| Some(body));
     net.run(4000);
-    assert_eq!((net.nodes[1].protocol.root(), readiness(&net, 1)), (Some(finalized), Ok(())));
+    assert_eq!((net.nodes[1].protocol.root(), net.readiness(1)), (Some(finalized), Ok(())));
 }
 
 #[test]

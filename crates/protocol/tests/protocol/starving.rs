@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use kestrel_protocol::{
-    Body, Counter, Event, Message, Nonce, PeerState, RelayMapId, Request, RootedSigner, Route,
-    ShredBitmap, StoreReader, Uncached, ValidatorIndex,
+    Body, Counter, Event, Message, Nonce, RelayMapId, Request, RootedSigner, Route, ShredBitmap,
+    StoreReader, Uncached, ValidatorIndex,
 };
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, EquivocationProof, Header, PublicKey, Set, SetId, Shred,
@@ -142,7 +142,7 @@ fn unfinished_versions_offered_as_tips_do_not_pile_up() {
     let digests = net.cluster.digests(None);
     Puppet::new(&mut net, 0).run(&mut net, 8000, |nonce, ask| match ask {
         Request::Status { .. } => {
-            vec![Message::Tip(nonce, tips.next(), PeerState::Ready, digests).encode()]
+            vec![Message::Tip(nonce, tips.next(), digests).encode()]
         }
         Request::Headers { set, .. } => headers(nonce, &chain, set),
         Request::Shreds { set, .. } => {
@@ -163,7 +163,7 @@ fn imaginary_tips_do_not_hold_up_catching_up() {
     let digests = net.cluster.digests(None);
     Puppet::new(&mut net, 5).run(&mut net, 3000, |nonce, ask| match ask {
         Request::Status { .. } => {
-            vec![Message::Tip(nonce, tips.next().unwrap(), PeerState::Ready, digests).encode()]
+            vec![Message::Tip(nonce, tips.next().unwrap(), digests).encode()]
         }
         Request::Headers { set, .. } => {
             chains.iter().flat_map(|it| headers(nonce, it, set)).collect()
@@ -216,11 +216,10 @@ fn one_quick_liar_cannot_keep_a_node_from_being_ready() {
         let puppet = Puppet::new(&mut net, 3);
         net.distance = |from, to| 20 + 100 * u64::from(from == 2 || to == 2);
         net.restart(VICTIM, net.nodes[VICTIM].disk.clone());
+        net.set_last_root(VICTIM, None);
         let tip = Some(BlockRef::made_up(Slot(claimed), 1));
         let digests = net.cluster.digests(None);
-        puppet.run(&mut net, 8000, |nonce, _| {
-            vec![Message::Tip(nonce, tip, PeerState::Ready, digests).encode()]
-        });
+        puppet.run(&mut net, 8000, |nonce, _| vec![Message::Tip(nonce, tip, digests).encode()]);
         assert!(net.nodes[VICTIM].saw(&Event::Ready));
     }
 }

@@ -26,12 +26,14 @@ fn net(nodes: usize) -> Net {
         net.transport_keys.insert(node, transport_key(node, 0));
         net.restart(node, Disk::default());
     }
+    net.say_nothing_is_final(0..nodes);
     net
 }
 
 fn restart_with(net: &mut Net, node: usize, nth: usize) {
     net.transport_keys.insert(node, transport_key(node, nth));
     net.restart(node, net.nodes[node].disk.clone());
+    net.set_last_root(node, net.nodes[node].protocol.root());
 }
 
 fn add_epoch(net: &mut Net, first: u64, validators: Vec<Validator>) {

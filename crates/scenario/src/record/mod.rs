@@ -90,9 +90,14 @@ pub enum RecordEvent {
     AddEpoch { first_slot: Slot },
     /// The node refused that epoch.
     EpochRefused { first_slot: Slot, error: String },
-    /// Call: the node was asked whether it is ready, and for its latest connected block. The
+    /// Call: the node was asked whether it is ready and current, and for its latest connected block. The
     /// simulator asks twice a second, as soon as a node is restarted or woken, and at the end.
-    Status { ready: bool, tip: Option<BlockRef> },
+    Status {
+        ready: bool,
+        #[serde(default)]
+        current: bool,
+        tip: Option<BlockRef>,
+    },
     /// Call: with each status, the node was asked for a rooted block that it does not hold. It
     /// `denied` the block if it said that there is none, and not just that it cannot tell yet.
     Lacks { block: BlockRef, denied: bool },

@@ -57,18 +57,6 @@ impl Script {
         steps.sum()
     }
 
-    /// Whether a node that restarts at `at` must be told that no block is final (D4). It need not if most of the stake
-    /// has no fault before the first root, since that stays ready and vouches for it.
-    pub fn must_say_nothing_is_final(&self, at: Micros) -> bool {
-        let first_root_at = self.roots.first().map_or(NEVER, |&(at, _)| at);
-        let hinders = |fault: &ScriptedFault| {
-            fault.reach().from < first_root_at
-                && (fault.kind.disables_node() || fault.kind.is_dishonest())
-        };
-        let stays_ready = |node| !self.faults_of(node).any(|(_, fault)| hinders(fault));
-        at < first_root_at && self.epoch_at(at).stake_share(stays_ready) <= 0.5
-    }
-
     /// Whether the leader of `slot` must refuse to sign it, if its process was `starting` on a fast
     /// clock by which the slot had begun. It cannot know that no earlier process signed the slot (L1).
     pub fn is_barred(&self, slot: &ScriptedSlot, starting: Span) -> bool {

@@ -28,7 +28,7 @@ pub use self::validators::{offline_address, offline_node};
 pub use self::weather::Weather;
 use crate::rng;
 use crate::scenario::{Scenario, ScenarioError};
-use crate::time::{self, MILLI, Micros, NEVER, SECOND, Span};
+use crate::time::{self, MILLI, Micros, SECOND, Span};
 use crate::world::World;
 
 /// A block is on time if it completes within this long of its last shred.
@@ -208,19 +208,15 @@ impl Script {
             && !self.slots.iter().any(|slot| slot.leader == node && slot.cheat.is_some())
     }
 
-    /// The nodes that must say at the end that they are ready: those that must catch up. On the
-    /// clock, they must also hold more than two thirds of the last epoch's stake, and a node that is
-    /// left alone is right not to be ready, whatever its stake.
+    /// The age of its root at which a node stops being current.
+    pub fn max_root_age(&self) -> Micros {
+        let slot_len = std::time::Duration::from_millis(self.scenario.slot_ms.into());
+        kestrel_protocol::default_max_root_age(slot_len).as_micros() as Micros
+    }
+
+    /// The nodes that must say at the end that they are ready: those that must catch up, whoever else is up.
     pub fn must_end_ready(&self) -> Vec<usize> {
-        let nodes =
-            Vec::from_iter((0..self.world.nodes.len()).filter(|&it| self.must_catch_up(it)));
-        if self.scenario.consensus.is_some() {
-            return nodes;
-        }
-        let share = self.epoch_at(NEVER).stake_share(|node| nodes.binary_search(&node).is_ok());
-        let validators = nodes.iter().filter(|&&node| !self.world.is_follower(node)).count();
-        let is_in_touch = validators > 1 && share > 2.0 / 3.0;
-        if is_in_touch { nodes } else { Vec::new() }
+        (0..self.world.nodes.len()).filter(|&it| self.must_catch_up(it)).collect()
     }
 
     /// The faults that pick `node`, each with its index in [`faults`](Self::faults).

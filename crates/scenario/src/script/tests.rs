@@ -278,9 +278,9 @@ fn an_epoch_is_given_three_seconds_ahead_unless_a_fault_keeps_it_back() {
 }
 
 #[test]
-fn a_node_that_is_left_alone_need_not_end_ready_whatever_its_stake() {
+fn a_node_that_is_left_alone_must_still_end_ready() {
     let alone = "validators = { count = 4, stake = 'zipf:4' }\nfault = [{ pick = 'nodes:1-3' }]";
-    assert_eq!(script(alone).must_end_ready(), [0; 0]);
+    assert_eq!(script(alone).must_end_ready(), [0]);
     assert_eq!(script(&alone.replace("1-3", "2-3")).must_end_ready(), [0, 1]);
 }
 

@@ -11,9 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use kestrel_protocol::{
-    Ack, Body, Message, Packet, PeerState, Request, Route, Time, ValidatorIndex,
-};
+use kestrel_protocol::{Ack, Body, Message, Packet, Request, Route, Time, ValidatorIndex};
 use kestrel_shred::Slot;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
@@ -123,7 +121,7 @@ impl Peers {
         let answers = match message {
             Message::Probe(nonce, probe) => vec![Message::Alive(nonce, probe.challenge, None)],
             Message::Request(nonce, Request::Status { .. }) => {
-                vec![Message::Tip(nonce, None, PeerState::Ready, stage.cluster.digests(None))]
+                vec![Message::Tip(nonce, None, stage.cluster.digests(None))]
             }
             Message::Request(_, Request::RelayMap(slot, _)) => {
                 stage.map_parts(slot).into_iter().map(Message::RelayMap).collect()

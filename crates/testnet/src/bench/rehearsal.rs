@@ -12,9 +12,8 @@ use std::time::Duration;
 
 use kestrel_protocol::{
     Action, Authenticator, Bitmap, Body, Cluster, Compute, Identity, Message, NodeKeys, Packet,
-    PairKey, PeerState, Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart,
-    Report, Request, Route, Time, Transmit, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT,
-    default_map,
+    PairKey, Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Report,
+    Request, Route, Time, Transmit, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT, default_map,
 };
 use kestrel_scenario::rng;
 use kestrel_shred::Slot;
@@ -100,6 +99,8 @@ pub(super) fn rehearse(
     let identity = Identity::with_one_key(key.clone(), turn as u64);
     let leader =
         Protocol::new(cluster.clone(), identity, Recovered::default(), Arc::new(OnePairKey), now);
+    let mut leader = leader.map_err(io::Error::other)?;
+    leader.set_last_root(now, None).map_err(io::Error::other)?;
     let rehearsal = Rehearsal {
         timetable: Timetable {
             id: RelayMapId::DEFAULT,
@@ -108,7 +109,7 @@ pub(super) fn rehearse(
             probes: Vec::new(),
             departures: BTreeMap::new(),
         },
-        leader: leader.map_err(io::Error::other)?,
+        leader,
         cast,
         cluster,
         node,
@@ -213,10 +214,7 @@ impl Rehearsal<'_> {
                 self.answer(to, &Message::Alive(nonce, probe.challenge, report));
             }
             Message::Request(nonce, Request::Status { .. }) => {
-                self.answer(
-                    to,
-                    &Message::Tip(nonce, None, PeerState::Ready, self.cluster.digests(None)),
-                );
+                self.answer(to, &Message::Tip(nonce, None, self.cluster.digests(None)));
             }
             Message::RelayMap(part) if is_for_node && part.id == RelayMapId::FIRST_WAVE => {
                 self.timetable.announcements.extend((part.number == 0).then_some(elapsed));

@@ -39,7 +39,6 @@ pub(super) struct NodeSupervisor {
     node: usize,
     seen_events: Arc<watch::Sender<SeenEvents>>,
     process: Option<NodeProcess>,
-    has_restarted: bool,
     /// A copy that is under way, and when it began.
     copying: Option<(SystemTime, JoinHandle<io::Result<()>>)>,
 }
@@ -51,7 +50,6 @@ impl NodeSupervisor {
             node,
             seen_events: Arc::new(watch::Sender::new(seen_events)),
             process: None,
-            has_restarted: false,
             copying: None,
         }
     }
@@ -246,10 +244,7 @@ impl NodeSupervisor {
         self.run.note(self.node, RecordEvent::FaultEnded { fault });
         match (self.run.script.faults[fault].kind, &mut self.process) {
             (FaultKind::Pause {}, Some(process)) => process.resume(),
-            (FaultKind::Crash { .. }, _) => {
-                self.has_restarted = true;
-                self.spawn()?
-            }
+            (FaultKind::Crash { .. }, _) => self.spawn()?,
             _ => {}
         }
         Ok(())
@@ -325,10 +320,7 @@ impl NodeSupervisor {
         let now = self.run.clock.now();
         if let Some(root) = script.root_at(now) {
             process.call(|consensus| consensus.set_root(root));
-        } else if let Some(consensus) = process.consensus()
-            && self.has_restarted
-            && script.must_say_nothing_is_final(now)
-        {
+        } else if let Some(consensus) = process.consensus() {
             // The agenda waits, since this call would take back a root that overtook it.
             consensus.say_nothing_is_final().await;
         }

@@ -1,0 +1,211 @@
+//! The two facts, `ready` and `current`, on both schedules (D4).
+
+use kestrel_protocol::{Event, NotCurrent, NotReady, ScheduleKind, ValidatorFile};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::consensus_slots::{launch, open_at, publish};
+use crate::fitness::ONE_LAPSE;
+use crate::net::*;
+
+pub const SCHEDULES: [ScheduleKind; 2] = [ScheduleKind::Clock, ScheduleKind::Consensus];
+
+pub const VALIDATORS: usize = 4;
+
+pub fn net_on(schedule: ScheduleKind) -> Net {
+    net_of(ValidatorFile { schedule, ..file([1; VALIDATORS]) })
+}
+
+pub fn net_of(file: ValidatorFile) -> Net {
+    if file.schedule.is_clock() { Net::new(file) } else { launch(file) }
+}
+
+/// Has node 0 publish a block when the next slot is due by the clock, on either schedule.
+pub fn next_block(net: &mut Net, parent: Option<BlockRef>) -> BlockRef {
+    let slot = net.cluster.clock().next_after(net.now).0;
+    net.run_to_slot(slot);
+    if !net.cluster.schedule().kind().is_clock() {
+        let running = Vec::from_iter((0..VALIDATORS).filter(|&it| !net.nodes[it].paused));
+        running.into_iter().for_each(|node| open_at(net, node, slot, 0));
+    }
+    publish(net, 0, slot, parent, 1000)
+}
+
+/// Adds `count` blocks. The clients of the first `told` validators name each as the root, `lag_ms` after it is sent.
+pub fn finalize(net: &mut Net, chain: &mut Vec<BlockRef>, count: usize, told: usize, lag_ms: u64) {
+    for _ in 0..count {
+        let block = next_block(net, chain.last().copied());
+        net.run(lag_ms);
+        net.finalize(0..told, block);
+        chain.push(block);
+    }
+}
+
+fn with_a_chain(schedule: ScheduleKind) -> (Net, Vec<BlockRef>) {
+    let (mut net, mut chain) = (net_on(schedule), Vec::new());
+    finalize(&mut net, &mut chain, 10, VALIDATORS, 150);
+    assert!((0..VALIDATORS).all(|node| net.is_current(node)));
+    (net, chain)
+}
+
+// Bugs 29 and 327.
+#[test]
+fn a_node_on_an_old_or_empty_disk_is_not_ready_until_it_holds_the_root_that_its_client_names() {
+    for (schedule, is_empty) in SCHEDULES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut net, mut chain) = with_a_chain(schedule);
+        let disk = if is_empty { Disk::default() } else { net.nodes[3].disk.clone() };
+        finalize(&mut net, &mut chain, 2, VALIDATORS, 150);
+        net.restart(3, disk);
+        net.nodes[3].linked = false;
+        net.run(500);
+        assert_eq!(net.readiness(3), Err(NotReady::Unconfirmed));
+        net.set_root(3, chain[11]);
+        net.run(500);
+        assert_eq!(net.readiness(3), Err(NotReady::Behind));
+        assert!(!net.nodes[3].saw(&Event::Ready) && !net.nodes[3].saw(&Event::Current));
+        net.nodes[3].linked = true;
+        net.run(2000);
+        assert_eq!(net.nodes[3].protocol.root(), Some(chain[11]));
+        assert!(net.is_ready(3) && net.is_current(3));
+    }
+}
+
+#[test]
+fn neither_an_earlier_root_nor_one_that_is_given_up_makes_a_restarted_node_ready() {
+    for schedule in SCHEDULES {
+        let (mut net, chain) = with_a_chain(schedule);
+        let winner = next_block(&mut net, Some(chain[9]));
+        net.run(150);
+        net.set_root(3, winner);
+        net.nodes[3].linked = false;
+        let loser = next_block(&mut net, Some(chain[9]));
+        net.run(5000);
+        net.restart(3, net.nodes[3].disk.clone());
+        net.set_last_root(3, None);
+        _ = net.with(3, |protocol, now| protocol.set_root(now, chain[9]));
+        net.set_root(3, loser);
+        net.run(5000);
+        assert!(net.nodes[3].saw(&Event::RootRefused(loser)) && !net.nodes[3].saw(&Event::Ready));
+        assert_eq!(net.readiness(3), Err(NotReady::Unconfirmed));
+        net.set_root(3, winner);
+        assert!(net.is_ready(3));
+    }
+}
+
+#[test]
+fn a_node_stays_current_although_every_root_is_named_before_its_block_arrives() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = (net_on(schedule), Vec::new());
+        net.loss = 0.15;
+        finalize(&mut net, &mut chain, 200, VALIDATORS, 0);
+        assert!(net.nodes[3].saw(&Event::NotReady(NotReady::Behind)));
+        (0..VALIDATORS).for_each(|node| assert_eq!(net.currency_changes(node), [Ok(())]));
+    }
+}
+
+#[test]
+fn a_node_becomes_current_although_it_always_lacks_the_latest_root() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = (net_on(schedule), Vec::new());
+        net.distance = |_, to| if to == 3 { 500 } else { 20 };
+        finalize(&mut net, &mut chain, 1, VALIDATORS, 0);
+        net.nodes[3].events.clear();
+        finalize(&mut net, &mut chain, 30, VALIDATORS, 0);
+        assert!(!net.nodes[3].saw(&Event::Ready));
+        assert_eq!(net.currency_changes(3), [Ok(())]);
+    }
+}
+
+#[test]
+fn a_root_that_does_not_come_ends_currency_after_a_second_however_many_others_do() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = with_a_chain(schedule);
+        let absent = BlockRef::made_up(Slot(chain[9].slot.0 + 4), 1);
+        net.set_root(3, absent);
+        finalize(&mut net, &mut chain, 2, VALIDATORS, 150);
+        net.set_root(3, absent);
+        net.run(199);
+        assert_eq!(net.currency_changes(3), [Ok(())]);
+        net.run(1);
+        assert_eq!(net.currency_changes(3), [Ok(()), Err(NotCurrent::NotReady)]);
+        net.set_last_root(3, chain.last().copied());
+        assert!(net.is_current(3));
+    }
+}
+
+#[test]
+fn a_halt_ends_currency_however_often_the_root_is_named_again_and_does_not_end_readiness() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = with_a_chain(schedule);
+        for second in 1..=60 {
+            net.run(1000);
+            net.set_root(3, chain[9]);
+            assert_eq!((net.is_ready(3), net.is_current(3)), (true, second < 5));
+        }
+        finalize(&mut net, &mut chain, 1, VALIDATORS, 150);
+        assert_eq!(net.currency_changes(3), ONE_LAPSE);
+    }
+}
+
+#[test]
+fn a_root_that_took_long_to_fetch_does_not_make_a_node_current() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = with_a_chain(schedule);
+        net.nodes[3].linked = false;
+        finalize(&mut net, &mut chain, 1, VALIDATORS, 150);
+        finalize(&mut net, &mut chain, 13, 3, 150);
+        net.nodes[3].linked = true;
+        finalize(&mut net, &mut chain, 13, 3, 150);
+        assert_eq!((net.nodes[3].protocol.root(), net.readiness(3)), (Some(chain[10]), Ok(())));
+        assert!(net.currency_changes(3)[1..].iter().all(Result::is_err));
+    }
+}
+
+#[test]
+fn roots_that_have_waited_through_a_pause_do_not_make_a_node_current() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = with_a_chain(schedule);
+        finalize(&mut net, &mut chain, 1, 3, 150);
+        net.nodes[3].paused = true;
+        finalize(&mut net, &mut chain, 50, 3, 150);
+        net.nodes[3].paused = false;
+        for &root in &chain[10..] {
+            net.set_root(3, root);
+            assert!(!net.is_current(3));
+        }
+        finalize(&mut net, &mut chain, 5, VALIDATORS, 150);
+        assert!(net.is_current(3));
+    }
+}
+
+#[test]
+fn only_the_clock_can_show_that_the_root_on_a_nodes_disk_is_recent() {
+    for (schedule, currency) in SCHEDULES.into_iter().zip([Ok(()), Err(NotCurrent::NoNewRoot)]) {
+        let (mut net, chain) = with_a_chain(schedule);
+        net.restart(3, net.nodes[3].disk.clone());
+        net.set_root(3, chain[9]);
+        assert_eq!((net.readiness(3), net.currency(3)), (Ok(()), currency));
+        net.run(5000);
+        net.restart(3, net.nodes[3].disk.clone());
+        net.set_root(3, chain[9]);
+        assert!(net.is_ready(3) && !net.is_current(3));
+    }
+}
+
+#[test]
+fn the_greatest_age_suits_long_slots_and_can_be_raised_for_slow_finality() {
+    for (slot_ms, lag, set_ms, is_current) in [
+        (400, 10, None, true),
+        (6000, 10, None, true),
+        (400, 32, None, false),
+        (400, 32, Some(15_000), true),
+    ] {
+        let (mut net, mut chain) =
+            (Net::new(ValidatorFile { slot_ms, ..file([1; 2]) }), Vec::new());
+        set_ms.into_iter().for_each(|age| net.nodes[1].protocol.set_max_root_age(ms(age)));
+        for slot in 0..60 {
+            net.extend_chain(&mut chain, slot..slot + 1);
+            chain.iter().rev().nth(lag).into_iter().for_each(|&root| net.set_root(1, root));
+        }
+        assert_eq!(net.currency_changes(1), [Ok(())][..usize::from(is_current)]);
+    }
+}
