@@ -69,6 +69,10 @@ groups:
         expr: increase(kestrel_equivocations_total[10m]) > 0
         labels: { severity: warning }
         annotations: { summary: "A leader signed two versions of a slot. See `kestrel proofs`." }
+      - alert: KestrelEvidenceUnsaved
+        expr: increase(kestrel_unsaved_evidence_slots_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "The disk takes no evidence, so this node may miss an equivocation. Give it room." }
       - alert: KestrelPublishFailed
         expr: increase(kestrel_failed_publishes_total[10m]) > 0
         labels: { severity: warning }

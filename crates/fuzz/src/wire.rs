@@ -67,12 +67,14 @@ pub fn message(input: &[u8]) {
 /// equivocated.
 pub fn proof(input: &[u8]) {
     let Ok(proof) = EquivocationProof::from_bytes(input) else { return };
-    assert_eq!(proof.to_bytes(), input);
+    // Format 3 may repeat the shreds' own headers, and is then written back as format 2.
+    let bytes = proof.to_bytes();
+    assert!(bytes == input || (input[0] == 3 && bytes[0] == 2 && input.ends_with(&bytes[1..])));
     proof.shreds().iter().for_each(check_shred);
-    let [first, second] = proof.shreds().clone();
+    let [first, second] = proof.halves();
     assert_ne!(first.signed_header().id(), second.signed_header().id());
     assert_eq!(
-        EquivocationProof::new(second, first).map(|proof| proof.conflict()),
+        EquivocationProof::from_halves(second, first).map(|proof| proof.conflict()),
         Some(proof.conflict())
     );
     assert!(proof.verify(cast::ID, &cast::leader(proof.slot()).public()).is_err());

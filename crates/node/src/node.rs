@@ -23,8 +23,8 @@ use crate::client::rooted_chain::RootedChain;
 use crate::client::subscription::Subscription;
 use crate::clock::Clock;
 use crate::config::Config;
+use crate::disk::closing;
 use crate::disk::history::LargestBlock;
-use crate::disk::last_write;
 use crate::disk::reads::Reads;
 use crate::disk::threads::{DiskOptions, DiskThreads};
 use crate::driver::Driver;
@@ -85,7 +85,7 @@ impl Node {
     /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
     /// key that it shares with that validator.
     pub fn start(mut config: Config) -> Result<Self, StartError> {
-        last_write::wait_for(&config.data_dir);
+        closing::wait_for(&config.data_dir);
         let signer = config.signer();
         let key = signer.public_key();
         let mut clock = Clock::new(config.clock_offset.take());

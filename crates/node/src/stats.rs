@@ -60,6 +60,8 @@ pub struct OutcomeStats {
     pub invalid: u64,
     /// Slots whose leader signed two versions.
     pub equivocations: u64,
+    /// Slots whose signed headers the disk did not take.
+    pub unsaved_evidence: u64,
     /// Own blocks that were never finished.
     pub failed_publishes: u64,
 }
@@ -74,6 +76,7 @@ impl OutcomeStats {
             }
             Event::Missing(_) => self.missing += 1,
             Event::Invalid(_) => self.invalid += 1,
+            Event::EvidenceUnsaved(_) => self.unsaved_evidence += 1,
             Event::Equivocation(_) => self.equivocations += 1,
             Event::PublishFailed(..) => self.failed_publishes += 1,
             _ => {}

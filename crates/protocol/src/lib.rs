@@ -81,7 +81,7 @@ pub use io::errors::{
 pub use io::query::{Answer, Query};
 pub use io::storage::{
     BlockInfo, Dropped, Ground, Instructions, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader,
-    Unreadable, Write, WriteFailed, leaves_lower_witness,
+    Unreadable, Write, WriteFailed,
 };
 pub use leader::forecast;
 pub use led_slots::LedSlots;
@@ -104,5 +104,6 @@ pub use wire::packet::{
     WIRE_VERSION,
 };
 pub use wire::relay_map::{Assignment, RelayMap, RelayMapId, RelayMapPart, WaveShape};
+pub use wire::shown::Shown;
 pub use wire::shred_bitmap::ShredBitmap;
 pub use wire::status::{BlockStatus, Need, Status};

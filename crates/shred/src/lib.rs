@@ -48,7 +48,7 @@ pub use header::{Conflict, Header, SignRequest, SignedHeader, VerifiedHeader};
 pub use ids::{BadHex, BlockId, BlockRef, ClusterId, PublicKey, SetId, Slot};
 pub use keys::{BadSignature, Secret, SecretKey, Signature};
 pub use malformed::Malformed;
-pub use proof::{BadProof, EquivocationProof};
+pub use proof::{BadProof, EquivocationProof, Half};
 pub use set::{BadCode, CodedSet, Set, UnsignedSet};
 pub use shred::{Shred, Unhashed, VerifiedShred};
 pub use shredder::{Shredder, UnsignedShredder};

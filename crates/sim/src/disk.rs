@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use kestrel_protocol::{Answer, Dropped, Query, Write, WriteFailed};
 use kestrel_scenario::rng::Rng;
+use kestrel_shred::SignedHeader;
 use kestrel_testkit::ModelStore;
 
 use crate::memo::Meter;
@@ -36,6 +37,9 @@ impl SimDisk {
             |(start, _, waiting): &(_, _, Write)| *start >= now && is_durable(waiting);
         let cost = match &write {
             Write::Set(set) => transfer(set.data().len()),
+            Write::Witness(witness) => {
+                transfer(witness.shred().map_or(SignedHeader::BYTES, |it| it.as_bytes().len()))
+            }
             Write::Discard(_) | Write::UseReserve(_) => 0,
             _ if self.writes.back().is_some_and(shares_sync) => 0,
             _ => rates::SYNC,
@@ -97,5 +101,5 @@ pub(crate) fn corrupt(store: &mut ModelStore, rng: &mut Rng) {
 }
 
 fn is_durable(write: &Write) -> bool {
-    !matches!(write, Write::Set(_) | Write::Discard(_) | Write::UseReserve(_))
+    !matches!(write, Write::Set(_) | Write::Witness(_) | Write::Discard(_) | Write::UseReserve(_))
 }

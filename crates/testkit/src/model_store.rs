@@ -6,11 +6,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use kestrel_protocol::{
     BlockInfo, Dropped, EpochDigest, EpochSpec, Ground, Instructions, KEPT_WITNESSES, LedSlots,
-    Recovered, RootedSigner, StoreReader, Unreadable, Write, WriteFailed, leaves_lower_witness,
+    Recovered, RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, CodedSet, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
-    Slot,
+    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot, Witness,
 };
 use rustc_hash::FxHashMap;
 
@@ -36,7 +35,9 @@ pub struct ModelStore {
     rooted: BTreeSet<BlockRef>,
     /// Every proof.
     pub proofs: BTreeMap<(Slot, PublicKey), EquivocationProof>,
-    witnesses: BTreeMap<(Slot, SetId), Shred>,
+    witnesses: BTreeMap<(Slot, SetId), Witness>,
+    /// Those of them that a crash would lose, each with the witness that it has replaced.
+    unsynced: Vec<((Slot, SetId), Option<Witness>)>,
     notes: BTreeMap<Slot, PublicKey>,
     /// The notes whose writes have failed. They can be read, and are lost with the process.
     unsaved_notes: BTreeMap<Slot, PublicKey>,
@@ -56,7 +57,7 @@ pub struct ModelStore {
 }
 
 impl ModelStore {
-    /// Applies one write, which is durable at once.
+    /// Applies one write, which is durable at once unless it is a set or a witness.
     pub fn apply(&mut self, write: Write) -> Result<(), WriteFailed> {
         let is_state = matches!(
             write,
@@ -95,9 +96,8 @@ impl ModelStore {
                 require(self.holds(block) && self.precedes_chain(block))?;
                 self.make_rooted(block);
             }
-            Write::Witnesses(shreds) | Write::LowerWitnesses(shreds) => {
-                shreds.into_iter().for_each(|it| self.keep_witness(it))
-            }
+            Write::Witness(witness) => self.keep_witness(witness),
+            Write::Sync => self.unsynced.clear(),
             Write::Proof(proof) => _ = self.proofs.insert((proof.slot(), proof.signer()), proof),
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
             Write::Instructions(instructions) => self.instructions = instructions,
@@ -121,6 +121,7 @@ impl ModelStore {
 
     fn claim(&mut self, info: BlockInfo, sets: Vec<SetId>) -> Result<(), WriteFailed> {
         require(sets.iter().all(|id| self.is_sound(id)))?;
+        self.unsynced.clear();
         let mut loose = self.loose.remove(&info.block.slot).unwrap_or_default();
         loose.retain(|id| !sets.contains(id));
         self.loose.extend((!loose.is_empty()).then_some((info.block.slot, loose)));
@@ -136,8 +137,12 @@ impl ModelStore {
 
     fn make_rooted(&mut self, block: BlockRef) {
         self.rooted.insert(block);
-        for &set in &self.blocks[&block].1 {
-            self.witnesses.remove(&(block.slot, set));
+        let (witnesses, sets) = (self.witnesses(block.slot), &self.blocks[&block].1);
+        if witnesses
+            .iter()
+            .all(|it| sets.get(usize::from(it.header().number)) == Some(&it.header().id()))
+        {
+            sets.iter().for_each(|&set| _ = self.witnesses.remove(&(block.slot, set)));
         }
     }
 
@@ -166,21 +171,14 @@ impl ModelStore {
 
     fn remove(&mut self, block: BlockRef) {
         let sets = self.blocks.remove(&block).map(|(_, sets, _)| sets).unwrap_or_default();
-        let last = sets.iter().rfind(|id| self.is_sound(id));
-        for id in &sets {
-            if self.is_sound(id)
-                && (Some(id) == last || leaves_lower_witness(self.sets[id].header()))
-                && let Ok(coded) = CodedSet::encode(&self.sets[id])
-            {
-                self.keep_witness(coded.shred(0).into());
-            }
-        }
         self.release(block.slot, sets);
     }
 
-    fn keep_witness(&mut self, shred: Shred) {
-        let header = shred.signed_header();
-        self.witnesses.entry((header.slot, header.id())).or_insert(shred);
+    fn keep_witness(&mut self, witness: Witness) {
+        let key = (witness.header().slot, witness.header().id());
+        if self.witnesses.get(&key).is_none_or(|held| held.shred().is_none()) {
+            self.unsynced.push((key, self.witnesses.insert(key, witness)));
+        }
     }
 
     fn discard(&mut self, slot: Slot) {
@@ -277,7 +275,9 @@ impl ModelStore {
         let (set_aside, blocks) = blocks.into_iter().partition(|it| self.is_set_aside(it.block));
         rooted.drain(..rooted.len().saturating_sub(Recovered::RECENTLY_ROOTED));
         let grounds = self.blocks.iter().map(|(&block, held)| (block, held.2));
-        let mut witnessed = self.witnesses.keys().rev().map(|it| it.0);
+        let mut witnessed =
+            Vec::from_iter(BTreeSet::from_iter(self.witnesses.keys().map(|it| it.0)));
+        witnessed.drain(..witnessed.len().saturating_sub(KEPT_WITNESSES));
         Recovered {
             root: self.root(),
             start: self.start(),
@@ -286,8 +286,7 @@ impl ModelStore {
             set_aside,
             grounds: grounds.filter(|it| it.1 != Ground::File && !self.is_rooted(it.0)).collect(),
             proofs: self.proofs.keys().copied().collect(),
-            witnessed: Vec::from_iter(BTreeSet::from_iter(witnessed.by_ref().take(KEPT_WITNESSES))),
-            older_witnesses_until: witnessed.next(),
+            witnessed,
             dropped: self.dropped_since(Slot(0)),
             led: self.led.clone(),
             instructions: self.instructions.clone(),
@@ -306,13 +305,17 @@ impl ModelStore {
             self.release(slot, sets);
         }
         self.found_damaged.clear();
-        self.lose_unsaved_notes();
+        self.lose_unsaved();
         self.recovered()
     }
 
-    /// Drops the notes that only the process had.
-    pub fn lose_unsaved_notes(&mut self) {
+    /// Drops the notes and the witnesses that only the process had.
+    pub fn lose_unsaved(&mut self) {
         self.unsaved_notes.clear();
+        while let Some((key, replaced)) = self.unsynced.pop() {
+            self.witnesses.remove(&key);
+            self.witnesses.extend(replaced.map(|it| (key, it)));
+        }
     }
 
     /// Deletes the epochs' files, and keeps the list that names them.
@@ -379,9 +382,9 @@ impl StoreReader for ModelStore {
         self.unsaved_notes.get(&slot).or(self.notes.get(&slot)).copied()
     }
 
-    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+    fn witnesses(&mut self, slot: Slot) -> Vec<Witness> {
         let from_slot = self.witnesses.range((slot, SetId::default())..);
-        from_slot.take_while(|(key, _)| key.0 == slot).map(|(_, shred)| shred.clone()).collect()
+        from_slot.take_while(|(key, _)| key.0 == slot).map(|(_, it)| it.clone()).collect()
     }
 
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {

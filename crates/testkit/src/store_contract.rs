@@ -10,8 +10,8 @@ use kestrel_protocol::{
     Validator, Write,
 };
 use kestrel_shred::{
-    BlockRef, ClusterId, CodedSet, CodingRule, EquivocationProof, SecretKey, Set, Shred, Shredder,
-    Slot,
+    BlockRef, ClusterId, CodedSet, CodingRule, EquivocationProof, SecretKey, Set, Shredder, Slot,
+    Witness,
 };
 
 use crate::ModelStore;
@@ -77,10 +77,8 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         what_let_a_block_in_is_kept_with_it,
         only_the_latest_drops_are_remembered,
         the_proofs_of_a_slot_are_kept_by_their_signers,
-        a_dropped_block_leaves_a_witness_of_its_last_set,
-        lower_witnesses_are_kept_like_the_others,
-        a_lost_block_of_small_sets_leaves_one_witness,
-        a_lost_block_leaves_a_lower_witness_for_each_doubling_of_its_sets,
+        a_dropped_block_keeps_its_witnesses_and_leaves_no_others,
+        a_witness_is_readable_at_once_and_no_header_replaces_a_shred,
         the_sets_of_a_rooted_block_keep_no_witnesses,
         a_slot_has_its_latest_note,
         every_witness_is_kept_and_the_latest_slots_are_listed,
@@ -291,79 +289,50 @@ fn the_proofs_of_a_slot_are_kept_by_their_signers(store: &mut dyn Subject) {
     assert_eq!(store.reader().proof_against(Slot(3), other), Some(proof_by(2, 3)));
 }
 
-fn a_dropped_block_leaves_a_witness_of_its_last_set(store: &mut dyn Subject) {
+fn a_dropped_block_keeps_its_witnesses_and_leaves_no_others(store: &mut dyn Subject) {
     let [rooted, pruned, voided] = [b"a", b"b", b"c"].map(|end| Block::new(3, None, end));
+    let witnesses = shreds_of(&pruned);
+    apply(store, witnesses.clone().map(Write::Witness));
     apply(store, [rooted.writes(), pruned.writes(), voided.writes()].concat());
     assert_eq!(store.reader().rooted_signer(Slot(3)), Ok(None));
     let void = Write::Drop(vec![Dropped::Voided(voided.id())]);
-    apply(store, [Write::Root(vec![rooted.id()]), pruned.prune(), void]);
+    apply(store, [Write::Root(vec![rooted.id()]), pruned.prune(), void, Write::Discard(Slot(3))]);
     assert_eq!(store.reopen().witnessed, [Slot(3)]);
-    let witnesses = store.reader().witnesses(Slot(3));
-    let blocks = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().block()));
-    assert_eq!(blocks, BTreeSet::from([Some(pruned.id()), Some(voided.id())]));
+    // The first set is the rooted block's too, but may be all that the other version has a shred of.
+    assert_eq!(witnesses_of(store, 3), witnesses);
     assert_eq!(store.reader().rooted_signer(Slot(3)), Ok(Some(key(1).public())));
 }
 
-fn lower_witnesses_are_kept_like_the_others(store: &mut dyn Subject) {
-    let sets = Block::new(3, None, b"end").sets;
-    let [lower, highest] = sets.map(|set| Shred::from(CodedSet::encode(&set).unwrap().shred(0)));
-    let write = Write::LowerWitnesses(vec![lower.clone()]);
-    apply(store, [Write::Witnesses(vec![highest.clone()]), write.clone(), write]);
-    let recovered = store.reopen();
-    assert_eq!((recovered.witnessed, recovered.older_witnesses_until), (vec![Slot(3)], None));
-    let found = store.reader().witnesses(Slot(3));
-    assert!(found.len() == 2 && found.contains(&lower) && found.contains(&highest));
+fn shreds_of(block: &Block) -> [Witness; 2] {
+    block.sets.each_ref().map(|set| Witness::Shred(CodedSet::encode(set).unwrap().shred(0).into()))
 }
 
-// Bug 226.
-fn a_lost_block_of_small_sets_leaves_one_witness(store: &mut dyn Subject) {
-    let shredder = Shredder::new(CLUSTER, key(1), CodingRule::new(4, 4).unwrap(), Slot(3), None);
-    let sets = Vec::from_iter(shredder.sets(&[0; 300_000]).map(|coded| coded.set()));
-    let ids = Vec::from_iter(sets.iter().map(|set| set.header().id()));
-    let block = sets[73].header().block().unwrap();
-    let info = BlockInfo { block, parent: None, len: 300_000, signer: key(1).public() };
-    let ending = [Write::Block(info, ids), Write::Drop(vec![Dropped::Pruned(block)])];
-    apply(store, Vec::from_iter(sets.into_iter().map(Write::Set).chain(ending)));
-    let witnesses = store.reader().witnesses(Slot(3));
-    let numbers = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().number));
-    assert_eq!(numbers, BTreeSet::from([73]));
+fn witnesses_of(store: &mut dyn Subject, slot: u64) -> Vec<Witness> {
+    let mut witnesses = store.reader().witnesses(Slot(slot));
+    witnesses.sort_by_key(|it| (it.header().number, it.header().id(), it.shred().is_none()));
+    witnesses.dedup_by_key(|it| it.header().id());
+    witnesses
 }
 
-// Bug 187.
-fn a_lost_block_leaves_a_lower_witness_for_each_doubling_of_its_sets(store: &mut dyn Subject) {
-    let (rule, len) = (CodingRule::new(32, 32).unwrap(), 2_000_000);
-    let shredder = Shredder::new(CLUSTER, key(1), rule, Slot(3), None);
-    let sets = Vec::from_iter(shredder.sets(&vec![0; len as usize]).map(|coded| coded.set()));
-    let ids = Vec::from_iter(sets.iter().map(|set| set.header().id()));
-    let block = sets[61].header().block().unwrap();
-    let info = BlockInfo { block, parent: None, len, signer: key(1).public() };
-    let ending = [Write::Block(info, ids), Write::Drop(vec![Dropped::Pruned(block)])];
-    apply(store, Vec::from_iter(sets.into_iter().map(Write::Set).chain(ending)));
-    store.reopen();
-    let witnesses = store.reader().witnesses(Slot(3));
-    let numbers = BTreeSet::from_iter(witnesses.iter().map(|it| it.signed_header().number));
-    assert_eq!(numbers, BTreeSet::from([1, 3, 7, 15, 31, 61]));
+fn a_witness_is_readable_at_once_and_no_header_replaces_a_shred(store: &mut dyn Subject) {
+    let [first, last] = shreds_of(&Block::new(3, None, b"end"));
+    let [first_header, last_header] = [&first, &last].map(|it| Witness::Header(*it.header()));
+    let witnesses = [&first_header, &first, &first_header, &last_header];
+    apply(store, witnesses.map(|it| Write::Witness(it.clone())));
+    let kept = [first, last_header];
+    assert_eq!(witnesses_of(store, 3), kept);
+    apply(store, [Write::Sync]);
+    assert_eq!(store.reopen().witnessed, [Slot(3)]);
+    assert_eq!(witnesses_of(store, 3), kept);
 }
 
-// Bug 226.
 fn the_sets_of_a_rooted_block_keep_no_witnesses(store: &mut dyn Subject) {
-    let shreds = |block: &Block| {
-        block.sets.each_ref().map(|set| Shred::from(CodedSet::encode(set).unwrap().shred(0)))
-    };
-    let [rooted, rival] = [b"a", b"b"].map(|end| Block::new(3, None, end));
-    let ([lower, highest], [_, other]) = (shreds(&rooted), shreds(&rival));
-    let stalled = Write::LowerWitnesses(vec![lower, other.clone()]);
-    apply(store, [stalled.clone(), Write::Witnesses(vec![highest])]);
+    let rooted = Block::new(3, None, b"a");
+    apply(store, shreds_of(&rooted).map(Write::Witness));
     apply(store, rooted.writes());
     apply(store, [Write::Root(vec![rooted.id()])]);
-    store.reopen();
-    assert_eq!(store.reader().witnesses(Slot(3)), std::slice::from_ref(&other));
-
-    // It stalls again while it is being mended.
-    apply(store, [stalled]);
-    apply(store, rooted.writes());
-    store.reopen();
-    assert_eq!(store.reader().witnesses(Slot(3)), [other]);
+    assert_eq!(store.reader().last_witnessed(Slot(9)), None);
+    assert_eq!(store.reopen().witnessed, []);
 }
 
 fn a_slot_has_its_latest_note(store: &mut dyn Subject) {
@@ -378,13 +347,14 @@ fn a_slot_has_its_latest_note(store: &mut dyn Subject) {
 
 fn every_witness_is_kept_and_the_latest_slots_are_listed(store: &mut dyn Subject) {
     let slots = Vec::from_iter((0..KEPT_WITNESSES as u64 + 10).map(Slot));
-    let shreds = Vec::from_iter(slots.iter().map(|slot| proof(slot.0).shreds()[0].clone()));
+    let shreds =
+        Vec::from_iter(slots.iter().map(|slot| Witness::Shred(proof(slot.0).shreds()[0].clone())));
     for batch in [&shreds[5..600], &shreds[500..], &shreds[..5]] {
-        apply(store, [Write::Witnesses(batch.to_vec())]);
+        apply(store, batch.iter().cloned().map(Write::Witness).chain([Write::Sync]));
         store.reopen();
     }
     let recovered = store.reopen();
-    assert!(recovered.witnessed == slots[10..] && recovered.older_witnesses_until == Some(Slot(9)));
+    assert!(recovered.witnessed == slots[10..]);
     for (slot, shred) in slots.into_iter().zip(shreds) {
         assert_eq!(store.reader().witnesses(slot), [shred]);
         assert_eq!(store.reader().last_witnessed(slot), Some(slot));

@@ -34,6 +34,7 @@ pub enum Event {
     Connected(BlockRef),
     Missing(Slot),
     Invalid(Slot),
+    EvidenceUnsaved(Slot),
     Equivocation(EquivocationProof),
     UnconfirmedProof(EquivocationProof),
     Rooted(BlockRef),
@@ -60,6 +61,7 @@ impl TryFrom<proto::Event> for Event {
             }
             Kind::Connected(block) => Self::Connected(block.try_into()?),
             Kind::Missing(slot) => Self::Missing(Slot(slot)),
+            Kind::EvidenceUnsaved(slot) => Self::EvidenceUnsaved(Slot(slot)),
             Kind::Invalid(slot) => Self::Invalid(Slot(slot)),
             Kind::Equivocation(proof) => Self::Equivocation(HeldProof::try_from(proof)?.proof),
             Kind::UnconfirmedProof(it) => Self::UnconfirmedProof(HeldProof::try_from(it)?.proof),

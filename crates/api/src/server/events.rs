@@ -18,6 +18,7 @@ pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
         }
         Event::Connected(block) => Kind::Connected(block.into()),
         Event::Missing(slot) => Kind::Missing(slot.0),
+        Event::EvidenceUnsaved(slot) => Kind::EvidenceUnsaved(slot.0),
         Event::Invalid(slot) => Kind::Invalid(slot.0),
         Event::Equivocation(proof) => {
             Kind::Equivocation(HeldProof { proof, leader_confirmed: true }.into())

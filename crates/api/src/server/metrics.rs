@@ -40,7 +40,7 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
     ])
 }
 
-fn outcome_counts(it: &OutcomeStats) -> [(&'static str, &'static str, u64); 8] {
+fn outcome_counts(it: &OutcomeStats) -> [(&'static str, &'static str, u64); 9] {
     [
         ("complete_blocks", "Blocks completed.", it.complete),
         ("repaired_blocks", "Completed blocks that needed repair.", it.repaired),
@@ -49,6 +49,11 @@ fn outcome_counts(it: &OutcomeStats) -> [(&'static str, &'static str, u64); 8] {
         ("missing_slots", "Slots reported missing, skipped ones too.", it.missing),
         ("invalid_slots", "Slots with a badly coded version.", it.invalid),
         ("equivocations", "Slots whose leader signed two versions.", it.equivocations),
+        (
+            "unsaved_evidence_slots",
+            "Slots whose headers the disk did not take.",
+            it.unsaved_evidence,
+        ),
         ("failed_publishes", "Own blocks that were never finished.", it.failed_publishes),
     ]
 }

@@ -62,6 +62,7 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
         Event::FirstWave(wave) => slot("first_wave", &wave.slot),
         Event::Sent(it) => block("sent", it),
         Event::Missing(it) => slot("missing", it),
+        Event::EvidenceUnsaved(it) => slot("evidence_unsaved", it),
         Event::Invalid(it) => slot("invalid", it),
         Event::Equivocation(proof) => slot("equivocation", &proof.slot()),
         Event::PublishFailed(it, _) => slot("publish_failed", it),

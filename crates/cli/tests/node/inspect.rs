@@ -7,7 +7,7 @@ use kestrel_protocol::{
     BlockInfo, Dropped, EpochSpec, Instructions, KEPT_WITNESSES, Validator, ValidatorFile, Write,
 };
 use kestrel_shred::{
-    BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Shred, Shredder, Slot,
+    BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Shred, Shredder, Slot, Witness,
 };
 use kestrel_store::{Error, Store};
 use tempfile::TempDir;
@@ -112,9 +112,11 @@ fn it_fails_a_folder_with_any_page_damaged_or_any_file_lost() {
     write(&dir, &[Write::NoteLeader(Slot(1000), note)]);
     let proof_file = format!("proofs/3-{}", proof.signer());
     // The earliest of these has to move to the older ones.
-    let witnesses = (0..=KEPT_WITNESSES as u64).map(|slot| shred(10 + slot, b"a")).collect();
+    let witnesses = (0..=KEPT_WITNESSES as u64)
+        .map(|slot| Write::Witness(Witness::Shred(shred(10 + slot, b"a"))));
     let prune = Write::Drop(vec![Dropped::Pruned(fork)]);
-    write(&dir, &[Write::Proof(proof), Write::Epoch(epoch), prune, Write::Witnesses(witnesses)]);
+    write(&dir, &[Write::Proof(proof), Write::Epoch(epoch), prune]);
+    write(&dir, &Vec::from_iter(witnesses.chain([Write::Sync])));
     let args = "data --verify --validators right.toml";
     expect(&dir, args, 0, "flaws: 0");
 

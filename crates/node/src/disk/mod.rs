@@ -7,8 +7,8 @@
 //! None of those three waits for an archive. A node that has one starts further threads, which read
 //! archived blocks for peers and for clients, and move old blocks there.
 
+pub(crate) mod closing;
 pub(crate) mod history;
-pub(crate) mod last_write;
 pub(crate) mod reads;
 pub(crate) mod reporter;
 pub(crate) mod steps;

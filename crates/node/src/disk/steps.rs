@@ -63,7 +63,8 @@ pub(crate) fn write(
 }
 
 pub(super) fn is_mid_block(write: &Write) -> bool {
-    matches!(write, Write::Set(set) if set.header().number > 0 && !set.header().last)
+    matches!(write, Write::Witness(_))
+        || matches!(write, Write::Set(set) if set.header().number > 0 && !set.header().last)
 }
 
 /// Answers a peer's query from the local disk or from what has been downloaded, or passes it on to `archive`.

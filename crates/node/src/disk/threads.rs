@@ -11,8 +11,8 @@ use kestrel_protocol::{Compute, Query, Write};
 use kestrel_store::{Reader, Store};
 
 use crate::config::History;
+use crate::disk::closing;
 use crate::disk::history::{HistoryThreads, LargestBlock, Mover};
-use crate::disk::last_write;
 use crate::disk::reads::{Job, Reads};
 use crate::disk::reporter::{DiskResult, Reporter};
 use crate::disk::steps::{
@@ -24,9 +24,6 @@ use crate::stats::HistoryStats;
 /// In the middle of a block, the write thread lets sets collect for this long. Waking the thread
 /// for each set would cost more than writing it, and the store buffers such sets anyway.
 const WRITE_BATCH_DELAY: Duration = Duration::from_millis(25);
-
-/// How often the write thread tries again to write the witnesses that wait in memory.
-const WITNESS_RETRY: Duration = Duration::from_secs(1);
 
 /// How many archived blocks can be read for clients at once.
 const ARCHIVE_READ_THREADS: usize = 4;
@@ -43,7 +40,6 @@ pub(crate) struct DiskOptions {
 /// finish.
 pub(crate) struct DiskThreads {
     writes: Sender<Write>,
-    last_write: Sender<Vec<Write>>,
     queries: Sender<Query>,
     reads: Reads,
     history: HistoryThreads,
@@ -63,7 +59,6 @@ impl DiskThreads {
         let report = Arc::new(report);
         let reporter = || Reporter(report.clone());
         let (writes, write_queue) = crossbeam_channel::unbounded();
-        let (last_write, last_queue) = crossbeam_channel::bounded(1);
         let (queries, query_queue) = crossbeam_channel::unbounded();
         let (reads, read_queue, archive_read_queue) = Reads::new();
         let (archive_queries, archive_query_queue) =
@@ -94,11 +89,11 @@ impl DiskThreads {
         }
         let history = HistoryThreads::start(folder.clone(), store.reader(), mover, reporter)?;
         let threads = Joiner::default();
-        let mut disk = Self { writes, last_write, queries, reads, history, largest_block, threads };
+        let mut disk = Self { writes, queries, reads, history, largest_block, threads };
         let (mut for_peers, for_clients) = (store.reader(), store.reader());
         disk.spawn("kestrel-write", reporter(), move |reporter| {
             write(&mut store, write_queue, reporter);
-            last_write::close(store, folder, last_queue.try_recv().unwrap_or_default());
+            closing::close(store, folder);
         })?;
         disk.spawn("kestrel-serve", reporter(), move |reporter| {
             for query in query_queue {
@@ -129,11 +124,6 @@ impl DiskThreads {
         if hurry {
             self.threads.0[0].thread().unpark();
         }
-    }
-
-    /// Sets the [writes](last_write) that follow all others, when this is dropped.
-    pub(crate) fn write_last(&self, writes: Vec<Write>) {
-        let _ = self.last_write.try_send(writes);
     }
 
     pub(crate) fn query(&self, query: Query) {
@@ -173,19 +163,9 @@ fn spawn(
 }
 
 fn write(store: &mut Store, queue: Receiver<Write>, reporter: &Reporter) {
-    let mut retry_at = Instant::now() + WITNESS_RETRY;
-    loop {
-        match queue.recv_deadline(retry_at) {
-            Ok(first) => {
-                if steps::write(store, first, &queue, reporter) {
-                    thread::park_timeout(WRITE_BATCH_DELAY);
-                }
-            }
-            Err(RecvTimeoutError::Timeout) => {
-                store.retry_witnesses();
-                retry_at = Instant::now() + WITNESS_RETRY;
-            }
-            Err(RecvTimeoutError::Disconnected) => return,
+    while let Ok(first) = queue.recv() {
+        if steps::write(store, first, &queue, reporter) {
+            thread::park_timeout(WRITE_BATCH_DELAY);
         }
     }
 }

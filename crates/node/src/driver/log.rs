@@ -55,6 +55,10 @@ fn log(event: &Event) {
         Event::Equivocation(proof) => {
             tracing::warn!(slot = proof.slot().0, conflict = %proof.conflict(), "equivocation");
         }
+        Event::EvidenceUnsaved(slot) => tracing::warn!(
+            slot = slot.0,
+            "the disk has not taken the evidence of a slot; give it room"
+        ),
         Event::Invalid(slot) => tracing::warn!(slot = slot.0, "a badly coded block"),
         Event::PublishFailed(slot, error) => {
             tracing::warn!(slot = slot.0, %error, "publishing failed");

@@ -76,8 +76,6 @@ impl Driver {
                 mailbox.wait(&host.listener.socket, hook_timer.min(timer).saturating_sub(took));
             }
         }
-        let last = [self.core.protocol.last_write(), self.core.protocol.last_lower_write()];
-        self.core.host.disk.write_last(last.into_iter().flatten().collect());
     }
 
     /// Runs one turn, except for flushing the outbox. Returns how many datagrams it read.

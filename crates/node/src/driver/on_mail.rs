@@ -247,7 +247,10 @@ impl<H: Host> Core<H> {
     ) {
         let disk = &mut self.stats.disk;
         let synced = writes.iter().any(|write| {
-            !matches!(write, Write::Set(_) | Write::Discard(_) | Write::UseReserve(_))
+            !matches!(
+                write,
+                Write::Set(_) | Write::Witness(_) | Write::Discard(_) | Write::UseReserve(_)
+            )
         });
         if synced { &mut disk.sync_time } else { &mut disk.write_time }.record(took);
         for (write, result) in writes.into_iter().zip(results) {

@@ -42,7 +42,7 @@ async fn send_two_sets(leader: &Node, node: &Node) -> Result<Publisher, Error> {
 /// Waits until the watched node's folder has a witness of the second set.
 async fn witnessed(rig: &Rig) {
     let on_disk = || Reader::open(&rig.config(1).data_dir).map(|mut it| it.witnesses(SLOT));
-    while !on_disk().iter().flatten().any(|it| it.signed_header().number == 1) {
+    while !on_disk().iter().flatten().any(|it| it.header().number == 1) {
         pause().await;
     }
 }
@@ -94,7 +94,7 @@ fn a_stop_leaves_a_witness_of_an_unfinished_version_whether_or_not_its_slot_is_o
 
 // Bug 187.
 #[test]
-fn a_stop_leaves_the_lower_witnesses_of_an_unfinished_version() {
+fn a_stop_leaves_the_earlier_headers_of_an_unfinished_version() {
     let rig = two_validators();
     let (leader, node) = (rig.start(0), rig.start(1));
     run(async {
@@ -127,7 +127,6 @@ fn a_stop_with_an_unfinished_version_ends_although_the_disk_hangs() {
     let rig = two_validators();
     let (leader, (node, is_hung)) = (rig.start(0), start_on_a_disk_that_may_hang(&rig));
     run(async {
-        // The node does not open the slot, so for ten seconds only the stop writes its witness.
         let _publisher = send_two_sets(&leader, &node).await?;
         is_hung.store(true, SeqCst);
         node.shutdown().await;

@@ -356,6 +356,10 @@ impl WriteQueue {
         write: &Write,
         result: Result<(), WriteFailed>,
     ) {
+        if matches!(write, Write::Witness(_) | Write::Sync) {
+            // These have an event of their own, and must not hold back the repair that frees a full disk.
+            return;
+        }
         if let Write::NoteLeader(slot, note) = *write {
             // Nothing waits for a note, so its failure is no disk fault.
             self.queued_notes = self.queued_notes.saturating_sub(1);

@@ -1,21 +1,30 @@
 //! Proofs of equivocation: keeping one for each slot and signer, and getting it to every node (E1 to E4).
 //!
 //! A node that learns of a proof pushes it to a few peers, who do the same. A node that the pushes
-//! miss, or that was away, gets the proof when it next asks a peer for its status. A proof is two
-//! shreds, which do not fit one datagram, so it travels as two *halves*.
+//! miss, or that was away, gets the proof when it next asks a peer for its status.
 //!
 //! A proof says only that a key signed a slot twice. That stays true, so no proof is ever withdrawn.
-//! [`leaders`] works out whether the key led the slot, and [`versions`] sees to it that the versions of a slot meet.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | [`witnesses`] | writes down every header that the node takes |
+//! | [`versions`] | sees to it that the versions of a slot meet |
+//! | [`comparison`] | finds the headers that conflict, and a shred for each |
+//! | [`halves`] | sends a proof, and puts it together again |
+//! | [`leaders`] | works out whether the signer led the slot |
 
+pub(crate) mod comparison;
+pub(crate) mod halves;
 pub(crate) mod leaders;
 pub(crate) mod versions;
+pub(crate) mod witnesses;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kestrel_shred::{EquivocationProof, PublicKey, Shred, Slot};
+use kestrel_shred::{EquivocationProof, PublicKey, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::leaders::HeldProof;
@@ -24,7 +33,7 @@ use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::Outputs;
-use crate::io::query::{self, Lookup, Query};
+use crate::io::query::{Lookup, Query};
 use crate::io::storage::{Write, WriteFailed};
 use crate::rate_limiter::RateLimiter;
 use crate::signature_budget::SignatureBudget;
@@ -55,10 +64,6 @@ const OLD_PROOF_BURST: Duration = ms(4000);
 /// A second burst is kept for leaders against whom no old proof was adopted in this time, so that
 /// one leader's flood cannot hide another leader's equivocation.
 const REPEAT_OFFENDER_PERIOD: Duration = ms(10_000);
-
-/// How many first halves one peer may have waiting for their second halves, and for how long.
-const HALVES_PER_PEER: usize = 4;
-const HALF_LIFETIME: Duration = ms(2000);
 
 /// The most proofs that are kept in memory while the disk is slow or failing.
 const MAX_UNSAVED: usize = 256;
@@ -102,14 +107,12 @@ pub(crate) struct Equivocations {
     /// The proofs whose files are damaged. They are not in `proven` until they are adopted again.
     damaged: BTreeSet<Accusation>,
     /// Old proofs, and those whose write is to be tried again. They go to the store one at a time,
-    /// because blocks wait in the same queue, and each proof costs two syncs.
+    /// because blocks wait in the same queue, and each proof costs a sync.
     waiting: VecDeque<EquivocationProof>,
     /// The proof from `waiting` that the store has now.
     writing: Option<Accusation>,
     /// Proofs whose write failed. The next sweep moves them to `waiting`.
     failed: Vec<EquivocationProof>,
-    /// The unpaired halves that each peer has sent, and when each arrived.
-    halves: BTreeMap<ValidatorIndex, Vec<(Shred, Time)>>,
     /// The slot whose proof has last been sent unasked.
     turn: Slot,
     old_proofs: RateLimiter,
@@ -135,6 +138,10 @@ impl Equivocations {
 
     pub(crate) fn holds(&self, (slot, signer): Accusation) -> bool {
         self.signers(slot).binary_search(&signer).is_ok()
+    }
+
+    pub(crate) fn is_saved(&self, accusation: Accusation) -> bool {
+        self.holds(accusation) && !self.untold.contains(&accusation)
     }
 
     pub(crate) fn insert(&mut self, (slot, signer): Accusation, is_confirmed: bool) {
@@ -208,24 +215,6 @@ impl Equivocations {
         Some(self.any_of(out, self.turn))
     }
 
-    /// Keeps half of a proof, or returns the proof if `from` has sent its other half.
-    pub(crate) fn pair(
-        &mut self,
-        now: Time,
-        from: ValidatorIndex,
-        half: Shred,
-    ) -> Option<EquivocationProof> {
-        let waiting = self.halves.entry(from).or_default();
-        let mut others = waiting.iter().rev();
-        let proof =
-            others.find_map(|(other, _)| EquivocationProof::new(other.clone(), half.clone()));
-        if proof.is_none() {
-            waiting.drain(..waiting.len().saturating_sub(HALVES_PER_PEER - 1));
-            waiting.push((half, now));
-        }
-        proof
-    }
-
     /// Whether a new proof may be adopted: the ration has room for it, and its signatures are good (E2).
     pub(crate) fn check(
         &self,
@@ -240,8 +229,8 @@ impl Equivocations {
             return Err(DropReason::OverBudget);
         }
         let Source::Peer(from) = source else { return Ok(()) };
-        for shred in proof.shreds() {
-            signatures.verify_header(env, out, from, shred.signed_header())?;
+        for header in proof.signed_headers() {
+            signatures.verify_header(env, out, from, header)?;
         }
         Ok(())
     }
@@ -382,11 +371,7 @@ impl Equivocations {
         self.review_next(out);
     }
 
-    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.halves.remove(&peer);
-    }
-
-    /// Tries the failed writes and reads again, and drops the halves whose second half never came.
+    /// Tries the failed writes and reads again.
     pub(crate) fn sweep(&mut self, env: &Env, out: &mut Outputs) {
         debug_assert!(
             self.unsaved() <= MAX_UNSAVED && self.untold.iter().all(|&it| self.holds(it))
@@ -395,10 +380,6 @@ impl Equivocations {
         self.write_next(out);
         self.review_next(out);
         self.last_convicted.retain(|_, at| env.now < *at + REPEAT_OFFENDER_PERIOD);
-        self.halves.retain(|_, waiting| {
-            waiting.retain(|(_, came)| env.now < *came + HALF_LIFETIME);
-            !waiting.is_empty()
-        });
     }
 }
 
@@ -416,6 +397,6 @@ fn push(env: &Env, out: &mut Outputs, proof: &EquivocationProof) {
     peers.extend((0..PUSH_BY_STAKE).filter_map(|_| out.peer_by_stake(env)));
     peers.extend(out.fed.repeat(PUSHES_TO_FOLLOWER));
     for peer in peers {
-        query::halves(proof).into_iter().for_each(|half| out.send(env, peer, half));
+        halves::proof_packets(proof).into_iter().for_each(|body| out.send(env, peer, body));
     }
 }

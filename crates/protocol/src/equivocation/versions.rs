@@ -1,10 +1,10 @@
 //! Making the versions of a slot meet, wherever and whenever the leader has sent them (E1, E4).
 //!
-//! Every version that a node has taken is in memory, is a stored block, or has a witness in the store.
-//! They are *compared* whenever one of them changes its place, and when their leader becomes known. No
+//! Every version that a node has taken has witnesses in the store, or is its rooted block.
+//! They are *compared* whenever one is completed, given up or dropped, and when their leader becomes known. No
 //! peer can ask for such a comparison, so none is refused: they wait their turn, one for each slot.
 //!
-//! Versions that different nodes have meet by being *shown*: a node sends a shred to a few peers when
+//! Versions that different nodes have meet by being *shown*: a node sends signed headers to a few peers when
 //! it completes a block, when it prunes one, and when it is shown a recent block that it lacks. It also
 //! shows its witnesses in turn, for ever, so no loss or partition is final.
 
@@ -12,16 +12,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, Shred, Slot};
+use kestrel_shred::{BlockRef, Shred, SignedHeader, Slot};
 
 use crate::equivocation::some_peers;
-use crate::ingest::assembly::Assembly;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::io::query::{Lookup, Query};
-use crate::io::storage::{KEPT_WITNESSES, Write};
+use crate::io::storage::KEPT_WITNESSES;
 use crate::time::ms;
-use crate::wire::packet::{Body, Route};
+use crate::wire::message::Message;
+use crate::wire::packet::Body;
+use crate::wire::shown::{SHOWN_PER_MESSAGE, Shown};
 
 /// How many peers a version is shown to. One that every node shows on reaches 98% of them.
 pub(crate) const SHOWN_TO: usize = 4;
@@ -55,7 +56,9 @@ pub(crate) struct Versions {
 }
 
 impl Versions {
-    pub(crate) fn new(witnessed: Vec<Slot>, older_until: Option<Slot>) -> Self {
+    pub(crate) fn new(witnessed: Vec<Slot>) -> Self {
+        let first = witnessed.first().filter(|_| witnessed.len() == KEPT_WITNESSES);
+        let older_until = first.and_then(|first| first.0.checked_sub(1)).map(Slot);
         let (witnessed, older_turn) = (witnessed.into_iter().collect(), Some(Slot(u64::MAX)));
         Self { witnessed, older_until, older_turn, ..Self::default() }
     }
@@ -117,13 +120,6 @@ impl Versions {
         self.shown.insert(last.signed_header().slot, last);
     }
 
-    /// A shred of each version of `slot` that is in memory.
-    pub(crate) fn in_memory(&self, assembly: &Assembly, slot: Slot) -> Vec<Shred> {
-        let mut shreds = assembly.witnesses(slot);
-        shreds.extend(self.shown(slot).filter(|it| assembly.header_of(it).is_none()).cloned());
-        shreds
-    }
-
     /// Has `slot` compared, and then shown to this many `peers` if that makes no proof.
     pub(crate) fn compare(&mut self, slot: Slot, peers: usize) {
         let due = self.due.entry(slot).or_default();
@@ -133,14 +129,11 @@ impl Versions {
         }
     }
 
-    /// Gives the store the latest slot that is due, unless it has one already.
-    pub(crate) fn compare_next(&mut self, out: &mut Outputs, assembly: &Assembly) {
-        if self.comparing.is_none()
-            && let Some((slot, peers)) = self.due.pop_last()
-        {
-            self.comparing = Some(peers);
-            out.query(Query::own(Lookup::Versions(slot, self.in_memory(assembly, slot))));
-        }
+    /// The latest slot that is due, which the store is now to compare, unless it has one already.
+    pub(crate) fn begin_comparison(&mut self) -> Option<Slot> {
+        let (slot, peers) = self.comparing.is_none().then(|| self.due.pop_last())??;
+        self.comparing = Some(peers);
+        Some(slot)
     }
 
     /// Ends the comparison that the store was making, and returns how many peers are to be shown the slot.
@@ -148,18 +141,14 @@ impl Versions {
         self.comparing.take().unwrap_or_default()
     }
 
-    /// Gives the store the shown shreds of slots that are no longer recent, unless it `has_held` their blocks.
-    pub(crate) fn sweep(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        has_held: impl Fn(BlockRef) -> bool,
-    ) {
-        let old = self.shown.extract_if(.., |&slot, _| !is_recent(env, slot)).map(|(_, it)| it);
-        let witnesses =
-            Vec::from_iter(old.filter(|it| !it.signed_header().block().is_some_and(&has_held)));
-        if !witnesses.is_empty() {
-            out.write(Write::Witnesses(witnesses));
+    /// Leaves the shown shreds of slots that are no longer recent to the store, unless it `has_held` their blocks.
+    pub(crate) fn sweep(&mut self, env: &Env, has_held: impl Fn(BlockRef) -> bool) {
+        for (slot, last) in
+            Vec::from_iter(self.shown.extract_if(.., |&slot, _| !is_recent(env, slot)))
+        {
+            if !last.signed_header().block().is_some_and(&has_held) {
+                self.note_witness(slot);
+            }
         }
     }
 }
@@ -169,9 +158,25 @@ fn is_recent(env: &Env, slot: Slot) -> bool {
     (live.start..live.end + SHOWN_ON_FOR).contains(&env.now)
 }
 
-/// Sends `shred` to this many random peers, to be compared with what they have (E4).
-pub(crate) fn show(env: &Env, out: &mut Outputs, shred: &Shred, peers: usize) {
+/// Sends `evidence` to this many random peers, to be compared with what they have (E4).
+pub(crate) fn show(env: &Env, out: &mut Outputs, evidence: Body, peers: usize) {
     for peer in some_peers(env, out, peers) {
-        out.send(env, peer, Body::Shred(Route::Evidence, shred.clone()));
+        out.send(env, peer, evidence.clone());
+    }
+}
+
+/// Shows headers of one slot. If they do not fit one message, it has the first and some of the others.
+pub(crate) fn show_headers(
+    env: &Env,
+    out: &mut Outputs,
+    mut headers: Vec<SignedHeader>,
+    peers: usize,
+) {
+    if peers > 0
+        && let [_, others @ ..] = &mut headers[..]
+    {
+        out.rng.shuffle(others);
+        headers.truncate(SHOWN_PER_MESSAGE);
+        show(env, out, Message::Shown(Shown::Headers(headers)).encode(), peers);
     }
 }

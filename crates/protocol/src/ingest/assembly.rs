@@ -2,12 +2,11 @@
 //!
 //! Everything is keyed by set id, so versions of a slot are never combined (I3). A set's shreds are
 //! kept only until the set is rebuilt. After that its bytes live in the store, and one shred stays
-//! here as a *witness*, to make a proof with if a conflicting version appears. The store is given
-//! the witnesses of the versions that are no block when their slot falls idle, and when it is forgotten.
+//! here, to make a proof with if a conflicting version appears.
 //! The caller decides which sets may enter, and so bounds the memory.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_shred::{
     BlockRef, CodedSet, Header, PAYLOAD_BYTES, Place, SetId, Shred, SignedHeader, Slot, Unhashed,
@@ -19,7 +18,7 @@ use crate::ingest::partial_set::{InsertOutcome, PartialSet};
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::io::storage::{BlockInfo, Write, leaves_lower_witness};
+use crate::io::storage::{BlockInfo, Write};
 use crate::policy::PROMISED_WITHIN;
 use crate::time::{Time, ms};
 use crate::wire::packet::{MAX_DATAGRAM_BYTES, Route, UnhashedBarePacket};
@@ -27,10 +26,6 @@ use crate::wire::shred_bitmap::ShredBitmap;
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
 const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
-
-/// How long an unfinished block goes without a new shred before its witnesses are written. That takes
-/// syncs, so a block that is merely on its way should leave none.
-const WITNESSED_AFTER: std::time::Duration = ms(1000);
 
 /// How long a slot whose sets all belong to stored blocks is kept after its last useful shred.
 const FINISHED_SLOT_TIMEOUT: std::time::Duration = ms(1000);
@@ -43,13 +38,6 @@ const FEWEST_LEFTOVER_SHREDS: usize = 8192;
 /// the garblers. A leader that codes every set badly would otherwise cost each node several slots
 /// of CPU time.
 const MOST_QUICK_SEARCHES: usize = 8;
-
-/// The most sets that stand for the versions of one slot. Two are enough for a proof.
-const WITNESSES_PER_SLOT: usize = 8;
-
-/// The most writes, and witnesses of highest sets, that a slot causes by falling idle. The witnesses of a
-/// version that loses are kept for ever.
-const IDLE_WITNESSES_PER_SLOT: usize = 8;
 
 /// How far a set has got.
 pub(crate) enum Stage {
@@ -164,10 +152,6 @@ struct SlotState {
     reached_peers: Option<Time>,
     /// How many of its sets have begun to search for garbled shreds.
     searches: usize,
-    /// The highest sets whose witnesses were written because it fell idle, the lower ones, and how many writes they took.
-    witnessed: Vec<SetId>,
-    witnessed_lower: Vec<SetId>,
-    idle_writes: usize,
 }
 
 impl SlotState {
@@ -200,64 +184,6 @@ impl SlotState {
 
     fn sets(&self) -> impl DoubleEndedIterator<Item = &SetState> {
         self.places.iter().flatten()
-    }
-
-    /// The sets that stand for the slot's versions: each signer's highest, and those that have a rival.
-    fn witnesses(&self) -> Vec<&SetState> {
-        let mut kept = Vec::<&SetState>::new();
-        for versions in self.places.iter().rev() {
-            for set in versions {
-                let highest = kept.iter().find(|it| it.header.signer == set.header.signer);
-                let is_another = highest.is_none_or(|it| it.header.conflict(&set.header).is_some());
-                if kept.len() < WITNESSES_PER_SLOT && (is_another || versions.len() > 1) {
-                    kept.push(set);
-                }
-            }
-        }
-        kept
-    }
-
-    /// The further sets that stand for its unfinished versions. Each must have been stored, with as many others as
-    /// come before it, so a leader gets no more witnesses than blocks of those bytes would leave.
-    fn lower_witnesses(&self) -> impl Iterator<Item = &SetState> {
-        let highest = Vec::from_iter(self.witnesses().iter().map(|set| set.header.id()));
-        let stored =
-            || self.sets().filter(|it| matches!(it.stage, Stage::Stored | Stage::Available));
-        let count = stored().count();
-        let lower = stored().filter(move |set| {
-            usize::from(set.header.number) < count
-                && leaves_lower_witness(&set.header)
-                && !set.claimed
-                && !highest.contains(&set.header.id())
-        });
-        lower.take(WITNESSES_PER_SLOT)
-    }
-
-    /// Those of them that the store has not been given.
-    fn unwritten_lower_witnesses(&self) -> impl Iterator<Item = Shred> {
-        let is_new = |id| !self.witnessed.contains(&id) && !self.witnessed_lower.contains(&id);
-        let new = self.lower_witnesses().filter(move |set| is_new(set.header.id()));
-        new.map(|set| set.witness.clone().into())
-    }
-
-    /// The witnesses to write now that the slot is idle. No disk limit counts them, so a set for which there
-    /// was no room leaves none.
-    fn take_idle_witnesses(&mut self) -> Vec<Shred> {
-        if self.idle_writes == IDLE_WITNESSES_PER_SLOT {
-            return Vec::new();
-        }
-        let new = self.witnesses().into_iter().filter(|set| {
-            let has_room = !set.declined || set.is_whole();
-            has_room && !set.claimed && !self.witnessed.contains(&set.header.id())
-        });
-        let new = new.take(IDLE_WITNESSES_PER_SLOT - self.witnessed.len());
-        let mut shreds = Vec::from_iter(new.map(|set| Shred::from(set.witness.clone())));
-        self.witnessed.extend(shreds.iter().map(|it| it.signed_header().id()));
-        let lower = Vec::from_iter(self.unwritten_lower_witnesses());
-        self.witnessed_lower.extend(lower.iter().map(|it| it.signed_header().id()));
-        shreds.extend(lower);
-        self.idle_writes += usize::from(!shreds.is_empty());
-        shreds
     }
 
     fn partial_sets(&mut self) -> impl Iterator<Item = &mut PartialSet> {
@@ -328,6 +254,8 @@ impl SlotState {
 #[derive(Default)]
 pub(crate) struct Assembly {
     slots: BTreeMap<Slot, SlotState>,
+    /// The slots that have left memory with an unfinished version. Each sweep takes them.
+    pub(crate) given_up: BTreeSet<Slot>,
 }
 
 impl Assembly {
@@ -348,12 +276,6 @@ impl Assembly {
     pub(crate) fn conflict(&self, header: &Header) -> Option<&VerifiedShred> {
         let mut sets = self.sets(header.slot);
         sets.find(|set| set.header.conflict(header).is_some()).map(|set| &set.witness)
-    }
-
-    /// A shred of each version of `slot` that is in memory.
-    pub(crate) fn witnesses(&self, slot: Slot) -> Vec<Shred> {
-        let sets = self.slots.get(&slot).map(SlotState::witnesses).unwrap_or_default();
-        sets.into_iter().map(|set| set.witness.clone().into()).collect()
     }
 
     /// The known sets of `slot`, in order.
@@ -636,7 +558,7 @@ impl Assembly {
 
     /// Forgets the slots that `doomed` picks, and has the store drop what no block claimed.
     pub(crate) fn forget(&mut self, out: &mut Outputs, doomed: impl Fn(Slot) -> bool) {
-        discard(out, self.slots.extract_if(.., |&slot, _| doomed(slot)));
+        self.given_up.extend(discard(out, self.slots.extract_if(.., |&slot, _| doomed(slot))));
     }
 
     /// Forgets the slots that are over, unless they are unfinished and repair is bringing more.
@@ -660,38 +582,8 @@ impl Assembly {
                 && !state.sets().any(is_writing);
             is_over && (now > state.touched + UNFINISHED_BLOCK_TIMEOUT || finished())
         };
-        discard(out, self.slots.extract_if(.., over));
+        self.given_up.extend(discard(out, self.slots.extract_if(.., over)));
         self.limit_leftovers(env);
-
-        // A slot may stay live for ever, and a crash must not forget its versions. A leader has many slots that
-        // are not open, so those wait longer: they stay live for so long only while the chain hardly moves.
-        let idle = self.slots.iter_mut().filter(|&(&slot, ref state)| {
-            let since = state.touched.max(state.fed_by_tree);
-            match schedule.may_be_gap(slot) {
-                true => {
-                    now > since + UNFINISHED_BLOCK_TIMEOUT && schedule.live(slot).contains(&now)
-                }
-                false => now > since + WITNESSED_AFTER,
-            }
-        });
-        let witnesses = Vec::from_iter(idle.flat_map(|(_, state)| state.take_idle_witnesses()));
-        if !witnesses.is_empty() {
-            out.write(Write::LowerWitnesses(witnesses));
-        }
-    }
-
-    /// The witnesses of the highest sets of the unfinished versions, but for those that the store has been given.
-    pub(crate) fn unwritten_witnesses(&self) -> Vec<Shred> {
-        let sets = self.slots.values().flat_map(|state| {
-            let is_new = |set: &&SetState| !state.witnessed.contains(&set.header.id());
-            state.witnesses().into_iter().filter(|set| !set.claimed).filter(is_new)
-        });
-        sets.map(|set| set.witness.clone().into()).collect()
-    }
-
-    /// The same for their lower sets.
-    pub(crate) fn unwritten_lower_witnesses(&self) -> Vec<Shred> {
-        self.slots.values().flat_map(SlotState::unwritten_lower_witnesses).collect()
     }
 
     /// Empties the partial sets of the slots that have been idle longest, so that the rest hold under
@@ -722,20 +614,8 @@ impl Assembly {
     }
 }
 
-/// Has the store drop the sets of these slots that no block claimed, and keep witnesses in their place.
-fn discard(out: &mut Outputs, slots: impl Iterator<Item = (Slot, SlotState)>) {
-    let (mut witnesses, mut lower) = (Vec::new(), Vec::new());
-    for (slot, state) in slots.filter(|(_, state)| state.sets().any(|set| !set.claimed)) {
-        let unclaimed = state.witnesses().into_iter().filter(|set| !set.claimed);
-        witnesses.extend(unclaimed.map(|set| Shred::from(set.witness.clone())));
-        lower.extend(state.lower_witnesses().map(|set| Shred::from(set.witness.clone())));
-        out.write(Write::Discard(slot));
-    }
-    if !lower.is_empty() {
-        out.write(Write::LowerWitnesses(lower));
-    }
-    // These come last, since their slots are then compared.
-    if !witnesses.is_empty() {
-        out.write(Write::Witnesses(witnesses));
-    }
+/// Has the store drop the sets of these slots that no block claimed, and returns the slots that had any.
+fn discard(out: &mut Outputs, slots: impl Iterator<Item = (Slot, SlotState)>) -> Vec<Slot> {
+    let unfinished = slots.filter(|(_, state)| state.sets().any(|set| !set.claimed));
+    unfinished.map(|(slot, _)| slot).inspect(|&slot| out.write(Write::Discard(slot))).collect()
 }

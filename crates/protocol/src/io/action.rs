@@ -83,6 +83,9 @@ pub enum Event {
     /// The damaged copy of a proof that was reported before has been replaced. This is no news to a client,
     /// unless a replay had to leave the proof out.
     ProofMended(HeldProof),
+    /// The disk is full, failing or stalled, and has not taken the signed headers of this slot. The node tries again
+    /// with those that it has room for in memory. If it loses them, it may not notice a second version of the slot.
+    EvidenceUnsaved(Slot),
     /// The block is durably on the rooted chain. This is reported for each block, oldest first.
     Rooted(BlockRef),
     /// A root that the client asked for, and that had to be fetched first, turned out not to

@@ -1,21 +1,24 @@
 //! Work that reads the store, and so is done off the packet path.
 
-use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kestrel_shred::{
-    BlockRef, CodedSet, EquivocationProof, Header, PublicKey, SetId, Shred, SignedHeader, Slot,
+    BlockRef, CodedSet, EquivocationProof, Half, Header, PublicKey, SetId, Shred, SignedHeader,
+    Slot, Witness,
 };
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::Precedence;
+use crate::equivocation::comparison::{Comparison, SlotEvidence};
+use crate::equivocation::halves;
 use crate::equivocation::leaders::StoredLeader;
 use crate::io::compute::Compute;
 use crate::io::storage::StoreReader;
 use crate::wire::message::{HEADERS_PER_MESSAGE, Message};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, Route};
+use crate::wire::shown::Shown;
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// The most headers in the answer to one request: enough for the largest block.
@@ -51,19 +54,21 @@ pub(crate) enum Lookup {
         slot: Slot,
     },
     Proof(Slot, PublicKey),
-    /// Whether this shred, whose signature is unchecked, conflicts with a stored version (E1).
-    Conflict(Shred),
+    /// Whether this half, whose signatures are unchecked, conflicts with a stored version (E1).
+    Conflict(Half),
+    /// This node's half of a proof, if a stored version conflicts with one of these headers of the slot (E4).
+    Shown(Slot, Vec<SignedHeader>),
     /// Who led the slot of this proof, which a peer has sent (E2).
     Leader(EquivocationProof),
     /// Who led these slots, whose proofs a start has found.
     Leaders(Vec<Slot>),
     /// A stored proof that was told as unconfirmed, and who led its slot.
     Review(Slot, PublicKey),
-    /// How the stored versions of a slot and these verified shreds of it compare with each other (E1).
-    Versions(Slot, Vec<Shred>),
+    /// How the stored versions of a slot and these witnesses of it compare with each other (E1).
+    Versions(Slot, Vec<Witness>),
     /// The latest slot up to this one that has a witness (E4).
     LastWitnessed(Slot),
-    /// A shred of any stored version of this block's slot, other than this block (E4).
+    /// The highest header of any stored version of this block's slot, other than this block (E4).
     Rival(BlockRef),
     /// Every set of a block, for this node to send in the ancestor wave of its own slot `of` (L4).
     Ancestor {
@@ -106,20 +111,6 @@ pub(crate) enum Found {
     Ancestor(Slot, Vec<Arc<CodedSet>>),
 }
 
-/// How the versions of a slot compare. Only those of one signer can conflict.
-#[derive(Debug)]
-pub(crate) struct Comparison {
-    pub(crate) slot: Slot,
-    pub(crate) leader: StoredLeader,
-    /// One for each key that signed twice.
-    pub(crate) proofs: Vec<EquivocationProof>,
-    /// A shred of the highest set of each other key.
-    pub(crate) unrivalled: Vec<Shred>,
-    /// Those keys' lower sets whose successors are unknown. A set's id covers the sets before it, so if two
-    /// nodes have sets that conflict, one of these or of the highest conflicts with a set at the other node.
-    pub(crate) below_gaps: Vec<Shred>,
-}
-
 impl Query {
     /// A query that the node makes for itself, so that its answer goes to no peer.
     pub(crate) fn own(lookup: Lookup) -> Self {
@@ -142,7 +133,8 @@ impl Query {
             Lookup::Shreds { slot, .. }
             | Lookup::Headers { slot, .. }
             | Lookup::Tail { slot, .. } => Some(*slot),
-            Lookup::Conflict(shred) => Some(shred.signed_header().slot),
+            Lookup::Shown(slot, _) => Some(*slot),
+            Lookup::Conflict(half) => Some(half.header().slot),
             Lookup::Rival(block) | Lookup::Ancestor { ancestor: block, .. } => Some(block.slot),
             Lookup::Proof(..)
             | Lookup::Leader(_)
@@ -208,7 +200,12 @@ impl Query {
                 )
             }
             Lookup::Proof(slot, signer) => Found::Reply(
-                reader.store.proof_against(slot, signer).iter().flat_map(halves).collect(),
+                reader
+                    .store
+                    .proof_against(slot, signer)
+                    .iter()
+                    .flat_map(halves::proof_packets)
+                    .collect(),
             ),
             Lookup::Ancestor { of, ancestor: BlockRef { slot, id } } => {
                 let headers = Vec::from_iter(reader.chain(slot, id.into(), slot, 1));
@@ -216,9 +213,15 @@ impl Query {
                     |it: &SignedHeader| compute.encode(&reader.store.set(slot, it.id())?).ok();
                 Found::Ancestor(of, headers.iter().map_while(code).collect())
             }
-            Lookup::Conflict(shred) => {
-                let slot = shred.signed_header().slot;
-                let proof = reader.conflict(&shred);
+            Lookup::Shown(slot, headers) => {
+                let mut evidence = reader.evidence(slot, Vec::new());
+                let half = headers.iter().find_map(|header| evidence.half_against(header));
+                Found::Reply(half.into_iter().flat_map(halves::packets).collect())
+            }
+            Lookup::Conflict(half) => {
+                let slot = half.header().slot;
+                let own = reader.evidence(slot, Vec::new()).half_against(half.header());
+                let proof = own.and_then(|own| EquivocationProof::from_halves(own, half));
                 Found::Proof(proof.map(|it| (it, StoredLeader::read(reader.store, slot))))
             }
             Lookup::Leader(proof) => {
@@ -232,23 +235,22 @@ impl Query {
                 let proof = reader.store.proof_against(slot, signer);
                 Found::Review(proof.map(|it| (it, StoredLeader::read(reader.store, slot))))
             }
-            Lookup::Versions(slot, shreds) => Found::Versions(reader.compare(slot, shreds)),
+            Lookup::Versions(slot, in_memory) => {
+                Found::Versions(reader.evidence(slot, in_memory).compare())
+            }
             Lookup::LastWitnessed(until) => {
                 Found::LastWitnessed(reader.store.last_witnessed(until))
             }
             Lookup::Rival(block) => {
-                let mut shreds = reader.compare(block.slot, Vec::new()).unrivalled.into_iter();
-                let rival = shreds.find(|shred| shred.signed_header().block() != Some(block));
-                Found::Reply(Vec::from_iter(rival.map(|it| Body::Shred(Route::Evidence, it))))
+                let run_ends = reader.evidence(block.slot, Vec::new()).compare().run_ends;
+                let rival = run_ends.into_iter().find(|header| header.block() != Some(block));
+                Found::Reply(Vec::from_iter(
+                    rival.map(|it| Message::Shown(Shown::Headers(vec![it])).encode()),
+                ))
             }
         };
         Answer { peer: self.peer, found, extra_reads, put_off: None }
     }
-}
-
-/// The two packets in which a proof travels, since two shreds exceed one datagram.
-pub(crate) fn halves(proof: &EquivocationProof) -> [Body; 2] {
-    proof.shreds().clone().map(|shred| Body::Shred(Route::Evidence, shred))
 }
 
 struct Reader<'a> {
@@ -263,6 +265,10 @@ impl Reader<'_> {
         let Some(coded) = coded else { return Vec::new() };
         let lacking = coded.header().shape.indices().filter(|&index| !held.contains(index));
         lacking.take(count.into()).map(|index| coded.shred(index).into()).collect()
+    }
+
+    fn evidence(&mut self, slot: Slot, in_memory: Vec<Witness>) -> SlotEvidence<'_> {
+        SlotEvidence::read(self.store, self.compute, slot, in_memory)
     }
 
     fn any_shred(&mut self, slot: Slot, set: SetId) -> Option<Shred> {
@@ -282,72 +288,5 @@ impl Reader<'_> {
             slots -= usize::from(slot != header.slot);
             if slots == 0 { None } else { self.store.header(slot, set) }
         })
-    }
-
-    /// A proof of `shred` and a stored version. The witnesses are read last, here and below, so that a
-    /// block which is dropped meanwhile is not missed.
-    fn conflict(&mut self, shred: &Shred) -> Option<EquivocationProof> {
-        let slot = shred.signed_header().slot;
-        let pair = |stored| EquivocationProof::new(stored, shred.clone());
-        let in_block = self.store.blocks(slot).into_iter().find_map(|block| {
-            let mut chain = self.chain(slot, block.into(), slot, 1);
-            chain.find(|header| header.conflict(shred.signed_header()).is_some())
-        });
-        let proof = in_block.and_then(|header| self.any_shred(slot, header.id())).and_then(pair);
-        proof.or_else(|| self.store.witnesses(slot).into_iter().find_map(pair))
-    }
-
-    /// A proof of two of these shreds, or of one and a set of a `stored` block. Each list is of one key, and
-    /// has its highest set first. If any two of such a list conflict, then two neighbours do.
-    fn proof_among(
-        &mut self,
-        shreds: &[Shred],
-        stored: &[Vec<SignedHeader>],
-    ) -> Option<EquivocationProof> {
-        shreds.iter().enumerate().find_map(|(at, shred)| {
-            let conflicts = |other: &SignedHeader| other.conflict(shred.signed_header()).is_some();
-            let rival = shreds.get(at + 1).filter(|it| conflicts(it.signed_header())).cloned();
-            let rival = rival.or_else(|| {
-                let mut candidates = stored.iter().flat_map(|block| {
-                    let number = shred.signed_header().number;
-                    let near = block.partition_point(|it| it.number > number).saturating_sub(1);
-                    block.first().into_iter().chain(block[near..].iter().take(3))
-                });
-                let header = candidates.find(|it| conflicts(it))?;
-                self.any_shred(header.slot, header.id())
-            });
-            EquivocationProof::new(rival?, shred.clone())
-        })
-    }
-
-    fn compare(&mut self, slot: Slot, mut shreds: Vec<Shred>) -> Comparison {
-        let mut stored = Vec::new();
-        for block in self.store.blocks(slot) {
-            stored.push(Vec::from_iter(self.chain(slot, block.into(), slot, 1)));
-            shreds.extend(self.any_shred(slot, block.into()));
-        }
-        shreds.extend(self.store.witnesses(slot));
-
-        let signer = |shred: &Shred| shred.signed_header().signer;
-        let number = |shred: &Shred| shred.signed_header().number;
-        shreds.sort_by_key(|shred| (signer(shred), Reverse(number(shred))));
-        let (mut proofs, mut unrivalled, mut below_gaps) = (Vec::new(), Vec::new(), Vec::new());
-        for of_one_key in shreds.chunk_by(|one, next| signer(one) == signer(next)) {
-            if let Some(proof) = self.proof_among(of_one_key, &stored) {
-                proofs.push(proof);
-                continue;
-            }
-            let runs = of_one_key.chunk_by(|one, next| number(one) - number(next) <= 1);
-            let mut ends = runs.map(|run| run[0].clone());
-            unrivalled.extend(ends.next());
-            below_gaps.extend(ends);
-        }
-        Comparison {
-            slot,
-            leader: StoredLeader::read(self.store, slot),
-            proofs,
-            unrivalled,
-            below_gaps,
-        }
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, Header, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
+    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot, Witness,
 };
 
 use crate::cluster::epoch::{EpochDigest, EpochSpec};
@@ -96,25 +96,10 @@ impl Dropped {
     }
 }
 
-/// How many *witnesses* are kept in memory: those of the latest slots. The others are only on disk, and none
-/// is removed unless its set is rooted. A witness is a signed shred of a version that is not held as a block, because
-/// it was dropped, invalid or never finished (E1).
+/// How many of the latest slots with [witnesses](Write::Witness) a node keeps in mind. It asks the store for the others.
 pub const KEPT_WITNESSES: usize = 1024;
 
-/// A witness takes 4 kB for ever, which is too much for a lower set that is smaller than this.
-const MIN_LOWER_WITNESS_SET_BYTES: u32 = 32 << 10;
-
-/// Whether a lost version that has stored this set may leave a *lower* witness of it, beside that of its
-/// highest. Sets that are far apart do not conflict, so versions of any lengths keep the same numbers: 1, 3, 7, 15
-/// and so on. Each set's id covers all before it, so two versions then conflict unless they share over half of
-/// the shorter one's sets (E1).
-pub fn leaves_lower_witness(header: &Header) -> bool {
-    header.number > 0
-        && (u32::from(header.number) + 1).is_power_of_two()
-        && header.len >= MIN_LOWER_WITNESS_SET_BYTES
-}
-
-/// One change to the store. Every write except `Set`, `Discard` and `UseReserve` must be durable
+/// One change to the store. Every write except `Set`, `Witness`, `Discard` and `UseReserve` must be durable
 /// before it is acknowledged. Any write may be repeated, and a write that fails must leave everything
 /// else as it was.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -135,10 +120,9 @@ pub enum Write {
     Start(Vec<BlockRef>),
     /// Begin the rooted chain with this held block, which is the parent of its first block.
     Extend(BlockRef),
-    /// Remove these blocks and proofs, having first recorded each with the slot of the root. What
+    /// Remove these blocks, having first recorded each with the slot of the root. What
     /// is absent is only recorded. If any of the blocks is rooted, the write fails and changes
-    /// nothing. If it fails otherwise, some of them may be gone. A shred of each block's last set
-    /// stays as a witness, and one of each set that [`leaves_lower_witness`] as a [lower](Self::LowerWitnesses) one.
+    /// nothing. If it fails otherwise, some of them may be gone. No witness is touched.
     Drop(Vec<Dropped>),
     /// Erase the record that these blocks were dropped or [set aside](Dropped::SetAside).
     Restore(Vec<BlockRef>),
@@ -147,12 +131,12 @@ pub enum Write {
     /// Let these sets, in place of any named before, and their blocks take the space that the store has
     /// set aside. They are of the next finalized block or the start's parent, which it takes to free a full disk.
     UseReserve(Vec<SetId>),
-    /// Keep these shreds as witnesses, one for each set, until that set is rooted. One may be left out if two of its slot and
-    /// signer conflict already. If the write fails, they may be kept all the same.
-    Witnesses(Vec<Shred>),
-    /// The same for a version's lower sets, and for the highest so far of a block that may yet be completed. They take
-    /// none of the room that a full disk has set aside.
-    LowerWitnesses(Vec<Shred>),
+    /// Keep a witness for ever, and make it readable at once. A shred takes the place of its set's header. The store
+    /// may forget a slot's witnesses once all of them are of its rooted block. A witness is durable once a later
+    /// `Block` or `Sync` has succeeded, if no write but a `Set` has failed in between, and once the store is closed.
+    Witness(Witness),
+    /// Make the earlier witnesses durable.
+    Sync,
     /// Note who led this slot, in place of any earlier note. It is kept for ever, unless the slot's block is rooted. If the
     /// write fails, the note can be read all the same, and the store tries it again with the next note or root.
     NoteLeader(Slot, PublicKey),
@@ -193,10 +177,8 @@ pub struct Recovered {
     pub grounds: BTreeMap<BlockRef, Ground>,
     /// The slot and the signer of each proof, in order.
     pub proofs: Vec<(Slot, PublicKey)>,
-    /// The latest slots that have a witness, in order and each once.
+    /// The latest [`KEPT_WITNESSES`] slots that have a witness, in order and each once.
     pub witnessed: Vec<Slot>,
-    /// No later slot than this has a witness that `witnessed` leaves out.
-    pub older_witnesses_until: Option<Slot>,
     /// The latest [`Dropped::KEPT`] entries given to [`Write::Drop`], oldest first and each once,
     /// without those that were removed and are held again.
     pub dropped: Vec<Dropped>,
@@ -243,8 +225,8 @@ pub trait StoreReader {
     /// The latest [note](Write::NoteLeader) of this slot.
     fn noted_leader(&mut self, slot: Slot) -> Option<PublicKey>;
 
-    /// The witnesses of a slot. A block that is being dropped has its witness before it is gone.
-    fn witnesses(&mut self, slot: Slot) -> Vec<Shred>;
+    /// The witnesses of a slot.
+    fn witnesses(&mut self, slot: Slot) -> Vec<Witness>;
 
     /// The latest slot up to `until` that has a witness.
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot>;

@@ -3,7 +3,7 @@
 //!
 //! This file has the calls for publishing and for reading the node's state. [`on_packet`] follows a
 //! packet, [`on_write`] the result of a write, [`on_root`] the calls that name blocks, [`on_leaders`]
-//! those that say who leads a slot, [`on_evidence`] two versions on their way to a proof,
+//! those that say who leads a slot, [`on_evidence`] two versions on their way to a proof, [`on_proof`] its adoption,
 //! [`on_follow`] those for followers, [`on_peers`] the reuse of a peer's
 //! index, and [`on_clock`] a step of the wall clock. [`timers`] lists what happens as time passes, and
 //! [`view`] gathers what an operator is told of the peers.
@@ -16,6 +16,7 @@ mod on_leaders;
 mod on_message;
 mod on_packet;
 mod on_peers;
+mod on_proof;
 mod on_root;
 mod on_write;
 mod timers;
@@ -38,7 +39,9 @@ use crate::cluster::Cluster;
 use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
+use crate::equivocation::halves::Halves;
 use crate::equivocation::versions::Versions;
+use crate::equivocation::witnesses::WitnessLog;
 use crate::feedback::Feedback;
 use crate::follow::{Following, Secrets};
 use crate::ingest::Ingest;
@@ -119,6 +122,8 @@ pub struct Protocol {
     is_extending: bool,
     equivocations: Equivocations,
     versions: Versions,
+    witnesses: WitnessLog,
+    halves: Halves,
     repair: Repair,
     server: Server,
     freshness: Freshness,
@@ -184,10 +189,9 @@ impl Protocol {
             records: Records::new(&recovered),
             is_extending: false,
             equivocations: Equivocations::default(),
-            versions: Versions::new(
-                take(&mut recovered.witnessed),
-                recovered.older_witnesses_until,
-            ),
+            versions: Versions::new(take(&mut recovered.witnessed)),
+            witnesses: WitnessLog::default(),
+            halves: Halves::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
             readiness: Readiness::new(&env, is_first_start),

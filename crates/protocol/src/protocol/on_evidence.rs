@@ -1,223 +1,159 @@
-//! From two versions of a slot to a proof: when versions are compared, and whom a proof may accuse
-//! (E1, E2, E4).
+//! From two versions of a slot to a proof: when versions are written down, compared and shown (E1, E4).
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, Shred, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, Half, SetId, Shred, SignedHeader, Slot, Witness};
 
 use crate::cluster::epoch::ValidatorIndex;
-use crate::equivocation::leaders::{HeldProof, StoredLeader};
-use crate::equivocation::versions::{SHOWN_TO, show};
-use crate::equivocation::{Accusation, OLD_AFTER, Source};
+use crate::equivocation::Source;
+use crate::equivocation::comparison::Comparison;
+use crate::equivocation::leaders::StoredLeader;
+use crate::equivocation::versions::{SHOWN_TO, show, show_headers};
 use crate::io::outcome::DropReason;
-use crate::io::query::{Comparison, Lookup, Query};
-use crate::io::storage::{Unreadable, Write};
+use crate::io::query::{Lookup, Query};
 use crate::protocol::Protocol;
-use crate::time::Time;
+use crate::wire::message::Message;
+use crate::wire::packet::{Body, Route};
+use crate::wire::shown::Shown;
 
-/// A start asks the store about this many slots at a time, so that other queries can come between.
-const LEADERS_PER_QUERY: usize = 256;
-
-/// Which proofs are adopted, and whether their signers led.
-impl Protocol {
-    /// The confirmed leader of `slot`, by what is in memory and what is `stored`.
-    fn leader_by(&self, slot: Slot, stored: StoredLeader) -> Result<Option<PublicKey>, Unreadable> {
-        let remembered = self.forks.rooted_at(slot).map(|info| info.signer);
-        let rooted = if self.forks.is_long_final(slot) { stored.rooted } else { Ok(remembered) };
-        if slot < self.env.first_known_slot {
-            return Ok(rooted?.or(stored.noted));
-        }
-        StoredLeader { rooted, ..stored }.with(&self.env.cluster, slot)
-    }
-
-    /// The confirmed leader of `slot`, if the node can tell without its store.
-    fn known_leader(&self, slot: Slot) -> Option<PublicKey> {
-        self.leader_by(slot, StoredLeader::UNASKED).unwrap_or_default()
-    }
-
-    /// Whether any epoch that the node holds gives `key` stake.
-    fn has_stake(&self, key: PublicKey) -> bool {
-        let cluster = &self.env.cluster;
-        let Some(index) = cluster.index_of(&key) else { return false };
-        cluster.epochs().iter().any(|it| it.member(index).is_some_and(|member| member.stake > 0))
-    }
-
-    /// Adopts a proof against the slot's leader or, if that is not known, against any key with stake (E2).
-    pub(super) fn consider(
-        &mut self,
-        source: Source,
-        proof: EquivocationProof,
-        stored: StoredLeader,
-    ) -> Result<(), DropReason> {
-        let (slot, signer, schedule) = (proof.slot(), proof.signer(), self.env.schedule());
-        // If the store cannot tell now, the proof is offered or made again.
-        let leader = self.leader_by(slot, stored).or(Err(DropReason::NoEpoch))?;
-        if self.equivocations.holds((slot, signer)) {
-            return Ok(());
-        } else if leader.is_some_and(|leader| leader != signer) {
-            return Err(DropReason::NotLeader);
-        } else if leader.is_none() && source != Source::Own && !self.has_stake(signer) {
-            return Err(DropReason::NoEpoch);
-        }
-        let is_rooted =
-            matches!(stored.rooted, Ok(Some(_))) || self.forks.rooted_at(slot).is_some();
-        let is_old = self.env.now >= schedule.live(slot).end + OLD_AFTER;
-        let is_rationed = (is_old && source != Source::Own)
-            || (schedule.may_be_gap(slot) && !is_rooted)
-            || leader.is_none();
-        let needs_note = !is_rooted && stored.noted != leader && self.may_forget_leaders();
-        let Self { env, out, signatures, equivocations, .. } = self;
-        equivocations.check(env, out, signatures, source, &proof, is_rationed)?;
-        equivocations.unnoted.extend(needs_note.then_some((slot, signer)));
-        equivocations.adopt(
-            env,
-            out,
-            HeldProof { proof, leader_confirmed: leader.is_some() },
-            is_rationed,
-        );
-        Ok(())
-    }
-
-    /// Handles a proof of which a peer has sent both halves.
-    fn handle_proof(
-        &mut self,
-        from: ValidatorIndex,
-        proof: EquivocationProof,
-    ) -> Result<(), DropReason> {
-        match self.known_leader(proof.slot()) {
-            Some(_) => self.consider(Source::Peer(from), proof, StoredLeader::UNASKED),
-            None => self.server.look_up_leader(&self.env, &mut self.out, from, proof),
-        }
-    }
-
-    /// Has the store keep who leads `slot`, unless its rooted block says that.
-    pub(super) fn note_leader(&mut self, slot: Slot) {
-        if self.forks.rooted_at(slot).is_none()
-            && let Some(&leader) = self.env.cluster.signer(slot)
-        {
-            self.write_queue.offer_note(&mut self.out, slot, leader);
-        }
-    }
-
-    /// Takes in the proofs that a start has found, and asks the store about the leaders that only it may know.
-    pub(super) fn recall_proofs(&mut self, proofs: Vec<Accusation>) {
-        let mut unknown = Vec::new();
-        for (slot, signer) in proofs {
-            let leader = self.known_leader(slot);
-            self.equivocations.insert((slot, signer), leader == Some(signer));
-            unknown.extend(leader.is_none().then_some(slot));
-        }
-        for slots in unknown.chunks(LEADERS_PER_QUERY) {
-            self.out.query(Query::own(Lookup::Leaders(slots.into())));
-        }
-    }
-
-    pub(super) fn handle_recalled_leaders(&mut self, leaders: Vec<(Slot, StoredLeader)>) {
-        for (slot, stored) in leaders {
-            if let Ok(Some(leader)) = self.leader_by(slot, stored) {
-                self.equivocations.recall_confirmed((slot, leader));
-            }
-        }
-    }
-
-    /// Has the store look again at the unconfirmed proofs of these slots whose signers now seem to have led.
-    fn confirm_proofs(&mut self, slots: RangeInclusive<Slot>) {
-        for (slot, signer) in self.equivocations.in_slots(slots) {
-            let known = self.known_leader(slot);
-            if known.is_some_and(|leader| leader != signer) {
-                self.equivocations.note_other_leader((slot, signer));
-            } else if known.or(self.env.signer(slot).ok()) == Some(signer) {
-                self.equivocations.review(&mut self.out, (slot, signer));
-            }
-        }
-    }
-
-    pub(super) fn handle_review(&mut self, read: Option<(EquivocationProof, StoredLeader)>) {
-        let held = read.and_then(|(proof, stored)| {
-            let leader = self.leader_by(proof.slot(), stored).ok()?;
-            Some(HeldProof { leader_confirmed: leader == Some(proof.signer()), proof })
-        });
-        if let Some(held) = held.as_ref().filter(|it| it.leader_confirmed) {
-            self.write_queue.offer_note(&mut self.out, held.slot(), held.signer());
-        }
-        self.equivocations.end_review(&mut self.out, held);
-    }
-
-    /// Adopts a proof again, from a peer or from the versions that are held, since the store
-    /// has found it damaged. [`Event::ProofMended`](crate::Event::ProofMended) follows.
-    pub fn handle_damaged_proof(&mut self, now: Time, slot: Slot, signer: PublicKey) {
-        self.advance_to(now);
-        self.equivocations.note_damaged((slot, signer));
-        self.compare(slot, 0);
-    }
-}
-
-/// Comparing the shreds that peers send.
+/// Comparing what peers send.
 impl Protocol {
     /// Compares the shred of an unknown set with those in memory, or else has it compared with the
     /// store. Returns whether it conflicts with a set in memory.
     pub(super) fn look_for_conflict(
         &mut self,
         from: ValidatorIndex,
-        shred: &Shred,
+        half: &Half,
     ) -> Result<bool, DropReason> {
-        let header = shred.signed_header();
-        let (slot, accused) = (header.slot, self.known_leader(header.slot));
-        let pair = |other: Shred| EquivocationProof::new(other, shred.clone());
-        if accused == Some(header.signer) {
-            let rival = self.ingest.assembly.conflict(header).cloned();
-            if let Some(proof) = rival.map(Shred::from).and_then(pair) {
-                return self
-                    .consider(Source::Peer(from), proof, StoredLeader::UNASKED)
-                    .map(|()| true);
-            } else if let Some(proof) = self.versions.shown(slot).cloned().and_then(pair) {
-                return self
-                    .consider(Source::Peer(from), proof, StoredLeader::UNASKED)
-                    .map(|()| false);
-            }
+        let header = half.header();
+        if self.known_leader(header.slot) == Some(header.signer)
+            && let Some(rival) = self.rival_in_memory(header)
+            && let Some(proof) = EquivocationProof::from_halves(rival.into(), half.clone())
+        {
+            self.consider(Source::Peer(from), proof, StoredLeader::UNASKED)?;
+            return Ok(self.ingest.assembly.conflict(header).is_some());
         }
-        let may_have_led = accused.map_or(self.forks.is_final(slot), |it| it == header.signer);
-        if may_have_led && self.has_stored_version(slot) && !self.equivocations.has(slot) {
-            self.server.compare_with_store(&self.env, &mut self.out, from, shred);
+        if self.may_conflict_with_store(header) {
+            let lookup = Lookup::Conflict(half.clone());
+            self.server.compare_with_store(&self.env, &mut self.out, from, header, lookup);
         }
         Ok(false)
     }
 
-    /// Handles half of a proof, or a shred of a version that a peer shows. If either conflicts
-    /// with what this node holds, that one shred is enough for a proof.
+    /// A shred of each set of `slot` that is in memory.
+    fn shreds_in_memory(&self, slot: Slot) -> impl Iterator<Item = &Shred> {
+        self.ingest.assembly.sets(slot).map(|set| &*set.witness).chain(self.versions.shown(slot))
+    }
+
+    fn shred_in_memory(&self, set: SetId) -> Option<Shred> {
+        self.shreds_in_memory(set.slot()).find(|it| it.signed_header().id() == set).cloned()
+    }
+
+    fn rival_in_memory(&self, header: &SignedHeader) -> Option<Shred> {
+        self.shreds_in_memory(header.slot)
+            .find(|it| it.signed_header().conflict(header).is_some())
+            .cloned()
+    }
+
+    /// Whether comparing `header` with the store might give a proof that the node would adopt.
+    fn may_conflict_with_store(&self, header: &SignedHeader) -> bool {
+        let slot = header.slot;
+        self.has_stored_version(slot)
+            && !self.equivocations.has(slot)
+            && self.known_leader(slot).is_none_or(|leader| leader == header.signer)
+    }
+
+    /// Handles a shred that is part of a proof, or of a version that a peer shows.
     pub(super) fn handle_evidence(
         &mut self,
         from: ValidatorIndex,
         shred: Shred,
     ) -> Result<(), DropReason> {
-        let (header, assembly) = (shred.signed_header(), &self.ingest.assembly);
-        let is_known = assembly.header_of(&shred).is_some() && assembly.conflict(header).is_none();
-        if is_known
-            || self.look_for_conflict(from, &shred)?
+        self.halves.add_shred(from, shred).iter().try_for_each(|half| self.handle_half(from, half))
+    }
+
+    /// If a half conflicts with what this node holds, it is enough for a proof. Otherwise it waits for the other.
+    fn handle_half(&mut self, from: ValidatorIndex, half: &Half) -> Result<(), DropReason> {
+        let (header, now) = (half.header(), self.env.now);
+        let is_known =
+            self.shred_in_memory(header.id()).is_some() && self.rival_in_memory(header).is_none();
+        if (!is_known && self.look_for_conflict(from, half)?)
             || self.equivocations.holds((header.slot, header.signer))
         {
             return Ok(());
-        } else if self.env.now < self.env.schedule().live(header.slot).start {
+        } else if !is_known && now < self.env.schedule().live(header.slot).start {
             return Err(DropReason::Early);
         }
-        match self.equivocations.pair(self.env.now, from, shred.clone()) {
+        match self.halves.pair(now, from, half) {
             Some(proof) => self.handle_proof(from, proof),
-            None => self.show_on(from, shred),
+            None if is_known => Ok(()),
+            None => self.show_on(from, half.shred()),
         }
+    }
+
+    pub(super) fn handle_shown(
+        &mut self,
+        from: ValidatorIndex,
+        shown: Shown,
+    ) -> Result<(), DropReason> {
+        let answer = match shown {
+            Shown::Half(header, set) => {
+                let half = self.halves.add_header(self.env.now, from, header, set);
+                return half.map_or(Ok(()), |half| self.handle_half(from, &half));
+            }
+            Shown::Lacking(set) => self.shred_in_memory(set),
+            Shown::Headers(headers) => self.compare_shown(from, headers),
+        };
+        answer
+            .into_iter()
+            .for_each(|it| self.server.send_evidence(&self.env, &mut self.out, from, it));
+        Ok(())
+    }
+
+    /// Returns a shred in memory that conflicts with one of these headers, or else has the store look for
+    /// one. Only the peer has a shred of its own version, so it is the peer that makes the proof.
+    fn compare_shown(
+        &mut self,
+        from: ValidatorIndex,
+        mut headers: Vec<SignedHeader>,
+    ) -> Option<Shred> {
+        if let Some(rival) = headers.iter().find_map(|header| self.rival_in_memory(header)) {
+            return Some(rival);
+        }
+        headers.retain(|it| self.shred_in_memory(it.id()).is_none() && !self.has_held_end(it));
+        let first = *headers.first()?;
+        if self.would_show_on(&first) {
+            self.out.send_message(&self.env, from, &Message::Shown(Shown::Lacking(first.id())));
+        }
+        if headers.iter().any(|header| self.may_conflict_with_store(header)) {
+            let lookup = Lookup::Shown(first.slot, headers);
+            self.server.compare_with_store(&self.env, &mut self.out, from, &first, lookup);
+        }
+        None
+    }
+
+    /// Whether `header` ends a block that this node holds or has lately held.
+    fn has_held_end(&self, header: &SignedHeader) -> bool {
+        header.block().is_some_and(|block| self.forks.has_held(block))
+    }
+
+    fn would_show_on(&self, header: &SignedHeader) -> bool {
+        header.last
+            && !self.has_held_end(header)
+            && self.versions.takes_shown(&self.env, header.slot)
+            && self.known_leader(header.slot) == Some(header.signer)
     }
 
     /// Keeps the last shred of a recent block that only others have, and shows it on. Otherwise two
     /// versions that one node each was given would hardly ever meet.
-    fn show_on(&mut self, from: ValidatorIndex, shred: Shred) -> Result<(), DropReason> {
-        let header = *shred.signed_header();
-        if header.block().is_some_and(|block| !self.forks.has_held(block))
-            && self.versions.takes_shown(&self.env, header.slot)
-            && self.known_leader(header.slot) == Some(header.signer)
-        {
-            self.signatures.verify_header(&self.env, &mut self.out, from, &header)?;
-            show(&self.env, &mut self.out, &shred, SHOWN_TO);
-            self.versions.keep_shown(shred);
+    fn show_on(&mut self, from: ValidatorIndex, shred: &Shred) -> Result<(), DropReason> {
+        let header = shred.signed_header();
+        if self.would_show_on(header) {
+            self.signatures.verify_header(&self.env, &mut self.out, from, header)?;
+            show(&self.env, &mut self.out, Body::Shred(Route::Evidence, shred.clone()), SHOWN_TO);
+            self.witnesses.keep(&mut self.out, Witness::Shred(shred.clone()));
+            self.versions.keep_shown(shred.clone());
             if self.has_stored_version(header.slot) {
                 self.compare(header.slot, 0);
             }
@@ -233,6 +169,28 @@ impl Protocol {
 
 /// Comparing the versions that this node has.
 impl Protocol {
+    /// Has the store keep the header of a set that is about to enter memory, and the whole `shred` if the set is
+    /// the first of its version to come, or its last.
+    pub(super) fn keep_witness(&mut self, shred: &Shred) {
+        let (header, assembly) = (shred.signed_header(), &self.ingest.assembly);
+        if self.repair.wants().is_refetching(header.slot)
+            && self.repair.cover(header.id()).is_some()
+        {
+            // The block has had its witnesses, or is rooted as soon as it is whole.
+            return;
+        }
+        let is_first = assembly.sets(header.slot).all(|set| set.header.signer != header.signer)
+            || assembly.conflict(header).is_some();
+        let witness = match is_first || header.last {
+            true => Witness::Shred(shred.clone()),
+            false => Witness::Header(*header),
+        };
+        // A proof on disk says all that further versions could.
+        if !self.equivocations.is_saved((header.slot, header.signer)) {
+            self.witnesses.keep(&mut self.out, witness);
+        }
+    }
+
     /// Compares a block that has just been completed with any other version, and shows it to a few peers
     /// unless it has been shown on already. The slot's age does not matter, since the leader also chooses when its versions complete.
     pub(super) fn compare_completed(&mut self, block: BlockRef) {
@@ -242,11 +200,11 @@ impl Protocol {
             && self.versions.shown(block.slot).is_none()
             && let Some(last) = self.ingest.assembly.find(block.slot, None, block.id.into())
         {
-            show(&self.env, &mut self.out, &last.witness, SHOWN_TO);
+            show_headers(&self.env, &mut self.out, vec![*last.header], SHOWN_TO);
         }
     }
 
-    /// Compares a slot that the store has a new witness of, and then shows it to this many `peers`.
+    /// Compares a slot that has a version of which only witnesses are left, and then shows it to this many `peers`.
     pub(super) fn compare_witnessed(&mut self, slot: Slot, peers: usize) {
         self.versions.note_witness(slot);
         self.compare(slot, peers);
@@ -265,27 +223,19 @@ impl Protocol {
         }
     }
 
-    /// Writes down the versions that were only shown, and gives one of the latest witnesses and one of the
+    /// Compares the slots that have left memory unfinished, and gives one of the latest witnesses and one of the
     /// older ones their turns.
     pub(super) fn sweep_versions(&mut self) {
-        self.versions.sweep(&self.env, &mut self.out, |block| self.forks.has_held(block));
+        self.witnesses.sweep(&mut self.out);
+        self.halves.sweep(self.env.now);
+        self.versions.sweep(&self.env, |block| self.forks.has_held(block));
+        for slot in std::mem::take(&mut self.ingest.assembly.given_up) {
+            self.compare_witnessed(slot, 0);
+        }
         if let Some(slot) = self.versions.next_turn(|slot| self.equivocations.has(slot)) {
             self.compare(slot, 1);
         }
         self.versions.begin_older_turn(&mut self.out);
-    }
-
-    /// The write that keeps the witnesses of unfinished versions which are only in memory, if there are any (E1).
-    /// Apply it at a stop, after all other writes.
-    pub fn last_write(&self) -> Option<Write> {
-        let shreds = self.ingest.assembly.unwritten_witnesses();
-        (!shreds.is_empty()).then_some(Write::Witnesses(shreds))
-    }
-
-    /// The same for their lower witnesses. Apply it after that one, since it takes longer and matters less.
-    pub fn last_lower_write(&self) -> Option<Write> {
-        let shreds = self.ingest.assembly.unwritten_lower_witnesses();
-        (!shreds.is_empty()).then_some(Write::LowerWitnesses(shreds))
     }
 
     pub(super) fn handle_older_witness(&mut self, slot: Option<Slot>) {
@@ -293,42 +243,36 @@ impl Protocol {
         slot.into_iter().for_each(|slot| self.compare(slot, 1));
     }
 
-    /// Sends one proof in turn to a peer, if this node has no stake. Nobody polls such a node for the
-    /// proofs that it alone has (E3).
-    pub(super) fn pass_up_proof(&mut self) {
-        let member = self.env.me.and_then(|me| self.env.cluster.epoch_at(self.env.now).member(me));
-        if member.is_none_or(|it| it.stake == 0)
-            && let Some(accusation) = self.equivocations.next_turn(&mut self.out)
-            && let Some(peer) = self.out.any_peer(&self.env)
-        {
-            self.server.send_proof(&mut self.out, peer, accusation);
-        }
-    }
-
     /// Whether the node may have seen more than one version of `slot`.
     fn may_have_rivals(&self, slot: Slot) -> bool {
-        let in_memory = self.versions.in_memory(&self.ingest.assembly, slot);
-        let is_held =
-            |it: &&Shred| it.signed_header().block().is_some_and(|it| self.forks.has_held(it));
+        let mut headers = Vec::from_iter(self.shreds_in_memory(slot).map(Shred::signed_header));
+        headers.sort_by_key(|header| (header.signer, header.number));
+        let versions =
+            headers.chunk_by(|one, next| one.signer == next.signer && one.conflict(next).is_none());
+        let in_memory =
+            versions.filter(|sets| !sets.iter().any(|it| self.has_held_end(it))).count();
         let stored = self.forks.versions(slot) + usize::from(self.forks.rooted_at(slot).is_some());
-        self.versions.is_witnessed(slot)
-            || stored + in_memory.iter().filter(|it| !is_held(it)).count() > 1
+        self.versions.is_witnessed(slot) || stored + in_memory > 1
     }
 
-    fn compare(&mut self, slot: Slot, peers: usize) {
-        if !self.equivocations.has(slot) {
-            self.versions.compare(slot, peers);
-            self.versions.compare_next(&mut self.out, &self.ingest.assembly);
+    /// Gives the store the next slot that is due, with the witnesses of it that the store may lack.
+    fn compare_next(&mut self) {
+        if let Some(slot) = self.versions.begin_comparison() {
+            let in_memory = self.shreds_in_memory(slot).cloned().map(Witness::Shred);
+            let witnesses = in_memory.chain(self.witnesses.failed(slot).cloned()).collect();
+            self.out.query(Query::own(Lookup::Versions(slot, witnesses)));
         }
     }
 
-    /// Whether who led a slot is known only for as long as its opening or its epoch is remembered.
-    fn may_forget_leaders(&self) -> bool {
-        self.env.schedule().is_opened_by_client() || self.env.cluster.epochs().len() > 1
+    pub(super) fn compare(&mut self, slot: Slot, peers: usize) {
+        if !self.equivocations.has(slot) {
+            self.versions.compare(slot, peers);
+            self.compare_next();
+        }
     }
 
     pub(super) fn handle_comparison(&mut self, comparison: Comparison) {
-        let Comparison { slot, leader: stored, proofs, unrivalled, below_gaps } = comparison;
+        let Comparison { slot, leader: stored, proofs, mut run_ends } = comparison;
         let rooted_signer = stored.rooted.unwrap_or_default();
         if rooted_signer.is_some_and(|signer| proofs.iter().all(|it| it.signer() != signer)) {
             // Whatever conflicts with those witnesses conflicts with the rooted block too.
@@ -342,19 +286,14 @@ impl Protocol {
         let accused = self.leader_by(slot, stored).unwrap_or_default();
         if stored.rooted == Ok(None)
             && stored.noted != accused
-            && unrivalled.iter().any(|it| Some(it.signed_header().signer) == accused)
+            && run_ends.iter().any(|it| Some(it.signer) == accused)
             && self.forks.versions(slot) == 0
             && self.may_forget_leaders()
         {
             self.note_leader(slot);
         }
-        let may_have_led = |it: &&Shred| accused.is_none_or(|key| key == it.signed_header().signer);
-        if peers > 0 {
-            let lower = self.out.rng.choice(Vec::from_iter(below_gaps.iter().filter(may_have_led)));
-            for shred in unrivalled.iter().filter(may_have_led).chain(lower) {
-                show(&self.env, &mut self.out, shred, peers);
-            }
-        }
-        self.versions.compare_next(&mut self.out, &self.ingest.assembly);
+        run_ends.retain(|header| accused.is_none_or(|key| key == header.signer));
+        show_headers(&self.env, &mut self.out, run_ends, peers);
+        self.compare_next();
     }
 }

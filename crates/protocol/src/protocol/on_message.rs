@@ -94,6 +94,7 @@ impl Protocol {
                 is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
                 out.peers.note_clock(from);
             }
+            Message::Shown(shown) => self.handle_shown(from, shown)?,
             Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {
                 self.repair.got_headers(env, out, from, nonce, headers)?

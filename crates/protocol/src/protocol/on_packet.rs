@@ -17,7 +17,6 @@ use crate::ingest::partial_set::InsertOutcome;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::outcome::{Accepted, DropReason};
-use crate::io::storage::Write;
 use crate::policy::WAVES_END_AFTER;
 use crate::protocol::Protocol;
 use crate::relay::UnknownMap;
@@ -358,7 +357,6 @@ impl Protocol {
         self.repair.got_set(&self.env, header);
         // A set that only an id vouches for says nothing about the slot's leader.
         if self.env.signer(header.slot) == Ok(header.signer) && self.deadlines.settle(header.slot) {
-            self.out.write(Write::Witnesses(self.ingest.assembly.witnesses(header.slot)));
             self.out.emit(Event::Invalid(header.slot));
         }
     }
@@ -381,7 +379,7 @@ impl Protocol {
             return Err(DropReason::Early);
         }
         // A set that does not count can still convict its signer, so look for a conflict first.
-        let has_rival = self.look_for_conflict(from, shred);
+        let has_rival = self.look_for_conflict(from, &shred.clone().into());
         if !Cover::admits(cover, &self.env, header) {
             return Err(self.env.signer(slot).err().unwrap_or(DropReason::NotLeader));
         }
@@ -400,6 +398,7 @@ impl Protocol {
             self.ingest.ration_gaps(&self.env, slot)?;
         }
 
+        self.keep_witness(shred);
         if !route.is_repair() {
             self.note_block_begun(slot, false);
         }

@@ -83,7 +83,7 @@ impl Protocol {
         self.ingest.forget_peer(peer);
         self.feedback.forget_peer(peer);
         self.partners.forget_peer(peer);
-        self.equivocations.forget_peer(peer);
+        self.halves.forget_peer(peer);
         self.repair.forget_peer(peer);
         self.server.forget_peer(peer);
         self.freshness.forget_peer(self.env.now, peer);

@@ -88,6 +88,7 @@ impl Protocol {
         if !matches!(&write, Write::Block(info, _) if is_lost(info)) {
             self.write_queue.handle_write_result(env, out, &write, result);
         }
+        self.witnesses.handle_write_result(out, &write, result);
         match (write, result) {
             (Write::Set(set), Ok(())) if self.repair.wants().is_refetching(set.header().slot) => {}
             (Write::Set(set), Ok(())) => {
@@ -118,12 +119,8 @@ impl Protocol {
                     self.compare_witnessed(block.slot, SHOWN_TO);
                 }
             }
-            // The store keeps trying to save the witnesses of a write that failed.
-            (Write::Witnesses(shreds), _) => {
-                shreds.iter().for_each(|it| self.compare_witnessed(it.signed_header().slot, 0))
-            }
-            (Write::LowerWitnesses(_), _) => {}
-            // It does the same for a note.
+            (Write::Witness(_) | Write::Sync, _) => {}
+            // The store keeps trying to save a note whose write failed.
             (Write::NoteLeader(..), _) => {}
             (Write::Proof(proof), _) => {
                 self.equivocations.handle_write_result(out, proof, result);

@@ -176,6 +176,7 @@ impl Protocol {
             if let Some(block) = coded.header().block() {
                 self.finality.note_signed(self.env.now, block);
             }
+            self.keep_witness(&coded.shred(0));
             self.ingest.assembly.adopt(self.env.now, &coded);
             self.feed(&coded);
             self.store_set(&coded);

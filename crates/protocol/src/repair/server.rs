@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use kestrel_shred::{BlockRef, EquivocationProof, Header, Shred, Slot};
+use kestrel_shred::{BlockRef, EquivocationProof, Header, Shred, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
@@ -345,17 +345,19 @@ impl Server {
         Ok(())
     }
 
-    /// Has the store look for a version that conflicts with a shred from `peer`.
+    /// Has the store look for a version that conflicts with a `header` from `peer`.
     pub(crate) fn compare_with_store(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         peer: ValidatorIndex,
-        shred: &Shred,
+        header: &SignedHeader,
+        lookup: Lookup,
     ) {
         let asker = self.askers.entry(peer).or_default();
-        let header = shred.signed_header();
         let mark = u64::from_le_bytes(header.id().0.as_chunks().0[0]);
+        // A header that is shown must not keep its own half from being compared.
+        let mark = mark ^ u64::from(matches!(lookup, Lookup::Shown(..)));
         let last = &mut asker.compared[usize::from(header.number) % REMEMBERED_COMPARISONS];
         let most = Class::of(out, peer).limit(MAX_OPEN_QUERIES / 2, MAX_OPEN_QUERIES_FOR_GUESTS);
         if *last != mark
@@ -363,7 +365,24 @@ impl Server {
             && asker.comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST)
         {
             *last = mark;
-            self.query(out, peer, Lookup::Conflict(shred.clone()));
+            self.query(out, peer, lookup);
+        }
+    }
+
+    /// Sends `peer` a shred from memory in answer to what it has shown, at the price of a comparison.
+    pub(crate) fn send_evidence(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        peer: ValidatorIndex,
+        shred: Shred,
+    ) {
+        if self.askers.entry(peer).or_default().comparisons.admit(
+            env.now,
+            COMPARISON_COST,
+            COMPARISON_BURST,
+        ) {
+            out.send(env, peer, Body::Shred(Route::Evidence, shred));
         }
     }
 

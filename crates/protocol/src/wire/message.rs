@@ -10,6 +10,7 @@ use crate::wire::lease::{Follow, Offer};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, Route};
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
+use crate::wire::shown::Shown;
 use crate::wire::shred_bitmap::ShredBitmap;
 use crate::wire::status::Status;
 
@@ -46,6 +47,8 @@ pub enum Message {
     Offer(Nonce, Offer),
     /// I cannot tell that the first nonce is fresh. Ask again by my clock, which now shows the second.
     Clock(Nonce, Nonce),
+    /// Signed headers, to be compared or as part of a proof.
+    Shown(Shown),
 }
 
 /// What a node says of itself with its tip (D4).
@@ -126,6 +129,7 @@ const TIP: u8 = 10;
 const ASK_RELAY_MAP: u8 = 11;
 const ACK: u8 = 12;
 const CLOCK: u8 = 13;
+const SHOWN: u8 = 14;
 const FOLLOW: u8 = 20;
 const OFFER: u8 = 21;
 const STATUS: u8 = 30;
@@ -205,6 +209,11 @@ impl Message {
                 out.put_u64_le(reading.0);
                 out
             }
+            Self::Shown(shown) => {
+                let mut out = start(SHOWN, shown.word());
+                shown.write_to(&mut out);
+                out
+            }
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
             Self::Request(nonce, request) => request.encode(*nonce),
             Self::RelayMap(part) => {
@@ -256,6 +265,7 @@ impl Message {
         match bytes.first().copied() {
             Some(ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_STATUS | FOLLOW) => Flow::Request,
             Some(NOTHING | HEADERS | TIP | OFFER | CLOCK) => Flow::Answer,
+            Some(SHOWN) => Flow::Evidence,
             _ => Flow::AmongMembers,
         }
     }
@@ -281,6 +291,7 @@ impl Message {
             }
             ACK => Self::Ack(Slot(word), Ack::read(take(rest))?),
             STATUS => Self::Status(Status::read(Slot(word), rest)?),
+            SHOWN => Self::Shown(Shown::read(word, take(rest))?),
             NOTHING => Self::Nothing(nonce),
             CLOCK => Self::Clock(nonce, Nonce(rest.try_get_u64_le().ok()?)),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),

@@ -9,5 +9,6 @@ pub(crate) mod nonce;
 pub(crate) mod packet;
 pub(crate) mod peer_clocks;
 pub(crate) mod relay_map;
+pub(crate) mod shown;
 pub(crate) mod shred_bitmap;
 pub(crate) mod status;

@@ -10,7 +10,7 @@ use kestrel_protocol::{
 };
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, EquivocationProof, Header, PublicKey, Set, SetId, Shred,
-    SignedHeader, Slot,
+    SignedHeader, Slot, Witness,
 };
 
 use crate::net::{Disk, Net, bytes, file, id_of, ms, with_links};
@@ -312,7 +312,7 @@ impl StoreReader for CountingDisk<'_> {
         self.0.noted_leader(slot)
     }
 
-    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+    fn witnesses(&mut self, slot: Slot) -> Vec<Witness> {
         self.0.witnesses(slot)
     }
 

@@ -325,7 +325,7 @@ impl StoreReader for WithArchived {
         self.local.noted_leader(slot)
     }
 
-    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+    fn witnesses(&mut self, slot: Slot) -> Vec<kestrel_shred::Witness> {
         self.local.witnesses(slot)
     }
 

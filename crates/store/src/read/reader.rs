@@ -278,14 +278,14 @@ impl StoreReader for Reader {
         latest.or_else(|| leaders::read_older(&self.index.folder, slot))?.1
     }
 
-    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+    fn witnesses(&mut self, slot: Slot) -> Vec<kestrel_shred::Witness> {
         // Memory is read first, since a witness may move from there to its slot's file at any moment.
         let mut shreds = self.index.witnesses.lock().of_slot(slot);
         let older = older_witnesses::read(&self.index.folder, slot).unwrap_or_default();
         let set = |shred: &Shred| shred.signed_header().id();
         let in_memory = BTreeSet::from_iter(shreds.iter().map(set));
         shreds.extend(older.into_iter().flatten().filter(|it| !in_memory.contains(&set(it))));
-        shreds
+        shreds.into_iter().map(kestrel_shred::Witness::Shred).collect()
     }
 
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {

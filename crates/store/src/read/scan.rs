@@ -110,9 +110,6 @@ impl FolderScan {
             set_aside,
             grounds,
             proofs: tables.proofs.iter().copied().collect(),
-            // A directory that cannot be listed now may have any slot.
-            older_witnesses_until: older_witnesses::last_slot(folder, Slot(u64::MAX), &witnessed)
-                .unwrap_or(Some(Slot(u64::MAX))),
             witnessed,
             dropped,
             led: self.state.signing.led.clone(),

@@ -234,12 +234,15 @@ impl Store {
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::NoteLeader(..) => self.commit_notes(writes),
                 Write::Proof(proof) => vec![self.write_proof(proof)],
-                Write::Witnesses(shreds) => {
-                    vec![self.witnesses.keep(&mut self.slots, shreds.clone())]
+                Write::Witness(witness) => {
+                    let shreds = Vec::from_iter(witness.shred().cloned());
+                    if witness.header().last {
+                        vec![self.witnesses.keep(&mut self.slots, shreds)]
+                    } else {
+                        vec![self.witnesses.keep_lower(&mut self.slots, shreds)]
+                    }
                 }
-                Write::LowerWitnesses(shreds) => {
-                    vec![self.witnesses.keep_lower(&mut self.slots, shreds.clone())]
-                }
+                Write::Sync => vec![Ok(())],
                 Write::UseReserve(sets) => {
                     self.next_block.clone_from(sets);
                     vec![Ok(())]
@@ -289,11 +292,8 @@ impl Store {
                 return Ok(());
             }
             Write::NoteLeader(slot, note) => _ = self.notes.hold(&[(*slot, Some(*note))]),
-            Write::Witnesses(shreds) => self.index.witnesses.lock().postpone(shreds),
-            Write::LowerWitnesses(shreds) => {
-                let mut witnesses = self.index.witnesses.lock();
-                witnesses.add_lower(shreds.iter().cloned());
-                witnesses.limit_lower();
+            Write::Witness(it) => {
+                self.index.witnesses.lock().postpone(it.shred().cloned().as_slice())
             }
             _ => {}
         }

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::{KEPT_WITNESSES, leaves_lower_witness};
+use kestrel_protocol::KEPT_WITNESSES;
 use kestrel_shred::{BlockRef, CodedSet, SetId, Shred, SignedHeader, Slot};
 
 use crate::error::{At, Result};
@@ -299,8 +299,7 @@ fn highest_shred(index: &Index, sets: &[SignedHeader]) -> Result<Option<Shred>> 
 /// Its lower witnesses. The next set stands in for one that cannot be read, since it names that one.
 fn lower_shreds(index: &Index, sets: &[SignedHeader]) -> Result<Vec<Shred>> {
     let mut shreds = Vec::new();
-    for (set, next) in sets.iter().zip(sets.iter().skip(1)).filter(|it| leaves_lower_witness(it.0))
-    {
+    for (set, next) in sets.iter().zip(sets.iter().skip(1)).filter(|it| it.0.number == 1) {
         let read = || [set, set, next].into_iter().find_map(|it| shred_of(index, it));
         shreds.extend(read_with_retries(index, read)?);
     }

@@ -99,8 +99,8 @@ impl Effects {
         match write {
             Write::Set(_)
             | Write::Discard(_)
-            | Write::Witnesses(_)
-            | Write::LowerWitnesses(_)
+            | Write::Witness(_)
+            | Write::Sync
             | Write::UseReserve(_)
             | Write::Trial(_) => {}
             Write::Block(info, _) => self.blocks.extend([info.block]),

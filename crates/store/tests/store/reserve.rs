@@ -120,7 +120,7 @@ fn witnesses_do_not_take_the_space_that_the_reserve_has_lent() {
     apply(&mut store, &[favour, next.set_writes().remove(0)]);
     for slot in 8..200 {
         let set = CodedSet::encode(&Block::new(slot, None, 100).sets[0]).unwrap();
-        apply(&mut store, &[Write::Witnesses(vec![set.shred(0).into()])]);
+        apply(&mut store, &[Write::Witness(kestrel_shred::Witness::Shred(set.shred(0).into()))]);
     }
     assert!(!is_refused(&mut store, &next));
     apply(&mut store, &[root([&next]), prune(&losers)]);

@@ -1,6 +1,6 @@
-//! The write at a stop, which saves the witnesses that are only in memory.
+//! Closing the store at a stop, which syncs the latest witnesses.
 //!
-//! Nobody has been told that those are saved, so a stop does not wait long for them. A write that takes
+//! Nobody has been told that those are saved, so a stop does not wait long for them. A sync that takes
 //! longer goes on in its own thread. It keeps the folder locked, so that it cannot spoil a later node's.
 
 use std::path::{Path, PathBuf};
@@ -12,23 +12,16 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 use kestrel_protocol::Write;
 use kestrel_store::Store;
 
-/// How long a stop waits for its last write.
+/// How long a stop waits for its store to close.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// The folders whose last writes have outlasted their stops, each with a channel that closes when its
-/// write ends. A folder has at most one, since it is locked until then.
+/// The folders whose stores have outlasted their stops, each with a channel that closes when its
+/// store has. A folder has at most one, since it is locked until then.
 static LATE: Mutex<Vec<(PathBuf, Receiver<()>)>> = Mutex::new(Vec::new());
 
-/// Applies `writes`, tries the witnesses that wait in the store, and closes it.
-pub(super) fn close(mut store: Store, folder: PathBuf, writes: Vec<Write>) {
-    if writes.is_empty() && !store.has_waiting_witnesses() {
-        return;
-    }
+pub(super) fn close(store: Store, folder: PathBuf) {
     let (alive, ended) = crossbeam_channel::bounded::<()>(0);
     let work = move || {
-        if let Some(error) = store.apply(&writes).into_iter().find_map(Result::err) {
-            tracing::warn!(%error, "the witnesses of unfinished blocks could not be saved");
-        }
         store.close();
         drop(alive);
     };

@@ -1,0 +1,171 @@
+//! Which proofs a node adopts, and when it tells its client that their signers led (E2, E3).
+
+use std::ops::RangeInclusive;
+
+use kestrel_shred::{EquivocationProof, PublicKey, Slot};
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::equivocation::leaders::{HeldProof, StoredLeader};
+use crate::equivocation::{Accusation, OLD_AFTER, Source};
+use crate::io::outcome::DropReason;
+use crate::io::query::{Lookup, Query};
+use crate::io::storage::Unreadable;
+use crate::protocol::Protocol;
+use crate::time::Time;
+
+/// A start asks the store about this many slots at a time, so that other queries can come between.
+const LEADERS_PER_QUERY: usize = 256;
+
+impl Protocol {
+    /// The confirmed leader of `slot`, by what is in memory and what is `stored`.
+    pub(super) fn leader_by(
+        &self,
+        slot: Slot,
+        stored: StoredLeader,
+    ) -> Result<Option<PublicKey>, Unreadable> {
+        let remembered = self.forks.rooted_at(slot).map(|info| info.signer);
+        let rooted = if self.forks.is_long_final(slot) { stored.rooted } else { Ok(remembered) };
+        if slot < self.env.first_known_slot {
+            return Ok(rooted?.or(stored.noted));
+        }
+        StoredLeader { rooted, ..stored }.with(&self.env.cluster, slot)
+    }
+
+    /// The confirmed leader of `slot`, if the node can tell without its store.
+    pub(super) fn known_leader(&self, slot: Slot) -> Option<PublicKey> {
+        self.leader_by(slot, StoredLeader::UNASKED).unwrap_or_default()
+    }
+
+    /// Whether any epoch that the node holds gives `key` stake.
+    fn has_stake(&self, key: PublicKey) -> bool {
+        let cluster = &self.env.cluster;
+        let Some(index) = cluster.index_of(&key) else { return false };
+        cluster.epochs().iter().any(|it| it.member(index).is_some_and(|member| member.stake > 0))
+    }
+
+    /// Adopts a proof against the slot's leader or, if that is not known, against any key with stake (E2).
+    pub(super) fn consider(
+        &mut self,
+        source: Source,
+        proof: EquivocationProof,
+        stored: StoredLeader,
+    ) -> Result<(), DropReason> {
+        let (slot, signer, schedule) = (proof.slot(), proof.signer(), self.env.schedule());
+        // If the store cannot tell now, the proof is offered or made again.
+        let leader = self.leader_by(slot, stored).or(Err(DropReason::NoEpoch))?;
+        if self.equivocations.holds((slot, signer)) {
+            return Ok(());
+        } else if leader.is_some_and(|leader| leader != signer) {
+            return Err(DropReason::NotLeader);
+        } else if leader.is_none() && source != Source::Own && !self.has_stake(signer) {
+            return Err(DropReason::NoEpoch);
+        }
+        let is_rooted =
+            matches!(stored.rooted, Ok(Some(_))) || self.forks.rooted_at(slot).is_some();
+        let is_old = self.env.now >= schedule.live(slot).end + OLD_AFTER;
+        let is_rationed = (is_old && source != Source::Own)
+            || (schedule.may_be_gap(slot) && !is_rooted)
+            || leader.is_none();
+        let needs_note = !is_rooted && stored.noted != leader && self.may_forget_leaders();
+        let Self { env, out, signatures, equivocations, .. } = self;
+        equivocations.check(env, out, signatures, source, &proof, is_rationed)?;
+        equivocations.unnoted.extend(needs_note.then_some((slot, signer)));
+        equivocations.adopt(
+            env,
+            out,
+            HeldProof { proof, leader_confirmed: leader.is_some() },
+            is_rationed,
+        );
+        Ok(())
+    }
+
+    /// Handles a proof of which a peer has sent both halves.
+    pub(super) fn handle_proof(
+        &mut self,
+        from: ValidatorIndex,
+        proof: EquivocationProof,
+    ) -> Result<(), DropReason> {
+        match self.known_leader(proof.slot()) {
+            Some(_) => self.consider(Source::Peer(from), proof, StoredLeader::UNASKED),
+            None => self.server.look_up_leader(&self.env, &mut self.out, from, proof),
+        }
+    }
+
+    /// Has the store keep who leads `slot`, unless its rooted block says that.
+    pub(super) fn note_leader(&mut self, slot: Slot) {
+        if self.forks.rooted_at(slot).is_none()
+            && let Some(&leader) = self.env.cluster.signer(slot)
+        {
+            self.write_queue.offer_note(&mut self.out, slot, leader);
+        }
+    }
+
+    /// Takes in the proofs that a start has found, and asks the store about the leaders that only it may know.
+    pub(super) fn recall_proofs(&mut self, proofs: Vec<Accusation>) {
+        let mut unknown = Vec::new();
+        for (slot, signer) in proofs {
+            let leader = self.known_leader(slot);
+            self.equivocations.insert((slot, signer), leader == Some(signer));
+            unknown.extend(leader.is_none().then_some(slot));
+        }
+        for slots in unknown.chunks(LEADERS_PER_QUERY) {
+            self.out.query(Query::own(Lookup::Leaders(slots.into())));
+        }
+    }
+
+    pub(super) fn handle_recalled_leaders(&mut self, leaders: Vec<(Slot, StoredLeader)>) {
+        for (slot, stored) in leaders {
+            if let Ok(Some(leader)) = self.leader_by(slot, stored) {
+                self.equivocations.recall_confirmed((slot, leader));
+            }
+        }
+    }
+
+    /// Has the store look again at the unconfirmed proofs of these slots whose signers now seem to have led.
+    pub(super) fn confirm_proofs(&mut self, slots: RangeInclusive<Slot>) {
+        for (slot, signer) in self.equivocations.in_slots(slots) {
+            let known = self.known_leader(slot);
+            if known.is_some_and(|leader| leader != signer) {
+                self.equivocations.note_other_leader((slot, signer));
+            } else if known.or(self.env.signer(slot).ok()) == Some(signer) {
+                self.equivocations.review(&mut self.out, (slot, signer));
+            }
+        }
+    }
+
+    pub(super) fn handle_review(&mut self, read: Option<(EquivocationProof, StoredLeader)>) {
+        let held = read.and_then(|(proof, stored)| {
+            let leader = self.leader_by(proof.slot(), stored).ok()?;
+            Some(HeldProof { leader_confirmed: leader == Some(proof.signer()), proof })
+        });
+        if let Some(held) = held.as_ref().filter(|it| it.leader_confirmed) {
+            self.write_queue.offer_note(&mut self.out, held.slot(), held.signer());
+        }
+        self.equivocations.end_review(&mut self.out, held);
+    }
+
+    /// Adopts a proof again, from a peer or from the versions that are held, since the store
+    /// has found it damaged. [`Event::ProofMended`](crate::Event::ProofMended) follows.
+    pub fn handle_damaged_proof(&mut self, now: Time, slot: Slot, signer: PublicKey) {
+        self.advance_to(now);
+        self.equivocations.note_damaged((slot, signer));
+        self.compare(slot, 0);
+    }
+
+    /// Sends one proof in turn to a peer, if this node has no stake. Nobody polls such a node for the
+    /// proofs that it alone has (E3).
+    pub(super) fn pass_up_proof(&mut self) {
+        let member = self.env.me.and_then(|me| self.env.cluster.epoch_at(self.env.now).member(me));
+        if member.is_none_or(|it| it.stake == 0)
+            && let Some(accusation) = self.equivocations.next_turn(&mut self.out)
+            && let Some(peer) = self.out.any_peer(&self.env)
+        {
+            self.server.send_proof(&mut self.out, peer, accusation);
+        }
+    }
+
+    /// Whether who led a slot is known only for as long as its opening or its epoch is remembered.
+    pub(super) fn may_forget_leaders(&self) -> bool {
+        self.env.schedule().is_opened_by_client() || self.env.cluster.epochs().len() > 1
+    }
+}
