@@ -72,7 +72,7 @@ pub fn proof(input: &[u8]) {
     assert!(bytes == input || (input[0] == 3 && bytes[0] == 2 && input.ends_with(&bytes[1..])));
     proof.shreds().iter().for_each(check_shred);
     let [first, second] = proof.halves();
-    assert_ne!(first.signed_header().id(), second.signed_header().id());
+    assert_ne!(first.header().id(), second.header().id());
     assert_eq!(
         EquivocationProof::from_halves(second, first).map(|proof| proof.conflict()),
         Some(proof.conflict())

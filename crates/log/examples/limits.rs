@@ -16,7 +16,7 @@ use std::{env, fs, process, thread};
 use kestrel_log::{Access, Disk, OsDisk, Store};
 use kestrel_protocol::{BlockInfo, Write};
 use kestrel_shred::{
-    BlockRef, ClusterId, CodingRule, SecretKey, Set, Shredder, SignedHeader, Slot,
+    BlockRef, ClusterId, CodingRule, SecretKey, Set, Shredder, SignedHeader, Slot, Witness,
 };
 use kestrel_testkit::SlowDisk;
 
@@ -128,7 +128,7 @@ fn chain(blocks: u64, len: usize) -> Vec<Write> {
             let set = coded.set();
             ids.push(set.header().id());
             chain.extend(set.header().block());
-            writes.push(Write::Witnesses(vec![coded.shred(0).into()]));
+            writes.push(Write::Witness(Witness::Shred(coded.shred(0).into())));
             writes.push(Write::Set(set));
         }
         let (block, signer) = (chain[chain.len() - 1], key.public());

@@ -9,8 +9,8 @@ use kestrel_protocol::{
     BlockInfo, Dropped, EpochSpec, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader, Unreadable,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
-    Slot,
+    BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot,
+    Witness,
 };
 
 use crate::error::{Error, Result};
@@ -249,9 +249,9 @@ impl StoreReader for Reader {
         PublicKey::decode(&self.value(Table::Notes.key(slot, [0; 32])).ok()??)
     }
 
-    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+    fn witnesses(&mut self, slot: Slot) -> Vec<Witness> {
         let entries = self.shared.entries(Table::Evidence.keys(slot..=slot), Want::ALL);
-        entries.iter().flatten().filter_map(|(_, bytes)| Shred::parse(bytes).ok()).collect()
+        entries.iter().flatten().filter_map(|(_, bytes)| Witness::from_bytes(bytes).ok()).collect()
     }
 
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {

@@ -106,10 +106,11 @@ impl Writer {
             Write::Trial(bytes) => {
                 return self.log.make_room(Rank::Ordinary, *bytes, 0).map(|()| Due::AfterCommit);
             }
-            Write::Witnesses(shreds) => {
-                let header = shreds[0].signed_header();
+            Write::Sync => return Ok(Due::AfterCommit),
+            Write::Witness(witness) => {
+                let header = witness.header();
                 let key = Table::Evidence.key(header.slot, header.id().0);
-                return self.witness(key, shreds[0].as_bytes().to_vec().into());
+                return self.witness(key, witness.to_bytes().into());
             }
             Write::NoteLeader(slot, leader) => return self.note(*slot, *leader),
             Write::Proof(proof) => {

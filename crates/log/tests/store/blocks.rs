@@ -4,6 +4,7 @@ use kestrel_log::Store;
 use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Validator, Write};
 use kestrel_shred::{
     ClusterId, CodedSet, CodingRule, EquivocationProof, SecretKey, Set, Shred, Shredder, Slot,
+    Witness,
 };
 
 pub const CLUSTER: ClusterId = ClusterId([7; 32]);
@@ -101,10 +102,10 @@ pub fn note(slot: u64) -> Write {
 }
 
 pub fn witness(set: &Set) -> Write {
-    Write::Witnesses(vec![CodedSet::encode(set).unwrap().shred(0).into()])
+    Write::Witness(Witness::Shred(CodedSet::encode(set).unwrap().shred(0).into()))
 }
 
-pub const SYNC: Write = Write::Trial(0);
+pub const SYNC: Write = Write::Sync;
 
 /// Applies writes that must all succeed.
 #[track_caller]

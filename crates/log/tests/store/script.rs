@@ -207,7 +207,7 @@ impl Script {
             let mut lost = before.witnesses(slot).into_iter().filter(|it| !held.contains(it));
             let is_covered = |block: Option<BlockRef>| rooted.is_some() && block.as_ref() == rooted;
             assert!(
-                lost.all(|it| is_covered(it.signed_header().block()) || !it.signed_header().last),
+                lost.all(|it| is_covered(it.header().block()) || !it.header().last),
                 "a witness of {slot} is lost"
             );
         }

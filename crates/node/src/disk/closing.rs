@@ -9,7 +9,6 @@ use std::thread;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
-use kestrel_protocol::Write;
 use kestrel_store::Store;
 
 /// How long a stop waits for its store to close.

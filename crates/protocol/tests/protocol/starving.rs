@@ -9,8 +9,8 @@ use kestrel_protocol::{
     ShredBitmap, StoreReader, Uncached, ValidatorIndex,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, CodedSet, EquivocationProof, Header, PublicKey, Set, SetId, Shred,
-    SignedHeader, Slot, Witness,
+    BlockId, BlockRef, CodedSet, EquivocationProof, Header, PublicKey, Set, SetId, SignedHeader,
+    Slot, Witness,
 };
 
 use crate::net::{Disk, Net, bytes, file, id_of, ms, with_links};

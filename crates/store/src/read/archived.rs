@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use kestrel_protocol::{RootedSigner, StoreReader};
 use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
+    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot,
 };
 
 use crate::error::{Error, Result};

@@ -15,7 +15,6 @@ use crate::format::dropped::DropLog;
 use crate::format::epochs::EpochList;
 use crate::format::folder::{Folder, Listing};
 use crate::format::leaders::LatestNotes;
-use crate::format::older_witnesses;
 use crate::format::state::State;
 use crate::format::witnesses::Witnesses;
 use crate::io::disk::Access;
