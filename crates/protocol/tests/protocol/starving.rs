@@ -9,8 +9,8 @@ use kestrel_protocol::{
     StoreReader, Uncached, ValidatorIndex,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, CodedSet, EquivocationProof, Header, PublicKey, Set, SetId, Shred,
-    SignedHeader, Slot,
+    BlockId, BlockRef, CodedSet, EquivocationProof, Header, PublicKey, Set, SetId, SignedHeader,
+    Slot, Witness,
 };
 
 use crate::net::{Disk, Net, bytes, file, id_of, ms, with_links};
@@ -311,7 +311,7 @@ impl StoreReader for CountingDisk<'_> {
         self.0.noted_leader(slot)
     }
 
-    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+    fn witnesses(&mut self, slot: Slot) -> Vec<Witness> {
         self.0.witnesses(slot)
     }
 

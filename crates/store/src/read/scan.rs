@@ -15,7 +15,6 @@ use crate::format::dropped::DropLog;
 use crate::format::epochs::EpochList;
 use crate::format::folder::{Folder, Listing};
 use crate::format::leaders::LatestNotes;
-use crate::format::older_witnesses;
 use crate::format::state::State;
 use crate::format::witnesses::Witnesses;
 use crate::io::disk::Access;
@@ -110,9 +109,6 @@ impl FolderScan {
             set_aside,
             grounds,
             proofs: tables.proofs.iter().copied().collect(),
-            // A directory that cannot be listed now may have any slot.
-            older_witnesses_until: older_witnesses::last_slot(folder, Slot(u64::MAX), &witnessed)
-                .unwrap_or(Some(Slot(u64::MAX))),
             witnessed,
             dropped,
             led: self.state.signing.led.clone(),
