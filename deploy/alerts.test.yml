@@ -104,6 +104,16 @@ tests:
         exp_samples:
           - { labels: '{alertname="KestrelNotCurrent",instance="halted"}', value: 1 }
           - { labels: '{alertname="KestrelNotReady",instance="wiped"}', value: 1 }
+  - name: epochs that run out raise an alert, unless the next soon comes
+    interval: 30s
+    input_series:
+      - { series: 'kestrel_epochs_ending{instance="forgotten"}', values: 0 1x5 }
+      - { series: 'kestrel_epochs_ending{instance="just in time"}', values: 0 1 1 0 1 0 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="KestrelEpochsEnding",instance="forgotten"}', value: 1 }
   - name: a root that stands still raises an alert, and one that moves among sparse slots does not
     interval: 30s
     input_series:

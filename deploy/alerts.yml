@@ -121,6 +121,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Packets do not leave: the link is full, or a route or firewall refuses them." }
+      - alert: KestrelEpochsEnding
+        expr: kestrel_epochs_ending == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The node's epochs are running out. Give it the next, or extend the last, with `kestrel add-epoch`." }
       - alert: KestrelOverloaded
         # The gauge goes by the latest eight slots, so it comes and goes on a node that is at its limit.
         expr: avg_over_time(kestrel_overloaded[5m]) > 0.25

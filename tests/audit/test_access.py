@@ -178,7 +178,7 @@ def test_a_bad_signer_spends_the_slot_and_stops_nothing_else(make_cluster, fault
 
 def test_a_stolen_transport_key_signs_no_set_and_is_not_heard_once_it_is_replaced(make_cluster):
     """The other nodes are down, so all that comes is the thief's."""
-    cluster = make_cluster([1000] * 3, schedule="consensus", coding="32:32", guarded=[0])
+    cluster = make_cluster([1000] * 3, schedule="consensus", coding="32:32", guarded=[0], last_slot=9)
     (owner, node, other), stolen = cluster.nodes, cluster.transport_keys[0]
     cluster.start([node])
     node.allow_signing_from(0)

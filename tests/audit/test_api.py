@@ -147,17 +147,17 @@ def test_subscribers_resume_with_no_gap_and_streamed_bytes_are_the_block(make_cl
 
 @pytest.mark.parametrize("restart", [False, True], ids=["running", "restarted"])
 def test_no_block_is_lost_where_an_epoch_changes_the_stakes(make_cluster, restart):
-    cluster = make_cluster([4000, 1000, 1000, 0], leaders=[0, 1, 2]).start()
+    cluster = make_cluster([4000, 1000, 1000, 0], leaders=[0, 1, 2], last_slot=17).start()
     validators = [
         pb.Validator(key=cluster.key(n), stake=stake, address=cluster.address(n))
         for n, stake in enumerate([1, 1000, 3000, 5000])
     ]
-    first = 3 * (cluster.slot() // 3 + 5)
+    first = max(18, 3 * (cluster.slot() // 3 + 5))
     leaders = [cluster.key(n) for n in range(3)]
     for node in cluster.nodes:
-        node.api.AddEpoch(
-            pb.Epoch(first_slot=first, validators=validators, leaders=leaders), PATIENCE
-        )
+        epoch = pb.Epoch(first_slot=first, last_slot=2**50, validators=validators, leaders=leaders)
+        node.api.AddEpoch(cluster.extension(first - 1), PATIENCE)
+        node.api.AddEpoch(epoch, PATIENCE)
     if restart:
         cluster.nodes[3].restart_alone()
     with Ledger(cluster, 200_000, quorum=3, lag=10) as ledger:
@@ -167,7 +167,7 @@ def test_no_block_is_lost_where_an_epoch_changes_the_stakes(make_cluster, restar
 
 
 def test_an_epoch_is_refused_only_if_it_clashes_or_changes_who_led(make_cluster):
-    cluster = make_cluster([1000] * 2, leaders=[0]).start()
+    cluster = make_cluster([1000] * 2, leaders=[0], last_slot=17).start()
     node = cluster.nodes[1]
 
     def add(first, leader, stake=1000):
@@ -176,16 +176,21 @@ def test_an_epoch_is_refused_only_if_it_clashes_or_changes_who_led(make_cluster)
             for n in range(2)
         ]
         epoch = pb.Epoch(first_slot=first, validators=validators, leaders=[cluster.key(leader)])
+        epoch.last_slot = first // 10_000 * 10_000 + 9_999
         return attempt(lambda: node.api.AddEpoch(epoch, PATIENCE))[0]
 
     def leaders(*slots):
         requests = (pb.GetLeadersRequest(first_slot=slot, count=1) for slot in slots)
         return [node.api.GetLeaders(request, PATIENCE).leaders[0] for request in requests]
 
-    sleep_until(cluster.rules.start_of(1))
+    # Only the leader is told that its epoch goes on. The other node takes the block by its id.
+    assert cluster.nodes[0].add_epoch(cluster.extension(9_999)).code == "OK"
+    sleep_until(cluster.rules.start_of(18))
     block = cluster.publish(cluster.nodes[0], None, [[0, 10]])
+    node.fetch(block)
     cluster.wait_complete(block)
     cluster.finalize(block)
+    assert add(5, leader=0) == "FAILED_PRECONDITION"
     assert add(slot_of(block), leader=1) == "FAILED_PRECONDITION"
     assert add(30_000, leader=1, stake=0) == "INVALID_ARGUMENT"
     assert [add(20_000, leader=0), add(10_000, leader=1), add(20_000, leader=0)] == ["OK"] * 3

@@ -52,7 +52,7 @@ def test_nothing_is_taken_or_led_after_the_last_slot_until_the_next_epoch(make_c
 
 def test_no_validators_own_entry_has_an_epoch_refused_or_harms_another(make_cluster):
     stakes = [1000, 100_000, 100_000]
-    cluster = make_cluster(stakes, schedule="consensus", coding="32:32").start()
+    cluster = make_cluster(stakes, schedule="consensus", coding="32:32", last_slot=0).start()
     each(cluster.nodes, lambda node: node.allow_signing_from(0))
     nowhere, victim = cluster.address(50), cluster.key(0)
     no_point, small_order = (2).to_bytes(32, "little"), (1).to_bytes(32, "little")
@@ -77,7 +77,8 @@ def test_no_validators_own_entry_has_an_epoch_refused_or_harms_another(make_clus
 
     # With stakes of 1 they rank below their victim, and with 1001 above it.
     for stake in 1, 1001:
-        epoch = cluster.epoch(next(slots), stakes, leaders=[])
+        first = next(slots)
+        epoch = cluster.epoch(first, stakes, leaders=[], last=first + 6)
         for entry in entries:
             usual = dict(key=bytes(SigningKey.generate().verify_key), stake=stake, address=nowhere)
             epoch.validators.append(pb.Validator(**usual | entry))
@@ -90,7 +91,7 @@ def test_no_validators_own_entry_has_an_epoch_refused_or_harms_another(make_clus
 
 def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_cluster):
     """Each epoch has 500 more members without stake. The newcomer is given only the last."""
-    cluster = make_cluster([1000] * 3, schedule="consensus", coding="32:32")
+    cluster = make_cluster([1000] * 3, schedule="consensus", coding="32:32", last_slot=0)
     leader, peer, newcomer = cluster.nodes
     cluster.start([leader, peer])
     leader.allow_signing_from(0)
@@ -127,11 +128,12 @@ def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_clust
 
 def test_a_start_on_a_copy_whose_epochs_are_older_than_its_blocks_voids_nothing(make_cluster):
     """Bug 112. Node 0 is copied while it runs: its epochs before two are added, and the rest afterwards."""
-    cluster = make_cluster([1000] * 4, leaders=[1]).start()
+    cluster = make_cluster([1000] * 4, leaders=[1], last_slot=17).start()
     node, copy = cluster.nodes[0], cluster.folder / "copy"
 
     def lead_an_epoch(leader, parent):
-        epoch = cluster.epoch(cluster.slot() + 3, [1000] * 4, leaders=[leader])
+        first = 8 + 10 * leader
+        epoch = cluster.epoch(first, [1000] * 4, [leader], first + 9 if leader < 3 else 2**50)
         assert {it.add_epoch(epoch, settled=True).code for it in cluster.nodes} == {"OK"}
         sleep_until(cluster.rules.start_of(epoch.first_slot + 1))
         block = cluster.publish(cluster.nodes[leader], parent, [[leader, 9]])

@@ -13,7 +13,7 @@ from spec import wire
 
 def test_proofs_travel_down_the_feeds_and_outlast_their_epoch(make_cluster):
     """The audit's validator is heard by the members alone. The stranger is allowed only at last."""
-    cluster = make_cluster([1000, 1000, None, None, None, 1], rogue=True, schedule="consensus")
+    cluster = make_cluster([1000, 1000, None, None, None, 1], rogue=True, schedule="consensus", last_slot=9)
     rogue, (first, second, follower, leaf, stranger) = cluster.rogue, cluster.nodes
     first.allow_followers(listed=[follower.index])
     follower.allow_followers(anyone_up_to=1)
@@ -53,7 +53,8 @@ def test_proofs_travel_down_the_feeds_and_outlast_their_epoch(make_cluster):
     usurper = pb.Validator(key=cluster.key(second.index), stake=1, address=cluster.address(1))
     leaf.restart_alone()
     for node in second, leaf:
-        assert node.add_epoch(pb.Epoch(first_slot=4, validators=[usurper])).code == "OK"
+        wrong = pb.Epoch(first_slot=4, last_slot=4, validators=[usurper])
+        assert node.add_epoch(wrong).code == "OK"
         assert node.open_slot(4, second.index).code == node.read(old).code == "OK"
         assert node.leaders(4, 1) == [] and list(node.status().epochs) == list(range(36, 101))
 
@@ -67,7 +68,7 @@ def test_proofs_travel_down_the_feeds_and_outlast_their_epoch(make_cluster):
 
 
 def test_a_signer_never_signs_twice_and_outlives_a_transport_key(make_cluster):
-    cluster = make_cluster([1000] * 3, schedule="consensus", guarded=[0]).start()
+    cluster = make_cluster([1000] * 3, schedule="consensus", guarded=[0], last_slot=9).start()
     node, signer = cluster.nodes[0], Signer(cluster.nodes[0])
 
     def wait_for_signer(connected=True):
@@ -121,7 +122,7 @@ def test_a_signer_never_signs_twice_and_outlives_a_transport_key(make_cluster):
 @pytest.mark.long
 def test_the_chain_outlives_every_validator_of_the_validator_file(make_cluster):
     """Two followers take over. A newcomer, and a founder that was away, sync through one of them."""
-    cluster = make_cluster([1000, 1000, None, None, None], schedule="consensus")
+    cluster = make_cluster([1000, 1000, None, None, None], schedule="consensus", last_slot=9)
     founder, absentee, heir, coheir, newcomer = cluster.nodes
     founder.allow_followers(anyone_up_to=2), heir.allow_followers(anyone_up_to=3)
     for node, upstream in (heir, founder), (coheir, founder), (absentee, heir), (newcomer, heir):

@@ -66,15 +66,15 @@ def test_a_joiner_is_put_right_after_wrong_calls_and_forgets_no_right_one(make_c
     node.restart_alone()
 
 
-@pytest.mark.parametrize("bounded", [False, True], ids=["epochs_run_on", "epochs_end"])
-def test_a_newcomer_needs_one_epoch_and_an_empty_disk_all_of_them(make_cluster, bounded):
-    cluster = make_cluster([1000] * 4 + [None], leaders=[0, 1, 2, 3], slot_ms=200)
+@pytest.mark.parametrize("in_order", [False, True], ids=["newest_first", "oldest_first"])
+def test_a_newcomer_needs_one_epoch_and_an_empty_disk_all_of_them(make_cluster, in_order):
+    cluster = make_cluster([1000] * 4 + [None], leaders=[0, 1, 2, 3], slot_ms=200, last_slot=39)
     founders, wiped, newcomer = cluster.nodes[:4], cluster.nodes[0], cluster.nodes[4]
     cluster.start(founders).network.lose(15)
-    first = cluster.slot() + 20
+    first = 40
     epochs = [
-        cluster.epoch(first, [1000, 2000, 1000, 1000], [3, 1, 2], first + 14 if bounded else None),
-        cluster.epoch(first + 15, [1000] * 4, [2, 0], first + 29 if bounded else None),
+        cluster.epoch(first, [1000, 2000, 1000, 1000], [3, 1, 2], first + 14),
+        cluster.epoch(first + 15, [1000] * 4, [2, 0], first + 29),
         cluster.epoch(first + 30, [1000] * 5, [1, 3, 0, 2]),
     ]
     for epoch in epochs:
@@ -87,7 +87,7 @@ def test_a_newcomer_needs_one_epoch_and_an_empty_disk_all_of_them(make_cluster, 
         Resumer(newcomer)
         assert newcomer.add_epoch(epochs[-1]).code == "OK"
         wiped.restart_on("empty")
-        for epoch in epochs if bounded else epochs[::-1]:
+        for epoch in epochs if in_order else epochs[::-1]:
             time.sleep(0.5)
             assert wiped.add_epoch(epoch).code == "OK"
         each([wiped, newcomer], lambda node: node.wait_ready())
@@ -101,14 +101,14 @@ def test_a_newcomer_needs_one_epoch_and_an_empty_disk_all_of_them(make_cluster, 
 
 
 def test_an_engine_brings_in_a_newcomer_at_the_last_moment(make_cluster):
-    cluster = make_cluster([1000] * 4 + [None], schedule="consensus")
+    cluster = make_cluster([1000] * 4 + [None], schedule="consensus", last_slot=slot_for(21, 0) - 1)
     founders, newcomer = cluster.nodes[:4], cluster.nodes[4]
     cluster.start(founders).network.lose(15)
     with Engine(cluster, BLOCK_BYTES, quorum=3, proposers=range(4)) as engine:
-        engine.wait_for_progress(20)
+        wait_for(lambda: engine.height == 21, "the first epoch to end")
         with engine.halted():
             # The start is the last block before the epoch that first lists the newcomer.
-            epoch = cluster.epoch(slot_for(engine.height, engine.round), [1000] * 5, leaders=[])
+            epoch = cluster.epoch(slot_for(21, 0), [1000] * 5, leaders=[])
             newcomer.start("empty")
             assert newcomer.start_from(cluster.root).code == "OK"
             assert {node.add_epoch(epoch).code for node in cluster.nodes} == {"OK"}

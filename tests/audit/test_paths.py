@@ -72,10 +72,10 @@ def test_a_narrow_route_stops_offload_only_for_its_peer_and_while_it_lasts(make_
 
 
 def test_an_epoch_that_brings_the_first_ipv6_address_needs_no_restart(make_cluster):
-    cluster = make_cluster([1] * 4, kind=RoutedCluster, leaders=[0]).start()
+    cluster = make_cluster([1] * 4, kind=RoutedCluster, leaders=[0], last_slot=19).start()
     grow(cluster, 1)
     cluster.on_ipv6.add(3)
-    epoch = cluster.epoch(cluster.slot() + 10, [1] * 4, leaders=[0, 3])
+    epoch = cluster.epoch(20, [1] * 4, leaders=[0, 3])
     for node in cluster.nodes:
         assert node.add_epoch(epoch).code == "OK"
     wait_for(lambda: cluster.slot() > epoch.first_slot, "the epoch to start")

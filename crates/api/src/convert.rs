@@ -199,11 +199,10 @@ impl From<EpochSpec> for proto::Epoch {
     fn from(spec: EpochSpec) -> Self {
         Self {
             first_slot: spec.first_slot.0,
-            last_slot: spec.last_slot.map(|slot| slot.0),
+            last_slot: Some(spec.last_slot.0),
             validators: spec.validators.into_iter().map(Into::into).collect(),
             leaders: spec.leaders.iter().map(|key| name_bytes(key.0)).collect(),
             max_block_bytes: spec.max_block_bytes.map(|it| it.try_into().unwrap_or(u32::MAX)),
-            is_latest: false,
         }
     }
 }
@@ -215,7 +214,7 @@ impl TryFrom<proto::Epoch> for EpochSpec {
         let validators = epoch.validators.into_iter().map(Validator::try_from);
         Ok(Self {
             first_slot: Slot(epoch.first_slot),
-            last_slot: epoch.last_slot.map(Slot),
+            last_slot: epoch.last_slot.map_or(Self::NO_END, Slot),
             validators: validators.collect::<Result<_, _>>()?,
             leaders: keys("a leader's key", &epoch.leaders)?,
             max_block_bytes: epoch.max_block_bytes.map(|bytes| bytes as usize),

@@ -230,16 +230,6 @@ impl History<'_> {
             || this_life.any(|(_, event)| **event == RecordEvent::EpochAdded { first_slot })
     }
 
-    /// Whether the process that made the entry with this index knew that the previous epoch's leaders do
-    /// not lead `slot`: it had the slot's epoch, or the previous epoch and that names its last slot.
-    /// The time would not say, since one sync of the disk can confirm a block and then an epoch.
-    pub fn can_tell_usurper(&self, script: &Script, slot: Slot, entry: usize) -> bool {
-        let previous = &script.epochs[script.epoch_number(slot).saturating_sub(1)];
-        self.knew_epoch_before(script, slot, entry)
-            || (previous.last_slot.is_some()
-                && self.knew_epoch_before(script, previous.first_slot, entry))
-    }
-
     /// Whether the node was touched during `span` by a fault for whose kind `counts` is true.
     pub fn touched_by(&self, span: Span, counts: impl Fn(FaultKind) -> bool) -> bool {
         self.touches.iter().any(|touch| touch.span.overlaps(span) && counts(touch.kind))

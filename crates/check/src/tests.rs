@@ -747,10 +747,10 @@ mod epochs {
     const AFTER_THE_EPOCH_CAME: Micros = 9 * SECOND;
 
     /// An epoch starts at slot 10, which the bystander is given at 8 s. Former leaders usurp slots.
-    fn usurped(foretold: bool) -> Record {
+    fn usurped() -> Record {
         let scenario = |late: usize| {
             ideal::record(&format!(
-                "{QUIET}epoch = [{{ first_slot = 10, leave = 1, foretold = {foretold} }}]
+                "{QUIET}epoch = [{{ first_slot = 10, leave = 1 }}]
                  fault = [{{ kind = 'late-epoch', pick = 'nodes:{late}', until_slot = 20 }},
                           {{ kind = 'usurp', versions = 2, pick = 'nodes:25-49' }}]"
             ))
@@ -759,8 +759,8 @@ mod epochs {
     }
 
     #[test]
-    fn a_former_leaders_block_is_wrong_once_the_node_has_the_epoch() {
-        let record = usurped(false);
+    fn a_former_leaders_block_is_wrong_whether_or_not_the_node_has_the_epoch_or_voids_it() {
+        let record = usurped();
         let forged = &record.script.usurped[0];
         let (block, parent, len) = (forged.block(), forged.parent, forged.len as u64);
         let signer = record.script.test_key(forged.leader).public();
@@ -777,57 +777,18 @@ mod epochs {
             RecordEvent::Read { block, hash, occasion: ReadReason::Usurped },
             RecordEvent::Status { ready: false, current: false, tip: Some(block) },
         ] {
-            let mut record = record.clone();
-            add(&mut record, BEFORE_THE_EPOCH_CAME, event.clone());
-            add(&mut record, BEFORE_THE_EPOCH_CAME, RecordEvent::Voided { block });
-            expect(&record, &[]);
-            add(&mut record, AFTER_THE_EPOCH_CAME, event);
-            assert_eq!(expect(&record, &[Concern::Integrity]).wrong_blocks, 1);
-        }
-    }
-
-    #[test]
-    fn at_the_instant_when_the_epoch_comes_the_order_of_the_record_decides() {
-        for (after, concerns) in [(0, &[][..]), (1, &[Concern::Integrity])] {
-            let mut record = usurped(false);
-            let tip = Some(record.script.usurped[0].block());
-            let entries = &mut record.parts[0].entries;
-            let is_late_epoch = |it: &Entry| {
-                it.at > BEFORE_THE_EPOCH_CAME && matches!(it.event, RecordEvent::EpochAdded { .. })
-            };
-            let epoch = entries.iter().position(is_late_epoch).unwrap();
-            let event = RecordEvent::Status { ready: false, current: false, tip };
-            entries.insert(epoch + after, Entry { event, ..entries[epoch].clone() });
-            expect(&record, concerns);
-        }
-    }
-
-    #[test]
-    fn a_former_leaders_block_must_be_voided_and_is_never_taken_beyond_a_named_last_slot() {
-        for (foretold, voided) in [(false, false), (true, true)] {
-            let mut record = usurped(foretold);
-            let forged = &record.script.usurped[0];
-            let (block, parent, len) = (forged.block(), forged.parent, forged.len as u64);
-            let signer = record.script.test_key(forged.leader).public();
-            let completed = RecordEvent::Complete {
-                block,
-                parent,
-                len,
-                signer,
-                repaired: false,
-                later_wave: false,
-            };
-            add(&mut record, BEFORE_THE_EPOCH_CAME, completed);
-            if voided {
-                add(&mut record, BEFORE_THE_EPOCH_CAME, RecordEvent::Voided { block });
+            for at in [BEFORE_THE_EPOCH_CAME, AFTER_THE_EPOCH_CAME] {
+                let mut record = record.clone();
+                add(&mut record, at, event.clone());
+                add(&mut record, at, RecordEvent::Voided { block });
+                assert_eq!(expect(&record, &[Concern::Integrity]).wrong_blocks, 1);
             }
-            expect(&record, &[Concern::Integrity]);
         }
     }
 
     #[test]
     fn a_proof_against_a_former_leader_is_false_unless_it_is_told_as_unconfirmed() {
-        let mut record = usurped(false);
+        let mut record = usurped();
         let forged = record.script.usurped[0].clone();
         let proof = ideal::proof(&record.script, &forged);
         let told = RecordEvent::Equivocation { slot: forged.slot, proof: Digest::of(&proof) };

@@ -49,6 +49,9 @@ pub struct Args {
     /// The size of the largest block that the cluster allows, such as 8MB, 512KiB or 250000.
     #[arg(long, visible_alias = "block-size", default_value = "8MB", value_name = "SIZE")]
     max_block_bytes: Size,
+    /// The last slot of this validator set. Without one the set is fixed, and the nodes take no epochs.
+    #[arg(long, value_name = "SLOT")]
+    last_slot: Option<u64>,
 }
 
 const STAKE: u64 = 1000;
@@ -137,6 +140,7 @@ impl Args {
         let mut file =
             ValidatorFile::new(ClusterId(generate_key().public().0), genesis, validators.collect());
         file.slot_ms = self.slot_ms;
+        file.last_slot = self.last_slot.map(kestrel_shred::Slot);
         if self.consensus_slots {
             file.schedule = kestrel_node::ScheduleKind::Consensus;
         }

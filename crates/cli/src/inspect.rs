@@ -1,12 +1,11 @@
 //! `kestrel inspect`.
 
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use kestrel_protocol::{BlockInfo, Cluster, Dropped};
+use kestrel_protocol::{BlockInfo, Cluster};
 use kestrel_shred::Slot;
 use kestrel_store::{Error, Reader, is_vacant};
 
@@ -64,7 +63,7 @@ fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Option<Cluster>>
     let (given, found) = (cluster.id(), reader.cluster());
     ensure!(given == found, "the validator file is for cluster {given}, the folder for {found}");
     let Ok(epochs) = reader.epochs() else { return Ok(None) };
-    let cluster = epochs.into_iter().try_fold(cluster, |it, spec| it.with_epoch(spec))?;
+    let cluster = cluster.with_stored_epochs(&epochs)?;
     Ok(Some(cluster.keeping_epochs_from(reader.epochs_kept_from()?)))
 }
 
@@ -88,12 +87,10 @@ fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Res
         writeln!(out, "{}", info.map_or_else(|error| error.to_string(), describe))?;
     }
 
-    let marks = BTreeSet::from_iter(reader.dropped_since(Slot(0)));
-    let note = |mark| if marks.contains(&mark) { "  (voided, and set aside)" } else { "" };
     let forks = reader.forks();
     writeln!(out, "\nblocks off the rooted chain: {}", forks.len())?;
     for info in forks {
-        writeln!(out, "{}{}", describe(info), note(Dropped::SetAside(info.block)))?;
+        writeln!(out, "{}", describe(info))?;
     }
 
     let proofs = reader.proofs();
@@ -116,14 +113,7 @@ fn describe(BlockInfo { block, parent, len, signer }: BlockInfo) -> String {
 
 /// Verifies the folder, prints the result, and returns whether it has no flaws.
 fn verify(out: &mut impl Write, reader: &Reader, cluster: Option<&Cluster>) -> io::Result<bool> {
-    // A rooted block needs no epoch: it may have been filled in, or fetched by its id. So an epoch
-    // with no last slot may have been followed by one that the folder lacks.
-    let root = reader.root().map(|root| root.slot);
-    let is_sure = |cluster: &&Cluster, slot| {
-        Some(slot) > root || cluster.epoch(slot).spec().last_slot.is_some()
-    };
-    let verdict =
-        reader.verify(&|slot| cluster.filter(|it| is_sure(it, slot))?.signer(slot).copied());
+    let verdict = reader.verify(&|slot| cluster?.signer(slot).copied());
     let signatures = match cluster {
         Some(_) => "and their signatures",
         None => {
@@ -134,21 +124,6 @@ fn verify(out: &mut impl Write, reader: &Reader, cluster: Option<&Cluster>) -> i
     writeln!(out, "\nchecked {blocks} blocks ({bytes} bytes) and {proofs} proofs, {signatures}")?;
     if verdict.archived > 0 {
         writeln!(out, "left out {} archived blocks (give --archive for those)", verdict.archived)?;
-    }
-    let is_unexplained = |info: &BlockInfo| {
-        let slot = info.block.slot;
-        let leader = cluster.filter(|it| !is_sure(it, slot)).and_then(|it| it.signer(slot));
-        leader.is_some_and(|&leader| leader != info.signer)
-    };
-    let mut unexplained = reader.walk_chain(Slot(0)).map_while(Result::ok).filter(is_unexplained);
-    if let Some(first) = unexplained.next() {
-        writeln!(
-            out,
-            "warning: {} rooted blocks, from {} on, have other signers than the known epochs say; \
-             the folder may lack their epochs",
-            unexplained.count() + 1,
-            first.block
-        )?;
     }
     writeln!(out, "flaws: {}", verdict.flaws.len())?;
     verdict.flaws.iter().try_for_each(|flaw| writeln!(out, "  {flaw}"))?;

@@ -5,6 +5,7 @@
 //! never loses its data, and a block is finalized only once the keeper holds it. So whatever the
 //! faults, every finalized block can be fetched from somewhere.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -54,6 +55,8 @@ pub struct Plan {
     pub pace: Duration,
     /// The validator file's epoch, and then the later ones.
     pub epochs: Vec<EpochSpec>,
+    /// For each epoch, whether it is first given with too early an end, and then extended.
+    pub is_extended: Vec<bool>,
     /// At each index, the cluster with the epochs up to that one.
     pub clusters: Vec<Cluster>,
     pub archiving: Vec<Option<Archiving>>,
@@ -71,11 +74,12 @@ impl Plan {
         let pace = ms(if is_clock { [200, 400] } else { [120, 300] }[rng.usize(..2)]);
 
         let mut epochs = vec![draw_epoch(rng, seed, &public_keys, Slot(0))];
-        let mut height = first_height;
+        let (mut height, mut is_extended) = (first_height, vec![false]);
         for _ in 0..rng.usize(..4) {
             height += rng.u64(2..30);
             let first_slot = Slot(height << shift);
-            epochs.last_mut().unwrap().last_slot = rng.bool().then(|| Slot(first_slot.0 - 1));
+            epochs.last_mut().unwrap().last_slot = Slot(first_slot.0 - 1);
+            is_extended.push(rng.bool());
             let max_block_bytes = height.is_multiple_of(2).then_some(12_000);
             epochs.push(EpochSpec {
                 max_block_bytes,
@@ -84,7 +88,8 @@ impl Plan {
         }
         let EpochSpec { last_slot, validators, leaders, .. } = epochs[0].clone();
         let mut file = ValidatorFile::new(ClusterId([9; 32]), GENESIS_MS, validators);
-        (file.last_slot, file.leaders, file.max_block_bytes) = (last_slot, leaders, 10_000);
+        file.last_slot = (epochs.len() > 1).then_some(last_slot);
+        (file.leaders, file.max_block_bytes) = (leaders, 10_000);
         file.schedule = if is_clock { ScheduleKind::Clock } else { ScheduleKind::Consensus };
         file.slot_ms = if is_clock { pace.as_millis() as u32 } else { 200 };
         file.protocol.coding = CodingRule::new(3, 3).expect("the rule is valid");
@@ -103,6 +108,7 @@ impl Plan {
         });
         Self {
             archiving: archiving.collect(),
+            is_extended,
             is_rogue_active: rng.bool(),
             rogue_keys: Authenticator::new(&clusters[0], keys[nodes].clone()),
             first_slot: Slot(first_height << shift),
@@ -139,12 +145,19 @@ impl Plan {
         self.epochs.partition_point(|epoch| epoch.first_slot <= slot) - 1
     }
 
+    /// The indices of those later epochs that are among `specs` with their true ends.
+    pub fn whole_epochs<'a>(&self, specs: impl Iterator<Item = &'a EpochSpec>) -> BTreeSet<usize> {
+        specs
+            .filter_map(|spec| (1..self.epochs.len()).find(|&it| self.epochs[it] == *spec))
+            .collect()
+    }
+
     /// The member that leads `slot`.
     pub fn leader(&self, slot: Slot) -> usize {
         self.leader_under(self.epoch_of(slot), slot)
     }
 
-    /// The member that would lead `slot` if `epoch` governed it.
+    /// The member that a client would take to lead `slot` if it went by `epoch`.
     pub fn leader_under(&self, epoch: usize, slot: Slot) -> usize {
         let named = || {
             let staked = self.epochs[epoch].validators.iter().filter(|it| it.stake > 0);
@@ -185,7 +198,7 @@ fn draw_epoch(rng: &mut Rng, seed: u64, keys: &[PublicKey], first_slot: Slot) ->
         leaders.extend(validators.iter().filter(|it| it.stake > 0).map(|it| it.key));
         rng.shuffle(&mut leaders);
     }
-    EpochSpec { first_slot, last_slot: None, validators, leaders, max_block_bytes: None }
+    EpochSpec { leaders, ..EpochSpec::new(first_slot..=Slot(u64::MAX - 1), validators) }
 }
 
 impl fmt::Display for Plan {
@@ -198,10 +211,10 @@ impl fmt::Display for Plan {
         for (index, epoch) in self.epochs.iter().enumerate() {
             let stakes = Vec::from_iter(epoch.validators.iter().map(|it| it.stake));
             let leaders = Vec::from_iter(epoch.leaders.iter().map(|key| self.member(key)));
-            let (first, last) = (epoch.first_slot, epoch.last_slot.map(|slot| slot.0));
+            let (first, last) = (epoch.first_slot, epoch.last_slot);
             writeln!(
                 f,
-                "epoch {index}: {first} to {last:?}, stakes {stakes:?}, leaders {leaders:?}"
+                "epoch {index}: {first} to {last}, stakes {stakes:?}, leaders {leaders:?}"
             )?;
         }
         for (node, archiving) in self.archiving.iter().enumerate() {

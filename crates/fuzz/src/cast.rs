@@ -1,5 +1,6 @@
 //! The small cluster that the fuzz targets use. Its sets are tiny, so that inputs run quickly.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 
 use kestrel_protocol::{Authenticator, Cluster, EpochSpec, Settings, Validator, ValidatorFile};
@@ -17,10 +18,14 @@ pub static KEYS: LazyLock<Vec<SecretKey>> = LazyLock::new(|| {
     (0..STAKES.len()).map(|index| SecretKey::from_seed([index as u8; 32])).collect()
 });
 
+/// The last slot of the validator file's epoch. Inputs can name later slots, and give their epochs.
+pub const FIRST_EPOCHS_END: Slot = Slot(15);
+
 pub static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| {
-    let EpochSpec { validators, leaders, .. } = epoch(Slot(0), STAKES);
+    let EpochSpec { validators, leaders, .. } = epoch(Slot(0)..=FIRST_EPOCHS_END, STAKES);
     let coding = CodingRule::new(2, 2).unwrap();
     let file = ValidatorFile {
+        last_slot: Some(FIRST_EPOCHS_END),
         leaders,
         max_block_bytes: 7000,
         protocol: Settings { coding, fanout: 3, ..Settings::default() },
@@ -33,7 +38,8 @@ pub static AUTHENTICATORS: LazyLock<Vec<Authenticator>> =
     LazyLock::new(|| KEYS.iter().map(|key| Authenticator::new(&CLUSTER, key.clone())).collect());
 
 /// An epoch with the same members and the same schedule, but with other stakes.
-pub fn epoch(first_slot: Slot, stakes: [u64; STAKES.len()]) -> EpochSpec {
+pub fn epoch(slots: RangeInclusive<Slot>, stakes: [u64; STAKES.len()]) -> EpochSpec {
+    let (first_slot, last_slot) = slots.into_inner();
     let validators = KEYS.iter().zip(stakes).zip(1000..).map(|((key, stake), port)| Validator {
         link_mbit: 100,
         ..Validator::new(key.public(), stake, ([127, 0, 0, 1], port).into())
@@ -42,7 +48,7 @@ pub fn epoch(first_slot: Slot, stakes: [u64; STAKES.len()]) -> EpochSpec {
     let leaders = turns.map(|slot| KEYS[LEADERS[slot as usize % LEADERS.len()]].public());
     EpochSpec {
         first_slot,
-        last_slot: None,
+        last_slot,
         validators: validators.collect(),
         leaders: leaders.collect(),
         max_block_bytes: None,

@@ -38,15 +38,14 @@ pub struct Start {
     /// A recent block that consensus has finalized; `id.into()` will do. Until the node has a root,
     /// it replaces any start that an earlier process was given. After that it is ignored.
     pub block: BlockRef,
-    /// The validator set that governs that block's slot, unless it is the validator file's. Where the call
-    /// would fail with [`EpochMayEnd`](kestrel_protocol::BadCluster::EpochMayEnd), it is left out with a warning.
+    /// The validator set that governs that block's slot, unless it is the validator file's.
     pub epoch: Option<EpochSpec>,
     /// If this is set, the earlier blocks from this slot on are filled in. A stored request for an
     /// earlier slot stands.
     pub fill_from: Option<Slot>,
 }
 
-/// A start with nothing filled in. Its epoch may be [added](crate::Node::add_latest_epoch) later.
+/// A start with nothing filled in. Its epoch may be [added](crate::Node::add_epoch) later.
 impl From<BlockId> for Start {
     fn from(id: BlockId) -> Self {
         Self { block: id.into(), epoch: None, fill_from: None }

@@ -378,7 +378,7 @@ impl Node {
     }
 
     /// Joins late: makes `block` this node's first root, without fetching the blocks before it.
-    /// The node needs [the epochs](Self::add_latest_epoch) from that of the block's slot on, and no earlier one.
+    /// The node needs [the epochs](Self::add_epoch) from that of the block's slot on, and no earlier one.
     ///
     /// The node trusts the caller that `block` is final. It is not ready until it has fetched that
     /// block, and must then fetch all later ones, so name a recent block. On a node that already has
@@ -464,35 +464,22 @@ impl Node {
         read.await
     }
 
-    /// Adds a validator set, and returns once it is on disk. Adding one again changes nothing.
+    /// Adds a validator set, and returns once it is on disk. Adding one again with a later `last_slot`
+    /// extends it, and with any other changes nothing. Epochs may come in any order, and must not overlap.
+    /// The validator file must name the last slot of its own set.
     ///
-    /// Give each epoch to every node some seconds before its first slot. An epoch that comes late
-    /// voids the blocks and proofs that its leaders did not sign, with an event for each. It is
-    /// refused if the first rooted block in its slots contradicts it. After
+    /// Give each epoch to every node before the one before it ends. Beyond its known epochs a node is not
+    /// ready, and takes a block only by its id. A late epoch voids those of them that it rules out, with an event
+    /// for each, and is refused if a rooted block contradicts it. After
     /// [`Error::DiskFault`], the node goes on trying to store the epoch. After [`Error::Damaged`] or
-    /// [`Error::ArchiveDown`], call again later: a damaged index hides that rooted block for now.
-    ///
-    /// An epoch without a last slot runs on until the node knows of the next. If it would void a block or a proof
-    /// that a later epoch might allow, it is refused with [`BadCluster::EpochMayEnd`], and nothing changes. Whoever
-    /// gives the ledger's newest epoch, or past ones newest first, calls [`Self::add_latest_epoch`] instead.
+    /// [`Error::ArchiveDown`], call again later: a damaged index hides the rooted blocks for now.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
-        self.give_epoch(spec, false).await
-    }
-
-    /// Like [`add_epoch`](Self::add_epoch), for the latest of the epochs that the node lacks. The node takes the
-    /// caller's word for that, so no block that a former leader has sent can have the epoch refused.
-    pub async fn add_latest_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
-        self.give_epoch(spec, true).await
-    }
-
-    async fn give_epoch(&self, spec: EpochSpec, is_latest: bool) -> Result<(), Error> {
         warn_of_bad_entries(&spec);
-        let first = spec.first_slot;
         let add = |spec, stored| {
-            self.mailer().call(move |reply| Command::AddEpoch { spec, is_latest, stored, reply })
+            self.mailer().call(move |reply| Command::AddEpoch { spec, stored, reply })
         };
         match add(spec.clone(), None).await {
-            Err(Error::Epoch(BadCluster::EpochUnchecked)) => {
+            Err(Error::Epoch(BadCluster::EpochUnchecked(first))) => {
                 let stored = self.reads.search(move |it| Ok(it.chain(first.., 1)?.pop())).await?;
                 add(spec, stored).await
             }

@@ -106,14 +106,9 @@ fn join_late(
     }
     if let Some(epoch) = start.epoch {
         warn_of_bad_entries(&epoch);
-        let checked = protocol.check_open_epoch(&epoch);
-        match checked.and_then(|()| protocol.add_epoch(now, epoch.clone())) {
-            // The start needs no epoch, and a former leader's block must not keep a node from starting.
-            Err(refusal @ BadCluster::EpochMayEnd(_)) => {
-                tracing::warn!("the start's epoch is not taken, since {refusal}")
-            }
-            Err(BadCluster::EpochUnchecked) => {
-                let stored = reader.chain(epoch.first_slot.., 1)?.pop();
+        match protocol.add_epoch(now, epoch.clone()) {
+            Err(BadCluster::EpochUnchecked(first)) => {
+                let stored = reader.chain(first.., 1)?.pop();
                 protocol.add_old_epoch(now, epoch, stored)?
             }
             answer => answer?,
@@ -222,7 +217,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut config = sole_validator(ScheduleKind::Consensus, folder.path());
         let validators = config.cluster.epoch(Slot(0)).spec().validators.clone();
-        let epoch = Some(EpochSpec::new(Slot(5), validators));
+        let file = ValidatorFile::following_consensus(config.cluster.id(), validators.clone());
+        config.cluster = Cluster::new(ValidatorFile { last_slot: Some(Slot(4)), ..file }).unwrap();
+        let epoch = Some(EpochSpec::new(Slot(5)..=Slot(99), validators));
         config.start = Some(Start { block: BlockRef::made_up(Slot(9), 1), epoch, fill_from: None });
         assert!(!says_ready(config, true), "it was ready without its start");
     }

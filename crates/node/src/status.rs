@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    BlockInfo, Cluster, FeedStatus, NotCurrent, NotReady, Protocol, ScheduleKind, SignerFault,
-    SlotClock, Time, WallOffset,
+    BlockInfo, Cluster, FeedStatus, Horizon, NotCurrent, NotReady, Protocol, ScheduleKind,
+    SignerFault, SlotClock, Time, WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 
@@ -65,6 +65,8 @@ pub struct Status {
     pub stake: u64,
     /// The number of members of the current epoch.
     pub validators: usize,
+    /// Where its known epochs end, and whether that is near; `None` for a fixed set.
+    pub horizon: Option<Horizon>,
     /// The largest block that the current epoch allows.
     pub max_block_bytes: usize,
     /// How many bytes of blocks a second the network is thought to carry. A leader's client should
@@ -110,6 +112,7 @@ impl Status {
             tip: protocol.tip(),
             stake: protocol.me().and_then(|me| epoch.member(me)).map_or(0, |me| me.stake),
             validators: epoch.members().len(),
+            horizon: cluster.horizon(now),
             max_block_bytes: epoch.max_block_bytes(),
             capacity_bytes_per_second: protocol.capacity_bytes_per_second(now),
             overloaded: protocol.is_overloaded(now),

@@ -65,6 +65,7 @@ pub use cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
 };
 pub use cluster::guests::{Precedence, guest_pair_key};
+pub use cluster::horizon::Horizon;
 pub use cluster::settings::{BadSettings, Settings};
 pub use cluster::{
     BadCluster, Cluster, KEPT_EPOCHS, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile,
@@ -80,7 +81,7 @@ pub use io::errors::{
 };
 pub use io::query::{Answer, Query};
 pub use io::storage::{
-    BlockInfo, Dropped, Ground, Instructions, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader,
+    BlockInfo, Dropped, Instructions, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader,
     Unreadable, Write, WriteFailed, leaves_lower_witness,
 };
 pub use leader::forecast;

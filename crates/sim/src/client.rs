@@ -257,7 +257,7 @@ impl Client {
     }
 
     /// Asks the node whether it is ready and which blocks exist, and looks in its store for usurped
-    /// blocks that it should have dropped by now.
+    /// blocks, which it should never have taken.
     pub fn probe(&mut self, now: Micros, clock: Time, protocol: &Protocol, store: &mut ModelStore) {
         let script = self.shared.script.clone();
         probe::ask(&script, now, clock, protocol, store)
@@ -265,15 +265,12 @@ impl Client {
             .for_each(|event| self.note(now, event));
         for usurped in &script.usurped {
             let slot = usurped.slot;
-            if script.epoch_number(slot) > self.epoch_held || self.found_usurped.contains(&slot) {
+            if self.found_usurped.contains(&slot) {
                 continue;
             }
             let usurper = script.test_key(usurped.leader).public();
             let proof = store.proof(slot).filter(|it| it.verify(script.cluster, &usurper).is_ok());
-            let is_hidden =
-                |it| store.is_set_aside(it) && protocol.voided_blocks(slot).contains(&it);
-            let counts = |&block: &BlockRef| store.holds(block) && !is_hidden(block);
-            let kept = usurped.versions.iter().map(|it| it.block).find(counts);
+            let kept = usurped.versions.iter().map(|it| it.block).find(|&it| store.holds(it));
             if proof.is_some() || kept.is_some() {
                 self.found_usurped.insert(slot);
             }

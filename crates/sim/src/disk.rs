@@ -91,7 +91,7 @@ impl SimDisk {
 
 /// Flips bits in one set of one block, if any is held.
 pub(crate) fn corrupt(store: &mut ModelStore, rng: &mut Rng) {
-    if let Some((_, sets, _)) = rng.choice(Vec::from_iter(store.blocks.values())) {
+    if let Some((_, sets)) = rng.choice(Vec::from_iter(store.blocks.values())) {
         store.damage(sets[rng.usize(..sets.len())]);
     }
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochDigest, EpochSpec, Ground, Instructions, KEPT_WITNESSES, LedSlots,
-    Recovered, RootedSigner, StoreReader, Unreadable, Write, WriteFailed, leaves_lower_witness,
+    BlockInfo, Dropped, EpochDigest, EpochSpec, Instructions, KEPT_WITNESSES, LedSlots, Recovered,
+    RootedSigner, StoreReader, Unreadable, Write, WriteFailed, leaves_lower_witness,
 };
 use kestrel_shred::{
     BlockId, BlockRef, CodedSet, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
@@ -19,8 +19,8 @@ use rustc_hash::FxHashMap;
 pub struct ModelStore {
     /// Every set, whether or not a block has claimed it.
     pub sets: FxHashMap<SetId, Set>,
-    /// Every completed block, with its sets in order and its ground.
-    pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>, Ground)>,
+    /// Every completed block, with its sets in order.
+    pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>)>,
     /// While this is set, every write that may need space fails, and so does every note.
     pub full: bool,
     /// The same, except that the state can still be saved, as on a disk that overwrites it in place.
@@ -68,9 +68,6 @@ impl ModelStore {
         );
         match write {
             Write::Drop(entries) => self.drop_all(&entries)?,
-            Write::Restore(blocks) => {
-                self.dropped.retain(|(_, it)| it.block().is_none_or(|it| !blocks.contains(&it)));
-            }
             Write::Discard(slot) => self.discard(slot),
             Write::UseReserve(_) => {}
             Write::NoteLeader(slot, note) => {
@@ -101,8 +98,12 @@ impl ModelStore {
             Write::Proof(proof) => _ = self.proofs.insert((proof.slot(), proof.signer()), proof),
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
             Write::Instructions(instructions) => self.instructions = instructions,
-            Write::Epoch(spec) if self.epochs.contains(&spec) => {}
-            Write::Epoch(spec) => self.epochs.push(spec),
+            Write::Epoch(spec) => {
+                match self.epochs.binary_search_by_key(&spec.first_slot, |it| it.first_slot) {
+                    Ok(known) => self.epochs[known] = spec,
+                    Err(place) => self.epochs.insert(place, spec),
+                }
+            }
             Write::ForgetEpochs(slot) => {
                 self.epochs_kept_from = self.epochs_kept_from.max(slot);
                 self.epochs.retain(|spec| spec.first_slot >= slot);
@@ -125,9 +126,7 @@ impl ModelStore {
         loose.retain(|id| !sets.contains(id));
         self.loose.extend((!loose.is_empty()).then_some((info.block.slot, loose)));
         let is_rooted = self.precedes_chain(info.block) || self.is_rooted(info.block);
-        self.dropped.retain(|&(_, it)| it != Dropped::SetAside(info.block));
-        let earlier = self.blocks.get(&info.block).map_or(Ground::File, |held| held.2);
-        self.blocks.insert(info.block, (info, sets, self.ground(info.block).max(earlier)));
+        self.blocks.insert(info.block, (info, sets));
         if is_rooted {
             self.make_rooted(info.block);
         }
@@ -141,14 +140,6 @@ impl ModelStore {
         }
     }
 
-    fn ground(&self, block: BlockRef) -> Ground {
-        if self.instructions.vouched.contains(&block) || block.slot < self.epochs_kept_from {
-            return Ground::Other;
-        }
-        let firsts = self.epochs.iter().map(|spec| spec.first_slot);
-        Ground::of_epoch(firsts.filter(|&first| first <= block.slot).max().unwrap_or_default())
-    }
-
     fn drop_all(&mut self, entries: &[Dropped]) -> Result<(), WriteFailed> {
         require(!entries.iter().filter_map(Dropped::block).any(|it| self.is_rooted(it)))?;
         let root = self.root().map_or(Slot(0), |root| root.slot);
@@ -158,14 +149,13 @@ impl ModelStore {
             self.dropped.drain(..self.dropped.len().saturating_sub(Dropped::KEPT));
             match entry {
                 Dropped::Pruned(block) | Dropped::Voided(block) => self.remove(block),
-                Dropped::SetAside(_) => {}
             }
         }
         Ok(())
     }
 
     fn remove(&mut self, block: BlockRef) {
-        let sets = self.blocks.remove(&block).map(|(_, sets, _)| sets).unwrap_or_default();
+        let sets = self.blocks.remove(&block).map(|(_, sets)| sets).unwrap_or_default();
         let last = sets.iter().rfind(|id| self.is_sound(id));
         for id in &sets {
             if self.is_sound(id)
@@ -191,13 +181,13 @@ impl ModelStore {
     /// Drops each of a slot's `sets` that is not part of a completed block.
     fn release(&mut self, slot: Slot, sets: Vec<SetId>) {
         for id in sets {
-            if !self.blocks_at(slot).any(|(_, claimed, _)| claimed.contains(&id)) {
+            if !self.blocks_at(slot).any(|(_, claimed)| claimed.contains(&id)) {
                 self.sets.remove(&id);
             }
         }
     }
 
-    fn blocks_at(&self, slot: Slot) -> impl Iterator<Item = &(BlockInfo, Vec<SetId>, Ground)> {
+    fn blocks_at(&self, slot: Slot) -> impl Iterator<Item = &(BlockInfo, Vec<SetId>)> {
         let from_slot = self.blocks.range(BlockRef { slot, id: BlockId([0; 32]) }..);
         from_slot.take_while(move |(block, _)| block.slot == slot).map(|(_, held)| held)
     }
@@ -237,11 +227,6 @@ impl ModelStore {
         self.blocks.contains_key(&block)
     }
 
-    /// Whether the block is marked as set aside, so that no restart would count it.
-    pub fn is_set_aside(&self, block: BlockRef) -> bool {
-        !self.is_rooted(block) && self.dropped.iter().any(|&(_, it)| it == Dropped::SetAside(block))
-    }
-
     /// A block's bytes, or `None` if the block is absent or damaged.
     pub fn read(&self, block: BlockRef) -> Option<Vec<u8>> {
         Some(Vec::from_iter(self.parts(block)?.iter().map(|part| &part[..])).concat())
@@ -262,7 +247,6 @@ impl ModelStore {
     pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
         let is_held = |entry: &Dropped| match *entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.holds(block),
-            Dropped::SetAside(block) => self.is_rooted(block),
         };
         let since =
             self.dropped.iter().filter(|(at, it)| it.is_replayed(*at, root)).map(|&(_, it)| it);
@@ -274,17 +258,13 @@ impl ModelStore {
         let infos = self.blocks.values().map(|&(info, ..)| info);
         let (mut rooted, blocks): (Vec<_>, Vec<_>) =
             infos.partition(|info| self.is_rooted(info.block));
-        let (set_aside, blocks) = blocks.into_iter().partition(|it| self.is_set_aside(it.block));
         rooted.drain(..rooted.len().saturating_sub(Recovered::RECENTLY_ROOTED));
-        let grounds = self.blocks.iter().map(|(&block, held)| (block, held.2));
         let mut witnessed = self.witnesses.keys().rev().map(|it| it.0);
         Recovered {
             root: self.root(),
             start: self.start(),
             recently_rooted: rooted,
             blocks,
-            set_aside,
-            grounds: grounds.filter(|it| it.1 != Ground::File && !self.is_rooted(it.0)).collect(),
             proofs: self.proofs.keys().copied().collect(),
             witnessed: Vec::from_iter(BTreeSet::from_iter(witnessed.by_ref().take(KEPT_WITNESSES))),
             older_witnesses_until: witnessed.next(),
@@ -356,7 +336,7 @@ impl StoreReader for ModelStore {
         if self.is_sound(&id) {
             return Some(set.clone());
         }
-        let owners = self.blocks_at(slot).filter(|(_, sets, _)| sets.contains(&id));
+        let owners = self.blocks_at(slot).filter(|(_, sets)| sets.contains(&id));
         let owners = Vec::from_iter(owners.map(|(info, ..)| info.block));
         self.found_damaged.extend(owners);
         None

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochSpec, Ground, Instructions, KEPT_WITNESSES, Recovered, StoreReader,
-    Validator, Write,
+    BlockInfo, Dropped, EpochSpec, Instructions, KEPT_WITNESSES, Recovered, StoreReader, Validator,
+    Write,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodedSet, CodingRule, EquivocationProof, SecretKey, Set, Shred, Shredder,
@@ -72,9 +72,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         a_rooted_block_is_never_dropped,
         what_was_dropped_is_listed_until_the_root_has_passed_both_it_and_its_time,
         what_is_held_again_is_not_listed_as_dropped,
-        a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned,
-        writing_a_block_erases_its_mark_and_no_other,
-        what_let_a_block_in_is_kept_with_it,
+        an_epoch_replaces_the_one_with_its_first_slot,
         only_the_latest_drops_are_remembered,
         the_proofs_of_a_slot_are_kept_by_their_signers,
         a_dropped_block_leaves_a_witness_of_its_last_set,
@@ -229,48 +227,13 @@ fn what_is_held_again_is_not_listed_as_dropped(store: &mut dyn Subject) {
     assert_eq!((store.dropped_since(Slot(0)), store.reopen().dropped), (vec![], vec![]));
 }
 
-fn a_block_that_is_set_aside_keeps_its_bytes_until_it_is_restored_or_pruned(
-    store: &mut dyn Subject,
-) {
-    let block = Block::new(3, None, b"end");
-    let mark = Dropped::SetAside(block.id());
-    let counts = |it: Recovered| (it.blocks.len(), it.set_aside.len(), it.dropped);
-    apply(store, [block.writes(), vec![Write::Drop(vec![mark])]].concat());
-    assert_eq!(counts(store.reopen()), (0, 1, vec![mark]));
-    apply(store, [Write::Restore(vec![block.id()])]);
-    assert_eq!(counts(store.reopen()), (1, 0, vec![]));
-    let pruned = Dropped::Pruned(block.id());
-    apply(store, [mark, pruned].map(|entry| Write::Drop(vec![entry])));
-    assert_eq!(counts(store.reopen()), (0, 0, vec![mark, pruned]));
-}
-
-fn writing_a_block_erases_its_mark_and_no_other(store: &mut dyn Subject) {
-    let [held, removed, other] = [3, 4, 5].map(|slot| Block::new(slot, None, b"end"));
-    for block in [&held, &removed, &other] {
-        apply(store, block.writes());
-        apply(store, [Write::Drop(vec![Dropped::SetAside(block.id())])]);
-    }
-    apply(store, [Write::Drop(vec![Dropped::Voided(removed.id())])]);
-    apply(store, [held.writes(), removed.writes()].concat());
+fn an_epoch_replaces_the_one_with_its_first_slot(store: &mut dyn Subject) {
+    let extended =
+        [0, 20].map(|first| EpochSpec { last_slot: Slot(first + 15), ..epoch(first, 1) });
+    apply(store, [epoch(20, 1), epoch(0, 1)].map(Write::Epoch));
+    apply(store, extended.clone().map(Write::Epoch));
     let recovered = store.reopen();
-    assert_eq!((recovered.blocks.len(), recovered.set_aside.len()), (2, 1));
-    assert_eq!(recovered.dropped, [Dropped::SetAside(other.id())]);
-}
-
-fn what_let_a_block_in_is_kept_with_it(store: &mut dyn Subject) {
-    let [by_file, by_epoch, by_root, rival] =
-        [(3, b"a"), (6, b"a"), (6, b"b"), (6, b"c")].map(|(slot, end)| Block::new(slot, None, end));
-    let vouching = Instructions { vouched: [by_root.id()].into(), ..Instructions::default() };
-    apply(
-        store,
-        [Write::Epoch(epoch(5, 1)), Write::Epoch(epoch(7, 1)), Write::Instructions(vouching)],
-    );
-    store.reopen();
-    apply(store, [&by_file, &by_epoch, &by_root, &rival].into_iter().flat_map(Block::writes));
-    // Neither mending a block nor pruning its rival changes its ground.
-    apply(store, [Write::Instructions(Instructions::default()), by_root.claim(), rival.prune()]);
-    let grounds = [(by_epoch.id(), Ground::Epoch(Slot(5))), (by_root.id(), Ground::Other)];
-    assert_eq!(store.reopen().grounds, grounds.into());
+    assert_eq!((recovered.epochs, recovered.lost_epochs), (extended.into(), vec![]));
 }
 
 fn only_the_latest_drops_are_remembered(store: &mut dyn Subject) {
@@ -427,15 +390,12 @@ impl History {
 
     fn instructions(&self) -> Instructions {
         let start = Some(self.rooted[0].id());
-        let (fill_from, vouched) =
-            (Some(Slot(0)), [76, 77].map(|it| BlockRef::made_up(Slot(it), 0)));
+        let fill_from = Some(Slot(0));
         Instructions {
             signing_floor: Some(Slot(u64::MAX)),
             start,
             fill_from,
-            vouched: vouched.into(),
             file_digest: Some(78),
-            doubted_from: Some(Slot(79)),
         }
     }
 
@@ -546,5 +506,5 @@ fn proof_by(seed: u8, slot: u64) -> EquivocationProof {
 fn epoch(first_slot: u64, seed: u8) -> EpochSpec {
     let address = ([127, 0, 0, 1], 1000).into();
     let validators = vec![Validator::new(key(seed).public(), 1, address)];
-    EpochSpec::new(Slot(first_slot), validators)
+    EpochSpec::new(Slot(first_slot)..=Slot(first_slot + 9), validators)
 }

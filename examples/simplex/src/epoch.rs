@@ -4,6 +4,7 @@
 //! epoch's *last block* is the first of its chain that is in the closing view or a later one. Leaders
 //! propose that block again until it is final, and the next epoch then builds on it.
 
+use std::ops::RangeInclusive;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use commonware_consensus::simplex::elector::{Config as _, Elector, RoundRobin, R
 use commonware_consensus::types::{self, Round, View};
 use commonware_cryptography::{Sha256, Signer, ed25519, sha256::Digest};
 use commonware_utils::ordered::Set;
+use kestrel_node::Slot;
 
 use crate::validator::{NAMESPACE, Scheme, voting_key};
 use crate::{Settings, VALIDATORS};
@@ -22,6 +24,11 @@ pub const GENESIS: Digest = Digest([0; 32]);
 const CLOSING_VIEW: u64 = 100;
 /// A slot's high bits are its epoch's number, and these low bits are its view.
 const VIEW_BITS: u32 = 32;
+
+/// The slots of all the views that an epoch can have, however soon it closes.
+pub fn slots_of(number: u64) -> RangeInclusive<Slot> {
+    Slot(number << VIEW_BITS)..=Slot(((number + 1) << VIEW_BITS) - 1)
+}
 
 #[derive(Clone)]
 pub struct Epoch {

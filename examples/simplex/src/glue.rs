@@ -10,7 +10,7 @@ use commonware_utils::channel::oneshot;
 use kestrel_node::{BlockId, BlockRef, EpochSpec, Error, Node, PublicKey, Slot};
 
 use crate::Settings;
-use crate::epoch::{Epoch, GENESIS};
+use crate::epoch::{Epoch, GENESIS, slots_of};
 use crate::validator::{Scheme, kestrel_key, kestrel_validators};
 
 type Proposal = Context<Digest, ed25519::PublicKey>;
@@ -45,8 +45,7 @@ impl Glue {
     /// Gives the node the epoch's validator set. Giving one that it has already changes nothing.
     pub async fn new(node: Node, epoch: Epoch, settings: &Settings) -> Result<Self, Error> {
         let validators = kestrel_validators(settings, epoch.number);
-        // No engine of a later epoch has run here, so the node has been asked for no block of one.
-        node.add_latest_epoch(EpochSpec::new(Slot(epoch.slot(View::zero())), validators)).await?;
+        node.add_epoch(EpochSpec::new(slots_of(epoch.number), validators)).await?;
         Ok(Self { node, epoch, block_bytes: settings.block_bytes })
     }
 

@@ -68,8 +68,9 @@ impl Hook for Loss {
 }
 
 fn start_kestrel(settings: &Settings, index: u16, folder: &Path) -> Result<Node> {
-    let file =
+    let mut file =
         ValidatorFile::following_consensus(ClusterId([1; 32]), kestrel_validators(settings, 0));
+    file.last_slot = Some(*epoch::slots_of(0).end());
     let mut config = Config::new(Cluster::new(file)?, kestrel_key(index), folder.join("blocks"));
     if settings.briefing.new_disk {
         Node::format(&config)?;

@@ -118,7 +118,16 @@ class Cluster:
         self.rules.slot_leaders[slot] = self.key(index)
         self.record.note("leader", slot=slot, key=self.key(index).hex())
 
-    def epoch(self, first, stakes, leaders, last=None):
+    def extension(self, last: int) -> pb.Epoch:
+        """The request that extends the validator file's epoch. It tells no node."""
+        validators = [
+            pb.Validator(**entry | {"key": bytes.fromhex(entry["key"])})
+            for entry in self.file["validator"]
+        ]
+        leaders = [bytes.fromhex(key) for key in self.file.get("leaders", [])]
+        return pb.Epoch(last_slot=last, validators=validators, leaders=leaders)
+
+    def epoch(self, first, stakes, leaders, last=2**50):
         """Settles an epoch, and gives it as the request for AddEpoch. It tells no node."""
         keys = [self.key(n) for n in leaders]
         if keys:

@@ -15,7 +15,7 @@ class Epochs:
 
     def __init__(self, cluster, stakes_of):
         self._cluster, self._stakes_of, self._settled = cluster, stakes_of, []
-        # Once a test on the clock clears `keep_changing`, the next epoch runs on for ever.
+        # Once a test on the clock clears `keep_changing`, the next epoch outlasts the test.
         self._confirmed, self.keep_changing = {}, True
         self._turns = {node: threading.Lock() for node in cluster.nodes}
         self._stopped = threading.Event()
@@ -62,7 +62,7 @@ class Epochs:
     def _follow_the_clock(self):
         while self.keep_changing and not self._stopped.wait(0.1):
             self._settle_coming_slots()
-        self.settle_next(len(self) + 1, None, self.staked(len(self) + 1))
+        self.settle_next(len(self) + 1, 2**50, self.staked(len(self) + 1))
 
     def _attend(self, node):
         while not self._stopped.wait(0.2):

@@ -295,15 +295,9 @@ impl Client {
         Ok(())
     }
 
-    /// Gives the node a validator set, and returns once that is on disk.
+    /// Gives the node a validator set, or a known one with a later end, and returns once that is on disk.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Status> {
         self.stub().add_epoch(self.request(spec.into())).await.map(drop)
-    }
-
-    /// The same for the latest of the epochs that the node lacks, which voids whatever it rules out.
-    pub async fn add_latest_epoch(&self, spec: EpochSpec) -> Result<(), Status> {
-        let epoch = proto::Epoch { is_latest: true, ..spec.into() };
-        self.stub().add_epoch(self.request(epoch)).await.map(drop)
     }
 
     /// A snapshot of the node's state.

@@ -129,6 +129,11 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             "1 while the node has stake, and does not lead because it has not been given a floor.",
             (status.stake > 0 && status.signing_floor.is_none()).into(),
         ),
+        (
+            "epochs_ending",
+            "1 while the known epochs are about to run out, or have.",
+            status.horizon.is_some_and(|it| it.is_near).into(),
+        ),
         ("overloaded", "1 while the waves fail the node in most slots.", status.overloaded.into()),
         (
             "capacity_bytes_per_second",

@@ -34,7 +34,10 @@ fn code(error: &Error) -> Code {
         Error::WrongSlot(_) | Error::Root(RootError::WrongSlot(_)) => Code::InvalidArgument,
         Error::Root(_) | Error::RootRefused(_) | Error::Ambiguous(..) => Code::FailedPrecondition,
         Error::Epoch(
-            BadCluster::EpochTaken(_) | BadCluster::EpochTooLate(_) | BadCluster::EpochMayEnd(_),
+            BadCluster::EpochTaken(_)
+            | BadCluster::EpochTooLate(_)
+            | BadCluster::Overlap { .. }
+            | BadCluster::FixedSet,
         ) => Code::FailedPrecondition,
         Error::Epoch(BadCluster::TooManyWaiting) => Code::ResourceExhausted,
         Error::Epoch(_) => Code::InvalidArgument,
@@ -54,7 +57,6 @@ fn publish_code(error: &PublishError) -> Code {
     match error {
         PublishError::NotLeader { .. }
         | PublishError::NoEpoch(_)
-        | PublishError::Deposed(_)
         | PublishError::TooEarly(_)
         | PublishError::TooLate(_)
         | PublishError::Unopened(_)

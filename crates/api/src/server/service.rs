@@ -259,11 +259,7 @@ impl Turbine for Service {
 
     async fn add_epoch(&self, request: Request<proto::Epoch>) -> Answer<proto::AddEpochResponse> {
         let epoch = self.change(request)?;
-        let added = match epoch.is_latest {
-            true => self.node.add_latest_epoch(epoch.try_into()?).await,
-            false => self.node.add_epoch(epoch.try_into()?).await,
-        };
-        added.map_err(refusal)?;
+        self.node.add_epoch(epoch.try_into()?).await.map_err(refusal)?;
         Ok(Response::new(proto::AddEpochResponse {}))
     }
 
@@ -308,6 +304,8 @@ impl Turbine for Service {
             stake: status.stake,
             validators: status.validators as u32,
             epochs: cluster.epochs().iter().map(|epoch| epoch.spec().first_slot.0).collect(),
+            epochs_last_slot: status.horizon.map(|it| it.last_slot.0),
+            epochs_ending: status.horizon.is_some_and(|it| it.is_near),
             lost_epochs: cluster.lost_epochs().map(|slot| slot.0).collect(),
             counters: metrics::counts(&stats)
                 .map(|(name, _, count)| (name.into(), count))

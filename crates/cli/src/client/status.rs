@@ -91,6 +91,15 @@ pub(super) fn state(status: &NodeStatus) -> String {
             format!("ready, but {}", Vec::from_iter(faults.into_iter().flatten()).join("; "))
         }
     };
+    let state = match status
+        .epochs_last_slot
+        .filter(|&last| status.epochs_ending && status.slot <= Some(last))
+    {
+        Some(last) => {
+            format!("{state}; its epochs end with slot {last}, so run `kestrel add-epoch`")
+        }
+        None => state,
+    };
     match status.unserved_slot {
         Some(slot) => format!("{state}; no peer sends the block of slot {slot}; {UNSERVED_ADVICE}"),
         None => state,
@@ -102,9 +111,13 @@ fn as_text(status: &NodeStatus) -> String {
         [] => "none".into(),
         _ => Vec::from_iter(slots.iter().map(Slot::to_string)).join(" "),
     };
+    let known = match status.epochs_last_slot {
+        Some(last) => format!("{}, until slot {last}", list(&status.epochs)),
+        None => "a fixed set".into(),
+    };
     let epochs = match &status.lost_epochs[..] {
-        [] => list(&status.epochs),
-        lost => format!("{}; lost, and to be added again: {}", list(&status.epochs), list(lost)),
+        [] => known,
+        lost => format!("{known}; lost, and to be added again: {}", list(lost)),
     };
     let wave = status.first_wave.as_ref().map_or("none yet".into(), |wave| {
         let (whole, own) = (first_wave::as_text(wave), first_wave::own_part(wave));
@@ -205,6 +218,8 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
             "followers": status.feed.followers,
         },
         "epochs": status.epochs,
+        "epochs_last_slot": status.epochs_last_slot,
+        "epochs_ending": status.epochs_ending,
         "lost_epochs": status.lost_epochs,
         "version": status.version,
         "counters": status.counters,

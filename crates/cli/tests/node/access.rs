@@ -15,7 +15,7 @@ const TOKEN: &str = r#"token_file = "api.token""#;
 async fn try_changes(target: &Target) -> [Code; 4] {
     let client = Client::connect(target).await.unwrap();
     let block = BlockRef::made_up(Slot(1), 1);
-    let epoch = EpochSpec::new(Slot(1000), vec![]);
+    let epoch = EpochSpec::new(Slot(1000)..=Slot(1000), vec![]);
     let outcomes = [
         client.publish(Slot(1), None, "block").await.err(),
         client.set_root(block).await.err(),
@@ -102,6 +102,6 @@ async fn a_call_without_the_token_that_sends_too_much_is_told_so() {
     let (net, _) = Devnet::init(1, 0).launch().await;
     let client = Client::connect(&Target::new(&net.target(0).address)).await.unwrap();
     let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
-    let epoch = EpochSpec::new(Slot(1000), vec![file.validators[0].clone(); 2000]);
+    let epoch = EpochSpec::new(Slot(1000)..=Slot(1000), vec![file.validators[0].clone(); 2000]);
     assert_eq!(client.add_epoch(epoch).await.unwrap_err().code(), Code::ResourceExhausted);
 }

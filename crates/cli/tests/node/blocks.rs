@@ -165,7 +165,7 @@ async fn a_stream_that_stops_short_of_finish_makes_no_block() {
 
 #[tokio::test]
 async fn a_subscriber_that_stops_reading_is_cut_off_with_the_reason_and_slows_nothing() {
-    let (net, clients) = Devnet::init(1, 0).launch().await;
+    let (net, clients) = Devnet::init(1, 0).until(1_000_000).launch().await;
     let endpoint = Endpoint::from_shared(format!("http://{}", net.target(0).address)).unwrap();
     let narrow = endpoint.initial_stream_window_size(1024).connect().await.unwrap();
     let mut stub = TurbineClient::new(narrow);
@@ -173,7 +173,7 @@ async fn a_subscriber_that_stops_reading_is_cut_off_with_the_reason_and_slows_no
 
     // Giving a known epoch again is the quickest way to make events.
     let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
-    let epoch = EpochSpec::new(Slot(0), file.validators);
+    let epoch = EpochSpec::new(Slot(0)..=Slot(0), file.validators);
     eventually(async || {
         for _ in 0..1000 {
             clients[0].add_epoch(epoch.clone()).await.unwrap();

@@ -182,6 +182,15 @@ impl Devnet {
         (self, clients)
     }
 
+    /// Has the validator file's epoch end with slot `last`.
+    pub fn until(self, last: u64) -> Self {
+        self.write(
+            "validators.toml",
+            format!("last_slot = {last}\n{}", self.text("validators.toml")),
+        );
+        self
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }

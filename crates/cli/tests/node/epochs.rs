@@ -42,7 +42,7 @@ fn contents(slot: Slot) -> Vec<u8> {
 #[tokio::test]
 async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
     // Three validators, a member without stake, and a node that the validator file does not list.
-    let mut net = Devnet::init(3, 2);
+    let mut net = Devnet::init(3, 2).until(50);
     let mut file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
     let mut validators = file.validators.clone();
     let joiner = file.validators.remove(JOINER);
@@ -50,6 +50,7 @@ async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
     net.at(4, "node").says(2, "not in the validator file");
     net.edit("node-4/node.toml", "[api]", &format!("bind = \"{}\"\n[api]", joiner.address));
     (0..5).for_each(|node| net.start(node));
+    let founding = |last| EpochSpec::new(Slot(0)..=Slot(last), file.validators.clone());
     let mut clients = Vec::new();
     for node in 0..5 {
         clients.push(if node < 4 { net.ready(node).await } else { net.up(node).await });
@@ -61,11 +62,14 @@ async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
 
     validators[JOINER].stake = validators[LEAVER].stake;
     validators.remove(LEAVER);
-    let first_slot = Slot(clients[0].status().await.unwrap().slot.unwrap().0 + 25);
+    let first_slot = Slot(clients[0].status().await.unwrap().slot.unwrap().0.max(26) + 25);
+    for client in &clients {
+        client.add_epoch(founding(first_slot.0 - 1)).await.unwrap();
+    }
     let leaders = vec![joiner.key, validators[0].key, validators[1].key];
     let epoch = EpochSpec {
         first_slot,
-        last_slot: None,
+        last_slot: Slot(999_999),
         validators,
         leaders,
         max_block_bytes: Some(300_000),
@@ -95,19 +99,19 @@ async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
     client.add_epoch(epoch.clone()).await.unwrap();
     let rewritten = client.add_epoch(EpochSpec { leaders: vec![], ..epoch.clone() }).await;
     assert_eq!(rewritten.unwrap_err().code(), Code::FailedPrecondition);
-    let empty = EpochSpec::new(Slot(1_000_000), vec![]);
+    let empty = EpochSpec::new(Slot(1_000_000)..=Slot(1_000_000), vec![]);
     assert_eq!(client.add_epoch(empty).await.unwrap_err().code(), Code::InvalidArgument);
 }
 
 #[tokio::test]
 async fn an_epoch_with_a_last_slot_and_a_bad_entry_is_stored_and_missed_when_deleted() {
-    let mut net = Devnet::init(1, 0);
+    let mut net = Devnet::init(1, 0).until(9999);
     net.start(0);
     net.up(0).await;
     let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
     let mut validators = file.validators.clone();
     validators.push(Validator { key: PublicKey([0; 32]), ..validators[0] });
-    let (first_slot, last_slot) = (Slot(10_000), Some(Slot(10_002)));
+    let (first_slot, last_slot) = (Slot(10_000), Slot(10_002));
     let epoch =
         EpochSpec { first_slot, last_slot, validators, leaders: vec![], max_block_bytes: None };
     net.write("epoch.toml", toml::to_string(&epoch).unwrap());
@@ -125,49 +129,73 @@ async fn an_epoch_with_a_last_slot_and_a_bad_entry_is_stored_and_missed_when_del
 
 #[tokio::test]
 async fn several_epochs_are_given_newest_first() {
-    let mut net = Devnet::init(1, 0);
+    let mut net = Devnet::init(1, 0).until(999);
     net.start(0);
     net.up(0).await;
     let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
     for first in [1000, 2000, 3000] {
         let (first_slot, validators) = (Slot(first), file.validators.clone());
-        let epoch = EpochSpec::new(first_slot, validators);
+        let epoch = EpochSpec::new(first_slot..=first_slot, validators);
         net.write(&format!("{first}.toml"), toml::to_string(&epoch).unwrap());
     }
-    let stored = |slot| format!("stored the epoch of 1 members that starts at slot {slot}\n");
+    let stored = |slot| format!("stored the epoch of 1 members for slots {slot} to {slot}\n");
     let said = [3000, 2000, 1000].map(stored).concat();
     net.at(0, "add-epoch 2000.toml 3000.toml 1000.toml").says(0, &said);
 }
 
 #[tokio::test]
-async fn an_open_epoch_voids_a_later_block_only_if_it_is_said_to_be_the_latest() {
-    let mut net = Devnet::init(1, 1);
+async fn each_refusal_of_an_epoch_says_how_to_end_it() {
+    let (mut net, _) = Devnet::init(1, 0).launch().await;
+    let file = net.text("validators.toml");
+    let members = &file[file.find("[[validator]]").unwrap()..];
+    net.write("endless.toml", format!("first_slot = 1000\n{members}"));
+    net.write("early.toml", format!("first_slot = 999\nlast_slot = 2000\n{members}"));
+    net.write("epoch.toml", format!("first_slot = 1000\nlast_slot = 2000\n{members}"));
+    net.at(0, "add-epoch epoch.toml").says(1, "put `last_slot = N` at the top");
+
+    net.signal(0, Signal::TERM);
+    let mut net = net.until(999);
     net.start(0);
-    let client = net.ready(0).await;
-    while publish(&client, None, b"perhaps of a later epoch").await.slot < Slot(2) {}
-    let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
-    eventually(async || client.status().await.unwrap().tip.filter(|tip| tip.slot >= Slot(2))).await;
-    let heir = Validator { stake: 1, ..file.validators[1] };
-    let epoch = EpochSpec::new(Slot(1), vec![heir]);
-    net.write("epoch.toml", toml::to_string(&epoch).unwrap());
-    let refusal = client.add_epoch(epoch).await.unwrap_err();
-    assert_eq!(refusal.code(), Code::FailedPrecondition, "{refusal:?}");
-    assert_eq!(client.status().await.unwrap().epochs, [Slot(0)]);
-    net.at(0, "add-epoch --latest epoch.toml").says(0, "stored");
+    net.up(0).await;
+    net.at(0, "add-epoch endless.toml").says(1, "set `last_slot`");
+    net.at(0, "add-epoch early.toml").says(1, "overlaps that of slots 0 to 999");
+    net.at(0, "add-epoch --latest epoch.toml").says(2, "`--latest` has been removed");
+    net.at(0, "add-epoch epoch.toml").says(0, "for slots 1000 to 2000");
 }
 
 #[tokio::test]
 async fn the_command_gives_every_epoch_although_its_output_is_full_or_closed() {
-    let (net, clients) = Devnet::init(1, 0).launch().await;
+    let (net, clients) = Devnet::init(1, 0).until(9999).launch().await;
     let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
     let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
     let closed = std::io::pipe().unwrap().1;
     for (first, output) in [(10_000, std::process::Stdio::from(full)), (20_000, closed.into())] {
         for (name, slot) in [("a", first), ("b", first + 1000)] {
-            let spec = EpochSpec::new(Slot(slot), file.validators.clone());
+            let spec = EpochSpec::new(Slot(slot)..=Slot(slot), file.validators.clone());
             net.write(name, toml::to_string(&spec).unwrap());
         }
         Ran::of(net.command("add-epoch a b --config node-0/node.toml").stdout(output)).ok();
     }
     assert_eq!(clients[0].status().await.unwrap().epochs.len(), 5);
+}
+
+#[tokio::test]
+async fn the_status_warns_that_the_epochs_are_running_out_until_they_are_extended() {
+    let mut net = Devnet::with_options(1, "--nodes 1 --last-slot 99");
+    let file = net.text("validators.toml");
+    net.write("validators.toml", format!("schedule = \"consensus\"\n{file}"));
+    net.start(0);
+    let client = net.up(0).await;
+    let key = client.status().await.unwrap().key;
+    client.open_slot(Slot(95), key).await.unwrap();
+    assert!(net.at(0, "status").mentions("its epochs end with slot 99"));
+    let refusal = client.open_slot(Slot(100), key).await.unwrap_err();
+    assert!(refusal.message().contains("kestrel add-epoch"), "{refusal}");
+
+    let members = &file[file.find("[[validator]]").unwrap()..];
+    net.write("longer.toml", format!("first_slot = 0\nlast_slot = 999\n{members}"));
+    net.at(0, "add-epoch longer.toml").ok();
+    client.open_slot(Slot(100), key).await.unwrap();
+    let status = client.status().await.unwrap();
+    assert_eq!((status.epochs_last_slot, status.epochs_ending), (Some(Slot(999)), false));
 }

@@ -108,7 +108,7 @@ async fn a_chain_of_followers_gets_blocks_and_proofs_and_fails_over() {
 #[tokio::test]
 async fn a_newcomer_with_only_the_genesis_file_follows_after_all_its_validators_have_left() {
     // Node 1 begins as a follower and succeeds node 0, the only validator. Node 2 comes afterwards.
-    let mut net = Devnet::with_followers(1, 0, 2);
+    let mut net = Devnet::with_followers(1, 0, 2).until(39);
     follow(&net, 1, &[by_name(&net, 0)], "link_mbit = 100\n[feed]\nanyone_up_to = 1");
     follow(&net, 2, &[by_name(&net, 1)], "");
     (0..2).for_each(|node| net.start(node));
@@ -119,16 +119,17 @@ async fn a_newcomer_with_only_the_genesis_file_follows_after_all_its_validators_
 
     let address = ([127, 0, 0, 1], net.port + 1).into();
     let validators = vec![Validator::new(key(&net, 1), 1, address)];
-    let first_slot = Slot(chain.last().unwrap().slot.0 + 3);
+    let first_slot = Slot(40);
     let epoch = EpochSpec {
         first_slot,
-        last_slot: None,
+        last_slot: Slot(1_000_000),
         max_block_bytes: None,
         validators,
         leaders: Vec::new(),
     };
     successor.add_epoch(epoch.clone()).await.unwrap();
     net.signal(0, Signal::TERM);
+    eventually(async || successor.status().await.unwrap().slot.filter(|slot| slot.0 >= 38)).await;
     let decided = publish(&successor, chain.last().copied(), b"by the successor").await;
     chain.push(decided);
 

@@ -77,7 +77,7 @@ async fn until<T>(ask: impl Fn() -> Option<T>) -> T {
 
 #[tokio::test]
 async fn the_chain_goes_on_when_half_of_the_validators_are_replaced_at_the_last_moment() {
-    let mut net = Devnet::init(6, 0);
+    let mut net = Devnet::init(6, 0).until(slot(CHANGE, 0).0 - 1);
     let mut file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
     let engine = Engine { validators: file.validators.clone(), clients: Default::default() };
     for (node, newcomer) in (4..).zip(file.validators.split_off(4)) {
@@ -96,8 +96,10 @@ async fn the_chain_goes_on_when_half_of_the_validators_are_replaced_at_the_last_
     let usual = patiently(engine.grow(&mut chain, CHANGE)).await;
 
     // The leavers stop, so the last block must be held by those that stay.
-    let (history, epoch) =
-        (chain.clone(), EpochSpec::new(slot(CHANGE, 0), engine.validators[2..].into()));
+    let (history, epoch) = (
+        chain.clone(),
+        EpochSpec::new(slot(CHANGE, 0)..=slot(1000, 0), engine.validators[2..].into()),
+    );
     for client in engine.clients[2..4].iter().flat_map(OnceCell::get) {
         client.await_block(history[CHANGE - 1].id).await.unwrap();
         client.add_epoch(epoch.clone()).await.unwrap();

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochSpec, Instructions, KEPT_WITNESSES, Validator, ValidatorFile, Write,
+    BlockInfo, Dropped, EpochSpec, KEPT_WITNESSES, Validator, ValidatorFile, Write,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Shred, Shredder, Slot,
@@ -69,13 +69,13 @@ fn it_fails_a_folder_with_a_damaged_block_or_the_wrong_signer() {
 }
 
 #[test]
-fn a_rooted_block_whose_epoch_may_be_lacking_draws_only_a_warning() {
-    let (dir, [root]) = fixture([4]);
-    expect(&dir, "data --verify --validators wrong.toml", 0, &format!("blocks, from {root} on"));
-
+fn a_rooted_blocks_signer_is_judged_only_by_an_epoch_that_governs_its_slot() {
+    let (dir, _) = fixture([4]);
     let text = fs::read_to_string(dir.path().join("wrong.toml")).unwrap();
-    fs::write(dir.path().join("closed.toml"), format!("last_slot = 9\n{text}")).unwrap();
-    expect(&dir, "data --verify --validators closed.toml", 1, "not signed by the slot's leader");
+    for (last, code, said) in [(3, 0, "flaws: 0"), (9, 1, "not signed by the slot's leader")] {
+        fs::write(dir.path().join("closed.toml"), format!("last_slot = {last}\n{text}")).unwrap();
+        expect(&dir, "data --verify --validators closed.toml", code, said);
+    }
 }
 
 fn write(dir: &TempDir, writes: &[Write]) {
@@ -105,7 +105,7 @@ fn proof(slot: u64) -> EquivocationProof {
 fn it_fails_a_folder_with_any_page_damaged_or_any_file_lost() {
     let (dir, [_, fork]) = fixture([4, 5]);
     let (proof, address) = (proof(3), "127.0.0.1:7000".parse().unwrap());
-    let epoch = EpochSpec::new(Slot(9), vec![Validator::new(proof.signer(), 1, address)]);
+    let epoch = EpochSpec::new(Slot(9)..=Slot(9), vec![Validator::new(proof.signer(), 1, address)]);
     let note = proof.signer();
     write(&dir, &Vec::from_iter((10..1000).map(|slot| Write::NoteLeader(Slot(slot), note))));
     // The next note makes the earliest move to their bucket.
@@ -115,6 +115,8 @@ fn it_fails_a_folder_with_any_page_damaged_or_any_file_lost() {
     let witnesses = (0..=KEPT_WITNESSES as u64).map(|slot| shred(10 + slot, b"a")).collect();
     let prune = Write::Drop(vec![Dropped::Pruned(fork)]);
     write(&dir, &[Write::Proof(proof), Write::Epoch(epoch), prune, Write::Witnesses(witnesses)]);
+    let text = fs::read_to_string(dir.path().join("right.toml")).unwrap();
+    fs::write(dir.path().join("right.toml"), format!("last_slot = 8\n{text}")).unwrap();
     let args = "data --verify --validators right.toml";
     expect(&dir, args, 0, "flaws: 0");
 
@@ -140,19 +142,6 @@ fn it_fails_a_folder_with_any_page_damaged_or_any_file_lost() {
         fs::write(&file, sound).unwrap();
     }
     expect(&dir, args, 0, "flaws: 0");
-}
-
-// Bug 133.
-#[test]
-fn it_passes_what_is_set_aside_or_vouched_for_although_another_key_leads() {
-    let (dir, [_, voided, vouched]) = fixture([4, 5, 6]);
-    let (args, proof) = ("data --verify --validators wrong.toml", proof(7));
-    let marks = vec![Dropped::SetAside(voided)];
-    write(&dir, &[Write::Proof(proof)]);
-    expect(&dir, args, 1, "flaws: 2");
-    let instructions = Instructions { vouched: [vouched].into(), ..Instructions::default() };
-    write(&dir, &[Write::Drop(marks), Write::Instructions(instructions)]);
-    expect(&dir, args, 0, "(voided, and set aside)");
 }
 
 // Bug 150.

@@ -44,18 +44,18 @@ async fn a_leader_that_signs_twice_is_reported_with_a_proof_that_checks_offline(
 
 #[test]
 fn a_proof_is_valid_only_against_the_epoch_in_which_its_signer_led() {
-    let (net, key) = (Devnet::init(1, 0), generate_key());
+    let (net, key) = (Devnet::init(1, 0).until(99), generate_key());
     let cluster = read_validator_file(&net.path("validators.toml")).unwrap();
     let address = "127.0.0.1:1".parse().unwrap();
     let validators = vec![Validator::new(key.public(), 1, address)];
-    let epoch = EpochSpec::new(Slot(100), validators);
+    let epoch = EpochSpec::new(Slot(100)..=Slot(100), validators);
     net.write("epoch.toml", toml::to_string(&epoch).unwrap());
     let [one, two] = two_versions(&cluster, &key, Slot(100));
     let mut proof = EquivocationProof::new(one, two).unwrap().to_bytes();
     net.write("proof", hex::encode(&proof) + "\n");
 
     let verify = "verify-proof proof --validators validators.toml";
-    net.run(verify).says(1, "the signature is not the leader's");
+    net.run(verify).says(1, "no epoch that was given governs slot 100");
     let verify = format!("{verify} --epoch epoch.toml");
     net.run(&verify).says(0, "valid: ");
     *proof.last_mut().unwrap() ^= 1;

@@ -4,7 +4,7 @@ use std::cell::{Ref, RefMut};
 use std::rc::Rc;
 
 use kestrel_node::{BlockReader, Error, Node, RootOutcome};
-use kestrel_protocol::BadCluster;
+use kestrel_protocol::EpochSpec;
 use kestrel_protocol::Time;
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
@@ -136,15 +136,16 @@ impl Client {
     pub async fn add_epoch(&self, epoch: usize) {
         self.model().stored.epochs_asked.insert(epoch);
         let spec = &self.world.plan.epochs[epoch];
-        let mut answer =
-            self.call(format!("add_epoch {epoch}"), self.node.add_epoch(spec.clone())).await;
-        if spec.last_slot.is_none()
-            && matches!(answer, Err(Error::Epoch(BadCluster::EpochMayEnd(_))))
-        {
-            // This client says so even where it is not true, which must lose nothing.
-            let call = self.node.add_latest_epoch(spec.clone());
-            answer = self.call(format!("add_latest_epoch {epoch}"), call).await;
+        if self.world.plan.is_extended[epoch] {
+            let call =
+                self.node.add_epoch(EpochSpec { last_slot: spec.first_slot, ..spec.clone() });
+            let answer = self.call(format!("add_epoch {epoch}, for one slot"), call).await;
+            if answer.is_err() {
+                self.check(|model, ledger, now| model.check_epoch(ledger, now, epoch, &answer));
+            }
         }
+        let answer =
+            self.call(format!("add_epoch {epoch}"), self.node.add_epoch(spec.clone())).await;
         self.check(|model, ledger, now| model.check_epoch(ledger, now, epoch, &answer));
     }
 

@@ -151,7 +151,7 @@ async fn set_stray_root(client: &Client, block: BlockRef) {
     }
 }
 
-/// Gives an epoch again, or another one for the same first slot.
+/// Gives an epoch again, or another one for the same slots.
 async fn repeat_or_change_epoch(client: &Client) {
     let Some(epoch) = client.world.pick(client.model().stored.epochs.clone()) else { return };
     if client.world.chance(0.5) {
@@ -159,6 +159,8 @@ async fn repeat_or_change_epoch(client: &Client) {
     }
     let mut changed = client.world.plan.epochs[epoch].clone();
     changed.validators[0].stake += 1;
+    // Every second one would cut the known epoch short.
+    changed.first_slot.0 += epoch as u64 % 2;
     let call = client.node.add_epoch(changed);
     let answer = client.call(format!("add_epoch {epoch}, changed"), call).await;
     client.check(|_, _, _| {

@@ -135,19 +135,12 @@ impl NodeModel {
             self.stored.epochs.insert(epoch);
             return Ok(());
         }
-        // An epoch with no end may seem to govern a rooted block of a later epoch that the node lacks.
-        let (plan, spec) = (&ledger.plan, &ledger.plan.epochs[epoch]);
+        let spec = &ledger.plan.epochs[epoch];
         let from = spec.first_slot.max(self.stored.first.map_or(Slot(0), |first| first.slot));
-        let first_rooted = ledger.chain.range(from..).next().map(|(&slot, _)| slot);
-        let seems_wrong = spec.last_slot.is_none()
-            && first_rooted.is_some_and(|slot| {
-                let mut later = epoch + 1..=plan.epoch_of(slot);
-                !later.is_empty() && later.all(|it| !self.stored.epochs.contains(&it))
-            });
         // An epoch is compared with the first rooted block that it governs.
         let cannot_tell = self.lacks_index(from, answer)
             || (Some(from) <= self.root_slot() && self.lacks_index_and_archive(now, answer));
-        let is_excused = seems_wrong || cannot_tell || self.is_disk_fault(now, answer);
+        let is_excused = cannot_tell || self.is_disk_fault(now, answer);
         require!(is_excused, "refuses a right epoch", "epoch {epoch}: {answer:?}");
         Ok(())
     }

@@ -57,7 +57,11 @@ impl NodeModel {
                 stored.confirmed_proofs.insert(proof.slot());
             }
             Event::UnconfirmedProof(ref proof) => _ = stored.proofs.insert(proof.slot()),
-            Event::EpochAdded(slot) => _ = stored.epochs.insert(ledger.plan.epoch_of(slot)),
+            // The event does not say which end of an extended epoch is on disk.
+            Event::EpochAdded(slot) => {
+                let epoch = ledger.plan.epoch_of(slot);
+                stored.epochs.extend((!ledger.plan.is_extended[epoch]).then_some(epoch));
+            }
             Event::Ready => running.was_ready = true,
             Event::Current => running.is_current = true,
             Event::NotCurrent(_) => running.is_current = false,

@@ -214,15 +214,11 @@ impl NodeModel {
     /// The member that the node has been told leads `slot`, rightly or not. It is `None` if the
     /// node has not been told, or if a call that could change that is unconfirmed.
     pub fn told_leader(&self, plan: &Plan, slot: Slot) -> Option<usize> {
-        let latest = |epochs: &BTreeSet<usize>| {
-            epochs.range(..=plan.epoch_of(slot)).next_back().copied().unwrap_or(0)
-        };
-        let epoch = latest(&self.stored.epochs);
-        let spec = &plan.epochs[epoch];
-        if epoch != latest(&self.stored.epochs_asked) || spec.last_slot.is_some_and(|it| it < slot)
-        {
+        if !self.has_epoch_of(plan, slot) {
             return None;
         }
+        let epoch = plan.epoch_of(slot);
+        let spec = &plan.epochs[epoch];
         let has_stake =
             |&member: &usize| spec.validators.get(member).is_some_and(|it| it.stake > 0);
         let named = || self.running.opened.get(&slot).map(|&(leader, _)| leader).filter(has_stake);

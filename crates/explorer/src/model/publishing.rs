@@ -96,12 +96,7 @@ impl NodeModel {
             PublishError::BelowSigningFloor { lowest, .. } => {
                 slot < *lowest && Some(*lowest) <= attempt.floor_asked.max(self.stored.floor_asked)
             }
-            // A node that has lost an epoch's file knows that the epoch before it has ended.
-            PublishError::NoEpoch(_) => {
-                self.stored.is_epoch_damaged && !self.has_epoch_of(plan, slot)
-            }
-            // One late epoch can take the slot away, although the next gives it back.
-            PublishError::Deposed(_) => !attempt.had_epoch,
+            PublishError::NoEpoch(_) => !attempt.had_epoch,
             PublishError::AlreadySigned(_) => self.attempts[&slot] > 1 || self.may_bar_gap(slot),
             PublishError::BadParent => version.parent.map(|it| it.slot) < root_asked,
             PublishError::DiskFault | PublishError::NotStored(_) => is_disk_troubled,

@@ -18,8 +18,8 @@ impl NodeModel {
         let plan = &ledger.plan;
         let mut forks = BTreeSet::from_iter(store.forks().iter().map(|info| info.block));
         forks.retain(|block| !node.voided_blocks(block.slot).contains(block));
-        let epochs = node.cluster().epochs()[1..].iter();
-        let epochs = BTreeSet::from_iter(epochs.map(|it| plan.epoch_of(it.spec().first_slot)));
+        let known = || node.cluster().epochs()[1..].iter().map(|it| it.spec());
+        let epochs = plan.whole_epochs(known());
         let first = node.start().map(|start| start.block);
         let first = first.or(node.root().and(ledger.chain.values().next().copied()));
         let proofs = BTreeSet::from_iter(store.proofs().into_iter().map(|(slot, _)| slot));
@@ -33,10 +33,9 @@ impl NodeModel {
         let stored = &mut self.stored;
         (stored.first, stored.root, stored.forks) = (first, node.root(), forks);
         // An epoch from the node's config is in force, and is not on disk yet.
-        let on_disk =
-            store.epochs().map(|all| all.into_iter().map(|it| plan.epoch_of(it.first_slot)));
-        stored.epochs = on_disk.map_or_else(|_| epochs.clone(), Iterator::collect);
-        stored.epochs_asked = epochs;
+        let on_disk = store.epochs().map(|all| plan.whole_epochs(all.iter()));
+        stored.epochs = on_disk.unwrap_or(epochs);
+        stored.epochs_asked = known().map(|it| plan.epoch_of(it.first_slot)).collect();
         stored.confirmed_proofs.retain(|slot| proofs.contains(slot));
         stored.proofs = proofs;
         if std::mem::take(&mut stored.may_lose_last_save) {

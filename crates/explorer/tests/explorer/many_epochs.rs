@@ -114,6 +114,7 @@ impl Ledger {
         let (validators, disk) =
             (Vec::from_iter((0..MEMBERS).map(validator)), FrailDisk::default());
         let mut file = ValidatorFile::new(ClusterId([9; 32]), 0, validators.clone());
+        file.last_slot = Some(Slot(0));
         file.schedule = ScheduleKind::Consensus;
         let (cluster, mounted) = (Cluster::new(file).unwrap(), disk.clone());
         let config = Box::new(move || {
@@ -135,7 +136,7 @@ impl Ledger {
         self.validators.drain(1..=REPLACED as usize);
         self.validators.extend((first_new..first_new + REPLACED).map(validator));
         self.validators.iter_mut().for_each(|it| it.stake = 1000 + height % 9000);
-        EpochSpec::new(Slot(height), self.validators.clone())
+        EpochSpec::new(Slot(height)..=Slot(height), self.validators.clone())
     }
 
     fn add_epoch(&mut self, spec: EpochSpec) {

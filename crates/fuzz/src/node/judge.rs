@@ -87,13 +87,6 @@ impl Judge {
         self.covered.extend(headers.into_iter().map(|header| (header.id(), header)));
     }
 
-    /// An epoch is in force as soon as it is given. The relay trees of its slots have changed, and their
-    /// leaders may have, so the node may rightly relay their shreds again, and acknowledge them again.
-    pub fn added_epoch(&mut self, first_slot: Slot) {
-        self.process.relayed.retain(|hop, _| hop.0 < first_slot);
-        self.process.acks_sent.retain(|&slot, _| slot < first_slot);
-    }
-
     pub fn damaged(&mut self, slot: Slot) {
         self.damaged.insert(slot);
     }
@@ -185,7 +178,7 @@ impl Judge {
             Write::Set(set) => {
                 self.check_header(set.header());
                 let coded = CodedSet::encode(set).expect("I4: stored a badly coded set");
-                // A named root overrides the epoch's limit on a block's size, and nothing else does.
+                // Until its epoch is known, a block that a root covers may have any size.
                 let is_final = self.covered.contains_key(&set.header().id())
                     && CLUSTER.settings().coding.allows(set.header(), MAX_BLOCK_BYTES);
                 let is_allowed = is_final || is_within_rule(set.header());

@@ -11,7 +11,7 @@ mod waves;
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::Counters;
-use kestrel_shred::Slot;
+use kestrel_protocol::EpochSpec;
 
 use self::peers::{PeerAction, Peers};
 use self::rig::Rig;
@@ -101,11 +101,13 @@ fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
         }
         Step::Fetch(block) => _ = rig.judge.block(block).map(|block| node.fetch(now, block)),
         Step::AddEpoch { slot, stakes } => {
-            let (first, known) = (near(slot).max(Slot(1)), node.cluster().epochs().len());
-            _ = node.add_epoch(now, cast::epoch(first, stakes.map(u64::from)));
-            if node.cluster().epochs().len() > known {
-                rig.judge.added_epoch(first);
-            }
+            // This extends the last epoch, or adds the next, unless its end is too early.
+            let known = node.cluster().epochs().last().unwrap().spec().clone();
+            let spec = match slot % 2 {
+                0 => EpochSpec { last_slot: near(slot), ..known },
+                _ => cast::epoch(known.last_slot.next()..=near(slot), stakes.map(u64::from)),
+            };
+            _ = node.add_epoch(now, spec);
         }
         Step::SlowDisk(slow) => rig.slow_disk = slow,
         Step::OneWrite => {

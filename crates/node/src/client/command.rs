@@ -73,7 +73,6 @@ pub(crate) enum Command {
     /// looked up in the store.
     AddEpoch {
         spec: EpochSpec,
-        is_latest: bool,
         stored: Option<BlockInfo>,
         reply: Replier<()>,
     },

@@ -17,7 +17,8 @@ pub(crate) enum Awaited {
     Ready,
     Current,
     Rooted(BlockRef),
-    EpochAdded(Slot),
+    /// The epoch with this first and last slot is on disk.
+    EpochSaved(Slot, Slot),
     /// The client's instructions are on disk.
     InstructionsSaved,
     /// The block is complete, or can no longer be rooted.
@@ -93,17 +94,9 @@ impl Waiters {
             Event::RootRefused(block) => {
                 self.answer(|call| call == Awaited::Rooted(block), Err(Error::RootRefused(block)));
             }
-            Event::EpochAdded(slot) => {
-                self.answer(|call| call == Awaited::EpochAdded(slot), Ok(()))
-            }
             Event::Sent(block) => self.advance(block.slot, |own| own.sent = Some(block)),
             Event::Complete { info, .. } => {
                 self.advance(info.block.slot, |own| own.stored.push(info.block));
-            }
-            Event::Voided(block)
-                if self.blocks.get(&block.slot).is_some_and(|own| own.sent == Some(block)) =>
-            {
-                self.end_block(block.slot, Err(PublishError::Deposed(block.slot).into()));
             }
             Event::PublishFailed(slot, ref why) => self.end_block(slot, Err(why.clone().into())),
             _ => {}
@@ -116,6 +109,7 @@ impl Waiters {
         self.calls.retain(|(_, replier)| !replier.is_closed());
         let is_over = |call| match call {
             Awaited::InstructionsSaved => protocol.has_saved_instructions(),
+            Awaited::EpochSaved(first, last) => !protocol.is_saving_epoch(first..=last),
             Awaited::Block(block) => protocol.await_block(now, block),
             Awaited::Mending(block, until) => now >= until || !protocol.is_mending(block),
             _ => false,

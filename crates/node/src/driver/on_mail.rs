@@ -112,14 +112,13 @@ impl<H: Host> Core<H> {
                 self.protocol.fill_from(now, slot);
                 self.waiters.add(Awaited::InstructionsSaved, reply);
             }
-            Command::AddEpoch { spec, is_latest, stored, reply } => {
-                let added = Awaited::EpochAdded(spec.first_slot);
-                let is_forgotten = spec.first_slot < self.protocol.cluster().kept_from();
-                let checked =
-                    if is_latest { Ok(()) } else { self.protocol.check_open_epoch(&spec) };
-                match checked.and_then(|()| self.protocol.add_old_epoch(now, spec, stored)) {
-                    Ok(()) if is_forgotten => answer(reply, Ok(())),
-                    Ok(()) => self.waiters.add(added, reply),
+            Command::AddEpoch { spec, stored, reply } => {
+                let first = spec.first_slot;
+                match self.protocol.add_old_epoch(now, spec, stored) {
+                    Ok(()) => {
+                        let last = self.protocol.cluster().epoch(first).spec().last_slot;
+                        self.waiters.add(Awaited::EpochSaved(first, last), reply)
+                    }
                     Err(refusal) => answer(reply, Err(refusal.into())),
                 }
             }

@@ -57,7 +57,10 @@ fn a_proposal_does_not_count_if_it_is_larger_than_its_epoch_allows() {
         Shredder::new(cluster, leader.clone(), rule, Slot(slot), None).next_set(&vec![7; len])
     });
     store(&rig, 1, &Vec::from_iter(sets.iter().flat_map(block_writes)));
-    let [voter, _leader] = [0, 1].map(|index| rig.start(index));
+    let voter = rig.start(0);
+    // If the leader's node knew the epoch, it would void the long block.
+    rig.file.last_slot = Some(Slot(0));
+    let _leader = rig.start(1);
     run(async {
         for (set, counts) in sets.iter().zip([true, false]) {
             let BlockRef { slot, id } = set.header().block().unwrap();

@@ -3,28 +3,32 @@
 use std::net::UdpSocket;
 use std::sync::Arc;
 
-use kestrel_node::protocol::{BadCluster, Recovered, Write};
+use kestrel_node::protocol::{BadCluster, NotReady, Recovered, Write};
 use kestrel_node::store::{self, Reader, Store};
-use kestrel_node::{EpochSpec, Error, Event, Node, Slot, Start, StartError};
+use kestrel_node::{BlockRef, EpochSpec, Error, Event, Node, Slot, Start, StartError};
 use kestrel_testkit::{FrailDisk, Image};
 
 use crate::rig::{Rig, block_writes, free_address, pause, publish, run, signed, told, until};
 
-/// The rig's validators from `first_slot` on, all led by validator 1.
-fn epoch(rig: &Rig, first_slot: Slot) -> EpochSpec {
-    let (validators, leaders) = (rig.file.validators.clone(), vec![rig.keys[1].public()]);
-    EpochSpec { first_slot, last_slot: None, validators, leaders, max_block_bytes: None }
+/// Two nodes that lack the epoch from slot 1 on. Node 0 has signed a block of slot 0 and its child in slot 1,
+/// and node 1 has fetched both by the child's id.
+async fn with_a_former_leaders_block() -> Result<(Rig, Vec<Node>, [BlockRef; 2]), Error> {
+    let mut rig = Rig::until(0, 2);
+    rig.file.genesis_unix_ms -= 800;
+    let first = signed(&rig, Slot(0), None, b"before the epoch");
+    let sets = [signed(&rig, Slot(1), first.header().block(), b"by the former leader"), first];
+    sets.iter().for_each(|set| crate::rig::store(&rig, 0, &block_writes(set)));
+    let ([stale, kept], nodes) = (sets.map(|it| it.header().block().unwrap()), rig.start_all());
+    nodes[1].fetch(stale).await?;
+    told(&nodes[1], Event::Connected(stale)).await?;
+    Ok((rig, nodes, [kept, stale]))
 }
 
 #[test]
 fn a_block_that_a_late_epoch_voids_stays_gone_after_a_restart() {
-    let rig = Rig::new(2);
-    let nodes = rig.start_all();
     run(async {
-        let kept = publish(&nodes[0], None, b"before the epoch").await?;
-        let stale = publish(&nodes[0], Some(kept), b"by the former leader").await?;
-        told(&nodes[1], Event::Connected(stale)).await?;
-        nodes[1].add_epoch(epoch(&rig, stale.slot)).await?;
+        let (rig, nodes, [kept, stale]) = with_a_former_leaders_block().await?;
+        nodes[1].add_epoch(rig.epoch(1, 1)).await?;
         told(&nodes[1], Event::Voided(stale)).await?;
         let read = nodes[1].block(stale.slot, None).await.err();
         assert!(matches!(read, Some(Error::NotFound(_) | Error::NotYetKnown(_))));
@@ -35,30 +39,34 @@ fn a_block_that_a_late_epoch_voids_stays_gone_after_a_restart() {
 }
 
 #[test]
-fn an_open_epoch_voids_a_later_block_only_once_the_client_says_that_it_is_the_latest() {
-    let rig = Rig::new(2);
-    let nodes = rig.start_all();
+fn an_extension_is_on_disk_when_it_is_confirmed_and_lets_the_chain_go_on() {
+    let rig = Rig::until(0, 1);
+    let node = rig.start(0);
     run(async {
-        while nodes[0].status().await?.slot < Some(Slot(2)) {
+        while node.status().await?.readiness != Err(NotReady::NoEpoch) {
             pause().await;
         }
-        let block = publish(&nodes[0], None, b"by the leader of a later epoch, perhaps").await?;
-        told(&nodes[1], Event::Connected(block)).await?;
-        let refusal = BadCluster::EpochMayEnd(block.slot);
-        assert_eq!(nodes[1].add_epoch(epoch(&rig, Slot(1))).await, Err(refusal.into()));
-        assert_eq!(nodes[1].cluster().await?.epochs().len(), 1);
-        assert_eq!(nodes[1].status().await?.tip, Some(block));
-        nodes[1].add_latest_epoch(epoch(&rig, Slot(1))).await?;
-        told(&nodes[1], Event::Voided(block)).await
+        let until = |last| EpochSpec { last_slot: Slot(last), ..rig.epoch(0, 0) };
+        tokio::try_join!(
+            node.add_epoch(until(1)),
+            node.add_epoch(until(9000)),
+            node.add_epoch(until(2))
+        )?;
+        assert_eq!(Reader::open(&rig.config(0).data_dir).unwrap().epochs().unwrap(), [until(9000)]);
+        node.set_last_root(None).await?;
+        publish(&node, None, b"the same leader goes on").await?;
+        node.shutdown().await;
+        assert_eq!(*rig.start(0).cluster().await?.epoch(Slot(5)).spec(), until(9000));
+        Ok(())
     });
 }
 
 #[test]
 fn a_deleted_epoch_is_noticed_at_start_and_taken_again() {
-    let rig = Rig::new(2);
+    let rig = Rig::until(0, 2);
     let nodes = rig.start_all();
     run(async {
-        let spec = epoch(&rig, Slot(1));
+        let spec = rig.epoch(1, 1);
         for node in &nodes {
             node.add_epoch(spec.clone()).await?;
         }
@@ -90,13 +98,13 @@ fn a_deleted_epoch_is_noticed_at_start_and_taken_again() {
 
 #[test]
 fn a_validator_follows_its_port_both_while_running_and_from_an_empty_disk() {
-    let rig = Rig::new(2);
+    let rig = Rig::until(0, 2);
     let (mover, leader) = (rig.start(0), rig.start(1));
     // At first the new port is taken.
     let moved = free_address(mover.address().ip());
     let squatter = UdpSocket::bind(moved).unwrap();
     run(async {
-        let mut spec = epoch(&rig, Slot(1));
+        let mut spec = rig.epoch(1, 1);
         spec.validators[0].address = moved;
         for node in [&mover, &leader] {
             node.add_epoch(spec.clone()).await?;
@@ -117,18 +125,18 @@ fn a_validator_follows_its_port_both_while_running_and_from_an_empty_disk() {
 
 #[test]
 fn two_validators_of_one_machine_exchange_their_ports() {
-    exchange_ports(&Rig::new(2));
+    exchange_ports(&Rig::until(0, 2));
 }
 
 /// Whoever has the new port may be waiting for the old one, at whichever address of this machine it is listed.
 #[test]
 fn a_validator_that_waits_for_its_new_port_lets_go_of_its_old_one() {
-    let rig = Rig::new(2);
+    let rig = Rig::until(0, 2);
     let mover = rig.start(0);
     let (old, new) = (mover.address(), free_address(mover.address().ip()));
     let _squatter = UdpSocket::bind(new).unwrap();
     run(async {
-        let mut spec = epoch(&rig, Slot(1));
+        let mut spec = rig.epoch(1, 1);
         spec.validators[0].address = new;
         mover.add_epoch(spec).await?;
         while UdpSocket::bind(old).is_err() {
@@ -142,7 +150,7 @@ fn a_validator_that_waits_for_its_new_port_lets_go_of_its_old_one() {
 #[test]
 #[should_panic(expected = "it cannot be given its epoch")]
 fn a_validator_starts_on_an_empty_disk_although_another_now_has_its_first_port() {
-    let rig = Rig::new(2);
+    let rig = Rig::until(0, 2);
     let nodes = exchange_ports(&rig);
     run(async {
         nodes[0].shutdown().await;
@@ -157,7 +165,7 @@ fn exchange_ports(rig: &Rig) -> Vec<Node> {
     let nodes = rig.start_all();
     let ports = || [0, 1].map(|it| nodes[it].address().port());
     let exchanged = [ports()[1], ports()[0]];
-    let mut spec = epoch(rig, Slot(1));
+    let mut spec = rig.epoch(1, 1);
     spec.validators.iter_mut().zip(exchanged).for_each(|(it, port)| it.address.set_port(port));
     run(async {
         for node in &nodes {
@@ -173,7 +181,7 @@ fn exchange_ports(rig: &Rig) -> Vec<Node> {
 
 #[test]
 fn an_epoch_that_begins_before_the_remembered_roots_is_checked_against_the_store() {
-    let mut rig = Rig::new(2);
+    let mut rig = Rig::until(0, 2);
     let len = Recovered::RECENTLY_ROOTED as u64 + 100;
     rig.file.genesis_unix_ms -= len * 400;
     let (mut writes, mut chain) = (Vec::new(), Vec::new());
@@ -195,7 +203,7 @@ fn an_epoch_that_begins_before_the_remembered_roots_is_checked_against_the_store
         config.start = Some(Start { block: chain[0], epoch, fill_from: None });
         Node::start(config)
     };
-    let (wrong, refusal) = (epoch(&rig, Slot(1)), Error::from(BadCluster::EpochTooLate(Slot(1))));
+    let (wrong, refusal) = (rig.epoch(1, 1), Error::from(BadCluster::EpochTooLate(Slot(1))));
     assert!(matches!(start(Some(wrong.clone())), Err(StartError::Start(why)) if why == refusal));
     let node = start(None).unwrap();
     run(async {
@@ -206,7 +214,7 @@ fn an_epoch_that_begins_before_the_remembered_roots_is_checked_against_the_store
 
 #[test]
 fn an_opening_before_the_remembered_roots_is_checked_against_the_store() {
-    let mut rig = Rig::new(2);
+    let mut rig = Rig::until(0, 2);
     let (mut writes, mut chain) = (Vec::new(), Vec::new());
     for slot in (0..Recovered::RECENTLY_ROOTED as u64 + 100).map(|it| Slot(2 * it)) {
         let set = signed(&rig, slot, chain.last().copied(), b"x");
@@ -238,19 +246,15 @@ fn an_opening_before_the_remembered_roots_is_checked_against_the_store() {
 
 #[test]
 fn a_replay_tells_of_a_voiding_both_before_and_after_a_restart() {
-    let rig = Rig::new(2);
-    let nodes = rig.start_all();
     run(async {
-        let root = publish(&nodes[0], None, b"before the epoch").await?;
-        let stale = publish(&nodes[0], Some(root), b"by the former leader").await?;
-        told(&nodes[1], Event::Connected(stale)).await?;
+        let (rig, nodes, [root, stale]) = with_a_former_leaders_block().await?;
         nodes[1].set_root(root).await?;
-        nodes[1].add_epoch(epoch(&rig, stale.slot)).await?;
+        nodes[1].add_epoch(rig.epoch(1, 1)).await?;
         let mut node = nodes[1].clone();
         for _ in 0..2 {
             let mut resumed = node.subscribe(Some(root.slot)).await?;
             // This event is live, so the whole replay comes before it.
-            let later = epoch(&rig, Slot(1 << 30));
+            let later = rig.epoch(1 << 30, 1);
             node.add_epoch(later.clone()).await?;
             let mut seen = until(&mut resumed, &Event::EpochAdded(later.first_slot)).await?;
             seen.retain(|it| [Event::Connected(stale), Event::Voided(stale)].contains(it));
@@ -259,5 +263,39 @@ fn a_replay_tells_of_a_voiding_both_before_and_after_a_restart() {
             node = rig.start(1);
         }
         Ok(())
+    });
+}
+
+/// An earlier release stored epochs without an end, and epochs that a later one cut short.
+#[test]
+fn a_folder_whose_epochs_ran_on_keeps_them_and_its_blocks_and_waits_for_their_ends() {
+    let mut rig = Rig::new(1);
+    rig.file.genesis_unix_ms -= 40 * 400;
+    let epoch = |rig: &Rig, first, last| EpochSpec { last_slot: Slot(last), ..rig.epoch(first, 0) };
+    let old = [(0, u64::MAX), (5, 9), (10, 1000), (20, u64::MAX), (30, u64::MAX)];
+    crate::rig::store(&rig, 0, &old.map(|(first, last)| Write::Epoch(epoch(&rig, first, last))));
+    let root = signed(&rig, Slot(25), None, b"rooted");
+    let fork = signed(&rig, Slot(35), root.header().block(), b"complete");
+    crate::rig::store(&rig, 0, &[block_writes(&root), block_writes(&fork)].concat());
+    let [root, fork] = [root, fork].map(|it| it.header().block().unwrap());
+    crate::rig::store(&rig, 0, &[Write::Root(vec![root])]);
+
+    let refusal = Node::start(rig.config(0)).err().unwrap();
+    assert!(refusal.to_string().contains("put `last_slot = N`"), "{refusal}");
+    rig.file.last_slot = Some(Slot(4));
+    let node = rig.start(0);
+    run(async {
+        let cluster = node.cluster().await?;
+        let slots =
+            cluster.epochs().iter().map(|it| (it.spec().first_slot.0, it.spec().last_slot.0));
+        assert_eq!(Vec::from_iter(slots), [(0, 4), (5, 9), (10, 10), (20, 20), (30, 30)]);
+        node.set_root(root).await?;
+        let status = node.status().await?;
+        assert_eq!((status.root, status.tip), (Some(root), Some(fork)));
+        assert_eq!(status.readiness, Err(NotReady::NoEpoch));
+
+        node.add_epoch(epoch(&rig, 30, 9000)).await?;
+        node.set_root(root).await?;
+        told(&node, Event::Connected(publish(&node, Some(fork), b"new").await?)).await
     });
 }

@@ -282,7 +282,7 @@ fn a_node_that_is_further_behind_than_its_disk_holds_catches_up_within_its_limit
 #[test]
 fn the_archiver_makes_room_for_the_larger_blocks_of_a_new_epoch() {
     run(async {
-        let (mut rig, archive) = (Rig::new(1), Arc::<MemoryArchive>::default());
+        let (mut rig, archive) = (Rig::until(1 << 20, 1), Arc::<MemoryArchive>::default());
         rig.file.max_block_bytes = LEN;
         let (mut config, limit) = (rig.config(0), 20 * LEN as u64);
         config.history = Some(History { archive, local_limit_bytes: limit });
@@ -291,9 +291,9 @@ fn the_archiver_makes_room_for_the_larger_blocks_of_a_new_epoch() {
             grow(&nodes, &mut chain, LEN).await?;
         }
         assert_eq!(nodes[0].stats().await?.history.archived_before, Slot(0));
-        let epoch = nodes[0].cluster().await?.epochs()[0].spec().clone();
-        let (first_slot, max_block_bytes) = (Slot(1 << 40), Some(4 * LEN));
-        nodes[0].add_epoch(EpochSpec { first_slot, max_block_bytes, ..epoch }).await?;
+        let epoch = rig.epoch(1 << 40, 0);
+        let max_block_bytes = Some(4 * LEN);
+        nodes[0].add_epoch(EpochSpec { max_block_bytes, ..epoch }).await?;
         wait_for(&nodes[0], |history| history.archived_before > Slot(0)).await?;
         Ok(())
     });

@@ -10,8 +10,8 @@ use kestrel_node::protocol::{PublishError, Write};
 use kestrel_node::shred::{CodedSet, Shredder};
 use kestrel_node::store::Store;
 use kestrel_node::{
-    BlockInfo, BlockRef, Cluster, ClusterId, Config, Error, Event, Node, NotReady, Publisher,
-    SecretKey, Slot, Subscription, Validator, ValidatorFile, generate_key,
+    BlockInfo, BlockRef, Cluster, ClusterId, Config, EpochSpec, Error, Event, Node, NotReady,
+    Publisher, SecretKey, Slot, Subscription, Validator, ValidatorFile, generate_key,
 };
 use tempfile::TempDir;
 
@@ -37,6 +37,20 @@ pub struct Rig {
 impl Rig {
     pub fn new(count: usize) -> Self {
         Self::on(Ipv4Addr::LOCALHOST.into(), count)
+    }
+
+    /// The same, with a first epoch that ends with slot `last`.
+    pub fn until(last: u64, count: usize) -> Self {
+        let mut rig = Self::new(count);
+        rig.file.last_slot = Some(Slot(last));
+        rig
+    }
+
+    /// The file's validators from slot `first` on, all of whose slots `leader` leads.
+    pub fn epoch(&self, first: u64, leader: usize) -> EpochSpec {
+        let spec =
+            EpochSpec::new(Slot(first)..=Slot(first + (1 << 20)), self.file.validators.clone());
+        EpochSpec { leaders: vec![self.keys[leader].public()], ..spec }
     }
 
     pub fn on(ip: IpAddr, count: usize) -> Self {

@@ -78,10 +78,10 @@ impl Finality {
         self.waiting.len() == 1 && self.trail.traced_bytes() > bytes
     }
 
-    /// The named roots, the `vouched` blocks, and those that are known to be ancestors of either.
-    pub(crate) fn covered(&self, forks: &Forks, vouched: &[BlockRef]) -> BTreeSet<BlockRef> {
+    /// The named roots, and the blocks that are known to be their ancestors.
+    pub(crate) fn covered(&self, forks: &Forks) -> BTreeSet<BlockRef> {
         let mut covered = BTreeSet::new();
-        let named = self.waiting.keys().chain(&self.writing).chain(vouched).copied();
+        let named = self.waiting.keys().chain(&self.writing).copied();
         for block in self.trail.blocks().chain(named) {
             // Where one ancestry joins another, the rest of it has been counted.
             _ = forks.ancestry(block).all(|ancestor| covered.insert(ancestor));

@@ -42,14 +42,8 @@ pub(crate) struct Forks {
     root: Option<BlockRef>,
     /// In slot order, so every parent comes before its children.
     blocks: BTreeMap<BlockRef, Entry>,
-    /// The blocks that an epoch has voided or that are in doubt, and whose bytes the store keeps until the
-    /// root decides. They count as not held.
-    pub(crate) set_aside: BTreeMap<BlockRef, BlockInfo>,
     /// Every loser whose slot is above the root, and the latest [`REMEMBERED_LOSERS`] of the rest.
     losers: BTreeSet<BlockRef>,
-    /// The blocks that were set aside when the root passed them, and that the store still has. They stay void
-    /// until they are pruned, or filling in shows them to be ancestors of the start.
-    passed_aside: BTreeSet<BlockRef>,
     /// The end of the rooted chain, oldest first: at most [`REMEMBERED_ROOTS`] blocks.
     rooted: VecDeque<BlockInfo>,
     /// The first block of the rooted chain, unless its parent is genesis.
@@ -71,9 +65,7 @@ impl Forks {
         let mut forks = Self {
             root: recovered.root,
             blocks: recovered.blocks.iter().map(entry).collect(),
-            set_aside: recovered.set_aside.iter().map(|&info| (info.block, info)).collect(),
             losers: recovered.dropped.iter().filter_map(loser).collect(),
-            passed_aside: BTreeSet::new(),
             rooted: recovered.recently_rooted.iter().copied().collect(),
             start: recovered.start,
             before_start: BTreeMap::new(),
@@ -143,7 +135,6 @@ impl Forks {
     pub(crate) fn extend_backwards(&mut self, parent: BlockInfo) -> Vec<BlockRef> {
         assert_eq!(self.parent_of_start(), Some(parent.block), "D7: a chain has no gaps");
         self.before_start.remove(&parent.block);
-        self.passed_aside.remove(&parent.block);
         self.start = parent.parent.map(|_| parent);
         if self.rooted.len() < REMEMBERED_ROOTS {
             self.rooted.push_front(parent);
@@ -199,9 +190,14 @@ impl Forks {
         self.blocks.values().map(|entry| (entry.info, entry.connected))
     }
 
+    /// The remembered blocks of the rooted chain from `slot` on.
+    pub(crate) fn rooted_from(&self, slot: Slot) -> impl Iterator<Item = BlockInfo> {
+        self.rooted.range(self.rooted.partition_point(|it| it.block.slot < slot)..).copied()
+    }
+
     /// The first block of the rooted chain that is in `slot` or later, if it is remembered that far back.
     pub(crate) fn first_rooted_from(&self, slot: Slot) -> Option<BlockInfo> {
-        let first = *self.rooted.get(self.rooted.partition_point(|it| it.block.slot < slot))?;
+        let first = self.rooted_from(slot).next()?;
         (first.parent.map(|parent| parent.slot) < Some(slot)).then_some(first)
     }
 
@@ -250,19 +246,6 @@ impl Forks {
     /// a block at or below the root is on the rooted chain, unless it is a remembered loser.
     pub(crate) fn keeps(&self, block: BlockRef) -> bool {
         self.holds(block) || (self.is_final(block.slot) && !self.losers.contains(&block))
-    }
-
-    /// The blocks of `slot` that have been set aside, whether or not the root has passed them since.
-    pub(crate) fn set_aside_in(&self, slot: Slot) -> impl Iterator<Item = BlockRef> {
-        let in_slot = move |block: &&BlockRef| block.slot == slot;
-        let waiting = self.set_aside.range(first_of(slot)..).map(|(block, _)| block);
-        let passed = self.passed_aside.range(first_of(slot)..);
-        waiting.take_while(in_slot).chain(passed.take_while(in_slot)).copied()
-    }
-
-    /// Notes that the store no longer has a loser.
-    pub(crate) fn note_pruned(&mut self, block: BlockRef) {
-        self.passed_aside.remove(&block);
     }
 
     /// How many versions of `slot` are held.
@@ -374,12 +357,7 @@ impl Forks {
         let Some(root) = self.root else { return Vec::new() };
         let early = self.blocks.extract_if(..first_of(self.first_slot()), |_, _| true);
         self.before_start.extend(early.map(|(block, entry)| (block, entry.info)));
-        self.passed_aside.extend(self.set_aside.keys().take_while(|block| block.slot <= root.slot));
-        self.before_start
-            .extend(self.set_aside.extract_if(..first_of(self.first_slot()), |_, _| true));
-        let passed = self.set_aside.extract_if(.., |block, _| block.slot <= root.slot);
-        let mut pruned = Vec::from_iter(passed.map(|(block, _)| block));
-        self.losers.extend(&pruned);
+        let mut pruned = Vec::new();
         self.blocks.retain(|&block, entry| {
             let viable =
                 |parent: BlockRef| parent.slot > root.slot && !self.losers.contains(&parent);

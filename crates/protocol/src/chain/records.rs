@@ -4,11 +4,11 @@
 //! A change is in force at once, and is confirmed to the client only when it is durable. A write
 //! that fails is tried again until it succeeds.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::chain::forks::Forks;
 use crate::cluster::MAX_WAITING_EPOCHS;
 use crate::cluster::epoch::EpochSpec;
 use crate::io::action::Event;
@@ -19,17 +19,10 @@ pub(crate) struct Records {
     pub(crate) instructions: Instructions,
     /// The instructions that the store has; `None` if a failed write has left that in doubt.
     saved: Option<Instructions>,
-    /// The latest [`Instructions::vouched`] that the store has confirmed.
-    vouched_on_disk: BTreeSet<BlockRef>,
     /// What has been voided and is still on disk. It is no more than the node held.
     voided: Vec<Dropped>,
-    /// The blocks that the store is to stop marking as set aside. It is no more than the node held.
-    restored: BTreeSet<BlockRef>,
     /// At most [`MAX_WAITING_EPOCHS`], in the order in which they were given.
     epochs: VecDeque<EpochSpec>,
-    /// Whether the instructions have been written since the first of those was given. It then goes ahead of
-    /// newer ones, or on a slow disk the vouching for each new block would keep it waiting for ever.
-    is_epochs_turn: bool,
     /// The store is still to forget the epochs that begin before this slot.
     forget_before: Option<Slot>,
     /// Only one write is made at a time, which keeps the confirmations in order.
@@ -40,48 +33,16 @@ impl Records {
     pub(crate) fn new(recovered: &Recovered) -> Self {
         let instructions = recovered.instructions.clone();
         let (saved, voided, epochs) = (Some(instructions.clone()), Vec::new(), VecDeque::new());
-        Self {
-            vouched_on_disk: instructions.vouched.clone(),
-            instructions,
-            saved,
-            voided,
-            restored: BTreeSet::new(),
-            epochs,
-            is_epochs_turn: false,
-            forget_before: None,
-            is_writing: false,
-        }
+        Self { instructions, saved, voided, epochs, forget_before: None, is_writing: false }
     }
 
     pub(crate) fn has_saved_instructions(&self) -> bool {
         self.saved.as_ref() == Some(&self.instructions)
     }
 
-    /// Has the store record that a named root covers these blocks, so that no restart voids them.
-    pub(crate) fn vouch(&mut self, forks: &Forks, blocks: impl IntoIterator<Item = BlockRef>) {
-        self.instructions.vouched.retain(|block| !forks.is_final(block.slot));
-        self.instructions.vouched.extend(blocks);
-    }
-
-    /// Has the store forget the vouched blocks, once the root has passed them all.
-    pub(crate) fn forget_vouched(&mut self, out: &mut Outputs, root: Slot) {
-        if self.instructions.vouched.last().is_some_and(|last| last.slot <= root) {
-            self.instructions.vouched.clear();
-            self.write_next(out);
-        }
-    }
-
-    pub(crate) fn is_vouched_on_disk(&self, block: BlockRef) -> bool {
-        self.vouched_on_disk.contains(&block)
-    }
-
-    pub(crate) fn is_saving_epochs(&self) -> bool {
-        !self.epochs.is_empty()
-    }
-
-    /// Whether the epoch that begins at `first` is in force, and may not be on disk yet.
-    pub(crate) fn is_saving_epoch(&self, first: Slot) -> bool {
-        self.epochs.iter().any(|epoch| epoch.first_slot == first)
+    /// Whether the epoch that was given with these slots may not be on disk yet.
+    pub(crate) fn is_saving_epoch(&self, slots: &RangeInclusive<Slot>) -> bool {
+        self.epochs.iter().any(|epoch| epoch.slots() == *slots)
     }
 
     pub(crate) fn has_room_for(&self, epoch: &EpochSpec) -> bool {
@@ -117,10 +78,6 @@ impl Records {
         self.voided.iter().any(|dropped| dropped.block() == Some(block))
     }
 
-    pub(crate) fn add_restored(&mut self, blocks: impl IntoIterator<Item = BlockRef>) {
-        self.restored.extend(blocks);
-    }
-
     /// Makes the next write, unless one is under way. Voiding goes first, so that the client hears
     /// of everything that an epoch has voided before it hears that the epoch was added.
     pub(crate) fn write_next(&mut self, out: &mut Outputs) {
@@ -128,16 +85,13 @@ impl Records {
             return;
         } else if !self.voided.is_empty() {
             Write::Drop(self.voided.clone())
-        } else if !self.has_saved_instructions() && !self.is_epochs_turn {
-            (self.saved, self.is_epochs_turn) = (None, !self.epochs.is_empty());
+        } else if !self.has_saved_instructions() {
+            self.saved = None;
             Write::Instructions(self.instructions.clone())
         } else if let Some(slot) = self.due_forgetting() {
             Write::ForgetEpochs(slot)
         } else if let Some(epoch) = self.epochs.front() {
-            self.is_epochs_turn = false;
             Write::Epoch(epoch.clone())
-        } else if !self.restored.is_empty() {
-            Write::Restore(self.restored.iter().copied().collect())
         } else {
             return;
         };
@@ -154,16 +108,11 @@ impl Records {
     ) {
         assert!(std::mem::take(&mut self.is_writing), "no record was being written");
         match write {
-            _ if result.is_err() => {
-                self.is_epochs_turn = false;
-                return;
-            }
+            _ if result.is_err() => return,
             Write::Drop(dropped) => {
                 self.voided.drain(..dropped.len()).for_each(|dropped| out.emit(dropped.into()));
             }
-            Write::Restore(blocks) => blocks.iter().for_each(|it| _ = self.restored.remove(it)),
             Write::Instructions(instructions) => {
-                self.vouched_on_disk.clone_from(&instructions.vouched);
                 self.saved = Some(instructions);
             }
             Write::Epoch(epoch) => {

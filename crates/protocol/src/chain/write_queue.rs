@@ -158,11 +158,6 @@ impl WriteQueue {
         }
     }
 
-    /// Whether a write has failed so lately that others should wait.
-    pub(crate) fn is_backing_off(&self, now: Time) -> bool {
-        self.failed_at.is_some_and(|at| now <= at + FAILURE_BACKOFF)
-    }
-
     /// Whether repair should fetch more.
     pub(crate) fn has_room(&self, now: Time) -> bool {
         self.has_room_after(self.failed_at, now)

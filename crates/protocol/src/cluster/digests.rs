@@ -26,8 +26,8 @@ pub(super) fn of_settings(file: &ValidatorFile) -> u64 {
 }
 
 /// The digest of an epoch whose members have these keys, stakes and links, by rank. It leaves out the
-/// addresses and transport keys, which shape no tree, and the last slot, which some nodes may not have
-/// been told.
+/// addresses and transport keys, which shape no tree, and the last slot, since nodes are told of an
+/// extension at different times.
 pub(super) fn of_epoch(
     max_block_bytes: usize,
     ranked: impl ExactSizeIterator<Item = (PublicKey, u64, u32)>,
@@ -44,7 +44,7 @@ pub(super) fn of_epoch(
 }
 
 /// The digest of what decides which blocks a validator file allows in its epoch's slots, and of nothing else (I8).
-/// It leaves out the last slot, since the file has let in nothing after that.
+/// It leaves out the last slot, so that a fixed set can be given an end.
 pub(super) fn of_leaders(file: &ValidatorFile) -> u64 {
     let values = [file.max_block_bytes, file.schedule.is_clock().into(), file.leaders.len()];
     let mut bytes = values.map(|it| (it as u64).to_le_bytes()).concat();

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use kestrel_shred::{ClusterId, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
@@ -68,17 +69,17 @@ impl Validator {
     }
 }
 
-/// A validator set as consensus gives it. It governs the slots from `first_slot` until the next
-/// epoch starts, and never beyond its `last_slot`.
+/// A validator set as consensus gives it, for the slots from `first_slot` to `last_slot`. No two
+/// epochs share a slot, so none ever changes a leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EpochSpec {
     /// The first slot that it governs.
     pub first_slot: Slot,
-    /// The last slot that it may govern. A node accepts nothing for later slots until it is given
-    /// their epoch. Without one, the epoch runs on until the node is given the next.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub last_slot: Option<Slot>,
+    /// The last slot that it is certain to govern. A node accepts nothing unasked for later slots
+    /// until it is given their epoch, or this one again with a later end. An end never moves back.
+    #[serde(default = "EpochSpec::no_end")]
+    pub last_slot: Slot,
     /// Its members. Their order matters only [if a key is repeated](BadEntry::RepeatedKey). A file
     /// may list them as the validator file does.
     #[serde(alias = "validator")]
@@ -120,20 +121,50 @@ pub enum BadEntry {
 pub struct EpochDigest {
     /// The epoch's first slot.
     pub first_slot: Slot,
-    /// A hash of the epoch's other fields.
+    /// A hash of its members, leaders and largest block.
     pub hash: [u8; 16],
 }
 
 impl EpochSpec {
-    /// An epoch that runs on until the next, lists no leaders, and has the validator file's largest block.
-    pub fn new(first_slot: Slot, validators: Vec<Validator>) -> Self {
-        Self { first_slot, last_slot: None, validators, leaders: Vec::new(), max_block_bytes: None }
+    /// The `last_slot` of a fixed set, and of an epoch that was read without one. A node
+    /// [refuses](crate::BadCluster::NoEnd) such an epoch.
+    pub const NO_END: Slot = Slot(u64::MAX);
+
+    fn no_end() -> Slot {
+        Self::NO_END
     }
 
-    /// The epoch's digest.
+    /// An epoch of these slots that lists no leaders, and has the validator file's largest block.
+    pub fn new(slots: RangeInclusive<Slot>, validators: Vec<Validator>) -> Self {
+        let (first_slot, last_slot) = slots.into_inner();
+        Self { first_slot, last_slot, validators, leaders: Vec::new(), max_block_bytes: None }
+    }
+
+    /// The slots that it governs.
+    pub fn slots(&self) -> RangeInclusive<Slot> {
+        self.first_slot..=self.last_slot
+    }
+
+    /// Whether `other` is this epoch, whatever end it names.
+    pub(super) fn is_same_as(&self, other: &Self) -> bool {
+        let Self { first_slot, last_slot: _, validators, leaders, max_block_bytes } = other;
+        (&self.first_slot, &self.validators, &self.leaders, &self.max_block_bytes)
+            == (first_slot, validators, leaders, max_block_bytes)
+    }
+
+    /// The epoch's digest, which stays the same when the epoch is extended.
     pub fn digest(&self) -> EpochDigest {
+        self.digest_with_end(Self::NO_END)
+    }
+
+    /// Whether a stored `digest` is this epoch's. Those that earlier releases stored cover the end too.
+    pub(super) fn has_digest(&self, digest: EpochDigest) -> bool {
+        digest == self.digest() || digest == self.digest_with_end(self.last_slot)
+    }
+
+    fn digest_with_end(&self, end: Slot) -> EpochDigest {
         let mut hasher = blake3::Hasher::new_derive_key("kestrel turbine v1 epoch");
-        hasher.update(&self.last_slot.map_or(u64::MAX, |slot| slot.0).to_le_bytes());
+        hasher.update(&end.0.to_le_bytes());
         hasher.update(&(self.validators.len() as u64).to_le_bytes());
         for Validator { key, transport_key, stake, address, link_mbit } in &self.validators {
             hasher.update(&key.0).update(&stake.to_le_bytes()).update(&link_mbit.to_le_bytes());
@@ -195,7 +226,7 @@ pub struct Member {
 
 /// A checked validator set. A member's *rank* is its position when members are sorted by falling
 /// stake, and then by rising key.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Epoch {
     spec: EpochSpec,
     max_block_bytes: usize,
@@ -268,6 +299,10 @@ impl Epoch {
             fastest_credible_link,
         };
         Self { landmarks: epoch.draw_landmarks(), ..epoch }
+    }
+
+    pub(super) fn extend_to(&mut self, last_slot: Slot) {
+        self.spec.last_slot = last_slot;
     }
 
     /// Half are drawn by stake, so that cheap keys cannot be all of them. The others are drawn

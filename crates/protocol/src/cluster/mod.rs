@@ -5,10 +5,12 @@ mod digests;
 mod directory;
 pub(crate) mod epoch;
 pub(crate) mod guests;
+pub(crate) mod horizon;
 pub(crate) mod settings;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
@@ -17,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::directory::Directory;
 use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Validator, ValidatorIndex};
 use crate::cluster::settings::{BadSettings, Settings};
-use crate::io::storage::{BlockInfo, Ground};
+use crate::io::storage::BlockInfo;
 use crate::schedule::{Schedule, ScheduleKind};
 use crate::time::{SlotClock, Time, WallOffset, ms};
 use crate::wire::message::Digests;
@@ -61,7 +63,8 @@ pub struct ValidatorFile {
     /// The largest block, up to [`MAX_BLOCK_BYTES`], in every epoch that names none of its own.
     #[serde(default = "ValidatorFile::default_max_block_bytes")]
     pub max_block_bytes: usize,
-    /// The last slot of the first validator set, as [`EpochSpec::last_slot`].
+    /// The last slot of the first validator set, as [`EpochSpec::last_slot`]. Without one the set is
+    /// *fixed*: it governs every slot, and the cluster takes no epochs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_slot: Option<Slot>,
     /// The leaders of the slots from 0 on, as a list that repeats. If it is empty, leaders are
@@ -130,21 +133,32 @@ pub enum BadCluster {
     Entry(#[from] BadEntry),
     #[error("the leader {0} is not a validator with stake")]
     UnknownLeader(PublicKey),
-    #[error("another epoch starts at slot {0}, and an epoch cannot be changed")]
+    #[error("another epoch starts at slot {0}, and only the end of an epoch can be changed")]
     EpochTaken(Slot),
-    #[error("the epoch changes who led slot {0}, which this node has already finalized")]
+    #[error("the epoch rules out the block of slot {0}, which this node has already finalized")]
     EpochTooLate(Slot),
-    /// See [`Protocol::check_open_epoch`](crate::Protocol::check_open_epoch).
     #[error(
-        "the epoch has no last slot, and would void a block or a proof of slot {0} that may belong \
-         to a later epoch: give the later epochs first, and say that this is the latest one that \
-         the node lacks"
+        "the epoch overlaps that of slots {first} to {last}, and no epoch can be cut short; give it \
+         slots outside those"
     )]
-    EpochMayEnd(Slot),
+    Overlap { first: Slot, last: Slot },
+    #[error(
+        "the epoch has no end; set `last_slot` to the last slot that it is certain to govern, and \
+         give it again with a later one to extend it"
+    )]
+    NoEnd,
+    #[error(
+        "the validator file names no `last_slot`, so its set is fixed and takes no epochs; put \
+         `last_slot = N` at the top of every node's validator file, where N is the last slot of the \
+         first set, and restart the nodes"
+    )]
+    FixedSet,
     /// See [`Protocol::add_old_epoch`](crate::Protocol::add_old_epoch). A node never gives this
     /// answer to its client.
-    #[error("the epoch begins so long ago that only the store has its first rooted block")]
-    EpochUnchecked,
+    #[error(
+        "the epoch begins so long ago that only the store has the rooted blocks from slot {0} on"
+    )]
+    EpochUnchecked(Slot),
     #[error("the epoch's last slot, {0}, is before its first")]
     EndsBeforeStart(Slot),
     #[error("{MAX_WAITING_EPOCHS} epochs are already waiting for the disk")]
@@ -204,34 +218,77 @@ impl Cluster {
         let ValidatorFile { last_slot, validators, leaders, .. } = file;
         let first = EpochSpec {
             first_slot: Slot(0),
-            last_slot,
+            last_slot: last_slot.unwrap_or(EpochSpec::NO_END),
             validators,
             leaders,
             max_block_bytes: None,
         };
         match first.bad_entries().first() {
             Some(&entry) => Err(entry.into()),
-            None => empty.with_epoch(first),
+            None => empty.with_new_epoch(0, first),
         }
     }
 
-    /// This cluster with one more epoch, wherever that falls among the others. Adding a known epoch
-    /// again changes nothing, and nor does adding one that begins before [`Self::kept_from`]. A fault
-    /// in a single validator's entry never makes this fail: see [`EpochSpec::bad_entries`].
+    /// This cluster with one more epoch, wherever that falls between the others. A known epoch with a
+    /// later end is extended. With any other end it changes nothing, and nor does an epoch that begins before
+    /// [`Self::kept_from`]. A fault in a single validator's entry never makes this fail: see [`EpochSpec::bad_entries`].
     pub fn with_epoch(&self, spec: EpochSpec) -> Result<Self, BadCluster> {
-        let mut next = self.clone();
-        if spec.first_slot < self.kept_from {
-            return Ok(next);
+        if self.is_fixed() {
+            return Err(BadCluster::FixedSet);
+        } else if spec.last_slot == EpochSpec::NO_END {
+            return Err(BadCluster::NoEnd);
+        } else if spec.last_slot < spec.first_slot {
+            return Err(BadCluster::EndsBeforeStart(spec.last_slot));
+        } else if spec.first_slot < self.kept_from {
+            return Ok(self.clone());
         }
-        let place =
-            match self.epochs.binary_search_by_key(&spec.first_slot, |e| e.spec().first_slot) {
-                Ok(known) if *self.epochs[known].spec() == spec => return Ok(next),
-                Ok(_) => return Err(BadCluster::EpochTaken(spec.first_slot)),
-                Err(place) => place,
-            };
+        match self.epochs.binary_search_by_key(&spec.first_slot, |it| it.spec().first_slot) {
+            Ok(known) if self.epochs[known].spec().is_same_as(&spec) => {
+                self.with_end(known, spec.last_slot)
+            }
+            Ok(_) => Err(BadCluster::EpochTaken(spec.first_slot)),
+            Err(place) => self.with_new_epoch(place, spec),
+        }
+    }
+
+    /// This validator file with the epochs that a store holds. Of the file's own epoch only the end is
+    /// taken from there, since its addresses may have been edited.
+    pub fn with_stored_epochs(&self, stored: &[EpochSpec]) -> Result<Self, BadCluster> {
+        stored.iter().try_fold(self.clone(), |cluster, spec| match spec.first_slot {
+            Slot(0) if cluster.is_fixed() && spec.last_slot > Slot(0) => Err(BadCluster::FixedSet),
+            Slot(0) => cluster.with_end(0, spec.last_slot),
+            _ => cluster.with_epoch(spec.clone()),
+        })
+    }
+
+    /// This cluster with the epoch at `place` lasting at least until `last`.
+    fn with_end(&self, place: usize, last: Slot) -> Result<Self, BadCluster> {
+        let (mut next, known) = (self.clone(), self.epochs[place].spec());
+        if last > known.last_slot {
+            self.check_vacant(known.first_slot..=last)?;
+            Arc::make_mut(&mut next.epochs[place]).extend_to(last);
+            next.revision += 1;
+        }
+        Ok(next)
+    }
+
+    /// Fails if any epoch has one of these slots, other than the epoch that begins where they do.
+    fn check_vacant(&self, slots: RangeInclusive<Slot>) -> Result<(), BadCluster> {
+        let (from, until) = slots.into_inner();
+        let held = self.epochs.iter().map(|epoch| epoch.spec().slots().into_inner());
+        let mut all = held.chain(self.lost_epochs().map(|first| (first, first)));
+        match all.find(|&(first, last)| first != from && first <= until && from <= last) {
+            Some((first, last)) => Err(BadCluster::Overlap { first, last }),
+            None => Ok(()),
+        }
+    }
+
+    fn with_new_epoch(&self, place: usize, spec: EpochSpec) -> Result<Self, BadCluster> {
         check(&spec)?;
+        self.check_vacant(spec.slots())?;
+        let mut next = self.clone();
         let lost = next.lost.extract_if(.., |lost| lost.first_slot == spec.first_slot).next();
-        if lost.is_some_and(|lost| lost != spec.digest()) {
+        if lost.is_some_and(|lost| !spec.has_digest(lost)) {
             return Err(BadCluster::EpochTaken(spec.first_slot));
         }
         let directory = next.directory_mut();
@@ -301,12 +358,15 @@ impl Cluster {
         self.revision
     }
 
-    /// This cluster, with a note that the `lost` epochs exist. Nobody leads their slots until they
-    /// are added again.
-    pub(crate) fn with_lost_epochs(&self, lost: &[EpochDigest]) -> Self {
+    /// This cluster, with a note that the `lost` epochs exist, so that no other can take their place.
+    pub(crate) fn with_lost_epochs(&self, lost: &[EpochDigest]) -> Result<Self, BadCluster> {
         let is_held = |first| self.epoch(first).spec().first_slot == first;
-        let lost = lost.iter().copied().filter(|lost| !is_held(lost.first_slot)).collect();
-        Self { lost, ..self.clone() }
+        let lost = Vec::from_iter(lost.iter().copied().filter(|lost| !is_held(lost.first_slot)));
+        if self.is_fixed() && !lost.is_empty() {
+            return Err(BadCluster::FixedSet);
+        }
+        lost.iter().try_for_each(|it| self.check_vacant(it.first_slot..=it.first_slot))?;
+        Ok(Self { lost, ..self.clone() })
     }
 
     /// The first slots of the epochs that the node once had, and must be given again.
@@ -372,11 +432,6 @@ impl Cluster {
         &self.epochs[self.place_of(slot)]
     }
 
-    /// The epoch by which `slot` is judged.
-    pub(crate) fn ground(&self, slot: Slot) -> Ground {
-        Ground::of_epoch(self.epoch(slot).spec().first_slot)
-    }
-
     fn place_of(&self, slot: Slot) -> usize {
         self.epochs.partition_point(|epoch| epoch.spec().first_slot <= slot).saturating_sub(1)
     }
@@ -388,23 +443,44 @@ impl Cluster {
 
     /// Whether a known epoch governs `slot`.
     pub fn governs(&self, slot: Slot) -> bool {
-        let EpochSpec { first_slot, last_slot, .. } = *self.epoch(slot).spec();
-        slot >= self.kept_from.max(first_slot)
-            && last_slot.is_none_or(|last| slot <= last)
-            && !self.lost_epochs().any(|lost| (first_slot..=slot).contains(&lost))
+        slot >= self.kept_from && self.epoch(slot).spec().slots().contains(&slot)
+    }
+
+    /// Whether the validator file names no last slot, so that its set governs every slot.
+    pub fn is_fixed(&self) -> bool {
+        self.epochs[0].spec().last_slot == EpochSpec::NO_END
     }
 
     /// The key that must have signed anything of `slot`; `None` if no known epoch governs the slot,
-    /// or if the client has yet to name its leader.
+    /// or if the client has yet to name its leader. It is never a guess, and no later epoch changes it.
     pub fn signer(&self, slot: Slot) -> Option<&PublicKey> {
         (self.governs(slot) && self.knows_leader(slot)).then(|| self.key(self.leader(slot)))
     }
 
-    /// Whether what is known of the block's slot rules out its signer or its length.
-    pub(crate) fn rules_out(&self, info: &BlockInfo) -> bool {
+    /// Whether a known epoch governs `slot`, and does not let `key` lead it. This leaves out the leader
+    /// that the client has named, which a root outweighs and a restart forgets.
+    pub(crate) fn epoch_bars(&self, slot: Slot, key: &PublicKey) -> bool {
+        match self.lists_leaders(self.epoch(slot)) {
+            true => self.signer(slot).is_some_and(|leader| leader != key),
+            false => self.governs(slot) && self.staked_index(slot, key).is_none(),
+        }
+    }
+
+    /// The longest that a block of `slot` can be, as far as is known.
+    pub(crate) fn length_limit(&self, slot: Slot) -> usize {
+        if self.governs(slot) { self.max_block_bytes(slot) } else { MAX_BLOCK_BYTES }
+    }
+
+    /// Whether the epoch of the block's slot is known, and rules out its signer or its length.
+    pub(crate) fn epoch_rules_out(&self, info: &BlockInfo) -> bool {
         let slot = info.block.slot;
-        let fits = || info.len as usize <= self.max_block_bytes(slot);
-        self.governs(slot) && !(self.may_lead(slot, &info.signer) && fits())
+        self.epoch_bars(slot, &info.signer) || info.len as usize > self.length_limit(slot)
+    }
+
+    /// Whether its epoch or the leader that the client has named rules out the block.
+    pub(crate) fn rules_out(&self, info: &BlockInfo) -> bool {
+        self.epoch_rules_out(info)
+            || self.signer(info.block.slot).is_some_and(|&leader| leader != info.signer)
     }
 
     /// Whether a known epoch governs `slot` and allows `key` to lead it. Until the client names the
@@ -432,7 +508,7 @@ impl Cluster {
         (!epoch.spec().leaders.is_empty()).then(|| self.key(epoch.leader(self.id, slot)))
     }
 
-    /// The leader that the client named, unless an epoch that came later contradicts that.
+    /// The leader that the client named, if the slot's epoch lists none.
     pub(crate) fn named_leader(&self, slot: Slot) -> Option<ValidatorIndex> {
         let named = self.schedule.named_leader(slot)?;
         self.staked_index(slot, named).filter(|_| self.listed_leader(slot).is_none())
@@ -544,9 +620,6 @@ fn check(spec: &EpochSpec) -> Result<(), BadCluster> {
     spec.max_block_bytes.map_or(Ok(()), check_block_size)?;
     if spec.validators.len() > MAX_VALIDATORS {
         return Err(BadCluster::TooMany(spec.validators.len()));
-    }
-    if let Some(last) = spec.last_slot.filter(|&last| last < spec.first_slot) {
-        return Err(BadCluster::EndsBeforeStart(last));
     }
     let staked = spec.validators.iter().filter(|validator| validator.stake > 0);
     let staked = BTreeSet::from_iter(staked.map(|validator| validator.key));

@@ -121,7 +121,7 @@ impl From<Dropped> for Event {
     fn from(dropped: Dropped) -> Self {
         match dropped {
             Dropped::Pruned(block) => Self::Pruned(block),
-            Dropped::Voided(block) | Dropped::SetAside(block) => Self::Voided(block),
+            Dropped::Voided(block) => Self::Voided(block),
         }
     }
 }

@@ -11,6 +11,12 @@ pub enum StartError {
     /// The data folder and the validator file disagree.
     #[error("a stored epoch does not fit the validator file: {0}")]
     Epoch(#[from] BadCluster),
+    /// The folder's blocks were checked against another validator file.
+    #[error(
+        "the validator file's leaders, stakes or largest block have changed since this folder took its \
+         blocks; put the former file back, or if that was the wrong one, run `kestrel recover`"
+    )]
+    OtherLeaders,
 }
 
 /// Why a block is not published.
@@ -20,10 +26,10 @@ pub enum StartError {
 pub enum PublishError {
     #[error("slot {slot} is led by {leader}, not by this node")]
     NotLeader { slot: Slot, leader: PublicKey },
-    #[error("no epoch that this node has stored says who leads slot {0}")]
+    #[error(
+        "no known epoch governs slot {0}; give the node that epoch, or its last one with a later `last_slot` (`kestrel add-epoch`)"
+    )]
     NoEpoch(Slot),
-    #[error("a late epoch has taken slot {0} from this node")]
-    Deposed(Slot),
     #[error("this node is still catching up, and does not lead until it has")]
     NotReady,
     #[error("slot {0} is too far off; a block may be begun 1.5 s before its slot")]
@@ -96,7 +102,9 @@ pub enum OpenError {
         "this cluster's slots follow the clock; its validator file does not say `schedule = \"consensus\"`"
     )]
     FixedClock,
-    #[error("no epoch that this node has been given governs slot {0}")]
+    #[error(
+        "no known epoch governs slot {0}; give the node that epoch, or its last one with a later `last_slot` (`kestrel add-epoch`)"
+    )]
     NoEpoch(Slot),
     #[error("{leader} has no stake in the epoch of slot {slot}")]
     NotValidator { slot: Slot, leader: PublicKey },
@@ -154,7 +162,7 @@ pub enum NotReady {
     )]
     Behind,
     #[error(
-        "no epoch that the node has stored says who leads the running slot; give it that epoch (AddEpoch, or `kestrel add-epoch`)"
+        "no known epoch governs the running slot; give the node that epoch, or its last one with a later `last_slot` (AddEpoch, or `kestrel add-epoch`)"
     )]
     NoEpoch,
     #[error(

@@ -1,8 +1,6 @@
 //! The contract between the protocol and the store that keeps its blocks.
 //! `kestrel_testkit::store_contract` checks every implementation against it.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use kestrel_shred::{
     BlockId, BlockRef, EquivocationProof, Header, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
 };
@@ -23,24 +21,6 @@ pub struct BlockInfo {
     pub signer: PublicKey,
 }
 
-/// What let a block in. It is stored with that, since the rest of a copied folder may be older (I8).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Ground {
-    /// The validator file's epoch. So it is taken to be for whatever an earlier build has stored.
-    File,
-    /// The later epoch that begins at this slot.
-    Epoch(Slot),
-    /// No epoch that is kept, but a root or, for a proof, a note or the peers.
-    Other,
-}
-
-impl Ground {
-    /// The epoch that begins at `first`.
-    pub fn of_epoch(first: Slot) -> Self {
-        if first == Slot(0) { Self::File } else { Self::Epoch(first) }
-    }
-}
-
 /// What the client has told the node, and a restart must not undo.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Instructions {
@@ -50,14 +30,8 @@ pub struct Instructions {
     pub start: Option<BlockRef>,
     /// The slot back to which the rooted chain is to be filled in.
     pub fill_from: Option<Slot>,
-    /// Blocks that a named root covers, and that count although the stored epochs may rule them out. A
-    /// restart voids none of them (I8). They are no more than the node holds or is about to fetch.
-    pub vouched: BTreeSet<BlockRef>,
-    /// The digest of the validator file's leaders at the last start, by which the next sees a correction (I8).
+    /// The digest of the validator file's leaders at the last start, by which the next refuses a changed file (I8).
     pub file_digest: Option<u64>,
-    /// The first slot in which the last start put something in doubt. The folder may lack an epoch from there on,
-    /// so no correction explains what is ruled out there. It is kept only with a `file_digest`.
-    pub doubted_from: Option<Slot>,
 }
 
 /// Something that is taken out of the store, and why.
@@ -67,9 +41,6 @@ pub enum Dropped {
     Pruned(BlockRef),
     /// A block whose signer does not lead its slot.
     Voided(BlockRef),
-    /// A block that an epoch has voided. A later epoch may show it to be right, so the store only marks
-    /// it, and keeps its bytes until it is [restored](Write::Restore), written again, rooted or pruned.
-    SetAside(BlockRef),
 }
 
 impl Dropped {
@@ -79,7 +50,7 @@ impl Dropped {
     /// The block, unless this is a proof.
     pub fn block(&self) -> Option<BlockRef> {
         match *self {
-            Self::Pruned(block) | Self::Voided(block) | Self::SetAside(block) => Some(block),
+            Self::Pruned(block) | Self::Voided(block) => Some(block),
         }
     }
 
@@ -124,8 +95,6 @@ pub enum Write {
     /// Make a block of these sets, given in order. The write fails if any of the sets is not held.
     /// If the block is already held, this replaces its damaged sets, and a rooted block stays
     /// rooted. If it is the parent of the rooted chain's first block, the chain now begins with it.
-    /// Its [`Ground`] is the latest epoch that the store has of its slot, unless the block is vouched for.
-    /// If it was [set aside](Dropped::SetAside), this erases the mark.
     Block(BlockInfo, Vec<SetId>),
     /// Append these held blocks, oldest first, to the rooted chain. The last is the new root.
     Root(Vec<BlockRef>),
@@ -139,8 +108,6 @@ pub enum Write {
     /// nothing. If it fails otherwise, some of them may be gone. A shred of each block's last set
     /// stays as a witness, and one of each set that [`leaves_lower_witness`] as a [lower](Self::LowerWitnesses) one.
     Drop(Vec<Dropped>),
-    /// Erase the record that these blocks were dropped or [set aside](Dropped::SetAside).
-    Restore(Vec<BlockRef>),
     /// Drop the slot's sets that no block has claimed.
     Discard(Slot),
     /// Let these sets, in place of any named before, and their blocks take the space that the store has
@@ -161,7 +128,7 @@ pub enum Write {
     Lead(Slot),
     /// Replace the client's instructions. A crash may leave some fields old and others new.
     Instructions(Instructions),
-    /// Keep a validator set.
+    /// Keep a validator set, in place of any with the same first slot.
     Epoch(EpochSpec),
     /// Forget the validator sets that begin before this slot, whether they are held or lost. If the
     /// write fails, they may be forgotten all the same.
@@ -184,12 +151,8 @@ pub struct Recovered {
     /// The latest [`RECENTLY_ROOTED`](Self::RECENTLY_ROOTED) blocks of the rooted chain, oldest
     /// first. Damage can make the list begin later, but it has no gap and ends with the root.
     pub recently_rooted: Vec<BlockInfo>,
-    /// Every completed block that is not on the rooted chain, whatever its slot, unless it is set aside.
+    /// Every completed block that is not on the rooted chain, whatever its slot.
     pub blocks: Vec<BlockInfo>,
-    /// The held blocks that are [set aside](Dropped::SetAside).
-    pub set_aside: Vec<BlockInfo>,
-    /// The ground of each block of those two lists, unless that is the validator file.
-    pub grounds: BTreeMap<BlockRef, Ground>,
     /// The slot and the signer of each proof, in order.
     pub proofs: Vec<(Slot, PublicKey)>,
     /// The latest slots that have a witness, in order and each once.

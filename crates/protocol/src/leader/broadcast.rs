@@ -155,11 +155,6 @@ impl Broadcast {
         self.laps.as_mut().is_some_and(|laps| laps.echo.note_status(now, from, status))
     }
 
-    /// A new epoch governs the slot, so every member may have another rank.
-    pub(super) fn follow_epoch(&mut self, env: &Env) {
-        self.later_waves.restart(env.cluster.epoch(self.slot).members().len());
-    }
-
     /// Takes the sets of the ancestor that the store was asked for, the last set first.
     pub(super) fn ancestor_read(&mut self, sets: Vec<Arc<CodedSet>>) {
         if let Stage::ReadingAncestor(awaited) = &mut self.stage {

@@ -342,22 +342,6 @@ impl Leader {
         self.recent_blocks.note(env, slot, bytes);
     }
 
-    /// A new epoch governs the slots from `first` on. This node signs no more for those that it no longer
-    /// leads, and the relay maps of the others no longer fit. A block that is under way goes on down its
-    /// old trees, and its later waves will follow the new epoch.
-    pub(crate) fn reschedule(&mut self, env: &Env, out: &mut Outputs, first: Slot) {
-        let is_lost = |slot| env.signer(slot) != Ok(env.public_key);
-        for (&slot, publication) in self.publications.range_mut(first..) {
-            if is_lost(slot) && publication.give_up() {
-                out.emit(Event::PublishFailed(slot, PublishError::Deposed(slot)));
-            }
-        }
-        let has_begun =
-            |slot| self.publications.get(&slot).is_some_and(Publication::may_have_signed);
-        self.broadcasts.retain(|&slot, _| slot < first || (has_begun(slot) && !is_lost(slot)));
-        self.broadcasts.range_mut(first..).for_each(|(_, it)| it.follow_epoch(env));
-    }
-
     /// The wall clock has stepped. A block whose slot now lies too far ahead was begun by a wrong
     /// clock, and must not be signed when that slot really comes.
     pub(crate) fn follow_clock(&mut self, env: &Env, out: &mut Outputs) {

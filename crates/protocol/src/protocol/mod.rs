@@ -142,11 +142,15 @@ impl Protocol {
         compute: Arc<dyn Compute>,
         now: Time,
     ) -> Result<Self, StartError> {
-        for spec in recovered.epochs.iter().cloned() {
-            cluster = Arc::new(cluster.with_epoch(spec)?);
+        let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
+        let last_file = recovered.instructions.file_digest.filter(|_| holds_blocks);
+        if last_file.is_some_and(|digest| digest != cluster.file_digest) {
+            return Err(StartError::OtherLeaders);
         }
-        if !recovered.lost_epochs.is_empty() {
-            cluster = Arc::new(cluster.with_lost_epochs(&recovered.lost_epochs));
+        // The simulator's nodes share one cluster for as long as none changes it.
+        if !(recovered.epochs.is_empty() && recovered.lost_epochs.is_empty()) {
+            let stored = cluster.with_stored_epochs(&recovered.epochs)?;
+            cluster = Arc::new(stored.with_lost_epochs(&recovered.lost_epochs)?);
         }
         if recovered.epochs_kept_from > cluster.kept_from() {
             cluster = Arc::new(cluster.keeping_epochs_from(recovered.epochs_kept_from));
@@ -160,7 +164,6 @@ impl Protocol {
         let peers = Peers::new(secret, &cluster, now);
         let mut out = Outputs::new(now, auth, peers, seed);
         let env = Env::new(now, cluster, keys.key, compute);
-        let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
         let mut this = Self {
             server: Server::default(),
             freshness: Freshness::new(&env, out.peers.process_clock(now), holds_blocks),
@@ -200,7 +203,7 @@ impl Protocol {
             env,
             out,
         };
-        this.resume(&recovered);
+        this.resume();
         this.recall_proofs(recovered.proofs);
         Ok(this)
     }
@@ -212,7 +215,7 @@ impl Protocol {
     }
 
     /// Finishes whatever a crash may have interrupted.
-    fn resume(&mut self, recovered: &Recovered) {
+    fn resume(&mut self) {
         // The first root may have reached the disk before the instruction. Filling in must not move where the node joined.
         let first_rooted = self.forks.start().map(|info| info.block);
         self.records.instructions.start = self.records.instructions.start.max(first_rooted);
@@ -220,9 +223,8 @@ impl Protocol {
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         self.forget_old_epochs();
         self.note_first_known_slot();
-        self.restore_allowed_blocks();
-        self.doubt_what_is_ruled_out(recovered);
-        self.void_usurpers(Slot(0)..=Slot(u64::MAX), &self.vouched_blocks(), Dropped::SetAside);
+        self.records.instructions.file_digest = Some(self.env.cluster.file_digest);
+        self.void_usurpers(Slot(0)..=Slot(u64::MAX));
         self.want_lacking_parents();
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
             // Only a clock that has been set back can refuse the start, and the client then names
@@ -403,10 +405,9 @@ impl Protocol {
         held.all(|it| it.signer == leader).then_some(leader)
     }
 
-    /// The blocks of `slot` that have been voided or are in doubt, and do not count although the store still has them.
+    /// The blocks of `slot` that have been voided, and do not count although the store still has them.
     pub fn voided_blocks(&self, slot: Slot) -> Vec<BlockRef> {
-        let voiding = self.voided().iter().filter_map(Dropped::block).filter(|it| it.slot == slot);
-        self.forks.set_aside_in(slot).chain(voiding).collect()
+        self.voided().iter().filter_map(Dropped::block).filter(|it| it.slot == slot).collect()
     }
 
     /// What has been voided and no longer counts, although the store has not confirmed that yet.

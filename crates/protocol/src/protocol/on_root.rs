@@ -198,7 +198,6 @@ impl Protocol {
             self.repair.schedule_round(self.env.now);
         }
         self.follow_roots();
-        self.records.forget_vouched(&mut self.out, root);
         path.iter().for_each(|block| self.judge_versions(block.slot..=block.slot));
         self.feedback.probing.note_slot(&self.env, root);
         self.readiness.roots.note_rooted(path);

@@ -28,34 +28,14 @@ impl Protocol {
     }
 
     /// Stores the blocks of `slot` that are whole. One that is being voided must wait, or the voiding
-    /// would remove its new copy. So must one that a restart might void: if a named root covers it, until
-    /// it is vouched for on disk, and otherwise until its epoch is there.
+    /// would remove its new copy.
     fn store_blocks(&mut self, slot: Slot) {
-        let mut unvouched = Vec::new();
         self.ingest.assembly.commit(&mut self.out, slot, |info| {
             let block = info.block;
             let is_needed = (self.forks.lacks(block) && !self.finality.is_closing(block.slot))
                 || self.repair.wants().reason(block) >= Some(Reason::Fill);
-            let epoch = self.env.cluster.epoch(slot).spec().first_slot;
-            let is_covered = self.finality.trail.contains(block);
-            let is_exposed = self.forks.lacks(block)
-                && ((is_covered && self.env.rules_out(info))
-                    || self.records.is_saving_epoch(epoch))
-                && !self.records.is_vouched_on_disk(block);
-            unvouched.extend(Some(block).filter(|_| is_exposed && is_covered));
-            is_needed && !is_exposed && !self.records.is_voiding(block)
+            is_needed && !self.records.is_voiding(block)
         });
-        if !unvouched.is_empty() {
-            // One save serves for all the blocks that are being fetched.
-            self.records.vouch(&self.forks, self.finality.trail.window().chain(unvouched));
-            self.records.write_next(&mut self.out);
-        }
-    }
-
-    /// Stores the blocks that have waited for a record, and need not any longer.
-    pub(super) fn store_waiting_blocks(&mut self) {
-        let slots = Vec::from_iter(self.ingest.assembly.slots());
-        slots.into_iter().for_each(|slot| self.store_blocks(slot));
     }
 
     /// Whether the disk's limit allows a set to be stored. Blocks that may not connect to the root for a
@@ -113,7 +93,6 @@ impl Protocol {
                 self.finality.handle_prune_result(env, out, &losers, result);
                 for block in losers.into_iter().filter(|_| result.is_ok()) {
                     self.repair.cancel_want(block);
-                    self.forks.note_pruned(block);
                     self.out.emit(Event::Pruned(block));
                     self.compare_witnessed(block.slot, SHOWN_TO);
                 }
@@ -138,14 +117,8 @@ impl Protocol {
                 }
             }
             (Write::Drop(dropped), Ok(())) => self.voiding_done(dropped),
-            (Write::Restore(blocks), Ok(())) => self.restored(blocks),
-            (record @ (Write::Instructions(_) | Write::Epoch(_)), Ok(())) => {
-                self.records.handle_write_result(out, record, result);
-                self.store_waiting_blocks();
-            }
             (
                 record @ (Write::Drop(_)
-                | Write::Restore(_)
                 | Write::Instructions(_)
                 | Write::Epoch(_)
                 | Write::ForgetEpochs(_)),
@@ -162,8 +135,6 @@ impl Protocol {
     /// Tells the client what the store has voided, and stores what had to wait for that.
     fn voiding_done(&mut self, dropped: Vec<Dropped>) {
         self.records.handle_write_result(&mut self.out, Write::Drop(dropped.clone()), Ok(()));
-        self.restore_allowed_blocks();
-        self.records.write_next(&mut self.out);
         let blocks = dropped.iter().filter_map(Dropped::block);
         for slot in BTreeSet::from_iter(blocks.map(|block| block.slot)) {
             self.deadlines.note_voided(&self.env, &mut self.out, &self.forks, slot);
@@ -178,8 +149,6 @@ impl Protocol {
             // The voiding follows this write, and removes the block again.
             return;
         }
-        // If the block was set aside and has been fetched again, its write has erased the mark.
-        self.forks.set_aside.remove(&info.block);
         let reason = self.repair.cancel_want(info.block);
         if self.forks.parent_of_start() == Some(info.block) {
             return self.filled(info);
@@ -195,16 +164,11 @@ impl Protocol {
             // The block lost to the root while a damaged copy of it was being fetched again.
             return self.finality.prune(env, out, &self.forks, vec![block]);
         }
-        let is_vouched = self.records.instructions.vouched.contains(&block);
-        if env.rules_out(&info) && !(is_vouched && self.finality.trail.contains(block)) {
+        if env.rules_out(&info) && !self.finality.trail.contains(block) {
             // The root that covered the block was given up. Its sets must be forgotten too, or it could
             // never be fetched again.
             self.records.add_voided([Dropped::Voided(block)]);
-            return self.void_usurpers(
-                block.slot..=block.slot,
-                &self.vouched_blocks(),
-                Dropped::Voided,
-            );
+            return self.void_usurpers(block.slot..=block.slot);
         }
         self.deadlines.settle(block.slot);
         if !self.ingest.assembly.was_repaired(block)

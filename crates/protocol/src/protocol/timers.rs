@@ -241,11 +241,6 @@ impl Protocol {
                 self.update_readiness();
             }
             self.replace_false_start();
-            self.restore_final_blocks();
-            if self.records.is_saving_epochs() {
-                // A block that waits for its epoch may have turned out to be final.
-                self.store_waiting_blocks();
-            }
             self.finality.write_next(&mut self.out, &self.forks);
             self.use_covered_sets();
         } else {

@@ -80,7 +80,7 @@ const OLD_BLOCKS_AT_ONCE: usize = 8;
 pub(crate) enum Cover {
     /// The client awaits or fetches the set's block. That stands in for a leader who is not known.
     Asked,
-    /// The set's block is final. It counts whoever this node takes for the slot's leader.
+    /// The set's block is final. It also outweighs the leader that the client has named, but no epoch.
     Final,
 }
 
@@ -88,7 +88,7 @@ impl Cover {
     /// Whether a set with this header counts, if this is what covers it.
     pub(crate) fn admits(cover: Option<Self>, env: &Env, header: &Header) -> bool {
         match cover {
-            Some(Self::Final) => true,
+            Some(Self::Final) => !env.cluster.epoch_bars(header.slot, &header.signer),
             Some(Self::Asked) => {
                 !env.cluster.governs(header.slot)
                     || env.cluster.may_lead(header.slot, &header.signer)
@@ -97,14 +97,12 @@ impl Cover {
         }
     }
 
-    /// Whether a set with this header keeps the coding rule. A final set is held only to the absolute
-    /// limit on a block's size, since the node may have the wrong epoch for it. So is one that the client
-    /// has asked for, while no known epoch governs its slot.
+    /// Whether a set with this header keeps the coding rule. While no known epoch governs its slot,
+    /// a covered set is held only to the absolute limit on a block's size.
     pub(crate) fn is_within_rule(cover: Option<Self>, env: &Env, header: &Header) -> bool {
         let limit = match cover {
-            Some(Self::Final) => MAX_BLOCK_BYTES,
-            Some(Self::Asked) if !env.cluster.governs(header.slot) => MAX_BLOCK_BYTES,
-            Some(Self::Asked) | None => env.cluster.max_block_bytes(header.slot),
+            Some(_) => env.cluster.length_limit(header.slot),
+            None => env.cluster.max_block_bytes(header.slot),
         };
         env.cluster.settings().coding.allows(header, limit)
     }

@@ -64,11 +64,11 @@ pub(crate) struct Openings {
 }
 
 impl Openings {
-    /// Opens `slot`, afresh if it was open for another leader. Returns whether it did. A slot that
+    /// Opens `slot`, unless it is open already. Returns whether it did. A slot that
     /// the root has reached is passed at once, and is live only so that this node can still relay
     /// the shreds that it has kept.
     pub(crate) fn open(&mut self, now: Time, slot: Slot, leader: PublicKey) -> bool {
-        if self.leader(slot) == Some(&leader) {
+        if self.slots.contains_key(&slot) {
             return false;
         }
         let passed = if self.is_rooted(slot) { now } else { Time::NEVER };
@@ -76,7 +76,6 @@ impl Openings {
         self.pass(now, slot);
         // Room is made first, so that even the lowest slot is remembered while its opening takes effect.
         if self.slots.len() == REMEMBERED_SLOTS
-            && !self.slots.contains_key(&slot)
             && let Some((lowest, _)) = self.slots.pop_first()
         {
             self.recent.remove(&lowest);

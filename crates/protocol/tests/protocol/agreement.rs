@@ -112,9 +112,10 @@ fn the_digest_of_the_settings_covers_what_needs_agreement_and_nothing_else() {
 
 /// What node 3 says after a block of slot 5, if its epoch is the others' with this `change`.
 fn readiness_with_an_epoch(change: fn(&mut EpochSpec)) -> Result<(), NotReady> {
-    let mut net = launch(ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 4]) });
+    let mut net =
+        launch(ending(3, ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 4]) }));
     for node in 0..4 {
-        let mut spec = EpochSpec::new(Slot(5), (0..4).map(|it| validator(it, 10)).collect());
+        let mut spec = EpochSpec::new(onward(5), (0..4).map(|it| validator(it, 10)).collect());
         if node == 3 {
             change(&mut spec);
         }
@@ -143,7 +144,7 @@ fn an_epoch_that_is_only_written_otherwise_or_starts_at_another_slot_is_no_diffe
     let changes: [fn(&mut EpochSpec); 5] = [
         |spec| spec.validators.reverse(),
         |spec| spec.validators[1].address.set_port(9),
-        |spec| spec.last_slot = Some(Slot(99)),
+        |spec| spec.last_slot = Slot(99),
         |spec| spec.max_block_bytes = Some(8_000_000),
         |spec| (spec.first_slot, spec.validators[1].stake) = (Slot(4), 7),
     ];

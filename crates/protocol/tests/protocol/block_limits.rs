@@ -13,13 +13,24 @@ const USUAL: usize = 100_000;
 
 fn epoch(first: u64, max_block_bytes: Option<usize>) -> EpochSpec {
     let ValidatorFile { validators, leaders, .. } = with_links(4, 100);
-    EpochSpec { first_slot: Slot(first), last_slot: None, validators, leaders, max_block_bytes }
+    EpochSpec {
+        first_slot: Slot(first),
+        last_slot: Slot(FAR),
+        validators,
+        leaders,
+        max_block_bytes,
+    }
 }
 
 /// Blocks may be ten times the usual size in slots 2 and 3, and a tenth of it in slot 6 and later.
 fn with_changing_limits() -> Net {
-    let mut net = Net::new(ValidatorFile { max_block_bytes: USUAL, ..with_links(4, 100) });
-    for spec in [epoch(2, Some(10 * USUAL)), epoch(4, None), epoch(6, Some(USUAL / 10))] {
+    let mut net =
+        Net::new(ending(1, ValidatorFile { max_block_bytes: USUAL, ..with_links(4, 100) }));
+    for spec in [
+        through(3, epoch(2, Some(10 * USUAL))),
+        through(5, epoch(4, None)),
+        epoch(6, Some(USUAL / 10)),
+    ] {
         for node in 0..4 {
             net.with(node, |protocol, now| protocol.add_epoch(now, spec.clone())).unwrap();
         }
@@ -60,7 +71,7 @@ fn a_set_beyond_the_limit_of_its_slots_epoch_is_refused() {
 fn relay_duty_is_budgeted_for_the_largest_block_of_the_epoch() {
     let budgets = |cluster: Cluster| link_budgets(&cluster, cluster.epoch(Slot(9)));
     let cluster = |max_block_bytes| {
-        Cluster::new(ValidatorFile { max_block_bytes, ..with_links(4, 100) }).unwrap()
+        Cluster::new(ending(8, ValidatorFile { max_block_bytes, ..with_links(4, 100) })).unwrap()
     };
     let changed = budgets(cluster(USUAL).with_epoch(epoch(9, Some(8_000_000))).unwrap());
     assert_eq!(changed, budgets(cluster(8_000_000)));
@@ -69,7 +80,7 @@ fn relay_duty_is_budgeted_for_the_largest_block_of_the_epoch() {
 
 #[test]
 fn an_epoch_cannot_go_beyond_the_absolute_limit_or_be_given_again_with_another() {
-    let cluster = Cluster::new(with_links(4, 100)).unwrap();
+    let cluster = Cluster::new(ending(0, with_links(4, 100))).unwrap();
     for bytes in [0, MAX_BLOCK_BYTES + 1] {
         let refusal = cluster.with_epoch(epoch(1, Some(bytes))).unwrap_err();
         assert_eq!(refusal, BadCluster::BlockSize(bytes));

@@ -111,12 +111,13 @@ fn a_true_root_in_an_equivocated_slot_is_not_given_up_because_every_peer_is_busy
 /// An epoch removes nodes 1 to 5, and only the first `told` nodes are given it. Node 6 cannot reach node 0,
 /// which goes on with the chain.
 fn assert_outlasts_a_missed_epoch(told: usize) {
-    let mut net = launch(ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 7]) });
+    let mut net =
+        launch(ending(49, ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 7]) }));
     (0..7).for_each(|node| open_at(&mut net, node, 1, 0));
     let first = publish(&mut net, 0, 1, None, 1000);
     net.run(500);
     net.meddler = Box::new(|from, to, body| (from != 0 && to != 0).then_some(body));
-    let epoch = EpochSpec::new(Slot(50), vec![validator(0, 100), validator(6, 1)]);
+    let epoch = EpochSpec::new(onward(50), vec![validator(0, 100), validator(6, 1)]);
     (0..told).for_each(|node| net.with(node, |it, now| it.add_epoch(now, epoch.clone())).unwrap());
     open_at(&mut net, 0, 100, 0);
     let second = publish(&mut net, 0, 100, Some(first), 1000);

@@ -6,12 +6,12 @@ use kestrel_protocol::{
 };
 use kestrel_shred::{PublicKey, Slot};
 
-use crate::net::{Net, file, key, validator};
+use crate::net::*;
 
 /// An epoch of the first `stay` validators, and some more entries.
 fn epoch(first: u64, stay: usize, extra: &[Validator]) -> EpochSpec {
     let validators = (0..stay).map(|n| validator(n, 1000)).chain(extra.iter().cloned()).collect();
-    EpochSpec::new(Slot(first), validators)
+    EpochSpec::new(Slot(first)..=Slot(first + 9), validators)
 }
 
 /// Entries whose keys are usable, and start with the same 8 bytes as that of `node`.
@@ -29,7 +29,7 @@ pub fn namesakes(node: usize, stake: u64) -> impl Iterator<Item = Validator> {
 #[test]
 fn one_validators_entry_cannot_veto_an_epoch() {
     // Validator 3 has left long ago, so the new epoch has no two keys with one prefix.
-    let cluster = Cluster::new(file(vec![1000; 4])).unwrap();
+    let cluster = Cluster::new(ending(99, file(vec![1000; 4]))).unwrap();
     let cluster = cluster.with_epoch(epoch(100, 3, &[])).unwrap();
     let (taken, weak) = (validator(0, 0), PublicKey([0; 32]));
     let by_address = Validator { key: key(9).public(), ..taken };
@@ -50,7 +50,7 @@ fn an_entry_that_repeats_a_key_does_not_take_its_holders_place() {
     let copy = |stake| Validator { key: key(1).public(), ..validator(9, stake) };
     let mut spec = epoch(10, 3, &[copy(1_000_000)]);
     spec.validators.insert(0, copy(0));
-    let cluster = Cluster::new(file(vec![1; 3])).unwrap().with_epoch(spec).unwrap();
+    let cluster = Cluster::new(ending(9, file(vec![1; 3]))).unwrap().with_epoch(spec).unwrap();
     let epoch = cluster.epoch(Slot(10));
     let member = epoch.member(ValidatorIndex(1)).unwrap();
     assert_eq!((member.address, member.stake), (validator(1, 0).address, 1000));
@@ -59,12 +59,12 @@ fn an_entry_that_repeats_a_key_does_not_take_its_holders_place() {
 
 #[test]
 fn nodes_agree_on_an_epoch_with_bad_entries_whichever_earlier_ones_they_hold() {
-    let genesis = Cluster::new(file(vec![1; 3])).unwrap();
+    let genesis = Cluster::new(ending(9, file(vec![1; 3]))).unwrap();
     let namesake = namesakes(5, 7000).next().unwrap();
     let earlier = genesis.with_epoch(epoch(10, 3, std::slice::from_ref(&namesake))).unwrap();
     let [with, without] = [earlier, genesis].map(|cluster| {
         let extra = [validator(5, 500), namesake.clone(), validator(2, 9000)];
-        let cluster = cluster.with_epoch(epoch(20, 3, &extra)).unwrap();
+        let cluster = cluster.with_epoch(through(FAR, epoch(20, 3, &extra))).unwrap();
         let members = cluster.epoch(Slot(20)).members().iter();
         let members = Vec::from_iter(members.map(|m| (*cluster.key(m.index), m.stake, m.address)));
         (members, Vec::from_iter((20..120).map(|slot| cluster.signer(Slot(slot)).copied())))
@@ -74,7 +74,7 @@ fn nodes_agree_on_an_epoch_with_bad_entries_whichever_earlier_ones_they_hold() {
 
 #[test]
 fn blocks_flow_beside_entries_that_imitate_their_leader() {
-    let mut net = Net::of(4);
+    let mut net = Net::until(1, 4);
     let weak = Validator { key: PublicKey([0; 32]), ..validator(8, 10) };
     let squatter = Validator { key: key(9).public(), ..validator(0, 10) };
     let extra = Vec::from_iter(namesakes(0, 10).take(3).chain([weak, squatter]));
@@ -92,7 +92,8 @@ fn blocks_flow_beside_entries_that_imitate_their_leader() {
 #[test]
 fn a_newcomer_is_heard_as_itself_however_many_keys_start_like_its_own() {
     let extra = Vec::from_iter(namesakes(5, 1).take(200).chain([validator(5, 1)]));
-    let cluster = Cluster::new(file(vec![1; 3])).unwrap().with_epoch(epoch(1, 3, &extra)).unwrap();
+    let cluster =
+        Cluster::new(ending(0, file(vec![1; 3]))).unwrap().with_epoch(epoch(1, 3, &extra)).unwrap();
     let [sender, receiver, forger] = [5, 0, 1].map(|n| Authenticator::new(&cluster, key(n)));
     let probe = |from: &Authenticator, nonce| {
         let mut packet = from.seal(

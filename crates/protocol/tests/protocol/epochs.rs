@@ -1,17 +1,19 @@
+use std::sync::Arc;
+
 use kestrel_protocol::{
-    BadCluster, Body, Counter, EpochSpec, Event, NotReady, PublishError, RelayMapId, Route,
-    ValidatorFile,
+    BadCluster, BlockInfo, Body, Cluster, Counter, EpochSpec, Event, Identity, NotReady, Protocol,
+    PublishError, RelayMapId, Route, StartError, Uncached, ValidatorFile, Write,
 };
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::net::{Disk, Net, bytes, file, id_of, key, validator};
+use crate::net::*;
 
 /// Three validators, of which `leader` leads every slot from `first` on.
 fn epoch(first: u64, leader: usize) -> EpochSpec {
     let validators = Vec::from_iter((0..3).map(|node| validator(node, 2)));
     EpochSpec {
         first_slot: Slot(first),
-        last_slot: None,
+        last_slot: Slot(FAR),
         validators,
         leaders: vec![key(leader).public()],
         max_block_bytes: None,
@@ -24,10 +26,10 @@ fn add(net: &mut Net, node: usize, spec: EpochSpec) -> Result<(), BadCluster> {
 
 #[test]
 fn no_block_is_lost_when_the_validators_change() {
-    let mut net = Net::of(5);
+    let mut net = Net::until(3, 5);
     net.add_node();
     let validators = Vec::from_iter((1..6).map(|node| validator(node, node as u64)));
-    let spec = EpochSpec::new(Slot(4), validators);
+    let spec = EpochSpec::new(onward(4), validators);
     for node in 0..6 {
         net.with(node, |protocol, now| protocol.add_epoch(now, spec.clone())).unwrap();
     }
@@ -49,6 +51,22 @@ fn send_stale_block(net: &mut Net, slot: u64, parent: Option<BlockRef>) -> Block
     id_of(&sets)
 }
 
+/// Gives node 0 a chain that it has signed in these slots, and has node 1 fetch that by its tip's id.
+fn fetch_stale_chain(net: &mut Net, slots: &[u64], mut parent: Option<BlockRef>) -> Vec<BlockRef> {
+    let (mut disk, mut chain) = (net.nodes[0].disk.clone(), Vec::new());
+    for &slot in slots {
+        let sets = Net::of(1).shred(slot, parent, b"by id");
+        let info = BlockInfo { block: id_of(&sets), parent, len: 5, signer: key(0).public() };
+        disk.apply(Write::Set(sets[0].set())).unwrap();
+        disk.apply(Write::Block(info, vec![sets[0].header().id()])).unwrap();
+        chain.push(*parent.insert(info.block));
+    }
+    net.restart(0, disk);
+    net.with(1, |it, now| it.fetch(now, parent.unwrap()));
+    net.run(3000);
+    chain
+}
+
 /// Has node 0 send node 1 a proof that it signed two versions of `slot`.
 fn send_stale_proof(net: &mut Net, slot: u64) {
     for data in [b"a", b"b"] {
@@ -57,19 +75,16 @@ fn send_stale_proof(net: &mut Net, slot: u64) {
     }
 }
 
-fn holds_nothing(net: &mut Net, proof_slot: u64) -> bool {
+fn holds_nothing(net: &mut Net) -> bool {
     let node = &mut net.nodes[1];
-    node.protocol.forks().count() == 0
-        && node.disk.blocks.is_empty()
-        && node.disk.proof(Slot(proof_slot)).is_none()
+    node.protocol.forks().count() == 0 && node.disk.blocks.is_empty()
 }
 
 #[test]
 fn an_epoch_cannot_change_who_led_a_rooted_block() {
-    let mut net = Net::of(3);
-    let root = net.publish(1, None, b"rooted");
-    let next = net.publish(3, Some(root), b"being rooted");
+    let mut net = Net::until(0, 3);
     net.run_to_slot(20);
+    let [root, next] = fetch_stale_chain(&mut net, &[1, 3], None)[..] else { unreachable!() };
     net.set_root(1, root);
     let refuses = |net: &mut Net, first, slot| {
         assert_eq!(add(net, 1, epoch(first, 2)), Err(BadCluster::EpochTooLate(Slot(slot))));
@@ -82,6 +97,9 @@ fn an_epoch_cannot_change_who_led_a_rooted_block() {
     net.restart(1, net.nodes[1].disk.clone());
     refuses(&mut net, 1, 1);
     refuses(&mut net, 2, 3);
+    let leaders = [0, 0, 2].map(|node| key(node).public()).into();
+    let wrong_later = add(&mut net, 1, EpochSpec { leaders, ..epoch(1, 0) });
+    assert_eq!(wrong_later, Err(BadCluster::EpochTooLate(Slot(3))));
     assert_eq!(add(&mut net, 1, epoch(1, 0)), Ok(()), "this one changes no leader");
 }
 
@@ -92,27 +110,29 @@ fn an_epoch_that_contradicts_the_rooted_chain_is_refused_however_long_ago_it_sta
     net.run(1000);
     let stored = net.nodes[1].protocol.forks().map(|(info, _)| info).nth(1);
     net.set_root(1, chain[4199]);
-    assert_eq!(add(&mut net, 1, epoch(1, 1)), Err(BadCluster::EpochUnchecked));
+    let ended = ending(0, ValidatorFile { slot_ms: 10, ..file(vec![1; 3]) });
+    net.cluster = Arc::new(Cluster::new(ended).unwrap());
+    net.restart(1, net.nodes[1].disk.clone());
+    assert_eq!(add(&mut net, 1, epoch(1, 1)), Err(BadCluster::EpochUnchecked(Slot(1))));
     let mut add_old = |spec| net.with(1, |it, now| it.add_old_epoch(now, spec, stored));
     assert_eq!(add_old(epoch(1, 1)), Err(BadCluster::EpochTooLate(Slot(1))));
     assert_eq!(add_old(epoch(1, 0)), Ok(()));
 }
 
 #[test]
-fn a_late_epoch_may_change_who_led_a_slot_that_the_rooted_chain_skips() {
-    let mut net = Net::of(3);
-    let first = net.publish(1, None, b"first");
-    let root = net.publish(3, Some(first), b"both schedules agree on this slot");
-    net.run(500);
+fn a_late_epoch_may_name_any_leader_for_a_slot_that_the_rooted_chain_skips() {
+    let mut net = Net::until(1, 3);
+    net.run_to_slot(4);
+    let root = fetch_stale_chain(&mut net, &[1, 3], None)[1];
     net.set_root(1, root);
     let leaders = vec![key(2).public(), key(0).public()];
     assert_eq!(add(&mut net, 1, EpochSpec { leaders, ..epoch(2, 2) }), Ok(()));
 }
 
 #[test]
-fn a_former_leader_cannot_leave_blocks_or_proofs_in_an_honest_leaders_slots() {
+fn a_node_that_lacks_an_epoch_takes_no_block_of_a_former_leader_and_is_not_ready() {
     for was_away in [true, false] {
-        let mut net = Net::of(4);
+        let mut net = Net::until(1, 4);
         // Node 0 is out from slot 2 on, and node 2 leads. Node 1 is not told in time.
         let validators = Vec::from_iter((1..4).map(|node| validator(node, 1)));
         net.run_to_slot(1000);
@@ -120,45 +140,136 @@ fn a_former_leader_cannot_leave_blocks_or_proofs_in_an_honest_leaders_slots() {
             net.restart(1, Disk::default());
         }
         let block = send_stale_block(&mut net, 1002, None);
-        send_stale_proof(&mut net, 1003);
-        assert_eq!(net.nodes[1].protocol.tip(), Some(block));
+        net.run(100);
+        assert_eq!(net.nodes[1].protocol.readiness(net.now), Err(NotReady::NoEpoch));
 
-        add(&mut net, 1, EpochSpec { validators, ..epoch(2, 2) }).unwrap();
-        let told = [Event::Voided(block), Event::EpochAdded(Slot(2))];
-        let events = Vec::from_iter(net.nodes[1].events.iter().map(|(_, event)| event.clone()));
-        assert!(events.ends_with(&told));
-        for _ in 0..2 {
-            let node = &mut net.nodes[1];
-            assert_eq!(node.protocol.forks().count(), 0);
-            assert_eq!(node.protocol.voided_blocks(block.slot), [block]);
-            net.restart(1, net.nodes[1].disk.clone());
-        }
-        assert_eq!(net.nodes[1].protocol.cluster().signer(Slot(1002)), Some(&key(2).public()));
-
-        // The bytes go once the root has decided the slot.
-        let validators = Vec::from_iter((1..4).map(|node| validator(node, 1)));
-        add(&mut net, 2, EpochSpec { validators, ..epoch(2, 2) }).unwrap();
+        let spec = EpochSpec { validators, ..epoch(2, 2) };
+        (0..3).for_each(|node| add(&mut net, node, spec.clone()).unwrap());
         net.run_to_slot(1010);
         let root = net.publish(1010, None, b"by the new leader");
         net.set_root(1, root);
         net.run(3000);
+        assert_eq!(net.nodes[1].completed(block), None);
         assert!(net.nodes[1].disk.blocks.keys().eq([&root]));
     }
 }
 
+/// Otherwise a node that missed the epoch would go on taking the former leaders' blocks.
+#[test]
+fn no_epoch_can_take_a_slot_from_a_fixed_set_or_from_another_epoch() {
+    assert_eq!(add(&mut Net::of(3), 1, epoch(2, 2)), Err(BadCluster::FixedSet));
+    let mut net = Net::until(4, 3);
+    add(&mut net, 1, through(19, epoch(10, 1))).unwrap();
+    add(&mut net, 1, through(5, epoch(5, 2))).unwrap();
+    let overlap = |first, last| BadCluster::Overlap { first: Slot(first), last: Slot(last) };
+    for (first, last, refusal) in [
+        (4, 4, overlap(0, 4)),
+        (5, 10, overlap(10, 19)),
+        (6, 30, overlap(10, 19)),
+        (19, 30, overlap(10, 19)),
+        (10, 30, BadCluster::EpochTaken(Slot(10))),
+        (20, u64::MAX, BadCluster::NoEnd),
+    ] {
+        assert_eq!(add(&mut net, 1, through(last, epoch(first, 2))), Err(refusal));
+    }
+}
+
+#[test]
+fn an_epoch_is_extended_slot_by_slot_without_delaying_a_block_and_its_end_never_moves_back() {
+    for first in [0, 1] {
+        let mut net = Net::until(0, 3);
+        let spec =
+            EpochSpec { first_slot: Slot(first), ..net.cluster.epoch(Slot(0)).spec().clone() };
+        let mut tip = None;
+        for slot in 0..10 {
+            tip = Some(net.publish(slot, tip, &bytes(200_000, slot)));
+            net.run(10);
+            (0..3).for_each(|node| add(&mut net, node, through(slot + 1, spec.clone())).unwrap());
+            net.run(300);
+            assert!(net.nodes[1..].iter().all(|node| node.first_wave_sufficed(tip.unwrap())));
+        }
+        add(&mut net, 1, through(3, spec)).unwrap();
+        net.restart(1, net.nodes[1].disk.clone());
+        let cluster = net.nodes[1].protocol.cluster();
+        assert_eq!([10, 11].map(|slot| cluster.governs(Slot(slot))), [true, false]);
+    }
+}
+
+#[test]
+fn the_warning_comes_ten_minutes_or_a_tenth_of_an_epoch_before_the_first_gap() {
+    let seen = |cluster: &Cluster, slot| {
+        cluster.horizon(cluster.clock().start(Slot(slot))).map(|it| (it.last_slot.0, it.is_near))
+    };
+    assert_eq!(seen(&Cluster::new(file([1])).unwrap(), 5), None);
+    let short = Cluster::new(ending(99, file([1]))).unwrap().with_epoch(epoch(200_000, 1)).unwrap();
+    assert_eq!(
+        [89, 90, 500].map(|it| seen(&short, it)),
+        [false, true, true].map(|it| Some((99, it)))
+    );
+    let long = short.with_epoch(through(100_000, epoch(100, 2))).unwrap();
+    let expected = [false, false, true].map(|it| Some((100_000, it)));
+    assert_eq!([99, 98_500, 98_501].map(|it| seen(&long, it)), expected);
+}
+
+/// Why node 1 would not start on its disk with this validator file.
+fn refusal_of(net: &Net, file: ValidatorFile) -> Option<StartError> {
+    let (cluster, identity) = (Cluster::new(file).unwrap(), Identity::with_one_key(key(1), 0));
+    let recovered = net.nodes[1].disk.recovered();
+    Protocol::new(cluster.into(), identity, recovered, Arc::new(Uncached), net.now).err()
+}
+
+#[test]
+fn a_validator_file_with_other_leaders_is_refused_once_the_folder_has_a_block() {
+    let mut net = Net::of(3);
+    let corrected = ValidatorFile { leaders: vec![key(1).public()], ..file([1; 3]) };
+    net.run(100);
+    assert_eq!(refusal_of(&net, corrected.clone()), None);
+    net.publish(3, None, b"by the leader of the wrong file");
+    net.run(300);
+    assert_eq!(refusal_of(&net, corrected), Some(StartError::OtherLeaders));
+    assert!(StartError::OtherLeaders.to_string().contains("kestrel recover"));
+
+    let mut harmless = ending(1000, file([1, 2, 1]));
+    harmless.validators[1].link_mbit = 777;
+    assert_eq!(refusal_of(&net, harmless), None);
+}
+
+#[test]
+fn a_validator_file_that_claims_the_slots_of_a_stored_or_lost_epoch_is_refused() {
+    let mut net = Net::until(1, 3);
+    add(&mut net, 1, epoch(2, 2)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(refusal_of(&net, file([1; 3])), Some(BadCluster::FixedSet.into()));
+        let refusal = refusal_of(&net, ending(2, file([1; 3])));
+        assert!(matches!(refusal, Some(StartError::Epoch(BadCluster::Overlap { .. }))));
+        net.nodes[1].disk.lose_epochs();
+    }
+}
+
+#[test]
+fn not_even_a_named_root_completes_a_block_that_its_epoch_rules_out() {
+    let mut net = Net::until(1, 3);
+    net.run_to_slot(5);
+    add(&mut net, 1, epoch(2, 2)).unwrap();
+    let stale = fetch_stale_chain(&mut net, &[3], None)[0];
+    net.set_root(1, stale);
+    net.run(5000);
+    assert_eq!((net.nodes[1].completed(stale), net.nodes[1].protocol.root()), (None, None));
+}
+
 #[test]
 fn a_late_epoch_keeps_what_its_leaders_signed_and_fetches_the_block_that_it_missed() {
-    let mut net = Net::of(3);
+    let mut net = Net::until(1, 3);
     let spec = EpochSpec { leaders: vec![key(0).public(), key(2).public()], ..epoch(2, 0) };
-    [0, 2].into_iter().for_each(|node| add(&mut net, node, spec.clone()).unwrap());
+    add(&mut net, 2, spec.clone()).unwrap();
+    add(&mut net, 0, through(2, spec.clone())).unwrap();
     let kept = net.publish(2, None, b"both schedules agree on this slot");
     let missed = net.publish(3, Some(kept), b"by the new leader");
-    net.run(300);
-    let stale = send_stale_block(&mut net, 3, Some(kept));
-    let child = send_stale_block(&mut net, 4, Some(stale));
+    net.run(1000);
+    let child = fetch_stale_chain(&mut net, &[3, 4], Some(kept))[1];
     assert_eq!(net.nodes[1].protocol.tip(), Some(child));
 
-    add(&mut net, 1, spec).unwrap();
+    (0..2).for_each(|node| add(&mut net, node, spec.clone()).unwrap());
     let forks = net.nodes[1].protocol.forks().map(|(info, connected)| (info.block, connected));
     assert_eq!(Vec::from_iter(forks), [(kept, true), (child, false)]);
     net.run(2000);
@@ -167,15 +278,16 @@ fn a_late_epoch_keeps_what_its_leaders_signed_and_fetches_the_block_that_it_miss
 
 #[test]
 fn nothing_slips_past_a_late_epoch_while_the_disk_is_stalled_or_failing() {
-    let mut net = Net::of(3);
+    let mut net = Net::until(1, 3);
     net.run_to_slot(20);
     net.nodes[1].stalled = Some(Vec::new());
-    send_stale_block(&mut net, 19, None);
+    fetch_stale_chain(&mut net, &[19], None);
+    assert!(net.nodes[1].stalled.iter().flatten().any(|it| matches!(it, Write::Block(..))));
     add(&mut net, 1, epoch(2, 2)).unwrap();
     send_stale_proof(&mut net, 21);
     send_stale_block(&mut net, 20, None);
     net.unstall(1);
-    assert!(holds_nothing(&mut net, 21));
+    assert!(holds_nothing(&mut net));
     let is_claim = |event: &Event| matches!(event, Event::Complete { .. } | Event::Equivocation(_));
     assert_eq!(net.nodes[1].when(is_claim), None);
 
@@ -184,18 +296,18 @@ fn nothing_slips_past_a_late_epoch_while_the_disk_is_stalled_or_failing() {
     add(&mut net, 1, epoch(2, 2)).unwrap();
     net.nodes[1].disk.full = false;
     send_stale_block(&mut net, 20, None);
-    assert!(holds_nothing(&mut net, 21));
+    assert!(holds_nothing(&mut net));
     net.run(600);
     assert!(net.nodes[1].saw(&Event::EpochAdded(Slot(2))), "the write is tried again");
 }
 
 #[test]
-fn a_leader_stops_signing_when_a_late_epoch_takes_its_slot() {
-    let mut net = Net::of(3);
+fn a_former_leader_signs_nothing_while_its_epoch_is_late() {
+    let mut net = Net::until(1, 3);
     net.run_to_slot(5);
-    net.with(0, |protocol, now| protocol.begin_block(now, Slot(5), None)).unwrap();
+    let begun = net.with(0, |protocol, now| protocol.begin_block(now, Slot(5), None));
+    assert_eq!(begun, Err(PublishError::NoEpoch(Slot(5))));
     add(&mut net, 0, epoch(2, 2)).unwrap();
-    assert!(net.nodes[0].saw(&Event::PublishFailed(Slot(5), PublishError::Deposed(Slot(5)))));
     assert!(net.with(0, |protocol, now| protocol.finish_block(now, Slot(5))).is_err());
     net.run(500);
     assert_eq!(net.nodes[0].count(Counter::SignedSets), 0);
@@ -217,7 +329,7 @@ fn nothing_is_accepted_beyond_an_epochs_last_slot_until_the_next_is_given() {
     let next = net.publish(3, Some(last), b"in the next epoch");
     net.run(8000);
     assert_eq!(net.nodes[1].protocol.tip(), Some(last));
-    let backwards = EpochSpec { last_slot: Some(Slot(1)), ..epoch(2, 2) };
+    let backwards = EpochSpec { last_slot: Slot(1), ..epoch(2, 2) };
     assert_eq!(add(&mut net, 1, backwards), Err(BadCluster::EndsBeforeStart(Slot(1))));
     add(&mut net, 1, epoch(2, 2)).unwrap();
     net.run(3000);
@@ -226,14 +338,14 @@ fn nothing_is_accepted_beyond_an_epochs_last_slot_until_the_next_is_given() {
 
 #[test]
 fn a_node_that_is_behind_can_be_given_past_epochs_whatever_former_leaders_send_it() {
-    let mut net = Net::of(3);
+    let mut net = Net::until(1, 3);
     (0..3).for_each(|node| add(&mut net, node, epoch(2, 2)).unwrap());
     let chain = net.chain(0..6, 100);
     net.run_to_slot(20);
     let stale = Net::of(1).shred(20, None, b"by the old schedule")[0].shred(0).into();
     net.restart(1, Disk::default());
     net.inject(0, 1, Body::Shred(Route::Tree(RelayMapId::DEFAULT), stale));
-    assert_eq!(net.nodes[1].protocol.forks().count(), 1);
+    assert_eq!(net.nodes[1].protocol.forks().count(), 0);
 
     add(&mut net, 1, epoch(2, 2)).unwrap();
     net.set_root(1, chain[5]);
@@ -244,9 +356,9 @@ fn a_node_that_is_behind_can_be_given_past_epochs_whatever_former_leaders_send_i
 
 #[test]
 fn an_epoch_whose_write_failed_can_be_given_again_after_a_later_one() {
-    let mut net = Net::of(3);
+    let mut net = Net::until(1, 3);
     net.add_node();
-    let mut earlier = epoch(2, 3);
+    let mut earlier = through(3, epoch(2, 3));
     earlier.validators.push(validator(3, 1));
     net.nodes[1].disk.full = true;
     add(&mut net, 1, earlier.clone()).unwrap();
@@ -264,17 +376,17 @@ fn an_epoch_whose_write_failed_can_be_given_again_after_a_later_one() {
 
 #[test]
 fn a_former_leader_cannot_finish_after_a_late_epoch_a_block_that_it_began_before() {
-    let mut net = Net::of(3);
+    let mut net = Net::until(1, 3);
     net.run_to_slot(20);
     let sets = Net::of(1).shred(20, None, &bytes(50_000, 1));
     let route = Route::Tree(RelayMapId::DEFAULT);
     let mut shreds = sets[0].shreds().map(|shred| Body::Shred(route, shred.into()));
     net.nodes[1].linked = false;
     net.inject(0, 1, shreds.next().unwrap());
-    assert_eq!(net.nodes[1].count(Counter::PacketShredNew), 1);
+    assert_eq!(net.nodes[1].count(Counter::PacketNoEpoch), 1);
     add(&mut net, 1, epoch(2, 2)).unwrap();
     shreds.for_each(|shred| net.inject(0, 1, shred));
-    assert!(holds_nothing(&mut net, 20));
+    assert!(holds_nothing(&mut net));
 }
 
 fn is_ready(net: &Net, node: usize) -> bool {
@@ -302,7 +414,7 @@ fn a_node_is_not_ready_while_no_epoch_governs_the_running_slot() {
 
 #[test]
 fn a_node_that_has_lost_the_running_epoch_is_not_ready_until_it_is_given_again() {
-    let mut net = Net::of(3);
+    let mut net = Net::until(1, 3);
     (0..3).for_each(|node| add(&mut net, node, epoch(2, 2)).unwrap());
     net.run_to_slot(5);
     let mut disk = net.nodes[1].disk.clone();
@@ -317,9 +429,9 @@ fn a_node_that_has_lost_the_running_epoch_is_not_ready_until_it_is_given_again()
 }
 
 #[test]
-fn a_node_whose_tip_a_late_epoch_voids_is_not_ready_until_it_has_the_true_chain() {
+fn a_node_whose_epoch_is_late_is_not_ready_until_it_has_the_true_chain() {
     for late_ms in [2000, 10_000] {
-        let mut net = Net::of(3);
+        let mut net = Net::until(1, 3);
         [0, 2].into_iter().for_each(|node| add(&mut net, node, epoch(2, 2)).unwrap());
         net.run_to_slot(3);
         send_stale_block(&mut net, 5, None);
@@ -341,9 +453,9 @@ fn a_node_whose_tip_a_late_epoch_voids_is_not_ready_until_it_has_the_true_chain(
 
 #[test]
 fn a_slot_whose_only_block_is_voided_after_its_deadline_is_reported_missing_then() {
-    let mut net = Net::of(3);
+    let mut net = Net::until(1, 3);
     net.run_to_slot(5);
-    let stale = send_stale_block(&mut net, 5, None);
+    let stale = fetch_stale_chain(&mut net, &[5], None)[0];
     net.run(10_000);
     assert!(!net.nodes[1].saw(&Event::Missing(Slot(5))));
 
@@ -355,27 +467,8 @@ fn a_slot_whose_only_block_is_voided_after_its_deadline_is_reported_missing_then
 }
 
 #[test]
-fn an_epoch_drops_no_proof_and_the_loose_sets_only_of_slots_that_change_hands() {
-    let mut net = Net::of(3);
-    net.run_to_slot(5);
-    let unfinished = [4, 6].map(|slot| net.shred(slot, None, &bytes(200_000, slot)).remove(0));
-    [3, 5].into_iter().for_each(|slot| send_stale_proof(&mut net, slot));
-    for shred in unfinished.iter().flat_map(|set| set.shreds()) {
-        net.inject(0, 1, Body::Shred(Route::LATER_WAVE, shred.into()));
-    }
-    let held = |net: &mut Net| {
-        let disk = &mut net.nodes[1].disk;
-        let sets = unfinished.each_ref().map(|set| disk.sets.contains_key(&set.header().id()));
-        (sets, [3, 5].map(|slot| disk.proof(Slot(slot)).is_some()))
-    };
-    assert_eq!(held(&mut net), ([true; 2], [true; 2]));
-    add(&mut net, 1, epoch(5, 2)).unwrap();
-    assert_eq!(held(&mut net), ([true, false], [true; 2]));
-}
-
-#[test]
 fn a_former_leaders_proof_does_not_hide_a_later_one_against_the_true_leader() {
-    let mut net = Net::of(3);
+    let mut net = Net::until(4, 3);
     net.nodes[1].linked = false;
     net.run_to_slot(5);
     send_stale_proof(&mut net, 5);
@@ -383,7 +476,7 @@ fn a_former_leaders_proof_does_not_hide_a_later_one_against_the_true_leader() {
     // The epoch waits for its turn behind another epoch.
     net.nodes[1].stalled = Some(Vec::new());
     add(&mut net, 1, epoch(1000, 0)).unwrap();
-    [0, 1].into_iter().for_each(|node| add(&mut net, node, epoch(5, 2)).unwrap());
+    [0, 1].into_iter().for_each(|node| add(&mut net, node, through(999, epoch(5, 2))).unwrap());
     for data in [b"a", b"b"] {
         let half = net.shred(5, None, data)[0].shred(0).into();
         net.inject(2, 1, Body::Shred(Route::Evidence, half));
@@ -393,4 +486,19 @@ fn a_former_leaders_proof_does_not_hide_a_later_one_against_the_true_leader() {
     net.run(1000);
     let proof = net.nodes[1].disk.proofs[&(Slot(5), key(2).public())].clone();
     assert!(net.nodes[1].saw(&Event::Equivocation(proof)));
+}
+
+#[test]
+fn an_epoch_drops_no_proof_and_no_loose_set_of_the_slots_before_it() {
+    let mut net = Net::until(4, 3);
+    net.run_to_slot(5);
+    let unfinished = [4, 6].map(|slot| net.shred(slot, None, &bytes(200_000, slot)).remove(0));
+    [3, 5].into_iter().for_each(|slot| send_stale_proof(&mut net, slot));
+    for shred in unfinished.iter().flat_map(|set| set.shreds()) {
+        net.inject(0, 1, Body::Shred(Route::LATER_WAVE, shred.into()));
+    }
+    add(&mut net, 1, epoch(5, 2)).unwrap();
+    let disk = &net.nodes[1].disk;
+    assert_eq!(unfinished.map(|set| disk.sets.contains_key(&set.header().id())), [true, false]);
+    assert_eq!([3, 5].map(|slot| disk.proof(Slot(slot)).is_some()), [true; 2]);
 }

@@ -24,7 +24,15 @@ fn allow(net: &mut Net, node: usize, listed: &[usize], anyone_up_to: usize) {
 
 /// Validators that each feed anyone, up to two.
 pub fn open_net() -> Net {
-    let mut net = Net::of(VALIDATORS);
+    opened(Net::of(VALIDATORS))
+}
+
+/// The same, with a first epoch that ends with slot `last`.
+pub fn open_net_until(last: u64) -> Net {
+    opened(Net::until(last, VALIDATORS))
+}
+
+fn opened(mut net: Net) -> Net {
     (0..VALIDATORS).for_each(|node| allow(&mut net, node, &[], 2));
     net
 }
@@ -531,7 +539,7 @@ fn epoch(first_slot: u64, members: &[usize]) -> EpochSpec {
     let leaders = vec![key(members[0]).public()];
     EpochSpec {
         first_slot: Slot(first_slot),
-        last_slot: None,
+        last_slot: Slot(FAR),
         max_block_bytes: None,
         validators,
         leaders,
@@ -546,7 +554,7 @@ fn add_epoch(net: &mut Net, spec: &EpochSpec) {
 
 #[test]
 fn a_follower_becomes_a_member_and_a_member_a_follower_and_neither_misses_a_block() {
-    let mut net = open_net();
+    let mut net = open_net_until(5);
     let joiner = follower(&mut net, &[1]);
     name_upstreams(&mut net, 2, &[1]);
     net.run_to_slot(0);
@@ -568,7 +576,7 @@ fn a_follower_becomes_a_member_and_a_member_a_follower_and_neither_misses_a_bloc
 
 #[test]
 fn a_newcomer_with_only_the_genesis_file_finds_the_chain_after_all_its_validators_have_left() {
-    let mut net = Net::of(2);
+    let mut net = Net::until(2, 2);
     (0..2).for_each(|_| net.add_node());
     let successors = epoch(3, &[2, 3]);
     add_epoch(&mut net, &successors);
@@ -597,7 +605,7 @@ const RETURNER: usize = 2;
 fn a_validator_comes_back_after_its_removal() -> (Net, BlockRef, EpochSpec) {
     let file =
         ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file([1; 3]) };
-    let mut net = consensus_slots::launch(file);
+    let mut net = consensus_slots::launch(ending(1, file));
     allow(&mut net, 1, &[RETURNER], 0);
     name_upstreams(&mut net, RETURNER, &[1]);
     net.nodes[RETURNER].linked = false;
@@ -797,7 +805,7 @@ fn an_upstream_that_keeps_changing_its_key_cannot_fill_the_room_for_unopened_slo
 
 #[test]
 fn a_former_member_follows_under_any_transport_key() {
-    let mut net = open_net();
+    let mut net = open_net_until(0);
     add_epoch(&mut net, &epoch(1, &[0, 1]));
     net.run_to_slot(2);
     net.transport_keys.insert(2, key(100));
@@ -811,7 +819,7 @@ fn a_former_member_follows_under_any_transport_key() {
 
 #[test]
 fn a_validator_that_was_removed_while_it_was_down_catches_up_through_its_upstreams() {
-    let mut net = open_net();
+    let mut net = open_net_until(2);
     net.nodes[2].linked = false;
     for node in 0..2 {
         net.with(node, |protocol, now| protocol.add_epoch(now, epoch(3, &[0, 1]))).unwrap();
@@ -919,7 +927,7 @@ fn a_validator_with_the_wrong_transport_key_says_so_although_an_upstream_feeds_i
 #[test]
 fn a_replay_goes_on_through_upstreams_while_only_a_later_epochs_validators_are_heard() {
     let file = ValidatorFile { schedule: ScheduleKind::Consensus, leaders: vec![], ..file([1; 2]) };
-    let mut net = consensus_slots::launch(file);
+    let mut net = consensus_slots::launch(ending(2, file));
     let successor = follower(&mut net, &[0]);
     allow(&mut net, 0, &[], 2);
     net.nodes[1].linked = false;
@@ -929,7 +937,7 @@ fn a_replay_goes_on_through_upstreams_while_only_a_later_epochs_validators_are_h
     net.run(3000);
     assert_eq!(net.nodes[successor].protocol.root(), Some(missed));
 
-    let next = EpochSpec::new(Slot(3), vec![validator(1, 1), validator(successor, 1)]);
+    let next = EpochSpec::new(onward(3), vec![validator(1, 1), validator(successor, 1)]);
     net.nodes[0].linked = false;
     net.restart(1, Disk::default());
     name_upstreams(&mut net, 1, &[successor]);

@@ -20,7 +20,7 @@ const KEPT_FROM: Slot = Slot(ROOT - KEPT_EPOCHS as u64);
 
 fn epoch(first: u64, members: &[usize]) -> EpochSpec {
     let validators = members.iter().map(|&node| validator(node, 1 + first)).collect();
-    EpochSpec::new(Slot(first), validators)
+    EpochSpec::new(Slot(first)..=Slot(first), validators)
 }
 
 fn add(net: &mut Net, node: usize, spec: EpochSpec) {
@@ -30,7 +30,10 @@ fn add(net: &mut Net, node: usize, spec: EpochSpec) {
 /// Four validators, of which node 3 leads every slot of the first epoch and is in no other.
 fn four_validators() -> Net {
     let leaders = vec![key(3).public()];
-    launch(ValidatorFile { schedule: ScheduleKind::Consensus, leaders, ..file(vec![1; 4]) })
+    launch(ending(
+        0,
+        ValidatorFile { schedule: ScheduleKind::Consensus, leaders, ..file(vec![1; 4]) },
+    ))
 }
 
 /// Has nodes 0 to 2 begin an epoch in each of `slots`, and root a block of node 1 in it.
@@ -229,7 +232,7 @@ fn the_next_holder_of_an_index_inherits_neither_waiting_packets_nor_a_confirmed_
     net.nodes[3].linked = false;
     open_at(&mut net, 0, slot.0, 1);
     assert_eq!(net.nodes[0].completed(id_of(&sets)), None);
-    add(&mut net, 0, EpochSpec { first_slot: slot.next(), ..spec });
+    add(&mut net, 0, EpochSpec { first_slot: slot.next(), last_slot: slot.next(), ..spec });
     open_at(&mut net, 0, slot.0 + 1, 0);
     publish(&mut net, 0, slot.0 + 1, root, 4_000_000);
     net.run(60_000);
@@ -240,8 +243,11 @@ fn the_next_holder_of_an_index_inherits_neither_waiting_packets_nor_a_confirmed_
 /// and each such batch cuts short one that has a proof in its last slot.
 fn epochs_kept_of_batches(slots: u64, len: usize) -> usize {
     let leaders = || vec![key(1).public()];
-    let epoch = |first| EpochSpec { leaders: leaders(), ..epoch(first, &[0, 1, 2]) };
-    let mut net = Net::new(ValidatorFile { leaders: leaders(), ..file(vec![1; 3]) });
+    let epoch = |first| EpochSpec {
+        leaders: leaders(),
+        ..through(first + len as u64 - 1, epoch(first, &[0, 1, 2]))
+    };
+    let mut net = Net::new(ending(0, ValidatorFile { leaders: leaders(), ..file(vec![1; 3]) }));
     let mut root = None;
     for first in (1..slots).step_by(10) {
         net.run_to_slot(first - 1);

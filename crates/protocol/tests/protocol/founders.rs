@@ -13,7 +13,7 @@ const LATER: u64 = 1000;
 /// The `founders` are all that the validator file lists. An epoch gives nearly all the stake to four others, who
 /// finalize a block. Then the founders come back on empty disks, or on backups. Returns that block, which is of `slot`.
 fn founders_come_back(founders: usize, slot: u64, from_backups: bool) -> (Net, BlockRef) {
-    let mut net = Net::of(founders);
+    let mut net = Net::until(slot - 41, founders);
     let first = net.publish(0, None, b"first");
     net.run(300);
     (0..founders).for_each(|node| net.set_root(node, first));
@@ -21,7 +21,7 @@ fn founders_come_back(founders: usize, slot: u64, from_backups: bool) -> (Net, B
     net.run_to_slot(slot - 50);
     let all = 0..founders + 4;
     let entry = |node| validator(node, if node < founders { 1 } else { 30 });
-    let spec = EpochSpec::new(Slot(slot - 40), all.clone().map(entry).collect());
+    let spec = EpochSpec::new(onward(slot - 40), all.clone().map(entry).collect());
     let spec = EpochSpec { leaders: vec![key(founders).public()], ..spec };
     (founders..all.end).for_each(|_| net.add_node());
     for node in all.clone() {
@@ -47,7 +47,7 @@ fn assert_wait_for_the_epoch(net: &mut Net, founders: usize, last: BlockRef) {
     net.run(100_000);
     for node in &net.nodes[..founders] {
         assert!(!node.saw(&Event::Ready), "it was ready without {last}");
-        assert_eq!(node.protocol.readiness(net.now), Err(NotReady::Unconfirmed));
+        assert_eq!(node.protocol.readiness(net.now), Err(NotReady::NoEpoch));
     }
     let spec = net.nodes[founders].protocol.cluster().epoch(last.slot).spec().clone();
     for node in 0..founders {
@@ -160,7 +160,7 @@ fn a_founder_whose_clock_showed_the_launch_does_not_lead_once_that_is_set() {
         assert!(!net.nodes[0].saw(&Event::Ready), "it took this for a launch");
         net.set_clock(0, 0);
         net.run(10_000);
-        assert_eq!(begin_next_slot(&mut net), Err(PublishError::NotReady));
+        assert!(matches!(begin_next_slot(&mut net), Err(PublishError::NoEpoch(_))));
     }
 }
 
@@ -281,9 +281,9 @@ fn founders_on_slow_clocks_that_show_the_launch_are_never_ready() {
         let (told, begun) = start_on_slow_clocks(&mut net, case, false);
         assert_eq!(
             (told, net.readiness(0)),
-            (Vec::new(), Err(NotReady::Unconfirmed)),
+            (vec![Event::NotReady(NotReady::NoEpoch)], Err(NotReady::NoEpoch)),
             "it lacks {last}"
         );
-        assert_eq!(begun, Err(PublishError::NotReady));
+        assert!(matches!(begun, Err(PublishError::NoEpoch(_))));
     }
 }

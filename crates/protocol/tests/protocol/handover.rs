@@ -55,7 +55,10 @@ impl Engine {
     fn new(case: Handover) -> Self {
         let (count, leaders) = (case.validators, Vec::new());
         let schedule = ScheduleKind::Consensus;
-        let mut net = launch(ValidatorFile { schedule, leaders, ..file(vec![1; count]) });
+        let mut net = launch(ending(
+            ((CHANGE as u64) << 16) - 1,
+            ValidatorFile { schedule, leaders, ..file(vec![1; count]) },
+        ));
         for node in count..count * 3 / 2 {
             net.add_node();
             net.nodes[node].paused = !case.are_running;
@@ -150,7 +153,7 @@ impl Engine {
         .unwrap();
         if self.named[node] >= CHANGE && !std::mem::replace(&mut self.has_epoch[node], true) {
             let members = self.members().into_iter().map(|it| validator(it, 1)).collect();
-            let epoch = EpochSpec::new(Slot((CHANGE as u64) << 16), members);
+            let epoch = EpochSpec::new(onward((CHANGE as u64) << 16), members);
             self.net.with(node, |it, now| it.add_epoch(now, epoch)).unwrap();
         }
     }

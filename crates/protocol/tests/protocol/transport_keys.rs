@@ -7,7 +7,7 @@ use kestrel_protocol::{
 use kestrel_shred::{PublicKey, SecretKey, Slot};
 
 use crate::consensus_slots;
-use crate::net::{Disk, Net, bytes, file, key, validator};
+use crate::net::*;
 
 /// The transport key that `node` takes as its `nth`.
 fn transport_key(node: usize, nth: usize) -> SecretKey {
@@ -20,8 +20,12 @@ fn entry(node: usize, nth: usize) -> Validator {
 
 /// Nodes that each have a transport key. Node 0 leads.
 fn net(nodes: usize) -> Net {
+    net_until(FAR, nodes)
+}
+
+fn net_until(last: u64, nodes: usize) -> Net {
     let validators = (0..nodes).map(|node| entry(node, 0)).collect();
-    let mut net = Net::new(ValidatorFile { validators, ..file([1]) });
+    let mut net = Net::new(ending(last, ValidatorFile { validators, ..file([1]) }));
     for node in 0..nodes {
         net.transport_keys.insert(node, transport_key(node, 0));
         net.restart(node, Disk::default());
@@ -38,7 +42,7 @@ fn restart_with(net: &mut Net, node: usize, nth: usize) {
 
 fn add_epoch(net: &mut Net, first: u64, validators: Vec<Validator>) {
     let leaders = vec![key(0).public()];
-    let spec = EpochSpec { leaders, ..EpochSpec::new(Slot(first), validators) };
+    let spec = EpochSpec { leaders, ..EpochSpec::new(onward(first), validators) };
     for node in 0..net.nodes.len() {
         net.with(node, |protocol, now| protocol.add_epoch(now, spec.clone())).unwrap();
     }
@@ -85,7 +89,7 @@ fn a_follower_and_its_upstream_name_each_other_by_their_transport_keys() {
 
 #[test]
 fn a_relay_map_counts_only_under_the_transport_key_of_its_slots_epoch() {
-    let mut net = net(4);
+    let mut net = net_until(1, 4);
     add_epoch(&mut net, 2, vec![entry(0, 1), entry(1, 0), entry(2, 0), entry(3, 0)]);
     net.run_to_slot(1);
     for (slot, signer, is_good) in [
@@ -106,7 +110,7 @@ fn a_relay_map_counts_only_under_the_transport_key_of_its_slots_epoch() {
 
 #[test]
 fn an_epoch_replaces_a_stolen_transport_key_from_its_first_slot() {
-    let mut net = net(4);
+    let mut net = net_until(3, 4);
     add_epoch(&mut net, 4, vec![entry(0, 0), entry(1, 1), entry(2, 0), entry(3, 0)]);
     net.run_to_slot(3);
     assert!(is_heard(&net, 1, transport_key(1, 0)) && !is_heard(&net, 1, transport_key(1, 1)));
@@ -131,8 +135,8 @@ fn an_epoch_replaces_a_stolen_transport_key_from_its_first_slot() {
 
 #[test]
 fn what_a_thief_did_is_not_held_against_the_new_transport_key() {
-    let mut net = net(4);
-    net.run_to_slot(2);
+    let mut net = net_until(2, 4);
+    net.run_to_slot(3);
     let forge = |net: &mut Net| {
         let (cluster, id) = (net.nodes[2].protocol.cluster(), RelayMapId::later_wave(0));
         let mut parts = default_map(cluster, Slot(2)).sign(cluster.id(), &key(9), Slot(2), id);
@@ -141,14 +145,14 @@ fn what_a_thief_did_is_not_held_against_the_new_transport_key() {
     };
     let checked = (0..30).map(|_| forge(&mut net)).last().unwrap();
     assert_eq!(forge(&mut net), checked, "the thief has spent the validator's budget");
-    add_epoch(&mut net, 1, vec![entry(0, 0), entry(1, 1), entry(2, 0), entry(3, 0)]);
+    add_epoch(&mut net, 3, vec![entry(0, 0), entry(1, 1), entry(2, 0), entry(3, 0)]);
     restart_with(&mut net, 1, 1);
     assert_eq!(forge(&mut net), checked + 1);
 }
 
 #[test]
 fn listing_anothers_transport_key_or_an_unusable_one_harms_only_the_lister() {
-    let mut net = net(4);
+    let mut net = net_until(1, 4);
     let listing = |key, node| Validator { transport_key: Some(key), ..validator(node, 1) };
     let stolen = [transport_key(0, 0), transport_key(1, 0), key(2)].map(|key| key.public());
     let listers = stolen.into_iter().chain([PublicKey([0; 32])]).zip(20..);
@@ -183,8 +187,10 @@ fn a_validator_file_with_a_repeated_or_unusable_transport_key_is_refused() {
 #[test]
 fn under_consensus_a_key_is_in_force_as_soon_as_its_epoch_is_opened_or_the_node_has_restarted() {
     let validators = (0..4).map(|node| entry(node, 0)).collect();
-    let mut net =
-        Net::new(ValidatorFile { validators, schedule: ScheduleKind::Consensus, ..file([1]) });
+    let mut net = Net::new(ending(
+        3,
+        ValidatorFile { validators, schedule: ScheduleKind::Consensus, ..file([1]) },
+    ));
     (0..4).for_each(|node| restart_with(&mut net, node, 0));
     net.nodes[0].protocol.allow_signing_from(Slot(0));
     add_epoch(&mut net, 4, vec![entry(0, 0), entry(1, 1), entry(2, 0), entry(3, 0)]);
@@ -203,7 +209,7 @@ fn under_consensus_a_key_is_in_force_as_soon_as_its_epoch_is_opened_or_the_node_
 
 #[test]
 fn a_node_stops_being_ready_at_the_moment_when_its_transport_key_is_replaced() {
-    let mut net = net(4);
+    let mut net = net_until(3, 4);
     add_epoch(&mut net, 4, vec![entry(0, 0), entry(1, 1), entry(2, 0), entry(3, 0)]);
     net.run_to_slot(4);
     let old_key = transport_key(1, 0).public();

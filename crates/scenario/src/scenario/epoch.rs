@@ -17,9 +17,9 @@ pub struct EpochChange {
     /// Whether the members' stakes are shuffled among them, so that a joiner may become the
     /// largest.
     pub shuffle_stakes: bool,
-    /// Whether the previous epoch names its last slot, so that a node which lacks this one knows
-    /// it.
-    pub foretold: bool,
+    /// A removed key, which is read only to say so.
+    #[serde(skip_serializing)]
+    pub foretold: Option<bool>,
 }
 
 impl Scenario {
@@ -34,6 +34,11 @@ impl Scenario {
             return Err("`join` leaves fewer than 2 of `validators.count` for slot 0".into());
         }
         for (number, epoch) in (1..).zip(&self.epochs) {
+            if epoch.foretold.is_some() {
+                return Err(format!(
+                    "epoch {number}: remove `foretold`, since every epoch has an end"
+                ));
+            }
             // At least one member stays on, or nobody could give the joiners the earlier blocks.
             let most_leavers = (members - 1).min(members + epoch.join - 2);
             within("first_slot", epoch.first_slot, previous_slot + 1..=self.slots - 1)

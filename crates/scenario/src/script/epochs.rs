@@ -16,6 +16,8 @@ use crate::world::World;
 const EPOCH_NOTICE: Micros = 3 * SECOND;
 /// No epoch is announced before this time, by which every node has started.
 const FIRST_ANNOUNCEMENT: Micros = -2 * SECOND;
+/// The last of several epochs outlasts every run.
+const LAST_EPOCHS_END: Slot = Slot(1 << 52);
 /// The length of a usurper's block, unless the true block has this length too.
 const USURPED_BYTES: usize = 20_000;
 
@@ -24,7 +26,7 @@ const USURPED_BYTES: usize = 20_000;
 pub struct ScriptedEpoch {
     /// The first slot that it governs.
     pub first_slot: Slot,
-    /// The last slot that it governs, if it tells the nodes so.
+    /// The last slot that it governs; `None` if it is the only one, and so a fixed set.
     pub last_slot: Option<Slot>,
     /// Each node's stake, or 0 if the node is not a member.
     pub stakes: Vec<u64>,
@@ -54,7 +56,7 @@ pub(super) fn validator_sets(scenario: &Scenario, world: &World) -> Vec<Scripted
         let mut rng = rng::stream(scenario.seed, "epoch", change.first_slot);
         let previous = epochs.last_mut().expect("the validator file's epoch is there");
         let first_slot = scenario.slot_of(change.first_slot);
-        previous.last_slot = change.foretold.then_some(Slot(first_slot.0 - 1));
+        previous.last_slot = Some(Slot(first_slot.0 - 1));
         let (mut members, mut stakes) =
             (Vec::from_iter(previous.members()), previous.stakes.clone());
         rng.shuffle(&mut members);
@@ -68,7 +70,7 @@ pub(super) fn validator_sets(scenario: &Scenario, world: &World) -> Vec<Scripted
             rng.shuffle(&mut dealt);
             members.iter().zip(dealt).for_each(|(&member, stake)| stakes[member] = stake);
         }
-        epochs.push(ScriptedEpoch { first_slot, last_slot: None, stakes });
+        epochs.push(ScriptedEpoch { first_slot, last_slot: Some(LAST_EPOCHS_END), stakes });
     }
     epochs
 }

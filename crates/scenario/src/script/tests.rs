@@ -21,8 +21,7 @@ fn one_seed_gives_one_plan_and_another_seed_another() {
 
 #[test]
 fn sparse_numbering_changes_the_slots_numbers_and_not_their_times() {
-    let rest =
-        "[[epoch]]\nfirst_slot = 9\nforetold = true\n[[fault]]\nkind = 'truncate'\nuntil_slot = 3";
+    let rest = "[[epoch]]\nfirst_slot = 9\n[[fault]]\nkind = 'truncate'\nuntil_slot = 3";
     let [dense, sparse] =
         [false, true].map(|it| script(&format!("consensus.sparse = {it}\n{rest}")));
     assert_eq!(chain_slots(&sparse), Vec::from_iter((3..40).map(|height| height << 16)));

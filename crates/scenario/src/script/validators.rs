@@ -59,7 +59,7 @@ impl Script {
     pub fn offline_epoch(&self, epoch: usize) -> EpochSpec {
         EpochSpec {
             first_slot: self.epochs[epoch].first_slot,
-            last_slot: self.epochs[epoch].last_slot,
+            last_slot: self.epochs[epoch].last_slot.unwrap_or(EpochSpec::NO_END),
             validators: self.validators(epoch, offline_address),
             leaders: self.listed_leaders(epoch),
             max_block_bytes: None,

@@ -45,8 +45,15 @@ fn add_epochs(rng: &mut Rng, scenario: &mut Scenario) {
     first_slots.dedup();
     for first_slot in first_slots {
         let [join, leave] = [(); 2].map(|()| one_of(rng, &[0, 1, 1, nodes / 4]));
-        let (shuffle_stakes, foretold) = (rng.bool(), rng.u8(..3) == 0);
-        scenario.epochs.push(EpochChange { first_slot, join, leave, shuffle_stakes, foretold });
+        // The unused draw keeps each seed's other faults as they are.
+        let (shuffle_stakes, _) = (rng.bool(), rng.u8(..3));
+        scenario.epochs.push(EpochChange {
+            first_slot,
+            join,
+            leave,
+            shuffle_stakes,
+            foretold: None,
+        });
         // A small cluster may be too small for that much change.
         if scenario.validate().is_err() {
             scenario.epochs.pop();

@@ -157,7 +157,7 @@ fn joiners_catch_up_and_blocks_stay_on_time_across_changes_of_the_validator_set(
 }
 
 #[test]
-fn a_node_whose_epoch_is_late_is_deceived_by_a_former_leader_only_until_the_epoch_comes() {
+fn a_node_whose_epoch_is_late_is_never_deceived_by_a_former_leader() {
     let record = simulate(
         "slots = 20\nblocks.size = '9kB'
          epoch = [{ first_slot = 8, shuffle_stakes = true }]
@@ -166,7 +166,8 @@ fn a_node_whose_epoch_is_late_is_deceived_by_a_former_leader_only_until_the_epoc
         2,
     );
     let is_deceived = |event: &RecordEvent| matches!(event, RecordEvent::Complete { block, .. } if record.script.is_usurped(*block));
-    assert!(record.parts[0].entries.iter().any(|it| it.node == 15 && is_deceived(&it.event)));
+    assert!(!record.script.usurped.is_empty());
+    assert!(!record.parts[0].entries.iter().any(|it| is_deceived(&it.event)));
     assert!(check(&record).passed(), "{}", check(&record));
 }
 

@@ -18,6 +18,9 @@ const CELLS: usize = Dropped::KEPT;
 const CELL_BYTES: usize = 64;
 const PAGE_CELLS: usize = PAGE / CELL_BYTES;
 
+/// The kind of a block that an earlier release voided without removing it.
+const FORMER_SET_ASIDE: u8 = 4;
+
 /// How many pages the file has.
 pub const LOG_PAGES: usize = CELLS / PAGE_CELLS;
 
@@ -29,6 +32,8 @@ struct Cell {
     root: Slot,
     /// `None` for a proof that an earlier build voided.
     entry: Option<Dropped>,
+    /// Whether its kind is [`FORMER_SET_ASIDE`].
+    is_set_aside: bool,
 }
 
 /// The contents of the file.
@@ -72,7 +77,22 @@ impl DropLog {
         let at_this_root = self.cells.iter().flatten().filter(|cell| cell.root == root);
         let mut known = BTreeSet::from_iter(at_this_root.filter_map(|cell| cell.entry));
         let new = entries.iter().filter(|&&entry| known.insert(entry));
-        new.map(|&entry| self.put(Cell { sequence: self.next, root, entry: Some(entry) })).collect()
+        new.map(|&entry| {
+            self.put(Cell { sequence: self.next, root, entry: Some(entry), is_set_aside: false })
+        })
+        .collect()
+    }
+
+    /// The voidings that an earlier release [left unfinished](FORMER_SET_ASIDE).
+    pub fn set_aside(&self) -> Vec<Dropped> {
+        self.cells.iter().flatten().filter(|it| it.is_set_aside).filter_map(|it| it.entry).collect()
+    }
+
+    /// Makes those ordinary voidings, and returns the pages that have changed.
+    pub fn end_setting_aside(&mut self) -> BTreeSet<usize> {
+        let ended =
+            |it: &mut Cell| std::mem::take(&mut it.is_set_aside).then(|| it.place() / PAGE_CELLS);
+        self.cells.iter_mut().flatten().filter_map(ended).collect()
     }
 
     /// Erases the entries that are `stale`, and returns the pages that have changed.
@@ -125,8 +145,10 @@ impl Cell {
     fn encode(&self, salt: Salt) -> Vec<u8> {
         let (kind, slot, id) = match self.entry {
             Some(Dropped::Pruned(block)) => (1, block.slot, block.id),
+            Some(Dropped::Voided(block)) if self.is_set_aside => {
+                (FORMER_SET_ASIDE, block.slot, block.id)
+            }
             Some(Dropped::Voided(block)) => (2, block.slot, block.id),
-            Some(Dropped::SetAside(block)) => (4, block.slot, block.id),
             None => (6, Slot(0), BlockId([0; 32])),
         };
         let mut bytes = vec![kind];
@@ -143,11 +165,10 @@ impl Cell {
         let block = BlockRef { slot: Slot(slot), id: BlockId(*bytes.first_chunk()?) };
         let entry = match kind {
             1 => Some(Dropped::Pruned(block)),
-            2 => Some(Dropped::Voided(block)),
+            2 | FORMER_SET_ASIDE => Some(Dropped::Voided(block)),
             3 | 5 | 6 => None,
-            4 => Some(Dropped::SetAside(block)),
             _ => return None,
         };
-        Some(Self { sequence, root: Slot(root), entry })
+        Some(Self { sequence, root: Slot(root), entry, is_set_aside: kind == FORMER_SET_ASIDE })
     }
 }

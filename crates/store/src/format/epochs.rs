@@ -1,6 +1,6 @@
 //! A folder's epoch files, and the list of epochs by which a lost file is detected.
 //!
-//! A node that lacks an epoch would accept blocks from the previous epoch's leaders, so a lost file
+//! No other epoch may take the place of one that a node has confirmed, so a lost file
 //! must not look like an epoch that was never given. The list is kept outside the epochs'
 //! directory, and is written after each epoch's own file. If the list itself is lost, it is rebuilt
 //! from the files.
@@ -42,6 +42,9 @@ impl EpochList {
     }
 
     /// Every validator set that has a file and is not forgotten, in order.
+    ///
+    /// An earlier release let an epoch run on until the next began. Unless such an epoch names an end that the
+    /// next one respects, only its first slot is certain, so it ends there until the client extends it.
     pub fn held(&self, folder: &Folder) -> Result<Vec<EpochSpec>> {
         let read = |first_slot| {
             let path = folder.numbered(EPOCHS, first_slot);
@@ -49,13 +52,26 @@ impl EpochList {
             serde_json::from_slice(&json).map_err(|_| Error::DamagedFile(path))
         };
         let kept = folder.numbers(EPOCHS)?.into_iter().filter(|&slot| slot >= self.kept_from);
-        kept.map(read).collect()
+        let mut held: Vec<EpochSpec> = kept.map(read).collect::<Result<_>>()?;
+        let firsts =
+            held.iter().map(|it| it.first_slot).chain(self.epochs.iter().map(|it| it.first_slot));
+        let bounds = BTreeSet::from_iter(firsts.chain([EpochSpec::NO_END]));
+        for spec in &mut held {
+            if bounds.range(spec.first_slot..).nth(1).is_some_and(|&next| next <= spec.last_slot) {
+                spec.last_slot = spec.first_slot;
+            }
+        }
+        Ok(held)
     }
 
     /// The validator sets that were once stored, and are not among those `held`.
     pub fn lost(&self, held: &[EpochSpec]) -> Vec<EpochDigest> {
         let is_held = |first| held.binary_search_by_key(&first, |spec| spec.first_slot).is_ok();
-        self.epochs.iter().copied().filter(|epoch| !is_held(epoch.first_slot)).collect()
+        let mut lost =
+            Vec::from_iter(self.epochs.iter().copied().filter(|it| !is_held(it.first_slot)));
+        // An epoch that an earlier release listed may have a second digest.
+        lost.dedup_by_key(|it| it.first_slot);
+        lost
     }
 }
 

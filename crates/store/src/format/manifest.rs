@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use kestrel_protocol::{BlockInfo, Ground};
+use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockId, BlockRef, Header, Set, SetId, SignedHeader, Slot};
 
 use crate::error::{At, Result};
@@ -35,7 +35,7 @@ const HAS_HIDDEN: u64 = 1 << 63;
 /// The bits that say where the other copy lies. Older folders have manifests with one copy, and neither bit.
 const COPY_FOLLOWS: u64 = 1 << 62;
 const COPY_PRECEDES: u64 = 1 << 61;
-/// The bit which says that grounds come before the sets.
+/// The bit which says that a table comes before the sets which an earlier release wrote, and which is skipped.
 const HAS_GROUNDS: u64 = 1 << 60;
 
 fn mac(folder: &Folder, slot: Slot, bytes: &[u8]) -> blake3::Hash {
@@ -110,33 +110,6 @@ impl Hidden {
     }
 }
 
-/// What let in each block, unless that was the validator file.
-type Grounds = BTreeMap<BlockId, Ground>;
-
-/// The encoding of grounds, which is empty if there are none.
-fn encode_grounds(grounds: &Grounds) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    if !grounds.is_empty() {
-        bytes.put_u32_le(grounds.len() as u32);
-    }
-    for (id, ground) in grounds {
-        bytes.put_slice(&id.0);
-        bytes.put_u64_le(if let Ground::Epoch(first) = ground { first.0 } else { 0 });
-    }
-    bytes
-}
-
-fn decode_grounds(bytes: &mut &[u8]) -> Option<Grounds> {
-    let mut grounds = Grounds::new();
-    for _ in 0..bytes.try_get_u32_le().ok()? {
-        let mut id = BlockId::default();
-        bytes.try_copy_to_slice(&mut id.0).ok()?;
-        let first = bytes.try_get_u64_le().ok()?;
-        grounds.insert(id, if first == 0 { Ground::Other } else { Ground::Epoch(Slot(first)) });
-    }
-    Some(grounds)
-}
-
 /// The completed blocks of one slot. The default is a slot that has none.
 #[derive(Clone, Debug, Default)]
 pub struct Manifest {
@@ -144,7 +117,6 @@ pub struct Manifest {
     /// torn.
     pub commit: u64,
     pub sets: BTreeMap<SetId, Entry>,
-    pub grounds: Grounds,
     /// The offset in the file at which its first copy begins.
     pub start: u64,
     /// The offset at which its last copy ends, or that of any manifest that it may hide.
@@ -207,8 +179,7 @@ impl Manifest {
         if let Some(hidden) = found.hidden.take_if(|hidden| hidden.end < found.end) {
             let earlier = Self::search(hidden.end, file, folder, slot);
             let gone = Vec::from_iter(hidden.gone.iter().map(|&id| BlockRef { slot, id }));
-            let Self { sets, grounds, .. } = earlier.without(&gone);
-            grounds.into_iter().for_each(|(id, ground)| found.note_ground(id, ground));
+            let Self { sets, .. } = earlier.without(&gone);
             for (id, entry) in sets {
                 // Of two copies of a set, the later was written to mend the other.
                 if found.sets.get(&id).is_none_or(|listed| listed.offset < entry.offset) {
@@ -228,8 +199,10 @@ impl Manifest {
     fn decode(mut bytes: &[u8], copy: Range<u64>) -> Option<Self> {
         let word = bytes.try_get_u64_le().ok()?;
         let hidden = if word & HAS_HIDDEN == 0 { None } else { Some(Hidden::decode(&mut bytes)?) };
-        let grounds =
-            if word & HAS_GROUNDS == 0 { Grounds::new() } else { decode_grounds(&mut bytes)? };
+        if word & HAS_GROUNDS != 0 {
+            let entries = bytes.try_get_u32_le().ok()? as usize;
+            bytes = bytes.get(entries * (size_of::<BlockId>() + 8)..)?;
+        }
         let sets = bytes.as_chunks::<ENTRY_BYTES>().0.iter().map(|entry| {
             let (header, rest) = entry.split_first_chunk()?;
             let (signature, mut rest) = rest.split_first_chunk()?;
@@ -242,14 +215,7 @@ impl Manifest {
         let start = copy.start.saturating_sub(other_copy(COPY_PRECEDES));
         let end = copy.end + other_copy(COPY_FOLLOWS);
         let commit = word & !(HAS_HIDDEN | COPY_FOLLOWS | COPY_PRECEDES | HAS_GROUNDS);
-        Some(Self { commit, sets, grounds, start, end, is_in_doubt: false, hidden })
-    }
-
-    /// Notes what has let a block in. Of several grounds, the one furthest from the validator file counts.
-    pub fn note_ground(&mut self, id: BlockId, ground: Ground) {
-        if ground > self.grounds.get(&id).copied().unwrap_or(Ground::File) {
-            self.grounds.insert(id, ground);
-        }
+        Some(Self { commit, sets, start, end, is_in_doubt: false, hidden })
     }
 
     /// Appends both copies of the manifest to `pages`, which will be written at `offset`.
@@ -264,10 +230,8 @@ impl Manifest {
     fn encode(&self, copy: u64, folder: &Folder, slot: Slot) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.encoded_len());
         let has_hidden = if self.is_partial() { HAS_HIDDEN } else { 0 };
-        let has_grounds = if self.grounds.is_empty() { 0 } else { HAS_GROUNDS };
-        bytes.put_u64_le(self.commit | copy | has_hidden | has_grounds);
+        bytes.put_u64_le(self.commit | copy | has_hidden);
         bytes.extend(self.hidden.iter().flat_map(Hidden::encode));
-        bytes.extend(encode_grounds(&self.grounds));
         for entry in self.sets.values() {
             bytes.put_slice(&entry.header.to_bytes());
             bytes.put_slice(entry.header.signature());
@@ -280,7 +244,7 @@ impl Manifest {
 
     fn encoded_len(&self) -> usize {
         let hidden = self.hidden.as_ref().map_or(0, |hidden| hidden.encode().len());
-        8 + hidden + encode_grounds(&self.grounds).len() + self.sets.len() * ENTRY_BYTES + MAC_BYTES
+        8 + hidden + self.sets.len() * ENTRY_BYTES + MAC_BYTES
     }
 
     /// The bytes that a file needs to hold the manifest and its sets.
@@ -317,8 +281,6 @@ impl Manifest {
         let sets = kept.flat_map(|(_, sets)| sets).map(|entry| (entry.header.id(), *entry));
         let mut hidden = self.hidden.clone();
         hidden.iter_mut().for_each(|hidden| hidden.gone.extend(gone.iter().map(|block| block.id)));
-        let mut grounds = self.grounds.clone();
-        gone.iter().for_each(|block| _ = grounds.remove(&block.id));
-        Self { sets: sets.collect(), grounds, hidden, ..*self }
+        Self { sets: sets.collect(), hidden, ..*self }
     }
 }

@@ -5,8 +5,6 @@
 //! holds everything twice, so damage to one copy does not move the root back. A save overwrites
 //! pages that already exist, so it costs one small sync and needs no free space.
 
-use std::collections::BTreeSet;
-
 use bytes::{Buf, BufMut};
 use kestrel_protocol::Instructions;
 use kestrel_shred::{BlockId, BlockRef, Slot};
@@ -24,7 +22,8 @@ const SIGNING_PAGES: usize = 2;
 /// The length of the counts that follow the links of a node that joined late.
 const JOINER_COUNTS_BYTES: usize = 12;
 
-/// The bit of the count of unsettled slots which says that vouched blocks follow those.
+/// The bit of the count of unsettled slots which says that blocks follow which an earlier release listed, and
+/// which are skipped.
 const HAS_VOUCHED: u32 = 1 << 31;
 
 pub const STATE_FILES: [&str; 2] = ["state-a", "state-b"];
@@ -41,9 +40,7 @@ pub struct State {
     /// The client's instructions, apart from the signing floor.
     start: Option<BlockRef>,
     fill_from: Option<Slot>,
-    pub vouched: BTreeSet<BlockRef>,
     file_digest: Option<u64>,
-    doubted_from: Option<Slot>,
     pub chain: Chain,
     /// The slots up to the root whose files may hold something besides a rooted block, such as a
     /// fork or loose sets. Opening a folder scans only these slots and those after the root.
@@ -114,24 +111,15 @@ impl State {
     }
 
     pub fn instructions(&self) -> Instructions {
-        let (start, fill_from, vouched) = (self.start, self.fill_from, self.vouched.clone());
+        let (start, fill_from) = (self.start, self.fill_from);
         let (signing_floor, file_digest) = (self.signing.floor, self.file_digest);
-        Instructions {
-            signing_floor,
-            start,
-            fill_from,
-            vouched,
-            file_digest,
-            doubted_from: self.doubted_from,
-        }
+        Instructions { signing_floor, start, fill_from, file_digest }
     }
 
     pub fn instruct(&mut self, instructions: Instructions) {
-        let Instructions { signing_floor, start, fill_from, vouched, file_digest, doubted_from } =
-            instructions;
-        self.doubted_from = doubted_from;
+        let Instructions { signing_floor, start, fill_from, file_digest } = instructions;
         (self.signing.floor, self.start) = (signing_floor, start);
-        (self.fill_from, self.vouched, self.file_digest) = (fill_from, vouched, file_digest);
+        (self.fill_from, self.file_digest) = (fill_from, file_digest);
     }
 
     /// Durably saves the state. If that fails, the next save goes to the same file.
@@ -166,16 +154,8 @@ impl State {
         bytes.put_slice(&self.start.map(|start| start.id).unwrap_or_default().0);
         put_optional_slot(&mut bytes, self.fill_from);
         bytes.put_u64_le(self.chain.pages);
-        let has_vouched = if self.vouched.is_empty() { 0 } else { HAS_VOUCHED };
-        bytes.put_u32_le(self.unsettled.len() as u32 | has_vouched);
+        bytes.put_u32_le(self.unsettled.len() as u32);
         self.unsettled.iter().for_each(|slot| bytes.put_u64_le(slot.0));
-        if has_vouched != 0 {
-            bytes.put_u32_le(self.vouched.len() as u32);
-            for block in &self.vouched {
-                bytes.put_u64_le(block.slot.0);
-                bytes.put_slice(&block.id.0);
-            }
-        }
         bytes.extend(chain::encode(&self.chain.recent));
         let Chain { start, earlier_pages, earliest, .. } = &self.chain;
         if start.is_some() || *earlier_pages > 0 || !earliest.is_empty() {
@@ -188,7 +168,6 @@ impl State {
         // These take a multiple of 8 bytes, and a joiner's counts do not.
         if let Some(digest) = self.file_digest {
             bytes.put_u64_le(digest);
-            bytes.extend(self.doubted_from.iter().flat_map(|slot| slot.0.to_le_bytes()));
         }
         bytes
     }
@@ -205,7 +184,7 @@ impl State {
             .map(|_| bytes.try_get_u64_le().ok().map(Slot))
             .collect::<Option<_>>()?;
         let vouched = if count & HAS_VOUCHED == 0 { 0 } else { bytes.try_get_u32_le().ok()? };
-        let vouched = (0..vouched).map(|_| get_block(&mut bytes)).collect::<Option<_>>()?;
+        (0..vouched).try_for_each(|_| get_block(&mut bytes).map(drop))?;
         let mut chain = Chain { pages, recent: chain::decode(bytes), ..Chain::default() };
         let mut rest = bytes.as_chunks::<{ chain::BLOCK_BYTES }>().1;
         if rest.len() % 8 == JOINER_COUNTS_BYTES % 8 {
@@ -217,9 +196,7 @@ impl State {
         }
         (pages == 0 || chain.root().is_some()).then_some(())?;
         let file_digest = rest.try_get_u64_le().ok();
-        let doubted_from = rest.try_get_u64_le().ok().map(Slot);
-        let instructed =
-            Self { start, fill_from, vouched, file_digest, doubted_from, ..Self::default() };
+        let instructed = Self { start, fill_from, file_digest, ..Self::default() };
         Some(Self { commit, chain, unsettled, turn, ..instructed })
     }
 }

@@ -221,7 +221,6 @@ impl Index {
         let (mut dropped, tables) = (log.since(root), self.lock());
         dropped.retain(|entry| match entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => !tables.forks.contains_key(block),
-            Dropped::SetAside(_) => true,
         });
         dropped
     }

@@ -173,9 +173,7 @@ impl Reader {
         let mut dropped = self.index.dropped_since(root);
         // In a copy of a running store, the log may be older than the root that took a voided block back.
         dropped.retain(|entry| match *entry {
-            Dropped::Voided(block) | Dropped::SetAside(block) => {
-                !matches!(self.index.is_rooted(block), Ok(true))
-            }
+            Dropped::Voided(block) => !matches!(self.index.is_rooted(block), Ok(true)),
             Dropped::Pruned(_) => true,
         });
         dropped

@@ -2,10 +2,10 @@
 //!
 //! The work depends on how many slots are unsettled, never on the length of the rooted chain.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Dropped, Ground, Recovered};
+use kestrel_protocol::{Dropped, Recovered};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::error::{Error, Result};
@@ -34,8 +34,6 @@ pub struct FolderScan {
     pub slots: Vec<(Slot, u64)>,
     /// The blocks that were pruned, and are listed by a manifest that is in doubt.
     pub pruned: Vec<BlockRef>,
-    /// The grounds that the manifests of those slots have.
-    grounds: BTreeMap<BlockRef, Ground>,
     /// Whether a manifest may lie in a page that could not be read.
     is_in_doubt: bool,
     /// The buckets that an earlier process may have been changing.
@@ -59,7 +57,6 @@ impl FolderScan {
         *index.witnesses.lock() = Witnesses::load(&index.folder)?;
         *index.notes.lock() = LatestNotes::load(&index.folder)?;
         let (mut slots, mut pruned, mut is_in_doubt) = (Vec::new(), Vec::new(), false);
-        let mut grounds = BTreeMap::new();
         for &slot in state.unsettled.iter().chain(&above) {
             let manifest = index.manifest(slot)?;
             for (info, _) in manifest.blocks() {
@@ -75,12 +72,11 @@ impl FolderScan {
                     _ => {}
                 }
             }
-            grounds.extend(manifest.grounds.iter().map(|(&id, &it)| (BlockRef { slot, id }, it)));
             slots.push((slot, manifest.commit));
             is_in_doubt |= manifest.is_in_doubt;
         }
         let commit = slots.iter().map(|&(_, commit)| commit).fold(state.commit, u64::max);
-        Ok(Self { index, state, commit, slots, pruned, grounds, is_in_doubt, buckets })
+        Ok(Self { index, state, commit, slots, pruned, is_in_doubt, buckets })
     }
 
     /// The number after which new commits go on. Recovery checks only the highest commit, so they must
@@ -97,18 +93,12 @@ impl FolderScan {
         let dropped = self.index.dropped_since(Slot(0));
         let witnessed = self.index.witnesses.lock().slots();
         let tables = self.index.lock();
-        let marked = BTreeSet::from_iter(&dropped);
-        let is_set_aside = |info: &BlockInfo| marked.contains(&Dropped::SetAside(info.block));
-        let (set_aside, blocks) = tables.forks.values().copied().partition(is_set_aside);
-        let mut grounds = self.grounds.clone();
-        grounds.retain(|block, _| tables.forks.contains_key(block));
+        let blocks = tables.forks.values().copied().collect();
         Ok(Recovered {
             root: self.state.chain.root(),
             start: self.state.chain.start,
             recently_rooted,
             blocks,
-            set_aside,
-            grounds,
             proofs: tables.proofs.iter().copied().collect(),
             // A directory that cannot be listed now may have any slot.
             older_witnesses_until: older_witnesses::last_slot(folder, Slot(u64::MAX), &witnessed)

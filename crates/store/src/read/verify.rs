@@ -1,13 +1,11 @@
 //! Checking everything in a folder against what its leaders signed, not just against checksums.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use kestrel_protocol::{BlockInfo, Dropped};
 use kestrel_shred::{BlockRef, CodedSet, PublicKey, Set, Slot};
 
 use crate::error::Error;
-use crate::format::state::State;
 use crate::io::disk::Access;
 use crate::read::reader::Reader;
 use crate::read::verify_files;
@@ -80,11 +78,9 @@ impl Reader {
     pub fn verify(&self, leaders: Leaders<'_>) -> VerifyReport {
         let mut report = VerifyReport::default();
         let chain = self.verify_chain(leaders, &mut report);
-        let marks = BTreeSet::from_iter(self.dropped_since(Slot(0)));
-        let vouched = self.vouched_forks();
+        let set_aside = self.index.dropped.lock().set_aside();
         for info in self.forks() {
-            let is_explained =
-                marks.contains(&Dropped::SetAside(info.block)) || vouched.contains(&info.block);
+            let is_explained = set_aside.contains(&Dropped::Voided(info.block));
             self.verify_block(info, if is_explained { &|_| None } else { leaders }, &mut report);
         }
         self.verify_proofs(&mut report);
@@ -100,18 +96,6 @@ impl Reader {
         let rebuilt_pages = self.index.lock().rebuilt_pages.len();
         report.flaws.extend((rebuilt_pages > 0).then_some(Flaw::Index(rebuilt_pages)));
         report
-    }
-
-    /// The forks that a named root has let in, whatever the epochs say, with their ancestors.
-    fn vouched_forks(&self) -> BTreeSet<BlockRef> {
-        let state = State::load(&self.index.folder);
-        let mut vouched = state.map(|it| it.instructions().vouched).unwrap_or_default();
-        for info in self.forks().into_iter().rev() {
-            if vouched.contains(&info.block) {
-                vouched.extend(info.parent);
-            }
-        }
-        vouched
     }
 
     fn verify_chain(&self, leaders: Leaders<'_>, report: &mut VerifyReport) -> Result<(), Error> {

@@ -23,14 +23,12 @@ pub struct DropWriter {
     unsaved: BTreeSet<usize>,
     /// The entries whose drop has failed, and is going to be tried again.
     unconfirmed: BTreeSet<Dropped>,
-    /// The blocks whose marks are erased in memory, and may still be on an unsaved page.
-    unmarked: BTreeSet<BlockRef>,
 }
 
 impl DropWriter {
     pub fn new(index: Arc<Index>) -> Self {
-        let (unsaved, unconfirmed, unmarked) = Default::default();
-        Self { index, file: None, unsaved, unconfirmed, unmarked }
+        let (unsaved, unconfirmed) = Default::default();
+        Self { index, file: None, unsaved, unconfirmed }
     }
 
     /// Opens the log's file, and takes all the space that it will ever need.
@@ -66,7 +64,7 @@ impl DropWriter {
         self.record(files, root, &Vec::from_iter(self.unconfirmed.iter().copied()))
     }
 
-    /// Durably erases the entries of blocks that are restored, or about to be rooted. Readers can then tell
+    /// Durably erases the entries of blocks that are about to be rooted. Readers can then tell
     /// whether a dropped block is held again without searching the rooted chain.
     pub fn erase(&mut self, files: &mut Files, blocks: &BTreeSet<BlockRef>) -> Result<()> {
         if blocks.is_empty() {
@@ -75,14 +73,10 @@ impl DropWriter {
         self.erase_if(files, |entry| entry.block().is_some_and(|it| blocks.contains(&it)))
     }
 
-    /// Durably erases the mark of a block that was set aside. A block without one does not depend on the log's file.
-    pub fn unmark(&mut self, files: &mut Files, block: BlockRef) -> Result<()> {
-        let mark = Dropped::SetAside(block);
-        self.unconfirmed.remove(&mark);
-        let pages = self.index.dropped.lock().erase(|entry| *entry == mark);
-        self.unmarked.extend((!pages.is_empty()).then_some(block));
-        self.unsaved.extend(pages);
-        if self.unmarked.contains(&block) { self.save(files) } else { Ok(()) }
+    /// Durably notes that the blocks which an earlier release set aside have been removed.
+    pub fn end_setting_aside(&mut self, files: &mut Files) -> Result<()> {
+        self.unsaved.extend(self.index.dropped.lock().end_setting_aside());
+        self.save(files)
     }
 
     /// Durably erases the entries that are `stale`.
@@ -98,7 +92,6 @@ impl DropWriter {
             let file = self.file.as_deref().expect("it was just reserved");
             self.write(file, self.unsaved.iter().copied())?;
             self.unsaved.clear();
-            self.unmarked.clear();
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Ground};
+use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, Set, SetId, Slot};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
@@ -167,13 +167,7 @@ impl SlotWriter {
     }
 
     /// Writes the manifest that adds a block to an open slot, with any sets that were waiting.
-    pub fn seal(
-        &mut self,
-        info: BlockInfo,
-        ids: &[SetId],
-        ground: Ground,
-        commit: u64,
-    ) -> Result<Sealed> {
+    pub fn seal(&mut self, info: BlockInfo, ids: &[SetId], commit: u64) -> Result<Sealed> {
         let (slot, not_held) = (info.block.slot, Error::NotHeld(info.block));
         let old = self.slot(slot).manifest.clone();
         if !old.sets.is_empty() || old.is_partial() {
@@ -184,7 +178,6 @@ impl SlotWriter {
         }
         let staged = self.stage(slot);
         let mut manifest = Manifest { commit, ..Manifest::clone(&self.slot(slot).manifest) };
-        manifest.note_ground(info.block.id, ground);
         for &id in ids {
             let loose = self.slot(slot).loose.get(&id).cloned();
             match (staged.get(&id), loose) {

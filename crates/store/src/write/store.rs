@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Ground, Recovered, Write};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Recovered, Write};
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Set, SetId, Slot};
 
 use crate::archive_id::ArchiveId;
@@ -42,8 +42,6 @@ pub struct Store {
     drops: DropWriter,
     witnesses: WitnessWriter,
     notes: NoteWriter,
-    /// The first slot of each epoch that is on disk. The validator file's has slot 0, until it is forgotten.
-    epoch_starts: BTreeSet<Slot>,
     /// What opening could not make durable, because the disk took no writes.
     cached: CachedFiles,
     /// The state as it was last saved.
@@ -106,7 +104,7 @@ impl Store {
         let scan = FolderScan::new(folder, Access::Write)?;
         let mut slots = SlotWriter::new(scan.index.clone(), files);
         let cached = scan.clean_up(&mut slots)?;
-        let recovered = scan.recovered()?;
+        let mut recovered = scan.recovered()?;
         // A crash may have come between forgetting epochs and removing their files. A failure
         // here is ignored, because a node must start on a full disk.
         let _ =
@@ -116,15 +114,12 @@ impl Store {
         let drops = DropWriter::new(index.clone());
         let witnesses = WitnessWriter::new(index.clone());
         let notes = NoteWriter::new(index.clone());
-        let starts = recovered.epochs.iter().map(|spec| spec.first_slot).chain([Slot(0)]);
-        let epoch_starts = starts.filter(|&first| first >= recovered.epochs_kept_from).collect();
         let mut store = Self {
             index,
             slots,
             drops,
             witnesses,
             notes,
-            epoch_starts,
             cached,
             state,
             failed_root: None,
@@ -149,7 +144,20 @@ impl Store {
             // Any other folder may owe space to its reserve, whose size is not known yet.
             let _ = store.witnesses.free_spare_pages(&mut store.slots);
         }
+        store.remove_set_aside(&mut recovered)?;
         Ok((store, recovered))
+    }
+
+    /// Removes the blocks that an earlier release voided, and kept in case a later epoch allowed them.
+    fn remove_set_aside(&mut self, recovered: &mut Recovered) -> Result<()> {
+        let marks = self.index.dropped.lock().set_aside();
+        let held = recovered.blocks.extract_if(.., |it| marks.contains(&Dropped::Voided(it.block)));
+        let voided = Vec::from_iter(held.map(|info| Dropped::Voided(info.block)));
+        if !voided.is_empty() {
+            self.apply(&[Write::Drop(voided)]).remove(0)?;
+            recovered.dropped = self.index.dropped_since(Slot(0));
+        }
+        self.drops.end_setting_aside(&mut self.slots.files)
     }
 
     /// Whether the folder has never been opened before. Only one store ever says so of it, whatever crashes follow.
@@ -228,9 +236,6 @@ impl Store {
                 | Write::Lead(_)
                 | Write::Instructions(_) => self.commit_state(writes),
                 Write::Drop(entries) => vec![self.drop_all(entries)],
-                Write::Restore(blocks) => {
-                    vec![self.drops.erase(&mut self.slots.files, &blocks.iter().copied().collect())]
-                }
                 Write::Discard(slot) => vec![self.slots.discard(*slot)],
                 Write::NoteLeader(..) => self.commit_notes(writes),
                 Write::Proof(proof) => vec![self.write_proof(proof)],
@@ -327,7 +332,6 @@ impl Store {
         }
         let linked = synced.into_iter().zip(writes).map(|(result, write)| match write {
             Write::Block(info, _) => result
-                .and_then(|()| self.drops.unmark(&mut self.slots.files, info.block))
                 .and_then(|()| self.extend_chain_backwards(*info))
                 .map(|()| self.forget_witnesses_if_rooted(info.block)),
             _ => result,
@@ -381,26 +385,12 @@ impl Store {
     fn seal(&mut self, info: BlockInfo, ids: &[SetId]) -> Result<Sealed> {
         self.end_commits()?;
         self.open_slot(info.block.slot)?;
-        let (ground, commit) = (self.ground(info.block), self.commit);
+        let commit = self.commit;
         if self.next_block.contains(&info.block.id.into()) {
-            return self.slots.with_reserve(|slots| slots.seal(info, ids, ground, commit));
+            return self.slots.with_reserve(|slots| slots.seal(info, ids, commit));
         }
         self.refill_reserve()?;
-        self.slots.seal(info, ids, ground, commit)
-    }
-
-    /// What lets a block in. The protocol stores none before that is on disk.
-    fn ground(&self, block: BlockRef) -> Ground {
-        if self.state.vouched.contains(&block) {
-            Ground::Other
-        } else {
-            self.epoch_ground(block.slot)
-        }
-    }
-
-    fn epoch_ground(&self, slot: Slot) -> Ground {
-        let first = self.epoch_starts.range(..=slot).next_back();
-        first.map_or(Ground::Other, |&first| Ground::of_epoch(first))
+        self.slots.seal(info, ids, commit)
     }
 
     fn refill_reserve(&mut self) -> Result<()> {
@@ -555,7 +545,7 @@ impl Store {
         for entry in entries {
             let Some(block) = entry.block() else { continue };
             if self.index.lock().forks.contains_key(&block) {
-                forks.extend(Some(block).filter(|_| *entry != Dropped::SetAside(block)));
+                forks.push(block);
             } else if self.index.is_rooted(block)? {
                 return Err(Error::Rooted(block));
             } else if self
@@ -618,12 +608,10 @@ impl Store {
         }
         let json = serde_json::to_vec(spec).expect("an epoch is plain data");
         self.write_document(&self.index.folder.numbered(EPOCHS, spec.first_slot), &json)?;
-        self.epoch_starts.insert(spec.first_slot);
         epochs::enlist(&self.index.folder, &mut self.slots.files, std::slice::from_ref(spec))
     }
 
     fn forget_epochs(&mut self, before: Slot) -> Result<()> {
-        self.epoch_starts.retain(|&first| first >= before);
         epochs::forget_before(&self.index.folder, &mut self.slots.files, before)
     }
 

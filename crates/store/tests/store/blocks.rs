@@ -90,7 +90,7 @@ pub fn proof(slot: u64) -> EquivocationProof {
 pub fn epoch(first_slot: u64) -> EpochSpec {
     let address = "127.0.0.1:1".parse().unwrap();
     let validators = vec![Validator::new(leader().public(), 1, address)];
-    EpochSpec::new(Slot(first_slot), validators)
+    EpochSpec::new(Slot(first_slot)..=Slot(first_slot), validators)
 }
 
 pub fn open(folder: &Path) -> (Store, Recovered) {

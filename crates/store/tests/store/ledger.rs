@@ -72,9 +72,7 @@ fn instructions(slot: u64) -> Instructions {
         signing_floor: slot,
         start,
         fill_from: slot,
-        vouched: start.into_iter().collect(),
         file_digest: slot.map(|slot| slot.0),
-        doubted_from: slot,
     }
 }
 
@@ -113,9 +111,6 @@ impl Effects {
             Write::Lead(slot) => self.led.extend([slot]),
             Write::Epoch(spec) => self.epochs.extend([spec.first_slot]),
             Write::ForgetEpochs(slot) => self.epochs_kept_from = *slot,
-            Write::Restore(_) => {
-                unreachable!("the ledger sets nothing aside")
-            }
         }
     }
 
@@ -123,9 +118,6 @@ impl Effects {
         self.dropped.insert(entry);
         match entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.pruned.insert(block),
-            Dropped::SetAside(_) => {
-                unreachable!("the ledger sets nothing aside")
-            }
         };
     }
 }
@@ -188,17 +180,10 @@ impl Ledger {
             assert_eq!(reader.read_proof(*slot, *signer).unwrap(), Some(proof(slot.0)));
         }
         self.check_dropped(recovered, &held);
-        let Instructions {
-            signing_floor,
-            start,
-            fill_from,
-            ref vouched,
-            file_digest,
-            doubted_from,
-        } = recovered.instructions;
-        let (vouched, digest) = (vouched.last().map(|block| block.slot), file_digest.map(Slot));
+        let Instructions { signing_floor, start, fill_from, file_digest } = recovered.instructions;
+        let digest = file_digest.map(Slot);
         let start = start.map(|start| start.slot);
-        for slot in [signing_floor, start, fill_from, vouched, digest, doubted_from] {
+        for slot in [signing_floor, start, fill_from, digest] {
             assert!((acknowledged.instructed..=asked.instructed).contains(&slot), "{slot:?}");
         }
         let epochs = recovered.epochs.iter().map(|spec| spec.first_slot).collect();
@@ -227,9 +212,6 @@ impl Ledger {
         let (mut least, mut most) = (BTreeSet::new(), BTreeSet::new());
         for &entry in &self.asked.dropped {
             let (was_held, is_held) = match entry {
-                Dropped::SetAside(_) => {
-                    unreachable!("the ledger sets nothing aside")
-                }
                 Dropped::Pruned(block) | Dropped::Voided(block) => {
                     (self.acknowledged.blocks.contains(&block), held.contains(&block))
                 }

@@ -16,7 +16,7 @@ fn a_sound_folder_passes_only_with_its_true_leaders() {
 
     let stranger = SecretKey::from_seed([1; 32]).public();
     let flaws = reader.verify(&|slot| (slot == Slot(2)).then_some(stranger)).flaws;
-    assert!(matches!(flaws[..], [Flaw::WrongSigner(_, 0), Flaw::BadProof(Slot(2))]), "{flaws:?}");
+    assert!(matches!(flaws[..], [Flaw::WrongSigner(_, 0)]), "{flaws:?}");
 }
 
 #[test]

@@ -5,20 +5,23 @@
 //! publish in that slot, it waits for the user's block and builds on that instead. The root trails
 //! the tip.
 //!
-//! Only a slot's leader can take a block. So that a user need not wait for a node's turn, the devnet
-//! begins with an epoch in which one node, the *entry*, leads every second slot.
+//! Only a slot's leader can take a block. So that a user need not wait for a node's turn, one node,
+//! the *entry*, leads every second slot after the scenario's. The validator file lists the first of those slots,
+//! since nobody knows when the devnet will begin, and an epoch lists the rest.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::io::Write;
+use std::ops::Range;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use kestrel_api::client::Event;
 use kestrel_api::{Address, Client, Code, Target};
-use kestrel_protocol::{BlockInfo, Cluster, EpochSpec};
+use kestrel_protocol::{BlockInfo, Cluster, EpochSpec, ValidatorFile};
+use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{self, Micros, SECOND, Span};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, PublicKey, Slot};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -38,6 +41,8 @@ const ROOT_AFTER: Micros = 6 * SECOND;
 /// How long a node has to answer a call, or a user to finish a block.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The devnet's epoch outlasts every run.
+const LAST_SLOT: Slot = Slot(1 << 52);
 /// How many slots the devnet's list of leaders covers before it repeats.
 const LISTED_SLOTS: u64 = 1024;
 
@@ -73,12 +78,17 @@ pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()
             clients.insert(node, client);
         }
     }
-    // A node without a lasting fault is preferred, and among those the one with the most stake.
-    let fitness =
-        |&node: &usize| (run.script.must_catch_up(node), run.script.world.nodes[node].stake);
-    let entry = clients.keys().copied().rev().max_by_key(fitness);
+    let entry = fittest(&run.script, clients.keys().copied());
     let entry = entry.ok_or_else(|| io::Error::other("no node is left to keep"))?;
-    let epoch = epoch_with_entry(&cluster, next_slot(run).next(), entry);
+    let listed = cluster.epoch(Slot(0)).spec();
+    let first = listed.last_slot.next();
+    let epoch = EpochSpec {
+        leaders: alternate(
+            cluster.keys()[entry],
+            listed.leaders[first.0.saturating_sub(LISTED_SLOTS) as usize..].to_vec(),
+        ),
+        ..EpochSpec::new(first..=LAST_SLOT, listed.validators.clone())
+    };
     let cluster = cluster.with_epoch(epoch.clone()).map_err(io::Error::other)?;
     add_everywhere(&clients, &epoch).await;
     let footer = pin(commands(run, &pids, &run.layout.link_api(entry)?).unwrap_or_default());
@@ -108,22 +118,34 @@ pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()
     }
 }
 
-/// An epoch of the same validators, in which `entry` leads every second slot from `first` on. The
-/// other slots keep the leaders that were drawn by stake.
-fn epoch_with_entry(cluster: &Cluster, first: Slot, entry: usize) -> EpochSpec {
-    let leader = |offset: u64| match offset % 2 {
-        0 => entry,
-        _ => cluster.leader(Slot(first.0 + offset)).get(),
-    };
-    let leaders = (0..LISTED_SLOTS).map(|offset| cluster.keys()[leader(offset)]).collect();
-    EpochSpec { first_slot: first, leaders, ..cluster.epoch(first).spec().clone() }
+/// Has the validator file list the leaders that are drawn for the scenario's slots, and the devnet's first.
+pub(super) fn list_first_leaders(script: &Script, file: &mut ValidatorFile) {
+    let drawn = Cluster::new(file.clone()).expect("the scenario has been checked");
+    let leaders =
+        |slots: Range<u64>| Vec::from_iter(slots.map(|it| *drawn.key(drawn.leader(Slot(it)))));
+    let entry = fittest(script, 0..file.validators.len()).expect("there is a validator");
+    let first = script.scenario.slots + 1;
+    let later = alternate(drawn.keys()[entry], leaders(first..first + LISTED_SLOTS));
+    file.leaders = [leaders(0..first), later].concat();
+    file.last_slot = Some(Slot(first + LISTED_SLOTS - 1));
+}
+
+/// The best entry of these nodes: one without a lasting fault, and among those the one with the most stake.
+fn fittest(script: &Script, nodes: impl DoubleEndedIterator<Item = usize>) -> Option<usize> {
+    nodes.rev().max_by_key(|&node| (script.must_catch_up(node), script.world.nodes[node].stake))
+}
+
+/// Puts `entry` in the place of every second leader.
+fn alternate(entry: PublicKey, mut leaders: Vec<PublicKey>) -> Vec<PublicKey> {
+    leaders.iter_mut().step_by(2).for_each(|leader| *leader = entry);
+    leaders
 }
 
 async fn add_everywhere(clients: &BTreeMap<usize, Client>, epoch: &EpochSpec) {
     let add = |client: &Client| {
         let (client, epoch) = (client.clone(), epoch.clone());
         // A node that the scenario has left frozen does not answer, and that is no error.
-        async move { drop(timeout(CALL_TIMEOUT, client.add_latest_epoch(epoch)).await) }
+        async move { drop(timeout(CALL_TIMEOUT, client.add_epoch(epoch)).await) }
     };
     JoinSet::from_iter(clients.values().map(add)).join_all().await;
 }

@@ -112,7 +112,11 @@ impl Cluster {
         let scratch = make_folder(script, options, genesis_unix_ms, rejoins)?;
         addresses.check(&script.world)?;
         let layout = scratch.layout();
-        let file = script.validator_file(genesis_unix_ms, |node| addresses.of(&script.world, node));
+        let mut file =
+            script.validator_file(genesis_unix_ms, |node| addresses.of(&script.world, node));
+        if options.devnet {
+            devnet::list_first_leaders(script, &mut file);
+        }
         let file = toml::to_string(&file).map_err(io::Error::other)?;
         std::fs::write(layout.validators(), TEST_KEYS_ONLY.to_owned() + &file)?;
         std::fs::write(layout.script(), serde_json::to_vec(script).map_err(io::Error::other)?)?;

@@ -99,11 +99,6 @@ impl Audience {
         }
     }
 
-    /// Forgets all that is known by rank, since the slot's epoch now has these `members`.
-    pub(super) fn restart(&mut self, members: usize) {
-        (self.progress, self.demoted) = (vec![Progress::default(); members], vec![false; members]);
-    }
-
     pub(super) fn is_last_resort(&self, now: Time) -> bool {
         now >= self.first_wave_ended.max(self.last_byte_at + LAST_RESORT_AFTER)
     }

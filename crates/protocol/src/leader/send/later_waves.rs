@@ -65,12 +65,6 @@ impl LaterWaves {
         }
     }
 
-    /// Forgets all that is known by rank, since the slot's epoch now has these `members`.
-    pub(in crate::leader) fn restart(&mut self, members: usize) {
-        self.audience.restart(members);
-        self.current = None;
-    }
-
     pub(in crate::leader) fn drop_queued(&mut self) {
         self.current = None;
     }
