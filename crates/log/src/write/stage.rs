@@ -124,7 +124,6 @@ impl Writer {
                 (Rank::Ordinary, Record::Epoch(Arc::new(spec.clone())))
             }
             Write::ForgetEpochs(before) => (Rank::Needed, Record::ForgetEpochs(*before)),
-            _ => return Ok(Due::Now),
         };
         self.log.stage(rank, vec![record]).map(|()| Due::AfterCommit)
     }

@@ -138,11 +138,7 @@ impl Script {
     #[track_caller]
     pub fn check(&self, frail: &Frail, model: &ModelStore) {
         // A store need not forget the witnesses of a rooted block.
-        let without = |it: &Recovered| Recovered {
-            witnessed: Vec::new(),
-            grounds: <_>::default(),
-            ..it.clone()
-        };
+        let without = |it: &Recovered| Recovered { witnessed: Vec::new(), ..it.clone() };
         assert_eq!(without(&frail.recovered), without(&model.recovered()));
         self.check_between(frail, model, &[], &[]);
     }
