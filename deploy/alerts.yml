@@ -9,12 +9,17 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The node does not answer." }
       - alert: KestrelNotReady
-        expr: kestrel_ready == 0
+        expr: kestrel_ready == 0 and kestrel_current == 0
         for: 10m
         labels: { severity: critical }
-        annotations: { summary: "The node is behind, or hears too few peers. /readyz and the log say which." }
+        annotations: { summary: "The node lacks its root, its epoch or its engine's word. /ready and the log say which." }
+      - alert: KestrelNotCurrent
+        expr: kestrel_current == 0 and kestrel_ready == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "The node's root is old: the chain has halted, or has left the node and its engine behind." }
       - alert: KestrelCutOff
-        # If slots follow consensus, such a node stays ready. A follower polls no upstream that it has never reached.
+        # A follower polls no upstream that it has never reached.
         expr: avg_over_time(kestrel_unanswered_polls[1m]) >= 7 or (kestrel_feed_depth == -1 and kestrel_upstreams_answering == 0)
         for: 1m
         labels: { severity: critical }
@@ -69,6 +74,10 @@ groups:
         expr: increase(kestrel_equivocations_total[10m]) > 0
         labels: { severity: warning }
         annotations: { summary: "A leader signed two versions of a slot. See `kestrel proofs`." }
+      - alert: KestrelEvidenceUnsaved
+        expr: increase(kestrel_unsaved_evidence_slots_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "The disk takes no evidence, so this node may miss an equivocation. Give it room." }
       - alert: KestrelPublishFailed
         expr: increase(kestrel_failed_publishes_total[10m]) > 0
         labels: { severity: warning }
@@ -116,6 +125,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Packets do not leave: the link is full, or a route or firewall refuses them." }
+      - alert: KestrelEpochsEnding
+        expr: kestrel_epochs_ending == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The node's epochs are running out. Give it the next, or extend the last, with `kestrel add-epoch`." }
       - alert: KestrelOverloaded
         # The gauge goes by the latest eight slots, so it comes and goes on a node that is at its limit.
         expr: avg_over_time(kestrel_overloaded[5m]) > 0.25

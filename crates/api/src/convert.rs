@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, HeldProof, NotReady, Validator,
+    BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady, Validator,
 };
 use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, Header, PublicKey, SignRequest, Slot,
@@ -199,11 +199,10 @@ impl From<EpochSpec> for proto::Epoch {
     fn from(spec: EpochSpec) -> Self {
         Self {
             first_slot: spec.first_slot.0,
-            last_slot: spec.last_slot.map(|slot| slot.0),
+            last_slot: Some(spec.last_slot.0),
             validators: spec.validators.into_iter().map(Into::into).collect(),
             leaders: spec.leaders.iter().map(|key| name_bytes(key.0)).collect(),
             max_block_bytes: spec.max_block_bytes.map(|it| it.try_into().unwrap_or(u32::MAX)),
-            is_latest: false,
         }
     }
 }
@@ -215,7 +214,7 @@ impl TryFrom<proto::Epoch> for EpochSpec {
         let validators = epoch.validators.into_iter().map(Validator::try_from);
         Ok(Self {
             first_slot: Slot(epoch.first_slot),
-            last_slot: epoch.last_slot.map(Slot),
+            last_slot: epoch.last_slot.map_or(Self::NO_END, Slot),
             validators: validators.collect::<Result<_, _>>()?,
             leaders: keys("a leader's key", &epoch.leaders)?,
             max_block_bytes: epoch.max_block_bytes.map(|bytes| bytes as usize),
@@ -227,15 +226,10 @@ impl From<NotReady> for proto::NotReady {
     #[warn(clippy::wildcard_enum_match_arm, reason = "each variant that exists must be mapped")]
     fn from(why: NotReady) -> Self {
         match why {
-            NotReady::Starting => Self::Starting,
-            NotReady::Paused => Self::Paused,
-            NotReady::ClockStepped => Self::ClockStepped,
             NotReady::NoEpoch => Self::NoEpoch,
-            NotReady::LateEpoch => Self::LateEpoch,
             NotReady::Unconfirmed => Self::Unconfirmed,
             NotReady::WrongTransportKey => Self::WrongTransportKey,
             NotReady::Behind => Self::Behind,
-            NotReady::Isolated => Self::Isolated,
             NotReady::OtherSettings => Self::OtherSettings,
             NotReady::OtherEpoch => Self::OtherEpoch,
             NotReady::Unknown | _ => Self::Unspecified,
@@ -243,18 +237,37 @@ impl From<NotReady> for proto::NotReady {
     }
 }
 
+impl From<NotCurrent> for proto::NotCurrent {
+    #[warn(clippy::wildcard_enum_match_arm, reason = "each variant that exists must be mapped")]
+    fn from(why: NotCurrent) -> Self {
+        match why {
+            NotCurrent::NotReady => Self::NotReady,
+            NotCurrent::NoNewRoot => Self::NoNewRoot,
+            NotCurrent::OldRoot => Self::OldRoot,
+            NotCurrent::SlowClock => Self::SlowClock,
+            NotCurrent::Unknown | _ => Self::Unspecified,
+        }
+    }
+}
+
+/// Reads a value of the .proto's `NotCurrent`, to which a later release may add.
+pub(crate) fn not_current(number: i32) -> NotCurrent {
+    match proto::NotCurrent::try_from(number) {
+        Ok(proto::NotCurrent::NotReady) => NotCurrent::NotReady,
+        Ok(proto::NotCurrent::NoNewRoot) => NotCurrent::NoNewRoot,
+        Ok(proto::NotCurrent::OldRoot) => NotCurrent::OldRoot,
+        Ok(proto::NotCurrent::SlowClock) => NotCurrent::SlowClock,
+        Ok(proto::NotCurrent::Unspecified) | Err(_) => NotCurrent::Unknown,
+    }
+}
+
 /// Reads a value of the .proto's `NotReady`, to which a later release may add.
 pub(crate) fn not_ready(number: i32) -> NotReady {
     match proto::NotReady::try_from(number) {
-        Ok(proto::NotReady::Starting) => NotReady::Starting,
-        Ok(proto::NotReady::Paused) => NotReady::Paused,
-        Ok(proto::NotReady::ClockStepped) => NotReady::ClockStepped,
         Ok(proto::NotReady::NoEpoch) => NotReady::NoEpoch,
-        Ok(proto::NotReady::LateEpoch) => NotReady::LateEpoch,
         Ok(proto::NotReady::Unconfirmed) => NotReady::Unconfirmed,
         Ok(proto::NotReady::WrongTransportKey) => NotReady::WrongTransportKey,
         Ok(proto::NotReady::Behind) => NotReady::Behind,
-        Ok(proto::NotReady::Isolated) => NotReady::Isolated,
         Ok(proto::NotReady::OtherSettings) => NotReady::OtherSettings,
         Ok(proto::NotReady::OtherEpoch) => NotReady::OtherEpoch,
         Ok(proto::NotReady::Unspecified) | Err(_) => NotReady::Unknown,

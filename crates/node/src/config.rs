@@ -38,15 +38,14 @@ pub struct Start {
     /// A recent block that consensus has finalized; `id.into()` will do. Until the node has a root,
     /// it replaces any start that an earlier process was given. After that it is ignored.
     pub block: BlockRef,
-    /// The validator set that governs that block's slot, unless it is the validator file's. Where the call
-    /// would fail with [`EpochMayEnd`](kestrel_protocol::BadCluster::EpochMayEnd), it is left out with a warning.
+    /// The validator set that governs that block's slot, unless it is the validator file's.
     pub epoch: Option<EpochSpec>,
     /// If this is set, the earlier blocks from this slot on are filled in. A stored request for an
     /// earlier slot stands.
     pub fill_from: Option<Slot>,
 }
 
-/// A start with nothing filled in. Its epoch may be [added](crate::Node::add_latest_epoch) later.
+/// A start with nothing filled in. Its epoch may be [added](crate::Node::add_epoch) later.
 impl From<BlockId> for Start {
     fn from(id: BlockId) -> Self {
         Self { block: id.into(), epoch: None, fill_from: None }
@@ -99,6 +98,9 @@ pub struct Config {
     /// is off because only the operator knows the link. Set it on a follower that feeds others. See
     /// `journal/followers.md`.
     pub link_mbit: u32,
+    /// The node is [current](crate::Node::current) only while its root is younger than this. The default is 5 s, or
+    /// twelve slots if that is longer. Raise it if a block takes nearly as long to become final.
+    pub max_root_age: Option<Duration>,
     /// The size to request for the socket's send and receive buffers. [`Stats`](crate::Stats)
     /// reports the size that the system granted.
     pub socket_buffer_bytes: usize,
@@ -155,6 +157,7 @@ impl Config {
             public_ip: None,
             feed: FeedPolicy::default(),
             link_mbit: 0,
+            max_root_age: None,
             socket_buffer_bytes: 32 << 20,
             offloads: true,
             turn: Duration::from_micros(1500),

@@ -23,8 +23,8 @@ use crate::client::rooted_chain::RootedChain;
 use crate::client::subscription::Subscription;
 use crate::clock::Clock;
 use crate::config::Config;
+use crate::disk::closing;
 use crate::disk::history::LargestBlock;
-use crate::disk::last_write;
 use crate::disk::reads::Reads;
 use crate::disk::threads::{DiskOptions, DiskThreads};
 use crate::driver::Driver;
@@ -85,7 +85,7 @@ impl Node {
     /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
     /// key that it shares with that validator.
     pub fn start(mut config: Config) -> Result<Self, StartError> {
-        last_write::wait_for(&config.data_dir);
+        closing::wait_for(&config.data_dir);
         let signer = config.signer();
         let key = signer.public_key();
         let mut clock = Clock::new(config.clock_offset.take());
@@ -175,15 +175,21 @@ impl Node {
         *self.address.borrow()
     }
 
-    /// Waits until the node is ready: it holds every root that it has been given since it started, and
-    /// has the epoch of the latest slot. If slots follow the clock, it must also be in touch with its
-    /// peers and caught up with them, and it does not lead until it has done so once. If they follow
-    /// consensus, no call needs to wait for this.
+    /// Waits until the node is ready: it has been given the root since it started, holds every root that it was
+    /// given, and has the epoch of the running slot. So first call [`Self::set_root`], or
+    /// [`Self::set_last_root`] with `None` if no block is final yet.
     ///
     /// A node may stop being ready, which [`Event::NotReady`](crate::Event::NotReady) and
     /// [`Self::status`] report.
     pub async fn ready(&self) -> Result<(), Error> {
         self.mailer().call(Command::AwaitReady).await
+    }
+
+    /// Waits until the node is current: it is [ready](Self::ready), and its root is younger than
+    /// [`Config::max_root_age`](crate::Config::max_root_age). No node is current while the chain has halted, so
+    /// consensus must not wait for this.
+    pub async fn current(&self) -> Result<(), Error> {
+        self.mailer().call(Command::AwaitCurrent).await
     }
 
     /// Starts `slot` at this node and names its leader, in a cluster whose slots follow consensus.
@@ -261,7 +267,7 @@ impl Node {
         self.mailer().call(|reply| Command::Subscribe(from, self.mailer().clone(), reply)).await
     }
 
-    /// Subscribes only to the changes of readiness and of the disk's health, from now on. A burst of
+    /// Subscribes only to the changes of readiness, of currency and of the disk's health, from now on. A burst of
     /// other events cannot cut this subscription off.
     pub async fn subscribe_to_health(&self) -> Result<Subscription, Error> {
         self.mailer().call(Command::SubscribeToHealth).await
@@ -362,7 +368,7 @@ impl Node {
     /// Like [`Self::set_root`], and says too that no later block is known to be final. That takes back the
     /// later roots that the node is still fetching, and so cures a mistyped one.
     ///
-    /// `None` says that no block is final yet, which nodes wait to hear if they are
+    /// `None` says that no block is final yet, which a node waits to hear while it is
     /// [`Unconfirmed`](crate::NotReady::Unconfirmed). It changes nothing at a node that has a root.
     pub async fn set_last_root(&self, block: Option<BlockRef>) -> Result<RootOutcome, Error> {
         match block {
@@ -372,7 +378,7 @@ impl Node {
     }
 
     /// Joins late: makes `block` this node's first root, without fetching the blocks before it.
-    /// The node needs [the epochs](Self::add_latest_epoch) from that of the block's slot on, and no earlier one.
+    /// The node needs [the epochs](Self::add_epoch) from that of the block's slot on, and no earlier one.
     ///
     /// The node trusts the caller that `block` is final. It is not ready until it has fetched that
     /// block, and must then fetch all later ones, so name a recent block. On a node that already has
@@ -458,35 +464,22 @@ impl Node {
         read.await
     }
 
-    /// Adds a validator set, and returns once it is on disk. Adding one again changes nothing.
+    /// Adds a validator set, and returns once it is on disk. Adding one again with a later `last_slot`
+    /// extends it, and with any other changes nothing. Epochs may come in any order, and must not overlap.
+    /// The validator file must name the last slot of its own set.
     ///
-    /// Give each epoch to every node some seconds before its first slot. An epoch that comes late
-    /// voids the blocks and proofs that its leaders did not sign, with an event for each. It is
-    /// refused if the first rooted block in its slots contradicts it. After
+    /// Give each epoch to every node before the one before it ends. Beyond its known epochs a node is not
+    /// ready, and takes a block only by its id. A late epoch voids those of them that it rules out, with an event
+    /// for each, and is refused if a rooted block contradicts it. After
     /// [`Error::DiskFault`], the node goes on trying to store the epoch. After [`Error::Damaged`] or
-    /// [`Error::ArchiveDown`], call again later: a damaged index hides that rooted block for now.
-    ///
-    /// An epoch without a last slot runs on until the node knows of the next. If it would void a block or a proof
-    /// that a later epoch might allow, it is refused with [`BadCluster::EpochMayEnd`], and nothing changes. Whoever
-    /// gives the ledger's newest epoch, or past ones newest first, calls [`Self::add_latest_epoch`] instead.
+    /// [`Error::ArchiveDown`], call again later: a damaged index hides the rooted blocks for now.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
-        self.give_epoch(spec, false).await
-    }
-
-    /// Like [`add_epoch`](Self::add_epoch), for the latest of the epochs that the node lacks. The node takes the
-    /// caller's word for that, so no block that a former leader has sent can have the epoch refused.
-    pub async fn add_latest_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
-        self.give_epoch(spec, true).await
-    }
-
-    async fn give_epoch(&self, spec: EpochSpec, is_latest: bool) -> Result<(), Error> {
         warn_of_bad_entries(&spec);
-        let first = spec.first_slot;
         let add = |spec, stored| {
-            self.mailer().call(move |reply| Command::AddEpoch { spec, is_latest, stored, reply })
+            self.mailer().call(move |reply| Command::AddEpoch { spec, stored, reply })
         };
         match add(spec.clone(), None).await {
-            Err(Error::Epoch(BadCluster::EpochUnchecked)) => {
+            Err(Error::Epoch(BadCluster::EpochUnchecked(first))) => {
                 let stored = self.reads.search(move |it| Ok(it.chain(first.., 1)?.pop())).await?;
                 add(spec, stored).await
             }

@@ -89,6 +89,9 @@ impl Client {
         self.note(now, RecordEvent::Up);
         (self.epoch_held, self.epoch_due) = (epoch_held, epoch_held);
         self.unopened = 0..0;
+        if self.shared.script.root_at(now).is_none() {
+            self.schedule(now, Call::NothingIsFinal);
+        }
         let script = &self.shared.script;
         // An earlier process can have been asked to sign only the slots that have truly begun.
         let lowest = if now < 0 { Slot(0) } else { script.slot_at(now).next() };
@@ -164,13 +167,6 @@ impl Client {
             return;
         }
         self.schedule(now, Call::SetRoot(root));
-    }
-
-    /// Tells a node that has restarted before the first root that there is none, if it needs that.
-    pub fn say_if_nothing_is_final(&mut self, now: Micros) {
-        if self.shared.script.must_say_nothing_is_final(now) {
-            self.schedule(now, Call::NothingIsFinal);
-        }
     }
 
     /// Hands the node its block, piece by piece.
@@ -261,7 +257,7 @@ impl Client {
     }
 
     /// Asks the node whether it is ready and which blocks exist, and looks in its store for usurped
-    /// blocks that it should have dropped by now.
+    /// blocks, which it should never have taken.
     pub fn probe(&mut self, now: Micros, clock: Time, protocol: &Protocol, store: &mut ModelStore) {
         let script = self.shared.script.clone();
         probe::ask(&script, now, clock, protocol, store)
@@ -269,15 +265,12 @@ impl Client {
             .for_each(|event| self.note(now, event));
         for usurped in &script.usurped {
             let slot = usurped.slot;
-            if script.epoch_number(slot) > self.epoch_held || self.found_usurped.contains(&slot) {
+            if self.found_usurped.contains(&slot) {
                 continue;
             }
             let usurper = script.test_key(usurped.leader).public();
             let proof = store.proof(slot).filter(|it| it.verify(script.cluster, &usurper).is_ok());
-            let is_hidden =
-                |it| store.is_set_aside(it) && protocol.voided_blocks(slot).contains(&it);
-            let counts = |&block: &BlockRef| store.holds(block) && !is_hidden(block);
-            let kept = usurped.versions.iter().map(|it| it.block).find(counts);
+            let kept = usurped.versions.iter().map(|it| it.block).find(|&it| store.holds(it));
             if proof.is_some() || kept.is_some() {
                 self.found_usurped.insert(slot);
             }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use kestrel_protocol::{Answer, Dropped, Query, Write, WriteFailed};
 use kestrel_scenario::rng::Rng;
+use kestrel_shred::SignedHeader;
 use kestrel_testkit::ModelStore;
 
 use crate::memo::Meter;
@@ -37,6 +38,9 @@ impl SimDisk {
         let cost = match &write {
             Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => {
                 transfer(set.data().len())
+            }
+            Write::Witness(witness) => {
+                transfer(witness.shred().map_or(SignedHeader::BYTES, |it| it.as_bytes().len()))
             }
             Write::Discard(_) | Write::UseReserve(_) => 0,
             _ if self.writes.back().is_some_and(shares_sync) => 0,
@@ -93,18 +97,12 @@ impl SimDisk {
 
 /// Flips bits in one set of one block, if any is held.
 pub(crate) fn corrupt(store: &mut ModelStore, rng: &mut Rng) {
-    if let Some((_, sets, _)) = rng.choice(Vec::from_iter(store.blocks.values())) {
+    if let Some((_, sets)) = rng.choice(Vec::from_iter(store.blocks.values())) {
         store.damage(sets[rng.usize(..sets.len())]);
     }
 }
 
 fn is_durable(write: &Write) -> bool {
-    !matches!(
-        write,
-        Write::Set(_)
-            | Write::BulkSet(_)
-            | Write::FinalSet(_)
-            | Write::Discard(_)
-            | Write::UseReserve(_)
-    )
+    write.set().is_none()
+        && !matches!(write, Write::Witness(_) | Write::Discard(_) | Write::UseReserve(_))
 }

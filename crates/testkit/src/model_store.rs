@@ -5,12 +5,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, Dropped, EpochDigest, EpochSpec, Ground, Instructions, KEPT_WITNESSES, LedSlots,
-    Recovered, RootedSigner, StoreReader, Unreadable, Write, WriteFailed, leaves_lower_witness,
+    BlockInfo, Dropped, EpochDigest, EpochSpec, Instructions, KEPT_WITNESSES, LedSlots, Recovered,
+    RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, CodedSet, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader,
-    Slot,
+    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot, Witness,
 };
 use rustc_hash::FxHashMap;
 
@@ -19,8 +18,8 @@ use rustc_hash::FxHashMap;
 pub struct ModelStore {
     /// Every set, whether or not a block has claimed it.
     pub sets: FxHashMap<SetId, Set>,
-    /// Every completed block, with its sets in order and its ground.
-    pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>, Ground)>,
+    /// Every completed block, with its sets in order.
+    pub blocks: BTreeMap<BlockRef, (BlockInfo, Vec<SetId>)>,
     /// While this is set, every write that may need space fails, and so does every note.
     pub full: bool,
     /// The same, except that the state can still be saved, as on a disk that overwrites it in place.
@@ -36,7 +35,9 @@ pub struct ModelStore {
     rooted: BTreeSet<BlockRef>,
     /// Every proof.
     pub proofs: BTreeMap<(Slot, PublicKey), EquivocationProof>,
-    witnesses: BTreeMap<(Slot, SetId), Shred>,
+    witnesses: BTreeMap<(Slot, SetId), Witness>,
+    /// Those of them that a crash would lose, each with the witness that it has replaced.
+    unsynced: Vec<((Slot, SetId), Option<Witness>)>,
     notes: BTreeMap<Slot, PublicKey>,
     /// The notes whose writes have failed. They can be read, and are lost with the process.
     unsaved_notes: BTreeMap<Slot, PublicKey>,
@@ -56,7 +57,7 @@ pub struct ModelStore {
 }
 
 impl ModelStore {
-    /// Applies one write, which is durable at once.
+    /// Applies one write, which is durable at once unless it is a set or a witness.
     pub fn apply(&mut self, write: Write) -> Result<(), WriteFailed> {
         let is_state = matches!(
             write,
@@ -68,9 +69,6 @@ impl ModelStore {
         );
         match write {
             Write::Drop(entries) => self.drop_all(&entries)?,
-            Write::Restore(blocks) => {
-                self.dropped.retain(|(_, it)| it.block().is_none_or(|it| !blocks.contains(&it)));
-            }
             Write::Discard(slot) => self.discard(slot),
             Write::UseReserve(_) => {}
             Write::NoteLeader(slot, note) => {
@@ -99,14 +97,17 @@ impl ModelStore {
                 require(self.holds(block) && self.precedes_chain(block))?;
                 self.make_rooted(block);
             }
-            Write::Witnesses(shreds) | Write::LowerWitnesses(shreds) => {
-                shreds.into_iter().for_each(|it| self.keep_witness(it))
-            }
+            Write::Witness(witness) => self.keep_witness(witness),
+            Write::Sync => self.unsynced.clear(),
             Write::Proof(proof) => _ = self.proofs.insert((proof.slot(), proof.signer()), proof),
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
             Write::Instructions(instructions) => self.instructions = instructions,
-            Write::Epoch(spec) if self.epochs.contains(&spec) => {}
-            Write::Epoch(spec) => self.epochs.push(spec),
+            Write::Epoch(spec) => {
+                match self.epochs.binary_search_by_key(&spec.first_slot, |it| it.first_slot) {
+                    Ok(known) => self.epochs[known] = spec,
+                    Err(place) => self.epochs.insert(place, spec),
+                }
+            }
             Write::ForgetEpochs(slot) => {
                 self.epochs_kept_from = self.epochs_kept_from.max(slot);
                 self.epochs.retain(|spec| spec.first_slot >= slot);
@@ -125,13 +126,12 @@ impl ModelStore {
 
     fn claim(&mut self, info: BlockInfo, sets: Vec<SetId>) -> Result<(), WriteFailed> {
         require(sets.iter().all(|id| self.is_sound(id)))?;
+        self.unsynced.clear();
         let mut loose = self.loose.remove(&info.block.slot).unwrap_or_default();
         loose.retain(|id| !sets.contains(id));
         self.loose.extend((!loose.is_empty()).then_some((info.block.slot, loose)));
         let is_rooted = self.precedes_chain(info.block) || self.is_rooted(info.block);
-        self.dropped.retain(|&(_, it)| it != Dropped::SetAside(info.block));
-        let earlier = self.blocks.get(&info.block).map_or(Ground::File, |held| held.2);
-        self.blocks.insert(info.block, (info, sets, self.ground(info.block).max(earlier)));
+        self.blocks.insert(info.block, (info, sets));
         if is_rooted {
             self.make_rooted(info.block);
         }
@@ -140,17 +140,13 @@ impl ModelStore {
 
     fn make_rooted(&mut self, block: BlockRef) {
         self.rooted.insert(block);
-        for &set in &self.blocks[&block].1 {
-            self.witnesses.remove(&(block.slot, set));
+        let (witnesses, sets) = (self.witnesses(block.slot), &self.blocks[&block].1);
+        if witnesses
+            .iter()
+            .all(|it| sets.get(usize::from(it.header().number)) == Some(&it.header().id()))
+        {
+            sets.iter().for_each(|&set| _ = self.witnesses.remove(&(block.slot, set)));
         }
-    }
-
-    fn ground(&self, block: BlockRef) -> Ground {
-        if self.instructions.vouched.contains(&block) || block.slot < self.epochs_kept_from {
-            return Ground::Other;
-        }
-        let firsts = self.epochs.iter().map(|spec| spec.first_slot);
-        Ground::of_epoch(firsts.filter(|&first| first <= block.slot).max().unwrap_or_default())
     }
 
     fn drop_all(&mut self, entries: &[Dropped]) -> Result<(), WriteFailed> {
@@ -162,29 +158,21 @@ impl ModelStore {
             self.dropped.drain(..self.dropped.len().saturating_sub(Dropped::KEPT));
             match entry {
                 Dropped::Pruned(block) | Dropped::Voided(block) => self.remove(block),
-                Dropped::SetAside(_) => {}
             }
         }
         Ok(())
     }
 
     fn remove(&mut self, block: BlockRef) {
-        let sets = self.blocks.remove(&block).map(|(_, sets, _)| sets).unwrap_or_default();
-        let last = sets.iter().rfind(|id| self.is_sound(id));
-        for id in &sets {
-            if self.is_sound(id)
-                && (Some(id) == last || leaves_lower_witness(self.sets[id].header()))
-                && let Ok(coded) = CodedSet::encode(&self.sets[id])
-            {
-                self.keep_witness(coded.shred(0).into());
-            }
-        }
+        let sets = self.blocks.remove(&block).map(|(_, sets)| sets).unwrap_or_default();
         self.release(block.slot, sets);
     }
 
-    fn keep_witness(&mut self, shred: Shred) {
-        let header = shred.signed_header();
-        self.witnesses.entry((header.slot, header.id())).or_insert(shred);
+    fn keep_witness(&mut self, witness: Witness) {
+        let key = (witness.header().slot, witness.header().id());
+        if self.witnesses.get(&key).is_none_or(|held| held.shred().is_none()) {
+            self.unsynced.push((key, self.witnesses.insert(key, witness)));
+        }
     }
 
     fn discard(&mut self, slot: Slot) {
@@ -195,13 +183,13 @@ impl ModelStore {
     /// Drops each of a slot's `sets` that is not part of a completed block.
     fn release(&mut self, slot: Slot, sets: Vec<SetId>) {
         for id in sets {
-            if !self.blocks_at(slot).any(|(_, claimed, _)| claimed.contains(&id)) {
+            if !self.blocks_at(slot).any(|(_, claimed)| claimed.contains(&id)) {
                 self.sets.remove(&id);
             }
         }
     }
 
-    fn blocks_at(&self, slot: Slot) -> impl Iterator<Item = &(BlockInfo, Vec<SetId>, Ground)> {
+    fn blocks_at(&self, slot: Slot) -> impl Iterator<Item = &(BlockInfo, Vec<SetId>)> {
         let from_slot = self.blocks.range(BlockRef { slot, id: BlockId([0; 32]) }..);
         from_slot.take_while(move |(block, _)| block.slot == slot).map(|(_, held)| held)
     }
@@ -241,11 +229,6 @@ impl ModelStore {
         self.blocks.contains_key(&block)
     }
 
-    /// Whether the block is marked as set aside, so that no restart would count it.
-    pub fn is_set_aside(&self, block: BlockRef) -> bool {
-        !self.is_rooted(block) && self.dropped.iter().any(|&(_, it)| it == Dropped::SetAside(block))
-    }
-
     /// A block's bytes, or `None` if the block is absent or damaged.
     pub fn read(&self, block: BlockRef) -> Option<Vec<u8>> {
         Some(Vec::from_iter(self.parts(block)?.iter().map(|part| &part[..])).concat())
@@ -266,7 +249,6 @@ impl ModelStore {
     pub fn dropped_since(&self, root: Slot) -> Vec<Dropped> {
         let is_held = |entry: &Dropped| match *entry {
             Dropped::Pruned(block) | Dropped::Voided(block) => self.holds(block),
-            Dropped::SetAside(block) => self.is_rooted(block),
         };
         let since =
             self.dropped.iter().filter(|(at, it)| it.is_replayed(*at, root)).map(|&(_, it)| it);
@@ -278,20 +260,17 @@ impl ModelStore {
         let infos = self.blocks.values().map(|&(info, ..)| info);
         let (mut rooted, blocks): (Vec<_>, Vec<_>) =
             infos.partition(|info| self.is_rooted(info.block));
-        let (set_aside, blocks) = blocks.into_iter().partition(|it| self.is_set_aside(it.block));
         rooted.drain(..rooted.len().saturating_sub(Recovered::RECENTLY_ROOTED));
-        let grounds = self.blocks.iter().map(|(&block, held)| (block, held.2));
-        let mut witnessed = self.witnesses.keys().rev().map(|it| it.0);
+        let mut witnessed =
+            Vec::from_iter(BTreeSet::from_iter(self.witnesses.keys().map(|it| it.0)));
+        witnessed.drain(..witnessed.len().saturating_sub(KEPT_WITNESSES));
         Recovered {
             root: self.root(),
             start: self.start(),
             recently_rooted: rooted,
             blocks,
-            set_aside,
-            grounds: grounds.filter(|it| it.1 != Ground::File && !self.is_rooted(it.0)).collect(),
             proofs: self.proofs.keys().copied().collect(),
-            witnessed: Vec::from_iter(BTreeSet::from_iter(witnessed.by_ref().take(KEPT_WITNESSES))),
-            older_witnesses_until: witnessed.next(),
+            witnessed,
             dropped: self.dropped_since(Slot(0)),
             led: self.led.clone(),
             instructions: self.instructions.clone(),
@@ -310,13 +289,17 @@ impl ModelStore {
             self.release(slot, sets);
         }
         self.found_damaged.clear();
-        self.lose_unsaved_notes();
+        self.lose_unsaved();
         self.recovered()
     }
 
-    /// Drops the notes that only the process had.
-    pub fn lose_unsaved_notes(&mut self) {
+    /// Drops the notes and the witnesses that only the process had.
+    pub fn lose_unsaved(&mut self) {
         self.unsaved_notes.clear();
+        while let Some((key, replaced)) = self.unsynced.pop() {
+            self.witnesses.remove(&key);
+            self.witnesses.extend(replaced.map(|it| (key, it)));
+        }
     }
 
     /// Deletes the epochs' files, and keeps the list that names them.
@@ -360,7 +343,7 @@ impl StoreReader for ModelStore {
         if self.is_sound(&id) {
             return Some(set.clone());
         }
-        let owners = self.blocks_at(slot).filter(|(_, sets, _)| sets.contains(&id));
+        let owners = self.blocks_at(slot).filter(|(_, sets)| sets.contains(&id));
         let owners = Vec::from_iter(owners.map(|(info, ..)| info.block));
         self.found_damaged.extend(owners);
         None
@@ -383,9 +366,9 @@ impl StoreReader for ModelStore {
         self.unsaved_notes.get(&slot).or(self.notes.get(&slot)).copied()
     }
 
-    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+    fn witnesses(&mut self, slot: Slot) -> Vec<Witness> {
         let from_slot = self.witnesses.range((slot, SetId::default())..);
-        from_slot.take_while(|(key, _)| key.0 == slot).map(|(_, shred)| shred.clone()).collect()
+        from_slot.take_while(|(key, _)| key.0 == slot).map(|(_, it)| it.clone()).collect()
     }
 
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {

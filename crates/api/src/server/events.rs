@@ -18,6 +18,7 @@ pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
         }
         Event::Connected(block) => Kind::Connected(block.into()),
         Event::Missing(slot) => Kind::Missing(slot.0),
+        Event::EvidenceUnsaved(slot) => Kind::EvidenceUnsaved(slot.0),
         Event::Invalid(slot) => Kind::Invalid(slot.0),
         Event::Equivocation(proof) => {
             Kind::Equivocation(HeldProof { proof, leader_confirmed: true }.into())
@@ -35,6 +36,8 @@ pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
         }
         Event::Ready => Kind::Ready(Nothing {}),
         Event::NotReady(why) => Kind::NotReady(proto::NotReady::from(why).into()),
+        Event::Current => Kind::Current(Nothing {}),
+        Event::NotCurrent(why) => Kind::NotCurrent(proto::NotCurrent::from(why).into()),
         Event::Voided(block) => Kind::Voided(block.into()),
         Event::EpochAdded(slot) => Kind::EpochAdded(slot.0),
         Event::DiskFault => Kind::DiskFault(Nothing {}),

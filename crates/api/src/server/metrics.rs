@@ -40,7 +40,7 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
     ])
 }
 
-fn outcome_counts(it: &OutcomeStats) -> [(&'static str, &'static str, u64); 8] {
+fn outcome_counts(it: &OutcomeStats) -> [(&'static str, &'static str, u64); 9] {
     [
         ("complete_blocks", "Blocks completed.", it.complete),
         ("repaired_blocks", "Completed blocks that needed repair.", it.repaired),
@@ -49,6 +49,11 @@ fn outcome_counts(it: &OutcomeStats) -> [(&'static str, &'static str, u64); 8] {
         ("missing_slots", "Slots reported missing, skipped ones too.", it.missing),
         ("invalid_slots", "Slots with a badly coded version.", it.invalid),
         ("equivocations", "Slots whose leader signed two versions.", it.equivocations),
+        (
+            "unsaved_evidence_slots",
+            "Slots whose headers the disk did not take.",
+            it.unsaved_evidence,
+        ),
         ("failed_publishes", "Own blocks that were never finished.", it.failed_publishes),
     ]
 }
@@ -100,8 +105,23 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
     vec![
         (
             "ready",
-            "1 while the node hears its peers and has caught up.",
+            "1 while the node holds the roots that it has been given since it started.",
             status.readiness.is_ok().into(),
+        ),
+        (
+            "current",
+            "1 while the node is ready and its root is recent.",
+            status.currency.is_ok().into(),
+        ),
+        (
+            "root_age_seconds",
+            "The age of the node's root; NaN if the node cannot tell.",
+            status.root_age.map_or(f64::NAN, |age| age.as_secs_f64()),
+        ),
+        (
+            "max_root_age_seconds",
+            "The age of its root at which the node stops being current.",
+            status.max_root_age.as_secs_f64(),
         ),
         ("disk_fault", "1 while writes are failing.", status.disk_fault.into()),
         (
@@ -113,6 +133,11 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             "awaits_signing_floor",
             "1 while the node has stake, and does not lead because it has not been given a floor.",
             (status.stake > 0 && status.signing_floor.is_none()).into(),
+        ),
+        (
+            "epochs_ending",
+            "1 while the known epochs are about to run out, or have.",
+            status.horizon.is_some_and(|it| it.is_near).into(),
         ),
         ("overloaded", "1 while the waves fail the node in most slots.", status.overloaded.into()),
         (

@@ -259,11 +259,7 @@ impl Turbine for Service {
 
     async fn add_epoch(&self, request: Request<proto::Epoch>) -> Answer<proto::AddEpochResponse> {
         let epoch = self.change(request)?;
-        let added = match epoch.is_latest {
-            true => self.node.add_latest_epoch(epoch.try_into()?).await,
-            false => self.node.add_epoch(epoch.try_into()?).await,
-        };
-        added.map_err(refusal)?;
+        self.node.add_epoch(epoch.try_into()?).await.map_err(refusal)?;
         Ok(Response::new(proto::AddEpochResponse {}))
     }
 
@@ -284,6 +280,10 @@ impl Turbine for Service {
             slot: status.slot.map(|slot| slot.0),
             ready: status.readiness.is_ok(),
             not_ready: status.readiness.err().map(|why| proto::NotReady::from(why).into()),
+            current: status.currency.is_ok(),
+            not_current: status.currency.err().map(|why| proto::NotCurrent::from(why).into()),
+            root_age_ms: status.root_age.map(|age| age.as_millis() as u64),
+            max_root_age_ms: status.max_root_age.as_millis().try_into().unwrap_or(u64::MAX),
             disk_fault: status.disk_fault,
             signing_floor: status.signing_floor.map(|slot| slot.0),
             unserved_slot: status.unserved_slot.map(|slot| slot.0),
@@ -304,6 +304,8 @@ impl Turbine for Service {
             stake: status.stake,
             validators: status.validators as u32,
             epochs: cluster.epochs().iter().map(|epoch| epoch.spec().first_slot.0).collect(),
+            epochs_last_slot: status.horizon.map(|it| it.last_slot.0),
+            epochs_ending: status.horizon.is_some_and(|it| it.is_near),
             lost_epochs: cluster.lost_epochs().map(|slot| slot.0).collect(),
             counters: metrics::counts(&stats)
                 .map(|(name, _, count)| (name.into(), count))

@@ -4,7 +4,7 @@ use std::cell::{Ref, RefMut};
 use std::rc::Rc;
 
 use kestrel_node::{BlockReader, Error, Node, RootOutcome};
-use kestrel_protocol::BadCluster;
+use kestrel_protocol::EpochSpec;
 use kestrel_protocol::Time;
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
@@ -99,6 +99,7 @@ impl Client {
     /// Names the last block that is final, which takes back a mistaken root.
     pub async fn name_last_root(&self) {
         let Some(block) = self.ledger().tip() else {
+            self.model().running.was_told = true;
             _ = self.call("set_last_root none".into(), self.node.set_last_root(None)).await;
             return;
         };
@@ -135,15 +136,16 @@ impl Client {
     pub async fn add_epoch(&self, epoch: usize) {
         self.model().stored.epochs_asked.insert(epoch);
         let spec = &self.world.plan.epochs[epoch];
-        let mut answer =
-            self.call(format!("add_epoch {epoch}"), self.node.add_epoch(spec.clone())).await;
-        if spec.last_slot.is_none()
-            && matches!(answer, Err(Error::Epoch(BadCluster::EpochMayEnd(_))))
-        {
-            // This client says so even where it is not true, which must lose nothing.
-            let call = self.node.add_latest_epoch(spec.clone());
-            answer = self.call(format!("add_latest_epoch {epoch}"), call).await;
+        if self.world.plan.is_extended[epoch] {
+            let call =
+                self.node.add_epoch(EpochSpec { last_slot: spec.first_slot, ..spec.clone() });
+            let answer = self.call(format!("add_epoch {epoch}, for one slot"), call).await;
+            if answer.is_err() {
+                self.check(|model, ledger, now| model.check_epoch(ledger, now, epoch, &answer));
+            }
         }
+        let answer =
+            self.call(format!("add_epoch {epoch}"), self.node.add_epoch(spec.clone())).await;
         self.check(|model, ledger, now| model.check_epoch(ledger, now, epoch, &answer));
     }
 
@@ -221,9 +223,9 @@ impl Client {
 
     /// Asks for the status, and returns whether the node is ready.
     pub async fn status(&self) -> bool {
-        let lacking = self.model().lacking_roots(&self.ledger());
+        let (asked_at, lacking) = (self.world.now(), self.model().lacking_roots(&self.ledger()));
         let Ok(status) = self.call("status".into(), self.node.status()).await else { return false };
-        self.check(|model, ledger, _| model.check_status(ledger, &lacking, &status));
+        self.check(|model, ledger, _| model.check_status(ledger, (asked_at, &lacking), &status));
         status.readiness.is_ok()
     }
 

@@ -138,11 +138,7 @@ impl Script {
     #[track_caller]
     pub fn check(&self, frail: &Frail, model: &ModelStore) {
         // A store need not forget the witnesses of a rooted block.
-        let without = |it: &Recovered| Recovered {
-            witnessed: Vec::new(),
-            grounds: <_>::default(),
-            ..it.clone()
-        };
+        let without = |it: &Recovered| Recovered { witnessed: Vec::new(), ..it.clone() };
         assert_eq!(without(&frail.recovered), without(&model.recovered()));
         self.check_between(frail, model, &[], &[]);
     }
@@ -207,7 +203,7 @@ impl Script {
             let mut lost = before.witnesses(slot).into_iter().filter(|it| !held.contains(it));
             let is_covered = |block: Option<BlockRef>| rooted.is_some() && block.as_ref() == rooted;
             assert!(
-                lost.all(|it| is_covered(it.signed_header().block()) || !it.signed_header().last),
+                lost.all(|it| is_covered(it.header().block()) || !it.header().last),
                 "a witness of {slot} is lost"
             );
         }

@@ -44,6 +44,10 @@ impl<H: Host> Core<H> {
                 Ok(()) => answer(reply, Ok(())),
                 Err(_) => self.waiters.add(Awaited::Ready, reply),
             },
+            Command::AwaitCurrent(reply) => match self.protocol.currency(now) {
+                Ok(()) => answer(reply, Ok(())),
+                Err(_) => self.waiters.add(Awaited::Current, reply),
+            },
             Command::BeginBlock { attempt, parent, begun, outcome } => {
                 answer(begun, self.begin_block(attempt, parent, outcome));
             }
@@ -108,14 +112,13 @@ impl<H: Host> Core<H> {
                 self.protocol.fill_from(now, slot);
                 self.waiters.add(Awaited::InstructionsSaved, reply);
             }
-            Command::AddEpoch { spec, is_latest, stored, reply } => {
-                let added = Awaited::EpochAdded(spec.first_slot);
-                let is_forgotten = spec.first_slot < self.protocol.cluster().kept_from();
-                let checked =
-                    if is_latest { Ok(()) } else { self.protocol.check_open_epoch(&spec) };
-                match checked.and_then(|()| self.protocol.add_old_epoch(now, spec, stored)) {
-                    Ok(()) if is_forgotten => answer(reply, Ok(())),
-                    Ok(()) => self.waiters.add(added, reply),
+            Command::AddEpoch { spec, stored, reply } => {
+                let first = spec.first_slot;
+                match self.protocol.add_old_epoch(now, spec, stored) {
+                    Ok(()) => {
+                        let last = self.protocol.cluster().epoch(first).spec().last_slot;
+                        self.waiters.add(Awaited::EpochSaved(first, last), reply)
+                    }
                     Err(refusal) => answer(reply, Err(refusal.into())),
                 }
             }
@@ -183,7 +186,12 @@ impl<H: Host> Core<H> {
         let live = self.subscribers.events.add_for(|event| {
             matches!(
                 event,
-                Event::Ready | Event::NotReady(_) | Event::DiskFault | Event::DiskRecovered
+                Event::Ready
+                    | Event::NotReady(_)
+                    | Event::Current
+                    | Event::NotCurrent(_)
+                    | Event::DiskFault
+                    | Event::DiskRecovered
             )
         })?;
         Ok(Subscription { live, replay: None, owed: Default::default() })
@@ -247,7 +255,10 @@ impl<H: Host> Core<H> {
     ) {
         let disk = &mut self.stats.disk;
         let synced = writes.iter().any(|write| {
-            !matches!(write, Write::Set(_) | Write::Discard(_) | Write::UseReserve(_))
+            !matches!(
+                write,
+                Write::Set(_) | Write::Witness(_) | Write::Discard(_) | Write::UseReserve(_)
+            )
         });
         if synced { &mut disk.sync_time } else { &mut disk.write_time }.record(took);
         for (write, result) in writes.into_iter().zip(results) {

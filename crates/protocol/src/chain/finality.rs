@@ -61,11 +61,11 @@ impl Finality {
         self.writing.is_some_and(|root| slot <= root.slot)
     }
 
-    /// Whether the client has named a root that is not connected.
-    pub(crate) fn lacks_root(&self, forks: &Forks) -> bool {
-        self.waiting.keys().any(|&root| !forks.is_connected(Some(root)))
-            || forks.awaited_start().is_some()
-            || self.premature.is_some_and(|slot| Some(slot) > forks.tip().map(|tip| tip.slot))
+    /// The slots of the roots that the client has named and that are not connected.
+    pub(crate) fn lacking_roots(&self, forks: &Forks) -> impl Iterator<Item = Slot> {
+        let named = self.waiting.keys().copied().filter(|&root| !forks.is_connected(Some(root)));
+        let premature = self.premature.filter(|&slot| Some(slot) > forks.tip().map(|tip| tip.slot));
+        named.chain(forks.awaited_start()).map(|root| root.slot).chain(premature)
     }
 
     /// The slot of the latest root that the client has named and that is not durable yet.
@@ -78,10 +78,10 @@ impl Finality {
         self.waiting.len() == 1 && self.trail.traced_bytes() > bytes
     }
 
-    /// The named roots, the `vouched` blocks, and those that are known to be ancestors of either.
-    pub(crate) fn covered(&self, forks: &Forks, vouched: &[BlockRef]) -> BTreeSet<BlockRef> {
+    /// The named roots, and the blocks that are known to be their ancestors.
+    pub(crate) fn covered(&self, forks: &Forks) -> BTreeSet<BlockRef> {
         let mut covered = BTreeSet::new();
-        let named = self.waiting.keys().chain(&self.writing).chain(vouched).copied();
+        let named = self.waiting.keys().chain(&self.writing).copied();
         for block in self.trail.blocks().chain(named) {
             // Where one ancestry joins another, the rest of it has been counted.
             _ = forks.ancestry(block).all(|ancestor| covered.insert(ancestor));

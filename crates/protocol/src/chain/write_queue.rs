@@ -129,11 +129,6 @@ pub(crate) struct WriteQueue {
     has_written_since: bool,
     /// Whether a [`Write::Trial`] is under way.
     is_trying: bool,
-    /// The latest slot of which a set or a block has failed to be written. It outlasts the fault, which a small
-    /// write can end on a disk that is still full.
-    failed_slot: Option<Slot>,
-    /// When a set was last offered.
-    offered_at: Time,
     /// The sets of the blocks that may take the store's reserve, at most two, and when a write of one last failed.
     reserved_for: Vec<SetId>,
     reserve_failed_at: Option<Time>,
@@ -161,11 +156,6 @@ impl WriteQueue {
             let largest_set = set_bytes.min(env.cluster.largest_block_bytes());
             out.write(Write::Trial(largest_set + BLOCK_OVERHEAD_BYTES as usize));
         }
-    }
-
-    /// Whether a write has failed so lately that others should wait.
-    pub(crate) fn is_backing_off(&self, now: Time) -> bool {
-        self.failed_at.is_some_and(|at| now <= at + FAILURE_BACKOFF)
     }
 
     /// Whether repair should fetch more.
@@ -284,19 +274,6 @@ impl WriteQueue {
         self.queued_at.front().is_some_and(|&at| now >= at + STALLED_AFTER)
     }
 
-    /// Whether the disk hangs or fails at present (D4). Any failing write counts, since it stops repair. The store
-    /// may confirm a block's sets and then hang on the block, which `is_writing_block` tells.
-    pub(crate) fn is_failing(&self, now: Time, is_writing_block: impl FnOnce() -> bool) -> bool {
-        self.has_fault()
-            || self.is_stalled(now)
-            || (now >= self.offered_at + STALLED_AFTER && is_writing_block())
-    }
-
-    /// Whether the disk has failed to store something of a slot after `tip` (D4).
-    pub(crate) fn has_failed_after(&self, tip: Option<Slot>) -> bool {
-        self.failed_slot > tip
-    }
-
     /// How many more bytes may wait for the disk, if this node's own blocks hold `unrecorded` bytes.
     fn spare_bytes(&self, env: &Env, unrecorded: usize) -> usize {
         let waiting = self.queued_bytes + if self.is_stalled(env.now) { unrecorded } else { 0 };
@@ -317,7 +294,6 @@ impl WriteQueue {
         set: Set,
         unrecorded: usize,
     ) -> bool {
-        self.offered_at = env.now;
         let taken = self.spare_bytes(env, unrecorded) > 0;
         if taken {
             self.queued_at.push_back(env.now);
@@ -356,6 +332,10 @@ impl WriteQueue {
         write: &Write,
         result: Result<(), WriteFailed>,
     ) {
+        if matches!(write, Write::Witness(_) | Write::Sync) {
+            // These have an event of their own, and must not hold back the repair that frees a full disk.
+            return;
+        }
         if let Write::NoteLeader(slot, note) = *write {
             // Nothing waits for a note, so its failure is no disk fault.
             self.queued_notes = self.queued_notes.saturating_sub(1);
@@ -382,13 +362,11 @@ impl WriteQueue {
             _ => false,
         };
         if result.is_err() {
-            let (slot, set) = match write {
-                Write::Set(set) => Some((set.header().slot, set.header().id())),
-                Write::Block(info, _) => Some((info.block.slot, info.block.id.into())),
+            let set = match write {
+                Write::Set(set) => Some(set.header().id()),
+                Write::Block(info, _) => Some(info.block.id.into()),
                 _ => None,
-            }
-            .unzip();
-            self.failed_slot = self.failed_slot.max(slot);
+            };
             if set.is_some_and(|set| self.reserved_for.contains(&set)) {
                 self.reserve_failed_at = Some(env.now);
             }

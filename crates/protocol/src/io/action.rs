@@ -4,7 +4,7 @@ use kestrel_shred::{BlockRef, EquivocationProof, SetId, SignRequest, Slot};
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::leaders::HeldProof;
-use crate::io::errors::{NotReady, PublishError};
+use crate::io::errors::{NotCurrent, NotReady, PublishError};
 use crate::io::query::Query;
 use crate::io::storage::{BlockInfo, Dropped, Write};
 use crate::tree::summary::FirstWaveSummary;
@@ -83,6 +83,9 @@ pub enum Event {
     /// The damaged copy of a proof that was reported before has been replaced. This is no news to a client,
     /// unless a replay had to leave the proof out.
     ProofMended(HeldProof),
+    /// The disk is full, failing or stalled, and has not taken the signed headers of this slot. The node tries again
+    /// with those that it has room for in memory. If it loses them, it may not notice a second version of the slot.
+    EvidenceUnsaved(Slot),
     /// The block is durably on the rooted chain. This is reported for each block, oldest first.
     Rooted(BlockRef),
     /// A root that the client asked for, and that had to be fetched first, turned out not to
@@ -97,10 +100,14 @@ pub enum Event {
     /// A block that this node had accepted for publishing will not be finished, or was sent and could not
     /// be stored.
     PublishFailed(Slot, PublishError),
-    /// The node has caught up with its peers, for the first time or again.
+    /// The node holds the roots that its client has named, for the first time or again.
     Ready,
     /// The node is no longer ready, or is still not ready but for another reason.
     NotReady(NotReady),
+    /// The node has caught up with a recent root, for the first time or again.
+    Current,
+    /// The node is no longer current.
+    NotCurrent(NotCurrent),
     /// A late epoch or opening shows that the slot's leader did not sign this block, and it is gone
     /// from memory and disk. Its descendants stay, but are no longer connected.
     Voided(BlockRef),
@@ -117,7 +124,7 @@ impl From<Dropped> for Event {
     fn from(dropped: Dropped) -> Self {
         match dropped {
             Dropped::Pruned(block) => Self::Pruned(block),
-            Dropped::Voided(block) | Dropped::SetAside(block) => Self::Voided(block),
+            Dropped::Voided(block) => Self::Voided(block),
         }
     }
 }

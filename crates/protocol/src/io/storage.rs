@@ -1,10 +1,8 @@
 //! The contract between the protocol and the store that keeps its blocks.
 //! `kestrel_testkit::store_contract` checks every implementation against it.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, Header, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
+    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot, Witness,
 };
 
 use crate::cluster::epoch::{EpochDigest, EpochSpec};
@@ -23,24 +21,6 @@ pub struct BlockInfo {
     pub signer: PublicKey,
 }
 
-/// What let a block in. It is stored with that, since the rest of a copied folder may be older (I8).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Ground {
-    /// The validator file's epoch. So it is taken to be for whatever an earlier build has stored.
-    File,
-    /// The later epoch that begins at this slot.
-    Epoch(Slot),
-    /// No epoch that is kept, but a root or, for a proof, a note or the peers.
-    Other,
-}
-
-impl Ground {
-    /// The epoch that begins at `first`.
-    pub fn of_epoch(first: Slot) -> Self {
-        if first == Slot(0) { Self::File } else { Self::Epoch(first) }
-    }
-}
-
 /// What the client has told the node, and a restart must not undo.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default)]
@@ -51,14 +31,8 @@ pub struct Instructions {
     pub start: Option<BlockRef>,
     /// The slot back to which the rooted chain is to be filled in.
     pub fill_from: Option<Slot>,
-    /// Blocks that a named root covers, and that count although the stored epochs may rule them out. A
-    /// restart voids none of them (I8). They are no more than the node holds or is about to fetch.
-    pub vouched: BTreeSet<BlockRef>,
-    /// The digest of the validator file's leaders at the last start, by which the next sees a correction (I8).
+    /// The digest of the validator file's leaders at the last start, by which the next refuses a changed file (I8).
     pub file_digest: Option<u64>,
-    /// The first slot in which the last start put something in doubt. The folder may lack an epoch from there on,
-    /// so no correction explains what is ruled out there. It is kept only with a `file_digest`.
-    pub doubted_from: Option<Slot>,
 }
 
 /// Something that is taken out of the store, and why.
@@ -68,9 +42,6 @@ pub enum Dropped {
     Pruned(BlockRef),
     /// A block whose signer does not lead its slot.
     Voided(BlockRef),
-    /// A block that an epoch has voided. A later epoch may show it to be right, so the store only marks
-    /// it, and keeps its bytes until it is [restored](Write::Restore), written again, rooted or pruned.
-    SetAside(BlockRef),
 }
 
 impl Dropped {
@@ -80,7 +51,7 @@ impl Dropped {
     /// The block, unless this is a proof.
     pub fn block(&self) -> Option<BlockRef> {
         match *self {
-            Self::Pruned(block) | Self::Voided(block) | Self::SetAside(block) => Some(block),
+            Self::Pruned(block) | Self::Voided(block) => Some(block),
         }
     }
 
@@ -96,25 +67,10 @@ impl Dropped {
     }
 }
 
-/// How many *witnesses* are kept in memory: those of the latest slots. The others are only on disk, and none
-/// is removed unless its set is rooted. A witness is a signed shred of a version that is not held as a block, because
-/// it was dropped, invalid or never finished (E1).
+/// How many of the latest slots with [witnesses](Write::Witness) a node keeps in mind. It asks the store for the others.
 pub const KEPT_WITNESSES: usize = 1024;
 
-/// A witness takes 4 kB for ever, which is too much for a lower set that is smaller than this.
-const MIN_LOWER_WITNESS_SET_BYTES: u32 = 32 << 10;
-
-/// Whether a lost version that has stored this set may leave a *lower* witness of it, beside that of its
-/// highest. Sets that are far apart do not conflict, so versions of any lengths keep the same numbers: 1, 3, 7, 15
-/// and so on. Each set's id covers all before it, so two versions then conflict unless they share over half of
-/// the shorter one's sets (E1).
-pub fn leaves_lower_witness(header: &Header) -> bool {
-    header.number > 0
-        && (u32::from(header.number) + 1).is_power_of_two()
-        && header.len >= MIN_LOWER_WITNESS_SET_BYTES
-}
-
-/// One change to the store. Every write except `Set`, `Discard` and `UseReserve` must be durable
+/// One change to the store. Every write except `Set`, `Witness`, `Discard` and `UseReserve` must be durable
 /// before it is acknowledged. Any write may be repeated, and a write that fails must leave everything
 /// else as it was.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -131,8 +87,6 @@ pub enum Write {
     /// Make a block of these sets, given in order. The write fails if any of the sets is not held.
     /// If the block is already held, this replaces its damaged sets, and a rooted block stays
     /// rooted. If it is the parent of the rooted chain's first block, the chain now begins with it.
-    /// Its [`Ground`] is the latest epoch that the store has of its slot, unless the block is vouched for.
-    /// If it was [set aside](Dropped::SetAside), this erases the mark.
     Block(BlockInfo, Vec<SetId>),
     /// Append these held blocks, oldest first, to the rooted chain. The last is the new root.
     Root(Vec<BlockRef>),
@@ -141,24 +95,21 @@ pub enum Write {
     Start(Vec<BlockRef>),
     /// Begin the rooted chain with this held block, which is the parent of its first block.
     Extend(BlockRef),
-    /// Remove these blocks and proofs, having first recorded each with the slot of the root. What
+    /// Remove these blocks, having first recorded each with the slot of the root. What
     /// is absent is only recorded. If any of the blocks is rooted, the write fails and changes
-    /// nothing. If it fails otherwise, some of them may be gone. A shred of each block's last set
-    /// stays as a witness, and one of each set that [`leaves_lower_witness`] as a [lower](Self::LowerWitnesses) one.
+    /// nothing. If it fails otherwise, some of them may be gone. No witness is touched.
     Drop(Vec<Dropped>),
-    /// Erase the record that these blocks were dropped or [set aside](Dropped::SetAside).
-    Restore(Vec<BlockRef>),
     /// Drop the slot's sets that no block has claimed.
     Discard(Slot),
     /// Let these sets, in place of any named before, and their blocks take the space that the store has
     /// set aside. They are of the next finalized block or the start's parent, which it takes to free a full disk.
     UseReserve(Vec<SetId>),
-    /// Keep these shreds as witnesses, one for each set, until that set is rooted. One may be left out if two of its slot and
-    /// signer conflict already. If the write fails, they may be kept all the same.
-    Witnesses(Vec<Shred>),
-    /// The same for a version's lower sets, and for the highest so far of a block that may yet be completed. They take
-    /// none of the room that a full disk has set aside.
-    LowerWitnesses(Vec<Shred>),
+    /// Keep a witness for ever, and make it readable at once. A shred takes the place of its set's header. The store
+    /// may forget a slot's witnesses once all of them are of its rooted block. A witness is durable once a later
+    /// `Block` or `Sync` has succeeded, if no write but a `Set` has failed in between, and once the store is closed.
+    Witness(Witness),
+    /// Make the earlier witnesses durable.
+    Sync,
     /// Note who led this slot, in place of any earlier note. It is kept for ever, unless the slot's block is rooted. If the
     /// write fails, the note can be read all the same, and the store tries it again with the next note or root.
     NoteLeader(Slot, PublicKey),
@@ -168,7 +119,7 @@ pub enum Write {
     Lead(Slot),
     /// Replace the client's instructions. A crash may leave some fields old and others new.
     Instructions(Instructions),
-    /// Keep a validator set.
+    /// Keep a validator set, in place of any with the same first slot.
     Epoch(EpochSpec),
     /// Forget the validator sets that begin before this slot, whether they are held or lost. If the
     /// write fails, they may be forgotten all the same.
@@ -201,18 +152,12 @@ pub struct Recovered {
     /// The latest [`RECENTLY_ROOTED`](Self::RECENTLY_ROOTED) blocks of the rooted chain, oldest
     /// first. Damage can make the list begin later, but it has no gap and ends with the root.
     pub recently_rooted: Vec<BlockInfo>,
-    /// Every completed block that is not on the rooted chain, whatever its slot, unless it is set aside.
+    /// Every completed block that is not on the rooted chain, whatever its slot.
     pub blocks: Vec<BlockInfo>,
-    /// The held blocks that are [set aside](Dropped::SetAside).
-    pub set_aside: Vec<BlockInfo>,
-    /// The ground of each block of those two lists, unless that is the validator file.
-    pub grounds: BTreeMap<BlockRef, Ground>,
     /// The slot and the signer of each proof, in order.
     pub proofs: Vec<(Slot, PublicKey)>,
-    /// The latest slots that have a witness, in order and each once.
+    /// The latest [`KEPT_WITNESSES`] slots that have a witness, in order and each once.
     pub witnessed: Vec<Slot>,
-    /// No later slot than this has a witness that `witnessed` leaves out.
-    pub older_witnesses_until: Option<Slot>,
     /// The latest [`Dropped::KEPT`] entries given to [`Write::Drop`], oldest first and each once,
     /// without those that were removed and are held again.
     pub dropped: Vec<Dropped>,
@@ -259,8 +204,8 @@ pub trait StoreReader {
     /// The latest [note](Write::NoteLeader) of this slot.
     fn noted_leader(&mut self, slot: Slot) -> Option<PublicKey>;
 
-    /// The witnesses of a slot. A block that is being dropped has its witness before it is gone.
-    fn witnesses(&mut self, slot: Slot) -> Vec<Shred>;
+    /// The witnesses of a slot.
+    fn witnesses(&mut self, slot: Slot) -> Vec<Witness>;
 
     /// The latest slot up to `until` that has a witness.
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot>;

@@ -3,9 +3,10 @@
 //!
 //! This file has the calls for publishing and for reading the node's state. [`on_packet`] follows a
 //! packet, [`on_write`] the result of a write, [`on_root`] the calls that name blocks, [`on_leaders`]
-//! those that say who leads a slot, [`on_evidence`] two versions on their way to a proof,
+//! those that say who leads a slot, [`on_evidence`] two versions on their way to a proof, [`on_proof`] its adoption,
 //! [`on_follow`] those for followers, [`on_peers`] the reuse of a peer's
-//! index, and [`on_clock`] a step of the wall clock. [`timers`] lists what happens as time passes, and
+//! index, and [`on_clock`] a step of the wall clock. [`on_readiness`] says whether the node is fit to
+//! vote and answer. [`timers`] lists what happens as time passes, and
 //! [`view`] gathers what an operator is told of the peers.
 
 mod on_clock;
@@ -16,6 +17,8 @@ mod on_leaders;
 mod on_message;
 mod on_packet;
 mod on_peers;
+mod on_proof;
+mod on_readiness;
 mod on_root;
 mod on_write;
 mod timers;
@@ -38,7 +41,9 @@ use crate::cluster::Cluster;
 use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
+use crate::equivocation::halves::Halves;
 use crate::equivocation::versions::Versions;
+use crate::equivocation::witnesses::WitnessLog;
 use crate::feedback::Feedback;
 use crate::follow::{Following, Secrets};
 use crate::ingest::Ingest;
@@ -46,14 +51,14 @@ use crate::io::action::{Action, Transmit};
 use crate::io::compute::Compute;
 use crate::io::counters::Counters;
 use crate::io::env::Env;
-use crate::io::errors::{NotReady, PublishError, SignerFault, StartError};
+use crate::io::errors::{PublishError, SignerFault, StartError};
 use crate::io::outputs::Outputs;
 use crate::io::storage::{BlockInfo, Dropped, Recovered};
 use crate::leader::Leader;
 use crate::led_slots::LedSlots;
 use crate::partners::Partners;
 use crate::peers::Peers;
-use crate::readiness::{Observed, Readiness};
+use crate::readiness::Readiness;
 use crate::relay::Relay;
 use crate::relay::maps::RelayMaps;
 use crate::repair::Repair;
@@ -119,6 +124,8 @@ pub struct Protocol {
     is_extending: bool,
     equivocations: Equivocations,
     versions: Versions,
+    witnesses: WitnessLog,
+    halves: Halves,
     repair: Repair,
     server: Server,
     freshness: Freshness,
@@ -140,11 +147,15 @@ impl Protocol {
         compute: Arc<dyn Compute>,
         now: Time,
     ) -> Result<Self, StartError> {
-        for spec in recovered.epochs.iter().cloned() {
-            cluster = Arc::new(cluster.with_epoch(spec)?);
+        let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
+        let last_file = recovered.instructions.file_digest.filter(|_| holds_blocks);
+        if last_file.is_some_and(|digest| digest != cluster.file_digest) {
+            return Err(StartError::OtherLeaders);
         }
-        if !recovered.lost_epochs.is_empty() {
-            cluster = Arc::new(cluster.with_lost_epochs(&recovered.lost_epochs));
+        // The simulator's nodes share one cluster for as long as none changes it.
+        if !(recovered.epochs.is_empty() && recovered.lost_epochs.is_empty()) {
+            let stored = cluster.with_stored_epochs(&recovered.epochs)?;
+            cluster = Arc::new(stored.with_lost_epochs(&recovered.lost_epochs)?);
         }
         if recovered.epochs_kept_from > cluster.kept_from() {
             cluster = Arc::new(cluster.keeping_epochs_from(recovered.epochs_kept_from));
@@ -158,8 +169,6 @@ impl Protocol {
         let peers = Peers::new(secret, &cluster, now);
         let mut out = Outputs::new(now, auth, peers, seed);
         let env = Env::new(now, cluster, keys.key, compute);
-        let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
-        let is_first_start = !holds_blocks && recovered.instructions.start.is_none();
         let mut this = Self {
             server: Server::default(),
             freshness: Freshness::new(&env, out.peers.process_clock(now), holds_blocks),
@@ -184,13 +193,12 @@ impl Protocol {
             records: Records::new(&recovered),
             is_extending: false,
             equivocations: Equivocations::default(),
-            versions: Versions::new(
-                take(&mut recovered.witnessed),
-                recovered.older_witnesses_until,
-            ),
+            versions: Versions::new(take(&mut recovered.witnessed)),
+            witnesses: WitnessLog::default(),
+            halves: Halves::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
-            readiness: Readiness::new(&env, is_first_start),
+            readiness: Readiness::new(&env),
             sweep_at: now,
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             signatures: SignatureBudget::default(),
@@ -199,20 +207,19 @@ impl Protocol {
             env,
             out,
         };
-        this.resume(&recovered);
+        this.resume();
         this.recall_proofs(recovered.proofs);
         Ok(this)
     }
 
     /// Says that this node has run before, as a store that was not new shows. Call it first of all. Nothing which an
-    /// earlier process has answered is then answered again (T4), and the node takes no part in a launch (D4).
+    /// earlier process has answered is then answered again (T4).
     pub fn note_earlier_process(&mut self) {
         self.freshness.note_earlier_process();
-        self.readiness.note_earlier_process(&self.env);
     }
 
     /// Finishes whatever a crash may have interrupted.
-    fn resume(&mut self, recovered: &Recovered) {
+    fn resume(&mut self) {
         // The first root may have reached the disk before the instruction. Filling in must not move where the node joined.
         let first_rooted = self.forks.start().map(|info| info.block);
         self.records.instructions.start = self.records.instructions.start.max(first_rooted);
@@ -220,9 +227,8 @@ impl Protocol {
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         self.forget_old_epochs();
         self.note_first_known_slot();
-        self.restore_allowed_blocks();
-        self.doubt_what_is_ruled_out(recovered);
-        self.void_usurpers(Slot(0)..=Slot(u64::MAX), &self.vouched_blocks(), Dropped::SetAside);
+        self.records.instructions.file_digest = Some(self.env.cluster.file_digest);
+        self.void_usurpers(Slot(0)..=Slot(u64::MAX));
         self.want_lacking_parents();
         if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
             // Only a clock that has been set back can refuse the start, and the client then names
@@ -238,34 +244,6 @@ impl Protocol {
                 self.repair.want(parent, Reason::Ancestor);
             }
         }
-    }
-
-    fn update_readiness(&mut self) {
-        let tip = self.forks.tip_up_to(self.env.schedule().latest_possible(self.env.now));
-        let tip = tip.map(|block| block.slot);
-        let lacks_root = self.finality.lacks_root(&self.forks);
-        let unanswered_at = self.status_poller.unanswered_at(self.env.now);
-        // Upstreams know a follower by the key that it greets them with, whatever any epoch has listed.
-        // A member with the wrong key follows too, because it hears no other, but it cannot lead.
-        let me = self.env.me.filter(|_| self.env.is_member() || !self.out.is_following());
-        let listed = me.map(|me| *self.env.cluster.transport_key(me));
-        let has_wrong_key = listed.is_some_and(|key| key != self.keys.transport_key.public());
-        let (forks, upstreams) = (&self.forks, &self.following.upstreams);
-        let mut writing = self.ingest.assembly.blocks_being_written(|block| forks.lacks(block));
-        let is_disk_failing =
-            self.write_queue.is_failing(self.env.now, || writing.next().is_some());
-        let cannot_store = is_disk_failing || self.write_queue.has_failed_after(tip);
-        let observed = Observed {
-            forks,
-            tip,
-            lacks_root,
-            cannot_store,
-            is_disk_failing,
-            unanswered_at,
-            has_wrong_key,
-            upstreams,
-        };
-        self.readiness.update(&self.env, &mut self.out, observed);
     }
 
     /// The next packet to send.
@@ -297,7 +275,7 @@ impl Protocol {
         let [parent_slot, root_slot] = [parent, self.root()].map(|block| block.map(|b| b.slot));
         if leader != self.env.public_key {
             Err(PublishError::NotLeader { slot, leader })
-        } else if !self.readiness.may_lead(&self.env) {
+        } else if !self.readiness.may_lead() {
             Err(PublishError::NotReady)
         } else if !(root_slot..Some(slot)).contains(&parent_slot)
             || parent.is_some_and(|it| !it.is_consistent())
@@ -400,16 +378,6 @@ impl Protocol {
         self.out.authenticator()
     }
 
-    /// Whether the node is ready at `now`, or else why not.
-    ///
-    /// It takes the time so that the answer is right even straight after a pause, before the next
-    /// [`tick`](Self::tick). A node does not lead until it has been ready once, or has lacked only a root.
-    /// After that it leads whether it is ready or not, since refusing would turn a network's bad moment
-    /// into a halt.
-    pub fn readiness(&self, now: Time) -> Result<(), NotReady> {
-        self.readiness.state(now)
-    }
-
     /// Whether a block that the store does not hold may be reported as not existing (D6). Without
     /// an `id`, the question is about any block of `slot`. If this is false, the node must say that
     /// it does not know yet.
@@ -441,10 +409,9 @@ impl Protocol {
         held.all(|it| it.signer == leader).then_some(leader)
     }
 
-    /// The blocks of `slot` that have been voided or are in doubt, and do not count although the store still has them.
+    /// The blocks of `slot` that have been voided, and do not count although the store still has them.
     pub fn voided_blocks(&self, slot: Slot) -> Vec<BlockRef> {
-        let voiding = self.voided().iter().filter_map(Dropped::block).filter(|it| it.slot == slot);
-        self.forks.set_aside_in(slot).chain(voiding).collect()
+        self.voided().iter().filter_map(Dropped::block).filter(|it| it.slot == slot).collect()
     }
 
     /// What has been voided and no longer counts, although the store has not confirmed that yet.

@@ -176,6 +176,7 @@ impl Protocol {
             if let Some(block) = coded.header().block() {
                 self.finality.note_signed(self.env.now, block);
             }
+            self.keep_witness(&coded.shred(0));
             self.ingest.assembly.adopt(self.env.now, &coded);
             self.feed(&coded);
             self.store_set(&coded);
@@ -214,7 +215,6 @@ impl Protocol {
                 forks: &self.forks,
                 deadlines: &self.deadlines,
                 equivocations: &self.equivocations,
-                backed: self.readiness.backed(),
                 feed: &self.following.upstreams.reception,
                 long_over: self.status_poller.reached_by(self.env.now - delay),
                 may_fetch: self.write_queue.has_room(self.env.now),
@@ -242,11 +242,6 @@ impl Protocol {
                 self.update_readiness();
             }
             self.replace_false_start();
-            self.restore_final_blocks();
-            if self.records.is_saving_epochs() {
-                // A block that waits for its epoch may have turned out to be final.
-                self.store_waiting_blocks();
-            }
             self.finality.write_next(&mut self.out, &self.forks);
             self.use_covered_sets();
         } else {

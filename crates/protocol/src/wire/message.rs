@@ -10,6 +10,7 @@ use crate::wire::lease::{Follow, Offer};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, Route};
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
+use crate::wire::shown::Shown;
 use crate::wire::shred_bitmap::ShredBitmap;
 use crate::wire::status::Status;
 
@@ -38,25 +39,16 @@ pub enum Message {
     Nothing(Nonce),
     /// Part of the answer to [`Request::Headers`]. They need no signatures: their hashes are known.
     Headers(Nonce, Vec<Header>),
-    /// The answer to [`Request::Status`]: my latest connected block, whether I am ready, and how I am set up.
-    Tip(Nonce, Option<BlockRef>, PeerState, Digests),
+    /// The answer to [`Request::Status`]: my latest connected block, and how I am set up.
+    Tip(Nonce, Option<BlockRef>, Digests),
     /// A follower keeps its place at an upstream, and may ask for a feed.
     Follow(Nonce, Follow),
     /// The upstream's answer.
     Offer(Nonce, Offer),
     /// I cannot tell that the first nonce is fresh. Ask again by my clock, which now shows the second.
     Clock(Nonce, Nonce),
-}
-
-/// What a node says of itself with its tip (D4).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PeerState {
-    /// It is not ready, but has been since it started, or holds the root that its client has named.
-    Informed = 0,
-    /// It is ready.
-    Ready = 1,
-    /// It is not ready, and may have lost blocks with its disk. So what it lacks proves nothing.
-    Uninformed = 2,
+    /// Signed headers, to be compared or as part of a proof.
+    Shown(Shown),
 }
 
 /// Short digests of what nodes must agree on. [`Cluster::digests`](crate::Cluster::digests) gives them.
@@ -126,6 +118,7 @@ const TIP: u8 = 10;
 const ASK_RELAY_MAP: u8 = 11;
 const ACK: u8 = 12;
 const CLOCK: u8 = 13;
+const SHOWN: u8 = 14;
 const FOLLOW: u8 = 20;
 const OFFER: u8 = 21;
 const STATUS: u8 = 30;
@@ -205,6 +198,11 @@ impl Message {
                 out.put_u64_le(reading.0);
                 out
             }
+            Self::Shown(shown) => {
+                let mut out = start(SHOWN, shown.word());
+                shown.write_to(&mut out);
+                out
+            }
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
             Self::Request(nonce, request) => request.encode(*nonce),
             Self::RelayMap(part) => {
@@ -216,9 +214,8 @@ impl Message {
                 let headers = headers.iter().flat_map(Header::to_bytes);
                 start(HEADERS, nonce.0).into_iter().chain(headers).collect()
             }
-            Self::Tip(nonce, tip, state, digests) => {
+            Self::Tip(nonce, tip, digests) => {
                 let mut out = start(TIP, nonce.0);
-                out.put_u8(*state as u8);
                 out.put_u64_le(digests.settings);
                 if let Some(tip) = tip {
                     out.put_u64_le(tip.slot.0);
@@ -256,6 +253,7 @@ impl Message {
         match bytes.first().copied() {
             Some(ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_STATUS | FOLLOW) => Flow::Request,
             Some(NOTHING | HEADERS | TIP | OFFER | CLOCK) => Flow::Answer,
+            Some(SHOWN) => Flow::Evidence,
             _ => Flow::AmongMembers,
         }
     }
@@ -281,6 +279,7 @@ impl Message {
             }
             ACK => Self::Ack(Slot(word), Ack::read(take(rest))?),
             STATUS => Self::Status(Status::read(Slot(word), rest)?),
+            SHOWN => Self::Shown(Shown::read(word, take(rest))?),
             NOTHING => Self::Nothing(nonce),
             CLOCK => Self::Clock(nonce, Nonce(rest.try_get_u64_le().ok()?)),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
@@ -291,8 +290,6 @@ impl Message {
                 Self::Headers(nonce, headers.collect::<Result<_, _>>().ok()?)
             }
             TIP => {
-                let states = [PeerState::Informed, PeerState::Ready, PeerState::Uninformed];
-                let state = *states.get(usize::from(rest.try_get_u8().ok()?))?;
                 let settings = rest.try_get_u64_le().ok()?;
                 let tip = match rest {
                     [] => None,
@@ -302,7 +299,7 @@ impl Message {
                     [] => None,
                     _ => Some((slot(rest)?, rest.try_get_u64_le().ok()?)),
                 };
-                Self::Tip(nonce, tip, state, Digests { settings, epoch })
+                Self::Tip(nonce, tip, Digests { settings, epoch })
             }
             _ => Self::Request(nonce, Request::read(kind, rest)?),
         })

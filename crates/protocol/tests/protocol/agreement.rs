@@ -19,6 +19,7 @@ fn with_other_fanout(mut file: ValidatorFile) -> ValidatorFile {
 fn restart_with(net: &mut Net, node: usize, file: ValidatorFile) {
     let usual = std::mem::replace(&mut net.cluster, Arc::new(Cluster::new(file).unwrap()));
     net.restart(node, Disk::default());
+    net.set_last_root(node, None);
     net.cluster = usual;
 }
 
@@ -40,13 +41,11 @@ fn a_node_with_other_settings_says_so_until_its_peers_agree_with_it_or_fall_sile
         restart_with(&mut net, 3, with_other_fanout(file.clone()));
         net.run(10_000);
         assert_eq!(readiness(&net, 3), Err(NotReady::OtherSettings));
-        assert!(!schedule.is_clock() || !net.nodes[3].saw(&Event::Ready));
         assert!(!net.nodes[..3].iter().any(was_ever_told_of_a_difference));
 
         net.nodes[3].linked = false;
         net.run(16_000);
-        let alone = if schedule.is_clock() { Err(NotReady::Isolated) } else { Ok(()) };
-        assert_eq!(readiness(&net, 3), alone);
+        assert_eq!(readiness(&net, 3), Ok(()));
         net.nodes[3].linked = true;
         net.run(10_000);
         assert_eq!(readiness(&net, 3), Err(NotReady::OtherSettings));
@@ -113,9 +112,10 @@ fn the_digest_of_the_settings_covers_what_needs_agreement_and_nothing_else() {
 
 /// What node 3 says after a block of slot 5, if its epoch is the others' with this `change`.
 fn readiness_with_an_epoch(change: fn(&mut EpochSpec)) -> Result<(), NotReady> {
-    let mut net = launch(ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 4]) });
+    let mut net =
+        launch(ending(3, ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 4]) }));
     for node in 0..4 {
-        let mut spec = EpochSpec::new(Slot(5), (0..4).map(|it| validator(it, 10)).collect());
+        let mut spec = EpochSpec::new(onward(5), (0..4).map(|it| validator(it, 10)).collect());
         if node == 3 {
             change(&mut spec);
         }
@@ -144,7 +144,7 @@ fn an_epoch_that_is_only_written_otherwise_or_starts_at_another_slot_is_no_diffe
     let changes: [fn(&mut EpochSpec); 5] = [
         |spec| spec.validators.reverse(),
         |spec| spec.validators[1].address.set_port(9),
-        |spec| spec.last_slot = Some(Slot(99)),
+        |spec| spec.last_slot = Slot(99),
         |spec| spec.max_block_bytes = Some(8_000_000),
         |spec| (spec.first_slot, spec.validators[1].stake) = (Slot(4), 7),
     ];

@@ -21,8 +21,7 @@ fn one_seed_gives_one_plan_and_another_seed_another() {
 
 #[test]
 fn sparse_numbering_changes_the_slots_numbers_and_not_their_times() {
-    let rest =
-        "[[epoch]]\nfirst_slot = 9\nforetold = true\n[[fault]]\nkind = 'truncate'\nuntil_slot = 3";
+    let rest = "[[epoch]]\nfirst_slot = 9\n[[fault]]\nkind = 'truncate'\nuntil_slot = 3";
     let [dense, sparse] =
         [false, true].map(|it| script(&format!("consensus.sparse = {it}\n{rest}")));
     assert_eq!(chain_slots(&sparse), Vec::from_iter((3..40).map(|height| height << 16)));
@@ -278,9 +277,9 @@ fn an_epoch_is_given_three_seconds_ahead_unless_a_fault_keeps_it_back() {
 }
 
 #[test]
-fn a_node_that_is_left_alone_need_not_end_ready_whatever_its_stake() {
+fn a_node_that_is_left_alone_must_still_end_ready() {
     let alone = "validators = { count = 4, stake = 'zipf:4' }\nfault = [{ pick = 'nodes:1-3' }]";
-    assert_eq!(script(alone).must_end_ready(), [0; 0]);
+    assert_eq!(script(alone).must_end_ready(), [0]);
     assert_eq!(script(&alone.replace("1-3", "2-3")).must_end_ready(), [0, 1]);
 }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use kestrel_protocol::{RootedSigner, StoreReader};
 use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
+    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot,
 };
 
 use crate::error::{Error, Result};
@@ -325,7 +325,7 @@ impl StoreReader for WithArchived {
         self.local.noted_leader(slot)
     }
 
-    fn witnesses(&mut self, slot: Slot) -> Vec<Shred> {
+    fn witnesses(&mut self, slot: Slot) -> Vec<kestrel_shred::Witness> {
         self.local.witnesses(slot)
     }
 
