@@ -191,6 +191,24 @@ def test_proofs_reach_nodes_that_were_away_survive_restarts_and_verify_offline(c
     assert verify(shreds.make_proof(sets[0][0], sets[1][0])) == 1
 
 
+def test_unfinished_versions_that_part_in_their_middles_are_proved_after_a_kill(cluster):
+    rogue, slot = cluster.rogue, cluster.rogue.next_slot()
+    short, long = (rogue.sign(slot, None, [["same", 5 * SET], [seed, 8 * SET]]) for seed in "ab")
+    cluster.network.isolate_all()
+    rogue.wait_live(slot)
+    for node, sets in zip(cluster.nodes, (short.sets[:6], long.sets[:12])):
+        rogue.send(node.index, [each_set[0] for each_set in sets], wire.LATER_WAVE)
+    time.sleep(3)
+    each(cluster.nodes[:2], lambda node: (node.kill(), node.start()))
+    cluster.network.isolate_all(False)
+    for node in cluster.nodes:
+        wait_for(lambda: node.told("equivocation", slot), "the versions to meet")
+    proof = bytes.fromhex(cluster.nodes[4].proofs()[0][1])
+    (cluster.folder / "proof").write_bytes(proof)
+    command = [KESTREL, "verify-proof", "proof", "--validators", "validators.toml"]
+    assert proof[0] == 3 and subprocess.run(command, cwd=cluster.folder).returncode == 0
+
+
 def test_a_proof_that_is_outside_the_coding_rule_is_adopted(cluster):
     def too_few_recoveries(fields, payloads):
         fields["r"] = 1

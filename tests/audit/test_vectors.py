@@ -92,7 +92,8 @@ def test_transport_keys_match():
 def test_messages_match():
     block = wire.u64(PARENT[0]) + PARENT[1]
     report = wire.encode_report(wire.Report([0, 35, None, 900], 83, {2, 17}))
-    header = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0].header
+    shred = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0]
+    header, signed = shred.header, bytes(shred.header) + shred.signature
     partial_ack = wire.encode_ack(wire.Ack({0, 1, 3, 12}, age=2, shortfall=41))
     settings, epoch = RULES.settings_digest(), wire.u64(0) + RULES.epoch_digest()
     made = {
@@ -104,6 +105,9 @@ def test_messages_match():
         "ask_headers": (wire.ASK_HEADERS, NONCE, block + wire.u64(1)),
         "ask_tail": (wire.ASK_TAIL, NONCE, wire.u64(3)),
         "ask_status": (wire.ASK_STATUS, NONCE, wire.u64(1, 2, 4)),
+        "shown_header_of_the_block_x": (wire.SHOWN, 0, signed),
+        "shown_half_with_that_header": (wire.SHOWN, 1, signed + PARENT[1]),
+        "shown_lacking": (wire.SHOWN, 2, PARENT[1]),
         "nothing": (wire.NOTHING, NONCE),
         "clock": (wire.CLOCK, NONCE, wire.u64(1 << 63 | 0x1112131415161718)),
         "headers_of_the_block_x": (wire.HEADERS, NONCE, bytes(header)),
@@ -152,6 +156,16 @@ def test_the_proof_matches(sets):
     first, second = shreds.check_proof(RULES, PROOF)
     assert first == sets[0][first.index]
     assert shreds.make_proof(first, second) == PROOF
+
+
+def test_the_proof_with_headers_matches_and_needs_every_byte_of_them(sets):
+    proof = bytes.fromhex(VECTORS["proof_with_headers"])
+    first, second = shreds.check_proof(RULES, proof)
+    headers = b"".join(bytes(each.header) + each.signature for each in (sets[1][0], second))
+    assert first == sets[0][0] and proof == b"\3" + headers + PROOF[1:]
+    for at in range(1 + len(headers)):
+        with pytest.raises(shreds.Malformed):
+            shreds.check_proof(RULES, proof[:at] + bytes([proof[at] ^ 1]) + proof[at + 1 :])
 
 
 def test_a_proof_with_any_byte_changed_is_refused():

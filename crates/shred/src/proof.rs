@@ -187,8 +187,9 @@ mod tests {
     /// A shred of each of the six sets of a version.
     fn version(signer: u8, slot: u64, byte: u8) -> Vec<Shred> {
         let shredder =
-            Shredder::new(CLUSTER, key(signer), CodingRule::new(1, 1).unwrap(), Slot(slot), None);
-        shredder.sets(&[byte; 6000]).map(|set| set.shred(0).into()).collect()
+            Shredder::new(CLUSTER, key(signer), CodingRule::new(2, 2).unwrap(), Slot(slot), None);
+        let block = Vec::from_iter((0..12_000).map(|at| (at % 251) as u8 ^ byte));
+        shredder.sets(&block).map(|set| set.shred(0).into()).collect()
     }
 
     fn in_format_3(headers: [&Shred; 2], [first, second]: [&Shred; 2]) -> Vec<u8> {

@@ -16,6 +16,7 @@ _PLACE = struct.Struct("<H32sB")
 # The bytes of a header that a shred carries, and of a node in a Merkle path.
 _SENT, _NODE = 89, 28
 INDEX_AT = _SENT + 64
+_SIGNED = _HEADER.size + 64
 
 
 class Malformed(ValueError):
@@ -243,14 +244,22 @@ def make_proof(first, second):
 
 def check_proof(rules, encoded):
     """The two shreds of a sound proof. Raises Malformed for anything else."""
-    if len(encoded) < 3 or encoded[0] != 2:
+    start = {b"\2": 1, b"\3": 1 + 2 * _SIGNED}.get(encoded[:1])
+    if start is None or len(encoded) < start + 2:
         raise Malformed("a proof of an unknown format")
-    split = 3 + int.from_bytes(encoded[1:3], "little")
-    pair = Shred.parse(encoded[3:split]), Shred.parse(encoded[split:])
-    if not conflict(pair[0].header, pair[1].header):
+    split = start + 2 + int.from_bytes(encoded[start : start + 2], "little")
+    pair = Shred.parse(encoded[start + 2 : split]), Shred.parse(encoded[split:])
+    own = [(shred.header, shred.signature) for shred in pair]
+    apart = [encoded[at : at + _SIGNED] for at in range(1, start, _SIGNED)]
+    rivals = [(Header.parse(each[:-64]), each[-64:]) for each in apart] or own
+    for (header, _), shred in zip(rivals, pair):
+        fits = (header.slot, header.signer) == (shred.header.slot, shred.header.signer)
+        if not header.well_formed() or not fits or conflict(header, shred.header):
+            raise Malformed("a shred is not of its header's version")
+    if not conflict(rivals[0][0], rivals[1][0]):
         raise Malformed("the headers do not conflict")
     leader = rules.leader_key(pair[0].header.slot)
-    is_signed = all(verifies(leader, s.header.message(rules.id), s.signature) for s in pair)
+    is_signed = all(verifies(leader, h.message(rules.id), by) for h, by in own + rivals)
     if pair[0].header.signer != leader or not is_signed:
         raise Malformed("the slot's leader did not sign both shreds")
     return pair

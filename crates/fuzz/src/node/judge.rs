@@ -233,10 +233,7 @@ impl Judge {
             }
             Event::Equivocation(proof) => {
                 assert!(!leads(proof.slot()), "E2: a proof against an honest leader");
-                proof
-                    .shreds()
-                    .iter()
-                    .for_each(|half| self.check_leader_signed(half.signed_header()));
+                proof.signed_headers().for_each(|header| self.check_leader_signed(header));
             }
             _ => {}
         }

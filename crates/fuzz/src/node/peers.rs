@@ -4,7 +4,7 @@
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
     Ack, Body, LANDMARKS, Message, Nonce, Position, Probe, RelayMap, RelayMapId, Report, Request,
-    Route, ShredBitmap, Time, ValidatorIndex,
+    Route, Shown, ShredBitmap, Time, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
@@ -127,6 +127,19 @@ impl Peers {
                 if send { shreds } else { Vec::new() }
             }
             PeerAction::Mutation { set, mutation } => return mutation.apply(rig, set),
+            PeerAction::Shreds { set, which, route: form @ 253.. } => {
+                let [one, other] = [set, which as u8].map(|it| pick(&rig.judge.sets, it));
+                let Some((one, other)) = one.zip(other).map(|it| (*it.0.header(), *it.1.header()))
+                else {
+                    return;
+                };
+                let shown = match form {
+                    253 => Shown::Headers(vec![one, other]),
+                    254 => Shown::Half(Box::new(one), other.id()),
+                    _ => Shown::Lacking(one.id()),
+                };
+                vec![Message::Shown(shown).encode()]
+            }
             PeerAction::Shreds { set, which, route } => {
                 let route = match route % 16 {
                     13 => Route::LATER_WAVE,

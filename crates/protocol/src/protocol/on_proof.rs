@@ -25,9 +25,6 @@ impl Protocol {
     ) -> Result<Option<PublicKey>, Unreadable> {
         let remembered = self.forks.rooted_at(slot).map(|info| info.signer);
         let rooted = if self.forks.is_long_final(slot) { stored.rooted } else { Ok(remembered) };
-        if slot < self.env.first_known_slot {
-            return Ok(rooted?.or(stored.noted));
-        }
         StoredLeader { rooted, ..stored }.with(&self.env.cluster, slot)
     }
 
@@ -166,6 +163,6 @@ impl Protocol {
 
     /// Whether who led a slot is known only for as long as its opening or its epoch is remembered.
     pub(super) fn may_forget_leaders(&self) -> bool {
-        self.env.schedule().is_opened_by_client() || self.env.cluster.epochs().len() > 1
+        self.env.schedule().is_opened_by_client() || !self.env.cluster.is_fixed()
     }
 }

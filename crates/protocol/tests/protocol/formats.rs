@@ -7,12 +7,12 @@ use kestrel_protocol::{
     Ack, Assignment, Authenticator, Bitmap, Body, Cluster, ENVELOPE_BYTES, FeedPlace, Follow,
     Greeting, MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, NodeKeys, Nonce, Offer, Packet,
     PathKeys, Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route,
-    Settings, ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees, default_map,
-    guest_pair_key,
+    Settings, Shown, ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees,
+    default_map, guest_pair_key,
 };
 use kestrel_shred::{
-    BareShred, BlockRef, CodedSet, EquivocationProof, PAYLOAD_BYTES, PublicKey, SecretKey,
-    Shredder, Slot,
+    BareShred, BlockRef, CodedSet, EquivocationProof, Half, PAYLOAD_BYTES, PublicKey, SecretKey,
+    Shred, Shredder, Slot,
 };
 use proptest::prelude::*;
 use serde_json::{Value, json};
@@ -120,7 +120,8 @@ fn wave_vector(cluster: &Cluster, (shows, id, map): (&str, u8, RelayMap)) -> Val
 /// One of each form of message, but for the relay maps.
 fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
     let (slot, set, challenge) = (PARENT.slot, PARENT.id.into(), 0x1112_1314_1516_1718);
-    let header = **sets_of(cluster, b"x")[0].header();
+    let signed = *sets_of(cluster, b"x")[0].header();
+    let header = *signed;
     let round_trips = [Some(0), Some(35), None, Some(900)].map(|ms| ms.map(Duration::from_millis));
     let report = Report {
         position: Position::new(round_trips),
@@ -143,6 +144,9 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ("ask_headers", ask(Request::Headers { slot, set, oldest: Slot(1) })),
         ("ask_tail", ask(Request::Tail(slot))),
         ("ask_status", ask(Request::Status { from: Slot(1), proofs: vec![Slot(2), Slot(4)] })),
+        ("shown_header_of_the_block_x", Message::Shown(Shown::Headers(vec![signed]))),
+        ("shown_half_with_that_header", Message::Shown(Shown::Half(Box::new(signed), set))),
+        ("shown_lacking", Message::Shown(Shown::Lacking(set))),
         ("nothing", Message::Nothing(NONCE)),
         ("clock", Message::Clock(NONCE, Nonce(1 << 63 | challenge))),
         ("headers_of_the_block_x", Message::Headers(NONCE, vec![header])),
@@ -223,6 +227,8 @@ fn vectors() -> Value {
     let whole = |route, set: usize, index| Body::Shred(route, sets[set].shred(index).into());
     let bare = Body::Bare(RelayMapId::FIRST_WAVE, BareShred::from(&sets[1].shred(11)));
     let proof = EquivocationProof::new(sets[0].shred(0).into(), empty[0].shred(0).into());
+    let half = Half::new(*sets[1].header(), sets[0].shred(0).into()).unwrap();
+    let with_headers = EquivocationProof::from_halves(half, Shred::from(empty[0].shred(0)).into());
     let large_map = sign(&cluster, RelayMapId::FIRST_WAVE, &incompressible_map(1501));
     let seed_of = |public| *(0..).map(key).find(|it| it.public() == public).unwrap().seed();
     let named = messages(&cluster).into_iter().map(|(name, it)| (name.into(), to_hex(&it).into()));
@@ -257,6 +263,7 @@ fn vectors() -> Value {
         "with_transport_keys": transport_vector(),
         "messages": serde_json::Map::from_iter(named),
         "proof_against_an_empty_version": hex::encode(proof.unwrap().to_bytes()),
+        "proof_with_headers": hex::encode(with_headers.unwrap().to_bytes()),
     })
 }
 

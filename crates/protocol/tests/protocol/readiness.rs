@@ -161,7 +161,8 @@ fn nodes_with_hung_disks_are_behind_within_five_seconds_and_current_once_they_ha
     (5..7).for_each(|node| net.nodes[node].stalled = Some(Vec::new()));
     let last = net.publish(3, tip, b"final");
     net.run(100);
-    net.apply_one_write(6);
+    // These are the set's witness and the set.
+    (0..2).for_each(|_| net.apply_one_write(6));
     assert!(matches!(net.nodes[6].stalled.as_deref(), Some([Write::Block(..)])));
     link(&mut net, 2..5, false);
     net.run(4900);

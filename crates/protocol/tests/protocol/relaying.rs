@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::{Body, Counter, Event, Message, RelayMapId, Route, ValidatorFile};
+use kestrel_protocol::{Body, Counter, Event, Message, RelayMapId, Route, Shown, ValidatorFile};
 use kestrel_shred::{Place, Slot};
 
 use crate::net::{Disk, Net, Sent, bytes, file, id_of, ms};
@@ -65,17 +65,20 @@ fn no_relay_sends_a_shred_to_a_node_twice_in_one_wave() {
 
     let (mut relayed, mut shown) = (BTreeSet::new(), vec![BTreeSet::new(); 30]);
     for Sent { from, to, body, .. } in net.recorded() {
+        // Each node shows four peers the last header of what it has completed.
+        if let Body::Message(bytes) = &body
+            && let Ok(Message::Shown(Shown::Headers(headers))) = Message::parse(bytes)
+        {
+            assert!(
+                bytes.len() == 194 && headers[0].block() == Some(block) && shown[from].insert(to)
+            );
+        }
         let Some((route, place)) = shred_in(&body) else { continue };
         match route {
             Route::Tree(map) => {
                 assert!(from == 0 || relayed.insert((to, map, place.set, place.index)))
             }
-            // The one exception: each node shows four peers the end of what it has completed.
-            Route::Evidence => {
-                assert_eq!(place.set, block.id.into());
-                assert!(shown[from].insert(to));
-            }
-            Route::Repair | Route::Ancestor(_) => panic!("nobody lacks a block"),
+            Route::Evidence | Route::Repair | Route::Ancestor(_) => panic!("nobody lacks a block"),
             Route::Feed | Route::Push => panic!("there are no followers and no partners"),
         }
     }
