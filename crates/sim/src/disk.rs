@@ -36,7 +36,9 @@ impl SimDisk {
         let shares_sync =
             |(start, _, waiting): &(_, _, Write)| *start >= now && is_durable(waiting);
         let cost = match &write {
-            Write::Set(set) => transfer(set.data().len()),
+            Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => {
+                transfer(set.data().len())
+            }
             Write::Witness(witness) => {
                 transfer(witness.shred().map_or(SignedHeader::BYTES, |it| it.as_bytes().len()))
             }
@@ -101,5 +103,13 @@ pub(crate) fn corrupt(store: &mut ModelStore, rng: &mut Rng) {
 }
 
 fn is_durable(write: &Write) -> bool {
-    !matches!(write, Write::Set(_) | Write::Witness(_) | Write::Discard(_) | Write::UseReserve(_))
+    !matches!(
+        write,
+        Write::Set(_)
+            | Write::BulkSet(_)
+            | Write::FinalSet(_)
+            | Write::Witness(_)
+            | Write::Discard(_)
+            | Write::UseReserve(_)
+    )
 }

@@ -175,7 +175,7 @@ impl Judge {
 
     pub fn asked_to_write(&mut self, write: &Write) {
         match write {
-            Write::Set(set) => {
+            Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => {
                 self.check_header(set.header());
                 let coded = CodedSet::encode(set).expect("I4: stored a badly coded set");
                 // Until its epoch is known, a block that a root covers may have any size.

@@ -30,7 +30,7 @@ const UNASKED_RECORD_BYTES: usize = 32;
 /// The end of the log, and what has been staged there.
 pub struct Log {
     shared: Arc<Shared>,
-    keeper: Keeper,
+    pub keeper: Keeper,
     pub appender: Appender,
     pub reserve: Reserve,
     /// A commit that ends beyond this offset seals its segment.
