@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::ensure;
 use kestrel_protocol::{BlockInfo, Cluster};
 use kestrel_shred::Slot;
-use kestrel_store::{Error, Reader, is_vacant};
+use kestrel_store::{Error, Reader};
 
 use crate::Outcome;
 use crate::verdict::Output;
@@ -40,7 +40,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let reader = match Reader::open(&args.folder) {
-        Err(flaw @ (Error::DamagedFile(_) | Error::NoIdentity(_))) if !is_vacant(&args.folder) => {
+        Err(flaw @ (Error::NeedsRecovery(_) | Error::LostIdentity(_))) => {
             say!("error: {flaw}");
             return Ok(ExitCode::FAILURE);
         }
@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Outcome {
     if let Some(location) = &args.archive {
         reader.set_archive(kestrel_archive::open(location)?);
     }
-    let cluster = args.validators.map(|file| read_cluster(&file, &reader)).transpose()?.flatten();
+    let cluster = args.validators.map(|file| read_cluster(&file, &reader)).transpose()?;
     let out = &mut Output;
     let listed = list(out, &reader, args.from)?;
     let verified = !args.verify || verify(out, &reader, cluster.as_ref())?;
@@ -57,14 +57,14 @@ pub fn run(args: Args) -> Outcome {
 }
 
 /// The cluster as the folder's node knew it: the validator file, plus the epochs that are stored in
-/// the folder. `None` if one of those is lost or damaged, which verifying reports.
-fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Option<Cluster>> {
+/// the folder.
+fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Cluster> {
     let cluster = kestrel_node::read_validator_file(file)?;
     let (given, found) = (cluster.id(), reader.cluster());
     ensure!(given == found, "the validator file is for cluster {given}, the folder for {found}");
-    let Ok(epochs) = reader.epochs() else { return Ok(None) };
+    let epochs = reader.epochs();
     let cluster = cluster.with_stored_epochs(&epochs)?;
-    Ok(Some(cluster.keeping_epochs_from(reader.epochs_kept_from()?)))
+    Ok(cluster.keeping_epochs_from(reader.epochs_kept_from()))
 }
 
 /// Prints the folder's contents, and returns whether the rooted chain could be read to its end.
@@ -116,9 +116,7 @@ fn verify(out: &mut impl Write, reader: &Reader, cluster: Option<&Cluster>) -> i
     let verdict = reader.verify(&|slot| cluster?.signer(slot).copied());
     let signatures = match cluster {
         Some(_) => "and their signatures",
-        None => {
-            "and their signatures, but not who leads (that takes --validators, and sound epochs)"
-        }
+        None => "and their signatures, but not who leads (that takes --validators)",
     };
     let (blocks, bytes, proofs) = (verdict.blocks, verdict.bytes, verdict.proofs);
     writeln!(out, "\nchecked {blocks} blocks ({bytes} bytes) and {proofs} proofs, {signatures}")?;

@@ -41,6 +41,7 @@ mod log;
 mod log_queue;
 mod node;
 mod plan;
+mod recover;
 mod verdict;
 mod verify_proof;
 
@@ -71,6 +72,7 @@ enum Command {
     Client(client::Command),
     VerifyProof(verify_proof::Args),
     Inspect(inspect::Args),
+    Recover(recover::Args),
     Completions(completions::Args),
     #[cfg(feature = "lab")]
     #[command(flatten)]
@@ -93,6 +95,7 @@ fn main() -> ExitCode {
         Command::Client(command) => on_runtime(client::run(command)),
         Command::VerifyProof(args) => verify_proof::run(args),
         Command::Inspect(args) => inspect::run(args),
+        Command::Recover(args) => recover::run(args),
         Command::Completions(args) => completions::run(args, Cli::command()),
         #[cfg(feature = "lab")]
         Command::Lab(command) => lab::run(command),

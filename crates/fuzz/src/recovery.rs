@@ -1,5 +1,5 @@
-//! Fuzzes opening a damaged data folder. The store may refuse the folder, or lose the damaged data.
-//! It must never give a wrong answer, and it must accept whatever it lost when that is written
+//! Fuzzes opening a damaged data folder. The store may refuse the folder until it has been recovered, or
+//! lose the damaged data. It must never give a wrong answer, and it must accept whatever it lost when that is written
 //! again.
 
 use std::sync::LazyLock;
@@ -15,7 +15,7 @@ use crate::{cast, pick, script};
 
 const PAGE: usize = 4096;
 
-/// The number of rooted blocks, which is enough to fill one page of the chain file.
+/// The number of rooted blocks, which is enough to fill one page of the index.
 const ROOTED: usize = 35;
 
 struct Block {
@@ -58,6 +58,7 @@ static PROOF: LazyLock<EquivocationProof> = LazyLock::new(|| {
 static FOLDER: LazyLock<Image> = LazyLock::new(|| {
     let folder = Folder::default();
     let (mut store, _) = folder.open_store().unwrap();
+    store.set_segment_bytes(8 * PAGE as u64);
     let epoch = Write::Epoch(cast::epoch(Slot(500)..=Slot(599), cast::STAKES));
     let blocks = BLOCKS.iter().flat_map(|block| block.writes.clone());
     let others = [root(), Write::Lead(Slot(4)), Write::Proof(PROOF.clone()), epoch];
@@ -134,7 +135,10 @@ pub fn store(input: &[u8]) {
     }
     let (mut store, recovered) = match folder.open_store() {
         Ok(opened) => opened,
-        Err(Error::DamagedFile(_) | Error::NoIdentity(_)) => return,
+        Err(Error::NeedsRecovery(_)) => {
+            folder.recover().and_then(|()| folder.open_store()).unwrap()
+        }
+        Err(Error::LostIdentity(_)) => return,
         Err(error) => panic!("{error}"),
     };
     let is_rooted = |root| BLOCKS[..ROOTED].iter().any(|block| block.info.block == root);

@@ -69,8 +69,6 @@ pub enum Error {
     DamagedProof(Slot),
     #[error("the block is in the archive, which cannot be read now: {0}")]
     ArchiveDown(String),
-    #[error("the index of the rooted chain is damaged, and is being made again")]
-    Rebuilding { needs_archive: bool },
     #[error("the subscriber fell too far behind; subscribe again from the last rooted slot")]
     Lagged,
     #[error(
@@ -90,9 +88,6 @@ impl From<kestrel_store::Error> for Error {
             kestrel_store::Error::Damaged(block) => Self::Damaged(block),
             kestrel_store::Error::Archive(cause) => Self::ArchiveDown(cause.to_string()),
             kestrel_store::Error::WrongArchive(why) => Self::ArchiveDown(why.to_string()),
-            kestrel_store::Error::Rebuilding { needs_archive } => {
-                Self::Rebuilding { needs_archive }
-            }
             other => Self::Store(other.to_string()),
         }
     }

@@ -10,7 +10,7 @@ use kestrel_protocol::{
     Uncached,
 };
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
-use kestrel_store::Store;
+use kestrel_store::{Recovery, RecoveryReport, Store};
 use tokio::sync::watch;
 
 use crate::client::block::BlockReader;
@@ -77,6 +77,25 @@ impl Node {
     /// may be on a disk that is not mounted yet, and the mount would hide what a new one had stored.
     pub fn format(config: &Config) -> Result<(), StartError> {
         Ok(Store::format(config.disk(), &config.data_dir, config.cluster.id())?)
+    }
+
+    /// Rebuilds the config's data folder from its segments and its archive, and drops its signing floor.
+    /// `progress` is told how many segments have been read, and how many there are.
+    ///
+    /// Call it on an operator's order, when a start has asked for it. It accepts what is missing as lost.
+    pub fn recover(
+        config: &Config,
+        progress: impl FnMut(usize, usize),
+    ) -> Result<RecoveryReport, StartError> {
+        let mut recovery = Recovery::open(config.disk(), &config.data_dir)?;
+        let (found, expected) = (recovery.cluster(), config.cluster.id());
+        if found != expected {
+            return Err(kestrel_store::Error::OtherCluster { found, expected }.into());
+        }
+        if let Some(history) = &config.history {
+            recovery.set_archive(history.archive.clone())?;
+        }
+        Ok(recovery.run(progress)?)
     }
 
     /// Opens the data folder that [`format`](Self::format) has made, binds the socket and starts the node's
@@ -206,7 +225,7 @@ impl Node {
         if open(None).await? {
             return Ok(());
         }
-        let stored = self.reads.search(move |it| Ok(it.chain(slot.., 1)?.pop())).await?;
+        let stored = self.reads.start(move |it| Ok(it.chain(slot.., 1)?.pop())).await?;
         open(Some(stored.ok_or(Error::NotYetKnown(slot))?)).await.map(drop)
     }
 
@@ -407,8 +426,7 @@ impl Node {
             Ok(RootStatus::Fetching) => durable.await.map(|()| RootOutcome::Fetching),
             // The protocol remembers only the end of the chain, and the store has the rest.
             Err(refusal @ Error::Root(RootError::Backwards { .. })) => {
-                let rooted =
-                    self.reads.search(move |reader| Ok(reader.rooted(block.slot)?)).await?;
+                let rooted = self.reads.start(move |reader| Ok(reader.rooted(block.slot)?)).await?;
                 rooted
                     .filter(|info| info.block == block)
                     .map(|_| RootOutcome::Rooted)
@@ -480,7 +498,7 @@ impl Node {
         };
         match add(spec.clone(), None).await {
             Err(Error::Epoch(BadCluster::EpochUnchecked(first))) => {
-                let stored = self.reads.search(move |it| Ok(it.chain(first.., 1)?.pop())).await?;
+                let stored = self.reads.start(move |it| Ok(it.chain(first.., 1)?.pop())).await?;
                 add(spec, stored).await
             }
             answer => answer,

@@ -39,14 +39,8 @@ pub(crate) fn open(
             cause: cause.into(),
         })?;
     }
-    let (mut store, recovered) =
-        Store::open_formatted(config.disk(), data_dir, config.cluster.id())?;
+    let (mut store, recovered) = Store::open_on(config.disk(), data_dir, config.cluster.id())?;
     store.set_cache_bytes(config.cache_bytes);
-    if recovered.root.is_some() || !recovered.blocks.is_empty() {
-        for file in store.reader().damaged_states() {
-            tracing::warn!("{}", kestrel_store::Flaw::State(file));
-        }
-    }
     if let (Some(before), None) = (store.reader().needs_archive_before(), &config.history) {
         return Err(StartError::NoArchive(before));
     }
@@ -60,9 +54,6 @@ pub(crate) fn open(
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
     if !store.is_new() {
         protocol.note_earlier_process();
-    }
-    for lost in protocol.cluster().lost_epochs() {
-        tracing::error!("{}", kestrel_store::Error::LostEpoch(lost));
     }
 
     store.keep_reserve(protocol.cluster().largest_block_bytes());

@@ -3,12 +3,13 @@
 //!     cargo run --release -p kestrel-store --example load -- FOLDER STORES BLOCK_BYTES SLOTS
 
 use std::error::Error;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::{BlockInfo, Write};
 use kestrel_shred::{ClusterId, CodingRule, SecretKey, Set, Shredder, Slot};
-use kestrel_store::Store;
+use kestrel_store::{OsDisk, Store};
 use rustix::time::{ClockId, clock_gettime};
 
 const CLUSTER: ClusterId = ClusterId([1; 32]);
@@ -32,7 +33,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let (stores, blocks): (u32, _) = (stores.parse()?, make_chain(len.parse()?, slots.parse()?));
     let folder = tempfile::tempdir_in(folder)?;
-    let open = |index: u32| Store::open(&folder.path().join(index.to_string()), CLUSTER);
+    let open = |index: u32| {
+        let path = folder.path().join(index.to_string());
+        Store::format(Arc::new(OsDisk), &path, CLUSTER).and_then(|()| Store::open(&path, CLUSTER))
+    };
     let stores = (0..stores).map(open).collect::<Result<Vec<_>, _>>()?;
 
     let (start, count, blocks) = (Instant::now() + SLOT, stores.len() as u32, &blocks);

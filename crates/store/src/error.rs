@@ -4,10 +4,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_shred::{BlockRef, ClusterId, Slot};
+use kestrel_shred::{BlockRef, ClusterId};
 
-use crate::archive_id::WrongArchive;
-use crate::version::{FORMAT, OLDEST_FORMAT};
+use crate::archive::identity::WrongArchive;
+
+/// The format of the data folders that this program reads and writes.
+pub const FORMAT: u32 = 7;
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -47,9 +49,6 @@ pub enum Error {
         .0.display()
     )]
     Formatted(PathBuf),
-    /// The path is not a data folder.
-    #[error("{} is not a data folder: it has no identity file", .0.display())]
-    NoIdentity(PathBuf),
     /// The folder was made for another cluster.
     #[error("the data folder belongs to cluster {found}, not to cluster {expected}")]
     OtherCluster {
@@ -58,17 +57,32 @@ pub enum Error {
         /// The one that was asked for.
         expected: ClusterId,
     },
-    /// The folder was made by another version of this program.
-    #[error(
-        "the data folder is in format {0}, and only formats {OLDEST_FORMAT} to {FORMAT} are known"
-    )]
+    /// The folder was made by an earlier version of this program.
+    #[error("the data folder is in format {0}: bring it to format {FORMAT} with `kestrel migrate`")]
+    OldFormat(u32),
+    /// The folder was made by a version of this program that is too old or too new.
+    #[error("the data folder is in format {0}, and this program knows only format {FORMAT}")]
     UnknownFormat(u32),
-    /// A file that cannot be fetched from peers has no copy left that passes its checksum.
-    #[error("{} is damaged beyond repair", .0.display())]
-    DamagedFile(PathBuf),
-    /// A validator set was stored, and its file is gone.
-    #[error("the epoch that starts at slot {0} has been lost; give it to the node again")]
-    LostEpoch(Slot),
+    /// A record passes its checksum, and this program would never have written it.
+    #[error("{} has a record that only a later version of this program can read", .0.display())]
+    UnknownRecord(PathBuf),
+    /// A file lacks what the rest of the folder says that it has. No crash or single bad sector does that.
+    #[error(
+        "{} is missing, damaged, or older than the rest of the data folder: put it back, or stop \
+         the node and rebuild the folder with `kestrel recover`",
+        .0.display()
+    )]
+    NeedsRecovery(PathBuf),
+    /// Both copies of the folder's identity are lost, and with them the key of every other file.
+    #[error(
+        "{} is missing or damaged, and nothing can be read without it: put back any copy of it, or \
+         move the data folder away and make a new one with `kestrel format`",
+        .0.display()
+    )]
+    LostIdentity(PathBuf),
+    /// Segments have moved to an archive, and none was given.
+    #[error("a part of the data folder has moved to an archive: name that archive in the config")]
+    NoArchive,
     /// The store should hold the block, but cannot read it. `Reader::take_damaged` reports the
     /// block too.
     #[error("block {0} is damaged on disk, and must be fetched again")]
@@ -76,22 +90,18 @@ pub enum Error {
     /// The block, or one of its sets, is not in the store.
     #[error("block {0} is not held")]
     NotHeld(BlockRef),
-    /// The block has moved to the archive, from which `Reader::read_archived` reads it.
+    /// A part of the block has moved to the archive, which this reader does not call.
     #[error("block {0} has moved to the archive")]
     Archived(BlockRef),
-    /// A [prompt](crate::Reader::prompt) reader, or a write, needs a damaged page of the chain's index.
-    #[error("the index of the rooted chain is damaged, and is being made again")]
-    Rebuilding {
-        /// Whether only a reader that may wait for the archive can go on. If not, some pages have
-        /// been mended, and the same call goes on from there.
-        needs_archive: bool,
-    },
     /// The archive refused or failed.
     #[error("the archive failed: {0}")]
     Archive(Arc<io::Error>),
-    /// The archive answers, but is not the one that holds this folder's chain.
+    /// The archive answers, but is not the one that holds this folder's segments.
     #[error(transparent)]
     WrongArchive(#[from] WrongArchive),
+    /// A bulk write would take the folder over its limit. That is no fault: try it again soon.
+    #[error("the data folder is at its limit, until more has moved to the archive")]
+    NoRoom,
     /// The block cannot be the next root.
     #[error("block {0} does not extend the rooted chain")]
     OffChain(BlockRef),

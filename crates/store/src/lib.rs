@@ -1,23 +1,21 @@
-//! Blocks, the root, proofs and validator sets on disk.
+//! Blocks, roots, evidence, validator sets and the signing record on disk, in one log.
 //!
 //! One [`Store`] applies the protocol's [`Write`](kestrel_protocol::Write)s, while any number of
 //! [`Reader`]s read. A write that has been acknowledged as durable survives a power cut at any
-//! instant. Checksums detect damaged data, which is never returned; the block is
-//! [reported](Reader::take_damaged) so that it can be fetched and written again. The root and its
-//! ancestors are never dropped, but an [`Archiver`] can move the ancestors to an [`Archive`].
+//! instant, a failed sync, a full disk and one bad sector. Damaged bytes are never returned: the block is
+//! [reported](Reader::take_damaged), so that it can be fetched and written again.
 //!
-//! Each slot has one file, which holds the data of its sets and then a *manifest* that lists them.
-//! The file is named after the slot, so there is no separate index to update: a block costs one
-//! sync, and pruning a fork usually just removes a file. `docs/storage.md` specifies the format.
+//! The log is a row of *segments*. A *commit* appends *frames* to the last one, and syncs it once. A
+//! frame has the bytes of sets once, and *records* twice. The *checkpoint* and the *index* only repeat
+//! what the records say, so that a start and a lookup are quick. `docs/storage.md` specifies the format.
 //!
-//! A set is *loose* until a completed block *claims* it. A *commit* is a group of writes that are
-//! synced together. In the source, each module imports only those before it: `io`, `format`, `read`
-//! and `write`.
+//! A set is *loose* until a completed block *claims* it. In the source, each module imports only those
+//! before it: `io`, `format`, `state`, `read`, `check` and `write`.
 //!
 //! ```
 //! use kestrel_protocol::{BlockInfo, Write};
 //! use kestrel_shred::{ClusterId, CodingRule, SecretKey, Shredder, Slot};
-//! use kestrel_store::Store;
+//! use kestrel_store::{OsDisk, Store};
 //!
 //! let (cluster, leader) = (ClusterId([1; 32]), SecretKey::from_seed([2; 32]));
 //! let mut shredder = Shredder::new(cluster, leader, CodingRule::default(), Slot(7), None);
@@ -27,6 +25,7 @@
 //! let claim = Write::Block(BlockInfo { block, parent: None, len: 7, signer }, vec![set.header().id()]);
 //!
 //! let folder = tempfile::tempdir()?;
+//! Store::format(std::sync::Arc::new(OsDisk), folder.path(), cluster)?;
 //! let (mut store, _) = Store::open(folder.path(), cluster)?;
 //! for result in store.apply(&[Write::Set(set), claim, Write::Root(vec![block])]) {
 //!     result?;
@@ -39,24 +38,28 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-mod archive_id;
+mod archive;
+mod check;
 mod error;
 mod format;
 mod io;
 mod read;
-mod version;
+mod state;
 mod write;
 
-pub use archive_id::{ArchiveId, WrongArchive};
-pub use error::Error;
-pub use format::archive_identity::{archive_id, init_archive};
-pub use format::folder::is_vacant;
+pub use archive::archiver::Archiver;
+pub use archive::identity::{ArchiveId, WrongArchive, archive_id, init_archive};
+pub use archive::link::ArchiveCounts;
+pub use archive::serving::{Download, Plan, Presence};
+pub use check::copies::Flaw;
+pub use check::scrub::Scrubber;
+pub use check::verify::VerifyReport;
+pub use error::{Error, FORMAT};
 pub use io::archive::Archive;
 pub use io::disk::{Access, Disk, DiskFile, OsDisk};
-pub use read::ahead::Download;
-pub use read::reader::{BlockSets, Reader};
-pub use read::scrub::Scrubber;
-pub use read::verify::{Flaw, VerifyReport};
-pub use version::FORMAT;
-pub use write::archiver::{ArchiveCounts, Archiver};
+pub use read::blocks::BlockSets;
+pub use read::reader::Reader;
+pub use write::keeper::Keeper;
+pub use write::limit::{DiskSpace, Limit};
+pub use write::recover::{Recovery, RecoveryReport};
 pub use write::store::Store;

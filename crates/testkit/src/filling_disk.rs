@@ -74,10 +74,6 @@ impl<D: Disk + ?Sized> Disk for FillingDisk<D> {
         self.inner.is_in_place()
     }
 
-    fn inodes(&self, dir: &Path) -> Option<(u64, u64)> {
-        self.inner.inodes(dir)
-    }
-
     fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()> {
         self.inner.fill_random(bytes)
     }

@@ -394,11 +394,6 @@ impl Disk for FrailDisk {
         self.remove(dir)
     }
 
-    fn inodes(&self, _: &Path) -> Option<(u64, u64)> {
-        let Machine { image, most_files, .. } = &*self.machine();
-        most_files.map(|most| (most.saturating_sub(image.files().len()) as u64, most as u64))
-    }
-
     fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()> {
         self.machine().random.fill(bytes);
         Ok(())

@@ -2,6 +2,7 @@
 //! kept in memory and fail on demand, and the contract that every store must keep.
 
 mod filling_disk;
+mod folders;
 mod frail_archive;
 mod frail_disk;
 mod model_store;
@@ -10,6 +11,7 @@ mod slow_disk;
 pub mod store_contract;
 
 pub use filling_disk::FillingDisk;
+pub use folders::open_store;
 pub use frail_archive::{ArchiveFault, FrailArchive, Shelf, flipped};
 pub use frail_disk::{FrailDisk, Image, Machine};
 pub use model_store::ModelStore;

@@ -50,6 +50,7 @@ pub fn measure(program: &Path, dir: &Path, work: &Work) -> Result<Side> {
 /// Verifies, rebuilds and stores a chain of blocks, after one that is not measured.
 fn receive(dir: &Path, blocks: u64) -> Result<Stages> {
     let (leader, folder) = (SecretKey::from_seed([2; 32]), tempfile::tempdir_in(dir)?);
+    Store::format(std::sync::Arc::new(kestrel_store::OsDisk), folder.path(), CLUSTER)?;
     let (mut store, _) = Store::open(folder.path(), CLUSTER)?;
     let (mut measured, mut parent) = (Stages::default(), None);
     for slot in 0..=blocks {

@@ -26,11 +26,9 @@ pub(super) fn no_block(mut refusal: Status) -> Status {
 fn code(error: &Error) -> Code {
     match error {
         Error::Publish(error) => publish_code(error),
-        Error::Stopped
-        | Error::DiskFault
-        | Error::NotYetKnown(_)
-        | Error::ArchiveDown(_)
-        | Error::Rebuilding { .. } => Code::Unavailable,
+        Error::Stopped | Error::DiskFault | Error::NotYetKnown(_) | Error::ArchiveDown(_) => {
+            Code::Unavailable
+        }
         Error::WrongSlot(_) | Error::Root(RootError::WrongSlot(_)) => Code::InvalidArgument,
         Error::Root(_) | Error::RootRefused(_) | Error::Ambiguous(..) => Code::FailedPrecondition,
         Error::Epoch(

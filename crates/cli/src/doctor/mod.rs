@@ -101,7 +101,7 @@ fn archive(data_dir: &Path, history: &History) -> Finding {
         let archive = history.archive.pinned().map_err(failed)?.unwrap_or(history.archive.clone());
         let id = archive_id(&*archive)?;
         match Reader::open(data_dir) {
-            Err(Error::NoIdentity(_)) => {}
+            Err(Error::Unformatted(_)) => {}
             reader => reader?.check_archive(archive.clone())?,
         }
         archive.put(WRITE_TEST, "kestrel doctor\n".into()).map_err(failed).map(|()| id)

@@ -29,7 +29,7 @@ async fn set_root_sees_its_block_rooted_although_thousands_connect_at_once() {
     }));
     let start = |node, blocks: &[[Write; 2]]| {
         let disk = Arc::new(FrailDisk::default());
-        let (mut store, _) = Store::open_on(disk.clone(), "/node".as_ref(), file.cluster).unwrap();
+        let mut store = kestrel_testkit::open_store(disk.clone(), "/node".as_ref(), file.cluster);
         assert!(store.apply(blocks.as_flattened()).iter().all(Result::is_ok));
         drop(store);
         let mut config = Config::new(Cluster::new(file.clone()).unwrap(), key(node), "/node");

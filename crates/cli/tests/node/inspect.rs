@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::Arc;
 
 use kestrel_protocol::{
     BlockInfo, Dropped, EpochSpec, KEPT_WITNESSES, Validator, ValidatorFile, Write,
@@ -9,7 +10,8 @@ use kestrel_protocol::{
 use kestrel_shred::{
     BlockRef, ClusterId, CodingRule, EquivocationProof, SecretKey, Shred, Shredder, Slot, Witness,
 };
-use kestrel_store::{Error, Store};
+use kestrel_store::{Error, OsDisk, Reader, Store};
+use kestrel_testkit::open_store;
 use tempfile::TempDir;
 
 const CLUSTER: ClusterId = ClusterId([1; 32]);
@@ -25,7 +27,7 @@ fn fixture<const N: usize>(slots: [u64; N]) -> (TempDir, [BlockRef; N]) {
         let text = toml::to_string(&ValidatorFile::new(CLUSTER, 0, validators)).unwrap();
         fs::write(dir.path().join(name), text).unwrap();
     }
-    let (mut store, _) = Store::open(&dir.path().join("data"), CLUSTER).unwrap();
+    let mut store = open_store(Arc::new(OsDisk), &dir.path().join("data"), CLUSTER);
     let blocks = slots.map(|slot| {
         let mut cut =
             Shredder::new(CLUSTER, leader.clone(), CodingRule::default(), Slot(slot), None);
@@ -53,7 +55,7 @@ fn it_lists_the_chain_and_the_forks() {
     let (dir, [root, fork]) = fixture([4, 5]);
     expect(&dir, "data", 0, &format!("from slot 0:\n         4  {}", root.id));
     expect(&dir, "data", 0, &format!("off the rooted chain: 1\n         5  {}", fork.id));
-    expect(&dir, "elsewhere", 2, "is not a data folder");
+    expect(&dir, "elsewhere", 2, "there is no data folder");
 }
 
 #[test]
@@ -61,9 +63,10 @@ fn it_fails_a_folder_with_a_damaged_block_or_the_wrong_signer() {
     let (dir, [root, _]) = fixture([4, 5]);
     expect(&dir, "data --verify --validators right.toml", 0, "flaws: 0");
     expect(&dir, "data --verify --validators wrong.toml", 1, "not signed by the slot's leader");
-    let file = dir.path().join("data/blocks/4");
+    let (file, place) =
+        Reader::open(&dir.path().join("data")).unwrap().locate(root).unwrap().remove(0);
     let mut bytes = fs::read(&file).unwrap();
-    bytes[0] ^= 1;
+    bytes[place.start as usize] ^= 1;
     fs::write(file, bytes).unwrap();
     expect(&dir, "data --verify", 1, &format!("block {root} is damaged"));
 }
@@ -86,6 +89,7 @@ fn write(dir: &TempDir, writes: &[Write]) {
             opened => break opened.unwrap(),
         }
     };
+    store.set_segment_bytes(0);
     assert!(store.apply(writes).iter().all(Result::is_ok));
 }
 
@@ -108,10 +112,7 @@ fn it_fails_a_folder_with_any_page_damaged_or_any_file_lost() {
     let epoch = EpochSpec::new(Slot(9)..=Slot(9), vec![Validator::new(proof.signer(), 1, address)]);
     let note = proof.signer();
     write(&dir, &Vec::from_iter((10..1000).map(|slot| Write::NoteLeader(Slot(slot), note))));
-    // The next note makes the earliest move to their bucket.
     write(&dir, &[Write::NoteLeader(Slot(1000), note)]);
-    let proof_file = format!("proofs/3-{}", proof.signer());
-    // The earliest of these has to move to the older ones.
     let witnesses = (0..=KEPT_WITNESSES as u64)
         .map(|slot| Write::Witness(Witness::Shred(shred(10 + slot, b"a"))));
     let prune = Write::Drop(vec![Dropped::Pruned(fork)]);
@@ -122,25 +123,22 @@ fn it_fails_a_folder_with_any_page_damaged_or_any_file_lost() {
     let args = "data --verify --validators right.toml";
     expect(&dir, args, 0, "flaws: 0");
 
-    let known =
-        ["witnesses", "dropped", "epoch-list", "epochs/9", "identity", "state-a", "blocks/4"];
-    for name in
-        known.into_iter().chain([&*proof_file, "older-witnesses/5", "latest-leaders", "leaders/0"])
-    {
-        let file = dir.path().join("data").join(name);
+    let dirs = ["data", "data/index", "data/segments"]
+        .map(|it| fs::read_dir(dir.path().join(it)).unwrap());
+    let files = Vec::from_iter(dirs.into_iter().flatten().map(|entry| entry.unwrap().path()));
+    for file in files.into_iter().filter(|path| path.is_file()) {
         let sound = fs::read(&file).unwrap();
-        for damaged in [0..4096, sound.len() - 4096..sound.len(), 0..sound.len()] {
-            println!("{name}, {damaged:?}");
+        // The zeros at the end of the last segment are its reserve.
+        let end = sound.iter().rposition(|&byte| byte != 0).unwrap().next_multiple_of(4096);
+        for damaged in [0..4096, end - 4096..end, 0..end] {
+            println!("{file:?}, {damaged:?}");
             let mut bytes = sound.clone();
             bytes[damaged].fill(0x55);
             fs::write(&file, bytes).unwrap();
             expect(&dir, args, 1, "");
         }
-        // Nothing else in a folder tells that it had a proof, an older witness or a note.
-        if known.contains(&name) {
-            fs::remove_file(&file).unwrap();
-            expect(&dir, args, 1, "");
-        }
+        fs::remove_file(&file).unwrap();
+        expect(&dir, args, 1, "");
         fs::write(&file, sound).unwrap();
     }
     expect(&dir, args, 0, "flaws: 0");

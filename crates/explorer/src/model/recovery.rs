@@ -33,8 +33,7 @@ impl NodeModel {
         let stored = &mut self.stored;
         (stored.first, stored.root, stored.forks) = (first, node.root(), forks);
         // An epoch from the node's config is in force, and is not on disk yet.
-        let on_disk = store.epochs().map(|all| plan.whole_epochs(all.iter()));
-        stored.epochs = on_disk.unwrap_or(epochs);
+        stored.epochs = plan.whole_epochs(store.epochs().iter());
         stored.epochs_asked = known().map(|it| plan.epoch_of(it.first_slot)).collect();
         stored.confirmed_proofs.retain(|slot| proofs.contains(slot));
         stored.proofs = proofs;

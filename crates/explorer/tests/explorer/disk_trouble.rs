@@ -434,8 +434,8 @@ fn a_bad_sector_in_a_slot_with_two_versions_is_mended_and_the_disk_fault_ends() 
     net.grow(1, false);
     let winner = net.tip.unwrap();
     net.plant_rival(winner.slot, rooted);
-    let (path, places) = net.processes[TROUBLED].node.reader().locate(winner).unwrap();
-    net.sectors.spoil(&path, places[0].start);
+    let (path, place) = net.processes[TROUBLED].node.reader().locate(winner).unwrap().remove(0);
+    net.sectors.spoil(&path, place.start);
 
     net.grow(150, true);
     let handle = net.processes[TROUBLED].handle.clone();
@@ -450,8 +450,8 @@ fn a_bad_sector_near_the_end_of_a_set_is_mended_and_causes_no_lasting_disk_fault
     net.grow(5, true);
     let victim = net.tip.unwrap();
     net.grow(5, true);
-    let (path, places) = net.processes[TROUBLED].node.reader().locate(victim).unwrap();
-    net.sectors.spoil(&path, places[0].end - 1);
+    let (path, place) = net.processes[TROUBLED].node.reader().locate(victim).unwrap().remove(0);
+    net.sectors.spoil(&path, place.end - 1);
     net.restart();
 
     net.grow(150, true);
@@ -466,12 +466,12 @@ fn a_store_opens_with_a_bad_sector_in_a_set_or_in_one_of_two_copies() {
     let mut net = Net::new(ScheduleKind::Consensus);
     net.grow(5, true);
     net.grow(1, false);
-    let (fork, places) = net.processes[TROUBLED].node.reader().locate(net.tip.unwrap()).unwrap();
+    let (fork, place) =
+        net.processes[TROUBLED].node.reader().locate(net.tip.unwrap()).unwrap().remove(0);
     net.processes.pop();
     let image = net.disk().machine().image.clone();
-    let copies =
-        ["identity", "state-a", "archive/before"].map(|it| (Path::new("/data").join(it), 0));
-    let refusals = copies.into_iter().chain([(fork, places[0].end - 1)]).filter_map(|bad| {
+    let copies = ["identity", "head", "checkpoint"].map(|it| (Path::new("/data").join(it), 0));
+    let refusals = copies.into_iter().chain([(fork, place.end - 1)]).filter_map(|bad| {
         let disk =
             BadSector { disk: FrailDisk::new(image.clone()), bad: Arc::new(Some(bad).into()) };
         let opened = Store::open_on(Arc::new(disk), Path::new("/data"), net.cluster.id());
@@ -753,7 +753,7 @@ impl Net {
         let (block, signer) = (header.block().unwrap(), header.signer);
         let info = BlockInfo { block, parent, len: header.len, signer };
         let disk = Arc::new(self.disk().clone());
-        let (mut store, _) = Store::open_on(disk, Path::new("/data"), id).unwrap();
+        let mut store = kestrel_testkit::open_store(disk, Path::new("/data"), id);
         let results = store.apply(&[Write::Set(set), Write::Block(info, vec![header.id()])]);
         assert!(results.iter().all(Result::is_ok));
         drop(store);

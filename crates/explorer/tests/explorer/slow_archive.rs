@@ -158,8 +158,8 @@ fn archive_chain(
     len: usize,
 ) -> BlockRef {
     let open = |disk: &FrailDisk| {
-        let (mut store, _) =
-            Store::open_on(Arc::new(disk.clone()), Path::new("/data"), CLUSTER).unwrap();
+        let mut store =
+            kestrel_testkit::open_store(Arc::new(disk.clone()), Path::new("/data"), CLUSTER);
         (store.archive_to(Arc::new(archive.clone()), 0), store)
     };
     let (mut stores, mut parent) = (Vec::from_iter(disks.iter().map(open)), None);

@@ -112,8 +112,8 @@ impl Rig {
 
     /// Damages the first byte of a stored block, and reads the block so that the store notices.
     pub fn damage(&mut self, block: BlockRef) {
-        let Ok((path, ranges)) = self.store.reader().locate(block) else { return };
-        if let Some(range) = ranges.first().filter(|range| !range.is_empty()) {
+        if let Some((path, range)) = self.store.reader().locate(block).into_iter().flatten().next()
+        {
             self.folder.disk.machine().image.edit(&path, |file| file[range.start as usize] ^= 1);
             self.judge.damaged(block.slot);
             _ = self.store.reader().read_block(block);

@@ -68,7 +68,7 @@ impl BlockReader {
         standing: Standing,
     ) -> Result<Self, Error> {
         let can_deny = standing.can_deny;
-        let found = reads.search(move |reader| find(reader, slot, id, &standing)).await;
+        let found = reads.start(move |reader| find(reader, slot, id, &standing)).await;
         let (info, sets, rooted) = found.map_err(|error| claim(error, can_deny))?;
         let (ahead, run) = match sets {
             Some(sets) => (Ahead::Idle(Some(sets)), Vec::new()),

@@ -64,8 +64,6 @@ pub(crate) enum Command {
     AwaitBlock(BlockRef, Replier<()>),
     /// The answer is `false` if the block turns out to be larger than its epoch allows, or not its leader's.
     AwaitProposal(BlockRef, Replier<bool>),
-    /// Answered when a damaged block has been fetched again, or when that has taken too long.
-    AwaitMending(BlockRef, Replier<()>),
     /// These two are answered when the instruction is on disk.
     AllowSigningFrom(Slot, Replier<()>),
     FillFrom(Slot, Replier<()>),

@@ -21,8 +21,6 @@ use kestrel_protocol::{BlockInfo, Cluster, Dropped, Event, HeldProof, Protocol, 
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::Reader;
 
-use crate::client::command::Command;
-use crate::client::mailbox::Mailer;
 use crate::client::subscribers::TimedEvent;
 use crate::disk::reads::Reads;
 use crate::error::Error;
@@ -268,7 +266,6 @@ fn fork_events(fork: &Fork) -> impl Iterator<Item = Event> + use<> {
 /// The events that a subscriber missed.
 pub(crate) struct Replay {
     reads: Reads,
-    mailer: Mailer,
     snapshot: Arc<Snapshot>,
     /// The first slot that is yet to be read from the store.
     unread: Option<Slot>,
@@ -288,7 +285,6 @@ impl Replay {
         now: Time,
         recent: &VecDeque<TimedEvent>,
         reads: Reads,
-        mailer: Mailer,
         from: Slot,
     ) -> Self {
         // A node that joined late knows nothing of the slots before its start. A start that is still
@@ -314,7 +310,6 @@ impl Replay {
         let dropped = Some(reads.start(move |reader| Ok(shared.dropped(reader))));
         Self {
             reads,
-            mailer,
             snapshot,
             unread: Some(Slot(0)),
             reading: None,
@@ -353,23 +348,13 @@ impl Replay {
         Ok(next.inspect(|timed| self.orphans.note_told(&timed.event)))
     }
 
-    /// Reads the page that begins at `first`. A lost part of the chain's index is made again from the
-    /// blocks, and some of those may be lost too, as in a backup that was copied while the node ran.
-    /// The node fetches them, so the read waits once for each.
+    /// Reads the page that begins at `first`.
     async fn read_page(&mut self, first: Slot) -> Result<Page, Error> {
-        let mut awaited = None;
-        loop {
-            let snapshot = self.snapshot.clone();
-            let read = move |reader: &Reader| snapshot.page(reader, first);
-            let page = self.reading.get_or_insert_with(|| self.reads.search(read)).await;
-            self.reading = None;
-            match page {
-                Err(Error::Damaged(block)) if awaited.replace(block) != Some(block) => {
-                    self.mailer.call(|reply| Command::AwaitMending(block, reply)).await?;
-                }
-                page => return page,
-            }
-        }
+        let snapshot = self.snapshot.clone();
+        let read = move |reader: &Reader| snapshot.page(reader, first);
+        let page = self.reading.get_or_insert_with(|| self.reads.start(read)).await;
+        self.reading = None;
+        page
     }
 }
 
@@ -377,7 +362,6 @@ impl Replay {
 mod tests {
     use kestrel_protocol::{Validator, ValidatorFile};
     use kestrel_shred::{BlockId, ClusterId, SecretKey};
-    use kestrel_store::Store;
     use kestrel_testkit::FrailDisk;
 
     use super::*;
@@ -411,7 +395,7 @@ mod tests {
             cluster: Arc::new(cluster),
         };
         let disk = Arc::new(FrailDisk::default());
-        let (store, _) = Store::open_on(disk, "/node".as_ref(), id).unwrap();
+        let store = kestrel_testkit::open_store(disk, "/node".as_ref(), id);
         let mut unread = Some(Slot(0));
         for blocks in blocks.chunks(2 * PAGE) {
             let Page { events: page, next, .. } =

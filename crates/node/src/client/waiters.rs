@@ -23,8 +23,6 @@ pub(crate) enum Awaited {
     InstructionsSaved,
     /// The block is complete, or can no longer be rooted.
     Block(BlockRef),
-    /// The damaged block has been fetched again, or this time has come.
-    Mending(BlockRef, Time),
 }
 
 /// One attempt at publishing a slot. A slot may be begun again if nothing was signed, so a late
@@ -111,7 +109,6 @@ impl Waiters {
             Awaited::InstructionsSaved => protocol.has_saved_instructions(),
             Awaited::EpochSaved(first, last) => !protocol.is_saving_epoch(first..=last),
             Awaited::Block(block) => protocol.await_block(now, block),
-            Awaited::Mending(block, until) => now >= until || !protocol.is_mending(block),
             _ => false,
         };
         self.answer(is_over, Ok(()));
@@ -131,12 +128,7 @@ impl Waiters {
     /// Fails the calls that are waiting only for a write, because the disk is failing.
     fn fail_for_disk(&mut self) {
         self.answer(
-            |call| {
-                !matches!(
-                    call,
-                    Awaited::Ready | Awaited::Current | Awaited::Block(_) | Awaited::Mending(..)
-                )
-            },
+            |call| !matches!(call, Awaited::Ready | Awaited::Current | Awaited::Block(_)),
             Err(Error::DiskFault),
         );
         for (slot, block) in self.blocks.extract_if(.., |_, block| block.sent.is_some()) {

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use kestrel_protocol::{Cluster, DiskRoom};
-use kestrel_store::{Archiver, Error, Reader, Store};
+use kestrel_store::{Archiver, DiskSpace, Error, Reader, Store};
 
 use crate::config::History;
 use crate::disk::reporter::{DiskResult, Reporter};
@@ -123,13 +123,18 @@ struct Gauge {
 impl Gauge {
     fn measure(&self, reporter: &Reporter) -> HistoryStats {
         let _turn = self.turn.lock().expect("no measurement panics");
-        let measured = self.archiver.measure().ok();
-        if let Some((_, room)) = measured {
+        let measured = self.archiver.local_bytes().ok();
+        if let Some((local_bytes, limit_bytes)) =
+            measured.zip(update(&self.stats, |_| ()).limit_bytes)
+        {
+            let (free_bytes, excess_bytes) =
+                (limit_bytes.saturating_sub(local_bytes), local_bytes.saturating_sub(limit_bytes));
+            let room = DiskRoom { limit_bytes, free_bytes, excess_bytes, is_freeing: true };
             let free_bytes = if self.is_low_on_inodes.load(Relaxed) { 0 } else { room.free_bytes };
             reporter.report(DiskResult::Room(DiskRoom { free_bytes, ..room }));
         }
         update(&self.stats, |stats| {
-            stats.local_bytes = measured.map_or(stats.local_bytes, |(local_bytes, _)| local_bytes);
+            stats.local_bytes = measured.unwrap_or(stats.local_bytes);
             stats.archive = self.archiver.counts();
         })
     }
@@ -270,10 +275,10 @@ impl Watch {
         });
         if let Some((gauge, reporter)) = &self.gauge {
             let largest_block = gauge.largest_block.0.load(Relaxed);
-            gauge.archiver.set_short_of_room(
-                inodes.free < inodes.total / FREE_INODES_SHARE
-                    || is_low(bytes.free / 2, bytes.total, largest_block),
-            );
+            let is_short = inodes.free < inodes.total / FREE_INODES_SHARE
+                || is_low(bytes.free / 2, bytes.total, largest_block);
+            let space = if is_short { DiskSpace::Short } else { DiskSpace::Ample };
+            gauge.archiver.set_disk_space(bytes.total, space);
             let is_low_on_inodes = inodes.free < SPARE_INODES.min(inodes.total / LOW_SHARE);
             gauge.is_low_on_inodes.store(is_low_on_inodes, Relaxed);
             let is_low = is_low(bytes.free, bytes.total, largest_block);
@@ -373,8 +378,8 @@ mod tests {
 
     fn store_of_small_blocks(count: u64) -> Store {
         let (cluster, key, mut parent) = (ClusterId([7; 32]), SecretKey::from_seed([9; 32]), None);
-        let (mut store, _) =
-            Store::open_on(Arc::new(FrailDisk::default()), "/data".as_ref(), cluster).unwrap();
+        let mut store =
+            kestrel_testkit::open_store(Arc::new(FrailDisk::default()), "/data".as_ref(), cluster);
         for slot in (0..count).map(Slot) {
             let shredder = Shredder::new(cluster, key.clone(), CodingRule::default(), slot, parent);
             let set = shredder.sets(b"small").next().unwrap().set();

@@ -5,7 +5,7 @@ use kestrel_shred::{BlockRef, Set};
 use kestrel_store::Reader;
 
 use crate::error::Error;
-use crate::reply::{Replier, Reply};
+use crate::reply::Reply;
 
 /// Work for the read thread.
 pub(crate) enum Job {
@@ -34,39 +34,7 @@ impl Reads {
         &self,
         read: impl FnOnce(&Reader) -> Result<T, Error> + Send + 'static,
     ) -> Reply<T> {
-        Self::enqueue(&self.local, |reader| read(&reader.prompt()))
-    }
-
-    /// Like [`Self::start`], for a read that searches the rooted chain. While that mends a damaged
-    /// index, it gives way to the other reads every few pages. If it needs the archive, it moves to
-    /// the threads that may wait for that.
-    pub(crate) fn search<T: Send + 'static>(
-        &self,
-        read: impl Fn(&Reader) -> Result<T, Error> + Send + 'static,
-    ) -> Reply<T> {
-        let (replier, reply) = Reply::new();
-        self.go_on(false, replier, read);
-        reply
-    }
-
-    fn go_on<T: Send + 'static>(
-        &self,
-        may_wait: bool,
-        replier: Replier<T>,
-        read: impl Fn(&Reader) -> Result<T, Error> + Send + 'static,
-    ) {
-        let (queue, reads) = (if may_wait { &self.archived } else { &self.local }, self.clone());
-        let _ = queue.send(Job::Read(Box::new(move |reader| {
-            if replier.is_closed() {
-                return;
-            }
-            match if may_wait { read(reader) } else { read(&reader.prompt()) } {
-                Err(Error::Rebuilding { needs_archive }) => {
-                    reads.go_on(needs_archive, replier, read)
-                }
-                answer => drop(replier.send(answer)),
-            }
-        })));
+        Self::enqueue(&self.local, read)
     }
 
     /// Queues the read of at most `most` sets of a block that has moved to the archive, from set number `first`.

@@ -36,9 +36,9 @@ impl Reporter {
     }
 
     pub(super) fn report_damage(&self, reader: &Reader) {
-        for (block, may_wait) in reader.take_damage() {
+        for block in reader.take_damaged() {
             tracing::warn!(%block, "a stored block is damaged; fetching it again");
-            self.report(DiskResult::Damaged { block, may_wait });
+            self.report(DiskResult::Damaged { block, may_wait: false });
         }
         for (slot, signer) in reader.take_damaged_proofs() {
             tracing::warn!(%slot, "a stored proof is damaged; fetching it again");

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{Compute, Precedence, Query, Write};
-use kestrel_store::{Download, Reader, Scrubber, Store};
+use kestrel_store::{Download, Plan, Presence, Reader, Scrubber, Store};
 
 use crate::disk::reporter::{DiskResult, Reporter};
 
 /// The most writes that are applied as one batch. None is acknowledged until the whole batch is
 /// done.
-const WRITES_AT_ONCE: usize = 64;
+const WRITES_AT_ONCE: usize = 256;
 
 /// The least time between two rounds of the scrub, so that a node with few blocks uses little CPU.
 pub(crate) const SCRUB_PAUSE: Duration = Duration::from_secs(2);
@@ -75,46 +75,28 @@ pub(crate) fn serve(
     archive: &ArchiveQueues,
     reporter: &Reporter,
 ) {
-    if query.block_slot().is_some_and(|slot| reader.may_be_archived(slot)) {
-        if archive.downloads.len() < DOWNLOADS_AT_ONCE {
-            plan(reader, &query).into_iter().for_each(|it| _ = archive.downloads.send(it));
-        }
-        let headers = query.asked_headers().map(|slots| (*slots.end(), None));
-        let asked = query.asked_set().map(|(slot, set)| (slot, Some(set))).or(headers);
-        if let Some(mut downloaded) =
-            asked.and_then(|(slot, set)| reader.with_downloaded(slot, set))
-        {
-            return reporter.report(DiskResult::Answered(query.answer(&mut downloaded, compute)));
-        }
-        // If too many queries wait for the archive, the local disk answers: it has nothing.
-        if archive.queries.len() < places_for(reader, &query) {
-            let Err(refused) = archive.queries.try_send(query) else { return };
-            query = refused.into_inner();
-        }
-        reporter.report(DiskResult::Answered(query.put_off(reader, compute)));
-    } else {
-        reporter.report(DiskResult::Answered(query.answer(reader, compute)));
+    let Plan { presence, downloads } = plan(reader, &query);
+    downloads.into_iter().for_each(|it| _ = archive.downloads.send(it));
+    if presence == Presence::Coming && archive.queries.len() < archive_places(query.precedence()) {
+        let Err(refused) = archive.queries.try_send(query) else { return };
+        query = refused.into_inner();
     }
+    reporter.report(DiskResult::Answered(match presence {
+        Presence::Here => query.answer(&mut reader.with_downloaded(), compute),
+        // Too many queries wait for the archive, so the local disk answers: it has nothing.
+        Presence::Coming | Presence::Busy => query.put_off(reader, compute),
+    }));
     reporter.report_damage(reader);
 }
 
-/// Half of the places are kept for the sets of each peer's oldest block. Its root waits for those, and its
-/// requests for later blocks, which are far more, would otherwise take every place and every download.
-fn places_for(reader: &Reader, query: &Query) -> usize {
-    let places = archive_places(query.precedence());
-    match query.asked_set() {
-        Some((slot, _)) if !reader.note_lacking(query.peer(), slot) => places / 2,
-        _ => places,
-    }
-}
-
 /// What to download for a query, and for those that will follow it. Who has more places comes first (F7).
-fn plan(reader: &Reader, query: &Query) -> Vec<Download> {
-    let rank = archive_places(query.precedence()) as u8;
-    match (query.asked_set(), query.asked_headers()) {
-        (Some((slot, set)), _) => reader.plan_for_set(slot, set, rank),
-        (_, Some(slots)) => reader.plan_for_headers(slots, rank),
-        _ => Vec::new(),
+fn plan(reader: &Reader, query: &Query) -> Plan {
+    let share = archive_places(query.precedence()) as f64 / MAX_ARCHIVE_QUERIES as f64;
+    match (query.asked_set(), query.asked_headers(), query.block_slot()) {
+        (Some((slot, set)), ..) => reader.plan_for_set(slot, Some(set), share),
+        (_, Some(slots), _) => reader.plan_for_headers(*slots.end(), share),
+        (.., Some(slot)) => reader.plan_for_set(slot, None, share),
+        _ => Plan::default(),
     }
 }
 
@@ -163,6 +145,7 @@ impl Scrub {
                 break;
             }
         }
+        self.scrubber.take_flaws().iter().for_each(|flaw| tracing::warn!("{flaw}"));
         reporter.report(DiskResult::Scrubbed { bytes });
         reporter.report_damage(&self.reader);
         let rest = Duration::from_secs_f64(counted as f64 / self.bytes_per_second as f64);
@@ -184,7 +167,7 @@ mod tests {
     fn rests(bytes_per_second: u64) -> Vec<Duration> {
         let (id, key) = (ClusterId([1; 32]), SecretKey::from_seed([1; 32]));
         let disk = Arc::new(FrailDisk::default());
-        let (mut store, _) = Store::open_on(disk, "/node".as_ref(), id).unwrap();
+        let mut store = kestrel_testkit::open_store(disk, "/node".as_ref(), id);
         let mut parent = None;
         for slot in (0..200).map(Slot) {
             let mut cut = Shredder::new(id, key.clone(), CodingRule::default(), slot, parent);

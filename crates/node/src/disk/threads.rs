@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use kestrel_protocol::{Compute, Query, Write};
-use kestrel_store::{Reader, Store};
+use kestrel_store::{Keeper, Reader, Store};
 
 use crate::config::History;
 use crate::disk::closing;
@@ -24,6 +24,9 @@ use crate::stats::HistoryStats;
 /// In the middle of a block, the write thread lets sets collect for this long. Waking the thread
 /// for each set would cost more than writing it, and the store buffers such sets anyway.
 const WRITE_BATCH_DELAY: Duration = Duration::from_millis(25);
+
+/// How often the upkeep is tried while no write wakes it, in case it has failed.
+const UPKEEP_REST: Duration = Duration::from_secs(1);
 
 /// How many archived blocks can be read for clients at once.
 const ARCHIVE_READ_THREADS: usize = 4;
@@ -91,10 +94,12 @@ impl DiskThreads {
         let threads = Joiner::default();
         let mut disk = Self { writes, queries, reads, history, largest_block, threads };
         let (mut for_peers, for_clients) = (store.reader(), store.reader());
+        let (keeper, (wake_keeper, woken)) = (store.keeper(), crossbeam_channel::bounded(1));
         disk.spawn("kestrel-write", reporter(), move |reporter| {
-            write(&mut store, write_queue, reporter);
+            write(&mut store, write_queue, wake_keeper, reporter);
             closing::close(store, folder);
         })?;
+        disk.spawn("kestrel-upkeep", reporter(), move |_| keep_up(&keeper, woken))?;
         disk.spawn("kestrel-serve", reporter(), move |reporter| {
             for query in query_queue {
                 steps::serve(&mut for_peers, &*compute, query, &archive, reporter);
@@ -162,11 +167,24 @@ fn spawn(
     thread::Builder::new().name(name.into()).spawn(move || work(&reporter))
 }
 
-fn write(store: &mut Store, queue: Receiver<Write>, reporter: &Reporter) {
-    while let Ok(first) = queue.recv() {
+fn write(store: &mut Store, queue: Receiver<Write>, wake_keeper: Sender<()>, reporter: &Reporter) {
+    for first in &queue {
         if steps::write(store, first, &queue, reporter) {
             thread::park_timeout(WRITE_BATCH_DELAY);
+        } else {
+            let _ = wake_keeper.try_send(());
         }
+    }
+}
+
+fn keep_up(keeper: &Keeper, woken: Receiver<()>) {
+    let mut is_failing = false;
+    while woken.recv_timeout(UPKEEP_REST) != Err(RecvTimeoutError::Disconnected) {
+        let step = keeper.step();
+        if let (Err(error), false) = (&step, is_failing) {
+            tracing::warn!(%error, "cannot tidy the data folder; trying again later");
+        }
+        is_failing = step.is_err();
     }
 }
 

@@ -18,9 +18,6 @@ use crate::error::Error;
 use crate::reply::Replier;
 use crate::status::{Forks, Status};
 
-/// How long a replay waits for a damaged block. Repair brings a block within 3 s if a peer has it.
-const MENDING_PATIENCE: Duration = Duration::from_secs(10);
-
 /// Answers a call. Its caller may have stopped waiting, which is no error.
 fn answer<T>(replier: Replier<T>, result: Result<T, Error>) {
     let _ = replier.send(result);
@@ -103,11 +100,6 @@ impl<H: Host> Core<H> {
             }
             Command::AwaitProposal(block, reply) => self.waiters.add_proposal(block, reply),
             Command::AwaitBlock(block, reply) => self.waiters.add(Awaited::Block(block), reply),
-            Command::AwaitMending(block, reply) => {
-                // The read thread's own report of the damage may still be on its way.
-                self.protocol.handle_damage(now, block);
-                self.waiters.add(Awaited::Mending(block, now + MENDING_PATIENCE), reply);
-            }
             Command::FillFrom(slot, reply) => {
                 self.protocol.fill_from(now, slot);
                 self.waiters.add(Awaited::InstructionsSaved, reply);
@@ -176,9 +168,8 @@ impl<H: Host> Core<H> {
         self.drain();
         let live = self.subscribers.events.add()?;
         let recent = &self.subscribers.recent;
-        let replay = from.map(|from| {
-            Replay::new(&self.protocol, self.now, recent, self.host.reads(), mailer, from)
-        });
+        let replay =
+            from.map(|from| Replay::new(&self.protocol, self.now, recent, self.host.reads(), from));
         Ok(Subscription { live, replay, owed: Default::default() })
     }
 

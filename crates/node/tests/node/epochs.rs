@@ -52,46 +52,11 @@ fn an_extension_is_on_disk_when_it_is_confirmed_and_lets_the_chain_go_on() {
             node.add_epoch(until(9000)),
             node.add_epoch(until(2))
         )?;
-        assert_eq!(Reader::open(&rig.config(0).data_dir).unwrap().epochs().unwrap(), [until(9000)]);
+        assert_eq!(Reader::open(&rig.config(0).data_dir).unwrap().epochs(), [until(9000)]);
         node.set_last_root(None).await?;
         publish(&node, None, b"the same leader goes on").await?;
         node.shutdown().await;
         assert_eq!(*rig.start(0).cluster().await?.epoch(Slot(5)).spec(), until(9000));
-        Ok(())
-    });
-}
-
-#[test]
-fn a_deleted_epoch_is_noticed_at_start_and_taken_again() {
-    let rig = Rig::until(0, 2);
-    let nodes = rig.start_all();
-    run(async {
-        let spec = rig.epoch(1, 1);
-        for node in &nodes {
-            node.add_epoch(spec.clone()).await?;
-        }
-        let root = publish(&nodes[1], None, b"rooted").await?;
-        let fork = publish(&nodes[1], Some(root), b"complete").await?;
-        told(&nodes[0], Event::Connected(fork)).await?;
-        nodes[0].set_root(root).await?;
-        nodes[0].shutdown().await;
-        let folder = rig.config(0).data_dir;
-        std::fs::remove_dir_all(folder.join("epochs")).unwrap();
-        let read = Reader::open(&folder).unwrap().epochs();
-        assert!(matches!(read, Err(store::Error::LostEpoch(Slot(1)))));
-
-        let node = rig.start(0);
-        assert!(node.cluster().await?.lost_epochs().eq([Slot(1)]));
-        assert_eq!(node.status().await?.next_leader_slots, [], "the old schedule is not believed");
-        let other = node.add_epoch(EpochSpec { leaders: vec![], ..spec.clone() }).await;
-        assert_eq!(other, Err(BadCluster::EpochTaken(Slot(1)).into()));
-        node.add_epoch(spec).await?;
-        assert_eq!(node.status().await?.tip, Some(fork));
-        // If the restart was slow, its one peer has not stayed ready, and cannot vouch for it.
-        node.set_root(root).await?;
-        told(&node, Event::Connected(publish(&nodes[1], Some(fork), b"new").await?)).await?;
-        node.shutdown().await;
-        assert_eq!(Reader::open(&folder).unwrap().epochs().unwrap().len(), 1);
         Ok(())
     });
 }
@@ -192,8 +157,8 @@ fn an_epoch_that_begins_before_the_remembered_roots_is_checked_against_the_store
     }
     writes.push(Write::Root(chain.clone()));
     let disk = Arc::new(FrailDisk::new(Image::default()));
-    let (mut store, _) =
-        Store::open_on(disk.clone(), &rig.config(0).data_dir, rig.file.cluster).unwrap();
+    let mut store =
+        kestrel_testkit::open_store(disk.clone(), &rig.config(0).data_dir, rig.file.cluster);
     assert!(store.apply(&writes).iter().all(Result::is_ok));
     drop(store);
 
@@ -227,7 +192,7 @@ fn an_opening_before_the_remembered_roots_is_checked_against_the_store() {
     rig.file =
         kestrel_node::ValidatorFile::following_consensus(rig.file.cluster, rig.file.validators);
     let (disk, mut config) = (Arc::new(FrailDisk::new(Image::default())), rig.config(0));
-    let (mut store, _) = Store::open_on(disk.clone(), &config.data_dir, rig.file.cluster).unwrap();
+    let mut store = kestrel_testkit::open_store(disk.clone(), &config.data_dir, rig.file.cluster);
     assert!(store.apply(&writes).iter().all(Result::is_ok));
     drop(store);
     config.disk = Some(disk);

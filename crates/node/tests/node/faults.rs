@@ -200,14 +200,31 @@ fn a_folder_that_has_just_been_copied_is_durable_once_its_node_has_started() {
     assert!(!stays_unsynced(&rig.config(0).data_dir.join("copied"), start_and_stop));
 }
 
+/// Stores a proof so that it is alone on the first page of the index, which a start does not read.
+fn store_proof(rig: &Rig, node: usize, proof: &EquivocationProof) {
+    let [one, other] = [b"a", b"b"].map(|it| signed(rig, Slot(1), None, it).shred(0).into());
+    let proofs = [proof.clone(), EquivocationProof::new(one, other).unwrap()];
+    let config = rig.config(node);
+    let (mut store, _) = Store::open(&config.data_dir, config.cluster.id()).unwrap();
+    store.set_segment_bytes(0);
+    assert!(store.apply(&proofs.map(Write::Proof)).iter().all(Result::is_ok));
+}
+
+/// Damages both copies of that page.
+fn damage_proof(folder: &Path) {
+    let run = std::fs::read_dir(folder.join("index")).unwrap().next().unwrap().unwrap();
+    let file = OpenOptions::new().write(true).open(run.path()).unwrap();
+    [0, 8192].into_iter().for_each(|copy| file.write_all_at(&[0; 4096], copy).unwrap());
+}
+
 #[test]
 fn a_proof_that_cannot_be_read_for_a_while_is_an_error_and_is_not_left_out() {
     let rig = Rig::new(1);
     let [first, second] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
     let proof = EquivocationProof::new(first, second).unwrap();
-    store(&rig, 0, &[Write::Proof(proof.clone())]);
+    store_proof(&rig, 0, &proof);
     let (node, folder) = (rig.start(0), rig.config(0).data_dir);
-    let (proofs, aside) = (folder.join("proofs"), folder.join("aside"));
+    let (proofs, aside) = (folder.join("index"), folder.join("aside"));
     run(async {
         // A file in the place of their directory makes the proofs fail to open.
         std::fs::rename(&proofs, &aside).unwrap();
@@ -228,12 +245,11 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
         let rig = Rig::new(2);
         let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
         let proof = EquivocationProof::new(one, other).unwrap();
-        (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone())]));
+        (0..2).for_each(|node| store_proof(&rig, node, &proof));
         let mut config = rig.config(1);
         config.scrub_bytes_per_second = scrub;
         let folder = config.data_dir.clone();
-        let file = std::fs::read_dir(folder.join("proofs")).unwrap().next().unwrap().unwrap();
-        std::fs::write(file.path(), [0; 8192]).unwrap();
+        damage_proof(&folder);
         let (_peer, node) = (rig.start(0), Node::start(config).unwrap());
         run(async {
             let is_stored = || {
@@ -247,7 +263,7 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
             }
             told(&node, Event::Equivocation(proof.clone())).await?;
             assert_eq!(
-                node.proofs(Slot(0), 10).await?,
+                node.proofs(Slot(0), 1).await?,
                 [HeldProof { proof, leader_confirmed: true }]
             );
             Ok(())
@@ -259,16 +275,15 @@ fn a_damaged_proof_is_fetched_again_once_a_replay_or_the_scrub_has_found_it() {
 fn a_list_of_proofs_does_not_leave_a_damaged_one_out_in_silence() {
     let rig = Rig::new(1);
     let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
-    store(&rig, 0, &[Write::Proof(EquivocationProof::new(one, other).unwrap())]);
+    store_proof(&rig, 0, &EquivocationProof::new(one, other).unwrap());
     let node = rig.start(0);
-    let file = std::fs::read_dir(rig.config(0).data_dir.join("proofs")).unwrap().next().unwrap();
-    std::fs::write(file.unwrap().path(), [0; 8192]).unwrap();
+    damage_proof(&rig.config(0).data_dir);
     run(async {
         for _ in 0..2 {
             let refusal = node.proofs(Slot(0), 10).await.unwrap_err();
             assert!(refusal.to_string().contains("slot 0 is damaged"), "{refusal}");
         }
-        assert_eq!(node.proofs(Slot(1), 10).await?, []);
+        assert_eq!(node.proofs(Slot(1), 10).await?.len(), 1);
         Ok(())
     });
 }
@@ -279,15 +294,14 @@ fn a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended() {
     let rig = Rig::new(2);
     let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
     let proof = EquivocationProof::new(one, other).unwrap();
-    (0..2).for_each(|node| store(&rig, node, &[Write::Proof(proof.clone())]));
+    (0..2).for_each(|node| store_proof(&rig, node, &proof));
     let (_peer, node, event) = (rig.start(0), rig.start(1), Event::Equivocation(proof));
     run(async {
         let mut early = node.subscribe(Some(Slot(0))).await?;
         until(&mut early, &event).await?;
         let mut live = node.subscribe(None).await?;
-        let mut files = std::fs::read_dir(rig.config(1).data_dir.join("proofs")).unwrap();
-        std::fs::write(files.next().unwrap().unwrap().path(), [0; 8192]).unwrap();
-        // This replay is the first to read the file, and so gets the proof only once it is mended.
+        damage_proof(&rig.config(1).data_dir);
+        // This replay is the first to read the page, and so gets the proof only once it is mended.
         let mut late = node.subscribe(Some(Slot(0))).await?;
         until(&mut late, &event).await?;
         node.shutdown().await;
@@ -303,9 +317,9 @@ fn a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended() {
 }
 
 fn flip_a_bit(folder: &Path, block: BlockRef) {
-    let (path, ranges) = Reader::open(folder).unwrap().locate(block).unwrap();
+    let (path, range) = Reader::open(folder).unwrap().locate(block).unwrap().remove(1);
     let file = OpenOptions::new().read(true).write(true).open(path).unwrap();
-    let (mut byte, at) = ([0], ranges[1].start + 100);
+    let (mut byte, at) = ([0], range.start + 100);
     file.read_exact_at(&mut byte, at).unwrap();
     file.write_all_at(&[byte[0] ^ 1], at).unwrap();
     file.sync_all().unwrap();
@@ -345,7 +359,7 @@ fn damaged_bytes_are_never_returned_and_are_fetched_again() {
     });
 }
 
-/// Stores a rooted chain that is long enough for its index to have a page in a file.
+/// Stores a rooted chain, with a segment for each block.
 fn store_chain(rig: &Rig, node: usize) -> Vec<BlockRef> {
     let (mut chain, mut writes) = (Vec::new(), Vec::new());
     for slot in 0..34 {
@@ -354,20 +368,24 @@ fn store_chain(rig: &Rig, node: usize) -> Vec<BlockRef> {
         chain.extend(set.header().block());
     }
     writes.push(Write::Root(chain.clone()));
-    store(rig, node, &writes);
+    let config = rig.config(node);
+    let (mut store, _) = Store::open(&config.data_dir, config.cluster.id()).unwrap();
+    store.set_segment_bytes(0);
+    assert!(writes.chunks(2).flat_map(|block| store.apply(block)).all(|result| result.is_ok()));
     chain
 }
 
 #[test]
-fn a_replay_waits_for_the_blocks_that_a_backup_of_a_running_node_lacks() {
+fn a_replay_has_the_blocks_that_a_backup_of_a_running_node_lacks() {
     let mut rig = Rig::new(2);
     rig.file.genesis_unix_ms -= 60_000;
     let [_, chain] = [0, 1].map(|node| store_chain(&rig, node));
-    // The state files were copied last, when the root had moved on and filled a page of the index.
-    let folder = rig.config(1).data_dir;
-    let reader = Reader::open(&folder).unwrap();
-    let late = chain[29..].iter().map(|&block| reader.locate(block).unwrap().0);
-    late.chain([folder.join("chain")]).for_each(|file| std::fs::remove_file(file).unwrap());
+    for late in 29..34 {
+        std::fs::remove_file(rig.config(1).data_dir.join(format!("segments/{late:010}"))).unwrap();
+    }
+    let refusal = Node::start(rig.config(1)).err().unwrap().to_string();
+    assert!(refusal.contains("kestrel recover"), "{refusal}");
+    assert_eq!(Node::recover(&rig.config(1), |_, _| ()).unwrap().incomplete.len(), 5);
 
     let nodes = rig.start_all();
     run(async {

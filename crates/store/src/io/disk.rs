@@ -31,8 +31,8 @@ pub enum Access {
 
 /// A file system. Tests and fault injectors supply their own, or wrap [`OsDisk`].
 ///
-/// Apart from its log of what was dropped, which needs no free space, the store opens a file anew
-/// for each use. So a test can imitate a full disk by refusing [`Access::Write`].
+/// The store opens a file anew for each batch of writes. So a test can imitate a disk that takes none by
+/// refusing every access but [`Access::Read`].
 pub trait Disk: Debug + Send + Sync {
     /// Opens a file.
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>>;
@@ -54,17 +54,13 @@ pub trait Disk: Debug + Send + Sync {
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>>;
     /// If the absolute path `dir` can come to lead elsewhere, as a mount point can, this returns a
     /// disk on which the paths under `dir` stay with the directory that is there now. A store does
-    /// all its work through that. A disk that wraps another must pass this call on, and the next two.
+    /// all its work through that. A disk that wraps another must pass this call on, and the next.
     fn pinned(&self, _dir: &Path) -> io::Result<Option<Arc<dyn Disk>>> {
         Ok(None)
     }
     /// Whether the directory to which this disk is [pinned](Self::pinned) is still found at its path.
     fn is_in_place(&self) -> io::Result<bool> {
         Ok(true)
-    }
-    /// How many inodes are free on the file system of `dir`, and how many it has, if that is known.
-    fn inodes(&self, _dir: &Path) -> Option<(u64, u64)> {
-        None
     }
     /// Makes the secrets of a new folder. Only a test that must be repeatable replaces this.
     fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()> {
@@ -95,10 +91,6 @@ pub trait DiskFile: Send {
     /// Makes the contents durable. If this fails, the unsynced writes may be lost even if a later
     /// sync succeeds.
     fn sync(&self) -> io::Result<()>;
-    /// Whether reads may come from a cache, which goes on showing what a failed sync has lost.
-    fn is_cached(&self) -> bool {
-        true
-    }
 }
 
 /// The real file system. It bypasses the page cache wherever that is possible.
@@ -142,10 +134,6 @@ impl Disk for OsDisk {
 
     fn pinned(&self, dir: &Path) -> io::Result<Option<Arc<dyn Disk>>> {
         Ok(Some(Arc::new(PinnedDir::open(dir)?)))
-    }
-
-    fn inodes(&self, dir: &Path) -> Option<(u64, u64)> {
-        rustix::fs::statvfs(dir).ok().map(|it| (it.f_ffree, it.f_files))
     }
 }
 
@@ -232,9 +220,5 @@ impl DiskFile for OsFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().inspect_err(|_| drop_cached_pages(&self.file))
-    }
-
-    fn is_cached(&self) -> bool {
-        self.cached
     }
 }

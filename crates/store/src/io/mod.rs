@@ -1,7 +1,6 @@
-//! Files, pages and checksummed records. Nothing here knows what a block is.
+//! Files, and the memory through which they are read and written.
 
-pub(crate) mod archive;
-pub(crate) mod disk;
-pub(crate) mod files;
-pub(crate) mod page;
-pub(crate) mod pinned;
+pub mod archive;
+pub mod buffer;
+pub mod disk;
+pub mod pinned;

@@ -81,10 +81,6 @@ impl Disk for PinnedDir {
         Ok(Box::new(dir))
     }
 
-    fn inodes(&self, _: &Path) -> Option<(u64, u64)> {
-        rustix::fs::fstatvfs(&self.dir).ok().map(|it| (it.f_ffree, it.f_files))
-    }
-
     fn is_in_place(&self) -> io::Result<bool> {
         Ok(if_found(fs::metadata(&self.path))?.is_some_and(|found| id(&found) == self.id))
     }

@@ -1,13 +1,9 @@
-//! Finding and reading what is stored, from any thread, through an index that the writer shares.
+//! Reading a store, from any thread, while it is written.
 
-pub(crate) mod ahead;
-pub(crate) mod archive_link;
-pub(crate) mod archived;
-pub(crate) mod chain_lookup;
-pub(crate) mod index;
-pub(crate) mod reader;
-pub(crate) mod recent_sets;
-pub(crate) mod scan;
-pub(crate) mod scrub;
-pub(crate) mod verify;
-pub(crate) mod verify_files;
+pub mod blocks;
+pub mod cache;
+pub mod lookup;
+pub mod reader;
+pub mod recent_sets;
+pub mod replay;
+pub mod shared;

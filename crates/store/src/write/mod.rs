@@ -1,13 +1,11 @@
-//! The single writer: applying writes durably, cleaning up after a crash, and moving old blocks to
-//! an archive.
+//! Changing a data folder.
 
-pub(crate) mod archiver;
-pub(crate) mod drop_writer;
-pub(crate) mod note_writer;
-pub(crate) mod recovery;
-pub(crate) mod removal;
-pub(crate) mod reserve;
-pub(crate) mod slot_writer;
-pub(crate) mod store;
-pub(crate) mod tally;
-pub(crate) mod witness_writer;
+pub mod appender;
+pub mod commit;
+pub mod keeper;
+pub mod limit;
+pub mod opening;
+pub mod recover;
+pub mod room;
+pub mod stage;
+pub mod store;

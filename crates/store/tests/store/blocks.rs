@@ -1,17 +1,16 @@
 //! Real blocks to store.
 
-use std::path::Path;
-
-use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Recovered, Validator, Write};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Validator, Write};
 use kestrel_shred::{
-    ClusterId, CodingRule, EquivocationProof, SecretKey, Set, Shred, Shredder, Slot,
+    ClusterId, CodedSet, CodingRule, EquivocationProof, SecretKey, Set, Shred, Shredder, Slot,
+    Witness,
 };
 use kestrel_store::Store;
 
 pub const CLUSTER: ClusterId = ClusterId([7; 32]);
 
 /// The bytes of a full set.
-pub const SET: usize = 128 << 10;
+pub const SET: usize = 32 << 10;
 
 #[derive(Clone)]
 pub struct Block {
@@ -30,7 +29,8 @@ impl Block {
 
     pub fn of(slot: u64, parent: Option<&Block>, bytes: Vec<u8>) -> Self {
         let parent = parent.map(|parent| parent.info.block);
-        let shredder = Shredder::new(CLUSTER, leader(), CodingRule::default(), Slot(slot), parent);
+        let shredder =
+            Shredder::new(CLUSTER, leader(), CodingRule::new(32, 32).unwrap(), Slot(slot), parent);
         let sets = Vec::from_iter(shredder.sets(&bytes).map(|coded| coded.set()));
         let block = sets.last().unwrap().header().block().unwrap();
         Self {
@@ -93,9 +93,19 @@ pub fn epoch(first_slot: u64) -> EpochSpec {
     EpochSpec::new(Slot(first_slot)..=Slot(first_slot), validators)
 }
 
-pub fn open(folder: &Path) -> (Store, Recovered) {
-    Store::open(folder, CLUSTER).unwrap()
+pub fn prove(slot: u64) -> Write {
+    Write::Proof(proof(slot))
 }
+
+pub fn note(slot: u64) -> Write {
+    Write::NoteLeader(Slot(slot), leader().public())
+}
+
+pub fn witness(set: &Set) -> Write {
+    Write::Witness(Witness::Shred(CodedSet::encode(set).unwrap().shred(0).into()))
+}
+
+pub const SYNC: Write = Write::Sync;
 
 /// Applies writes that must all succeed.
 #[track_caller]

@@ -2,14 +2,16 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use kestrel_protocol::{Recovered, StoreReader, Write};
 use kestrel_shred::{ClusterId, Slot};
-use kestrel_store::{Error, Reader, Scrubber, Store};
+use kestrel_store::{Error, OsDisk, Reader, Recovery, Scrubber, Store};
 use tempfile::tempdir;
 
-use crate::blocks::{Block, CLUSTER, SET, apply, chain, open, prune, root, store_rooted};
+use crate::blocks::{Block, CLUSTER, SET, apply, chain, leader, prune, root, store_rooted};
+use crate::folders::{open, space};
 
 #[test]
 fn a_set_is_readable_at_once_and_a_block_only_when_it_is_claimed() {
@@ -38,9 +40,11 @@ fn a_block_with_a_set_missing_is_refused_and_discarded_sets_leave_the_disk() {
     let block = Block::new(5, None, 6 * SET);
     apply(&mut store, &block.set_writes()[1..]);
     assert!(matches!(store.apply(&[block.claim()])[..], [Err(Error::NotHeld(_))]));
+    let before = space(folder.path());
     apply(&mut store, &[Write::Discard(Slot(5))]);
     assert_eq!(store.reader().read_set(Slot(5), block.sets[6].header().id()), None);
-    assert!(!folder.path().join("blocks/5").exists());
+    apply(&mut store, &[Write::Lead(Slot(6))]);
+    assert!(space(folder.path()) + 4 * SET <= before);
 }
 
 #[test]
@@ -70,8 +74,9 @@ fn a_pruned_version_gives_back_its_space_and_the_other_stays() {
     let [winner, loser] = [1, 2].map(|byte| Block::of(5, None, vec![byte; 3 * SET]));
     apply(&mut store, &[loser.writes(), winner.writes(), vec![root([&winner])]].concat());
     let mut stream = store.reader().block_sets(loser.info.block).unwrap();
+    let before = space(folder.path());
     apply(&mut store, &[prune([&loser])]);
-    assert_eq!(fs::metadata(folder.path().join("blocks/5")).unwrap().len(), 3 * SET as u64 + 8192);
+    assert!(space(folder.path()) + 3 * SET <= before + 4096);
     assert_eq!(store.reader().read_block(winner.info.block).unwrap(), winner.bytes);
     assert!(matches!(stream.next(), Some(Err(Error::NotHeld(_)))));
     assert_eq!(store.reader().take_damaged(), []);
@@ -82,6 +87,7 @@ fn any_range_of_the_rooted_chain_can_be_listed() {
     let folder = tempdir().unwrap();
     let (mut store, _) = open(folder.path());
     let blocks = chain((1..300).step_by(3), None, 1);
+    store.set_segment_bytes(50_000);
     blocks.chunks(7).for_each(|blocks| store_rooted(&mut store, blocks));
     for (start, len, limit) in (0..305).flat_map(|start| [(start, 1, 9), (start, 150, 40)]) {
         let slots = Slot(start)..Slot(start + len);
@@ -115,11 +121,18 @@ fn write_forked_chain(store: &mut Store, blocks: &[Block]) {
 /// Runs `look` again and again while the chain is written.
 fn while_writing(folder: &Path, blocks: &[Block], mut look: impl FnMut(&Reader) + Send) {
     let (mut store, _) = open(folder);
+    store.set_segment_bytes(100_000);
+    let keeper = store.keeper();
     let (reader, done) = (store.reader(), AtomicBool::new(false));
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !done.load(Ordering::Relaxed) {
                 look(&reader);
+            }
+        });
+        scope.spawn(|| {
+            while !done.load(Ordering::Relaxed) {
+                keeper.step().unwrap();
             }
         });
         let written = scope.spawn(|| write_forked_chain(&mut store, blocks)).join();
@@ -131,11 +144,15 @@ fn while_writing(folder: &Path, blocks: &[Block], mut look: impl FnMut(&Reader) 
 #[test]
 fn readers_see_no_damage_while_files_are_written_and_replaced() {
     let (folder, blocks) = (tempdir().unwrap(), chain(0..100, None, SET + 1));
+    let mut scrubber = None;
     while_writing(folder.path(), &blocks, |reader| {
         if let Some(root) = reader.root() {
             assert!(reader.read_block(root).unwrap() == blocks[root.slot.0 as usize].bytes);
         }
-        Scrubber::new(reader.clone()).step();
+        let scrubber = scrubber.get_or_insert_with(|| Scrubber::new(reader.clone()));
+        scrubber.step();
+        assert!(scrubber.take_flaws().is_empty());
+        assert!(reader.root() <= Reader::open(folder.path()).unwrap().root());
         assert_eq!(reader.take_damaged(), []);
     });
 }
@@ -152,7 +169,7 @@ fn copy(from: &Path, to: &Path) {
 }
 
 #[test]
-fn a_copy_of_a_running_store_opens_and_can_catch_up() {
+fn a_copy_of_a_running_store_opens_or_can_be_recovered_and_can_catch_up() {
     let (folder, blocks) = (tempdir().unwrap(), chain(0..70, None, 100));
     let mut copies = Vec::new();
     while_writing(folder.path(), &blocks, |reader| {
@@ -162,10 +179,57 @@ fn a_copy_of_a_running_store_opens_and_can_catch_up() {
         }
     });
     for copy in copies {
+        if let Err(error) = Store::open(copy.path(), CLUSTER) {
+            assert!(matches!(error, Error::NeedsRecovery(_)), "{error}");
+            Recovery::open(Arc::new(OsDisk), copy.path()).unwrap().run(|_, _| ()).unwrap();
+        }
         let (mut store, _) = open(copy.path());
         store_rooted(&mut store, &blocks);
         for block in &blocks {
             assert_eq!(store.reader().read_block(block.info.block).unwrap(), block.bytes);
         }
     }
+}
+
+fn start(block: &Block) -> Vec<Write> {
+    [block.writes(), vec![Write::Start(vec![block.info.block])]].concat()
+}
+
+/// Checks that the rooted chain is exactly `blocks`, however it is searched.
+#[track_caller]
+fn assert_chain(store: &Store, blocks: &[Block]) {
+    let reader = store.reader();
+    let infos = Vec::from_iter(blocks.iter().map(|block| block.info));
+    assert_eq!(reader.chain(.., usize::MAX).unwrap(), infos);
+    assert_eq!(reader.start(), infos[0].parent.map(|_| infos[0]));
+    for Block { info, bytes, .. } in blocks {
+        assert_eq!(reader.rooted(info.block.slot).unwrap(), Some(*info));
+        assert_eq!(reader.rooted(info.block.slot.next()).unwrap(), None);
+        assert!(reader.read_block(info.block).unwrap() == *bytes);
+    }
+}
+
+#[test]
+fn a_chain_starts_at_any_block_and_is_filled_in_back_to_genesis() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut store, _) = open(folder.path());
+    let blocks = chain((0..240).step_by(2), None, 10);
+    apply(&mut store, &blocks[70].writes());
+    assert!(matches!(store.apply(&[root([&blocks[70]])])[..], [Err(Error::OffChain(_))]));
+    apply(&mut store, &start(&blocks[70]));
+    assert!(matches!(store.apply(&start(&blocks[72])).pop(), Some(Err(Error::OffChain(_)))));
+    store_rooted(&mut store, &blocks[71..]);
+
+    for first in (0..70).rev() {
+        store.set_segment_bytes(50_000);
+        apply(&mut store, &blocks[first].writes());
+        drop(store);
+        let recovered;
+        (store, recovered) = open(folder.path());
+        assert_eq!((recovered.start, recovered.blocks), (store.reader().start(), Vec::new()));
+        assert_chain(&store, &blocks[first..]);
+    }
+    assert!(matches!(store.apply(&[prune([&blocks[3]])])[..], [Err(Error::Rooted(_))]));
+    let report = store.reader().verify(&|_| Some(leader().public()));
+    assert_eq!((report.blocks, report.flaws.len()), (120, 0));
 }

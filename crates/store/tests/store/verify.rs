@@ -4,7 +4,7 @@ use kestrel_shred::{SecretKey, Set, SignedHeader, Slot};
 use kestrel_store::{Error, Flaw, Reader};
 
 use crate::blocks::{SET, chain, leader};
-use crate::damage::{flip, folder_with};
+use crate::folders::{flip, folder_with};
 
 #[test]
 fn a_sound_folder_passes_only_with_its_true_leaders() {
@@ -42,15 +42,18 @@ fn a_wrong_signature_is_found_without_knowing_the_leader() {
 
 #[test]
 fn damage_is_listed_and_left_as_it_is() {
-    let folder = folder_with(&chain(0..40, None, 10));
-    let index = folder.path().join("chain");
-    flip(&folder.path().join("blocks/7"), 0);
-    flip(&index, 0);
-    let damaged = std::fs::read(&index).unwrap();
+    let blocks = chain(0..40, None, 10);
+    let folder = folder_with(&blocks);
+    let (segment, bytes) =
+        Reader::open(folder.path()).unwrap().locate(blocks[7].info.block).unwrap().remove(0);
+    let checkpoint = folder.path().join("checkpoint");
+    flip(&segment, bytes.start);
+    flip(&checkpoint, 0);
+    let damaged = std::fs::read(&checkpoint).unwrap();
     let flaws = Reader::open(folder.path()).unwrap().verify(&|_| None).flaws;
     assert!(
-        matches!(flaws[..], [Flaw::Unreadable(Error::Damaged(_)), Flaw::Index(1)]),
+        matches!(flaws[..], [Flaw::OneCopy(_), Flaw::Unreadable(Error::Damaged(_))]),
         "{flaws:?}"
     );
-    assert_eq!(std::fs::read(&index).unwrap(), damaged);
+    assert_eq!(std::fs::read(&checkpoint).unwrap(), damaged);
 }

@@ -65,11 +65,10 @@ fn flip_bits(data: &Path, rng: &mut Rng) -> io::Result<()> {
         rng.choice(Vec::from_iter(blocks.into_iter().filter(|info| info.len > 0)))
     };
     let Some(info) = [rooted, reader.forks()].into_iter().find_map(pick) else { return Ok(()) };
-    let (path, mut ranges) = reader.locate(info.block).map_err(io::Error::other)?;
-    ranges.retain(|range| !range.is_empty());
-    let file = File::options().read(true).write(true).open(path)?;
+    let places = reader.locate(info.block).map_err(io::Error::other)?;
     for bit in 0..3 {
-        let range = ranges[rng.usize(..ranges.len())].clone();
+        let (path, range) = places[rng.usize(..places.len())].clone();
+        let file = File::options().read(true).write(true).open(path)?;
         let (at, mut byte) = (rng.u64(range), [0]);
         file.read_exact_at(&mut byte, at)?;
         file.write_all_at(&[byte[0] ^ 1 << bit], at)?;

@@ -1,0 +1,47 @@
+//! `kestrel recover`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use kestrel_node::Node;
+
+use crate::Outcome;
+use crate::config::NodeFile;
+
+/// The least time between two lines of progress.
+const PROGRESS_GAP: Duration = Duration::from_secs(2);
+
+/// Rebuild a stopped node's data folder from its segments and its archive.
+///
+/// Run it, as the user who runs the node, when the node refuses its folder and names this command, or to have the folder
+/// accept a corrected validator file. It can be interrupted, and goes on when it is run again. It drops the signing
+/// floor. Never put it in a start-up script: what it accepts as lost might only have been left out of a copy.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's config, which names the folder and the archive.
+    #[arg(long, value_name = "FILE", env = "KESTREL_CONFIG")]
+    config: PathBuf,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let config = NodeFile::read(&args.config)?.node()?;
+    let mut next_line = Instant::now();
+    let report = Node::recover(&config, |done, all| {
+        if done == all || Instant::now() >= next_line {
+            say!("read {done} of {all} segments");
+            next_line = Instant::now() + PROGRESS_GAP;
+        }
+    })?;
+    for segment in &report.incomplete {
+        say!("warning: {} was missing or incomplete, and what it had is lost", segment.display());
+    }
+    let root = report.root.map_or("genesis".into(), |root| root.to_string());
+    confirm!(
+        "Recovered {}, with the root {root} and {} other blocks.\n\
+         Start the node, and give it its epochs, its root and a true signing floor.",
+        config.data_dir.display(),
+        report.forks
+    );
+    Ok(ExitCode::SUCCESS)
+}

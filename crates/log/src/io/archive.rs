@@ -1,3 +1,0 @@
-//! What the store needs from an archive.
-
-pub use kestrel_store::Archive;

@@ -1,5 +1,0 @@
-//! Files, and the memory through which they are read and written.
-
-pub mod archive;
-pub mod buffer;
-pub mod disk;

@@ -1,0 +1,262 @@
+//! Rebuilding a folder whose parts disagree, from whatever its segments still say.
+//!
+//! This goes on from the checkpoint if that and the index are sound, and otherwise from the first
+//! segment. It writes a checkpoint after each segment, so a run that is interrupted loses little work.
+//! Until it ends, the head keeps a node from starting.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_shred::{BlockRef, ClusterId};
+
+use crate::error::{Error, Result};
+use crate::format::checkpoint::Checkpoint;
+use crate::format::codec::Codec;
+use crate::format::folder::{Folder, INDEX, Name, SEGMENTS};
+use crate::format::frame::Cursor;
+use crate::format::head::Head;
+use crate::format::record::Record;
+use crate::format::segment::{self, Position, Source};
+use crate::io::buffer::PAGE;
+use crate::io::disk::{Access, Disk};
+use crate::read::reader::Reader;
+use crate::read::replay::{Frames, ReadAhead};
+use crate::read::shared::Shared;
+use crate::state::State;
+use crate::write::keeper::Keeper;
+use crate::write::opening;
+
+/// What a folder has once it has been recovered.
+#[derive(Debug, Default)]
+#[non_exhaustive]
+pub struct RecoveryReport {
+    /// The end of the rooted chain. If a rooted block has been lost, the chain ends before that one.
+    pub root: Option<BlockRef>,
+    /// How many other blocks are held.
+    pub forks: usize,
+    /// The segments that were absent, or had lost records. What they had is gone.
+    pub incomplete: Vec<PathBuf>,
+}
+
+/// A folder that is locked, to be rebuilt.
+pub struct Recovery {
+    pub(crate) reader: Reader,
+    keeper: Keeper,
+    /// The segments to read.
+    pub(crate) segments: Range<u32>,
+    /// The head as it was found.
+    head: Head,
+    incomplete: Vec<PathBuf>,
+}
+
+impl Recovery {
+    /// Locks a folder and finds out where to begin. This changes nothing.
+    pub fn open(disk: Arc<dyn Disk>, folder: &Path) -> Result<Self> {
+        let folder = Folder::open(disk, folder)?;
+        let lock = folder.lock()?;
+        let is_sound = |it: &Checkpoint| {
+            it.runs.iter().flat_map(|run| run.all_pages(&folder)).all(|page| page.is_ok())
+        };
+        let checkpoint = Checkpoint::load(&folder).ok().filter(is_sound).unwrap_or_default();
+        let (head, first) = (Head::load(&folder).unwrap_or_default(), checkpoint.segment);
+        // The segment that was made ahead of time is no part of the log.
+        let is_used = |&number: &u32| Frames::new(&folder, &folder, number).next().is_some();
+        let last = folder.numbers(SEGMENTS)?.into_iter().rfind(is_used).unwrap_or(0);
+        let last = last.max(head.synced.segment).max(first.saturating_sub(1));
+        folder.check_drive()?;
+        let shared = Shared::new(folder, State::at(checkpoint), head);
+        let (keeper, reader) = (Keeper::new(shared.clone(), last, lock), Reader::new(shared));
+        Ok(Self { reader, keeper, segments: first..last + 1, head, incomplete: Vec::new() })
+    }
+
+    /// The cluster that the folder belongs to.
+    pub fn cluster(&self) -> ClusterId {
+        self.reader.cluster()
+    }
+
+    /// Rebuilds the folder, and drops its signing floor and its digest of the validator file. `progress`
+    /// is told how many segments have been read, and how many there are.
+    pub fn run(mut self, mut progress: impl FnMut(usize, usize)) -> Result<RecoveryReport> {
+        let (shared, end) = (self.reader.shared.clone(), self.segments.end);
+        let folder = &shared.folder;
+        let local = folder.numbers::<u32>(SEGMENTS)?;
+        self.check_archive(&local)?;
+        for dir in [SEGMENTS, INDEX] {
+            opening::create_dirs(&*folder.disk, &folder.path.join(dir))?;
+        }
+        self.set_head(Position { segment: end - 1, offset: u32::MAX }, 0)?;
+        for (done, number) in self.segments.clone().enumerate() {
+            progress(done, self.segments.len());
+            self.replay(number, local.binary_search(&number).is_ok())?;
+            if self.reader.root().is_some() {
+                self.checkpoint(number + 1)?;
+            }
+        }
+        progress(self.segments.len(), self.segments.len());
+        self.account_for_absent(&local)?;
+        self.keeper.make_segment(end)?;
+        self.checkpoint(end)?;
+        self.set_head(Position::first_of(end), end)?;
+        self.incomplete.sort();
+        self.incomplete.dedup();
+        let (root, forks) = (self.reader.root(), shared.state.lock().forks.len());
+        Ok(RecoveryReport { root, forks, incomplete: self.incomplete })
+    }
+
+    fn folder(&self) -> &Folder {
+        &self.reader.shared.folder
+    }
+
+    fn checkpoint(&self, segment: u32) -> Result<()> {
+        let mut state = self.reader.shared.state.lock();
+        let instructions = Arc::make_mut(&mut state.instructions);
+        (instructions.signing_floor, instructions.file_digest) = (None, None);
+        state.seal(segment);
+        drop(state);
+        self.keeper.write_checkpoint()
+    }
+
+    fn set_head(&self, synced: Position, checkpointed: u32) -> Result<()> {
+        Head { synced, checkpointed }.create(self.folder())?;
+        self.folder().sync_name(Name::Head)
+    }
+
+    /// Segments that have moved must not be taken for lost because no archive was given.
+    fn check_archive(&self, local: &[u32]) -> Result<()> {
+        let (folder, first) = (self.folder(), self.segments.start);
+        if self.reader.source.reaches_archive() || local.contains(&first) {
+            return Ok(());
+        }
+        let frames = local
+            .iter()
+            .rev()
+            .flat_map(|&it| Frames::new(folder, folder, it).map_while(Result::ok));
+        let records = Checkpoint::load(folder).into_iter().map(|checkpoint| checkpoint.records);
+        let mut records = records.chain(frames.map(|frame| frame.records)).flatten();
+        match records.any(|record| matches!(record, Record::Archived(it) if it.before > first)) {
+            true => Err(Error::NoArchive),
+            false => Ok(()),
+        }
+    }
+
+    /// Applies every whole frame of a segment, and seals it if it is in the folder and has no seal.
+    fn replay(&mut self, number: u32, is_local: bool) -> Result<()> {
+        let Reader { shared, source } = self.reader.clone();
+        let (folder, path) = (&shared.folder, shared.folder.path_of(Name::Segment(number)));
+        let ahead = ReadAhead::new(&*source);
+        let source = BadSectorsAsZeros { source: &ahead, folder };
+        let (mut end, mut tail) = (Cursor::first_of(number), Vec::new());
+        for frame in Frames::new(folder, &source, number) {
+            let frame = frame?;
+            self.incomplete.extend((!frame.follows(end)).then(|| path.clone()));
+            frame.records.iter().try_for_each(|record| self.apply(frame.at, record.clone()))?;
+            if frame.records.last() == Some(&Record::Seal) {
+                return Ok(());
+            }
+            end = end.past(frame.shape);
+            tail.push(frame);
+            let synced = tail[tail.len() - 1].shape.synced;
+            tail.retain(|earlier| earlier.at.offset >= synced);
+        }
+        let is_before_head = end.at < self.head.synced && self.head.synced.offset != u32::MAX;
+        self.incomplete.extend((is_before_head || number + 1 < self.segments.end).then_some(path));
+        if !is_local {
+            return Ok(());
+        }
+        opening::save_tail(folder, &Vec::from_iter(tail.iter().map(|it| (it.at, it.shape))))?;
+        let torn =
+            Vec::from_iter(tail.iter().flat_map(|it| it.torn_blocks(folder)).map(Record::Torn));
+        torn.iter().for_each(|record| shared.state.lock().apply(end.at, record.clone()));
+        seal(folder, end, torn)
+    }
+
+    /// Applies a record, although earlier ones on which it rests may have been lost.
+    fn apply(&self, frame: Position, record: Record) -> Result<()> {
+        let record = match record {
+            Record::Mended(it) if self.reader.link(it.info.block)?.is_none() => Record::Block(it),
+            record => record,
+        };
+        let mut state = self.reader.shared.state.lock();
+        match record {
+            Record::Root(block) => {
+                let path = self.path_to(&state, block).unwrap_or_default();
+                path.into_iter().rev().for_each(|block| state.apply(frame, Record::Root(block)));
+            }
+            Record::Extend(block) if !state.ends.follows(block) => {}
+            Record::Seal => {}
+            record => state.apply(frame, record),
+        }
+        Ok(())
+    }
+
+    /// The forks that lead from `block` back to the root, if all are held. If not, they stay forks, and the
+    /// node roots them again once it has fetched the rest.
+    fn path_to(&self, state: &State, block: BlockRef) -> Option<Vec<BlockRef>> {
+        let may_start = |at| self.incomplete.is_empty() || state.instructions.start == Some(at);
+        let (mut path, mut next) = (Vec::new(), Some(block));
+        while next != state.ends.root {
+            let info = state.forks.get(&next?)?.link.info;
+            path.push(info.block);
+            next = info.parent.filter(|_| state.ends.root.is_some() || !may_start(info.block));
+        }
+        Some(path)
+    }
+
+    /// Counts the first absent segments as moved if the archive has them, and puts an empty segment in the
+    /// place of any other. A rooted block of such a one is found damaged, and is fetched again.
+    fn account_for_absent(&mut self, local: &[u32]) -> Result<()> {
+        let Reader { shared, source } = self.reader.clone();
+        let first = shared.state.lock().archived.before;
+        for number in (first..self.segments.end).filter(|it| local.binary_search(it).is_err()) {
+            let is_next = number == shared.state.lock().archived.before;
+            if is_next && !source.read_at(number, 0..PAGE as u64)?.is_empty() {
+                shared.state.lock().archived.before += 1;
+            } else {
+                self.incomplete.push(shared.folder.path_of(Name::Segment(number)));
+                seal(&shared.folder, Cursor::first_of(number), Vec::new())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Ends a segment at `end` with these records and a seal. One without a frame is made anew.
+fn seal(folder: &Folder, end: Cursor, records: Vec<Record>) -> Result<()> {
+    let name = Name::Segment(end.at.segment);
+    if folder.read(name, end.at.range(PAGE))?.is_empty() && end == Cursor::first_of(end.at.segment)
+    {
+        segment::create(folder, end.at.segment)?;
+    }
+    let mut appender = opening::appender(folder, end)?;
+    records
+        .iter()
+        .chain([&Record::Seal])
+        .for_each(|record| appender.push_records(&record.encode()));
+    appender.allocate(appender.end_with(0, 0))?;
+    appender.write()?;
+    appender.sync()?;
+    folder.with(name, Access::Update, |file| file.truncate(appender.end().offset.into()))
+}
+
+/// A source in which a page that stays unreadable on a working drive is lost, and no reason to stop.
+#[derive(Debug)]
+struct BadSectorsAsZeros<'a> {
+    source: &'a dyn Source,
+    folder: &'a Folder,
+}
+
+impl Source for BadSectorsAsZeros<'_> {
+    fn read_at(&self, segment: u32, range: Range<u64>) -> Result<Bytes> {
+        match self.source.read_at(segment, range.clone()) {
+            Err(Error::Io { .. }) if range.end - range.start == PAGE as u64 => {
+                self.folder.check_drive()?;
+                // A file that cannot even be opened has no bad sector.
+                self.folder.with(Name::Segment(segment), Access::Read, |_| Ok(()))?;
+                Ok(self.source.read_at(segment, range).unwrap_or(Bytes::from_static(&[0; PAGE])))
+            }
+            read => read,
+        }
+    }
+}

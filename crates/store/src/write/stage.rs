@@ -1,0 +1,342 @@
+//! Turning the protocol's writes into records, and deciding where one commit ends.
+//!
+//! A batch of writes is one commit, except that a write waits for the commit of any earlier one that
+//! names the same slot. So each write is checked against durable state, and no crash can leave a root
+//! whose block is torn.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_protocol::{BlockInfo, Dropped, Write};
+use kestrel_shred::{BlockRef, PublicKey, Set, SetId, Slot};
+use parking_lot::Mutex;
+
+use crate::error::{Error, Result};
+use crate::format::entry::{Key, Table};
+use crate::format::page::PAYLOAD;
+use crate::format::record::{Ends, Link, Manifest, Record, StoredSet};
+use crate::read::reader::Reader;
+use crate::write::commit::Log;
+use crate::write::limit::Limit;
+use crate::write::room::Rank;
+
+/// Within a batch, a frame is written once it has this much, which bounds its buffer.
+const FULL_FRAME_BYTES: usize = 3 << 19;
+
+/// No more than this stays unwritten after a batch, so that the commit which ends a block writes little.
+const WAITING_BYTES: usize = 256 << 10;
+
+/// The most bytes of witnesses and notes that may wait for a commit.
+const SHOWN_BYTES: usize = 1 << 20;
+
+/// When a write that has been accepted may be acknowledged.
+#[derive(PartialEq)]
+enum Due {
+    Now,
+    AfterCommit,
+    /// After the commit of [`Writer::extensions`].
+    AfterExtension,
+}
+
+pub struct Writer {
+    pub log: Log,
+    /// The limit of a folder that has an archive.
+    pub limit: Option<Arc<Mutex<Limit>>>,
+    reader: Reader,
+    /// The ends of the chain, as they will be once all that is staged is durable.
+    ends: Ends,
+    /// The slots of the blocks that the staged records name.
+    named: BTreeSet<Slot>,
+    /// The blocks that are to begin the chain, once they are durable themselves.
+    extensions: Vec<BlockRef>,
+    /// The slot of the next finalized block, which may take the reserve.
+    final_slot: Option<Slot>,
+    /// The outcome of each write of this batch so far.
+    outcomes: Vec<Result<Due>>,
+}
+
+impl Writer {
+    pub fn new(log: Log, reader: Reader) -> Self {
+        let ends = reader.shared.state.lock().ends;
+        let (named, extensions, final_slot, outcomes) = Default::default();
+        Self { log, limit: None, reader, ends, named, extensions, final_slot, outcomes }
+    }
+
+    pub fn apply(&mut self, writes: &[Write]) -> Vec<Result<()>> {
+        self.log.appender.refusal = self.reader.shared.folder.check_place().err();
+        if let Some(limit) = &self.limit {
+            self.log.segment_bytes = limit.lock().segment_bytes();
+        }
+        for write in writes {
+            let had_room = !self.log.is_segment_full();
+            let outcome = self.stage(write);
+            self.outcomes
+                .push(outcome.map_err(|why| self.log.appender.refusal.clone().unwrap_or(why)));
+            if had_room && self.log.is_segment_full() {
+                _ = self.commit();
+            }
+            self.write_beyond(FULL_FRAME_BYTES);
+        }
+        self.settle();
+        self.write_beyond(WAITING_BYTES);
+        self.log.appender.close();
+        self.outcomes.drain(..).map(|outcome| outcome.map(drop)).collect()
+    }
+
+    /// Durably appends records that no write of the protocol stands for. They may take the whole reserve.
+    pub fn append(&mut self, records: Vec<Record>) -> Result<()> {
+        self.log.appender.refusal = self.reader.shared.folder.check_place().err();
+        let appended = self.log.stage(Rank::Freeing, records).and_then(|()| self.log.commit());
+        self.log.appender.close();
+        appended
+    }
+
+    fn stage(&mut self, write: &Write) -> Result<Due> {
+        let (rank, record) = match write {
+            Write::BulkSet(set) if !self.has_room_for_bulk(set) => return Err(Error::NoRoom),
+            Write::Set(set) | Write::BulkSet(set) => {
+                return self.log.put(Rank::Ordinary, set).map(|_| Due::Now);
+            }
+            Write::FinalSet(set) => {
+                self.final_slot = Some(set.header().slot);
+                return self.log.put(Rank::Needed, set).map(|_| Due::Now);
+            }
+            Write::Block(info, sets) => return self.block(*info, sets),
+            Write::Root(path) => return self.root(path, false),
+            Write::Start(path) => return self.root(path, true),
+            Write::Extend(block) => return self.extend(*block),
+            Write::Drop(entries) => return self.drop_all(entries),
+            Write::Discard(slot) => {
+                self.log.discard(*slot, |_| true);
+                return Ok(Due::Now);
+            }
+            Write::UseReserve(_) => return Ok(Due::Now),
+            Write::Trial(bytes) => {
+                return self.log.make_room(Rank::Ordinary, *bytes, 0).map(|()| Due::AfterCommit);
+            }
+            Write::Sync => return Ok(Due::AfterCommit),
+            Write::Witness(witness) => {
+                let header = witness.header();
+                let key = Table::Evidence.key(header.slot, header.id().0);
+                return self.witness(key, witness.to_bytes().into());
+            }
+            Write::NoteLeader(slot, leader) => return self.note(*slot, *leader),
+            Write::Proof(proof) => {
+                let key = Table::Proofs.key(proof.slot(), proof.signer().0);
+                (Rank::Ordinary, Record::Entry(key, proof.to_bytes().into()))
+            }
+            Write::Lead(slot) => (Rank::Needed, Record::Lead(*slot)),
+            Write::Instructions(it) => (Rank::Needed, Record::Instructions(Arc::new(it.clone()))),
+            Write::Epoch(spec) => {
+                self.log.reserve.allow_for(spec.max_block_bytes.unwrap_or(0));
+                (Rank::Ordinary, Record::Epoch(Arc::new(spec.clone())))
+            }
+            Write::ForgetEpochs(before) => (Rank::Needed, Record::ForgetEpochs(*before)),
+        };
+        self.log.stage(rank, vec![record]).map(|()| Due::AfterCommit)
+    }
+
+    fn has_room_for_bulk(&self, set: &Set) -> bool {
+        let Some(mut limit) = self.limit.as_ref().map(|limit| limit.lock()) else { return true };
+        let (appender, len) = (&self.log.appender, set.data().len());
+        let (end, end_with_set) = (appender.end_with(0, 0), appender.end_with(len, 0));
+        let local_bytes = limit.local_bytes(appender.end().segment, end);
+        limit.admits(self.reader.shared.folder.disk.now(), local_bytes, end_with_set - end)
+    }
+
+    fn rank_of(&self, block: BlockRef) -> Rank {
+        if self.final_slot == Some(block.slot) { Rank::Needed } else { Rank::Ordinary }
+    }
+
+    fn block(&mut self, info: BlockInfo, ids: &[SetId]) -> Result<Due> {
+        let block = info.block;
+        self.wait_for([block]);
+        if let Some(link) = self.reader.link(block)? {
+            self.mend(link, ids)?;
+        } else {
+            self.log.reserve.expect(info.len, &self.reader.shared.state.lock());
+            let sets = ids.iter().map(|&id| self.own_copy(block, id)).collect::<Result<_>>()?;
+            self.stage_manifest(info, sets, Record::Block)?;
+        }
+        self.named.insert(block.slot);
+        Ok(if self.ends.follows(block) { self.begin_chain_with(info) } else { Due::AfterCommit })
+    }
+
+    /// A copy of a set that no other block claims. If there is none, another block's is copied.
+    fn own_copy(&mut self, block: BlockRef, id: SetId) -> Result<StoredSet> {
+        if let Some(unclaimed) = self.log.unclaimed(block.slot, id) {
+            return Ok(unclaimed);
+        }
+        let set = self.reader.read_set(block.slot, id).ok_or(Error::NotHeld(block))?;
+        self.log.put(self.rank_of(block), &set)
+    }
+
+    /// Gives a held block a new copy of each set that it cannot read from the folder.
+    fn mend(&mut self, link: Link, ids: &[SetId]) -> Result<()> {
+        let (block, on_disk) = (link.info.block, self.reader.read_manifest(link).ok());
+        let old = on_disk.clone().or_else(|| self.reader.manifest(link).ok());
+        let mut sets = Vec::new();
+        for &id in ids {
+            let is_offered = self.log.unclaimed(block.slot, id).is_some();
+            let kept = old.as_ref().and_then(|old| old.set(id)).filter(|set| {
+                matches!(self.reader.read_uncached(set), Ok(Some(_)))
+                    || !is_offered && self.reader.is_out_of_reach(set.at)
+            });
+            sets.push(kept.map_or_else(|| self.own_copy(block, id), Ok)?);
+        }
+        // Reading the old copy has reported it again.
+        self.reader.shared.damaged.withdraw(&block);
+        if on_disk.is_some_and(|old| old.sets == sets) {
+            self.log.discard(block.slot, |id| ids.contains(&id));
+            return self.log.make_room(self.rank_of(block), 0, 0);
+        }
+        // An old set may be sound after all, so a new one that a crash can still tear must not replace it.
+        self.log.make_room(self.rank_of(block), 0, 0)?;
+        self.commit()?;
+        self.stage_manifest(link.info, sets, Record::Mended)
+    }
+
+    fn stage_manifest(
+        &mut self,
+        info: BlockInfo,
+        sets: Vec<StoredSet>,
+        record: fn(Arc<Manifest>) -> Record,
+    ) -> Result<()> {
+        let manifest = Manifest::new(sets).filter(|manifest| manifest.info == info);
+        let manifest = Arc::new(manifest.ok_or(Error::NotHeld(info.block))?);
+        self.log.stage(self.rank_of(info.block), vec![record(manifest)])
+    }
+
+    /// Skips the blocks that are rooted already. If `may_start`, an empty chain can begin at any block.
+    fn root(&mut self, path: &[BlockRef], may_start: bool) -> Result<Due> {
+        self.wait_for(path.iter().copied());
+        let (mut ends, mut records) = (self.ends, Vec::new());
+        for &block in path {
+            if ends.root.is_some_and(|root| block.slot <= root.slot) {
+                self.reader.is_rooted(block)?.then_some(()).ok_or(Error::OffChain(block))?;
+                continue;
+            }
+            let info = self.fork(block)?;
+            if info.parent != ends.root && !(may_start && ends.root.is_none()) {
+                return Err(Error::OffChain(block));
+            }
+            ends.append(info);
+            records.push(Record::Root(block));
+        }
+        if records.is_empty() {
+            return Ok(Due::Now);
+        }
+        self.log.stage(Rank::Freeing, records)?;
+        self.ends = ends;
+        self.named.extend(path.iter().map(|block| block.slot));
+        Ok(Due::AfterCommit)
+    }
+
+    fn extend(&mut self, block: BlockRef) -> Result<Due> {
+        self.wait_for([block]);
+        if self.ends.follows(block) {
+            return self.fork(block).map(|info| self.begin_chain_with(info));
+        }
+        self.reader.is_rooted(block)?.then_some(Due::Now).ok_or(Error::OffChain(block))
+    }
+
+    fn begin_chain_with(&mut self, info: BlockInfo) -> Due {
+        self.ends.prepend(info);
+        self.named.insert(info.block.slot);
+        self.extensions.push(info.block);
+        Due::AfterExtension
+    }
+
+    fn drop_all(&mut self, entries: &[Dropped]) -> Result<Due> {
+        let blocks = entries.iter().filter_map(Dropped::block);
+        self.wait_for(blocks.clone());
+        for block in blocks.clone() {
+            if self.fork(block).is_err() && self.reader.is_rooted(block)? {
+                return Err(Error::Rooted(block));
+            }
+        }
+        let root = self.ends.root.map_or(Slot(0), |root| root.slot);
+        self.log
+            .stage(Rank::Freeing, entries.iter().map(|&it| Record::Dropped(root, it)).collect())?;
+        self.named.extend(blocks.map(|block| block.slot));
+        Ok(Due::AfterCommit)
+    }
+
+    fn witness(&mut self, key: Key, value: Bytes) -> Result<Due> {
+        self.log.make_room(Rank::Ordinary, 0, PAYLOAD)?;
+        self.show(key, value).map(|()| Due::Now)
+    }
+
+    /// A note is shown even if the disk refuses it.
+    fn note(&mut self, slot: Slot, leader: PublicKey) -> Result<Due> {
+        self.show(Table::Notes.key(slot, [0; 32]), Bytes::copy_from_slice(&leader.0))?;
+        self.log.make_room(Rank::Needed, 0, 0).map(|()| Due::AfterCommit)
+    }
+
+    fn show(&mut self, key: Key, value: Bytes) -> Result<()> {
+        if self.log.shown_bytes() >= SHOWN_BYTES {
+            self.log.make_room(Rank::Needed, 0, 0)?;
+            self.commit()?;
+        }
+        self.log.show(key, value);
+        Ok(())
+    }
+
+    fn fork(&self, block: BlockRef) -> Result<BlockInfo> {
+        let state = self.reader.shared.state.lock();
+        state.forks.get(&block).map(|fork| fork.link.info).ok_or(Error::NotHeld(block))
+    }
+
+    /// Ends the commit if it names the slot of any of these blocks.
+    fn wait_for(&mut self, blocks: impl IntoIterator<Item = BlockRef>) {
+        if blocks.into_iter().any(|block| self.named.contains(&block.slot)) {
+            self.settle();
+        }
+    }
+
+    /// Commits, if any write waits for that.
+    fn settle(&mut self) {
+        if self.outcomes.iter().flatten().any(|due| *due != Due::Now) {
+            _ = self.commit();
+        }
+    }
+
+    /// The writes that wait get the result too.
+    fn commit(&mut self) -> Result<()> {
+        let is_needed = self.extensions.is_empty()
+            || self.log.has_staged()
+            || self.outcomes.iter().flatten().any(|due| *due == Due::AfterCommit);
+        let committed = if is_needed { self.log.commit() } else { Ok(()) };
+        self.conclude(committed)
+    }
+
+    fn write_beyond(&mut self, bytes: usize) {
+        if self.log.appender.unwritten() >= bytes
+            && let Err(error) = self.log.write()
+        {
+            // Even if only sets were lost, the caller must hear that the disk has failed.
+            self.outcomes.last_mut().into_iter().for_each(|last| *last = Err(error.clone()));
+            _ = self.conclude(Err(error));
+        }
+    }
+
+    /// Follows the attempt to make the staged records durable with the extensions that waited for them.
+    fn conclude(&mut self, committed: Result<()>) -> Result<()> {
+        let extensions = Vec::from_iter(self.extensions.drain(..).map(Record::Extend));
+        let extended = committed.clone().and_then(|()| match extensions.is_empty() {
+            true => Ok(()),
+            false => self.log.stage(Rank::Freeing, extensions).and_then(|()| self.log.commit()),
+        });
+        for outcome in &mut self.outcomes {
+            match outcome {
+                Ok(Due::AfterCommit) => *outcome = committed.clone().map(|()| Due::Now),
+                Ok(Due::AfterExtension) => *outcome = extended.clone().map(|()| Due::Now),
+                Ok(Due::Now) | Err(_) => {}
+            }
+        }
+        self.named.clear();
+        self.ends = self.reader.shared.state.lock().ends;
+        extended
+    }
+}

@@ -1,0 +1,234 @@
+//! Segments move until the rest fit, and no local copy goes before the archive's is known to be right.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kestrel_store::{DiskSpace, Error};
+use kestrel_testkit::{ArchiveFault, FrailArchive};
+
+use super::{Hooked, LIMIT, Rig, history};
+use crate::blocks::{Block, SET, apply, chain, prune, store_rooted};
+use crate::folders::{Decay, Frail, open};
+
+#[test]
+fn the_oldest_blocks_move_until_the_rest_fit_and_all_can_be_read_after_a_restart() {
+    let blocks = history();
+    let rig = Rig::having_moved(&blocks);
+    assert!((LIMIT * 3 / 4..LIMIT).contains(&rig.local_bytes()), "{}", rig.local_bytes());
+    let moved = rig.reader.archived_before().0 as usize;
+    assert_eq!(rig.archiver.counts().moved_blocks, moved as u64);
+    assert!(!blocks[..moved].iter().any(|block| rig.is_local(block)));
+    assert!(blocks[moved + 1..].iter().all(|block| rig.is_local(block)));
+    assert!(matches!(rig.reader.read_block(blocks[0].info.block), Err(Error::Archived(_))));
+
+    let gets = rig.archive.shelf().gets;
+    let rig = rig.restart();
+    assert_eq!(rig.frail.recovered.recently_rooted.len(), blocks.len());
+    assert!(rig.frail.scrub().is_empty() && rig.reader.take_damaged().is_empty());
+    assert_eq!(rig.archive.shelf().gets, gets, "a start or the scrub has called the archive");
+    rig.assert_reads(&blocks);
+}
+
+#[test]
+fn every_limit_holds_after_each_block_however_small_the_blocks_are() {
+    for (limit, len) in [(100_000, 100), (300_000, 20_000), (LIMIT, 5 * SET)] {
+        let mut rig = Rig::on(Frail::new(), &FrailArchive::new(1), limit);
+        rig.archiver.set_headroom(4 * len as u64);
+        let blocks = chain(0..60, None, len);
+        for block in blocks.chunks(1) {
+            rig.root(block);
+            rig.settle();
+            assert!(rig.local_bytes() <= limit, "{} of {limit}", rig.local_bytes());
+        }
+        rig.assert_reads(&blocks);
+    }
+}
+
+#[test]
+fn the_root_and_a_few_forks_stay_local_whatever_the_limit() {
+    let (blocks, mut rig) = (history(), Rig::on(Frail::new(), &FrailArchive::new(1), 0));
+    rig.archiver.set_headroom(LIMIT);
+    rig.root(&blocks[..38]);
+    blocks[38..].iter().for_each(|block| apply(&mut rig.frail.store, &block.writes()));
+    rig.settle();
+    assert_eq!(blocks.iter().position(|block| rig.is_local(block)), Some(37));
+    assert!(rig.is_local(&blocks[39]));
+}
+
+#[test]
+fn no_local_copy_goes_until_the_archive_has_given_back_the_right_bytes() {
+    use ArchiveFault::*;
+    let blocks = history();
+    let rig = Rig::holding(&blocks);
+    for fault in [Down, Full, Forgets, Garbles] {
+        rig.archive.shelf().fault = Some(fault);
+        assert!(matches!(rig.archiver.step(), Err(Error::Archive(_))), "{fault:?}");
+        assert!(blocks.iter().all(|block| rig.is_local(block)));
+    }
+    rig.archive.shelf().fault = None;
+    rig.settle();
+    assert!(!rig.is_local(&blocks[0]));
+    rig.assert_reads(&blocks);
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_move_loses_nothing_and_the_move_is_finished_later() {
+    let blocks = &history()[..16];
+    let rig = Rig::holding(blocks);
+    rig.frail.disk.machine().history = Some(Vec::new());
+    rig.settle();
+    let images = rig.frail.disk.machine().history.take().unwrap();
+    assert!(images.len() > 10);
+    for image in images.iter().flat_map(|image| (0..3).map(|seed| image.after_power_cut(seed))) {
+        let rig = rig.restart_on(image);
+        rig.assert_reads(blocks);
+        rig.settle();
+        assert!(rig.local_bytes() <= LIMIT);
+        rig.assert_reads(blocks);
+    }
+}
+
+#[test]
+fn a_write_or_a_read_that_fails_at_any_step_of_a_move_loses_nothing() {
+    let blocks = &history()[..12];
+    let image = Rig::holding(blocks).frail.image();
+    for (step, is_read) in (0..60).flat_map(|step| [(step, false), (step, true)]) {
+        let rig = Rig::on(Frail::open(image.clone()), &FrailArchive::new(1), LIMIT);
+        let mut machine = rig.frail.disk.machine();
+        match is_read {
+            true => machine.failing_reads = machine.reads + step..machine.reads + step + 4,
+            false => machine.failing = machine.steps + step..machine.steps + step + 2,
+        }
+        drop(machine);
+        (0..8).for_each(|_| _ = rig.archiver.step());
+        rig.restart().assert_reads(blocks);
+    }
+}
+
+#[test]
+fn a_disk_that_fills_long_before_its_limit_or_during_an_outage_can_still_be_emptied() {
+    for limit in [LIMIT, 1 << 40] {
+        let (blocks, mut rig) = (history(), Rig::on(Frail::new(), &FrailArchive::new(1), limit));
+        rig.frail.disk.machine().capacity = Some(2 * LIMIT as usize);
+        rig.archiver.set_disk_space(2 * LIMIT, DiskSpace::Ample);
+        rig.archive.shelf().fault = Some(ArchiveFault::Down);
+        let fits = |block: &&Block| {
+            let writes = [block.writes(), vec![crate::blocks::root([*block])]].concat();
+            rig.frail.store.apply(&writes).iter().all(Result::is_ok)
+        };
+        let stored = blocks.iter().take_while(fits).count();
+        assert!(stored < 20);
+        rig.archive.shelf().fault = None;
+        rig.archiver.set_disk_space(2 * LIMIT, DiskSpace::Low);
+        rig.settle();
+        rig.root(&blocks[stored..stored + 8]);
+        rig.restart().assert_reads(&blocks[..stored + 8]);
+    }
+}
+
+#[test]
+fn a_block_that_is_damaged_locally_is_reported_until_it_is_mended_and_holds_up_no_other() {
+    for decay in Decay::ALL {
+        let blocks = history();
+        let rig = Rig::holding(&blocks);
+        let (file, range) = rig.reader.locate(blocks[2].info.block).unwrap().remove(0);
+        decay.strike(&mut rig.frail.disk.machine().image, &file, range.start as usize);
+        let mut rig = rig;
+        for _ in 0..2 {
+            rig = rig.restart_on(rig.frail.image());
+            rig.settle();
+            assert!(rig.local_bytes() <= LIMIT);
+            assert_eq!(rig.reader.take_damaged(), [blocks[2].info.block], "{decay:?}");
+        }
+        apply(&mut rig.frail.store, &blocks[2].writes());
+        rig.wait(2);
+        rig.settle();
+        assert!(!rig.frail.image().files().contains_key(&file));
+        rig.restart().assert_reads(&blocks);
+    }
+}
+
+#[test]
+fn pages_that_could_not_be_read_for_a_while_are_never_given_up() {
+    let blocks = history();
+    let rig = Rig::holding(&blocks);
+    for block in &blocks[..10] {
+        let (file, range) = rig.reader.locate(block.info.block).unwrap().remove(0);
+        rig.frail.disk.machine().image.spoil(&file, range.start as usize);
+    }
+    rig.settle();
+    rig.frail.disk.machine().image.heal();
+    rig.wait(2);
+    rig.settle();
+    assert!(!rig.is_local(&blocks[0]));
+    rig.assert_reads(&blocks);
+}
+
+#[test]
+fn damage_in_every_segment_does_not_keep_the_folder_over_its_limit() {
+    let blocks = history();
+    let rig = Rig::holding(&blocks);
+    for block in &blocks {
+        let (file, range) = rig.reader.locate(block.info.block).unwrap().remove(0);
+        Decay::Flipped.strike(&mut rig.frail.disk.machine().image, &file, range.start as usize);
+    }
+    rig.settle();
+    assert!(rig.local_bytes() <= LIMIT && rig.reader.take_damaged().len() >= 30);
+}
+
+#[test]
+fn copies_of_a_folder_share_their_past_objects_and_overwrite_none_of_each_others() {
+    let past = history();
+    let backup = Rig::holding(&past).frail.image();
+    let archive = FrailArchive::new(1);
+    let copies = [1, 2].map(|len| {
+        let mut rig = Rig::on(Frail::open(backup.clone()), &archive, LIMIT);
+        let own = chain(40..60, past.last(), 3 * SET + len);
+        rig.root(&own);
+        rig.settle();
+        (rig, own)
+    });
+    let uploads = copies.each_ref().map(|(rig, _)| rig.archiver.counts().uploads);
+    assert!(uploads[1] < uploads[0] / 2, "{uploads:?}");
+    for (rig, own) in copies {
+        rig.restart().assert_reads(&[past.clone(), own].concat());
+    }
+}
+
+#[test]
+fn an_archiver_that_outlives_its_store_leaves_the_folder_alone() {
+    let Rig { frail: Frail { disk, store, .. }, archiver, .. } = Rig::holding(&history());
+    drop(store);
+    let steps = disk.machine().steps;
+    assert!(!archiver.step().unwrap());
+    assert_eq!(disk.machine().steps, steps);
+}
+
+#[test]
+fn the_measured_size_falls_when_a_fork_in_a_sealed_segment_is_pruned() {
+    let (mut rig, fork) = (Rig::holding(&[]), Block::new(1, None, 20 * SET));
+    apply(&mut rig.frail.store, &fork.writes());
+    let before = rig.local_bytes();
+    apply(&mut rig.frail.store, &[prune([&fork])]);
+    assert!(before - rig.local_bytes() >= 17 * SET as u64);
+}
+
+/// Prints the rate that `docs/storage.md` gives.
+#[test]
+#[ignore = "it measures real time, and writes 700 MB"]
+fn blocks_move_at_100_megabytes_a_second_to_an_archive_that_takes_100_ms_a_call() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut store, mut parent) = (open(folder.path()).0, None);
+    let wait = |_: &str, _| std::thread::sleep(Duration::from_millis(100));
+    let archiver = store.archive_to(Arc::new(Hooked(FrailArchive::new(1), wait)), 256 << 20);
+    for slot in 0..2400 {
+        let block = [Block::new(slot, parent.as_ref(), 250_000)];
+        store_rooted(&mut store, &block);
+        parent = block.into_iter().next();
+    }
+    let began = Instant::now();
+    while archiver.step().unwrap() {}
+    let rate = archiver.counts().moved_blocks as f64 * 0.25 / began.elapsed().as_secs_f64();
+    println!("{rate:.0} MB/s");
+    assert!(rate >= 100.0);
+}

@@ -1,0 +1,129 @@
+//! Reading from the archive: no wrong byte, and few calls.
+
+use crc_fast::CrcAlgorithm;
+use kestrel_protocol::StoreReader;
+use kestrel_store::{Error, Plan, Presence};
+use kestrel_testkit::{ArchiveFault, FrailArchive, flipped};
+
+use super::{Rig, history};
+use crate::blocks::{Block, SET, apply, chain};
+use crate::folders::Frail;
+
+#[test]
+fn a_damaged_or_forged_object_is_never_returned_and_its_block_is_mended_alone() {
+    let blocks = history();
+    for damage in ["flipped", "forged", "cut", "absent", "unreadable"] {
+        let mut rig = Rig::having_moved(&blocks);
+        let range = rig.reader.with_archive().locate(blocks[0].info.block).unwrap().remove(0).1;
+        let (name, at) = (rig.objects().remove(0), range.start as usize);
+        let mut shelf = rig.archive.shelf();
+        let object = shelf.objects.get_mut(&name).unwrap();
+        match damage {
+            "flipped" => *object = flipped(object, at),
+            "forged" => {
+                // Adding the checksum's polynomial leaves the checksum as it is.
+                let sum =
+                    |it: &[u8]| crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, &it[at..][..SET]);
+                let mut bytes = object.to_vec();
+                bytes[at..]
+                    .iter_mut()
+                    .zip([0xf1, 0x76, 0xec, 0x05, 0x01])
+                    .for_each(|(a, b)| *a ^= b);
+                assert_eq!(sum(&bytes), sum(object));
+                *object = bytes.into();
+            }
+            "cut" => object.truncate(at + 1),
+            "absent" => _ = shelf.objects.remove(&name),
+            _ => _ = shelf.bad_sectors.insert(name, range.start),
+        }
+        drop(shelf);
+        let header = blocks[0].sets[0].header();
+        assert_eq!(rig.reader.with_archived().set(header.slot, header.id()), None, "{damage}");
+        assert!(matches!(rig.read(&blocks[0]), Err(Error::Damaged(_))), "{damage}");
+        assert_eq!(rig.reader.take_damaged(), [blocks[0].info.block]);
+        apply(&mut rig.frail.store, &blocks[0].writes());
+        rig.settle();
+        rig.restart().assert_reads(&blocks);
+    }
+}
+
+#[test]
+fn a_damaged_table_costs_no_block() {
+    let blocks = history();
+    let rig = Rig::having_moved(&blocks);
+    for name in rig.objects() {
+        rig.archive.shelf().objects.entry(name).and_modify(|it| *it = flipped(it, it.len() - 9));
+    }
+    rig.restart_on(rig.frail.image()).assert_reads(&blocks);
+}
+
+#[test]
+fn an_archive_that_is_down_or_whose_drive_reads_nothing_is_not_taken_for_damage() {
+    let blocks = history();
+    let rig = Rig::having_moved(&blocks);
+    rig.archive.shelf().fault = Some(ArchiveFault::Down);
+    assert!(matches!(rig.read(&blocks[0]), Err(Error::Archive(_))));
+    rig.archive.shelf().fault = None;
+    let bad_sectors = [(rig.objects().remove(0), 20_000), ("identity".into(), 0)];
+    rig.archive.shelf().bad_sectors.extend(bad_sectors);
+    assert!(matches!(rig.read(&blocks[0]), Err(Error::Archive(_))));
+    assert!(rig.reader.take_damaged().is_empty());
+}
+
+/// A store that has just started, and nearly all of whose blocks are archived in segments of 1 MiB.
+fn archived(blocks: &[Block]) -> Rig {
+    let mut rig = Rig::on(Frail::new(), &FrailArchive::new(1), 16 << 20);
+    rig.root(blocks);
+    let rig = rig.restart_on(rig.frail.image());
+    rig.settle();
+    let mut shelf = rig.archive.shelf();
+    (shelf.gets, shelf.bytes_read) = (0, 0);
+    drop(shelf);
+    rig.restart_on(rig.frail.image())
+}
+
+/// Makes the downloads, and returns whether the query had to wait for them.
+fn follow(rig: &Rig, plan: Plan) -> bool {
+    plan.downloads.into_iter().for_each(|download| rig.reader.download(download));
+    plan.presence != Presence::Here
+}
+
+#[test]
+fn a_peer_that_traces_the_chain_and_then_fetches_it_seldom_waits_and_costs_one_download_of_each_byte()
+ {
+    let blocks = chain(0..100, None, 3 * SET + 5);
+    let (rig, mut waits) = (archived(&blocks), 0);
+    for block in blocks.iter().rev().map(|block| block.info.block) {
+        waits += usize::from(follow(&rig, rig.reader.plan_for_headers(block.slot, 1.0)));
+        assert!(rig.reader.with_downloaded().header(block.slot, block.id.into()).is_some());
+    }
+    let gets = rig.archive.shelf().gets;
+    assert!(gets <= rig.objects().len() && rig.archive.shelf().bytes_read < 100_000);
+    for set in blocks.iter().flat_map(|block| block.sets.iter().rev()) {
+        let (slot, id) = (set.header().slot, set.header().id());
+        waits += usize::from(follow(&rig, rig.reader.plan_for_set(slot, Some(id), 1.0)));
+        assert_eq!(rig.reader.with_downloaded().set(slot, id).as_ref(), Some(set));
+    }
+    let shelf = rig.archive.shelf();
+    assert!(shelf.bytes_read <= shelf.objects.values().map(|object| object.len()).sum());
+    assert!(waits <= 2, "{waits} queries have waited");
+}
+
+#[test]
+fn what_peers_can_have_downloaded_is_bounded_for_each_query_and_in_time() {
+    let blocks = chain(0..200, None, 3 * SET + 5);
+    let rig = archived(&blocks);
+    let planned = |share| {
+        let plans = blocks
+            .iter()
+            .map(|it| it.info.block)
+            .map(|block| rig.reader.plan_for_set(block.slot, Some(block.id.into()), share));
+        let counts = Vec::from_iter(plans.map(|plan| (plan.downloads.len(), follow(&rig, plan)).0));
+        assert!(counts.iter().all(|&count| count <= 10));
+        std::mem::take(&mut rig.archive.shelf().bytes_read)
+    };
+    assert!(planned(1.0 / 16.0) + planned(1.0 / 16.0) <= 4 << 20);
+    assert!(planned(1.0) > 8 << 20, "a guest has left no places for the members");
+    rig.wait(5);
+    assert!(planned(1.0 / 16.0) > 1 << 20);
+}

@@ -1,0 +1,93 @@
+//! A recovery finds every archived segment, whatever else the folder has lost.
+
+use std::sync::Arc;
+
+use kestrel_protocol::Write;
+use kestrel_store::{Error, Recovery};
+use kestrel_testkit::{FrailArchive, FrailDisk, Image};
+
+use super::{LIMIT, Rig, history};
+use crate::blocks::{SET, apply, chain};
+use crate::folders::DATA;
+
+/// The folder after it has lost every file but its identity and perhaps its segments, and has been recovered.
+fn recover(rig: &Rig, archive: &FrailArchive, keeps_segments: bool) -> Result<Image, Error> {
+    let mut image = rig.frail.image();
+    for file in image.files().into_keys() {
+        if !(file.ends_with("identity") || keeps_segments && file.starts_with("/data/segments")) {
+            image.lose(&file);
+        }
+    }
+    let disk = FrailDisk::new(image);
+    let mut recovery = Recovery::open(Arc::new(disk.clone()), DATA.as_ref())?;
+    recovery
+        .set_archive(Arc::new(archive.clone()))
+        .inspect_err(|_| assert_eq!(disk.machine().steps, 0))?;
+    recovery.run(|_, _| ())?;
+    Ok(disk.machine().image.after_power_cut(0))
+}
+
+fn recovered(rig: &Rig) -> Rig {
+    rig.restart_on(recover(rig, &rig.archive, true).unwrap())
+}
+
+// Bugs 266 and 275.
+#[test]
+fn the_archived_blocks_are_found_without_any_index_and_the_limit_goes_on_holding() {
+    let blocks = history();
+    let mut rig = recovered(&Rig::having_moved(&blocks[..25]));
+    assert_eq!(rig.reader.root(), Some(blocks[24].info.block));
+    assert!(rig.local_bytes() <= LIMIT);
+    rig.root(&blocks[25..]);
+    rig.settle();
+    assert!(rig.local_bytes() <= LIMIT);
+    recovered(&rig).assert_reads(&blocks);
+}
+
+// Bugs 246 and 262.
+#[test]
+fn a_joiner_finds_its_archived_start_and_the_blocks_that_it_had_filled_in() {
+    let blocks = history();
+    for first in [20, 5, 0] {
+        let mut rig = Rig::holding(&[]);
+        let start = vec![Write::Start(vec![blocks[20].info.block])];
+        apply(&mut rig.frail.store, &[blocks[20].writes(), start].concat());
+        blocks[first..20].iter().rev().for_each(|it| apply(&mut rig.frail.store, &it.writes()));
+        rig.root(&blocks[21..]);
+        rig.settle();
+        let rig = recovered(&rig);
+        assert_eq!(rig.reader.start(), (first > 0).then_some(blocks[first].info));
+        rig.assert_reads(&blocks[first..]);
+    }
+}
+
+#[test]
+fn a_folder_that_has_only_its_identity_gets_back_what_had_moved() {
+    let blocks = history();
+    let rig = Rig::having_moved(&blocks);
+    let moved = rig.reader.archived_before().0 as usize;
+    rig.restart_on(recover(&rig, &rig.archive, false).unwrap()).assert_reads(&blocks[..moved]);
+}
+
+#[test]
+fn each_copy_of_a_folder_finds_its_own_among_the_segments_with_one_number() {
+    let past = history();
+    let original = Rig::having_moved(&past);
+    let copies = [1, 2, 3].map(|len| {
+        let (mut rig, own) = (original.restart(), chain(40..60, past.last(), 3 * SET + len));
+        rig.root(&own);
+        rig.settle();
+        (rig, own)
+    });
+    for (rig, own) in copies {
+        recovered(&rig).assert_reads(&[past.clone(), own].concat());
+    }
+}
+
+#[test]
+fn a_recovery_refuses_another_archive_and_an_emptied_one() {
+    let rig = Rig::having_moved(&history());
+    for id in [1, 2] {
+        assert!(matches!(recover(&rig, &FrailArchive::new(id), true), Err(Error::WrongArchive(_))));
+    }
+}

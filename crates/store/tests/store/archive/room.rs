@@ -1,0 +1,90 @@
+//! Bulk writes follow the archive's pace, and live ones never wait for it.
+
+use kestrel_protocol::Write;
+use kestrel_shred::Set;
+use kestrel_store::{DiskSpace, Error};
+use kestrel_testkit::{ArchiveFault, FrailArchive};
+
+use super::{LIMIT, Rig, history};
+use crate::blocks::{Block, SET, apply, chain, root};
+use crate::folders::Frail;
+
+fn takes(rig: &mut Rig, set: &Set) -> bool {
+    match rig.frail.store.apply(&[Write::BulkSet(set.clone())]).remove(0) {
+        Err(Error::NoRoom) => false,
+        taken => taken.map(|()| true).unwrap(),
+    }
+}
+
+/// Stores a block, and runs the archiver only when a set is refused. Returns the most that the folder held.
+fn fetch(rig: &mut Rig, block: &Block) -> u64 {
+    let mut peak = rig.local_bytes();
+    for set in &block.sets {
+        while !takes(rig, set) {
+            assert!(rig.archiver.step().unwrap(), "the set waits, and nothing moves");
+        }
+        peak = peak.max(rig.local_bytes());
+    }
+    apply(&mut rig.frail.store, &[block.claim()]);
+    peak.max(rig.local_bytes())
+}
+
+// Bugs 267 and 321.
+#[test]
+fn catching_up_stays_within_the_limit_in_whichever_order_the_blocks_come() {
+    let blocks = history();
+    for stride in [1, 39, 7] {
+        let mut rig = Rig::holding(&[]);
+        rig.archiver.set_headroom(12 * SET as u64);
+        let peak = (0..40).map(|it| fetch(&mut rig, &blocks[it * stride % 40])).max();
+        assert!(peak <= Some(LIMIT), "{peak:?}");
+        let mut rig = rig.restart();
+        apply(&mut rig.frail.store, &[root(&blocks)]);
+        rig.assert_reads(&blocks);
+    }
+}
+
+#[test]
+fn blocks_that_are_larger_than_the_limit_are_fetched_too() {
+    for limit in [0, 100_000] {
+        let mut rig = Rig::on(Frail::new(), &FrailArchive::new(1), limit);
+        rig.archiver.set_headroom(80 * SET as u64);
+        let blocks = chain(0..3, None, 20 * SET);
+        assert!(blocks.iter().all(|block| fetch(&mut rig, block) < 5 * SET as u64));
+        rig.restart().assert_reads(&blocks);
+    }
+}
+
+#[test]
+fn bulk_writes_get_half_of_what_moves_while_live_ones_keep_the_folder_over_its_limit() {
+    let (mut rig, old) = (Rig::holding(&history()), Block::new(99, None, 40 * SET));
+    assert!(!takes(&mut rig, &old.sets[0]));
+    let before = rig.local_bytes();
+    rig.archiver.step().unwrap();
+    let half = (before - rig.local_bytes()) as usize / 2 / SET;
+    let taken = old.sets.iter().take_while(|set| takes(&mut rig, set)).count();
+    assert!(half > 2 && taken.abs_diff(half) <= 2, "{taken} for {half}");
+}
+
+// Bug 310.
+#[test]
+fn bulk_writes_pass_the_limit_once_the_archive_fails_or_hangs_unless_the_disk_itself_is_low() {
+    for (is_failing, seconds) in [(true, 2), (false, 30)] {
+        let (mut rig, old) = (Rig::holding(&history()), Block::new(99, None, 10 * SET));
+        rig.archive.shelf().fault = Some(ArchiveFault::Down);
+        assert!(!is_failing || rig.archiver.step().is_err());
+        for wait in [seconds - 1, 1] {
+            assert!(!takes(&mut rig, &old.sets[0]));
+            rig.wait(wait);
+        }
+        assert!(old.sets.iter().all(|set| takes(&mut rig, set)));
+        rig.archiver.set_disk_space(1 << 30, DiskSpace::Low);
+        assert!(!takes(&mut rig, &old.sets[0]));
+    }
+}
+
+#[test]
+fn a_restarted_store_takes_no_bulk_write_before_it_has_measured_its_segments() {
+    let mut rig = Rig::holding(&history()).restart();
+    assert!(!takes(&mut rig, &Block::new(99, None, SET).sets[0]));
+}

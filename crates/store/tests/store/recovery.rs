@@ -1,0 +1,178 @@
+//! A folder whose parts disagree is refused, and a recovery rebuilds it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kestrel_protocol::{Instructions, Write};
+use kestrel_shred::Slot;
+use kestrel_store::{Error, Recovery, RecoveryReport};
+use kestrel_testkit::{FrailDisk, Image, ModelStore};
+
+use crate::blocks::{Block, SET, apply, chain, prune, root, store_rooted};
+use crate::folders::{DATA, Frail, try_open};
+use crate::script::{Script, after};
+
+fn try_recover(
+    disk: &FrailDisk,
+    progress: impl FnMut(usize, usize),
+) -> Result<RecoveryReport, Error> {
+    Recovery::open(Arc::new(disk.clone()), DATA.as_ref())?.run(progress)
+}
+
+/// The store that opens after a recovery and a power cut.
+#[track_caller]
+fn recover(image: Image) -> (Frail, RecoveryReport) {
+    let disk = FrailDisk::new(image);
+    let report = try_recover(&disk, |_, _| ()).unwrap();
+    let image = disk.machine().image.after_power_cut(0);
+    (Frail::open(image), report)
+}
+
+#[track_caller]
+fn assert_is_refused_unchanged(image: &Image, file: &Path) {
+    let disk = FrailDisk::new(image.clone());
+    let error = try_open(&disk).unwrap_err();
+    assert!(matches!(&error, Error::NeedsRecovery(named) if named == file), "{error}");
+    assert!(error.to_string().contains("kestrel recover"));
+    assert_eq!(disk.machine().steps, 0);
+}
+
+fn without_floor(model: &ModelStore) -> ModelStore {
+    let instructions = Instructions { signing_floor: None, ..model.recovered().instructions };
+    after(model, &[Write::Instructions(instructions)])
+}
+
+fn segments(image: &Image) -> Vec<PathBuf> {
+    image.files().into_keys().filter(|file| file.starts_with("/data/segments")).collect()
+}
+
+fn caches(image: &Image) -> Vec<PathBuf> {
+    let is_cache =
+        |file: &PathBuf| !file.starts_with("/data/segments") && !file.ends_with("identity");
+    image.files().into_keys().filter(is_cache).collect()
+}
+
+// Bugs 246, 262, 266 and 275.
+#[test]
+fn the_segments_alone_give_back_everything_but_the_floor() {
+    for script in [0, 1, 2, 3].map(|seed| Script::new(seed, 40)) {
+        let (frail, model) = script.run();
+        let caches = caches(&frail.image());
+        assert!(caches.len() > 2);
+        for lost in caches.chunks(1).chain([&caches[..]]) {
+            let mut image = frail.image();
+            lost.iter().for_each(|file| image.lose(file));
+            assert_is_refused_unchanged(&image, lost.get(1).unwrap_or(&lost[0]));
+            let (recovered, report) = recover(image);
+            script.check(&recovered, &without_floor(&model));
+            assert!(report.incomplete.is_empty() && report.root == model.root());
+            assert!(recovered.store.reader().verify(&|_| None).flaws.is_empty());
+        }
+    }
+}
+
+#[test]
+fn recovering_a_sound_folder_drops_only_its_floor_and_the_digest_of_the_validator_file() {
+    let (mut frail, fill_from) = (Frail::new(), Some(Slot(1)));
+    let given = Instructions {
+        signing_floor: Some(Slot(9)),
+        file_digest: Some(7),
+        fill_from,
+        ..<_>::default()
+    };
+    apply(&mut frail.store, &[Write::Instructions(given), Write::Lead(Slot(10))]);
+    let (frail, report) = recover(recover(frail.image()).0.image());
+    assert_eq!(frail.recovered.instructions, Instructions { fill_from, ..<_>::default() });
+    assert!(frail.recovered.led.contains(Slot(10)) && report.incomplete.is_empty());
+}
+
+#[test]
+fn without_any_one_segment_a_folder_is_refused_and_then_lacks_only_what_that_one_had() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..30, None, SET));
+    blocks.chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+    for (segment, loses_caches) in
+        segments(&frail.image()).iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut image = frail.image();
+        image.lose(segment);
+        assert_is_refused_unchanged(&image, segment);
+        caches(&image).iter().filter(|_| loses_caches).for_each(|file| image.lose(file));
+        let (mut recovered, report) = recover(image);
+        assert!(report.incomplete.iter().all(|named| named == segment));
+        assert!(loses_caches || report.incomplete.len() == 1);
+        let reader = recovered.store.reader();
+        let lacking =
+            Vec::from_iter(blocks.iter().filter(|it| reader.read_block(it.info.block).is_err()));
+        assert!(lacking.len() <= 4, "{} blocks went with {segment:?}", lacking.len());
+        lacking.iter().for_each(|block| apply(&mut recovered.store, &block.writes()));
+        apply(&mut recovered.store, &[root(&blocks)]);
+        let report = Frail::open(recovered.image()).store.reader().verify(&|_| None);
+        assert!(report.blocks == 30 && report.flaws.is_empty(), "{report:?}");
+    }
+}
+
+#[test]
+fn an_older_copy_of_the_last_segment_is_refused_and_never_passes_for_the_signing_record() {
+    let mut frail = Frail::new();
+    let segment = &segments(&frail.image())[0];
+    apply(&mut frail.store, &[Write::Lead(Slot(1))]);
+    let older = frail.image().read(segment).to_vec();
+    apply(&mut frail.store, &[Write::Lead(Slot(2))]);
+    let mut image = frail.image();
+    image.edit(segment, |bytes| *bytes = older);
+    assert_is_refused_unchanged(&image, segment);
+    assert_eq!(recover(image).1.incomplete, std::slice::from_ref(segment));
+}
+
+#[test]
+fn both_copies_of_a_record_that_later_commits_follow_are_missed_although_the_head_lags() {
+    let mut frail = Frail::new();
+    (0..3).for_each(|slot| apply(&mut frail.store, &[Write::Lead(Slot(2 * slot))]));
+    let mut image = frail.image().after_power_cut(0);
+    let segment = &segments(&image)[0];
+    image.edit(segment, |bytes| bytes[4 * 4096..6 * 4096].fill(0));
+    assert_is_refused_unchanged(&image, segment);
+    assert_eq!(recover(image).0.recovered.led.ranges(), [Slot(0)..=Slot(0), Slot(4)..=Slot(4)]);
+}
+
+#[test]
+fn a_recovery_that_is_cut_short_at_any_step_goes_on_where_it_was() {
+    let script = Script::new(1, 20);
+    let (frail, model) = script.run();
+    let (disk, model) = (FrailDisk::new(frail.image()), without_floor(&model));
+    disk.machine().image.lose("/data/checkpoint".as_ref());
+    disk.machine().history = Some(Vec::new());
+    try_recover(&disk, |_, _| ()).unwrap();
+    let (history, mut work) = (disk.machine().history.take().unwrap(), Vec::new());
+    for (seed, image) in (0..).zip(history) {
+        for disk in [image.after_power_cut(seed), image].map(FrailDisk::new) {
+            match try_open(&disk) {
+                Ok((store, recovered)) => {
+                    script.check(&Frail { disk: disk.clone(), store, recovered }, &model)
+                }
+                Err(error) => assert!(matches!(error, Error::NeedsRecovery(_)), "{error}"),
+            }
+            try_recover(&disk, |done, all| work.extend((done == all).then_some(all))).unwrap();
+            let image = disk.machine().image.after_power_cut(0);
+            script.check(&Frail::open(image), &model);
+        }
+    }
+    work.dedup();
+    assert!((0..segments(&frail.image()).len()).all(|left| work.contains(&left)), "{work:?}");
+}
+
+// Bug 282.
+#[test]
+fn a_pruned_rival_that_a_live_copy_brings_back_leaves_the_disk_again() {
+    let [winner, rival] = [100, 40 * SET].map(|len| Block::new(1, None, len));
+    let mut frail = Frail::new();
+    frail.store.set_segment_bytes(u64::MAX);
+    let _idle = frail.store.keeper();
+    apply(
+        &mut frail.store,
+        &[rival.writes(), winner.writes(), vec![root([&winner]), prune([&rival])]].concat(),
+    );
+    let mut copy = Frail::open(frail.image());
+    copy.store.keeper().step().unwrap();
+    assert!(copy.image().bytes_under(DATA.as_ref()) < 10 * SET);
+}
