@@ -103,13 +103,6 @@ pub(crate) fn corrupt(store: &mut ModelStore, rng: &mut Rng) {
 }
 
 fn is_durable(write: &Write) -> bool {
-    !matches!(
-        write,
-        Write::Set(_)
-            | Write::BulkSet(_)
-            | Write::FinalSet(_)
-            | Write::Witness(_)
-            | Write::Discard(_)
-            | Write::UseReserve(_)
-    )
+    write.set().is_none()
+        && !matches!(write, Write::Witness(_) | Write::Discard(_) | Write::UseReserve(_))
 }
