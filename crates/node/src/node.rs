@@ -283,7 +283,7 @@ impl Node {
     /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`]. If the replay
     /// needs a block that is damaged, it waits while the node fetches that again.
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
-        self.mailer().call(|reply| Command::Subscribe(from, self.mailer().clone(), reply)).await
+        self.mailer().call(|reply| Command::Subscribe(from, reply)).await
     }
 
     /// Subscribes only to the changes of readiness, of currency and of the disk's health, from now on. A burst of

@@ -8,7 +8,6 @@ use kestrel_api::server::{Options, Server};
 use kestrel_node::protocol::Write;
 use kestrel_node::shred::Shredder;
 use kestrel_node::{BlockInfo, Cluster, Config, Node, Slot, ValidatorFile, read_key_file};
-use kestrel_store::Store;
 use kestrel_testkit::FrailDisk;
 
 use crate::devnet::*;

@@ -12,7 +12,6 @@ use kestrel_protocol::{
     BlockInfo, Cluster, ScheduleKind, Time, Uncached, Validator, ValidatorFile, WallOffset, Write,
 };
 use kestrel_shred::{BlockRef, ClusterId, CodingRule, SecretKey, Shredder, Slot};
-use kestrel_store::Store;
 use kestrel_testkit::{FrailArchive, FrailDisk};
 
 const CLUSTER: ClusterId = ClusterId([9; 32]);

@@ -8,7 +8,6 @@ use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
-use crate::client::mailbox::Mailer;
 use crate::client::subscription::Subscription;
 use crate::client::waiters::Attempt;
 use crate::reply::Replier;
@@ -42,8 +41,7 @@ pub(crate) enum Command {
     AppendBlock(Attempt, Bytes),
     FinishBlock(Attempt),
     AbandonBlock(Attempt),
-    /// The mailer is for the replay, which may have to wait for a damaged block.
-    Subscribe(Option<Slot>, Mailer, Replier<Subscription>),
+    Subscribe(Option<Slot>, Replier<Subscription>),
     SubscribeToHealth(Replier<Subscription>),
     FollowBytes(Replier<ByteStream>),
     /// Asks how to interpret what the store has for a slot, or for one version of it.

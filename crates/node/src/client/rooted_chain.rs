@@ -26,8 +26,7 @@ impl RootedChain {
     pub async fn next(&mut self) -> Result<BlockRef, Error> {
         loop {
             let Some(events) = &mut self.events else {
-                let subscribe =
-                    |reply| Command::Subscribe(Some(self.from), self.mailer.clone(), reply);
+                let subscribe = |reply| Command::Subscribe(Some(self.from), reply);
                 self.events = Some(self.mailer.call(subscribe).await?);
                 continue;
             };

@@ -9,7 +9,7 @@ use super::core::{Core, Host};
 use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
 use crate::client::command::{Command, RootKind};
-use crate::client::mailbox::{Mail, Mailer};
+use crate::client::mailbox::Mail;
 use crate::client::replay::Replay;
 use crate::client::subscription::Subscription;
 use crate::client::waiters::{Attempt, Awaited};
@@ -57,7 +57,7 @@ impl<H: Host> Core<H> {
                 self.continue_block(attempt, |it| it.protocol.finish_block(now, attempt.slot));
             }
             Command::AbandonBlock(attempt) => self.abandon_block(attempt, Error::Stopped),
-            Command::Subscribe(from, mailer, reply) => answer(reply, self.subscribe(from, mailer)),
+            Command::Subscribe(from, reply) => answer(reply, self.subscribe(from)),
             Command::SubscribeToHealth(reply) => answer(reply, self.subscribe_to_health()),
             Command::FollowBytes(reply) => answer(reply, self.follow_bytes()),
             Command::GetStanding(slot, id, reply) => {
@@ -162,7 +162,7 @@ impl<H: Host> Core<H> {
         }
     }
 
-    fn subscribe(&mut self, from: Option<Slot>, mailer: Mailer) -> Result<Subscription, Error> {
+    fn subscribe(&mut self, from: Option<Slot>) -> Result<Subscription, Error> {
         // The replay is made from the protocol's state, so the events that led to that state must
         // go out first. Otherwise the new subscriber would get them twice.
         self.drain();

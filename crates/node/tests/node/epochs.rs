@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 
 use kestrel_node::protocol::{BadCluster, NotReady, Recovered, Write};
-use kestrel_node::store::{self, Reader, Store};
+use kestrel_node::store::Reader;
 use kestrel_node::{BlockRef, EpochSpec, Error, Event, Node, Slot, Start, StartError};
 use kestrel_testkit::{FrailDisk, Image};
 
