@@ -8,7 +8,6 @@ use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
-use crate::client::mailbox::Mailer;
 use crate::client::subscription::Subscription;
 use crate::client::waiters::Attempt;
 use crate::reply::Replier;
@@ -42,8 +41,7 @@ pub(crate) enum Command {
     AppendBlock(Attempt, Bytes),
     FinishBlock(Attempt),
     AbandonBlock(Attempt),
-    /// The mailer is for the replay, which may have to wait for a damaged block.
-    Subscribe(Option<Slot>, Mailer, Replier<Subscription>),
+    Subscribe(Option<Slot>, Replier<Subscription>),
     SubscribeToHealth(Replier<Subscription>),
     FollowBytes(Replier<ByteStream>),
     /// Asks how to interpret what the store has for a slot, or for one version of it.
@@ -64,8 +62,6 @@ pub(crate) enum Command {
     AwaitBlock(BlockRef, Replier<()>),
     /// The answer is `false` if the block turns out to be larger than its epoch allows, or not its leader's.
     AwaitProposal(BlockRef, Replier<bool>),
-    /// Answered when a damaged block has been fetched again, or when that has taken too long.
-    AwaitMending(BlockRef, Replier<()>),
     /// These two are answered when the instruction is on disk.
     AllowSigningFrom(Slot, Replier<()>),
     FillFrom(Slot, Replier<()>),
