@@ -278,10 +278,9 @@ impl Node {
     ///
     /// The replay also has every proof for an earlier slot, and the missing slots of the 1.5 s
     /// before `from`, because those can be reported after a later root. A proof or a missing slot
-    /// may be reported twice. A proof whose file is damaged comes later, once the node has fetched it again.
+    /// may be reported twice. A proof that is damaged comes later, once the node has fetched it again.
     ///
-    /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`]. If the replay
-    /// needs a block that is damaged, it waits while the node fetches that again.
+    /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
         self.mailer().call(|reply| Command::Subscribe(from, reply)).await
     }
