@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use kestrel_protocol::Protocol;
+use kestrel_protocol::{HeldProof, Protocol};
 use kestrel_shred::{BlockRef, Slot};
 use kestrel_store::Reader;
 
@@ -35,7 +35,13 @@ impl NodeModel {
         // An epoch from the node's config is in force, and is not on disk yet.
         stored.epochs = plan.whole_epochs(store.epochs().iter());
         stored.epochs_asked = known().map(|it| plan.epoch_of(it.first_slot)).collect();
-        stored.confirmed_proofs.retain(|slot| proofs.contains(slot));
+        // A backup or a failing disk may have kept a proof without what confirmed it. It is then confirmed anew.
+        stored.confirmed_proofs.retain(|&slot| {
+            let proof = store.read_proof(slot, plan.public_keys[plan.rogue()]).ok().flatten();
+            proof.is_some_and(|it| {
+                HeldProof::new(it, node.cluster(), &mut store.clone()).leader_confirmed
+            })
+        });
         stored.proofs = proofs;
         if std::mem::take(&mut stored.may_lose_last_save) {
             // The request to fill in may have been in the save that is lost.

@@ -90,6 +90,17 @@ pub(crate) enum Source {
     Own,
 }
 
+/// How far the review of an unconfirmed proof has got.
+#[derive(Default, PartialEq)]
+enum Review {
+    #[default]
+    Idle,
+    /// The store is reading the proof, and who led its slot.
+    Reading,
+    /// Its signer did lead. The store notes that before the client is told, so that no crash undoes it.
+    Noting(EquivocationProof),
+}
+
 #[derive(Default)]
 pub(crate) struct Equivocations {
     /// Every slot that has a proof, and who signed it twice, in order. The proofs themselves are on disk. A
@@ -103,7 +114,7 @@ pub(crate) struct Equivocations {
     unconfirmed: BTreeSet<Accusation>,
     /// Those of them whose signers now seem to have led. The store reads them one at a time.
     to_review: VecDeque<Accusation>,
-    is_reviewing: bool,
+    review: Review,
     /// The proofs whose files are damaged. They are not in `proven` until they are adopted again.
     damaged: BTreeSet<Accusation>,
     /// Old proofs, and those whose write is to be tried again. They go to the store one at a time,
@@ -352,23 +363,37 @@ impl Equivocations {
     }
 
     fn review_next(&mut self, out: &mut Outputs) {
-        if let Some(&(slot, signer)) = self.to_review.front().filter(|_| !self.is_reviewing) {
-            self.is_reviewing = true;
+        if let Some(&(slot, signer)) =
+            self.to_review.front().filter(|_| self.review == Review::Idle)
+        {
+            self.review = Review::Reading;
             out.query(Query::own(Lookup::Review(slot, signer)));
         }
     }
 
-    /// Tells the client of a proof that has become confirmed. One that the store could not read is tried
+    /// Takes the proof that the store has read for a review. One that the store could not read is tried
     /// again at a later sweep.
     pub(crate) fn end_review(&mut self, out: &mut Outputs, read: Option<HeldProof>) {
-        self.is_reviewing = false;
+        self.review = Review::Idle;
         let told = read.filter(|it| !self.untold.contains(&accusation(it)));
         let Some(held) = told else { return self.to_review.rotate_left(1) };
         self.to_review.pop_front();
         if held.leader_confirmed && self.unconfirmed.remove(&accusation(&held)) {
-            out.emit(held.into());
+            out.write(Write::NoteLeader(held.slot(), held.signer()));
+            self.review = Review::Noting(held.proof);
         }
         self.review_next(out);
+    }
+
+    /// Tells the client of a proof that has become confirmed, once the store has answered for its slot's note.
+    pub(crate) fn leader_noted(&mut self, out: &mut Outputs, slot: Slot) {
+        if let Review::Noting(proof) = &self.review
+            && proof.slot() == slot
+        {
+            out.emit(Event::Equivocation(proof.clone()));
+            self.review = Review::Idle;
+            self.review_next(out);
+        }
     }
 
     /// Tries the failed writes and reads again.

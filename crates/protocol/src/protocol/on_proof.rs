@@ -135,9 +135,6 @@ impl Protocol {
             let leader = self.leader_by(proof.slot(), stored).ok()?;
             Some(HeldProof { leader_confirmed: leader == Some(proof.signer()), proof })
         });
-        if let Some(held) = held.as_ref().filter(|it| it.leader_confirmed) {
-            self.write_queue.offer_note(&mut self.out, held.slot(), held.signer());
-        }
         self.equivocations.end_review(&mut self.out, held);
     }
 

@@ -101,7 +101,7 @@ impl Protocol {
             }
             (Write::Witness(_) | Write::Sync, _) => {}
             // The store keeps trying to save a note whose write failed.
-            (Write::NoteLeader(..), _) => {}
+            (Write::NoteLeader(slot, _), _) => self.equivocations.leader_noted(out, slot),
             (Write::Proof(proof), _) => {
                 self.equivocations.handle_write_result(out, proof, result);
                 self.repair.schedule_round(now);
