@@ -119,12 +119,14 @@ async fn an_epoch_with_a_last_slot_and_a_bad_entry_is_stored_and_missed_when_del
     assert_eq!(net.up(0).await.leaders(Slot(9_999), 10).await.unwrap().len(), 4);
 
     net.signal(0, Signal::KILL);
-    std::fs::remove_file(net.path("node-0/data/epochs/10000")).unwrap();
+    std::fs::remove_file(net.path("node-0/data/segments/0000000000")).unwrap();
+    net.run("node --config node-0/node.toml").says(2, "kestrel recover");
+    net.run("recover --config node-0/node.toml").says(0, "0000000000 was missing or incomplete");
     net.start(0);
     let client = net.up(0).await;
-    net.at(0, "status").says(0, "lost, and to be added again: 10000");
+    assert_eq!(client.leaders(Slot(9_999), 10).await.unwrap().len(), 1);
     net.at(0, "add-epoch epoch.toml").says(0, "stored");
-    assert_eq!(client.status().await.unwrap().lost_epochs, []);
+    assert_eq!(client.leaders(Slot(9_999), 10).await.unwrap().len(), 4);
 }
 
 #[tokio::test]

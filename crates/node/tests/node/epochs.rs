@@ -237,7 +237,8 @@ fn a_folder_whose_epochs_ran_on_keeps_them_and_its_blocks_and_waits_for_their_en
     let mut rig = Rig::new(1);
     rig.file.genesis_unix_ms -= 40 * 400;
     let epoch = |rig: &Rig, first, last| EpochSpec { last_slot: Slot(last), ..rig.epoch(first, 0) };
-    let old = [(0, u64::MAX), (5, 9), (10, 1000), (20, u64::MAX), (30, u64::MAX)];
+    // A migration has ended the epochs that ran on at their first slots, and has left out the file's own.
+    let old = [(5, 9), (10, 10), (20, 20), (30, 30)];
     crate::rig::store(&rig, 0, &old.map(|(first, last)| Write::Epoch(epoch(&rig, first, last))));
     let root = signed(&rig, Slot(25), None, b"rooted");
     let fork = signed(&rig, Slot(35), root.header().block(), b"complete");

@@ -165,7 +165,6 @@ fn a_proof_is_listed_and_is_replayed_after_a_restart() {
 
 // Bug 187.
 #[test]
-#[should_panic(expected = "the stop has forgotten a set")]
 fn a_stop_leaves_a_witness_of_each_set_of_an_unfinished_block() {
     let mut rig = Rig::new(1);
     rig.file.schedule = ScheduleKind::Consensus;

@@ -17,7 +17,7 @@ use crate::io::disk::Access;
 use crate::read::shared::Shared;
 
 /// How many pages of a file, or frames of a segment, one step checks.
-const STEP: u32 = 16;
+const STEP: u32 = 4;
 
 /// Something wrong with a data folder.
 #[derive(Clone, Debug, thiserror::Error)]

@@ -85,9 +85,9 @@ impl Search {
         std::iter::from_fn(move || if is_backwards { items.next_back() } else { items.next() })
     }
 
-    /// Whether neither this key nor any that the search would meet after it is wanted.
-    fn is_past(&self, key: &Key) -> bool {
-        if self.is_backwards { key < self.keys.start() } else { key > self.keys.end() }
+    /// Whether no key that the search would meet after this one is wanted.
+    fn ends_at(&self, key: &Key) -> bool {
+        if self.is_backwards { key <= self.keys.start() } else { key >= self.keys.end() }
     }
 
     /// Returns whether to go on.
@@ -105,7 +105,7 @@ impl Search {
                 };
             }
         }
-        !self.is_past(key)
+        !self.ends_at(key)
     }
 
     fn in_memory(&mut self, rank: usize, entries: &Entries) {

@@ -15,8 +15,9 @@ use crate::io::disk::{Access, DiskFile};
 /// A set of this size begins at a page, so that nearly all its space can be given back.
 const ALIGNED_SET_BYTES: usize = 4 * PAGE;
 
-/// A commit that has come to this size is expected to double.
+/// A commit that has come to this size is expected to double, but to grow by no more than the second.
 const LARGE_COMMIT: u64 = 512 << 10;
+const MOST_AHEAD: u64 = 8 << 20;
 
 pub struct Appender {
     folder: Folder,
@@ -89,7 +90,10 @@ impl Appender {
         self.erase()?;
         // A call to the file system for each set of a large commit would take as long as writing them.
         let so_far = self.end_with(0, 0) - u64::from(self.synced.at.offset);
-        if end > self.allocated && so_far >= LARGE_COMMIT && self.grow_to(end + so_far).is_ok() {
+        if end > self.allocated
+            && so_far >= LARGE_COMMIT
+            && self.grow_to(end + so_far.min(MOST_AHEAD)).is_ok()
+        {
             return Ok(());
         }
         self.grow_to(end)

@@ -173,6 +173,8 @@ fn a_pruned_rival_that_a_live_copy_brings_back_leaves_the_disk_again() {
         &[rival.writes(), winner.writes(), vec![root([&winner]), prune([&rival])]].concat(),
     );
     let mut copy = Frail::open(frail.image());
+    let before = copy.image().bytes_under(DATA.as_ref());
     copy.store.keeper().step().unwrap();
-    assert!(copy.image().bytes_under(DATA.as_ref()) < 10 * SET);
+    // The keeper has also made the next segment, which has two pages.
+    assert_eq!(copy.image().bytes_under(DATA.as_ref()), before - 40 * SET + 8192);
 }
