@@ -128,7 +128,7 @@ impl Peers {
             }
             PeerAction::Mutation { set, mutation } => return mutation.apply(rig, set),
             PeerAction::Shreds { set, which, route: form @ 253.. } => {
-                let [one, other] = [set, which as u8].map(|it| pick(&rig.judge.sets, it));
+                let [one, other] = [set, which].map(|it| pick(&rig.judge.sets, it));
                 let Some((one, other)) = one.zip(other).map(|it| (*it.0.header(), *it.1.header()))
                 else {
                     return;
