@@ -62,6 +62,8 @@ pub struct Counts {
     pub starts: u64,
     /// The local copies that were removed in favour of an archive.
     pub moves: u64,
+    /// The signed slots that a node with its clock set back was asked for again, and that only its floor ruled out.
+    pub saved_by_floors: u64,
 }
 
 impl AddAssign for Counts {
@@ -73,6 +75,7 @@ impl AddAssign for Counts {
         self.delivered += other.delivered;
         self.starts += other.starts;
         self.moves += other.moves;
+        self.saved_by_floors += other.saved_by_floors;
     }
 }
 

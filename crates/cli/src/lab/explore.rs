@@ -53,7 +53,7 @@ pub fn run(Args { seeds, seed, full, threads }: Args) -> Outcome {
         seeds.sort();
         confirm!("{:>6}  {kind}: {:?}", seeds.len(), &seeds[..seeds.len().min(LISTED_SEEDS)]);
     }
-    let Counts { finalized, answers, blocks_read, events, delivered, starts, moves } = counts;
+    let Counts { finalized, answers, blocks_read, events, delivered, starts, moves, .. } = counts;
     confirm!(
         "{finalized} blocks were finalized, {moves} were archived, and nodes started {starts} times"
     );

@@ -3,6 +3,7 @@
 //! A run has only some of the kinds, so that rare combinations are not drowned by the rest.
 
 mod archive;
+mod false_start;
 pub mod restart;
 
 use std::rc::Rc;

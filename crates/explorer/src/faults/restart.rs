@@ -42,6 +42,7 @@ pub fn crash(world: &Rc<World>, node: usize) {
         if node != KEEPER {
             change_disk(&world, node);
         }
+        super::false_start::inflict(&world, node);
         boot(&world, node).await;
     });
 }

@@ -93,6 +93,11 @@ impl Ledger {
         }
     }
 
+    /// The latest slot that `node` has been seen to sign.
+    pub fn last_signed_by(&self, node: usize) -> Option<Slot> {
+        self.signed.keys().rev().find(|&&(_, signer)| signer == node).map(|&(slot, _)| slot)
+    }
+
     /// Checks a header that a node has sent or stored: its signature is the real one, and no node
     /// has signed two versions of a slot.
     pub fn check_header(&mut self, header: &SignedHeader) -> Checked {

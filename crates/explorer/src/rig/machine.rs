@@ -68,11 +68,7 @@ impl Machine {
         rng: &mut Rng,
         now: Time,
     ) -> Result<(), StartError> {
-        let mut config = Config::new(plan.cluster().clone(), plan.keys[node].clone(), FOLDER);
-        if let Some(transport_key) = transport_key(plan.seed, node) {
-            let signing_key = std::mem::replace(&mut config.key, transport_key);
-            config.signer = Some(Arc::new(OutsideSigner(signing_key)));
-        }
+        let mut config = config(plan, node);
         self.data_disk = DataDisk::new(self.disk.clone());
         config.disk = Some(Arc::new(self.data_disk.clone()));
         config.start = start;
@@ -147,11 +143,21 @@ impl Machine {
     }
 }
 
+/// A node's config, without its disk, its start or its archive.
+pub fn config(plan: &Plan, node: usize) -> Config {
+    let mut config = Config::new(plan.cluster().clone(), plan.keys[node].clone(), FOLDER);
+    if let Some(transport_key) = transport_key(plan.seed, node) {
+        let signing_key = std::mem::replace(&mut config.key, transport_key);
+        config.signer = Some(Arc::new(OutsideSigner(signing_key)));
+    }
+    config
+}
+
 /// Replaces all that is on `disk` with a new data folder. That is made elsewhere, so no fault of the disk stops it.
 pub fn format(plan: &Plan, node: usize, disk: &FrailDisk) {
     let new = FrailDisk::default();
     new.machine().random = disk.machine().random.fork();
-    let mut config = Config::new(plan.cluster().clone(), plan.keys[node].clone(), FOLDER);
+    let mut config = config(plan, node);
     config.disk = Some(Arc::new(new.clone()));
     Node::format(&config).expect("the disk is empty and sound");
     disk.machine().image = new.machine().image.clone();

@@ -15,6 +15,7 @@ fn whole_nodes_keep_their_promises_under_random_calls_and_faults() {
     let Counts { finalized, blocks_read, delivered, starts, moves, .. } = counts;
     assert!(finalized > 1000 && blocks_read > 5000 && delivered > 20_000, "{counts:?}");
     assert!(starts > 250 && moves > 500, "{counts:?}");
+    assert!(counts.saved_by_floors > 10, "{counts:?}");
 }
 
 #[test]
