@@ -128,9 +128,12 @@ impl Args {
             Status::failed_precondition(why)
         })?;
         let wait = status.clock.start(slot) - status.now;
-        // Do not wait for another validator's slot. The node will refuse it at once, and say who
-        // leads it.
-        if !wait.is_zero() && client.leaders(slot, 1).await? == [status.key] {
+        // Do not wait for another validator's slot, or at a node without a floor. The node will refuse
+        // at once, and say why.
+        if !wait.is_zero()
+            && status.signing_floor.is_some()
+            && client.leaders(slot, 1).await? == [status.key]
+        {
             say!("waiting {:.1} s for slot {slot}", wait.as_secs_f64());
             sleep(wait).await;
         }

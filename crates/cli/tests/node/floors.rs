@@ -129,7 +129,9 @@ async fn an_operator_is_told_that_a_restarted_node_needs_a_floor_and_can_give_on
     net.signal(0, Signal::KILL);
     start(&mut net).await;
     net.at(0, "status").says(0, "kestrel allow-signing");
-    net.at(0, "publish validators.toml").says(1, "kestrel allow-signing");
+    let refused = net.at(0, "publish validators.toml");
+    assert!(!refused.mentions("s for slot"), "it has waited for a slot that it cannot sign");
+    refused.says(1, "kestrel allow-signing");
     net.at(0, "allow-signing").says(2, "<SLOT>");
     net.at(0, "allow-signing 99999999").says(2, "--far-ahead");
     net.at(0, "allow-signing --now").says(0, "may sign from slot");
