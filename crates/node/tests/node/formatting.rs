@@ -1,10 +1,12 @@
 //! Only `Node::format` makes a data folder.
 
 use std::fs;
+use std::sync::Arc;
 
 use kestrel_node::protocol::PublishError;
 use kestrel_node::store::Error::{Formatted, Unformatted};
 use kestrel_node::{Config, Node, StartError};
+use kestrel_testkit::FrailDisk;
 
 use crate::rig::{Rig, publish, read, run};
 
@@ -75,4 +77,20 @@ fn a_folder_is_never_formatted_twice_and_each_start_on_it_needs_a_floor() {
         assert_eq!(refused, Err(PublishError::NoSigningFloor.into()));
         Ok(())
     });
+}
+
+#[test]
+fn a_folder_that_has_been_formatted_survives_a_power_cut() {
+    let (rig, disk) = (Rig::new(1), FrailDisk::default());
+    let config_on = |disk: FrailDisk| {
+        let mut config = config_at(&rig, "/deep/data");
+        config.disk = Some(Arc::new(disk));
+        config.bind = Some(([127, 0, 0, 1], 0).into());
+        config
+    };
+    Node::format(&config_on(disk.clone())).unwrap();
+    for seed in 0..20 {
+        let after = FrailDisk::new(disk.machine().image.after_power_cut(seed));
+        kestrel_node::block_on(Node::start(config_on(after)).unwrap().shutdown());
+    }
 }

@@ -13,7 +13,7 @@ use crate::format::archive_record::ARCHIVE_RECORD;
 use crate::format::folder::{DROPPED, EPOCHS, PROOFS, WITNESSES};
 use crate::format::manifest::Manifest;
 use crate::format::state::STATE_FILES;
-use crate::io::disk::Access;
+use crate::io::disk::{Access, Disk};
 use crate::io::files::Files;
 use crate::io::page::{PAGE, Pages};
 use crate::read::index::{Index, RUN_BYTES};
@@ -122,14 +122,8 @@ impl FolderScan {
         for path in self.files_with(self.slots.iter()) {
             folder.file(&path)?.map_or(Ok(()), |file| file.sync()).at(&path)?;
         }
-        // A process may have been killed between making the folder and syncing its name. The
-        // directories above it are not the store's own, so they may not allow a sync at all.
-        for dir in folder.path.ancestors().skip(1) {
-            match folder.disk.sync_dir(dir) {
-                Err(error) if REFUSALS.contains(&error.kind()) => {}
-                synced => synced.at(dir)?,
-            }
-        }
+        // A process may have been killed between making the folder and syncing its name.
+        sync_way_to(&*folder.disk, &folder.path)?;
         files.adopt(&folder.path);
         [PROOFS, EPOCHS].iter().for_each(|dir| files.adopt(&folder.path.join(dir)));
         self.buckets.iter().for_each(|&bucket| files.adopt(&folder.bucket(bucket)));
@@ -164,4 +158,15 @@ impl FolderScan {
 
 fn is_refusal_to_write(kind: ErrorKind) -> bool {
     REFUSALS.contains(&kind) || matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+/// Makes a folder's name durable. The directories above it are not the store's own, so they may not allow a sync at all.
+pub fn sync_way_to(disk: &dyn Disk, folder: &Path) -> Result<()> {
+    for dir in folder.ancestors().skip(1) {
+        match disk.sync_dir(dir) {
+            Err(error) if REFUSALS.contains(&error.kind()) => {}
+            synced => synced.at(dir)?,
+        }
+    }
+    Ok(())
 }

@@ -26,7 +26,7 @@ use crate::read::scan::FolderScan;
 use crate::write::archiver::Archiver;
 use crate::write::drop_writer::DropWriter;
 use crate::write::note_writer::NoteWriter;
-use crate::write::recovery::CachedFiles;
+use crate::write::recovery::{CachedFiles, sync_way_to};
 use crate::write::slot_writer::{Sealed, SlotWriter};
 use crate::write::witness_writer::WitnessWriter;
 
@@ -60,13 +60,13 @@ pub struct Store {
 }
 
 impl Store {
-    /// Makes an empty data folder, and the directories that lead to it. It never overwrites one.
+    /// Durably makes an empty data folder, and the directories that lead to it. It never overwrites one.
     pub fn format(disk: Arc<dyn Disk>, folder: &Path, cluster: ClusterId) -> Result<()> {
         let path = std::path::absolute(folder).at(folder)?;
         if !Folder::exists(&*disk, &path)? {
             let (disk, _lock) = make_and_lock(disk, &path)?;
-            if let (_, true) = Folder::open_or_create(&mut Files::new(disk), &path, cluster)? {
-                return Ok(());
+            if let (made, true) = Folder::open_or_create(&mut Files::new(disk), &path, cluster)? {
+                return sync_way_to(&*made.disk, &path);
             }
         }
         Err(Error::Formatted(path))
