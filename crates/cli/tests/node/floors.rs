@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use kestrel_api::{Client, Code};
 use kestrel_node::Slot;
@@ -46,6 +47,8 @@ async fn relive_a_slot(mut net: Devnet, change_disk: impl Fn(&Devnet)) {
     change_disk(&net);
     set_clock_back(&net, slot);
     let client = start(&mut net).await;
+    let status = client.status().await.unwrap();
+    tokio::time::sleep(status.clock.start(slot) - (status.now + Duration::from_secs(1))).await;
     assert_refused(&net, &client, slot).await;
     eventually(async || (client.status().await.unwrap().slot >= Some(slot)).then_some(())).await;
     assert!(publish(&client, None, b"later").await.slot > slot);
