@@ -69,7 +69,7 @@ def test_a_node_whose_only_peer_is_hostile_keeps_its_chain_and_its_good_name(mak
     assert node.blocks("connected") <= {*chain, cluster.root} and not node.proofs()
 
 
-def test_most_of_the_stake_cannot_have_a_proof_adopted_for_an_honest_leaders_slot(make_cluster):
+def test_most_of_the_stake_cannot_have_a_proof_confirmed_for_an_honest_leaders_slot(make_cluster):
     """The node goes past slot 1 without opening it. Only the audit's key has signed it."""
     cluster, node = alone(make_cluster)
     rogue = cluster.rogue
@@ -81,7 +81,8 @@ def test_most_of_the_stake_cannot_have_a_proof_adopted_for_an_honest_leaders_slo
         rogue.wait_until_read(node)
     # A proof that was taken has the time of this block to reach the disk.
     cluster.finalize(publish(cluster, 3, node))
-    assert not node.proofs()
+    wait_for(lambda: node.told("unconfirmed_proof", 1), "the proof that the key signed twice")
+    assert not node.proofs() and not node.told("equivocation")
 
 
 def stored_bytes(node):

@@ -372,7 +372,7 @@ class Node:
 
     def proofs(self):
         fields, proofs = self._call("ListProofs", pb.ListProofsRequest(), list)
-        pairs = [(proof.slot, proof.encoded.hex()) for proof in proofs]
+        pairs = [(proof.slot, proof.encoded.hex()) for proof in proofs if proof.leader_confirmed]
         return self.note("proofs", proofs=pairs, **fields).proofs
 
 

@@ -25,9 +25,6 @@ impl Protocol {
     fn leader_by(&self, slot: Slot, stored: StoredLeader) -> Result<Option<PublicKey>, Unreadable> {
         let remembered = self.forks.rooted_at(slot).map(|info| info.signer);
         let rooted = if self.forks.is_long_final(slot) { stored.rooted } else { Ok(remembered) };
-        if slot < self.env.first_known_slot {
-            return Ok(rooted?.or(stored.noted));
-        }
         StoredLeader { rooted, ..stored }.with(&self.env.cluster, slot)
     }
 
@@ -324,7 +321,7 @@ impl Protocol {
 
     /// Whether who led a slot is known only for as long as its opening or its epoch is remembered.
     fn may_forget_leaders(&self) -> bool {
-        self.env.schedule().is_opened_by_client() || self.env.cluster.epochs().len() > 1
+        self.env.schedule().is_opened_by_client() || !self.env.cluster.is_fixed()
     }
 
     pub(super) fn handle_comparison(&mut self, comparison: Comparison) {
