@@ -48,7 +48,9 @@ pub(crate) const ZONE_RADIUS_MS: u32 = 14;
 /// Tuned (`promise`): the margin for a leaf's bad luck, in standard deviations.
 pub(crate) const MARGIN: f64 = 3.0;
 /// Tuned (`promise`): the same where partners make up for bad luck, which they do within a few hops nearby.
-pub(crate) const MARGIN_WITH_PARTNERS: f64 = 1.5;
+pub(crate) const MARGIN_WITH_PARTNERS: f64 = 1.0;
+/// Tuned (`promise`): partners take about this long to reach a remote member, so later sets get the full margin.
+pub(crate) const PARTNERS_TAKE: Duration = ms(150);
 /// Tuned (`promise`): the share of the shreds that may go to relays which have just died.
 pub(crate) const UNNOTICED_FAILURES: f64 = 0.02;
 /// Tuned (`ordinary`): below this loss, second copies cost more than the recovery shreds they save.

@@ -16,7 +16,9 @@ use crate::ingest::assembly::Assembly;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::policy::{ACK_REPEATS, MOST_ACKS, PARTIAL_ACKS_PER_SLOT, PERIODS_TO_LAST_PARTIAL_ACK};
+use crate::policy::{
+    ACK_REPEATS, LAST_RESORT_AFTER, MOST_ACKS, PARTIAL_ACKS_PER_SLOT, PERIODS_TO_LAST_PARTIAL_ACK,
+};
 use crate::time::{Time, ms};
 use crate::wire::feedback::Ack;
 use crate::wire::message::Message;
@@ -31,7 +33,7 @@ const NEARLY_CONNECTED_SLOTS: u64 = 4;
 struct Schedule {
     due: Time,
     is_whole: bool,
-    /// With partners, a block is acknowledged only once an ancestor of it has been found lacking.
+    /// With partners, a block is acknowledged only once an ancestor of it is overdue.
     is_needed: bool,
     /// How many acknowledgements have been sent of the unfinished block, and of the whole.
     partial: u32,
@@ -102,7 +104,9 @@ impl Acknowledger {
             let mut ack = Ack::new(assembly.whole_sets(slot));
             ack.shortfall = assembly.shortfall(slot, ack.first_lacking()).unwrap_or(u8::MAX);
             ack.lacking_ancestor = lacking_ancestor(assembly, forks, slot);
-            schedule.is_needed |= ack.lacking_ancestor.is_some();
+            schedule.is_needed |= ack.lacking_ancestor.is_some_and(|age| {
+                env.now >= env.schedule().start(Slot(slot.0 - u64::from(age))) + LAST_RESORT_AFTER
+            });
             if schedule.is_needed {
                 out.send_message(env, env.cluster.leader(slot), &Message::Ack(slot, ack));
                 out.count(Counter::AcksSent);

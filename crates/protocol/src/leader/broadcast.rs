@@ -279,7 +279,7 @@ impl Broadcast {
                 led.requested.extend(publication.awaits_signer().then_some(self.slot));
                 return go_on.into_iter().chain(code_more).min();
             }
-            let waiting = publication.waiting_sets(env);
+            let waiting = (publication.waiting_sets(env), publication.feed == Feed::Open);
             self.first_wave.push(env, out, &sets, waiting, shared.is_link_short);
             led.signed.extend(sets);
         }

@@ -18,8 +18,10 @@ use crate::wire::packet::KeyPrefix;
 
 /// A circle has about this many members with stake, so a region with a twentieth of the members has a few in it.
 const CIRCLE: usize = 64;
-/// How often a partner is probed. The rest of the circle together is probed about as often as four partners.
+/// How often a partner is probed.
 const PROBE_PERIOD: Duration = ms(500);
+/// How often the rest of the circle is probed, and the partners are chosen afresh.
+const CIRCLE_PERIOD: Duration = ms(8000);
 /// A peer is down once this many probes in a row have failed. At the promised loss, one run in 170 does so by chance.
 const TRIES: u8 = 4;
 
@@ -44,7 +46,7 @@ impl Peer {
             } else if is_partner {
                 PROBE_PERIOD
             } else {
-                PROBE_PERIOD * (CIRCLE / 4) as u32
+                CIRCLE_PERIOD
             }
     }
 }
@@ -54,6 +56,8 @@ impl Peer {
 pub(super) struct Partner {
     pub index: ValidatorIndex,
     pub round_trip: Duration,
+    /// When it last pushed a shred that was of use.
+    pub helped_at: Time,
 }
 
 #[derive(Default)]
@@ -62,6 +66,8 @@ pub(crate) struct Circle {
     drawn_for: Option<u64>,
     peers: BTreeMap<ValidatorIndex, Peer>,
     partners: Vec<Partner>,
+    /// Among how many answering peers they were chosen, and when.
+    chosen: (usize, Time),
     wake_at: Time,
 }
 
@@ -79,13 +85,21 @@ impl Circle {
         Some(self.peers.get(&peer)?.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP))
     }
 
-    /// Chooses the partners afresh, and sends the probes that are due.
+    /// Keeps the circle and the partners up to date, and sends the probes that are due.
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
         let epoch = env.cluster.epoch_at(env.now);
         if self.drawn_for.replace(epoch.short_digest()) != self.drawn_for {
             self.draw(env, epoch);
         }
-        self.choose();
+        // Round trips waver, so choosing at every tick would keep breaking off pushes.
+        let answering =
+            self.peers.values().filter(|it| it.round_trip.is_some() && !it.is_down()).count();
+        let has_lost_one =
+            self.partners.iter().any(|it| self.peers.get(&it.index).is_none_or(Peer::is_down));
+        if has_lost_one || answering > self.chosen.0 || env.now >= self.chosen.1 + CIRCLE_PERIOD {
+            self.choose();
+            self.chosen = (answering, env.now);
+        }
         for (&index, peer) in &mut self.peers {
             let is_partner = !env.is_idle() && self.partners.iter().any(|it| it.index == index);
             if env.now >= peer.probe_due(is_partner) {
@@ -111,6 +125,11 @@ impl Circle {
         let sample = now - nonce.time();
         peer.round_trip = Some(peer.round_trip.map_or(sample, |known| sample.min(known * 9 / 8)));
         peer.unanswered.clear();
+    }
+
+    /// Notes that `from` has pushed a shred that was of use.
+    pub(crate) fn note_push(&mut self, now: Time, from: ValidatorIndex) {
+        self.partners.iter_mut().filter(|it| it.index == from).for_each(|it| it.helped_at = now);
     }
 
     pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
@@ -150,7 +169,7 @@ impl Circle {
         for place in places.into_iter().chain([None]).take(count) {
             let richest = || (0..rest.len()).rev().max_by_key(|&at| rest[at].1.stake).unwrap_or(0);
             let (&index, peer) = rest.remove(place.unwrap_or_else(richest).min(rest.len() - 1));
-            self.partners.push(Partner { index, round_trip: round_trip(peer) });
+            self.partners.push(Partner { index, round_trip: round_trip(peer), helped_at: Time(0) });
         }
     }
 }

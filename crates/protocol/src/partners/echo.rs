@@ -15,25 +15,39 @@ use crate::cluster::epoch::{Epoch, ValidatorIndex};
 use crate::peers::Observation;
 use crate::policy::{HANDLING_TIME, UNKNOWN_ROUND_TRIP};
 use crate::time::Time;
+use crate::tree::duty::ONE;
 use crate::tree::{WaveTrees, scale, split_mix};
 use crate::wire::packet::KeyPrefix;
 use crate::wire::status::{Need, Status};
 
 /// The seats of each panel. Attackers with a tenth of the stake and of the keys hold half of one world panel in 16,000.
-const SEATS: u8 = 16;
+const SEATS: u64 = 16;
 /// A member is silent once this many of its statuses in a row have failed to come.
 pub(super) const MISSED_ECHOES: u32 = 3;
 
-/// The seats of the near panel of a first wave. A member may have several.
-pub(super) fn near_panel(trees: &WaveTrees) -> impl Iterator<Item = ValidatorIndex> {
-    (0..SEATS).map(|index| trees.tree(0, index).head())
+/// A leader keeps its panels from block to block, so that its echo does not grow with its blocks a second.
+fn panel_seed(cluster: &Cluster, slot: Slot) -> u64 {
+    cluster.epoch(slot).short_digest()
+        ^ cluster.signer(slot).map_or(0, |key| KeyPrefix::from(key).0)
 }
 
-/// The seats of the world panel of `slot`. A leader has one for a whole epoch, so its echo does not grow with its blocks.
+/// Whether `member` is on the near panel of a first wave, which a head is with a chance in proportion to its duty.
+pub(super) fn is_on_near_panel(
+    cluster: &Cluster,
+    trees: &WaveTrees,
+    member: ValidatorIndex,
+) -> bool {
+    cluster.epoch(trees.slot()).rank(member).is_some_and(|rank| {
+        let draw = split_mix(!panel_seed(cluster, trees.slot()), rank as u64) % ONE;
+        trees.duty().head_chance.get(rank).is_some_and(|chance| draw < SEATS * chance)
+    })
+}
+
+/// The seats of the world panel of `slot`. A member may have several.
 pub(super) fn world_panel(cluster: &Cluster, slot: Slot) -> impl Iterator<Item = ValidatorIndex> {
     let epoch = cluster.epoch(slot);
-    let seed = epoch.short_digest() ^ cluster.signer(slot).map_or(0, |key| KeyPrefix::from(key).0);
-    (0..u64::from(SEATS) / 2).flat_map(move |pair| {
+    let seed = panel_seed(cluster, slot);
+    (0..SEATS / 2).flat_map(move |pair| {
         let [high, low, key] = [0, 1, 2].map(|nth| split_mix(seed, 3 * pair + nth));
         let by_keys = epoch.staked()[scale(key, epoch.staked().len())].index;
         [epoch.by_stake(u128::from(high) << 64 | u128::from(low)), by_keys]
@@ -63,6 +77,9 @@ pub(crate) struct Echo {
     detours: [Duration; 2],
     /// What queues and handling add to the way of a set and of its echo.
     allowance: Duration,
+    /// When the panels were last observed, and when the block's first set left.
+    now: Time,
+    began: Time,
 }
 
 impl Echo {
@@ -74,9 +91,19 @@ impl Echo {
                 round_trip: None,
             })
         };
-        let near = near_panel(first_wave).filter_map(seat).collect();
+        let members = cluster.epoch(first_wave.slot()).staked().iter().map(|it| it.index);
+        let near = members
+            .filter(|&it| is_on_near_panel(cluster, first_wave, it))
+            .filter_map(seat)
+            .collect();
         let world = world_panel(cluster, first_wave.slot()).filter_map(seat).collect();
-        Self { panels: [near, world], detours: Default::default(), allowance: HANDLING_TIME }
+        Self {
+            panels: [near, world],
+            detours: Default::default(),
+            allowance: HANDLING_TIME,
+            now: Time(0),
+            began: Time::NEVER,
+        }
     }
 
     /// Takes a status, and returns whether its sender has a seat.
@@ -88,8 +115,15 @@ impl Echo {
         })
     }
 
-    /// Takes what the probes show of the members of `epoch`, by rank.
-    pub(crate) fn observe(&mut self, epoch: &Epoch, observations: &[Observation]) {
+    /// Takes what the probes show of the members of `epoch`, by rank, and the times by which to judge.
+    pub(crate) fn observe(
+        &mut self,
+        now: Time,
+        began: Time,
+        epoch: &Epoch,
+        observations: &[Observation],
+    ) {
+        (self.now, self.began) = (now, began);
         let mut queues = Vec::new();
         for (panel, detour) in self.panels.iter_mut().zip(&mut self.detours) {
             for seat in panel.iter_mut() {
@@ -104,15 +138,30 @@ impl Echo {
         self.allowance = HANDLING_TIME + 4 * quantile(queues, 1, 2);
     }
 
+    /// Whether the first wave's trees are a much shorter way than a lap.
+    pub(crate) fn are_heads_near(&self) -> bool {
+        self.detours[Way::FirstWave as usize]
+            <= self.allowance.max(self.detours[Way::Lap as usize] / 2)
+    }
+
+    /// Whether most of both panels have the set of `header`, so that partners can serve the rest.
+    pub(crate) fn is_confirmed(&self, header: &Header) -> bool {
+        self.panels.iter().all(|panel| {
+            let up = panel.iter().filter(|seat| seat.round_trip.is_some());
+            let lacks = up.map(|seat| {
+                seat.heard
+                    .as_ref()
+                    .and_then(|(_, it)| it.need(header.slot, header.number))
+                    .is_none_or(|it| it.shreds > 0)
+            });
+            !quantile(lacks.collect(), 1, 2)
+        })
+    }
+
     /// How many shreds half of a panel lacks of the set of `header`, although those that left by `way` until `sent_at`
-    /// have had time to be counted. The block's first set left at `began`.
-    pub(crate) fn shortfall(
-        &self,
-        now: Time,
-        header: &Header,
-        began: Time,
-        (way, sent_at): (Way, Time),
-    ) -> usize {
+    /// have had time to be counted.
+    pub(crate) fn shortfall(&self, header: &Header, way: Way, sent_at: Time) -> usize {
+        let Self { now, began, .. } = *self;
         let detour = self.detours[way as usize];
         let of_seat = |seat: &Seat| {
             // The way through a head and back takes between the longer of the two round trips and their sum.

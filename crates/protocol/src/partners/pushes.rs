@@ -31,9 +31,9 @@ const GRACE: Duration = ms(10);
 /// A round has this many shreds for each that is lacking, and a few more, since luck does not even out in few.
 const SENT_FOR_ONE_LACKING: f64 = 1.3;
 const EXTRA_SHREDS: usize = 3;
-/// A partner takes one part in this many of a ward's spare rate. Seldom are more of them pushing at once.
-const PARTS_OF_SPARE_RATE: u64 = 3;
-/// How far pushes may run ahead of that rate. It passes a policer.
+/// Partners that answer at the same time divide a first round, into at most this many parts since some will lack the set.
+const MOST_PARTS: u64 = 3;
+/// How far pushes may run ahead of the rate that the ward allows. It passes a policer.
 const BURST: Duration = ms(2);
 /// A ward that has been silent for this long has died, or has chosen another partner.
 const WARD_LIFETIME: Duration = QUIET_PERIOD.saturating_mul(5);
@@ -62,19 +62,20 @@ struct Push {
 }
 
 impl Push {
-    /// Begins a round, unless the ward has had enough to rebuild the set twice over.
+    /// Begins a round, unless the ward has had enough to rebuild the set twice over. Each round is larger by all
+    /// the earlier ones, so that a run of losses cannot take many.
     fn begin_round(&mut self, rng: &mut fastrand::Rng, set: &CodedSet, need: Need, rivals: u8) {
         let shape = set.header().shape;
         let mut wanted = need.of(shape) as f64 * SENT_FOR_ONE_LACKING;
         if self.granted == 0 {
-            wanted /= (u64::from(rivals) + 1).min(PARTS_OF_SPARE_RATE) as f64;
+            wanted /= (u64::from(rivals) + 1).min(MOST_PARTS) as f64;
             self.index = rng.usize(..shape.total());
         }
         if need.held.is_none() {
             wanted *= shape.total() as f64 / (shape.recovery() + need.of(shape)) as f64;
         }
         let most = 2 * shape.data().max(shape.recovery());
-        self.owed = (wanted as usize + EXTRA_SHREDS).min(most - self.granted);
+        self.owed = (wanted as usize + EXTRA_SHREDS + self.granted).min(most - self.granted);
         self.granted += self.owed;
     }
 
@@ -98,8 +99,10 @@ struct Ward {
 }
 
 impl Ward {
-    fn ready_at(&self) -> Time {
-        let is_waiting = !self.rounds.is_empty() && self.spare_mbit > 0;
+    /// When its next shred may leave. The rate that it has allowed holds only until its next status is overdue.
+    fn ready_at(&self, now: Time) -> Time {
+        let is_waiting =
+            !self.rounds.is_empty() && self.spare_mbit > 0 && now < self.heard_at + QUIET_PERIOD;
         if is_waiting { self.pace.drains_to(BURST) } else { Time::NEVER }
     }
 
@@ -117,7 +120,7 @@ impl Ward {
         let body = Body::Shred(Route::Push, push.next_shred(now, &kept[&places[0]].set).into());
         places.pop_front_if(|_| push.owed == 0);
         self.rounds.extend((!places.is_empty()).then_some((leader, places)));
-        let rate = Rate(Rate::mbit(self.spare_mbit.into()).0 / PARTS_OF_SPARE_RATE);
+        let rate = Rate::mbit(self.spare_mbit.into());
         self.pace.charge(now, rate.time_for(body.wire_len() + IP_UDP_BYTES));
         Some(body)
     }
@@ -185,8 +188,8 @@ impl Pushes {
             need.shreds > 0
         });
         ward.drop_ended_rounds();
-        if ward.ready_at() < self.send_at.unwrap_or(Time::NEVER) {
-            self.send_at = Some(ward.ready_at().max(env.now));
+        if ward.ready_at(env.now) < self.send_at.unwrap_or(Time::NEVER) {
+            self.send_at = Some(ward.ready_at(env.now).max(env.now));
         }
     }
 
@@ -208,12 +211,15 @@ impl Pushes {
                 out.count(Counter::PushedShreds);
             }
         }
-        self.send_at = self.wards.values().map(|ward| ward.ready_at() + BURST / 2).min();
+        self.send_at = self.wards.values().map(|ward| ward.ready_at(env.now) + BURST / 2).min();
     }
 
     fn next_ward(&self, now: Time) -> Option<ValidatorIndex> {
         let later = self.wards.range((self.served.map_or(Unbounded, Excluded), Unbounded));
-        later.chain(&self.wards).find(|(_, ward)| ward.ready_at() <= now).map(|(&index, _)| index)
+        later
+            .chain(&self.wards)
+            .find(|(_, ward)| ward.ready_at(now) <= now)
+            .map(|(&index, _)| index)
     }
 
     fn sweep(&mut self, now: Time) {

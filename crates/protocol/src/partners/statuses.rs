@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_shred::Slot;
 
-use super::circle::Circle;
+use super::circle::{Circle, Partner};
 use super::echo::{self, MISSED_ECHOES};
 use crate::ingest::assembly::{Assembly, SetState, Stage};
 use crate::io::counters::Counter;
@@ -73,23 +73,35 @@ impl Statuses {
         let mut leaders = BTreeSet::from_iter(arriving.into_iter().filter_map(|slot| {
             let (me, leader) = (env.me?, env.cluster.index_of(env.cluster.signer(slot)?)?);
             let first_wave = relay.first_wave_id(env, maps, slot);
-            let near =
-                maps.trees(env, slot, first_wave).into_iter().flat_map(|it| echo::near_panel(it));
-            let mut panels = near.chain(echo::world_panel(&env.cluster, slot));
-            (me != leader && panels.any(|it| it == me)).then_some(leader)
+            let is_near = maps
+                .trees(env, slot, first_wave)
+                .is_some_and(|it| echo::is_on_near_panel(&env.cluster, it, me));
+            let has_seat = is_near || echo::world_panel(&env.cluster, slot).any(|it| it == me);
+            (me != leader && has_seat).then_some(leader)
         }));
-        let mut send = |to, rivals: usize| {
-            status.rivals = rivals as u8;
+        // The partners divide what the link has spare, and most of it goes to those that are using their parts.
+        let weight = |it: &Partner| {
+            if env.now < it.helped_at + QUIET_PERIOD { circle.partners().len() as u64 } else { 1 }
+        };
+        let weights: u64 = circle.partners().iter().map(weight).sum();
+        let spare = spare_rate(env);
+        let mut send = |to, rivals: usize, mbit: u64| {
+            (status.rivals, status.spare_mbit) =
+                (rivals as u8, mbit.try_into().unwrap_or(u16::MAX));
             out.send_message(env, to, &Message::Status(status.clone()));
             out.count(Counter::StatusesSent);
         };
         for partner in circle.partners() {
             let gaps =
                 circle.partners().iter().map(|it| it.round_trip.abs_diff(partner.round_trip));
-            send(partner.index, gaps.filter(|&gap| gap < STATUS_PERIOD).count() - 1);
+            send(
+                partner.index,
+                gaps.filter(|&gap| gap < STATUS_PERIOD).count() - 1,
+                (spare.0 * weight(partner) / weights).div_ceil(Rate::mbit(1).0),
+            );
             leaders.remove(&partner.index);
         }
-        leaders.into_iter().for_each(|leader| send(leader, 0));
+        leaders.into_iter().for_each(|leader| send(leader, 0, 0));
     }
 }
 
@@ -112,9 +124,13 @@ fn status(env: &Env, assembly: &Assembly) -> Status {
     let running = schedule.running(env.now);
     let unopened = Some(running.map_or(Slot(0), Slot::next)).filter(|&it| env.awaits_opening(it));
     let until = unopened.unwrap_or_else(|| schedule.upcoming(env.now, PROMISED_WITHIN).end);
-    let spare = pace::spare_rate(&env.cluster, running.unwrap_or_default()).min(env.link_rate);
-    let spare_mbit = (spare.0 / Rate::mbit(1).0).try_into().unwrap_or(u16::MAX);
-    Status { until, spare_mbit, rivals: 0, blocks }
+    Status { until, blocks, ..Status::default() }
+}
+
+/// What this node's link has left for pushes.
+fn spare_rate(env: &Env) -> Rate {
+    pace::spare_rate(&env.cluster, env.schedule().running(env.now).unwrap_or_default())
+        .min(env.link_rate.times(pace::USABLE_SHARE))
 }
 
 fn open_block(assembly: &Assembly, slot: Slot) -> BlockStatus {
@@ -132,8 +148,7 @@ fn open_block(assembly: &Assembly, slot: Slot) -> BlockStatus {
 
 fn need(set: &SetState) -> Need {
     let Stage::PartialSet(partial) = &set.stage else { return Need::NOTHING };
-    let data = set.header.shape.data();
-    // A set that has enough shreds has garbled ones among them. A quarter more locates an eighth of those.
-    let shreds = if partial.len() < data { data - partial.len() } else { data.div_ceil(4) };
-    Need { shreds: shreds as u8, held: Some(partial.usable()) }
+    let held = partial.usable();
+    let shreds = set.header.shape.data().saturating_sub(held.count()).max(1);
+    Need { shreds: shreds as u8, held: Some(held) }
 }

@@ -229,6 +229,9 @@ impl Protocol {
         if is_useful {
             self.following.upstreams.note_heard(&self.env, from, self.env.now);
         }
+        if route == Route::Push && is_useful {
+            self.partners.circle.note_push(self.env.now, from);
+        }
         if route == Route::Repair && is_useful {
             self.repair.got_shred(&self.env, &self.out, from, header);
             return self.act_on(outcome).map(|_| Accepted::ShredRepaired);

@@ -56,7 +56,7 @@ pub enum BlockStatus {
 pub struct Status {
     /// It says nothing of the slots from this one on. So an old status that is replayed draws no shreds.
     pub until: Slot,
-    /// What the node's link has spare, in Mbit/s.
+    /// The receiver's part of what the node's link has spare, in Mbit/s.
     pub spare_mbit: u16,
     /// How many other partners are likely to answer this status at about the same time as the receiver.
     pub rivals: u8,

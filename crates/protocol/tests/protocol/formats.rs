@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use kestrel_protocol::duty::link_budgets;
 use kestrel_protocol::{
-    Ack, Assignment, Authenticator, Bitmap, Body, Cluster, ENVELOPE_BYTES, FeedPlace, Follow,
-    Greeting, MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, NodeKeys, Nonce, Offer, Packet,
-    PathKeys, Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route,
-    Settings, ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees, default_map,
-    guest_pair_key,
+    Ack, Assignment, Authenticator, Bitmap, BlockStatus, Body, Cluster, ENVELOPE_BYTES, FeedPlace,
+    Follow, Greeting, MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, Need, NodeKeys, Nonce, Offer,
+    Packet, PathKeys, Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route,
+    Settings, ShredBitmap, Status, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees,
+    default_map, guest_pair_key,
 };
 use kestrel_shred::{
     BareShred, BlockRef, CodedSet, EquivocationProof, PAYLOAD_BYTES, PublicKey, SecretKey,
@@ -157,6 +157,26 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ),
         ("ack_of_sets_0_to_61", Message::Ack(slot, whole)),
         ("ack_of_sets_0_1_3_12_short_by_41_without_slot_1", Message::Ack(slot, orphaned)),
+        (
+            "status_done_with_slots_1_to_4_and_short_of_sets_3_and_5_of_slot_5",
+            Message::Status(Status {
+                until: Slot(8),
+                spare_mbit: 580,
+                rivals: 1,
+                blocks: vec![
+                    BlockStatus::Done(Slot(1)..slot),
+                    BlockStatus::Open {
+                        slot,
+                        first: 3,
+                        sets: vec![
+                            Need { shreds: 32, held: Some(ShredBitmap([7; 32])) },
+                            Need::NOTHING,
+                            Need::EVERYTHING,
+                        ],
+                    },
+                ],
+            }),
+        ),
     ]
 }
 
@@ -251,6 +271,7 @@ fn vectors() -> Value {
             "set_1_shred_21_to_compare": datagram(whole(Route::Evidence, 1, 21)),
             "set_1_shred_0_as_an_ancestor_of_slot_7": datagram(whole(Route::Ancestor(2), 1, 0)),
             "set_1_shred_22_in_a_feed": datagram(whole(Route::Feed, 1, 22)),
+            "set_1_shred_22_from_a_partner": datagram(whole(Route::Push, 1, 22)),
             "probe": datagram(messages(&cluster)[0].1.encode()),
         },
         "greeting_of_validator_11_by_the_leader": greeting(&cluster, &leader_key, cluster.key(to)),

@@ -6,6 +6,7 @@
 
 use kestrel_shred::{BareShred, Slot};
 
+use crate::cluster::settings::Settings;
 use crate::io::env::Env;
 use crate::policy::{MARGIN, MARGIN_WITH_PARTNERS, UNNOTICED_FAILURES};
 use crate::tree::pace::{self, USABLE_SHARE};
@@ -44,6 +45,16 @@ pub(super) fn shreds_per_set(env: &Env, slot: Slot, delivery: f64, block_bytes: 
     let carried = env.cluster.clock().slot_len.div_duration_f64(per_index) * 0.85;
     let shreds = if carried < 1.1 * shape.data() as f64 { wanted } else { wanted.min(carried) };
     (shreds.ceil() as usize).min(shape.total())
+}
+
+/// How many times the `planned` shreds a set needs if there is no time for partners to make up for bad luck.
+pub(in crate::leader) fn to_full_margin(settings: &Settings, planned: usize) -> f64 {
+    if !settings.partners || settings.shreds_per_set > 0 {
+        return 1.0;
+    }
+    let data = settings.coding.full().data();
+    let margin = MARGIN - MARGIN_WITH_PARTNERS;
+    enough_shreds(data, data as f64 / planned as f64, margin) / planned as f64
 }
 
 impl Path {

@@ -17,7 +17,8 @@ use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::leader::routing::FirstWavePlan;
-use crate::leader::routing::rate::MEAN_PACKET_BYTES;
+use crate::leader::routing::rate::{self, MEAN_PACKET_BYTES};
+use crate::policy::PARTNERS_TAKE;
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::time::{Time, ms};
 use crate::tree::WaveTrees;
@@ -91,13 +92,13 @@ impl FirstWave {
         out.emit(Event::FirstWave(FirstWaveSummary::new(&env.cluster, &self.wave.trees, env.me)));
     }
 
-    /// Queues newly signed sets, behind which the leader has the bytes for `waiting` more.
+    /// Queues newly signed sets, behind which the leader has the bytes for `waiting` more, of a block that may still be open.
     pub(in crate::leader) fn push(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         sets: &[Arc<CodedSet>],
-        waiting: usize,
+        (waiting, is_open): (usize, bool),
         is_link_short: bool,
     ) {
         let planned = usize::from(self.wave.trees.shape().shreds_per_set);
@@ -109,6 +110,11 @@ impl FirstWave {
         let is_twice =
             self.twice_to_head && !is_link_short && delay <= LONGEST_DELAY_FOR_SECOND_COPIES;
         let make_up = if self.twice_to_head && !is_twice { 1.0 + self.loss } else { 1.0 };
+
+        let is_awaited =
+            !is_open || env.now + PARTNERS_TAKE >= env.schedule().end(self.wave.trees.slot());
+        let make_up = make_up
+            * if is_awaited { rate::to_full_margin(env.cluster.settings(), planned) } else { 1.0 };
 
         let runs = Vec::from_iter(sets.iter().map(|set| {
             let certain = self.wave.trees.first_wave_indices(set.header()).count();

@@ -8,15 +8,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{Shape, Slot};
 
-use super::first_wave::FirstWave;
+use super::first_wave::{FirstWave, SentSet};
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::{Outputs, Priority};
 use crate::leader::routing::rate::enough_shreds;
 use crate::partners::echo::{Echo, Way};
-use crate::policy::{MARGIN, REVIEW_PERIOD, WAVES_END_AFTER};
+use crate::policy::{MARGIN, REVIEW_PERIOD, UNKNOWN_ROUND_TRIP, WAVES_END_AFTER};
 use crate::rate_limiter::RateLimiter;
 use crate::relay::forward::packets_owed;
 use crate::relay::maps::RelayMaps;
@@ -30,9 +30,10 @@ const LAP_DELIVERY: f64 = 0.85 * 0.85 * 0.9;
 /// What one set has been sent beyond its first wave.
 #[derive(Clone, Copy, Default)]
 struct Extra {
-    laps: usize,
+    /// The shreds of its top-up, and then of each lap.
+    shreds: [usize; 1 + LAPS],
+    /// How many of them have yet to leave, and when the last one left.
     queued: usize,
-    /// When the last of those shreds left.
     sent_at: Time,
 }
 
@@ -47,7 +48,7 @@ pub(in crate::leader) struct Laps {
     pub(in crate::leader) echo: Echo,
     /// By set number.
     extras: Vec<Extra>,
-    /// The number of the latest set that the first wave's trees left short, and the share of it that they brought.
+    /// The number of the first set that the first wave's trees left short, and the least share of any that they brought.
     delivery: Option<(usize, f64)>,
     /// The top-ups, and then each lap. The sets of a queue take turns, which spreads a run of losses over them.
     queues: [VecDeque<Run>; 1 + LAPS],
@@ -86,7 +87,7 @@ impl Laps {
         if !env.cluster.settings().later_waves || env.now >= ended + WAVES_END_AFTER {
             return None;
         } else if env.now >= self.review_at {
-            self.review(env, out, first_wave);
+            self.review(env, out, &mut first_wave.sets);
         }
         while let Some(lap) = self.queues.iter().position(|queue| !queue.is_empty()) {
             // A later lap may run less far ahead of the pace, and so yields to the earlier laps of the leader's other slots.
@@ -102,44 +103,80 @@ impl Laps {
         Some(self.review_at)
     }
 
-    /// Asks the echo about each set that has nothing queued.
-    fn review(&mut self, env: &Env, out: &mut Outputs, first_wave: &mut FirstWave) {
+    /// Asks the echo about each set, and queues what that calls for.
+    fn review(&mut self, env: &Env, out: &Outputs, sets: &mut [SentSet]) {
         self.review_at = env.now + REVIEW_PERIOD;
-        let (epoch, sets) = (env.cluster.epoch(self.slot), &mut first_wave.sets);
+        let epoch = env.cluster.epoch(self.slot);
         let observations = out.peers.observations(env.now, epoch);
-        self.echo.observe(epoch, &observations);
+        self.echo.observe(env.now, sets[0].sent_at, epoch, &observations);
         self.is_up = observations.iter().map(|it| it.is_up).collect();
         self.extras.resize(sets.len(), Extra::default());
-        let began = sets[0].sent_at;
-        for (number, (set, extra)) in sets.iter_mut().zip(&mut self.extras).enumerate() {
-            if extra.queued > 0 || extra.laps == LAPS {
+        // Relays hold back a first wave that comes long after its slot (R6).
+        let may_top_up = self.echo.are_heads_near()
+            && env.now < env.schedule().end(self.slot) + UNKNOWN_ROUND_TRIP / 2;
+        for (number, set) in sets.iter_mut().enumerate() {
+            if self.echo.is_confirmed(set.coded.header()) {
+                if std::mem::take(&mut self.extras[number].queued) > 0 {
+                    self.queues.iter_mut().for_each(|it| it.retain(|run| run.number != number));
+                }
                 continue;
             }
-            let (header, sent) = (set.coded.header(), set.indices_sent);
-            let (data, total) = (header.shape.data(), header.shape.total());
-            let way = if extra.laps == 0 { Way::FirstWave } else { Way::Lap };
-            let mut shortfall =
-                self.echo.shortfall(env.now, header, began, (way, set.sent_at.max(extra.sent_at)));
-            let mut top_up = None;
-            if extra.laps == 0 {
-                if shortfall > 0 {
-                    self.delivery = Some((number, (data - shortfall) as f64 / sent as f64));
-                }
-                let Some((_, delivery)) = self.delivery.filter(|&(from, _)| from <= number) else {
-                    continue;
-                };
-                let enough = enough_shreds(data, delivery, MARGIN) as usize;
-                top_up = (enough <= total).then(|| enough.saturating_sub(sent));
-                shortfall = data.saturating_sub((sent as f64 * delivery) as usize).max(1);
+            let Some((lap, wanted)) =
+                self.further_lap(number, set).or_else(|| self.first_round(number, set, may_top_up))
+            else {
+                continue;
+            };
+            let extra = &mut self.extras[number];
+            let count = wanted.saturating_sub(extra.shreds[lap]);
+            if count > 0 {
+                let indices = set.indices_sent..set.indices_sent + count;
+                (extra.shreds[lap], extra.queued, set.indices_sent) =
+                    (wanted, extra.queued + count, indices.end);
+                self.queues[lap].push_back(Run { number, indices });
             }
-            extra.laps += usize::from(top_up.is_none());
-            let lap = || (enough_shreds(shortfall, LAP_DELIVERY, MARGIN) as usize).min(total);
-            extra.queued = top_up.unwrap_or_else(lap);
-            set.indices_sent += extra.queued;
-            self.queues[extra.laps].extend(
-                (extra.queued > 0).then_some(Run { number, indices: sent..set.indices_sent }),
-            );
         }
+    }
+
+    /// The top-up or first lap that a set should have had by now, and its size in all.
+    fn first_round(
+        &mut self,
+        number: usize,
+        set: &SentSet,
+        may_top_up: bool,
+    ) -> Option<(usize, usize)> {
+        let (header, shreds) = (set.coded.header(), self.extras[number].shreds);
+        let (data, planned) =
+            (header.shape.data(), set.indices_sent - shreds.iter().sum::<usize>());
+        let shortfall = self.echo.shortfall(header, Way::FirstWave, set.sent_at);
+        if shortfall > 0 {
+            let seen = (data - shortfall) as f64 / planned as f64;
+            let (first, least) = self.delivery.unwrap_or((number, seen));
+            self.delivery = Some((first.min(number), least.min(seen)));
+        }
+        let (_, delivery) = self.delivery.filter(|&(first, _)| first <= number)?;
+        let enough = enough_shreds(data, delivery, MARGIN) as usize;
+        let most =
+            if may_top_up && shreds[1] == 0 { header.shape.total() } else { planned + shreds[0] };
+        Some(match enough <= most {
+            true => (0, enough.saturating_sub(planned)),
+            false => (
+                1,
+                lap_size(header.shape, data.saturating_sub((planned as f64 * delivery) as usize)),
+            ),
+        })
+    }
+
+    /// The next lap of a set that is still short when all that it was sent has been counted, and its size.
+    fn further_lap(&self, number: usize, set: &SentSet) -> Option<(usize, usize)> {
+        let (header, extra) = (set.coded.header(), self.extras[number]);
+        let latest = extra
+            .shreds
+            .iter()
+            .rposition(|&it| it > 0)
+            .filter(|&it| it < LAPS && extra.queued == 0)?;
+        let way = if latest == 0 { Way::FirstWave } else { Way::Lap };
+        let shortfall = self.echo.shortfall(header, way, extra.sent_at.max(set.sent_at));
+        (shortfall > 0).then(|| (latest + 1, lap_size(header.shape, shortfall)))
     }
 
     /// Sends one shred from the queue of `lap`, where 0 stands for the top-ups.
@@ -156,7 +193,7 @@ impl Laps {
         let shred = set.shred((indices.start % set.header().shape.total()) as u8);
         (extra.queued, extra.sent_at) = (extra.queued - 1, env.now);
         self.queues[lap].extend(
-            (extra.queued > 0).then_some(Run { number, indices: indices.start + 1..indices.end }),
+            (indices.len() > 1).then_some(Run { number, indices: indices.start + 1..indices.end }),
         );
 
         let (id, trees) = if lap == 0 {
@@ -194,4 +231,10 @@ impl Laps {
         };
         (0..MAPS_PER_LAP).map(nth).find(is_usable).unwrap_or(nth(0))
     }
+}
+
+/// The shreds of a lap for a set of which half the members lack `shortfall`. The others may lack an eighth of it more.
+fn lap_size(shape: Shape, shortfall: usize) -> usize {
+    (enough_shreds(shortfall + shape.total() / 16, LAP_DELIVERY, MARGIN) as usize)
+        .min(shape.total())
 }

@@ -1,0 +1,319 @@
+//! Recovery by partners and an echo.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use kestrel_protocol::{
+    BlockStatus, Body, Counter, MAX_DATAGRAM_BYTES, Message, Need, RelayMapId, Route, ShredBitmap,
+    Status, ValidatorFile, default_map,
+};
+use kestrel_shred::{BareShred, BlockRef, Slot};
+use proptest::prelude::*;
+
+use crate::net::{Net, Sent, bytes, file, id_of, key, ms};
+use crate::traffic::{announcement, first_wave_shred, is_ack, message};
+
+/// A cluster with no repair to hide behind. The members from `staked` on have no stake, so that starving those harms
+/// nobody else.
+fn partnered(count: usize, staked: usize) -> ValidatorFile {
+    let mut file = file((0..count).map(|node| u64::from(node < staked)));
+    (file.protocol.partners, file.protocol.fanout, file.protocol.repair) = (true, 8, false);
+    file
+}
+
+fn status_in(body: &Body) -> Option<Status> {
+    match message(body)? {
+        Message::Status(status) => Some(status),
+        _ => None,
+    }
+}
+
+fn is_push(body: &Body) -> bool {
+    matches!(body, Body::Shred(Route::Push, _))
+}
+
+/// What a member says that claims to lack everything, and to have room for it.
+fn greedy_status() -> Body {
+    Message::Status(Status { until: Slot(u64::MAX), spare_mbit: u16::MAX, ..Status::default() })
+        .encode()
+}
+
+fn lose(net: &mut Net, is_lost: impl Fn(usize, usize, &Body) -> bool + 'static) {
+    net.meddler = Box::new(move |from, to, body| (!is_lost(from, to, &body)).then_some(body));
+}
+
+fn starve(net: &mut Net, starved: Range<usize>) {
+    lose(net, move |_, to, body| starved.contains(&to) && first_wave_shred(body).is_some());
+}
+
+/// Publishes a block in slot 0, waits a second, and checks that every linked node has it. Returns what was sent.
+#[track_caller]
+fn deliver(net: &mut Net, len: usize) -> Vec<Sent> {
+    net.run_to_slot(0);
+    net.record();
+    let block = net.publish(0, None, &bytes(len, 1));
+    net.run(1000);
+    assert_all_have(net, block);
+    net.recorded()
+}
+
+#[track_caller]
+fn assert_all_have(net: &Net, block: BlockRef) {
+    assert_eq!(net.linked().position(|node| node.completed(block) != Some(false)), None);
+}
+
+fn leaders_extra(net: &Net) -> [u64; 2] {
+    [Counter::TopUpShreds, Counter::LapShreds].map(|it| net.nodes[0].count(it))
+}
+
+#[test]
+fn a_first_wave_that_suffices_is_followed_by_nothing_and_is_not_acknowledged() {
+    let mut net = Net::new(partnered(40, 30));
+    let sent = deliver(&mut net, 300_000);
+    assert!(!sent.iter().any(|it| is_push(&it.body) || is_ack(&it.body)));
+    assert_eq!(leaders_extra(&net), [0, 0]);
+}
+
+#[test]
+fn partners_serve_the_nodes_that_the_first_wave_missed_at_no_cost_to_the_leader() {
+    let mut net = Net::new(partnered(40, 30));
+    starve(&mut net, 35..40);
+    let sent = deliver(&mut net, 1_000_000);
+    let pushed = BTreeSet::from_iter(sent.iter().filter(|it| is_push(&it.body)).map(|it| it.to));
+    assert_eq!(pushed, (35..40).collect());
+    assert_eq!(leaders_extra(&net), [0, 0]);
+}
+
+#[test]
+fn one_honest_partner_is_enough_when_the_others_withhold() {
+    let mut net = Net::new(partnered(40, 30));
+    net.run(1500);
+    net.record();
+    net.run_to_slot(0);
+    let sent = net.recorded();
+    let honest = sent
+        .iter()
+        .rfind(|it| it.from == 39 && it.to != 0 && status_in(&it.body).is_some())
+        .unwrap()
+        .to;
+    lose(&mut net, move |from, to, body| {
+        to == 39 && (first_wave_shred(body).is_some() || (is_push(body) && from != honest))
+    });
+    deliver(&mut net, 1_000_000);
+}
+
+#[test]
+fn partners_that_have_died_are_replaced() {
+    let mut net = Net::new(partnered(40, 30));
+    net.run(1500);
+    let partners = |net: &mut Net| {
+        net.record();
+        net.run(100);
+        let sent =
+            net.recorded().into_iter().filter(|it| it.from == 39 && status_in(&it.body).is_some());
+        BTreeSet::from_iter(sent.map(|it| it.to))
+    };
+    let dead = partners(&mut net);
+    dead.iter().for_each(|&node| net.nodes[node].linked = false);
+    net.run(4000);
+    let new = partners(&mut net);
+    assert!(dead.len() == 6 && new.len() == 6 && new.is_disjoint(&dead), "{dead:?} {new:?}");
+}
+
+#[test]
+fn a_node_whose_bare_shreds_are_all_garbled_is_pushed_whole_ones() {
+    let mut net = Net::new(partnered(40, 30));
+    net.meddler = Box::new(|_, to, body| match body {
+        Body::Bare(map, shred) if to == 39 => Some(Body::Bare(
+            map,
+            BareShred::new(shred.place(), vec![7; shred.payload().len()].into()),
+        )),
+        _ => Some(body),
+    });
+    deliver(&mut net, 300_000);
+    assert!(net.nodes[39].count(Counter::GarbledSets) > 0);
+}
+
+#[test]
+fn a_leader_tops_up_a_first_wave_of_which_a_fifth_is_lost() {
+    let mut net = Net::new(partnered(40, 40));
+    net.distance = |_, _| 2;
+    lose(
+        &mut net,
+        |from, _, body| matches!(body, Body::Shred(_, shred) if from == 0 && shred.index() % 5 == 1),
+    );
+    let block = net.stream(0, &bytes(1_500_000, 1), 40_000);
+    net.run(100);
+    assert_all_have(&net, block);
+    assert!(matches!(leaders_extra(&net), [(1..), 0]), "{:?}", leaders_extra(&net));
+}
+
+#[test]
+fn laps_bring_a_block_whose_first_wave_and_every_status_are_lost() {
+    let mut net = Net::new(partnered(40, 40));
+    net.run_to_slot(0);
+    net.loss = 0.15;
+    (36..40).for_each(|node| net.nodes[node].linked = false);
+    lose(&mut net, |_, _, body| first_wave_shred(body).is_some() || status_in(body).is_some());
+    deliver(&mut net, 1_000_000);
+}
+
+#[test]
+fn heads_that_withhold_cannot_hide_that_by_echoing_that_all_has_arrived() {
+    let mut net = Net::new(partnered(100, 100));
+    net.distance = |from, to| if from.max(to) <= 10 { 1 } else { 40 };
+    net.meddler = Box::new(|from, _, body| match (from, status_in(&body)) {
+        (1..=10, Some(status)) => {
+            let blocks = vec![BlockStatus::Done(Slot(0)..Slot(9))];
+            Some(Message::Status(Status { blocks, ..status }).encode())
+        }
+        (1..=10, None) => matches!(body, Body::Message(_)).then_some(body),
+        _ => Some(body),
+    });
+    let sent = deliver(&mut net, 200_000);
+    assert!(
+        sent.iter().all(|it| it.from != 0 || first_wave_shred(&it.body).is_none() || it.to <= 10)
+    );
+}
+
+#[test]
+fn a_leader_cannot_aim_a_later_wave_by_signing_its_map() {
+    let mut net = Net::new(partnered(10, 10));
+    net.run_to_slot(0);
+    let map =
+        announcement(&net, 0, 0, RelayMapId::later_wave(0), &default_map(&net.cluster, Slot(0)));
+    let refused = net.nodes[1].count(Counter::PacketUnsolicited);
+    net.inject(0, 1, map);
+    assert_eq!(net.nodes[1].count(Counter::PacketUnsolicited), refused + 1);
+}
+
+#[test]
+fn a_member_that_claims_to_lack_everything_gets_two_sets_worth_and_only_from_its_circle() {
+    let mut net = Net::new(partnered(200, 200));
+    net.nodes[199].paused = true;
+    net.record();
+    net.publish(0, None, &bytes(130_000, 1));
+    for _ in 0..40 {
+        (0..199).for_each(|node| net.inject(199, node, greedy_status()));
+        net.run(25);
+    }
+    let mut pushed = [0; 200];
+    net.recorded()
+        .iter()
+        .filter(|it| it.to == 199 && is_push(&it.body))
+        .for_each(|it| pushed[it.from] += 1);
+    assert!(pushed.iter().all(|&count| count <= 256), "{pushed:?}");
+    assert!((30..90).contains(&pushed.iter().filter(|&&count| count > 0).count()), "{pushed:?}");
+}
+
+#[test]
+fn leaders_that_starve_a_node_neither_fill_its_link_nor_hold_up_an_honest_block() {
+    let mut file = partnered(20, 19);
+    file.validators.iter_mut().for_each(|it| it.link_mbit = if it.stake > 0 { 1000 } else { 30 });
+    file.leaders = [1, 2, 0].map(|node| key(node).public()).into();
+    let mut net = Net::new(file);
+    starve(&mut net, 19..20);
+    net.run_to_slot(2);
+    let hostile = [(0, 1), (1, 2)].map(|(slot, leader)| {
+        let sets = net.shred(slot, None, &bytes(4_000_000, slot));
+        for shred in sets.iter().flat_map(|set| set.shreds().take(set.header().shape.data())) {
+            (3..19).for_each(|to| {
+                net.inject(leader, to, Body::Shred(Route::Push, shred.clone().into()))
+            });
+        }
+        id_of(&sets)
+    });
+    net.run(100);
+    net.record();
+    let honest = net.publish(2, None, &bytes(200_000, 1));
+    net.run(800);
+    let pushes = net.recorded().into_iter().filter(|it| it.to == 19 && is_push(&it.body));
+    let mbit = pushes.map(|it| it.body.wire_len()).sum::<usize>() / 100_000;
+    assert!((15..=30).contains(&mbit), "{mbit} Mbit/s");
+    assert_eq!(net.nodes[19].completed(honest), Some(false));
+    assert_eq!(hostile.map(|block| net.nodes[19].completed(block)), [None; 2]);
+}
+
+#[test]
+fn a_node_that_has_no_room_is_pushed_nothing() {
+    let mut net = Net::new(partnered(20, 19));
+    net.meddler = Box::new(|from, to, body| match status_in(&body) {
+        Some(status) if from == 19 => {
+            Some(Message::Status(Status { spare_mbit: 0, ..status }).encode())
+        }
+        _ => (to != 19 || first_wave_shred(&body).is_none()).then_some(body),
+    });
+    net.record();
+    let block = net.publish(0, None, &bytes(100_000, 1));
+    net.run(1000);
+    assert!(!net.recorded().iter().any(|it| is_push(&it.body)));
+    assert_eq!([18, 19].map(|node| net.nodes[node].completed(block)), [Some(false), None]);
+}
+
+#[test]
+fn statuses_grow_neither_with_the_blocks_a_second_nor_at_a_leader_with_the_members() {
+    for (members, slot_ms) in [(40, 100), (40, 10), (120, 10)] {
+        let mut net = Net::new(ValidatorFile {
+            slot_ms,
+            max_block_bytes: 1000,
+            ..partnered(members, members)
+        });
+        net.run_to_slot(0);
+        net.record();
+        net.chain(0..1000 / u64::from(slot_ms), 10);
+        net.run_until(net.cluster.clock().start(Slot(0)) + ms(1000));
+        let mut sent = net.recorded();
+        sent.retain(|it| status_in(&it.body).is_some() || is_ack(&it.body));
+        // Every 25 ms a node tells six partners and the leader, and the leader hears two panels and its wards.
+        let busiest =
+            (0..members).map(|node| sent.iter().filter(|it| it.from == node).count()).max();
+        assert!(busiest <= Some(41 * 7), "{busiest:?} from one of {members}, every {slot_ms} ms");
+        let heard =
+            BTreeSet::from_iter(sent.iter().filter(|it| it.to == 0).map(|it| it.from)).len();
+        assert!((10..=60).contains(&heard), "{heard} of {members}, every {slot_ms} ms");
+    }
+}
+
+fn need() -> impl Strategy<Value = Need> {
+    any::<(u8, Option<[u8; 32]>)>()
+        .prop_map(|(shreds, held)| Need { shreds, held: held.map(ShredBitmap) })
+}
+
+proptest! {
+    #[test]
+    fn a_status_that_is_cut_to_fit_a_datagram_says_nothing_false(
+        entries in prop::collection::vec((0..3u64, 0..3u64, 0..300u16, prop::collection::vec(need(), 0..40)), 0..150),
+    ) {
+        let mut status = Status::default();
+        for (gap, done, first, sets) in entries {
+            let slot = Slot(status.until.0 + gap);
+            status.until = Slot(slot.0 + done.max(1));
+            status.blocks.push(match done {
+                0 => BlockStatus::Open { slot, first, sets },
+                _ => BlockStatus::Done(slot..status.until),
+            });
+        }
+        let body = Message::Status(status.clone()).encode();
+        prop_assert!(body.wire_len() <= MAX_DATAGRAM_BYTES);
+        let read = status_in(&body).unwrap();
+        prop_assert!(read.until == status.until || body.wire_len() > MAX_DATAGRAM_BYTES - 100);
+        for slot in (0..status.until.0).map(Slot) {
+            for number in (0..400).step_by(3) {
+                let [truth, told] = [&status, &read].map(|it| it.need(slot, number));
+                let truth = truth.filter(|_| slot < read.until);
+                let without_bitmap = truth.map(|it| Need { held: None, ..it });
+prop_assert!(told == truth || told == without_bitmap);
+            }
+        }
+    }
+
+    #[test]
+    fn any_bytes_may_claim_to_be_a_status(
+        rest in prop::collection::vec(prop::sample::select(&[0, 1, 2, 0x7f, 0x80, 0xff]), 0..120),
+    ) {
+        if let Ok(Message::Status(status)) = Message::parse(&[&[30], &rest[..]].concat()) {
+            status.need(Slot(1), u16::MAX);
+            prop_assert_eq!(status_in(&Message::Status(status.clone()).encode()), Some(status));
+        }
+    }
+}
