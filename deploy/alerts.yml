@@ -122,8 +122,7 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Packets do not leave: the link is full, or a route or firewall refuses them." }
       - alert: KestrelEpochsEnding
-        expr: kestrel_epochs_ending == 1
-        for: 1m
+        expr: min_over_time(kestrel_epochs_ending[1m]) == 1
         labels: { severity: warning }
         annotations: { summary: "The node's epochs are running out. Give it the next, or extend the last, with `kestrel add-epoch`." }
       - alert: KestrelOverloaded

@@ -4,9 +4,9 @@
 //! epoch's *last block* is the first of its chain that is in the closing view or a later one. Leaders
 //! propose that block again until it is final, and the next epoch then builds on it.
 
-use std::ops::RangeInclusive;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use commonware_consensus::simplex::elector::{Config as _, Elector, RoundRobin, RoundRobinElector};

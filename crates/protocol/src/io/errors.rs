@@ -9,14 +9,20 @@ use crate::cluster::BadCluster;
 #[non_exhaustive]
 pub enum StartError {
     /// The data folder and the validator file disagree.
-    #[error("a stored epoch does not fit the validator file: {0}")]
-    Epoch(#[from] BadCluster),
+    #[error("the validator file must be corrected, since a stored epoch does not fit it: {0}")]
+    Epoch(BadCluster),
     /// The folder's blocks were checked against another validator file.
     #[error(
         "the validator file's leaders, stakes or largest block have changed since this folder took its \
          blocks; put the former file back, or if that was the wrong one, run `kestrel recover`"
     )]
     OtherLeaders,
+}
+
+impl From<BadCluster> for StartError {
+    fn from(cause: BadCluster) -> Self {
+        Self::Epoch(cause)
+    }
 }
 
 /// Why a block is not published.

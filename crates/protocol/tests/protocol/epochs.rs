@@ -502,3 +502,26 @@ fn an_epoch_drops_no_proof_and_no_loose_set_of_the_slots_before_it() {
     assert_eq!(unfinished.map(|set| disk.sets.contains_key(&set.header().id())), [true, false]);
     assert_eq!([3, 5].map(|slot| disk.proof(Slot(slot)).is_some()), [true; 2]);
 }
+
+#[test]
+fn a_block_that_is_voided_while_it_is_mended_stays_gone_whenever_the_node_crashes() {
+    for writes in 0..6 {
+        let mut net = Net::until(1, 3);
+        net.run_to_slot(5);
+        let stale = fetch_stale_chain(&mut net, &[3], None)[0];
+        net.nodes[1].stalled = Some(Vec::new());
+        net.with(1, |it, now| it.handle_damage(now, stale));
+        net.run(500);
+        (0..3).for_each(|node| add(&mut net, node, epoch(2, 2)).unwrap());
+        (0..writes).for_each(|_| net.apply_one_write(1));
+        let node = &net.nodes[1];
+        assert!(!node.disk.holds(stale) || node.protocol.voided_blocks(stale.slot) == [stale]);
+
+        net.restart(1, net.nodes[1].disk.clone());
+        add(&mut net, 1, epoch(2, 2)).unwrap();
+        let root = net.publish(20, None, b"by the new leader");
+        net.set_root(1, root);
+        net.run(3000);
+        assert!(net.nodes[1].disk.blocks.keys().eq([&root]), "after {writes} writes");
+    }
+}
