@@ -1,6 +1,7 @@
 """The document is enough: an implementation made from it alone gives the golden vectors."""
 
 import json
+import struct
 from pathlib import Path
 
 import pytest
@@ -95,6 +96,11 @@ def test_messages_match():
     header = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0].header
     partial_ack = wire.encode_ack(wire.Ack({0, 1, 3, 12}, age=2, shortfall=41))
     settings, epoch = RULES.settings_digest(), wire.u64(0) + RULES.epoch_digest()
+    entry = struct.pack("<QIBB", 7, 0, 0, 13) + b"10.0.0.1:9000"
+
+    def part(number, *counts):
+        return wire.u64(2, 9) + CHALLENGE + struct.pack("<IIIBB", number, 2, 2**32 - 1, *counts)
+
     made = {
         "probe": (wire.PROBE, NONCE, CHALLENGE),
         "probe_for_a_report": (wire.PROBE, NONCE, CHALLENGE + wire.u64(3)),
@@ -113,6 +119,11 @@ def test_messages_match():
         "follow_with_95_percent": (wire.FOLLOW, NONCE, CHALLENGE + bytes([1, 95])),
         "offer_that_feeds_at_depth_2": (wire.OFFER, NONCE, CHALLENGE + bytes([wire.HELD, 2])),
         "offer_of_nothing": (wire.OFFER, NONCE, CHALLENGE + bytes([wire.FULL, 16])),
+        "ask_decided": (22, NONCE),
+        "decided_700_ms_ago": (23, NONCE, b"\2" + PARENT[1] + wire.u64(700, 2, 9) + CHALLENGE),
+        "ask_epoch_parts_32_and_34": (24, NONCE, wire.u64(2) + struct.pack("<II", 32, 5)),
+        "epoch_part_with_a_validator": (25, NONCE, part(0, 1, 0) + b"\5" * 32 + entry),
+        "epoch_part_with_a_leader": (25, NONCE, part(1, 0, 1) + b"\5" * 32),
         "ack_of_sets_0_to_61": (wire.ACK, 3, wire.encode_ack(wire.Ack(range(62)))),
         "ack_of_sets_0_1_3_12_short_by_41_without_slot_1": (wire.ACK, 3, partial_ack),
     }

@@ -102,6 +102,7 @@ impl From<FeedStatus> for proto::FeedStatus {
             upstreams_answering: feed.upstreams_answering as u32,
             feeding: feed.feeding.iter().map(|key| name_bytes(key.0)).collect(),
             followers: feed.followers as u32,
+            refusal: feed.refusal.unwrap_or_default(),
         }
     }
 }
@@ -117,6 +118,7 @@ impl TryFrom<proto::FeedStatus> for FeedStatus {
             upstreams_answering: feed.upstreams_answering as usize,
             feeding: keys("feeding", &feed.feeding)?,
             followers: feed.followers as usize,
+            refusal: Some(feed.refusal).filter(|why| !why.is_empty()),
         })
     }
 }
@@ -228,6 +230,7 @@ impl From<NotReady> for proto::NotReady {
         match why {
             NotReady::NoEpoch => Self::NoEpoch,
             NotReady::Unconfirmed => Self::Unconfirmed,
+            NotReady::NoUpstreamRoot => Self::NoUpstreamRoot,
             NotReady::WrongTransportKey => Self::WrongTransportKey,
             NotReady::Behind => Self::Behind,
             NotReady::OtherSettings => Self::OtherSettings,
@@ -266,6 +269,7 @@ pub(crate) fn not_ready(number: i32) -> NotReady {
     match proto::NotReady::try_from(number) {
         Ok(proto::NotReady::NoEpoch) => NotReady::NoEpoch,
         Ok(proto::NotReady::Unconfirmed) => NotReady::Unconfirmed,
+        Ok(proto::NotReady::NoUpstreamRoot) => NotReady::NoUpstreamRoot,
         Ok(proto::NotReady::WrongTransportKey) => NotReady::WrongTransportKey,
         Ok(proto::NotReady::Behind) => NotReady::Behind,
         Ok(proto::NotReady::OtherSettings) => NotReady::OtherSettings,

@@ -11,7 +11,7 @@ use kestrel_api::server::{Options, RemoteSigner, Tls};
 use kestrel_api::{Address, BadToken, Token};
 use kestrel_node::{
     BlockId, BlockRef, Cluster, Config, EpochSpec, FeedPolicy, History, PublicKey, Slot, Start,
-    Upstream, read_key_file, read_validator_file,
+    TrustedUpstream, Upstream, read_key_file, read_validator_file,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
@@ -40,6 +40,8 @@ pub struct NodeFile {
     bind: Option<SocketAddr>,
     #[serde(default)]
     upstreams: Vec<Upstream>,
+    #[serde(default)]
+    trusted_upstreams: Vec<TrustedUpstream>,
     public_ip: Option<IpAddr>,
     #[serde(default)]
     link_mbit: u32,
@@ -175,6 +177,7 @@ impl NodeFile {
         };
         (config.bind, config.public_ip) = (self.bind, self.public_ip);
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
+        config.trusted_upstreams = self.trusted_upstreams.clone();
         config.link_mbit = self.link_mbit;
         config.max_root_age = self.max_root_age_ms.map(Duration::from_millis);
         config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);

@@ -12,7 +12,7 @@ use kestrel_store::{Archive, Disk, OsDisk};
 
 use crate::clock::ClockOffset;
 use crate::hook::Hook;
-use crate::net::resolver::Upstream;
+use crate::net::resolver::{TrustedUpstream, Upstream};
 use crate::signer::Signer;
 
 /// A limit for the blocks on the local disk, and the archive to which older blocks move.
@@ -84,6 +84,12 @@ pub struct Config {
     /// Name several for a follower, or for a validator that has yet to join. See
     /// `journal/followers.md`.
     pub upstreams: Vec<Upstream>,
+    /// More upstreams, whose roots and epochs this node takes as if its own client had given them.
+    ///
+    /// With one, a follower that has no consensus client is ready and current, and prunes its forks. There are none
+    /// by default because a root cannot be undone, and whoever holds such a key can finalize any signed block and
+    /// name any validators. Name only nodes that you would trust as your consensus. See `journal/trusted-upstreams.md`.
+    pub trusted_upstreams: Vec<TrustedUpstream>,
     /// The IP address at which the upstreams see this node.
     ///
     /// With it, a stranger that copies the node's greetings cannot take its feed; there is no figure
@@ -154,6 +160,7 @@ impl Config {
             data_dir: data_dir.into(),
             bind: None,
             upstreams: Vec::new(),
+            trusted_upstreams: Vec::new(),
             public_ip: None,
             feed: FeedPolicy::default(),
             link_mbit: 0,

@@ -113,7 +113,7 @@ pub use kestrel_shred::{
 };
 pub use kestrel_store as store;
 pub use net::listener::default_bind;
-pub use net::resolver::{BadUpstream, Upstream};
+pub use net::resolver::{BadTrustedUpstream, BadUpstream, TrustedUpstream, Upstream};
 pub use node::{Node, RootOutcome};
 pub use pollster::block_on;
 pub use signer::{PendingSignature, Signer};

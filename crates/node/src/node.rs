@@ -94,10 +94,16 @@ impl Node {
             open(&config, key, seed, compute.clone(), || (clock.now(), clock.wall_offset()))?;
 
         let bind = config.bind.or_else(|| default_bind(protocol.cluster(), &key, clock.now()));
-        let any_port = || (!config.upstreams.is_empty()).then(|| (every_interface(), 0).into());
+        let has_upstreams = !config.upstreams.is_empty() || !config.trusted_upstreams.is_empty();
+        let any_port = || has_upstreams.then(|| (every_interface(), 0).into());
         let bind = bind.or_else(any_port).ok_or(StartError::Unlisted(key))?;
-        let resolver =
-            Resolver::new(config.upstreams, config.public_ip, &mut protocol, clock.now());
+        let resolver = Resolver::new(
+            config.upstreams,
+            config.trusted_upstreams,
+            config.public_ip,
+            &mut protocol,
+            clock.now(),
+        );
         let options = SocketOptions {
             buffer_bytes: config.socket_buffer_bytes,
             offloads: config.offloads,

@@ -108,3 +108,4 @@ pub use wire::packet::{
 pub use wire::relay_map::{Assignment, RelayMap, RelayMapId, RelayMapPart, WaveShape};
 pub use wire::shred_bitmap::ShredBitmap;
 pub use wire::status::{BlockStatus, Need, Status};
+pub use wire::trust::{AskEpoch, Decided, EpochName, EpochPart, UpstreamRoot};

@@ -156,7 +156,14 @@ fn feed_as_text(feed: &FeedStatus) -> String {
         }
         _ => format!("none; {answering} upstreams answer"),
     };
-    format!("{source}; it feeds {} of its {} followers", feed.feeding.len(), feed.followers)
+    let refusal = feed.refusal.as_ref().map_or(String::new(), |why| {
+        format!("; it refuses what a trusted upstream has decided: {why}")
+    });
+    format!(
+        "{source}; it feeds {} of its {} followers{refusal}",
+        feed.feeding.len(),
+        feed.followers
+    )
 }
 
 fn disk_as_text(status: &NodeStatus) -> String {
@@ -216,6 +223,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
             "upstreams_answering": status.feed.upstreams_answering,
             "feeding": status.feed.feeding,
             "followers": status.feed.followers,
+            "refusal": status.feed.refusal,
         },
         "epochs": status.epochs,
         "epochs_last_slot": status.epochs_last_slot,

@@ -42,7 +42,9 @@ pub async fn check(config: &Config, file: &NodeFile) -> (Finding, Vec<i64>) {
 
 async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Finding> {
     let (cluster, key) = (&config.cluster, config.validator_key());
-    if cluster.index_of(&key).is_none() && !config.upstreams.is_empty() {
+    if cluster.index_of(&key).is_none()
+        && config.upstreams.len() + config.trusted_upstreams.len() > 0
+    {
         let advice = "this node is a follower; `kestrel status` says how many upstreams answer it";
         return Err(Finding::Unknown(advice.into()));
     }

@@ -143,3 +143,76 @@ async fn a_newcomer_with_only_the_genesis_file_follows_after_all_its_validators_
     net.ready(2).await;
     publish_until_pushed(&successor, &newcomer, &mut chain).await;
 }
+
+/// Two followers in a line have no client. The first has a trusted validator, and the second trusts the first.
+async fn followers_take_roots_and_epochs_from_trusted_upstreams(by_consensus: bool) {
+    let schedule = if by_consensus { " --consensus-slots" } else { "" };
+    let mut net =
+        Devnet::with_options(3, &format!("--nodes 1 --followers 2 --last-slot 9999{schedule}"));
+    let trust =
+        |node| format!("trusted_upstreams = [\"{}@{}\"]", key(&net, node), by_name(&net, node));
+    follow(&net, 1, &[by_name(&net, 0)], &format!("{}\n[feed]\nanyone_up_to = 1", trust(0)));
+    follow(&net, 2, &[], &trust(1));
+    for node in 1..3 {
+        std::fs::remove_dir_all(net.path(&format!("node-{node}/node.key.launch"))).unwrap();
+        net.start(node);
+    }
+    net.up(2).await;
+    net.at(2, "status").says(0, "no trusted upstream has given the node the root");
+    net.start(0);
+    let (leader, leader_key) = (net.ready(0).await, key(&net, 0));
+    leader.allow_signing_from(Slot(0)).await.unwrap();
+    let entry = Validator::new(leader_key, 5, ([127, 0, 0, 1], net.port).into());
+    leader.add_epoch(EpochSpec::new(Slot(10_000)..=Slot(19_999), vec![entry])).await.unwrap();
+
+    let becomes_current = async |net: &Devnet| {
+        let last = net.up(2).await;
+        let missed = leader.status().await.unwrap().root;
+        eventually(async || {
+            let tip = leader.status().await.unwrap().tip;
+            let block = if by_consensus {
+                let slot = tip.map_or(Slot(1), |tip| tip.slot.next());
+                leader.open_slot(slot, leader_key).await.unwrap();
+                leader.publish(slot, tip, b"a block".to_vec()).await.unwrap()
+            } else {
+                publish(&leader, tip, b"a block").await
+            };
+            leader.set_root(block).await.unwrap();
+            let status = last.status().await.unwrap();
+            assert!(!status.ready || status.tip >= missed, "it is ready without {missed:?}");
+            (status.current && status.epochs.contains(&Slot(10_000))).then_some(())
+        })
+        .await;
+        let root = leader.status().await.unwrap().root;
+        eventually(async || (last.status().await.unwrap().root == root).then_some(())).await;
+        last
+    };
+    becomes_current(&net).await;
+
+    (1..3).for_each(|node| _ = net.signal(node, Signal::KILL));
+    std::fs::remove_dir_all(net.path("node-2/data")).unwrap();
+    net.at(2, "format").ok();
+    (1..3).for_each(|node| net.start(node));
+    let last = becomes_current(&net).await;
+
+    // The validator's engine names no more roots.
+    eventually(async || (!last.status().await.unwrap().current).then_some(())).await;
+    net.at(2, "status --wait 0").says(0, "ready, but not current");
+}
+
+#[tokio::test]
+async fn followers_without_clients_are_current_through_trusted_upstreams_on_the_clock() {
+    followers_take_roots_and_epochs_from_trusted_upstreams(false).await;
+}
+
+#[tokio::test]
+async fn followers_without_clients_are_current_through_trusted_upstreams_under_consensus() {
+    followers_take_roots_and_epochs_from_trusted_upstreams(true).await;
+}
+
+#[test]
+fn an_upstream_cannot_be_trusted_without_its_key() {
+    let net = Devnet::with_options(2, "--nodes 1 --followers 1");
+    follow(&net, 1, &[], &format!("trusted_upstreams = [{:?}]", by_name(&net, 0)));
+    net.at(1, "node").says(2, "is not KEY@HOST:PORT");
+}

@@ -73,6 +73,42 @@ impl fmt::Display for Upstream {
     }
 }
 
+/// An upstream whose roots and epochs a node takes. As text it is `key@host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(try_from = "String")]
+pub struct TrustedUpstream {
+    /// Its transport key.
+    pub key: PublicKey,
+    /// A host name or an IP address, with a port.
+    pub address: String,
+}
+
+/// Text that does not name an upstream with its key.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the trusted upstream `{0}` is not KEY@HOST:PORT, with the 64 hexadecimal digits of its transport key"
+)]
+pub struct BadTrustedUpstream(String);
+
+impl FromStr for TrustedUpstream {
+    type Err = BadTrustedUpstream;
+
+    fn from_str(text: &str) -> Result<Self, BadTrustedUpstream> {
+        match text.parse() {
+            Ok(Upstream { key: Some(key), address }) => Ok(Self { key, address }),
+            _ => Err(BadTrustedUpstream(text.into())),
+        }
+    }
+}
+
+impl TryFrom<String> for TrustedUpstream {
+    type Error = BadTrustedUpstream;
+
+    fn try_from(text: String) -> Result<Self, BadTrustedUpstream> {
+        text.parse()
+    }
+}
+
 struct Name {
     /// The upstream's number at the protocol.
     number: usize,
@@ -98,16 +134,31 @@ pub(crate) struct Resolver {
 impl Resolver {
     /// Gives the protocol its upstreams.
     pub(crate) fn new(
-        upstreams: Vec<Upstream>,
+        mut upstreams: Vec<Upstream>,
+        trusted: Vec<TrustedUpstream>,
         public_ip: Option<IpAddr>,
         protocol: &mut Protocol,
         now: Time,
     ) -> Self {
-        let name = |Upstream { key, address }| {
-            let number = protocol.add_upstream(now, key);
-            Name { number, address, lookup: None, own: Vec::new(), due_at: now, has_failed: false }
+        // An upstream that is in both lists takes only one place at that upstream.
+        upstreams.retain(|it| !trusted.iter().any(|other| other.address == it.address));
+        let name = |number, address| Name {
+            number,
+            address,
+            lookup: None,
+            own: Vec::new(),
+            due_at: now,
+            has_failed: false,
         };
-        let this = Self { names: upstreams.into_iter().map(name).collect(), public_ip };
+        let mut names = Vec::from_iter(
+            upstreams.into_iter().map(|it| name(protocol.add_upstream(now, it.key), it.address)),
+        );
+        names.extend(
+            trusted
+                .into_iter()
+                .map(|it| name(protocol.add_trusted_upstream(now, it.key), it.address)),
+        );
+        let this = Self { names, public_ip };
         protocol.locate_self(this.own_addresses());
         this
     }

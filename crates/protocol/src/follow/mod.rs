@@ -1,4 +1,4 @@
-//! Followers: nodes that no running epoch lists, and that get their blocks from *upstreams* (F1 to F7).
+//! Followers: nodes that no running epoch lists, and that get their blocks from *upstreams* (F1 to F8).
 //!
 //! ```text
 //!   follower                                upstream
@@ -20,6 +20,7 @@
 //! | [`greeter`] | follower | which cookies make a guest |
 //! | [`upstreams`] | follower | whom to greet, and whose feed to take |
 //! | [`reception`] | follower | how much of the feed arrives, and what it has missed |
+//! | [`trust`] | follower | which roots and epochs of a trusted upstream count |
 //! | [`stand_ins`] | any node | whom else to greet, when repair has stalled |
 
 mod admission;
@@ -28,6 +29,7 @@ pub(crate) mod greeter;
 pub(crate) mod leases;
 pub(crate) mod reception;
 mod stand_ins;
+pub(crate) mod trust;
 pub(crate) mod upstreams;
 
 use std::hash::{Hash, Hasher};
@@ -40,6 +42,7 @@ use self::admission::Admission;
 use self::greeter::Greeter;
 use self::leases::Leases;
 use self::stand_ins::StandIns;
+use self::trust::Trust;
 use self::upstreams::Upstreams;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
@@ -85,6 +88,8 @@ pub struct FeedStatus {
     pub feeding: Vec<PublicKey>,
     /// How many followers it serves, whether it feeds them or they only poll and repair.
     pub followers: usize,
+    /// Why it refuses a root or an epoch of an upstream that it trusts.
+    pub refusal: Option<String>,
 }
 
 /// What both ends need for a greeting.
@@ -114,13 +119,14 @@ pub(crate) struct Following {
     pub(crate) leases: Leases,
     pub(crate) upstreams: Upstreams,
     pub(crate) greeter: Greeter,
+    pub(crate) trust: Trust,
     stand_ins: StandIns,
 }
 
 impl Following {
     pub(crate) fn new(secrets: Secrets) -> Self {
-        let (admission, leases, upstreams, greeter, stand_ins) = Default::default();
-        Self { secrets, admission, leases, upstreams, greeter, stand_ins }
+        let (admission, leases, upstreams, greeter, trust, stand_ins) = Default::default();
+        Self { secrets, admission, leases, upstreams, greeter, trust, stand_ins }
     }
 
     pub(crate) fn set_policy(&mut self, env: &Env, policy: FeedPolicy) {
@@ -135,7 +141,7 @@ impl Following {
         from: SocketAddr,
         greeting: Greeting,
     ) -> Result<(), DropReason> {
-        let Self { secrets, admission, leases, upstreams, greeter, stand_ins } = self;
+        let Self { secrets, admission, leases, upstreams, greeter, stand_ins, .. } = self;
         match greeting.step {
             _ if greeting.key == secrets.key.public() => Err(DropReason::Unsolicited),
             GreetingStep::Hello => admission.hello(env, out, secrets, leases, from, greeting),
@@ -211,6 +217,7 @@ impl Following {
             upstreams_answering: self.upstreams.answering(env.now).count(),
             feeding: self.leases.fed().map(|(_, &key)| key).collect(),
             followers: self.leases.len(),
+            refusal: self.trust.refusal(env.now),
         }
     }
 }

@@ -62,6 +62,8 @@ pub const UPSTREAM_PATHS: usize = 4;
 struct Upstream {
     /// The key that the operator expects, if any.
     pinned: Option<PublicKey>,
+    /// Whether the node takes its roots and epochs, and so stays its guest even as a member.
+    is_trusted: bool,
     addresses: Vec<SocketAddr>,
     /// Its index and key, once it has answered a greeting.
     guest: Option<(ValidatorIndex, PublicKey)>,
@@ -194,6 +196,23 @@ impl Upstreams {
         self.list_for_requests(env, out);
         self.wake_at = Some(env.now);
         self.named.len() - 1
+    }
+
+    pub(crate) fn trust(&mut self, number: usize) {
+        self.named[number].is_trusted = true;
+    }
+
+    pub(crate) fn is_trusted(&self, number: usize) -> bool {
+        self.named[number].is_trusted
+    }
+
+    /// The trusted upstreams that answer.
+    pub(crate) fn trusted(&self, now: Time) -> impl Iterator<Item = ValidatorIndex> {
+        let answering =
+            self.named.iter().filter(move |it| it.is_trusted && it.live_offer(now).is_some());
+        answering
+            .filter_map(|it| it.guest.filter(|&(_, key)| it.pinned == Some(key)))
+            .map(|(peer, _)| peer)
     }
 
     pub(crate) fn locate(&mut self, now: Time, number: usize, mut addresses: Vec<SocketAddr>) {
@@ -400,8 +419,8 @@ impl Upstreams {
         !env.is_member() || (has_peers && silence > LONGEST_RUN_OF_LOSSES)
     }
 
-    /// Chooses a feed, and asks the upstreams that are due. A node that does not follow does neither, and so
-    /// its leases run out, which leaves time for the last blocks of the epoch before to arrive.
+    /// Chooses a feed, and asks the upstreams that are due. A node that does not follow asks only those that it trusts. Its
+    /// other leases run out, which leaves time for the last blocks of the epoch before to arrive.
     pub(super) fn tick(
         &mut self,
         env: &Env,
@@ -409,28 +428,33 @@ impl Upstreams {
         (secrets, greeter): (&Secrets, &mut Greeter),
         is_fed: impl Fn(&PublicKey) -> bool,
     ) {
-        let now = env.now;
+        let (now, are_needed) = (env.now, self.are_needed(env));
         let mut wake_at = now + PERIOD;
         self.named.iter_mut().for_each(|it| it.is_favoured &= it.would_feed(now));
-        if self.depth(now).is_some() || !self.are_needed(env) {
+        if self.depth(now).is_some() || !are_needed {
             self.fed_at = now;
         }
-        if !self.are_needed(env) {
+        if !are_needed {
             (self.feeder, self.successor) = (None, None);
-            self.named.iter_mut().for_each(|it| (it.offer, it.awaited_since) = (None, None));
+            let unused = self.named.iter_mut().filter(|it| !it.is_trusted);
+            unused.for_each(|it| (it.offer, it.awaited_since) = (None, None));
         } else {
             self.choose(env, out, is_fed);
-            let is_content = self.feeder.is_some_and(|it| {
+        }
+        let is_content = !are_needed
+            || self.feeder.is_some_and(|it| {
                 let Rank { offers_nothing, is_avoided, .. } = self.named[it].rank(now);
                 !offers_nothing && !is_avoided
             });
-            for number in 0..self.named.len() {
-                let is_standby = is_content && !self.wants_feed(number);
-                if now >= self.named[number].ask_at(now, is_standby) {
-                    self.ask(env, out, (secrets, greeter), number);
-                }
-                wake_at = wake_at.min(self.named[number].ask_at(now, is_standby));
+        for number in 0..self.named.len() {
+            if !are_needed && !self.named[number].is_trusted {
+                continue;
             }
+            let is_standby = is_content && !self.wants_feed(number);
+            if now >= self.named[number].ask_at(now, is_standby) {
+                self.ask(env, out, (secrets, greeter), number);
+            }
+            wake_at = wake_at.min(self.named[number].ask_at(now, is_standby));
         }
         self.list_for_requests(env, out);
         self.reception.overtaking_time = self.feeder.map(|it| self.named[it].round_trip());

@@ -163,6 +163,11 @@ pub enum NotReady {
     )]
     Unconfirmed,
     #[error(
+        "no trusted upstream has given the node the root since it started; see with `kestrel peers` that one \
+         answers, and with `kestrel status` there that it is ready, or name the root here (`kestrel set-root`)"
+    )]
+    NoUpstreamRoot,
+    #[error(
         "the node lacks a root that it was given, and is fetching it; if that root was a mistake, name the last \
          final block with `kestrel set-root --last`"
     )]
@@ -205,7 +210,8 @@ pub enum NotCurrent {
     NoNewRoot,
     #[error(
         "the node's root is older than max_root_age, so the chain has halted or has left the node behind; name a \
-         newer root (SetRoot, or `kestrel set-root`), or raise max_root_age_ms if finality is always this slow"
+         newer root (SetRoot, or `kestrel set-root`) here or at its trusted upstream, or raise \
+         max_root_age_ms if finality is always this slow"
     )]
     OldRoot,
     #[error("by the node's wall clock, the slot of its root has not begun; set the clock")]

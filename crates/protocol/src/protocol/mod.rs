@@ -4,7 +4,8 @@
 //! This file has the calls for publishing and for reading the node's state. [`on_packet`] follows a
 //! packet, [`on_write`] the result of a write, [`on_root`] the calls that name blocks, [`on_leaders`]
 //! those that say who leads a slot, [`on_evidence`] two versions on their way to a proof,
-//! [`on_follow`] those for followers, [`on_peers`] the reuse of a peer's
+//! [`on_follow`] those for followers, [`on_trust`] the roots and epochs of a trusted upstream,
+//! [`on_peers`] the reuse of a peer's
 //! index, and [`on_clock`] a step of the wall clock. [`on_readiness`] says whether the node is fit to
 //! vote and answer. [`timers`] lists what happens as time passes, and
 //! [`view`] gathers what an operator is told of the peers.
@@ -19,6 +20,7 @@ mod on_packet;
 mod on_peers;
 mod on_readiness;
 mod on_root;
+mod on_trust;
 mod on_write;
 mod timers;
 mod view;

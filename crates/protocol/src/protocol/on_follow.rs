@@ -45,7 +45,9 @@ impl Protocol {
     /// # Panics
     /// If [`add_upstream`](Self::add_upstream) has not returned `number`.
     pub fn misses_upstream(&self, now: Time, number: usize) -> bool {
-        let is_needed = self.out.is_following() || self.repair.search().sought(now).upstreams;
+        let is_needed = self.out.is_following()
+            || self.following.upstreams.is_trusted(number)
+            || self.repair.search().sought(now).upstreams;
         is_needed && self.following.upstreams.is_silent(now, number)
     }
 

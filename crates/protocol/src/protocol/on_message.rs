@@ -86,6 +86,10 @@ impl Protocol {
                     self.repair.schedule_round(env.now);
                 }
             }
+            Message::AskDecided(nonce) => self.tell_decided(from, nonce)?,
+            Message::Decided(nonce, decided) => self.handle_decided(from, nonce, decided)?,
+            Message::AskEpoch(nonce, ask) => self.tell_epoch(from, nonce, ask)?,
+            Message::EpochPart(_, part) => self.handle_epoch_part(from, part)?,
             Message::Clock(refused, reading) => {
                 let is_asked = out.ask_again(env, from, refused, reading);
                 is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;

@@ -13,11 +13,13 @@ use crate::time::Time;
 
 /// What is known of a block that is named as a root.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Naming {
+pub(super) enum Naming {
     /// The client says now that it is final.
     Root,
     /// The client also says that no later block is.
     LastRoot,
+    /// A trusted upstream says that it is final, and if it can tell, from when its age counts.
+    Relayed(Option<Time>),
     /// It was final at some time in the past, which shows nothing of how far the chain has got since.
     Recalled,
 }
@@ -38,7 +40,7 @@ impl Protocol {
         self.name_root(now, block, Naming::LastRoot)
     }
 
-    fn name_root(
+    pub(super) fn name_root(
         &mut self,
         now: Time,
         block: Option<BlockRef>,
@@ -56,7 +58,8 @@ impl Protocol {
         // A client that names an ancestor of the root is behind the node, and tells it nothing.
         if status.is_ok() && naming != Naming::Recalled && block >= self.forks.root() {
             let at = self.readiness.roots.time_of_call(now);
-            self.readiness.roots.note(&self.forks, block, at, Some(at));
+            let dated = if let Naming::Relayed(dated) = naming { dated } else { Some(at) };
+            self.readiness.roots.note(&self.forks, block, at, dated);
             if naming == Naming::LastRoot {
                 self.finality.take_back_after(&mut self.out, &self.forks, block);
             }

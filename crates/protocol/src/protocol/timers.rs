@@ -38,6 +38,7 @@ enum Timer {
     Judge,
     Deadlines,
     Upstreams,
+    Trust,
     Reception,
     StatusPoll,
     Readiness,
@@ -100,6 +101,7 @@ impl Protocol {
             Timer::Judge => self.feedback.judge.wake_at(&self.env),
             Timer::Deadlines => self.deadlines.wake_at(),
             Timer::Upstreams => self.following.upstreams.wake_at(),
+            Timer::Trust => self.following.trust.wake_at(),
             Timer::Reception => self.following.upstreams.reception.wake_at(),
             Timer::AnswersToGuests => self.out.guests_wake_at(&self.env),
             Timer::Feeds => self.following.leases.wake_at(),
@@ -141,6 +143,9 @@ impl Protocol {
             }
             Timer::Deadlines => self.deadlines.tick(env, out, &self.forks),
             Timer::Upstreams => self.following.ask_upstreams(env, out),
+            Timer::Trust => {
+                self.following.trust.ask(env, out, self.following.upstreams.trusted(env.now))
+            }
             Timer::Reception => {
                 self.following.upstreams.reception.tick(env.now);
                 self.repair.schedule_round(env.now);

@@ -48,6 +48,8 @@ pub(crate) struct Readiness {
     /// The time from which the root's age counts, or why it has none.
     root_dated: Result<Time, NotCurrent>,
     may_lead: bool,
+    /// Why the node is not ready until it is given the root.
+    untold: NotReady,
 }
 
 impl Readiness {
@@ -62,7 +64,18 @@ impl Readiness {
             root_dated: Err(NotCurrent::NoNewRoot),
             // A client that opens each slot has spoken by the time that its node leads.
             may_lead: env.schedule().is_opened_by_client(),
+            untold: NotReady::Unconfirmed,
         }
+    }
+
+    /// Notes that the root is expected from a trusted upstream.
+    pub(crate) fn await_upstream(&mut self) {
+        self.untold = NotReady::NoUpstreamRoot;
+    }
+
+    /// Whether a follower may take the root on this node's disk for the latest that has been named.
+    pub(crate) fn stands_by_root(&self, now: Time) -> bool {
+        now < self.keeps_up_until() && self.roots.has_rooted_one()
     }
 
     pub(crate) fn ready(&self) -> Result<(), NotReady> {
@@ -81,7 +94,7 @@ impl Readiness {
     }
 
     /// Until when the node is ready but for roots whose blocks may still be on their way.
-    pub(crate) fn keeps_up_until(&self) -> Time {
+    fn keeps_up_until(&self) -> Time {
         match (self.ready, self.behind_since) {
             (Ok(()), _) => Time::NEVER,
             (Err(NotReady::Behind), Some(since)) if self.roots.has_held_one() => {
@@ -136,7 +149,7 @@ impl Readiness {
         let ready = set_up.and(match self.behind_since {
             Some(_) => Err(NotReady::Behind),
             None if self.roots.has_held_one() => Ok(()),
-            None => Err(NotReady::Unconfirmed),
+            None => Err(self.untold),
         });
         if std::mem::replace(&mut self.ready, ready) != ready {
             out.emit(ready.map_or_else(Event::NotReady, |()| Event::Ready));

@@ -32,6 +32,7 @@ pub(crate) struct NamedRoots {
     pending: BTreeMap<BlockRef, Naming>,
     has_any: bool,
     has_held_one: bool,
+    has_rooted_one: bool,
     /// The date of the latest named root that this process has rooted.
     rooted_date: Option<Time>,
     ran_at: Time,
@@ -41,8 +42,9 @@ pub(crate) struct NamedRoots {
 
 impl NamedRoots {
     pub(super) fn new(now: Time) -> Self {
-        let (pending, has_any, has_held_one, rooted_date, pause) = Default::default();
-        Self { pending, has_any, has_held_one, rooted_date, ran_at: now, pause }
+        let (pending, has_any, has_held_one, has_rooted_one, rooted_date, pause) =
+            Default::default();
+        Self { pending, has_any, has_held_one, has_rooted_one, rooted_date, ran_at: now, pause }
     }
 
     /// The earliest time at which a call that arrives `now` may have been made. The calls that come just after a
@@ -72,7 +74,7 @@ impl NamedRoots {
         self.has_any = true;
         match block.filter(|_| block != forks.root()) {
             Some(block) => _ = self.pending.entry(block).or_insert(Naming { at, dated }),
-            None => self.has_held_one = true,
+            None => self.has_rooted_one = true,
         }
         if self.pending.len() > MAX_PENDING
             && let Some((&first, _)) = self.pending.iter().min_by_key(|(_, naming)| naming.at)
@@ -84,15 +86,16 @@ impl NamedRoots {
     /// Notes that the root has moved along `path`.
     pub(crate) fn note_rooted(&mut self, path: &[BlockRef]) {
         if let Some(naming) = path.iter().rev().find_map(|block| self.pending.get(block)) {
-            (self.has_held_one, self.rooted_date) = (true, naming.dated);
+            (self.has_rooted_one, self.rooted_date) = (true, naming.dated);
         }
         self.pending.retain(|block, _| Some(block.slot) > path.last().map(|root| root.slot));
     }
 
     pub(super) fn update(&mut self, now: Time, forks: &Forks) {
         self.note_running(now);
-        self.has_held_one =
-            self.has_held_one || self.pending.keys().any(|&block| forks.is_connected(Some(block)));
+        self.has_held_one = self.has_held_one
+            || self.has_rooted_one
+            || self.pending.keys().any(|&block| forks.is_connected(Some(block)));
     }
 
     /// Whether a root, or the lack of one, has been named.
@@ -103,6 +106,11 @@ impl NamedRoots {
     /// Whether the node has held one of the named roots. One that it has given up shows nothing about its disk.
     pub(super) fn has_held_one(&self) -> bool {
         self.has_held_one
+    }
+
+    /// Whether the root on its disk is one of those, or a later block.
+    pub(super) fn has_rooted_one(&self) -> bool {
+        self.has_rooted_one
     }
 
     /// When a block of `slot` was first named, if that is remembered.

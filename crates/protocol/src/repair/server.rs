@@ -241,8 +241,7 @@ impl Server {
                 return Ok(());
             }
             Request::Status { from, proofs } => {
-                // A starting peer waits until it has this tip, so do not name a block that cannot
-                // be served.
+                // The peer may fetch this tip, so do not name a block that cannot be served.
                 let last = env.schedule().latest_possible(env.now);
                 let tip = forks.undamaged_tip(last, wants.damaged());
                 out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(tip)));

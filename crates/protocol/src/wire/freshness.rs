@@ -96,7 +96,10 @@ impl Freshness {
     ) -> Result<(), DropReason> {
         let (nonce, is_request) = match *message {
             Message::Request(nonce, _) => (nonce, true),
-            Message::Probe(nonce, _) | Message::Follow(nonce, _) => (nonce, false),
+            Message::Probe(nonce, _)
+            | Message::Follow(nonce, _)
+            | Message::AskDecided(nonce)
+            | Message::AskEpoch(nonce, _) => (nonce, false),
             _ => return Ok(()),
         };
         if let Some(time) = self.time_of(env, nonce)? {

@@ -12,6 +12,7 @@ use crate::wire::packet::{Body, Route};
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shred_bitmap::ShredBitmap;
 use crate::wire::status::Status;
+use crate::wire::trust::{AskEpoch, Decided, EpochPart};
 
 /// The most headers in one [`Message::Headers`].
 pub(crate) const HEADERS_PER_MESSAGE: usize = 11;
@@ -44,6 +45,14 @@ pub enum Message {
     Follow(Nonce, Follow),
     /// The upstream's answer.
     Offer(Nonce, Offer),
+    /// A follower asks an upstream that it trusts for its root and the names of its epochs.
+    AskDecided(Nonce),
+    /// The upstream's answer.
+    Decided(Nonce, Decided),
+    /// That follower asks for parts of one of those epochs.
+    AskEpoch(Nonce, AskEpoch),
+    /// One of the upstream's answers.
+    EpochPart(Nonce, EpochPart),
     /// I cannot tell that the first nonce is fresh. Ask again by my clock, which now shows the second.
     Clock(Nonce, Nonce),
 }
@@ -117,6 +126,10 @@ const ACK: u8 = 12;
 const CLOCK: u8 = 13;
 const FOLLOW: u8 = 20;
 const OFFER: u8 = 21;
+const ASK_DECIDED: u8 = 22;
+const DECIDED: u8 = 23;
+const ASK_EPOCH: u8 = 24;
+const EPOCH_PART: u8 = 25;
 const STATUS: u8 = 30;
 
 /// Every message starts with its type and one 64-bit word.
@@ -189,6 +202,22 @@ impl Message {
                 offer.write_to(&mut out);
                 out
             }
+            Self::AskDecided(nonce) => start(ASK_DECIDED, nonce.0),
+            Self::Decided(nonce, decided) => {
+                let mut out = start(DECIDED, nonce.0);
+                decided.write_to(&mut out);
+                out
+            }
+            Self::AskEpoch(nonce, ask) => {
+                let mut out = start(ASK_EPOCH, nonce.0);
+                ask.write_to(&mut out);
+                out
+            }
+            Self::EpochPart(nonce, part) => {
+                let mut out = start(EPOCH_PART, nonce.0);
+                part.write_to(&mut out);
+                out
+            }
             Self::Clock(nonce, reading) => {
                 let mut out = start(CLOCK, nonce.0);
                 out.put_u64_le(reading.0);
@@ -242,8 +271,10 @@ impl Message {
     /// Between whom an encoded message may travel.
     fn flow(bytes: &[u8]) -> Flow {
         match bytes.first().copied() {
-            Some(ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_STATUS | FOLLOW) => Flow::Request,
-            Some(NOTHING | HEADERS | TIP | OFFER | CLOCK) => Flow::Answer,
+            Some(
+                ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_STATUS | FOLLOW | ASK_DECIDED | ASK_EPOCH,
+            ) => Flow::Request,
+            Some(NOTHING | HEADERS | TIP | OFFER | DECIDED | EPOCH_PART | CLOCK) => Flow::Answer,
             _ => Flow::AmongMembers,
         }
     }
@@ -273,6 +304,10 @@ impl Message {
             CLOCK => Self::Clock(nonce, Nonce(rest.try_get_u64_le().ok()?)),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
             OFFER => Self::Offer(nonce, Offer::read(rest)?),
+            ASK_DECIDED => Self::AskDecided(nonce),
+            DECIDED => Self::Decided(nonce, Decided::read(rest)?),
+            ASK_EPOCH => Self::AskEpoch(nonce, AskEpoch::read(rest)?),
+            EPOCH_PART => Self::EpochPart(nonce, EpochPart::read(rest)?),
             RELAY_MAP => Self::RelayMap(RelayMapPart::read(Slot(word), take(rest))?),
             HEADERS => {
                 let headers = list(rest, HEADERS_PER_MESSAGE)?.iter().map(Header::from_bytes);
@@ -347,11 +382,11 @@ impl Request {
     }
 }
 
-fn array<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
+pub(super) fn array<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
     rest.split_off(..N)?.try_into().ok()
 }
 
-fn slot(rest: &mut &[u8]) -> Option<Slot> {
+pub(super) fn slot(rest: &mut &[u8]) -> Option<Slot> {
     array(rest).map(u64::from_le_bytes).map(Slot)
 }
 

@@ -11,3 +11,4 @@ pub(crate) mod peer_clocks;
 pub(crate) mod relay_map;
 pub(crate) mod shred_bitmap;
 pub(crate) mod status;
+pub(crate) mod trust;

@@ -56,6 +56,8 @@ impl PeerClocks {
         | Message::Nothing(nonce)
         | Message::Headers(nonce, ..)
         | Message::Offer(nonce, _)
+        | Message::Decided(nonce, _)
+        | Message::EpochPart(nonce, _)
         | Message::Tip(nonce, ..)) = message
         else {
             return;
@@ -89,8 +91,7 @@ impl PeerClocks {
         Some(Message::with_nonce(&bytes, self.convert(env, from, own)))
     }
 
-    /// Goes back to wall times, after a step of the wall clock. Peers refuse those if it is far out, and that is
-    /// what keeps such a node from being ready (D4).
+    /// Goes back to wall times, after a step of the wall clock. Peers refuse those if it is far out.
     pub(crate) fn forget_clocks(&mut self) {
         self.clocks.clear();
     }

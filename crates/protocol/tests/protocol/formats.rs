@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use kestrel_protocol::duty::link_budgets;
 use kestrel_protocol::{
-    Ack, Assignment, Authenticator, Bitmap, BlockStatus, Body, Cluster, ENVELOPE_BYTES, FeedPlace,
-    Follow, Greeting, MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, Need, NodeKeys, Nonce, Offer,
-    Packet, PathKeys, Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route,
-    Settings, ShredBitmap, Status, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees,
-    default_map, guest_pair_key,
+    Ack, AskEpoch, Assignment, Authenticator, Bitmap, BlockStatus, Body, Cluster, Decided,
+    ENVELOPE_BYTES, EpochName, EpochPart, EpochSpec, FeedPlace, Follow, Greeting,
+    MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, Need, NodeKeys, Nonce, Offer, Packet, PathKeys,
+    Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route, Settings,
+    ShredBitmap, Status, Time, UpstreamRoot, Validator, ValidatorFile, ValidatorIndex, WaveShape,
+    WaveTrees, default_map, guest_pair_key,
 };
 use kestrel_shred::{
     BareShred, BlockRef, CodedSet, EquivocationProof, PAYLOAD_BYTES, PublicKey, SecretKey,
@@ -134,6 +135,16 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
     let follow = Follow { wants_feed: true, delivery_percent: 95, echo: challenge };
     let offer = Offer { depth: Some(2), place: FeedPlace::Held, challenge };
     let ask = |request| Message::Request(NONCE, request);
+    let (first_slot, last_slot, listed) = (Slot(2), Slot(9), kestrel_shred::PublicKey([5; 32]));
+    let epochs = vec![EpochName { first_slot, last_slot, digest: challenge }];
+    let decided = Decided { root: UpstreamRoot::Block(PARENT, Some(crate::net::ms(700))), epochs };
+    let validator = Validator::new(listed, 7, ([10, 0, 0, 1], 9000).into());
+    let epoch = EpochSpec {
+        leaders: vec![listed],
+        ..EpochSpec::new(first_slot..=last_slot, vec![validator])
+    };
+    let part =
+        |number| Message::EpochPart(NONCE, EpochPart::of(&epoch, challenge, number).unwrap());
     vec![
         ("probe", Message::Probe(NONCE, Probe { challenge, report_for: None })),
         ("probe_for_a_report", Message::Probe(NONCE, Probe { challenge, report_for: Some(slot) })),
@@ -155,6 +166,14 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
             "offer_of_nothing",
             Message::Offer(NONCE, Offer { depth: None, place: FeedPlace::Full, challenge }),
         ),
+        ("ask_decided", Message::AskDecided(NONCE)),
+        ("decided_700_ms_ago", Message::Decided(NONCE, decided)),
+        (
+            "ask_epoch_parts_32_and_34",
+            Message::AskEpoch(NONCE, AskEpoch { first_slot, first_part: 32, wanted: 5 }),
+        ),
+        ("epoch_part_with_a_validator", part(0)),
+        ("epoch_part_with_a_leader", part(1)),
         ("ack_of_sets_0_to_61", Message::Ack(slot, whole)),
         ("ack_of_sets_0_1_3_12_short_by_41_without_slot_1", Message::Ack(slot, orphaned)),
         (

@@ -1,0 +1,307 @@
+//! Followers without a client, which take their roots and epochs from an upstream that they trust (F8).
+
+use kestrel_protocol::{
+    Decided, EpochSpec, Event, FeedPolicy, Message, NotCurrent, NotReady, ScheduleKind,
+    UpstreamRoot, Validator, ValidatorFile,
+};
+use kestrel_shred::Slot;
+
+use crate::currency::{SCHEDULES, VALIDATORS, finalize, net_of, net_on};
+use crate::fitness::ONE_LAPSE;
+use crate::followers::name_upstreams;
+use crate::net::*;
+use crate::traffic::message;
+
+/// The last of the validators.
+const UPSTREAM: usize = VALIDATORS - 1;
+
+fn feed_anyone(net: &mut Net, node: usize) {
+    net.nodes[node].protocol.set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 4 });
+}
+
+/// Starts `node` on `disk`, with nothing from a client.
+fn start(net: &mut Net, node: usize, disk: Disk, trusted: &[usize]) {
+    net.restart(node, disk);
+    feed_anyone(net, node);
+    for &upstream in trusted {
+        net.with(node, |protocol, now| {
+            let number = protocol.add_trusted_upstream(now, key(upstream).public());
+            protocol.locate_upstream(now, number, vec![address(upstream)]);
+        });
+    }
+}
+
+fn follower(net: &mut Net, trusted: &[usize]) -> usize {
+    let node = net.nodes.len();
+    if node == VALIDATORS {
+        (0..VALIDATORS).for_each(|validator| feed_anyone(net, validator));
+    }
+    net.add_node();
+    start(net, node, Disk::default(), trusted);
+    node
+}
+
+/// Followers that each trust the one before. The first trusts [`UPSTREAM`].
+fn tiers(net: &mut Net, count: usize) -> Vec<usize> {
+    (0..count).map(|tier| follower(net, &[UPSTREAM + tier])).collect()
+}
+
+fn with_epochs(schedule: ScheduleKind) -> Net {
+    net_of(ValidatorFile { schedule, last_slot: Some(Slot(29)), ..file([1; VALIDATORS]) })
+}
+
+fn epoch(first: u64, last: u64, stake: u64) -> EpochSpec {
+    let validators = (0..VALIDATORS).map(|node| validator(node, stake)).collect();
+    EpochSpec {
+        leaders: vec![key(0).public()],
+        ..EpochSpec::new(Slot(first)..=Slot(last), validators)
+    }
+}
+
+fn give_validators(net: &mut Net, spec: &EpochSpec) {
+    (0..VALIDATORS)
+        .for_each(|node| net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap());
+}
+
+fn holds(net: &Net, node: usize, spec: &EpochSpec) -> bool {
+    net.nodes[node].protocol.cluster().epoch(spec.first_slot).spec() == spec
+}
+
+#[test]
+fn eight_tiers_without_clients_become_current_and_stay_so_although_packets_are_lost() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = (net_on(schedule), Vec::new());
+        net.loss = 0.15;
+        let tiers = tiers(&mut net, 8);
+        finalize(&mut net, &mut chain, 30, VALIDATORS, 150);
+        assert!(tiers.iter().all(|&node| net.is_current(node)), "{schedule:?}");
+        net.nodes.iter_mut().for_each(|node| node.events.clear());
+        finalize(&mut net, &mut chain, 200, VALIDATORS, 150);
+        for &node in &tiers {
+            assert_eq!(
+                net.nodes[node].when(|it| matches!(it, Event::NotCurrent(_))),
+                None,
+                "{node} {schedule:?}"
+            );
+        }
+        net.run(5000);
+        assert!(tiers.iter().all(|&node| net.nodes[node].protocol.root() == chain.last().copied()));
+    }
+}
+
+#[test]
+fn a_follower_is_ready_when_its_upstream_says_that_no_block_is_final() {
+    for schedule in SCHEDULES {
+        let mut net = net_on(schedule);
+        let node = follower(&mut net, &[UPSTREAM]);
+        net.run(1000);
+        assert_eq!((net.readiness(node), net.currency(node)), (Ok(()), Err(NotCurrent::NoNewRoot)));
+    }
+}
+
+// Bugs 292 and 317.
+#[test]
+fn no_tier_stays_current_for_longer_than_its_stalled_upstream_even_with_a_slow_clock() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = (net_on(schedule), Vec::new());
+        let tiers = tiers(&mut net, 14);
+        finalize(&mut net, &mut chain, 40, VALIDATORS, 150);
+        finalize(&mut net, &mut chain, 8, UPSTREAM, 150);
+        tiers.iter().for_each(|&node| net.set_clock(node, -2200));
+        assert!(tiers.iter().all(|&node| net.is_current(node)));
+        while net.is_current(UPSTREAM) {
+            net.run(10);
+        }
+        assert!(tiers.iter().all(|&node| net.is_ready(node) && !net.is_current(node)));
+        tiers.iter().for_each(|&node| net.set_clock(node, 0));
+        finalize(&mut net, &mut chain, 30, VALIDATORS, 150);
+        assert!(tiers.iter().all(|&node| net.is_current(node)));
+    }
+}
+
+#[test]
+fn followers_that_trust_each_other_do_not_keep_each_other_current() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = (net_on(schedule), Vec::new());
+        let pair = [VALIDATORS + 1, VALIDATORS].map(|other| follower(&mut net, &[UPSTREAM, other]));
+        finalize(&mut net, &mut chain, 10, VALIDATORS, 150);
+        net.nodes[UPSTREAM].linked = false;
+        finalize(&mut net, &mut chain, 13, UPSTREAM, 150);
+        pair.iter().for_each(|&node| assert_eq!(net.currency_changes(node), ONE_LAPSE[..2]));
+        start(&mut net, pair[0], Disk::default(), &[pair[1]]);
+        finalize(&mut net, &mut chain, 13, UPSTREAM, 150);
+        assert!(net.is_ready(pair[0]) && !net.nodes[pair[0]].saw(&Event::Current));
+    }
+}
+
+#[test]
+fn answers_that_are_replayed_or_held_up_keep_no_follower_current_and_make_none_ready() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = (net_on(schedule), Vec::new());
+        let node = follower(&mut net, &[UPSTREAM]);
+        finalize(&mut net, &mut chain, 10, VALIDATORS, 150);
+        // Each answer comes 6 s late, with a root that is new to the follower, and was young then.
+        let mut held = std::collections::VecDeque::new();
+        net.meddler = Box::new(move |_, _, body| {
+            if !matches!(message(&body), Some(Message::Decided(..))) {
+                return Some(body);
+            }
+            held.push_back(body);
+            (held.len() > 60).then(|| held.pop_front()).flatten()
+        });
+        finalize(&mut net, &mut chain, 60, VALIDATORS, 150);
+        assert_eq!(net.currency_changes(node), ONE_LAPSE[..2]);
+        start(&mut net, node, Disk::default(), &[UPSTREAM]);
+        finalize(&mut net, &mut chain, 30, VALIDATORS, 150);
+        assert_eq!(net.readiness(node), Err(NotReady::NoUpstreamRoot));
+    }
+}
+
+#[test]
+fn nothing_is_taken_from_an_upstream_that_is_not_trusted_or_has_another_key() {
+    let (mut net, mut chain) = (net_on(ScheduleKind::Clock), Vec::new());
+    let node = follower(&mut net, &[]);
+    name_upstreams(&mut net, node, &[1]);
+    net.with(node, |protocol, now| {
+        let number = protocol.add_trusted_upstream(now, key(99).public());
+        protocol.locate_upstream(now, number, vec![address(UPSTREAM)]);
+    });
+    net.meddler = Box::new(move |_, to, body| match message(&body) {
+        Some(Message::Tip(nonce, Some(tip), _)) if to == node => {
+            let root = UpstreamRoot::Block(tip, Some(ms(0)));
+            Some(Message::Decided(nonce, Decided { root, epochs: Vec::new() }).encode())
+        }
+        _ => Some(body),
+    });
+    finalize(&mut net, &mut chain, 20, VALIDATORS, 150);
+    let protocol = &net.nodes[node].protocol;
+    assert_eq!((protocol.tip(), protocol.root()), (Some(chain[19]), None));
+    assert_eq!(net.readiness(node), Err(NotReady::NoUpstreamRoot));
+}
+
+#[test]
+fn an_upstream_on_an_old_or_empty_disk_gives_no_root_until_the_one_that_it_was_given_is_on_that_disk()
+ {
+    for (schedule, is_empty) in SCHEDULES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut net, mut chain) = (net_on(schedule), Vec::new());
+        let node = follower(&mut net, &[UPSTREAM]);
+        finalize(&mut net, &mut chain, 5, VALIDATORS, 150);
+        let disk = if is_empty { Disk::default() } else { net.nodes[UPSTREAM].disk.clone() };
+        finalize(&mut net, &mut chain, 5, VALIDATORS, 150);
+        start(&mut net, UPSTREAM, disk, &[]);
+        start(&mut net, node, Disk::default(), &[UPSTREAM]);
+        net.run(3000);
+        net.nodes[UPSTREAM].stalled = Some(Vec::new());
+        net.set_root(UPSTREAM, chain[9]);
+        net.run(1000);
+        assert!(!net.nodes[node].saw(&Event::Ready));
+        net.unstall(UPSTREAM);
+        finalize(&mut net, &mut chain, 10, VALIDATORS, 150);
+        assert!(net.is_current(node));
+    }
+}
+
+#[test]
+fn a_follower_stays_current_when_one_of_its_two_trusted_upstreams_is_lost() {
+    for (schedule, lost) in SCHEDULES.into_iter().flat_map(|it| [(it, 2), (it, 3)]) {
+        let (mut net, mut chain) = (net_on(schedule), Vec::new());
+        let node = follower(&mut net, &[2, 3]);
+        finalize(&mut net, &mut chain, 10, VALIDATORS, 150);
+        net.nodes[lost].linked = false;
+        finalize(&mut net, &mut chain, 30, VALIDATORS, 150);
+        assert_eq!(net.currency_changes(node), [Ok(())]);
+    }
+}
+
+#[test]
+fn a_large_epoch_and_its_extensions_reach_every_tier_in_time_although_packets_are_lost() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = (with_epochs(schedule), Vec::new());
+        net.loss = 0.15;
+        let tiers = tiers(&mut net, 3);
+        let mut large =
+            EpochSpec { max_block_bytes: Some(500_000), ..epoch(200, 299, u64::MAX / 8) };
+        large.leaders = vec![key(0).public(); 100];
+        large.validators.extend((100..400).map(|node| {
+            Validator {
+                transport_key: Some(key(1000 + node).public()),
+                address: format!(
+                    "[1111:2222:3333:4444:5555:6666:7777:8888%4000000000]:{}",
+                    20_000 + node
+                )
+                .parse()
+                .unwrap(),
+                link_mbit: 500,
+                ..validator(node, 0)
+            }
+        }));
+        give_validators(&mut net, &large);
+        for last in 40..140 {
+            give_validators(&mut net, &epoch(30, last, 7));
+            finalize(&mut net, &mut chain, 1, VALIDATORS, 150);
+        }
+        assert!(tiers.iter().all(|&node| net.is_current(node)));
+        net.run(2000);
+        for &node in &tiers {
+            assert!(!net.nodes[node].saw(&Event::NotReady(NotReady::NoEpoch)));
+            net.restart(node, net.nodes[node].disk.clone());
+            assert!(holds(&net, node, &epoch(30, 139, 7)) && holds(&net, node, &large));
+        }
+    }
+}
+
+#[test]
+fn tiers_that_restart_together_on_old_or_empty_disks_catch_up_over_the_epochs_that_they_missed() {
+    for (schedule, is_empty) in SCHEDULES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut net, mut chain) = (with_epochs(schedule), Vec::new());
+        let tiers = tiers(&mut net, 3);
+        finalize(&mut net, &mut chain, 10, VALIDATORS, 150);
+        tiers.iter().for_each(|&node| net.nodes[node].linked = false);
+        (3..12).for_each(|tens| give_validators(&mut net, &epoch(10 * tens, 10 * tens + 9, tens)));
+        finalize(&mut net, &mut chain, 55, VALIDATORS, 150);
+        for &node in &tiers {
+            let disk = if is_empty { Disk::default() } else { net.nodes[node].disk.clone() };
+            start(&mut net, node, disk, &[node - 1]);
+        }
+        finalize(&mut net, &mut chain, 25, VALIDATORS, 150);
+        for &node in &tiers {
+            let when = |wanted| net.nodes[node].when(|event| *event == wanted).unwrap();
+            assert!(
+                when(Event::Connected(chain[64])) <= when(Event::Ready).min(when(Event::Current))
+            );
+            assert!(net.is_current(node) && holds(&net, node, &epoch(110, 119, 11)));
+        }
+    }
+}
+
+#[test]
+fn a_follower_stays_current_when_an_epoch_makes_it_a_member() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = (with_epochs(schedule), Vec::new());
+        let node = follower(&mut net, &[UPSTREAM]);
+        let mut spec = epoch(30, 199, 1);
+        spec.validators.push(validator(node, 0));
+        give_validators(&mut net, &spec);
+        finalize(&mut net, &mut chain, 100, VALIDATORS, 150);
+        assert!(holds(&net, node, &spec));
+        assert_eq!(net.currency_changes(node), [Ok(())]);
+    }
+}
+
+#[test]
+fn a_follower_says_why_it_refuses_its_upstreams_epoch_and_seldom_fetches_it_again() {
+    let (mut net, mut chain) = (with_epochs(ScheduleKind::Clock), Vec::new());
+    let node = follower(&mut net, &[UPSTREAM]);
+    net.with(node, |it, now| it.add_epoch(now, epoch(30, 31, 5))).unwrap();
+    give_validators(&mut net, &epoch(30, 199, 7));
+    net.record();
+    finalize(&mut net, &mut chain, 50, VALIDATORS, 150);
+    let refused = net.with(node, |it, now| it.add_epoch(now, epoch(30, 199, 7))).unwrap_err();
+    assert_eq!(net.nodes[node].protocol.feed_status().refusal, Some(refused.to_string()));
+    assert!(!net.is_ready(node) && !net.is_current(node));
+    let asks = net
+        .recorded()
+        .into_iter()
+        .filter(|it| matches!(message(&it.body), Some(Message::AskEpoch(..))));
+    assert!(asks.count() <= 6);
+}
