@@ -41,6 +41,7 @@ mod log;
 mod log_queue;
 mod node;
 mod plan;
+mod systemd;
 mod verdict;
 mod verify_proof;
 

@@ -37,7 +37,7 @@ pub fn run(args: Args) -> Outcome {
         tracing::info!(version, key = %node.key(), udp = %node.address(), "started");
         let note = LaunchNote::beside(&file.key_file, node.key(), cluster);
         signals.exit_during(|| block_on(launch(&node, &note, joins_late)))?;
-        signals.serve(node, &api)?;
+        signals.serve_with(node.clone(), &api, crate::systemd::report(node))?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -105,11 +105,23 @@ impl Signals {
 
     /// Like [`run`].
     pub fn serve(self, node: Node, options: &Options) -> Result<(), ServeError> {
+        self.serve_with(node, options, async {})
+    }
+
+    /// The same, and runs `task` once the listeners are open. The task must end when the node stops.
+    pub fn serve_with(
+        self,
+        node: Node,
+        options: &Options,
+        task: impl Future<Output = ()>,
+    ) -> Result<(), ServeError> {
         let Self { mut terminate, mut interrupt, runtime } = self;
         runtime.block_on(async {
-            let mut serving = std::pin::pin!(Server::bind(options).await?.serve(node.clone()));
+            let server = Server::bind(options).await?;
+            let mut serving =
+                std::pin::pin!(async { tokio::join!(server.serve(node.clone()), task) });
             tokio::select! {
-                () = &mut serving => return Err(ServeError::NodeStopped),
+                _ = &mut serving => return Err(ServeError::NodeStopped),
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
             }

@@ -232,7 +232,11 @@ impl Devnet {
 
     pub fn start_logging_to(&mut self, node: u16, log: impl Into<Stdio>) {
         let mut command = self.command(&format!("node --config node-{node}/node.toml"));
-        self.running.insert(node, command.stderr(log).spawn().unwrap());
+        self.start_as(node, command.stderr(log));
+    }
+
+    pub fn start_as(&mut self, node: u16, command: &mut Command) {
+        self.running.insert(node, command.spawn().unwrap());
     }
 
     pub fn limit_descriptors(&self, node: u16, limit: u64) {

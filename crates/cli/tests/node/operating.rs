@@ -311,3 +311,31 @@ async fn an_operator_takes_a_mistyped_root_back() {
     net.at(0, &format!("set-root --last --wait 90 {}", block.id)).ok();
     eventually(async || is_ready().await.then_some(())).await;
 }
+
+#[tokio::test]
+async fn systemd_is_told_when_the_api_listens_and_whether_the_node_is_ready_and_current() {
+    let mut net = Devnet::init(1, 0);
+    fs::remove_dir_all(net.path("node-0/node.key.launch")).unwrap();
+    net.edit("node-0/node.toml", "data_dir =", "max_root_age_ms = 600000\ndata_dir =");
+    let systemd = std::os::unix::net::UnixDatagram::bind(net.path("notify")).unwrap();
+    systemd.set_read_timeout(Some(std::time::Duration::from_secs(90))).unwrap();
+    let hears = |wanted: &str| {
+        let mut bytes = [0; 1000];
+        while !systemd
+            .recv(&mut bytes)
+            .map(|len| bytes[..len].starts_with(wanted.as_bytes()))
+            .expect(wanted)
+        {}
+    };
+    let mut command = net.command("node --config node-0/node.toml");
+    net.start_as(0, command.env("NOTIFY_SOCKET", net.path("notify")));
+    hears("READY=1");
+    hears("STATUS=not ready: the node has not been given the root");
+    net.at(0, "set-root --none").ok();
+    hears("STATUS=ready, but not current");
+    let client = net.up(0).await;
+    client.allow_signing_from(Slot(0)).await.unwrap();
+    client.set_root(publish(&client, None, b"a block").await).await.unwrap();
+    hears("STATUS=current");
+    assert!(net.signal(0, Signal::TERM).success());
+}
