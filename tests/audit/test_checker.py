@@ -160,6 +160,7 @@ def follow_consensus(story):
     for up in [e for e in story if e.op == "up"]:
         for slot in range(5):
             story.insert_before(up, "ask_open", slot=slot)
+    story.insert_before(story.first(op="status", life=2), "ask_root", block=WINNER)
     story.first(op="status", life=2).update(ready=True, tip=ONE)
     for missing in (e for e in story if e.kind == "missing" and not e.replayed):
         missing.update(at=5.3)

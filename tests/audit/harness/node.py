@@ -240,8 +240,11 @@ class Node:
             self.name_the_root()
 
     def wait_ready(self):
-        self.name_the_root_if_awaited()
-        wait_for(lambda: self.status().ready, f"node {self.index} to be ready")
+        def is_ready() -> bool:
+            self.name_the_root_if_awaited()
+            return self.status().ready
+
+        wait_for(is_ready, f"node {self.index} to be ready")
 
     # Calls
 

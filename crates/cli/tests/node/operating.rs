@@ -124,6 +124,12 @@ async fn a_health_check_that_waited_for_a_paused_node_is_not_answered_from_befor
         patiently(async { while changes.message().await.unwrap().unwrap().status() != wanted {} })
             .await
     };
+    eventually(async || {
+        let tip = clients[0].status().await.unwrap().tip;
+        clients[0].set_root(publish(&clients[0], tip, b"a block").await).await.unwrap();
+        clients[0].status().await.unwrap().current.then_some(())
+    })
+    .await;
     change_to(ServingStatus::Serving).await;
     net.pause(0).await;
     (1..3).for_each(|node| _ = net.signal(node, Signal::KILL));
