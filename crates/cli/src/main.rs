@@ -42,6 +42,7 @@ mod log_queue;
 mod node;
 mod plan;
 mod recover;
+mod systemd;
 mod verdict;
 mod verify_proof;
 

@@ -240,8 +240,11 @@ class Node:
             self.name_the_root()
 
     def wait_ready(self):
-        self.name_the_root_if_awaited()
-        wait_for(lambda: self.status().ready, f"node {self.index} to be ready")
+        def is_ready() -> bool:
+            self.name_the_root_if_awaited()
+            return self.status().ready
+
+        wait_for(is_ready, f"node {self.index} to be ready")
 
     # Calls
 
@@ -372,7 +375,7 @@ class Node:
 
     def proofs(self):
         fields, proofs = self._call("ListProofs", pb.ListProofsRequest(), list)
-        pairs = [(proof.slot, proof.encoded.hex()) for proof in proofs]
+        pairs = [(proof.slot, proof.encoded.hex()) for proof in proofs if proof.leader_confirmed]
         return self.note("proofs", proofs=pairs, **fields).proofs
 
 

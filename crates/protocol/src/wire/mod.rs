@@ -12,3 +12,4 @@ pub(crate) mod relay_map;
 pub(crate) mod shown;
 pub(crate) mod shred_bitmap;
 pub(crate) mod status;
+pub(crate) mod trust;
