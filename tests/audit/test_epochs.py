@@ -11,7 +11,7 @@ from nacl.signing import SigningKey
 from harness import sleep_until, wait_for
 from harness.api import pb
 from harness.cluster import each
-from harness.layout import bytes_in
+from harness.layout import bytes_in, stored_epochs
 from harness.steps import open_slot, publish
 from spec import wire
 
@@ -99,7 +99,7 @@ def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_clust
     crowd = [pb.Validator(key=key, address=cluster.address(50)) for key in keys]
 
     def wait_until_forgotten():
-        wait_for(lambda: len(list(peer.data.glob("epochs/[0-9]*"))) <= 65, "epochs to be removed")
+        wait_for(lambda: len(stored_epochs(peer.data)) <= 65, "epochs to be removed")
 
     def advance(heights):
         for slot in heights:
@@ -126,8 +126,8 @@ def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_clust
     assert newcomer.start_from(cluster.root).code == newcomer.fill_from(0).code == "OK"
 
 
-def test_a_start_on_a_copy_whose_epochs_are_older_than_its_blocks_voids_nothing(make_cluster):
-    """Bug 112. Node 0 is copied while it runs: its epochs before two are added, and the rest afterwards."""
+def test_a_start_on_a_copy_whose_checkpoint_is_older_than_its_blocks_voids_nothing(make_cluster):
+    """Bug 112. Node 0 is copied while it runs: its segments after two epochs are added, and the rest before."""
     cluster = make_cluster([1000] * 4, leaders=[1], last_slot=17).start()
     node, copy = cluster.nodes[0], cluster.folder / "copy"
 
@@ -141,11 +141,10 @@ def test_a_start_on_a_copy_whose_epochs_are_older_than_its_blocks_voids_nothing(
         return epoch, block
 
     _, first = lead_an_epoch(1, None)
-    shutil.copytree(node.data / "epochs", copy / "epochs")
-    shutil.copy(node.data / "epoch-list", copy)
+    shutil.copytree(node.data, copy, ignore=shutil.ignore_patterns("segments"))
     earlier, second = lead_an_epoch(2, first)
     later, third = lead_an_epoch(3, second)
-    shutil.copytree(node.data, copy, ignore=shutil.ignore_patterns("epoch*"), dirs_exist_ok=True)
+    shutil.copytree(node.data / "segments", copy / "segments")
     cluster.finalize(third)
 
     node.kill()

@@ -11,11 +11,11 @@ from pathlib import Path
 
 import pytest
 
-from checker.record import History, slot_of
+from checker.record import History
 from harness import CORES, wait_for
 from harness.api import named
 from harness.cluster import each
-from harness.layout import slot_files
+from harness.layout import erase, flip, is_freed, stored_blocks
 from harness.ledger import Ledger
 
 BLOCK_BYTES = 1_000_000 if CORES >= 16 else 200_000
@@ -27,17 +27,16 @@ def falling_stakes(count):
 
 def damage(node, chance):
     """Flips bits in some of a stopped node's blocks, cuts some short, and removes some."""
-    files = sorted(slot_files(node.data))
-    for file in chance.sample(files, (len(files) + 1) // 2):
-        data = bytearray(file.read_bytes())
+    blocks = sorted(stored_blocks(node.data).items())
+    for _, places in chance.sample(blocks, (len(blocks) + 1) // 2):
+        length = sum(place.length for place in places)
         how = chance.choice(["flip", "flip", "flip", "truncate", "remove"])
-        if how == "remove" or not data:
-            file.unlink()
+        if how == "remove" or not length:
+            erase(places)
         elif how == "truncate":
-            file.write_bytes(data[: chance.randrange(len(data))])
+            erase(places, chance.randrange(length))
         else:
-            data[chance.randrange(len(data))] ^= 1 << chance.randrange(8)
-            file.write_bytes(data)
+            flip(places, chance.randrange(length), chance.randrange(8))
 
 
 def keep_disk(node, chance):
@@ -173,8 +172,11 @@ def test_twenty_forks_stay_until_the_root_moves_and_then_leave_the_disk(make_clu
     cluster.finalize(forks[10])
     for node in cluster.nodes:
         wait_for(lambda: len(node.blocks("pruned") & set(forks)) == 19, "the losers to be pruned")
-        slots = {int(file.name) for file in slot_files(node.data)}
-        assert slots & set(map(slot_of, forks)) == {slot_of(forks[10])}
+        stored = stored_blocks(node.data)
+        wait_for(
+            lambda: [block for block in forks if not is_freed(stored[block])] == [forks[10]],
+            "the losers, and only they, to leave the disk",
+        )
         assert node.set_root(forks[11]).code != "OK" or wait_for(
             lambda: node.told("root_refused"), "a root off the chain to be refused"
         )

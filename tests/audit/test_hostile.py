@@ -15,6 +15,7 @@ from checker.record import name, payload, slot_of, unname
 from harness import CORES, sleep_until, wait_for
 from harness.api import pb
 from harness.flood import Flood
+from harness.layout import bytes_in
 from harness.ledger import Ledger
 from spec import maps, shreds, wire
 from spec.cluster import Rules
@@ -262,9 +263,7 @@ def test_a_flooding_leader_grows_neither_memory_nor_disk_and_stops_no_honest_blo
             sent += len(burst)
         ledger.wait_for_progress()
     victim, other = cluster.nodes[:2]
-    stored = [
-        sum(f.stat().st_size for f in n.data.rglob("*") if f.is_file()) for n in (victim, other)
-    ]
+    stored = [bytes_in(node.data.rglob("*")) for node in (victim, other)]
     assert stored[0] < stored[1] + 32e6, f"of {sent // 1000} MB of junk, it kept {stored[0]} bytes"
 
 

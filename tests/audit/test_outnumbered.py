@@ -4,7 +4,7 @@ import itertools
 
 from harness import wait_for
 from harness.archive import Archive
-from harness.layout import bytes_in, slot_files
+from harness.layout import written_bytes
 from harness.steps import open_slot, publish
 from spec import shreds, wire
 from test_hostile import BODY, flat, spoil_parity
@@ -85,7 +85,7 @@ def test_most_of_the_stake_cannot_have_a_proof_adopted_for_an_honest_leaders_slo
 
 
 def stored_bytes(node):
-    return bytes_in(slot_files(node.data))
+    return written_bytes(node.data)
 
 
 def test_twenty_versions_of_a_slot_take_the_disk_of_about_four(make_cluster):

@@ -1,7 +1,172 @@
-"""Where docs/storage.md says that a slot's blocks are, in a data folder and in an archive."""
+"""Reads a data folder as docs/storage.md specifies it. The node may be running meanwhile."""
 
+import io
+import json
+import struct
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import Any, NamedTuple
+
+from blake3 import blake3
+
+from checker.record import name
+from spec.shreds import Header
+
+PAGE = 4096
+BLOCK, MENDED, EPOCH, FORGET_EPOCHS, ENTRY = 2, 3, 10, 11, 12
+_SHAPE = struct.Struct("<IIIIQQI")
+
+
+class Place(NamedTuple):
+    """A range of a file."""
+
+    file: Path
+    offset: int
+    length: int
+
+    def read(self) -> bytes:
+        with open(self.file, "rb") as file:
+            file.seek(self.offset)
+            return file.read(self.length)
+
+    def write(self, data: bytes, at: int = 0) -> None:
+        with open(self.file, "r+b") as file:
+            file.seek(self.offset + at)
+            file.write(data)
+
+
+class Frame(NamedTuple):
+    # The first copy of each record page.
+    pages: list[Place]
+    # The kind and the fields of each record.
+    records: list[tuple[int, list[Any]]]
+
+
+def segments(data: Path) -> list[Path]:
+    return sorted(data.glob("segments/[0-9]*"))
+
+
+def frames(data: Path) -> Iterator[Frame]:
+    """The whole frames of the segments that are in the folder."""
+    for file in segments(data):
+        found: dict[tuple[int, int], dict[int, bytes]] = {}
+        for payload in _sound_pages(data, file):
+            offset, data_pages, count, _, _, stamp, number = _SHAPE.unpack_from(payload)
+            parts = found.setdefault((offset, stamp), {})
+            if number not in parts:
+                parts[number] = payload[_SHAPE.size :]
+                if len(parts) == count:
+                    firsts = [0, *range(data_pages + 1, data_pages + count)]
+                    pages = [Place(file, offset + n * PAGE, PAGE) for n in firsts]
+                    yield Frame(pages, list(_records(b"".join(parts[n] for n in range(count)))))
+
+
+def stored_blocks(data: Path) -> dict[str, list[Place]]:
+    """Where each block that was ever recorded has, or had, the bytes of its sets."""
+    blocks = {}
+    for frame in frames(data):
+        for kind, fields in frame.records:
+            if kind in (BLOCK, MENDED):
+                places = []
+                for stored in fields[0]:
+                    header = Header.parse(stored[:121])
+                    segment, offset = struct.unpack_from("<II", stored, 121 + 64)
+                    places.append(Place(data / f"segments/{segment:010}", offset, header.length))
+                blocks[name(header.slot, header.id)] = places
+    return blocks
+
+
+def stored_epochs(data: Path) -> list[int]:
+    """The first slots of the epochs that the folder's segments have, and have not forgotten."""
+    slots: set[int] = set()
+    for frame in frames(data):
+        for kind, fields in frame.records:
+            if kind == EPOCH:
+                slots.add(json.loads(fields[0])["first_slot"])
+            elif kind == FORGET_EPOCHS:
+                slots = {slot for slot in slots if slot >= _number(fields[0])}
+    return sorted(slots)
+
+
+def is_freed(places: list[Place]) -> bool:
+    """Whether every whole page within these places has become a hole."""
+    insides = (place.read()[-place.offset % PAGE :] for place in places)
+    return not any(inside[: len(inside) // PAGE * PAGE].strip(b"\0") for inside in insides)
+
+
+def flip(places: list[Place], at: int, bit: int = 0) -> None:
+    """Flips a bit of the byte that is `at` bytes into these places."""
+    for place in places:
+        if at < place.length:
+            return place.write(bytes([place.read()[at] ^ 1 << bit]), at)
+        at -= place.length
+    raise IndexError("the places are not that long")
+
+
+def erase(places: list[Place], start: int = 0) -> None:
+    """Makes zeros of all but the first `start` bytes of these places."""
+    for place in places:
+        kept = min(start, place.length)
+        place.write(bytes(place.length - kept), kept)
+        start -= kept
+
+
+def bytes_in(files: Iterable[Path]) -> int:
+    """The space that files take. One that has gone since it was listed counts for nothing."""
+    total = 0
+    for file in files:
+        with suppress(FileNotFoundError):
+            total += file.stat().st_blocks * 512
+    return total
+
+
+def written_bytes(data: Path) -> int:
+    """The size of the log without its holes and its reserve."""
+    return sum(PAGE for file in segments(data) for _ in _written_pages(file))
+
+
+def _written_pages(file: Path) -> Iterator[bytes]:
+    blank = bytes(PAGE)
+    with suppress(FileNotFoundError), open(file, "rb", buffering=1 << 20) as opened:
+        yield from (page for page in iter(lambda: opened.read(PAGE), b"") if page != blank)
+
+
+def _sound_pages(data: Path, file: Path) -> Iterator[bytes]:
+    """The payload of each page that passes its MAC."""
+    identity = (data / "identity").read_bytes()[-PAGE:]
+    secret = bytes(json.loads(identity[: identity.index(0)])["secret"])
+    key = blake3(str(file.relative_to(data)).encode(), key=secret).digest()
+    for page in _written_pages(file):
+        length = _number(page[16:18])
+        if length < PAGE and blake3(page[16:], key=key).digest(16) == page[:16]:
+            yield page[18 : 18 + length]
+
+
+def _number(data: bytes) -> int:
+    return int.from_bytes(data, "little")
+
+
+def _string(stream: io.BytesIO) -> bytes:
+    return stream.read(_number(stream.read(4)))
+
+
+def _sets(stream: io.BytesIO) -> list[bytes]:
+    return [stream.read(121 + 64 + 8 + 4) for _ in range(_number(stream.read(4)))]
+
+
+# The fields of each kind of record that a segment can have: a size, or how to read the field.
+_FIELDS: dict[int, list[int | Callable[[io.BytesIO], Any]]] = {
+    1: [12], 2: [_sets], 3: [_sets], 4: [40], 5: [40], 6: [40], 7: [8, 1, 40], 8: [8], 9: [_string],
+    10: [_string], 11: [8], 12: [1, 8, 1, 32, _string], 13: [4, _string], 14: [],
+}  # fmt: skip
+
+
+def _records(data: bytes) -> Iterator[tuple[int, list[Any]]]:
+    stream = io.BytesIO(data)
+    while kind_and_lane := stream.read(2):
+        kind = kind_and_lane[0]
+        yield kind, [stream.read(it) if isinstance(it, int) else it(stream) for it in _FIELDS[kind]]
 
 
 def _without_last_digit(number, bits):
@@ -26,12 +191,3 @@ def slot_file(data, slot):
 
 def slot_files(data):
     return list(data.glob("blocks/**/[0-9]*"))
-
-
-def bytes_in(files):
-    """A file that has gone since it was listed counts for nothing."""
-    total = 0
-    for file in files:
-        with suppress(FileNotFoundError):
-            total += file.stat().st_size
-    return total

@@ -9,7 +9,7 @@ import socket
 import subprocess
 import threading
 import time
-from collections import Counter, namedtuple
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -19,7 +19,7 @@ from blake3 import blake3
 from checker.record import payload, slot_of
 from harness import KESTREL, PATIENCE, wait_for
 from harness.api import attempt, connect, describe, grpc, named, pb, ref
-from harness.layout import slot_files
+from harness.layout import stored_epochs
 
 CONFIG = """\
 key_file = "node.key"
@@ -34,16 +34,6 @@ _PIECE = 100_000
 _FAULTS = "start", "kill", "crashed", "pause", "resume", "cut", "heal", "events_end"
 
 
-class Backup(namedtuple("Backup", "earlier_blocks files last_slot")):
-    """What the node held when a copy began, the slots' files in it, and the root when it ended."""
-
-    def missed(self, block):
-        """Whether the block came during the copy, too late for its file but perhaps not for the root."""
-        slot = slot_of(block)
-        is_late = block not in self.earlier_blocks and str(slot) not in self.files
-        return is_late and slot <= self.last_slot
-
-
 class Node:
     def __init__(self, cluster, index, key):
         self.cluster, self.index = cluster, index
@@ -53,7 +43,6 @@ class Node:
         self.environment, self.launcher = {}, []
         self.life, self.disk, self.process, self.is_up = 0, 0, None, False
         self.events, self._start_in_config = [], None
-        self._backup, self.restored = None, None
         self._reader = ThreadPoolExecutor(1)
         self.data.parent.mkdir(parents=True)
         (self.folder / "node.toml").write_text(CONFIG.format(port=cluster.base_port + index))
@@ -87,11 +76,23 @@ class Node:
 
     # The process
 
+    def run(self, verb):
+        """Runs a command on its config, to its end."""
+        options = dict(cwd=self.folder, env=os.environ | self.environment, timeout=PATIENCE)
+        command = [KESTREL, verb, "--config", "node.toml"]
+        return subprocess.run(command, capture_output=True, text=True, **options)
+
     def format(self):
-        command = [KESTREL, "format", "--config", "node.toml"]
-        environment = os.environ | self.environment
-        run = subprocess.run(command, cwd=self.folder, env=environment, capture_output=True)
+        run = self.run("format")
         assert run.returncode == 0, run.stderr
+
+    def recover(self):
+        run = self.run("recover")
+        assert run.returncode == 0, run.stderr
+
+    def needs_recovery(self):
+        run = subprocess.run([KESTREL, "inspect", self.data], capture_output=True, text=True)
+        return run.returncode != 0 and "kestrel recover" in run.stderr
 
     def start(self, disk="kept"):
         """Starts the node on its folder as it is, which `disk` describes, and follows it."""
@@ -150,20 +151,18 @@ class Node:
 
     def back_up(self):
         """Copies the data folder while the node runs. A file that goes meanwhile is left out."""
-        earlier = self.blocks("complete")
         with suppress(shutil.Error):
             shutil.copytree(self.data, self.folder / "backup")
-        copied = {file.name for file in slot_files(self.folder / "backup")}
-        self._backup = Backup(earlier, copied, slot_of(self.cluster.root))
 
     def restart_on(self, disk):
         """Restarts it on its "kept" disk, on an "empty" one, or on its "backup"."""
         self.kill()
         if disk != "kept":
             shutil.rmtree(self.data)
-            self.restored = self._backup if disk == "backup" else None
         if disk == "backup":
             shutil.move(self.folder / "backup", self.data)
+            if self.needs_recovery():
+                self.recover()
         self.start(disk)
 
     def following(self):
@@ -351,8 +350,7 @@ class Node:
         return self.note("leaders", slot=slot, leaders=keys, **fields).leaders
 
     def epoch_files(self):
-        files = self.data.glob("epochs/[0-9]*")
-        self.note("epoch_files", slots=[int(file.name) for file in files])
+        self.note("epoch_files", slots=stored_epochs(self.data))
 
     def await_block(self, block, within=PATIENCE):
         request = pb.AwaitBlockRequest(id=ref(block).id)
