@@ -25,9 +25,6 @@ impl Protocol {
     ) -> Result<Option<PublicKey>, Unreadable> {
         let remembered = self.forks.rooted_at(slot).map(|info| info.signer);
         let rooted = if self.forks.is_long_final(slot) { stored.rooted } else { Ok(remembered) };
-        if slot < self.env.first_known_slot {
-            return Ok(rooted?.or(stored.noted));
-        }
         StoredLeader { rooted, ..stored }.with(&self.env.cluster, slot)
     }
 
@@ -138,9 +135,6 @@ impl Protocol {
             let leader = self.leader_by(proof.slot(), stored).ok()?;
             Some(HeldProof { leader_confirmed: leader == Some(proof.signer()), proof })
         });
-        if let Some(held) = held.as_ref().filter(|it| it.leader_confirmed) {
-            self.write_queue.offer_note(&mut self.out, held.slot(), held.signer());
-        }
         self.equivocations.end_review(&mut self.out, held);
     }
 
@@ -166,6 +160,6 @@ impl Protocol {
 
     /// Whether who led a slot is known only for as long as its opening or its epoch is remembered.
     pub(super) fn may_forget_leaders(&self) -> bool {
-        self.env.schedule().is_opened_by_client() || self.env.cluster.epochs().len() > 1
+        self.env.schedule().is_opened_by_client() || !self.env.cluster.is_fixed()
     }
 }
