@@ -39,8 +39,10 @@ mod lab;
 mod launch_note;
 mod log;
 mod log_queue;
+mod migrate;
 mod node;
 mod plan;
+mod progress;
 mod recover;
 mod verdict;
 mod verify_proof;
@@ -73,6 +75,7 @@ enum Command {
     VerifyProof(verify_proof::Args),
     Inspect(inspect::Args),
     Recover(recover::Args),
+    Migrate(migrate::Args),
     Completions(completions::Args),
     #[cfg(feature = "lab")]
     #[command(flatten)]
@@ -96,6 +99,7 @@ fn main() -> ExitCode {
         Command::VerifyProof(args) => verify_proof::run(args),
         Command::Inspect(args) => inspect::run(args),
         Command::Recover(args) => recover::run(args),
+        Command::Migrate(args) => migrate::run(args),
         Command::Completions(args) => completions::run(args, Cli::command()),
         #[cfg(feature = "lab")]
         Command::Lab(command) => lab::run(command),

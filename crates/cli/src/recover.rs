@@ -2,15 +2,11 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
 
 use kestrel_node::Node;
 
 use crate::Outcome;
 use crate::config::NodeFile;
-
-/// The least time between two lines of progress.
-const PROGRESS_GAP: Duration = Duration::from_secs(2);
 
 /// Rebuild a stopped node's data folder from its segments and its archive.
 ///
@@ -26,13 +22,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let config = NodeFile::read(&args.config)?.node()?;
-    let mut next_line = Instant::now();
-    let report = Node::recover(&config, |done, all| {
-        if done == all || Instant::now() >= next_line {
-            say!("read {done} of {all} segments");
-            next_line = Instant::now() + PROGRESS_GAP;
-        }
-    })?;
+    let report = Node::recover(&config, crate::progress::lines("read", "segments"))?;
     for segment in &report.incomplete {
         say!("warning: {} was missing or incomplete, and what it had is lost", segment.display());
     }

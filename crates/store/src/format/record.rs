@@ -71,7 +71,7 @@ records! {
     15 Fork(fork: Fork),
     /// Only in a checkpoint.
     16 Ends(ends: Ends),
-    /// Only in a checkpoint: every slot that the node may have signed.
+    /// Only in a checkpoint or from a migration: every slot that the node may have signed.
     17 Led(slots: LedSlots),
 }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_protocol::{Recovered, Write};
+use kestrel_protocol::{LedSlots, Recovered, Write};
 use kestrel_shred::ClusterId;
 use parking_lot::Mutex;
 
@@ -138,6 +138,11 @@ impl Store {
             let _ = self.keeper.tidy();
         }
         results
+    }
+
+    /// Durably replaces the slots that the node may have signed. Only a migration does this.
+    pub fn import_led_slots(&mut self, slots: LedSlots) -> Result<()> {
+        self.writer.lock().append(vec![Record::Led(slots)])
     }
 
     /// Saves the witnesses that wait for a commit, and finishes the upkeep. Dropping a store without
