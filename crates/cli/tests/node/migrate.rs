@@ -19,6 +19,7 @@ async fn a_start_names_the_migration_after_which_the_node_serves_its_archived_bl
             "bind = '127.0.0.1:{port}'\n[history]\narchive = '../archive'\nlocal_limit_bytes = 1000000\n[api]"
         );
         net.edit("node-0/node.toml", "[api]", &more);
+        net.edit("validators.toml", "genesis_unix_ms", "last_slot = 999999\ngenesis_unix_ms");
 
         net.at(0, "node").says(2, "`kestrel migrate`");
         net.at(0, "migrate").says(0, "copied 87 of 87 rooted blocks");

@@ -178,6 +178,8 @@ impl OldFolder<'_> {
             }
             Ok(())
         })?;
+        // Without an end, the validator file's own epoch adds nothing to that file.
+        held.retain(|it| it.slots() != (Slot(0)..=EpochSpec::NO_END));
         let firsts =
             held.iter().map(|it| it.first_slot).chain(listed.iter().map(|it| it.first_slot));
         let bounds = BTreeSet::from_iter(firsts.chain([EpochSpec::NO_END]));
