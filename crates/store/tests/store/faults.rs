@@ -10,7 +10,7 @@ use crate::folders::{DATA, Decay, Frail, try_open};
 use crate::script::{Script, after};
 
 /// Calls `test` with the disk and the model as they are before each batch of two scripts.
-fn before_each_batch(test: impl Fn(&Script, &Image, &ModelStore, &[Write])) {
+pub fn before_each_batch(test: impl Fn(&Script, &Image, &ModelStore, &[Write])) {
     for script in [0, 1].map(|seed| Script::new(seed, 25)) {
         let (mut frail, mut model) = (Frail::new(), ModelStore::default());
         for batch in &script.batches {
@@ -24,13 +24,13 @@ fn before_each_batch(test: impl Fn(&Script, &Image, &ModelStore, &[Write])) {
 }
 
 /// The disk before each step of `work`.
-fn steps_of(disk: &FrailDisk, work: impl FnOnce()) -> Vec<Image> {
+pub fn steps_of(disk: &FrailDisk, work: impl FnOnce()) -> Vec<Image> {
     disk.machine().history = Some(Vec::new());
     work();
     disk.machine().history.take().unwrap()
 }
 
-fn confirmed(frail: &mut Frail, batch: &[Write]) -> Vec<bool> {
+pub fn confirmed(frail: &mut Frail, batch: &[Write]) -> Vec<bool> {
     frail.store.apply(batch).iter().map(Result::is_ok).collect()
 }
 

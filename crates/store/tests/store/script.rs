@@ -153,9 +153,8 @@ impl Script {
         batch: &[Write],
         confirmed: &[bool],
     ) {
-        let confirmed = batch.iter().zip(confirmed).filter(|it| *it.1).map(|it| it.0.clone());
-        let (mut least, mut most) =
-            (after(before, &Vec::from_iter(confirmed)), after(before, batch));
+        let taken = batch.iter().zip(confirmed).filter(|it| *it.1).map(|it| it.0.clone());
+        let (mut least, mut most) = (after(before, &Vec::from_iter(taken)), after(before, batch));
         let (mut reader, found) = (frail.store.reader(), &frail.recovered);
         let all = [least.recovered(), found.clone(), most.recovered()];
 
@@ -192,7 +191,10 @@ impl Script {
         for &(slot, signer) in &found.proofs {
             assert_eq!(reader.proof_against(slot, signer), most.proof_against(slot, signer));
         }
-        let mut before = before.clone();
+        // A witness is confirmed by a later block or sync, unless a write has failed between the two.
+        let flawless = &batch[..confirmed.iter().take_while(|&&it| it).count()];
+        let synced = flawless.iter().rposition(|it| matches!(it, Write::Block(..) | Write::Sync));
+        let mut before = after(before, &flawless[..synced.unwrap_or(0)]);
         for slot in (0..=self.slot).map(Slot) {
             let rooted = chain.iter().find(|block| block.slot == slot);
             if rooted.is_none() {
@@ -201,9 +203,9 @@ impl Script {
             }
             let held = reader.witnesses(slot);
             let mut lost = before.witnesses(slot).into_iter().filter(|it| !held.contains(it));
-            let is_covered = |block: Option<BlockRef>| rooted.is_some() && block.as_ref() == rooted;
+            let covered = rooted.map_or(&[][..], |block| &self.blocks[block].sets);
             assert!(
-                lost.all(|it| is_covered(it.header().block()) || !it.header().last),
+                lost.all(|it| covered.iter().any(|set| set.header().id() == it.header().id())),
                 "a witness of {slot} is lost"
             );
         }

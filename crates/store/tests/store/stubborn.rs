@@ -1,0 +1,101 @@
+//! Faults that last: through many retries, or through the next start.
+
+use std::io::ErrorKind;
+
+use kestrel_protocol::Write;
+use kestrel_store::{Access, Disk, Error, OsDisk};
+use kestrel_testkit::FrailDisk;
+
+use crate::blocks::{Block, SET, apply, chain, store_rooted};
+use crate::faults::{before_each_batch, confirmed, steps_of};
+use crate::folders::{DATA, Frail, try_open};
+
+#[test]
+fn a_start_whose_own_writes_fail_recovers_nothing_that_a_power_cut_would_take() {
+    before_each_batch(|script, image, model, batch| {
+        let Frail { disk, mut store, .. } = Frail::open(image.clone());
+        for (step, killed) in steps_of(&disk, || apply(&mut store, batch)).into_iter().enumerate() {
+            let mut failed = Frail::open(image.clone());
+            let first = failed.disk.machine().steps + step;
+            failed.disk.machine().failing = first..usize::MAX;
+            let confirmed = confirmed(&mut failed, batch);
+            for (image, confirmed) in [(killed, &[][..]), (failed.image(), &confirmed)] {
+                let steps = Frail::open(image.clone()).disk.machine().steps;
+                for failing in (0..steps).flat_map(|it| [it..it + 1, it..usize::MAX]) {
+                    let disk = FrailDisk::new(image.clone());
+                    disk.machine().failing = failing;
+                    let opened = try_open(&disk).map(|(_, recovered)| recovered);
+                    disk.machine().failing = 0..0;
+                    let recovered = opened.unwrap_or_else(|error| {
+                        assert!(matches!(error, Error::Io { .. }), "{error}");
+                        try_open(&disk).unwrap().1
+                    });
+                    let cut = Frail::open(disk.machine().image.after_power_cut(0));
+                    assert_eq!(cut.recovered, recovered);
+                    script.check_between(&cut, model, batch, confirmed);
+                }
+            }
+        }
+    });
+}
+
+// Bug 343.
+#[test]
+#[should_panic(expected = "StorageFull")]
+fn a_store_opens_on_a_full_disk_after_a_power_cut_at_any_step() {
+    before_each_batch(|script, image, model, batch| {
+        let Frail { disk, mut store, .. } = Frail::open(image.clone());
+        for image in steps_of(&disk, || apply(&mut store, batch)) {
+            for disk in (0..7).map(|seed| FrailDisk::new(image.after_power_cut(seed))) {
+                disk.machine().is_full = true;
+                let (store, recovered) = try_open(&disk).unwrap();
+                script.check_between(&Frail { disk, store, recovered }, model, batch, &[]);
+            }
+        }
+    });
+}
+
+#[test]
+fn the_log_does_not_grow_with_each_retry_on_a_failing_disk() {
+    let block = Block::new(0, None, 3 * SET);
+    let bytes_after = |retries, good_steps| {
+        let mut frail = Frail::new();
+        let is_stored = (0..retries).any(|_| {
+            let first = frail.disk.machine().steps + good_steps;
+            frail.disk.machine().failing = first..usize::MAX;
+            !confirmed(&mut frail, &block.writes()).contains(&false)
+        });
+        frail.disk.machine().failing = 0..0;
+        if !is_stored {
+            apply(&mut frail.store, &block.writes());
+        }
+        assert_eq!(Frail::open(frail.image().after_power_cut(0)).recovered.blocks, [block.info]);
+        frail.image().bytes_under(DATA.as_ref())
+    };
+    assert_eq!(bytes_after(20, 0), bytes_after(0, 0));
+    // A set that the disk takes twice gives its first pages back, but not their records.
+    (1..12).for_each(|steps| assert!(bytes_after(200, steps) < bytes_after(0, 0) + 3 * SET));
+}
+
+#[test]
+fn a_disk_without_inodes_takes_blocks_and_roots_and_new_segments_once_it_has_some() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..40, None, SET));
+    let files = frail.image().files().len();
+    frail.disk.machine().most_files = Some(files);
+    blocks.chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+    let report = Frail::open(frail.image().after_power_cut(0)).store.reader().verify(&|_| None);
+    assert!(report.blocks == 40 && report.flaws.is_empty(), "{report:?}");
+    frail.disk.machine().most_files = None;
+    apply(&mut frail.store, &[Write::Trial(0)]);
+    assert!(frail.image().files().len() > files);
+}
+
+/// Neither of these can be synced, which only the kernel knows.
+#[test]
+#[cfg(target_os = "linux")]
+fn the_real_disk_has_the_kernel_sync_and_passes_on_its_failure() {
+    let null = OsDisk.open("/dev/null".as_ref(), Access::Read).unwrap();
+    for synced in [null.sync(), OsDisk.sync_dir("/proc".as_ref())] {
+        assert_eq!(synced.unwrap_err().kind(), ErrorKind::InvalidInput);
+    }
+}
