@@ -18,6 +18,7 @@ use crate::plan::{GENESIS_MS, LIMIT_SLACK_BYTES, Plan, ms};
 use crate::rig::machine::Machine;
 use crate::rig::network::Network;
 use crate::rig::process::Thread;
+use crate::rig::snapshot::Place;
 use crate::rig::tasks::Tasks;
 use crate::story::{Checked, Counts, Story, Weight, require};
 
@@ -214,20 +215,27 @@ impl World {
             return;
         };
         machine.keep_room_for_blocks(archiving.limit_bytes + LIMIT_SLACK_BYTES);
-        let before = machine.slot_files();
+        let (before, bytes_before) = (machine.snapshot(), machine.block_bytes());
         let process = machine.process.as_mut().expect("the node is up");
         let Some(rest) = process.node.archive() else { return };
         let took = ms(self.draw(1..=machine.latency.archive_ms));
         process.rest(Thread::Archiver, self.now(), rest + took);
-        let object = |block: BlockRef| {
-            let (shelf, ending) = (mount.home.shelf(), block.id.to_string());
-            shelf.objects.iter().find(|(name, _)| name.ends_with(&ending)).map(|it| it.1.clone())
-        };
-        let has_crashed = machine.has_crashed();
-        for &slot in before.difference(&machine.slot_files()).filter(|_| !has_crashed) {
-            self.note(node, Weight::Detail, format!("removes its copy of slot {slot}"));
-            self.counts().moves += 1;
-            self.check(node, |model, ledger| model.check_move(ledger, slot, object));
+        if machine.has_crashed() || machine.block_bytes() == bytes_before {
+            return;
+        }
+        let (after, files) = (machine.snapshot(), machine.image().files());
+        let (old_files, places) = (before.disk.machine().image.files(), after.places());
+        let (read_before, read) = (before.blocks(), after.blocks());
+        for (block, old_places) in before.places() {
+            let has_gone =
+                |(file, _): &Place| old_files.contains_key(file) && !files.contains_key(file);
+            if !places.contains_key(&block) || old_places.iter().any(has_gone) {
+                self.note(node, Weight::Detail, format!("removes its copy of {block}"));
+                self.counts().moves += 1;
+                self.check(node, |model, _| {
+                    model.check_move(block, read_before(block).ok(), &read)
+                });
+            }
         }
     }
 }

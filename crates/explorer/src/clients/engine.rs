@@ -63,7 +63,7 @@ async fn catch_up(client: &Client) {
 
 /// Gives the lowest floor that is true. If the disk has recorded all that was signed, it may give 0 in its place.
 async fn give_floor(client: &Client) {
-    let is_record_whole = !client.engine().owes_floor && !client.model().stored.is_state_damaged;
+    let is_record_whole = !client.engine().owes_floor && !client.model().stored.is_log_ruined;
     if is_record_whole && client.world.chance(0.5) {
         client.allow_signing_from(Slot(0)).await;
         return;
@@ -166,7 +166,7 @@ async fn subscribe(client: &Client) {
                 is_sound = timed.is_err();
                 let timed = match &timed {
                     Ok(timed) => timed,
-                    Err(error) => return model.check_subscription_end(asked_at, now, error),
+                    Err(error) => return model.check_subscription_end(error),
                 };
                 cursor.check(model, ledger, now, timed)?;
                 is_sound = true;

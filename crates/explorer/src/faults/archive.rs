@@ -47,7 +47,7 @@ pub async fn inflict(world: &World, node: usize) {
         }
         4 if !users.contains(&KEEPER) => {
             let count = world.draw(1..=8);
-            for slot in (0..count).map(|_| tamper(world, node, home)) {
+            for slot in (0..count).flat_map(|_| tamper(world, node, home)).map(Some) {
                 for member in users.iter().map(|&user| &world.nodes[user]) {
                     member.model.borrow_mut().note_damage(slot);
                     for (_, stored) in member.backup.borrow_mut().iter_mut() {
@@ -70,11 +70,13 @@ pub async fn inflict(world: &World, node: usize) {
     }
 }
 
-/// Changes one bit of a recent object, and gives it a checksum that fits. Returns its slot.
-fn tamper(world: &World, node: usize, archive: &FrailArchive) -> Option<Slot> {
+/// Changes one bit of a recent object, and gives it a checksum that fits. Returns the slots that it has.
+fn tamper(world: &World, node: usize, archive: &FrailArchive) -> Vec<Slot> {
     let objects = &mut archive.shelf().objects;
-    let blocks = objects.iter_mut().filter(|(name, _)| name.contains('-'));
-    let (name, object) = world.pick(blocks)?;
+    let blocks =
+        objects.iter_mut().filter(|(name, _)| name.contains('-') && !name.ends_with("receipt"));
+    let Some((name, object)) = world.pick(blocks) else { return Vec::new() };
+    let slots = world.ledger.borrow().slots_in(object);
     let body = &object[..object.len() - 4];
     let reach = if world.chance(0.5) { body.len().min(200) } else { body.len() };
     let body = flipped(body, world.draw(0..=reach as u64 - 1) as usize);
@@ -82,5 +84,5 @@ fn tamper(world: &World, node: usize, archive: &FrailArchive) -> Option<Slot> {
     *object = [&body[..], &checksum.to_le_bytes()].concat().into();
     let name = name.rsplit('/').next().unwrap_or_default();
     world.note(node, Weight::Fault, format!("has its archived object {name:.24} tampered with"));
-    name.split_once('-')?.0.parse().ok().map(Slot)
+    slots
 }

@@ -1,11 +1,12 @@
 //! Crashes, and the disks that nodes come back on: kept, old, empty or damaged.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kestrel_node::Start;
+use kestrel_node::{Start, StartError};
 use kestrel_shred::Slot;
+use kestrel_store::Error::{LostIdentity, NeedsRecovery};
 use kestrel_testkit::Image;
 
 use super::{draw_end, fail_one_read, wait_until};
@@ -14,7 +15,8 @@ use crate::clients::engine;
 use crate::model::node::Stored;
 use crate::model::subscriber::Subscriber;
 use crate::plan::{KEEPER, ms};
-use crate::rig::machine::{PROOFS, format, slot_of_block};
+use crate::rig::machine::{BLOCKS, format};
+use crate::rig::snapshot::Place;
 use crate::story::{Failure, Weight};
 use crate::world::{Engine, World};
 
@@ -74,24 +76,16 @@ fn restore_backup(world: &World, node: usize) {
     replace_disk(world, node, image, stored);
 }
 
-/// Makes the disk like a backup that was copied while the node ran, with the state files last. It then
-/// lacks the latest rooted blocks, and the index that lists them.
+/// Makes the disk like a backup that was copied while the node ran, with the segments first. It then lacks the
+/// latest of them.
 fn lose_late_writes(world: &World, node: usize) {
-    let machine = world.nodes[node].machine.borrow();
-    let stored = &mut world.nodes[node].model.borrow_mut().stored;
-    let root = stored.root.map(|root| root.slot);
-    let rooted = machine.slot_files().into_iter().filter(|&slot| Some(slot) <= root);
-    let lost = Vec::from_iter(rooted.rev().take(world.draw(1..=40) as usize));
-    let image = &mut machine.disk.machine().image;
-    for path in image.files().into_keys() {
-        if path.ends_with("chain") || slot_of_block(&path).is_some_and(|it| lost.contains(&it)) {
-            image.lose(&path);
-        }
+    let files = world.nodes[node].machine.borrow().image().files().into_keys();
+    for path in files.filter(|path| path.starts_with(BLOCKS)).rev().take(world.draw(1..=4) as usize)
+    {
+        world.nodes[node].machine.borrow().disk.machine().image.lose(&path);
+        note_ruin(world, node, &path);
+        world.note(node, Weight::Fault, format!("lacks {}", path.display()));
     }
-    stored.damaged_slots.extend(&lost);
-    stored.is_index_damaged = true;
-    let what = format!("lacks the chain's index, and the latest {} rooted blocks", lost.len());
-    world.note(node, Weight::Fault, what);
 }
 
 fn empty_disk(world: &World, node: usize) {
@@ -123,69 +117,87 @@ pub fn back_up(world: &World, node: usize) {
 /// Changes a sector of one of the node's files or makes it unreadable, cuts the file short, or removes it.
 pub fn damage(world: &World, node: usize) {
     let machine = world.nodes[node].machine.borrow();
-    let model = &mut *world.nodes[node].model.borrow_mut();
-    let image = &mut machine.disk.machine().image;
-    // The documents let a node that has lost both state files sign a slot twice.
-    let is_state = |path: &PathBuf| path.to_string_lossy().contains("state");
-    let is_block = |path: &PathBuf| path.to_string_lossy().contains("blocks");
-    let wants_block = world.chance(0.5);
-    let files = image.files().into_iter().filter(|(path, size)| {
-        *size > 0
-            && is_block(path) == wants_block
-            && !(model.stored.is_state_damaged && is_state(path))
-    });
-    let Some((path, size)) = world.pick(files).filter(|_| node != KEEPER) else { return };
-    let at = world.draw(0..=size as u64 - 1) as usize;
-    let mut is_one_sector = false;
-    let how = match world.draw(0..=3) {
-        0 if machine.process.is_none() => {
-            image.lose(&path);
+    let (places, files) = (machine.snapshot().places(), machine.image().files());
+    let hit = if world.chance(0.5) {
+        world.pick(
+            places
+                .values()
+                .flatten()
+                .filter(|(path, it)| files.get(path) >= Some(&(it.end as usize)))
+                .cloned(),
+        )
+    } else {
+        world.pick(
+            files.into_iter().filter(|file| file.1 > 0).map(|(path, size)| (path, 0..size as u64)),
+        )
+    };
+    let Some((path, range)) = hit.filter(|_| node != KEEPER) else { return };
+    let at = world.draw(range.start..=range.end - 1) as usize;
+    let page = at / 4096 * 4096;
+    let is_hit =
+        |(file, it): &Place| *file == path && it.start < page as u64 + 4096 && it.end > page as u64;
+    let mut slots =
+        Vec::from_iter(places.iter().filter(|it| it.1.iter().any(is_hit)).map(|it| it.0.slot));
+    let (kind, is_down) = (world.draw(0..=3), machine.process.is_none());
+    let mut model = world.nodes[node].model.borrow_mut();
+    // A second bad sector outside the blocks may take the other copy of a page. That needs an operator, who acts at a start.
+    let is_second = slots.is_empty() && !model.stored.damaged_files.insert(path.clone());
+    if is_second && !is_down {
+        return;
+    }
+    let mut disk = machine.disk.machine();
+    let how = match kind {
+        0 if is_down => {
+            disk.image.lose(&path);
             "loses"
         }
-        1 if machine.process.is_none() => {
-            image.edit(&path, |bytes| bytes.truncate(at / 4096 * 4096));
+        1 if is_down => {
+            disk.image.edit(&path, |bytes| bytes.truncate(page));
             "loses the end of"
         }
         3 => {
-            image.spoil(&path, at);
-            is_one_sector = true;
+            disk.image.spoil(&path, at);
             "cannot read a sector of"
         }
         _ => {
-            let page = at / 4096 * 4096;
-            image
-                .edit(&path, |bytes| bytes.iter_mut().skip(page).take(512).for_each(|it| *it ^= 1));
-            is_one_sector = true;
+            disk.image.edit(&path, |bytes| {
+                bytes.iter_mut().skip(at / 512 * 512).take(512).for_each(|it| *it ^= 1)
+            });
             "has a bad sector in"
         }
     };
-    let slot = path.file_name().and_then(|name| name.to_str()?.parse().ok()).map(Slot);
-    model.note_damage(slot.filter(|_| is_block(&path)));
-    let stored = &mut model.stored;
-    let is_ruined = !(stored.damaged_files.insert(path.clone()) && is_one_sector);
-    stored.ruined_files.extend(is_ruined.then(|| path.clone()));
-    stored.may_lose_last_save |= is_ruined && is_state(&path);
-    stored.is_state_damaged |= is_ruined && is_state(&path);
-    stored.is_epoch_damaged |=
-        is_ruined && path.parent().is_some_and(|dir| dir.ends_with("epochs"));
-    stored.is_index_damaged |= path.ends_with("chain") || path.ends_with("earlier-chain");
-    stored.damaged_proofs.extend(slot_of_proof(&path).filter(|_| is_ruined));
-    // A block cannot be stored if a set that was written for it has gone bad, and that is a disk fault.
-    let is_fork = stored.forks.iter().any(|fork| Some(fork.slot) == slot);
-    if is_block(&path) && machine.process.is_some() && !is_fork && slot > model.root_slot() {
-        model.excuse_disk(world.now() + UNFINISHED_BLOCK_TIME);
+    if slots.is_empty() && !is_down && path.starts_with(BLOCKS) {
+        // The sector may have a set whose block has yet to be completed.
+        let ledger = world.ledger.borrow();
+        slots
+            .extend(ledger.versions.keys().filter(|it| !places.contains_key(it)).map(|it| it.slot));
+    }
+    slots.into_iter().for_each(|slot| model.note_damage(Some(slot)));
+    drop((model, disk));
+    if is_second || is_down && kind < 2 {
+        note_ruin(world, node, &path);
     }
     world.note(node, Weight::Fault, format!("{how} {}", path.display()));
 }
 
-fn slot_of_proof(path: &Path) -> Option<Slot> {
-    let (slot, _) = path.strip_prefix(PROOFS).ok()?.to_str()?.split_once('-')?;
-    slot.parse().ok().map(Slot)
+/// Notes that a file may have lost both copies of a page. Only a segment has anything that a recovery cannot make again.
+fn note_ruin(world: &World, node: usize, path: &Path) {
+    let stored = &mut world.nodes[node].model.borrow_mut().stored;
+    stored.ruined_files.insert(path.into());
+    if path.starts_with(BLOCKS) {
+        (stored.may_lose_records, stored.is_log_ruined, stored.floor) = (true, true, None);
+        stored.damaged_slots.extend(world.ledger.borrow().versions.keys().map(|block| block.slot));
+        stored.damaged_proofs.extend(stored.proofs.clone());
+    }
 }
 
 /// Starts the node, and goes on trying for as long as a fault explains why it does not start.
 pub async fn boot(world: &Rc<World>, node: usize) {
     let member = &world.nodes[node];
+    // A start does not read the whole index, so its operator has learnt of this from `kestrel inspect --verify`.
+    if member.model.borrow().stored.ruined_files.iter().any(|it| it.starts_with("/data/index")) {
+        recover(world, node);
+    }
     loop {
         if world.mishap(0.1) {
             crash_soon(world, node, 10);
@@ -213,32 +225,50 @@ pub async fn boot(world: &Rc<World>, node: usize) {
         };
         world.note(node, Weight::Fault, format!("does not start: {error}"));
         let is_disk_troubled = now < member.model.borrow().disk_excused_until;
-        // A failing disk may name a file that was ruined once and has since been mended.
-        if !is_disk_troubled && !clear_ruined_file(world, node, &error.to_string()) {
+        let needs_operator = matches!(error, StartError::Store(NeedsRecovery(_) | LostIdentity(_)));
+        if needs_operator && !member.model.borrow().stored.ruined_files.is_empty() {
+            recover(world, node);
+        } else if needs_operator || !is_disk_troubled {
             world.judge(node, Err(Failure { kind: "does not start", detail: error.to_string() }));
         }
         world.tasks.sleep(ms(500)).await;
     }
 }
 
-/// Does what `docs/storage.md` tells an operator to do if a node does not start, and its `error` names a file that
-/// may have lost both copies. Returns whether it does.
-fn clear_ruined_file(world: &World, node: usize, error: &str) -> bool {
+/// Does what `docs/storage.md` tells an operator to do with a folder of which a file is ruined.
+fn recover(world: &World, node: usize) {
     let member = &world.nodes[node];
-    let ruined = member.model.borrow().stored.ruined_files.clone();
-    let is_named = |path: &&PathBuf| {
-        error.contains(&*path.to_string_lossy())
-            || (path.ends_with("identity")
-                && ["no identity file", "no data folder"].iter().any(|it| error.contains(it)))
+    let (disk, copy) = (member.machine.borrow().disk.clone(), member.machine.borrow().snapshot());
+    copy.disk.machine().random = disk.machine().random.fork();
+    let ruined = std::mem::take(&mut member.model.borrow_mut().stored.ruined_files);
+    let failure = match copy.recover() {
+        Err(LostIdentity(path)) if ruined.contains(&path) => return empty_disk(world, node),
+        Err(error) => Some(error.to_string()),
+        Ok(report) => {
+            world.note(
+                node,
+                Weight::Fault,
+                format!("is recovered, without {:?}", report.incomplete),
+            );
+            disk.machine().image = copy.disk.machine().image.clone();
+            let stored = member.model.borrow().stored.clone();
+            report.incomplete.iter().for_each(|segment| note_ruin(world, node, segment));
+            let now = &mut member.model.borrow_mut().stored;
+            (now.floor, now.ruined_files) = Default::default();
+            // An archived segment may have been tampered with.
+            let is_explained = stored.is_log_ruined
+                || !stored.moved.is_empty() && !stored.damaged_slots.is_empty();
+            report
+                .incomplete
+                .first()
+                .filter(|_| !is_explained)
+                .map(|it| format!("{it:?} is incomplete"))
+        }
     };
-    let Some(path) = ruined.iter().find(is_named) else { return false };
-    if path.ends_with("identity") {
-        empty_disk(world, node);
-    } else {
-        world.note(node, Weight::Fault, format!("has {} removed", path.display()));
-        member.machine.borrow().disk.machine().image.lose(path);
-    }
-    true
+    world.judge(
+        node,
+        failure.map_or(Ok(()), |detail| Err(Failure { kind: "cannot be recovered", detail })),
+    );
 }
 
 /// Sometimes a node that is to join late has its start in its config.
@@ -262,8 +292,8 @@ fn check_start(world: &Rc<World>, node: usize, start: Option<Start>) {
     world.note(node, Weight::Fault, format!("starts, with the root at {root}{from}"));
     world.counts().starts += 1;
     let joins_late = world.nodes[node].engine.borrow().joins_late;
-    let is_state_damaged = world.nodes[node].model.borrow().stored.is_state_damaged;
-    if joins_late && is_state_damaged && stepped.protocol().root().is_none() {
+    let is_log_ruined = world.nodes[node].model.borrow().stored.is_log_ruined;
+    if joins_late && is_log_ruined && stepped.protocol().root().is_none() {
         // If damage has taken the node's chain, the engine joins again, and its chain begins anew.
         let subscriber = &mut world.nodes[node].engine.borrow_mut().subscriber;
         if subscriber.root.is_some() {

@@ -13,21 +13,6 @@ impl NodeModel {
         matches!(answer, Err(Error::DiskFault)) && now < self.disk_excused_until
     }
 
-    /// Whether the answer says truly that damage hides which block is rooted in `slot`.
-    fn lacks_index<T>(&self, slot: Slot, answer: &Result<T, Error>) -> bool {
-        self.stored.is_index_damaged
-            && matches!(*answer, Err(Error::Damaged(it)) if self.is_damage(Time(0), slot, it))
-    }
-
-    /// Whether the answer says truly that a damaged index must be made again from blocks that have moved
-    /// to the archive, and that the archive cannot be read.
-    fn lacks_index_and_archive<T>(&self, now: Time, answer: &Result<T, Error>) -> bool {
-        self.stored.is_index_damaged
-            && !self.stored.moved.is_empty()
-            && now < self.archive_excused_until
-            && matches!(answer, Err(Error::ArchiveDown(_)))
-    }
-
     /// Checks the answer to `set_root` or `start_from`.
     pub fn check_root(
         &mut self,
@@ -49,9 +34,7 @@ impl NodeModel {
         } else {
             let starts = self.stored.starts_asked.iter().chain(&self.stored.start);
             let is_before_start = starts.chain(&self.stored.first).any(|it| block.slot < it.slot);
-            let cannot_tell =
-                Some(block) < self.stored.root && self.lacks_index(block.slot, answer);
-            let is_excused = is_before_start || cannot_tell || self.is_disk_fault(now, answer);
+            let is_excused = is_before_start || self.is_disk_fault(now, answer);
             require!(is_excused, "refuses a finalized root", "{block}: {answer:?}");
         }
         Ok(())
@@ -114,10 +97,7 @@ impl NodeModel {
             let has_rival = epoch.leaders.is_empty()
                 && named.any(|&(_, other)| other != leader && has_stake(other));
             let is_right = !plan.is_clock() && had_epoch && leader == plan.leader(slot);
-            // A slot that the root has passed is compared with the rooted chain.
-            let cannot_tell = Some(slot) <= self.root_slot()
-                && (self.lacks_index(slot, answer) || self.lacks_index_and_archive(now, answer));
-            let is_excused = !is_right || has_rival || cannot_tell;
+            let is_excused = !is_right || has_rival;
             require!(is_excused, "refuses a right opening", "slot {slot}: {answer:?}");
         }
         Ok(())
@@ -136,11 +116,7 @@ impl NodeModel {
             return Ok(());
         }
         let spec = &ledger.plan.epochs[epoch];
-        let from = spec.first_slot.max(self.stored.first.map_or(Slot(0), |first| first.slot));
-        // An epoch is compared with the first rooted block that it governs.
-        let cannot_tell = self.lacks_index(from, answer)
-            || (Some(from) <= self.root_slot() && self.lacks_index_and_archive(now, answer));
-        let is_excused = cannot_tell || self.is_disk_fault(now, answer);
+        let is_excused = self.is_disk_fault(now, answer);
         require!(is_excused, "refuses a right epoch", "epoch {epoch}: {answer:?}");
         Ok(())
     }

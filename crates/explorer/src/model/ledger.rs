@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use kestrel_shred::{BlockRef, CodedSet, SetId, Shredder, SignedHeader, Slot};
+use kestrel_shred::{BlockRef, CodedSet, Set, SetId, Shredder, SignedHeader, Slot};
 
 use crate::plan::Plan;
 use crate::story::{Checked, require};
@@ -111,11 +111,12 @@ impl Ledger {
         Ok(())
     }
 
-    /// Checks that an object in an archive has each header, signature and byte of `block`.
-    pub fn is_copy_of(&self, block: BlockRef, object: &[u8]) -> bool {
-        let has = |part: &[u8]| part.is_empty() || object.windows(part.len()).any(|it| it == part);
-        self.versions[&block].sets.iter().map(CodedSet::set).all(|set| {
-            has(&set.header().to_bytes()) && has(set.header().signature()) && has(set.data())
-        })
+    /// The slots of which these bytes have a header or a set.
+    pub fn slots_in(&self, object: &[u8]) -> Vec<Slot> {
+        let has = |part: &[u8]| !part.is_empty() && object.windows(part.len()).any(|it| it == part);
+        let is_there = |set: Set| has(set.header().signature()) || has(set.data());
+        let versions =
+            self.versions.values().filter(|it| it.sets.iter().map(CodedSet::set).any(is_there));
+        versions.map(|version| version.block.slot).collect()
     }
 }

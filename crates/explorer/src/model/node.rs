@@ -53,15 +53,11 @@ pub struct Stored {
     pub damaged_files: BTreeSet<PathBuf>,
     /// Those of them with more damage than one sector, which may have lost both copies of a record.
     pub ruined_files: BTreeSet<PathBuf>,
-    /// Whether a state file has been ruined since the last start. The next may find only the save before.
-    pub may_lose_last_save: bool,
-    /// Whether a state file has been ruined. Only that can lose a signing floor, or a start.
-    pub is_state_damaged: bool,
-    /// Whether a file that indexes the rooted chain has been damaged.
-    pub is_index_damaged: bool,
-    /// Whether an epoch's file has been ruined.
-    pub is_epoch_damaged: bool,
-    /// The slots whose local files or archived objects have been damaged.
+    /// Whether a segment has been ruined since the last start. The next may lack any of its records.
+    pub may_lose_records: bool,
+    /// Whether a segment has ever been ruined. Only that can lose a signed slot, a start, a witness or a drop.
+    pub is_log_ruined: bool,
+    /// The slots whose blocks, local or archived, have been damaged.
     pub damaged_slots: BTreeSet<Slot>,
     /// Whether the record of the signed slots may have run out of ranges above the root.
     pub has_run_out_of_ranges: bool,
@@ -118,11 +114,6 @@ pub struct NodeModel {
 }
 
 impl Stored {
-    /// Whether the file of the data folder that has this name has been damaged.
-    pub fn is_damaged(&self, name: &str) -> bool {
-        self.damaged_files.iter().any(|path| path.ends_with(name))
-    }
-
     pub fn ask_start(&mut self, start: BlockRef) {
         self.starts_asked.push(start);
         self.all_starts.insert(start);
@@ -133,23 +124,19 @@ impl Stored {
 }
 
 impl NodeModel {
-    /// Notes damage to a slot's file or archived object, which the node may have mended before.
+    /// Notes damage to a slot's blocks, local or archived, which the node may have mended before.
     pub fn note_damage(&mut self, slot: Option<Slot>) {
         self.stored.damaged_slots.extend(slot);
         self.running.mended_at.retain(|block, _| Some(block.slot) != slot);
     }
 
     /// Whether damage explains the answer `Damaged(block)` to a call about `slot` (D3). A block that has
-    /// been mended explains nothing, unless a failing disk may have lost the new copy. Only the index of
-    /// the chain shows that an old block is rooted, and a damaged index is made again from the blocks, a
-    /// page at a time. So a call about one rooted slot may also fail for the block of another.
+    /// been mended explains nothing, unless a failing disk may have lost the new copy.
     pub fn is_damage(&self, asked_at: Time, slot: Slot, block: BlockRef) -> bool {
         let is_mended = self.running.mended_at.get(&block).is_some_and(|&at| {
             self.disk_excused_until < at && at < asked_at && self.archive_excused_until < at
         });
-        let needs_index = self.stored.is_index_damaged && Some(slot) <= self.root_slot();
-        let is_needed = block.slot == slot || needs_index;
-        self.stored.damaged_slots.contains(&block.slot) && is_needed && !is_mended
+        self.stored.damaged_slots.contains(&block.slot) && block.slot == slot && !is_mended
     }
 
     pub fn excuse_disk(&mut self, until: Time) {

@@ -23,8 +23,7 @@ impl NodeModel {
         let (stored, plan) = (&self.stored, &ledger.plan);
         let completed = stored.completed.iter().filter(|&&block| ledger.is_rightful(block));
         let completed = Vec::from_iter(completed.map(|block| block.slot));
-        let is_intact =
-            |slot| !stored.damaged_slots.contains(slot) && !stored.is_damaged("witnesses");
+        let is_intact = |slot| !stored.damaged_slots.contains(slot) && !stored.is_log_ruined;
         let twice = completed.windows(2).filter(|it| it[0] == it[1] && is_intact(&it[0]));
         let proven = stored.proofs.difference(&stored.damaged_proofs);
         let slots = twice.map(|it| it[0]).chain(proven.copied());

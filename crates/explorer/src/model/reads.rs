@@ -14,13 +14,11 @@ use crate::model::events::check_info;
 use crate::model::ledger::Ledger;
 use crate::model::node::NodeModel;
 use crate::plan::ms;
+use crate::story::Failure;
 use crate::story::{Checked, require};
 
 /// How long a sound disk may take to void a block once its slot's leader is known.
 const VOIDING_TIME: Duration = ms(2000);
-
-/// How long a replay is promised to wait for a damaged block.
-const MENDING_PATIENCE: Duration = ms(10_000);
 
 /// A block that has been read to its end, and whether it was said to be rooted.
 pub type Read = Result<(BlockInfo, bool, Vec<u8>), Error>;
@@ -139,29 +137,15 @@ impl NodeModel {
         Ok(())
     }
 
-    /// Whether a read of `slot` may go to the archive: for a rooted block that has no sound local copy, or to make
-    /// a damaged index again.
+    /// Whether a read of `slot` may go to the archive, because its block has no sound local copy.
     fn needs_archive(&self, slot: Slot) -> bool {
         let stored = &self.stored;
-        let is_elsewhere = stored.moved.iter().any(|block| block.slot == slot)
-            || stored.damaged_slots.contains(&slot);
-        Some(slot) <= self.root_slot() && (is_elsewhere || stored.is_index_damaged)
+        stored.moved.iter().any(|block| block.slot == slot) || stored.damaged_slots.contains(&slot)
     }
 
-    /// Checks the error that a subscriber got at `now`, for the event that it asked for at `asked_at`. A
-    /// replay reads blocks only to make a damaged index again, and waits for one that is damaged too.
-    pub fn check_subscription_end(&self, asked_at: Time, now: Time, error: &Error) -> Checked {
-        let is_archive_troubled = asked_at < self.archive_excused_until;
-        let is_true = match error {
-            Error::Damaged(block) => {
-                (self.stored.damaged_slots.contains(&block.slot) || is_archive_troubled)
-                    && now >= asked_at + MENDING_PATIENCE
-            }
-            Error::ArchiveDown(_) => is_archive_troubled,
-            _ => false,
-        };
-        require!(self.stored.is_index_damaged && is_true, "ends a subscription", "{error:?}");
-        Ok(())
+    /// Judges the error that a subscriber got. A replay reads no block and no archive, so no fault explains one.
+    pub fn check_subscription_end(&self, error: &Error) -> Checked {
+        Err(Failure { kind: "ends a subscription", detail: format!("{error:?}") })
     }
 
     /// Checks a status. `lacking` has the [lacking roots](Self::lacking_roots) when it was asked for.

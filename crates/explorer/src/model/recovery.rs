@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use kestrel_protocol::Protocol;
-use kestrel_shred::{BlockRef, Slot};
-use kestrel_store::Reader;
+use kestrel_shred::{BlockRef, Set, Slot};
+use kestrel_store::{Error, Reader};
 
 use crate::model::ledger::Ledger;
 use crate::model::node::{NodeModel, Running};
@@ -37,13 +36,13 @@ impl NodeModel {
         stored.epochs_asked = known().map(|it| plan.epoch_of(it.first_slot)).collect();
         stored.confirmed_proofs.retain(|slot| proofs.contains(slot));
         stored.proofs = proofs;
-        if std::mem::take(&mut stored.may_lose_last_save) {
-            // The request to fill in may have been in the save that is lost.
+        if std::mem::take(&mut stored.may_lose_records) {
+            // The request to fill in may have been in a record that is lost.
             stored.fill_from = None;
         }
-        // Losing the latest save of the state brings back the start of the save before.
+        // Losing the latest instructions brings back the start of those before.
         let awaited = node.start_slot();
-        if stored.is_state_damaged && stored.root.is_none() {
+        if stored.is_log_ruined && stored.root.is_none() {
             stored.starts_asked.extend(stored.all_starts.iter().filter(|it| it.slot == awaited));
             let in_doubt = stored.start.take_if(|start| start.slot != awaited);
             stored.starts_asked.splice(..0, in_doubt);
@@ -61,9 +60,9 @@ impl NodeModel {
         let stored = &self.stored;
         let is_final = root.is_none_or(|root| ledger.is_final(root));
         require!(is_final, "roots a block that is not final", "{root:?}");
-        let keeps_epochs = epochs.is_superset(&stored.epochs) || stored.is_epoch_damaged;
+        let keeps_epochs = epochs.is_superset(&stored.epochs) || stored.may_lose_records;
         require!(keeps_epochs, "loses an epoch in a restart", "{epochs:?}");
-        if !stored.may_lose_last_save {
+        if !stored.may_lose_records {
             require!(root >= stored.root, "loses its root in a restart", "{:?}", stored.root);
             let keeps_first = stored.first.is_none() || first <= stored.first;
             require!(keeps_first, "loses its earliest blocks in a restart", "{:?}", stored.first);
@@ -85,25 +84,29 @@ impl NodeModel {
         Ok(())
     }
 
-    /// Checks the removal of a slot's file by the archiver. `object` looks a block up in the node's
-    /// own archive.
+    /// Checks that the archiver has lost nothing by removing a part of a block, which had these `sets` unless it
+    /// was damaged. `read` reads a block from the node's disk and its own archive.
     pub fn check_move(
         &mut self,
-        ledger: &Ledger,
-        slot: Slot,
-        object: impl Fn(BlockRef) -> Option<Bytes>,
+        block: BlockRef,
+        sets: Option<Vec<Set>>,
+        read: impl Fn(BlockRef) -> Result<Vec<Set>, Error>,
     ) -> Checked {
-        let Some(&block) = ledger.chain.get(&slot) else { return Ok(()) };
-        let stored = object(block);
-        let has_rest = self.stored.moved.is_empty()
-            || self.stored.moved.iter().any(|&earlier| object(earlier).is_some());
-        self.stored.moved.insert(block);
-        require!(stored.is_some(), "deletes a block that its archive lacks", "{block}");
-        let is_same = ledger.is_copy_of(block, &stored.unwrap());
-        require!(is_same, "deletes a block whose archived copy differs", "{block}");
-        let is_excused =
-            has_rest || self.stored.ruined_files.iter().any(|it| it.ends_with("archive/before"));
-        require!(is_excused, "moves a block to an archive that has lost the chain", "{block}");
+        let stored = &mut self.stored;
+        let sound = stored.moved.iter().filter(|it| !stored.damaged_slots.contains(&it.slot));
+        let earliest = sound.map(|&it| read(it)).find(|it| !matches!(it, Err(Error::NotHeld(_))));
+        stored.moved.insert(block);
+        if let Some(sets) = sets {
+            let archived = read(block);
+            require!(archived.is_ok(), "deletes a block that its archive lacks", "{block}");
+            require!(
+                archived.unwrap() == sets,
+                "deletes a block whose archived copy differs",
+                "{block}"
+            );
+        }
+        let has_rest = earliest.is_none_or(|it| it.is_ok());
+        require!(has_rest, "moves a block to an archive that has lost the chain", "{block}");
         Ok(())
     }
 }

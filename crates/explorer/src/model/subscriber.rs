@@ -134,7 +134,7 @@ impl Subscriber {
         let mut judged = node.running.judged.range(from..).copied().chain(by_clock);
         let untold = judged.find(|slot| *slot <= root.slot && !self.judged.contains(slot));
         require!(untold.is_none(), "a subscriber misses a verdict", "slot {}", untold.unwrap());
-        if stored.is_damaged("dropped") {
+        if stored.is_log_ruined {
             return Ok(());
         }
         let is_gone = |block: &&BlockRef| {

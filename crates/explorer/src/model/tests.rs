@@ -64,31 +64,16 @@ fn damage_excuses_only_its_own_block_and_only_until_that_is_mended() {
 }
 
 #[test]
-fn an_old_epoch_may_go_unchecked_only_if_the_index_and_a_block_are_both_damaged() {
+fn neither_damage_nor_an_archive_that_is_down_excuses_refusing_an_epoch_or_ending_a_subscription() {
     let (ledger, mut model, [first, ..]) = scene();
-    let refusal = Err(Error::Damaged(first));
     model.stored.epochs.extend(0..ledger.plan.epochs.len());
     model.note_damage(Some(first.slot));
-    assert!(model.check_epoch(&ledger, Time(0), 0, &refusal).is_err());
-    model.stored.is_index_damaged = true;
-    assert!(model.check_epoch(&ledger, Time(0), 0, &refusal).is_ok());
-}
-
-#[test]
-fn an_old_epoch_may_go_unchecked_while_a_damaged_index_needs_an_archive_that_is_down() {
-    let (ledger, mut model, [first, ..]) = scene();
-    let refusal = Err(Error::ArchiveDown("emptied".into()));
-    let may_refuse =
-        |model: &mut NodeModel, at| model.check_epoch(&ledger, at, 0, &refusal).is_ok();
-    model.stored.epochs.extend(0..ledger.plan.epochs.len());
     model.stored.moved.insert(first);
     model.excuse_archive(Time(1));
-    assert!(!may_refuse(&mut model, Time(0)));
-    model.stored.is_index_damaged = true;
-    assert!(may_refuse(&mut model, Time(0)));
-    assert!(!may_refuse(&mut model, Time(1)));
-    model.stored.moved.clear();
-    assert!(!may_refuse(&mut model, Time(0)));
+    for error in [Error::Damaged(first), Error::ArchiveDown("emptied".into())] {
+        assert!(model.check_subscription_end(&error).is_err());
+        assert!(model.check_epoch(&ledger, Time(0), 0, &Err(error)).is_err());
+    }
 }
 
 #[test]
@@ -100,19 +85,4 @@ fn a_block_may_be_pruned_only_for_a_root_that_the_node_has_had() {
     assert!(model.observe(&ledger, Time(0), &Event::Rooted(chain[2])).is_ok());
     model.stored.root = Some(chain[1]);
     assert!(model.observe(&ledger, Time(0), &Event::Pruned(fork)).is_ok());
-}
-
-#[test]
-fn a_subscription_may_end_only_after_waiting_for_a_damaged_block_that_the_index_needs() {
-    let (_, mut model, [first, second, ..]) = scene();
-    let may_end = |model: &NodeModel, after_ms, error| {
-        model.check_subscription_end(Time(0), Time::from_unix_ms(after_ms), &error).is_ok()
-    };
-    model.note_damage(Some(first.slot));
-    assert!(!may_end(&model, 10_000, Error::Damaged(first)));
-    model.stored.is_index_damaged = true;
-    assert!(may_end(&model, 10_000, Error::Damaged(first)));
-    assert!(!may_end(&model, 9_999, Error::Damaged(first)));
-    assert!(!may_end(&model, 10_000, Error::Damaged(second)));
-    assert!(!may_end(&model, 10_000, Error::Stopped));
 }

@@ -15,10 +15,9 @@ use crate::plan::{Plan, SLOT_FILE_BYTES, transport_key};
 use crate::rig::data_disk::DataDisk;
 use crate::rig::mount::Mount;
 use crate::rig::process::{Latency, Process};
+use crate::rig::snapshot::{FOLDER, Place, Snapshot};
 
-const FOLDER: &str = "/data";
-const BLOCKS: &str = "/data/blocks";
-pub const PROOFS: &str = "/data/proofs";
+pub const BLOCKS: &str = "/data/segments";
 
 /// What a small disk holds, besides one and a half times the limit on its blocks.
 const SMALL_DISK_EXTRA_BYTES: u64 = 450_000;
@@ -131,19 +130,23 @@ impl Machine {
         format!("its disk has {} + {others} bytes, and the slots {slots:?}", self.block_bytes())
     }
 
-    /// The slots that have a file.
+    /// The slots that have a block on the disk.
     pub fn slot_files(&self) -> BTreeSet<Slot> {
         self.slot_sizes().map(|(slot, _)| slot).collect()
     }
 
-    /// The size of these slots' files.
+    /// The size of these slots' blocks.
     pub fn bytes_of(&self, slots: BTreeSet<Slot>) -> u64 {
         self.slot_sizes().filter(|(slot, _)| slots.contains(slot)).map(|(_, size)| size).sum()
     }
 
     fn slot_sizes(&self) -> impl Iterator<Item = (Slot, u64)> {
-        let files = self.disk.machine().image.files().into_iter();
-        files.filter_map(|(path, size)| Some((slot_of_block(&path)?, size as u64)))
+        let size = |places: Vec<Place>| places.iter().map(|(_, it)| it.end - it.start).sum();
+        self.snapshot().places().into_iter().map(move |(block, places)| (block.slot, size(places)))
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot::new(self.image(), self.mount.as_ref().map(|mount| &mount.home))
     }
 }
 
@@ -155,9 +158,4 @@ pub fn format(plan: &Plan, node: usize, disk: &FrailDisk) {
     config.disk = Some(Arc::new(new.clone()));
     Node::format(&config).expect("the disk is empty and sound");
     disk.machine().image = new.machine().image.clone();
-}
-
-/// The slot whose blocks are in this file, if it is a slot's file.
-pub fn slot_of_block(path: &Path) -> Option<Slot> {
-    path.strip_prefix(BLOCKS).ok()?.file_name()?.to_str()?.parse().ok().map(Slot)
 }

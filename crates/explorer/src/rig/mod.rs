@@ -5,4 +5,5 @@ pub mod machine;
 pub mod mount;
 pub mod network;
 pub mod process;
+pub mod snapshot;
 pub mod tasks;

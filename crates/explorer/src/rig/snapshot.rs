@@ -1,0 +1,57 @@
+//! A copy of a machine's disk and archive. Looking into it meets none of their passing faults, and changes nothing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use kestrel_shred::{BlockRef, Set, Slot};
+use kestrel_store::{Error, Reader, Recovery, RecoveryReport};
+use kestrel_testkit::{FrailArchive, FrailDisk, Image};
+
+pub const FOLDER: &str = "/data";
+
+/// A file, and the part of it that has the bytes of a set.
+pub type Place = (PathBuf, Range<u64>);
+
+pub struct Snapshot {
+    pub disk: FrailDisk,
+    archive: Option<Arc<FrailArchive>>,
+}
+
+impl Snapshot {
+    pub fn new(image: Image, archive: Option<&FrailArchive>) -> Self {
+        let archive = archive.map(|original| {
+            let copy = FrailArchive::default();
+            copy.shelf().objects = original.shelf().objects.clone();
+            Arc::new(copy)
+        });
+        Self { disk: FrailDisk::new(image), archive }
+    }
+
+    fn reader(&self) -> Result<Reader, Error> {
+        Reader::open_on(Arc::new(self.disk.clone()), FOLDER.as_ref())
+    }
+
+    /// Where the bytes of each block are, unless its record has left the disk. A file may have left it too.
+    pub fn places(&self) -> BTreeMap<BlockRef, Vec<Place>> {
+        let Ok(reader) = self.reader() else { return BTreeMap::new() };
+        let blocks = reader.walk_chain(Slot(0)).flatten().chain(reader.forks());
+        blocks.filter_map(|info| Some((info.block, reader.locate(info.block).ok()?))).collect()
+    }
+
+    /// Reads blocks from the disk and the archive.
+    pub fn blocks(&self) -> impl Fn(BlockRef) -> Result<Vec<Set>, Error> + use<> {
+        let reader = self.reader();
+        if let (Ok(reader), Some(archive)) = (&reader, &self.archive) {
+            reader.set_archive(archive.clone());
+        }
+        move |block| reader.clone()?.read_archived(block)
+    }
+
+    pub fn recover(&self) -> Result<RecoveryReport, Error> {
+        let mut recovery = Recovery::open(Arc::new(self.disk.clone()), FOLDER.as_ref())?;
+        self.archive.iter().try_for_each(|archive| recovery.set_archive(archive.clone()))?;
+        recovery.run(|_, _| ())
+    }
+}
