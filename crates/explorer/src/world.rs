@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use kestrel_node::rig::Worker;
 use kestrel_protocol::{Body, Event, Time, WallOffset};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::Slot;
 use kestrel_testkit::{FrailArchive, Image};
 
 use crate::model::ledger::Ledger;
@@ -211,7 +211,7 @@ impl World {
     }
 
     fn archive(&self, node: usize, machine: &mut Machine) {
-        let Some((mount, archiving)) = machine.mount.clone().zip(self.plan.archiving[node]) else {
+        let Some(archiving) = self.plan.archiving[node] else {
             return;
         };
         machine.keep_room_for_blocks(archiving.limit_bytes + LIMIT_SLACK_BYTES);

@@ -159,7 +159,7 @@ async fn subscribe(client: &Client) {
         let Ok(mut events) = client.call(format!("subscribe {from}"), call).await else { continue };
         cursor.begin(&client.model());
         while !world.mishap(0.015) {
-            let (asked_at, timed) = (world.now(), events.next().await);
+            let timed = events.next().await;
             world.counts().delivered += 1;
             let mut is_sound = false;
             client.check(|model, ledger, now| {

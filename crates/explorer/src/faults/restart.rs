@@ -20,9 +20,6 @@ use crate::rig::snapshot::Place;
 use crate::story::{Failure, Weight};
 use crate::world::{Engine, World};
 
-/// For how long a node keeps the sets of a block that has not completed, with some room.
-const UNFINISHED_BLOCK_TIME: Duration = ms(15_000);
-
 /// Has the machine crash before one of its disk's next steps.
 pub fn crash_soon(world: &World, node: usize, within_steps: u64) {
     let machine = world.nodes[node].machine.borrow();

@@ -115,7 +115,6 @@ impl NodeModel {
             self.stored.epochs.insert(epoch);
             return Ok(());
         }
-        let spec = &ledger.plan.epochs[epoch];
         let is_excused = self.is_disk_fault(now, answer);
         require!(is_excused, "refuses a right epoch", "epoch {epoch}: {answer:?}");
         Ok(())
