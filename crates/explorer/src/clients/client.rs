@@ -141,12 +141,12 @@ impl Client {
                 self.node.add_epoch(EpochSpec { last_slot: spec.first_slot, ..spec.clone() });
             let answer = self.call(format!("add_epoch {epoch}, for one slot"), call).await;
             if answer.is_err() {
-                self.check(|model, ledger, now| model.check_epoch(ledger, now, epoch, &answer));
+                self.check(|model, ledger, now| model.check_epoch(now, epoch, &answer));
             }
         }
         let answer =
             self.call(format!("add_epoch {epoch}"), self.node.add_epoch(spec.clone())).await;
-        self.check(|model, ledger, now| model.check_epoch(ledger, now, epoch, &answer));
+        self.check(|model, ledger, now| model.check_epoch(now, epoch, &answer));
     }
 
     pub async fn allow_signing_from(&self, floor: Slot) -> bool {

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::rc::Rc;
-use std::time::Duration;
 
 use kestrel_node::{Start, StartError};
 use kestrel_shred::Slot;

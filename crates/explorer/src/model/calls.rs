@@ -104,13 +104,7 @@ impl NodeModel {
     }
 
     /// Checks the answer to `add_epoch` for one of the plan's epochs.
-    pub fn check_epoch(
-        &mut self,
-        ledger: &Ledger,
-        now: Time,
-        epoch: usize,
-        answer: &Result<(), Error>,
-    ) -> Checked {
+    pub fn check_epoch(&mut self, now: Time, epoch: usize, answer: &Result<(), Error>) -> Checked {
         if answer.is_ok() {
             self.stored.epochs.insert(epoch);
             return Ok(());

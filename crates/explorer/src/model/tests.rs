@@ -72,7 +72,7 @@ fn neither_damage_nor_an_archive_that_is_down_excuses_refusing_an_epoch_or_endin
     model.excuse_archive(Time(1));
     for error in [Error::Damaged(first), Error::ArchiveDown("emptied".into())] {
         assert!(model.check_subscription_end(&error).is_err());
-        assert!(model.check_epoch(&ledger, Time(0), 0, &Err(error)).is_err());
+        assert!(model.check_epoch(Time(0), 0, &Err(error)).is_err());
     }
 }
 
