@@ -44,6 +44,7 @@ mod node;
 mod plan;
 mod progress;
 mod recover;
+mod systemd;
 mod verdict;
 mod verify_proof;
 

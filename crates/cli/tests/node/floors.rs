@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use kestrel_api::{Client, Code};
 use kestrel_node::Slot;
@@ -46,6 +47,8 @@ async fn relive_a_slot(mut net: Devnet, change_disk: impl Fn(&Devnet)) {
     change_disk(&net);
     set_clock_back(&net, slot);
     let client = start(&mut net).await;
+    let status = client.status().await.unwrap();
+    tokio::time::sleep(status.clock.start(slot) - (status.now + Duration::from_secs(1))).await;
     assert_refused(&net, &client, slot).await;
     eventually(async || (client.status().await.unwrap().slot >= Some(slot)).then_some(())).await;
     assert!(publish(&client, None, b"later").await.slot > slot);
@@ -129,7 +132,9 @@ async fn an_operator_is_told_that_a_restarted_node_needs_a_floor_and_can_give_on
     net.signal(0, Signal::KILL);
     start(&mut net).await;
     net.at(0, "status").says(0, "kestrel allow-signing");
-    net.at(0, "publish validators.toml").says(1, "kestrel allow-signing");
+    let refused = net.at(0, "publish validators.toml");
+    assert!(!refused.mentions("s for slot"), "it has waited for a slot that it cannot sign");
+    refused.says(1, "kestrel allow-signing");
     net.at(0, "allow-signing").says(2, "<SLOT>");
     net.at(0, "allow-signing 99999999").says(2, "--far-ahead");
     net.at(0, "allow-signing --now").says(0, "may sign from slot");
