@@ -155,10 +155,14 @@ def _sets(stream: io.BytesIO) -> list[bytes]:
     return [stream.read(121 + 64 + 8 + 4) for _ in range(_number(stream.read(4)))]
 
 
+def _ranges(stream: io.BytesIO) -> bytes:
+    return stream.read(16 * _number(stream.read(4)))
+
+
 # The fields of each kind of record that a segment can have: a size, or how to read the field.
 _FIELDS: dict[int, list[int | Callable[[io.BytesIO], Any]]] = {
     1: [12], 2: [_sets], 3: [_sets], 4: [40], 5: [40], 6: [40], 7: [8, 1, 40], 8: [8], 9: [_string],
-    10: [_string], 11: [8], 12: [1, 8, 1, 32, _string], 13: [4, _string], 14: [],
+    10: [_string], 11: [8], 12: [1, 8, 1, 32, _string], 13: [4, _string], 14: [], 17: [_ranges],
 }  # fmt: skip
 
 
