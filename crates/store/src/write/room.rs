@@ -15,18 +15,21 @@ const FORKS_ONE_BY_ONE: u64 = 1024;
 /// More than the two copies of the record that roots or drops a block.
 const FORK_RECORDS: u64 = 128;
 
-/// How many small commits are set aside for the archiver, and how many more for the writes that keep a
-/// node working.
+/// How many small commits are set aside for the archiver, and again for the next finalized block.
 const FREEING_COMMITS: u64 = 4;
-const NEEDED_COMMITS: u64 = 12;
+
+/// How many more are set aside for the writes that keep a node working.
+const WORKING_COMMITS: u64 = 9;
 
 /// How much of the reserve a write may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rank {
     /// All of it: a root, a prune, or the archiver's record.
     Freeing,
-    /// All that those do not need: the next finalized block, the signing record, instructions and notes.
+    /// All that those do not need: the next finalized block.
     Needed,
+    /// What that block does not need: the signing record, instructions and notes.
+    Working,
     /// None.
     Ordinary,
 }
@@ -54,11 +57,13 @@ impl Reserve {
         let forks = state.forks.len() as u64;
         let commits = FREEING_COMMITS + forks.min(FORKS_ONE_BY_ONE);
         let for_freeing = commits * SMALL_COMMIT + forks * FORK_RECORDS;
-        let for_blocks = self.most_fork_bytes.min(3 * self.largest_block) / 8 * 9;
+        let for_blocks = self.most_fork_bytes.min(3 * self.largest_block) / 8 * 9
+            + FREEING_COMMITS * SMALL_COMMIT;
         match rank {
             Rank::Freeing => 0,
             Rank::Needed => for_freeing,
-            Rank::Ordinary => for_freeing + NEEDED_COMMITS * SMALL_COMMIT + for_blocks,
+            Rank::Working => for_freeing + for_blocks,
+            Rank::Ordinary => for_freeing + for_blocks + WORKING_COMMITS * SMALL_COMMIT,
         }
     }
 }

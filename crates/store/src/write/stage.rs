@@ -115,7 +115,10 @@ impl Writer {
             Write::Trial(bytes) => {
                 return self.log.make_room(Rank::Ordinary, *bytes, 0).map(|()| Due::AfterCommit);
             }
-            Write::Sync => return Ok(Due::AfterCommit),
+            Write::Sync if self.log.shown_bytes() == 0 => return Ok(Due::Now),
+            Write::Sync => {
+                return self.log.make_room(Rank::Working, 0, 0).map(|()| Due::AfterCommit);
+            }
             Write::Witness(witness) => {
                 let header = witness.header();
                 let key = Table::Evidence.key(header.slot, header.id().0);
@@ -126,13 +129,13 @@ impl Writer {
                 let key = Table::Proofs.key(proof.slot(), proof.signer().0);
                 (Rank::Ordinary, Record::Entry(key, proof.to_bytes().into()))
             }
-            Write::Lead(slot) => (Rank::Needed, Record::Lead(*slot)),
-            Write::Instructions(it) => (Rank::Needed, Record::Instructions(Arc::new(it.clone()))),
+            Write::Lead(slot) => (Rank::Working, Record::Lead(*slot)),
+            Write::Instructions(it) => (Rank::Working, Record::Instructions(Arc::new(it.clone()))),
             Write::Epoch(spec) => {
                 self.log.reserve.allow_for(spec.max_block_bytes.unwrap_or(0));
                 (Rank::Ordinary, Record::Epoch(Arc::new(spec.clone())))
             }
-            Write::ForgetEpochs(before) => (Rank::Needed, Record::ForgetEpochs(*before)),
+            Write::ForgetEpochs(before) => (Rank::Working, Record::ForgetEpochs(*before)),
         };
         self.log.stage(rank, vec![record]).map(|()| Due::AfterCommit)
     }
@@ -271,12 +274,12 @@ impl Writer {
     /// A note is shown even if the disk refuses it.
     fn note(&mut self, slot: Slot, leader: PublicKey) -> Result<Due> {
         self.show(Table::Notes.key(slot, [0; 32]), Bytes::copy_from_slice(&leader.0))?;
-        self.log.make_room(Rank::Needed, 0, 0).map(|()| Due::AfterCommit)
+        self.log.make_room(Rank::Working, 0, 0).map(|()| Due::AfterCommit)
     }
 
     fn show(&mut self, key: Key, value: Bytes) -> Result<()> {
         if self.log.shown_bytes() >= SHOWN_BYTES {
-            self.log.make_room(Rank::Needed, 0, 0)?;
+            self.log.make_room(Rank::Working, 0, 0)?;
             self.commit()?;
         }
         self.log.show(key, value);

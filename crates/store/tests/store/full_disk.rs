@@ -3,7 +3,7 @@
 use kestrel_protocol::{StoreReader, Write};
 use kestrel_shred::Slot;
 
-use crate::blocks::{Block, SET, SYNC, apply, chain, prune, root, witness};
+use crate::blocks::{Block, SET, SYNC, apply, chain, note, prune, root, witness};
 use crate::folders::{DATA, Frail};
 
 fn used(frail: &Frail) -> usize {
@@ -70,6 +70,11 @@ fn only_the_next_finalized_block_takes_the_reserve_even_after_a_restart() {
     frail.store.keep_reserve(20 * SET);
     frail.disk.machine().is_full = true;
     assert!(frail.store.apply(&blocks[2].writes()).pop().unwrap().is_err());
+    for slot in 10..200 {
+        [Write::Lead(Slot(slot)), note(slot), Write::Sync]
+            .chunks(1)
+            .for_each(|it| _ = frail.store.apply(it));
+    }
     let sets = Vec::from_iter(blocks[1].sets.iter().cloned().map(Write::FinalSet));
     apply(&mut frail.store, &[sets, vec![blocks[1].claim(), root([&blocks[1]])]].concat());
 }

@@ -101,8 +101,8 @@ impl Script {
     }
 
     fn add(&mut self, block: Block) -> Vec<Write> {
-        let ending = vec![witness(block.sets.last().unwrap()), block.claim()];
-        let writes = [block.set_writes(), ending].concat();
+        let writes = block.set_writes().into_iter().chain(block.sets.iter().map(witness));
+        let writes = writes.chain([block.claim()]).collect();
         self.blocks.insert(block.info.block, block);
         writes
     }
@@ -154,8 +154,13 @@ impl Script {
         confirmed: &[bool],
     ) {
         let confirmed = batch.iter().zip(confirmed).filter(|it| *it.1).map(|it| it.0.clone());
-        let (mut least, mut most) =
-            (after(before, &Vec::from_iter(confirmed)), after(before, batch));
+        let mut confirmed = Vec::from_iter(confirmed);
+        // A witness is confirmed only by a later block or sync.
+        let synced = confirmed.iter().rposition(|it| matches!(it, Write::Block(..) | Write::Sync));
+        confirmed
+            .extract_if(synced.unwrap_or(0).., |it| matches!(it, Write::Witness(_)))
+            .for_each(drop);
+        let (mut least, mut most) = (after(before, &confirmed), after(before, batch));
         let (mut reader, found) = (frail.store.reader(), &frail.recovered);
         let all = [least.recovered(), found.clone(), most.recovered()];
 
@@ -192,7 +197,6 @@ impl Script {
         for &(slot, signer) in &found.proofs {
             assert_eq!(reader.proof_against(slot, signer), most.proof_against(slot, signer));
         }
-        let mut before = before.clone();
         for slot in (0..=self.slot).map(Slot) {
             let rooted = chain.iter().find(|block| block.slot == slot);
             if rooted.is_none() {
@@ -200,12 +204,10 @@ impl Script {
                 assert!(allowed.contains(&reader.noted_leader(slot)), "the note of {slot}");
             }
             let held = reader.witnesses(slot);
-            let mut lost = before.witnesses(slot).into_iter().filter(|it| !held.contains(it));
-            let is_covered = |block: Option<BlockRef>| rooted.is_some() && block.as_ref() == rooted;
-            assert!(
-                lost.all(|it| is_covered(it.header().block()) || !it.header().last),
-                "a witness of {slot} is lost"
-            );
+            let sets = rooted.map_or(&[][..], |block| &self.blocks[block].sets);
+            let mut lost = least.witnesses(slot).into_iter().filter(|it| !held.contains(it));
+            let is_kept = lost.all(|it| sets.iter().any(|set| set.header() == it.header()));
+            assert!(is_kept, "a witness of {slot} is lost");
         }
     }
 }
