@@ -11,16 +11,19 @@
 //! A validator takes most of a minute to believe that a round trip has grown, and an attacker can
 //! wait that long. So a landmark lies from the start of the run, and not only from that of its fault.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use kestrel_protocol::{Ack, Body, Cluster, Message, Report, Status, ValidatorIndex};
+use kestrel_protocol::{Ack, Body, Cluster, Message, Probe, Report, Status, ValidatorIndex};
 use kestrel_scenario::script::{Script, ScriptedFault};
-use kestrel_scenario::time::{Micros, NEVER, Span};
+use kestrel_scenario::time::{MILLI, Micros, NEVER, Span};
 use kestrel_shred::Slot;
 
 use crate::capture::{LANDMARK_DELAY, Plan};
 use crate::outbox::Outbox;
+
+/// How often a liar tells its whole circle that it lacks everything. That keeps their pushes going.
+const CLAIM_PERIOD: Micros = 40 * MILLI;
 
 pub(crate) struct Liar {
     script: Arc<Script>,
@@ -31,6 +34,9 @@ pub(crate) struct Liar {
     plans: BTreeMap<Slot, Plan>,
     /// The answers of the last [`LANDMARK_DELAY`], each with its time and its receiver.
     delayed: VecDeque<(Micros, usize, Body)>,
+    /// The peers that its node has probed before the first slot, or has had as partners. Any of them may heed a status.
+    circle: BTreeSet<usize>,
+    claim_at: Micros,
 }
 
 impl Liar {
@@ -47,6 +53,8 @@ impl Liar {
             span: fault.span,
             plans: BTreeMap::new(),
             delayed: VecDeque::new(),
+            circle: BTreeSet::new(),
+            claim_at: 0,
         })
     }
 
@@ -59,6 +67,10 @@ impl Liar {
                 self.delayed.extend(is_rich.then(|| (now + LANDMARK_DELAY, to, body.clone())));
                 return is_rich;
             }
+            Ok(Message::Probe(_, Probe { report_for: None, .. })) if now < 0 => {
+                self.circle.insert(to);
+                return false;
+            }
             // A fault from slot 0 also covers the reports on which that slot is planned.
             _ if !self.span.contains(now.max(0)) => return false,
             Ok(Message::Alive(nonce, challenge, Some(_))) => {
@@ -69,9 +81,14 @@ impl Liar {
                 ack.lacking_ancestor = Some(1);
                 out.seal(to, Message::Ack(slot, ack).encode())
             }
+            Ok(Message::Status(_)) if now < self.claim_at => {}
             Ok(Message::Status(Status { until, .. })) => {
-                let status = Status { until, spare_mbit: u16::MAX, ..Status::default() };
-                out.seal(to, Message::Status(status).encode())
+                self.claim_at = now + CLAIM_PERIOD;
+                self.circle.insert(to);
+                let body =
+                    Message::Status(Status { until, spare_mbit: u16::MAX, ..Status::default() })
+                        .encode();
+                self.circle.iter().for_each(|&peer| out.seal(peer, body.clone()));
             }
             _ => return false,
         }

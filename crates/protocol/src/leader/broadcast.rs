@@ -115,6 +115,9 @@ impl Broadcast {
     pub(super) fn urgency(&self) -> Urgency {
         match self.stage {
             Stage::FirstWave => Urgency::Usual,
+            Stage::LaterWaves(_) if self.laps.as_ref().is_some_and(Laps::is_urgent) => {
+                Urgency::Urgent
+            }
             Stage::LaterWaves(_) => self.later_waves.urgency,
             _ => Urgency::Ancestor,
         }
@@ -204,8 +207,11 @@ impl Broadcast {
                 &mut Stage::LaterWaves(block) => match self.send_later_waves(env, out, shared) {
                     Some(go_on) => return Some(go_on),
                     None => {
-                        let sets = std::mem::take(&mut self.first_wave.sets).len();
-                        led.outcomes.extend(self.later_waves.audience.outcome(env, sets));
+                        let sets = std::mem::take(&mut self.first_wave.sets);
+                        led.outcomes.extend(match &self.laps {
+                            Some(laps) => laps.outcome(&sets),
+                            None => self.later_waves.audience.outcome(env, sets.len()),
+                        });
                         out.count_many(
                             Counter::WideFailures,
                             self.later_waves.audience.has_failed_widely.into(),
@@ -296,7 +302,7 @@ impl Broadcast {
                 &mut *shared.spare_capacity_pace,
                 super::send::batch::spare_time_per_shred(env, self.slot),
             );
-            let first_wave = (&mut self.first_wave, self.later_waves.audience.first_wave_ended);
+            let first_wave = (&mut self.first_wave, &self.later_waves.audience);
             return laps.tick(env, out, shared.maps, pace, first_wave);
         }
         let signer = (shared.key, &mut *shared.maps);

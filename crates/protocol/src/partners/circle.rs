@@ -32,6 +32,8 @@ struct Peer {
     /// The probes since its last answer, up to the latest [`TRIES`] and one more.
     unanswered: Vec<Nonce>,
     probed_at: Time,
+    /// When it last sent a status, which shows a peer that seems down to be worth another try.
+    heard_at: Time,
 }
 
 impl Peer {
@@ -43,7 +45,7 @@ impl Peer {
         self.probed_at
             + if !self.unanswered.is_empty() && !self.is_down() {
                 self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + PROBE_PERIOD / TRIES.into()
-            } else if is_partner {
+            } else if is_partner || (self.is_down() && self.heard_at > self.probed_at) {
                 PROBE_PERIOD
             } else {
                 CIRCLE_PERIOD
@@ -80,9 +82,11 @@ impl Circle {
         &self.partners
     }
 
-    /// The round trip to `peer`, if it is in the circle.
-    pub(super) fn round_trip(&self, peer: ValidatorIndex) -> Option<Duration> {
-        Some(self.peers.get(&peer)?.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP))
+    /// Notes a status of `from`, and returns the round trip to it if it is in the circle.
+    pub(super) fn note_status(&mut self, now: Time, from: ValidatorIndex) -> Option<Duration> {
+        let peer = self.peers.get_mut(&from)?;
+        peer.heard_at = now;
+        Some(peer.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP))
     }
 
     /// Keeps the circle and the partners up to date, and sends the probes that are due.
@@ -96,13 +100,17 @@ impl Circle {
             self.peers.values().filter(|it| it.round_trip.is_some() && !it.is_down()).count();
         let has_lost_one =
             self.partners.iter().any(|it| self.peers.get(&it.index).is_none_or(Peer::is_down));
-        if has_lost_one || answering > self.chosen.0 || env.now >= self.chosen.1 + CIRCLE_PERIOD {
+        if has_lost_one
+            || self.partners.is_empty()
+            || answering > self.chosen.0
+            || env.now >= self.chosen.1 + CIRCLE_PERIOD
+        {
             self.choose();
             self.chosen = (answering, env.now);
         }
         for (&index, peer) in &mut self.peers {
-            let is_partner = !env.is_idle() && self.partners.iter().any(|it| it.index == index);
-            if env.now >= peer.probe_due(is_partner) {
+            let is_partner = self.partners.iter().any(|it| it.index == index);
+            if env.now >= peer.probe_due(is_partner) && !env.is_idle() {
                 if peer.is_down() {
                     peer.unanswered.remove(0);
                 }
@@ -156,7 +164,9 @@ impl Circle {
     /// Near partners answer soonest, and farther ones still have a block when a whole region lacks it. The last is the
     /// richest, whose place cheap keys cannot take.
     fn choose(&mut self) {
-        let mut rest = Vec::from_iter(self.peers.iter().filter(|(_, it)| it.stake > 0));
+        let mut rest = Vec::from_iter(
+            self.peers.iter().filter(|(_, it)| it.stake > 0 && it.round_trip.is_some()),
+        );
         // If nobody answers, the fault is probably this node's own.
         if rest.iter().any(|(_, it)| !it.is_down()) {
             rest.retain(|(_, it)| !it.is_down());

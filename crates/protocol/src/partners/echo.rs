@@ -119,7 +119,7 @@ impl Echo {
     pub(crate) fn observe(
         &mut self,
         now: Time,
-        began: Time,
+        (began, is_last_resort): (Time, bool),
         epoch: &Epoch,
         observations: &[Observation],
     ) {
@@ -134,14 +134,20 @@ impl Echo {
             }
             *detour = quantile(panel.iter().filter_map(|seat| seat.round_trip).collect(), 3, 4);
         }
-        // A set makes three hops and its echo one, and each may wait in a queue.
-        self.allowance = HANDLING_TIME + 4 * quantile(queues, 1, 2);
+        // A set makes three hops and its echo one, and each may wait in a queue. The last resort has no time for that.
+        self.allowance = HANDLING_TIME
+            + if is_last_resort { Duration::ZERO } else { 4 * quantile(queues, 1, 2) };
     }
 
     /// Whether the first wave's trees are a much shorter way than a lap.
     pub(crate) fn are_heads_near(&self) -> bool {
         self.detours[Way::FirstWave as usize]
             <= self.allowance.max(self.detours[Way::Lap as usize] / 2)
+    }
+
+    /// Whether any status has come.
+    pub(crate) fn is_heard(&self) -> bool {
+        self.panels.iter().flatten().any(|seat| seat.heard.is_some())
     }
 
     /// Whether most of both panels have the set of `header`, so that partners can serve the rest.

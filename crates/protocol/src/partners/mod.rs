@@ -17,10 +17,6 @@ pub(crate) mod echo;
 mod pushes;
 mod statuses;
 
-use std::sync::Arc;
-
-use kestrel_shred::CodedSet;
-
 use self::circle::Circle;
 use self::pushes::Pushes;
 use self::statuses::Statuses;
@@ -37,11 +33,6 @@ pub(crate) struct Partners {
 }
 
 impl Partners {
-    /// Takes a set that this node has rebuilt without repair.
-    pub(crate) fn note_rebuilt(&mut self, env: &Env, set: &Arc<CodedSet>) {
-        self.pushes.keep(env, set);
-    }
-
     /// Takes the status of a peer, and returns whether that peer may have this node as a partner.
     pub(crate) fn handle_status(
         &mut self,
@@ -50,10 +41,10 @@ impl Partners {
         from: ValidatorIndex,
         status: &Status,
     ) -> bool {
-        let round_trip = self.circle.round_trip(from);
-        round_trip
-            .map(|it| self.pushes.handle_status(env, &mut out.rng, from, it, status))
-            .is_some()
+        let Some(round_trip) = self.circle.note_status(env.now, from) else { return false };
+        self.statuses.note_status(env.now, status);
+        self.pushes.handle_status(env, &mut out.rng, from, round_trip, status);
+        true
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {

@@ -19,7 +19,7 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
-use crate::policy::{PROMISED_WITHIN, SEND_BY};
+use crate::policy::{PROMISED_WITHIN, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::time::{Time, ms};
 use crate::wire::packet::{Body, Route};
@@ -128,7 +128,7 @@ impl Ward {
 
 #[derive(Default)]
 pub(crate) struct Pushes {
-    /// A set stays until every ward has it, and for at most [`PROMISED_WITHIN`].
+    /// A set stays for as long as a new ward may take to be heard, or while a ward lacks it up to [`PROMISED_WITHIN`].
     kept: BTreeMap<Place, Kept>,
     /// At most one for each member of the circle.
     wards: BTreeMap<ValidatorIndex, Ward>,
@@ -144,10 +144,11 @@ impl Pushes {
         sweep_at.min(self.send_at.unwrap_or(Time::NEVER))
     }
 
-    /// Keeps a set that has just been rebuilt, for the present wards.
-    pub(super) fn keep(&mut self, env: &Env, set: &Arc<CodedSet>) {
+    /// Keeps a set that has just been rebuilt.
+    pub(crate) fn keep(&mut self, env: &Env, set: &Arc<CodedSet>) {
         let place @ (slot, _) = (set.header().slot, set.header().number);
-        let is_of_use = !self.wards.is_empty()
+        let is_of_use = env.cluster.settings().partners
+            && env.cluster.settings().later_waves
             && env.now < env.schedule().end(slot) + SEND_BY
             && !self.kept.contains_key(&place);
         if is_of_use && let Some(leader) = env.cluster.index_of(&set.header().signer) {
@@ -197,6 +198,12 @@ impl Pushes {
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
         if env.now >= self.sweep_at {
             self.sweep(env.now);
+            // That is what honest leaders can send while a set is kept, and one block more.
+            let blocks = PROMISED_WITHIN.div_duration_f64(env.schedule().pace()) + 1.0;
+            let rule = env.cluster.settings().coding;
+            let block_bytes =
+                rule.sets(env.cluster.largest_block_bytes()) * rule.full().total() * PAYLOAD_BYTES;
+            self.shrink_to((blocks * block_bytes as f64) as usize);
         }
         while let Some(index) = self.next_ward(env.now) {
             self.send_at = out.link_busy_until(env, Priority::Spare);
@@ -226,25 +233,22 @@ impl Pushes {
         self.sweep_at = now + QUIET_PERIOD / 2;
         self.wards.retain(|_, ward| now < ward.heard_at + WARD_LIFETIME);
         self.kept.retain(|place, kept| {
-            now < kept.since + PROMISED_WITHIN
-                && self.wards.values().any(|it| it.pushes.contains_key(place))
+            let is_lacked = self.wards.values().any(|it| it.pushes.contains_key(place));
+            now < kept.since + if is_lacked { PROMISED_WITHIN } else { UNKNOWN_ROUND_TRIP }
         });
-        self.forget_dropped_sets();
     }
 
-    /// Drops the sets of the oldest slots, until the rest take no more than `room` bytes.
+    /// Drops sets until the rest take no more than `room` bytes. The leader with the most gives up its oldest.
     pub(crate) fn shrink_to(&mut self, room: usize) {
         let bytes = |kept: &Kept| kept.set.header().shape.total() * PAYLOAD_BYTES;
-        let mut held: usize = self.kept.values().map(bytes).sum();
-        while held > room
-            && let Some((_, oldest)) = self.kept.pop_first()
+        let mut held = BTreeMap::<_, usize>::new();
+        self.kept.values().for_each(|it| *held.entry(it.leader).or_default() += bytes(it));
+        while held.values().sum::<usize>() > room
+            && let Some((&leader, most)) = held.iter_mut().max_by_key(|(_, it)| **it)
         {
-            held -= bytes(&oldest);
+            let oldest = self.kept.extract_if(.., |_, it| it.leader == leader).next();
+            *most -= oldest.map_or(*most, |(_, it)| bytes(&it));
         }
-        self.forget_dropped_sets();
-    }
-
-    fn forget_dropped_sets(&mut self) {
         for ward in self.wards.values_mut() {
             ward.pushes.retain(|place, _| self.kept.contains_key(place));
             ward.drop_ended_rounds();

@@ -33,16 +33,28 @@ pub(crate) struct Statuses {
     /// Whether a block is arriving, and since when.
     is_busy: bool,
     busy_since: Time,
+    /// Until when a ward's word shows that the cluster is not idle.
+    roused_until: Time,
 }
 
 impl Statuses {
     pub(crate) fn wake_at(&self, env: &Env) -> Time {
         let settings = env.cluster.settings();
-        if !settings.partners || !settings.acknowledge || env.is_idle() {
+        if !settings.partners
+            || !settings.acknowledge
+            || (env.is_idle() && env.now >= self.roused_until)
+        {
             return Time::NEVER;
         }
         (self.sent_at + if self.is_busy { STATUS_PERIOD } else { QUIET_PERIOD })
             .max(self.busy_since)
+    }
+
+    /// Notes the status of a ward, which may have seen the first block after a pause although this node has not.
+    pub(super) fn note_status(&mut self, now: Time, status: &Status) {
+        if !status.blocks.is_empty() {
+            self.roused_until = now + PROMISED_WITHIN;
+        }
     }
 
     /// Notes that the first shred of a set has come.

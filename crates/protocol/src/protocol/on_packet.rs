@@ -344,7 +344,7 @@ impl Protocol {
             self.relay.relay_rebuilt(env, out, &mut self.relay_maps, coded, first_wave_sufficed);
         }
         if set.is_some_and(|set| !set.repaired) {
-            self.partners.note_rebuilt(env, coded);
+            self.partners.pushes.keep(env, coded);
         }
         let first_wave = self.relay.first_wave_id(env, &mut self.relay_maps, header.slot);
         if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave) {

@@ -85,6 +85,16 @@ fn partners_serve_the_nodes_that_the_first_wave_missed_at_no_cost_to_the_leader(
 }
 
 #[test]
+fn the_first_block_after_a_pause_reaches_a_node_that_saw_nothing_of_it() {
+    let mut net = Net::new(partnered(7, 7));
+    net.run_to_slot(200);
+    starve(&mut net, 6..7);
+    let block = net.publish(200, None, &bytes(100_000, 1));
+    net.run(1000);
+    assert_all_have(&net, block);
+}
+
+#[test]
 fn one_honest_partner_is_enough_when_the_others_withhold() {
     let mut net = Net::new(partnered(40, 30));
     net.run(1500);
@@ -156,6 +166,15 @@ fn laps_bring_a_block_whose_first_wave_and_every_status_are_lost() {
     (36..40).for_each(|node| net.nodes[node].linked = false);
     lose(&mut net, |_, _, body| first_wave_shred(body).is_some() || status_in(body).is_some());
     deliver(&mut net, 1_000_000);
+}
+
+#[test]
+fn a_path_that_has_become_longer_does_not_put_off_the_laps_beyond_the_promise() {
+    let mut net = Net::new(partnered(10, 10));
+    net.run(1000);
+    net.distance = |from, to| if from.min(to) == 0 { 120 } else { 3 };
+    starve(&mut net, 1..10);
+    deliver(&mut net, 100_000);
 }
 
 #[test]

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use kestrel_shred::{Shape, Slot};
 
+use super::audience::Audience;
 use super::first_wave::{FirstWave, SentSet};
+use crate::feedback::outcome::SlotOutcome;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::{Outputs, Priority};
@@ -81,13 +83,15 @@ impl Laps {
         out: &mut Outputs,
         maps: &mut RelayMaps,
         (pace, time_per_shred): (&mut RateLimiter, Duration),
-        (first_wave, ended): (&mut FirstWave, Time),
+        (first_wave, audience): (&mut FirstWave, &Audience),
     ) -> Option<Time> {
         self.is_behind = false;
-        if !env.cluster.settings().later_waves || env.now >= ended + WAVES_END_AFTER {
+        if !env.cluster.settings().later_waves
+            || env.now >= audience.first_wave_ended + WAVES_END_AFTER
+        {
             return None;
         } else if env.now >= self.review_at {
-            self.review(env, out, &mut first_wave.sets);
+            self.review(env, out, &mut first_wave.sets, audience.is_last_resort(env.now));
         }
         while let Some(lap) = self.queues.iter().position(|queue| !queue.is_empty()) {
             // A later lap may run less far ahead of the pace, and so yields to the earlier laps of the leader's other slots.
@@ -103,12 +107,23 @@ impl Laps {
         Some(self.review_at)
     }
 
+    /// Whether shreds are queued, and not just because the echo is silent.
+    pub(in crate::leader) fn is_urgent(&self) -> bool {
+        self.echo.is_heard() && self.queues.iter().any(|it| !it.is_empty())
+    }
+
+    /// How the waves of a block with these `sets` went, if the echo has said anything.
+    pub(in crate::leader) fn outcome(&self, sets: &[SentSet]) -> Option<SlotOutcome> {
+        let is_whole = sets.iter().all(|set| self.echo.is_confirmed(set.coded.header()));
+        self.echo.is_heard().then(|| SlotOutcome::of_own_slot(self.slot, is_whole))
+    }
+
     /// Asks the echo about each set, and queues what that calls for.
-    fn review(&mut self, env: &Env, out: &Outputs, sets: &mut [SentSet]) {
+    fn review(&mut self, env: &Env, out: &Outputs, sets: &mut [SentSet], is_last_resort: bool) {
         self.review_at = env.now + REVIEW_PERIOD;
         let epoch = env.cluster.epoch(self.slot);
         let observations = out.peers.observations(env.now, epoch);
-        self.echo.observe(env.now, sets[0].sent_at, epoch, &observations);
+        self.echo.observe(env.now, (sets[0].sent_at, is_last_resort), epoch, &observations);
         self.is_up = observations.iter().map(|it| it.is_up).collect();
         self.extras.resize(sets.len(), Extra::default());
         // Relays hold back a first wave that comes long after its slot (R6).
