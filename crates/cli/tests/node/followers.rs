@@ -96,7 +96,6 @@ async fn a_chain_of_followers_gets_blocks_and_proofs_and_fails_over() {
     net.signal(0, Signal::TERM);
     net.edit("node-0/node.toml", "[feed]", "[feed]\nanyone_up_to = 1");
     net.start(0);
-    // If the restart was slow, the other validator has not stayed ready, and cannot vouch for this one.
     net.up(0).await.set_last_root(None).await.unwrap();
     fed(last, key(&net, 0), 1).await;
     publish_until_pushed(&clients[1], last, &mut chain).await;

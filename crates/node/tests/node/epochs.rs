@@ -87,7 +87,6 @@ fn a_deleted_epoch_is_noticed_at_start_and_taken_again() {
         assert_eq!(other, Err(BadCluster::EpochTaken(Slot(1)).into()));
         node.add_epoch(spec).await?;
         assert_eq!(node.status().await?.tip, Some(fork));
-        // If the restart was slow, its one peer has not stayed ready, and cannot vouch for it.
         node.set_root(root).await?;
         told(&node, Event::Connected(publish(&nodes[1], Some(fork), b"new").await?)).await?;
         node.shutdown().await;
