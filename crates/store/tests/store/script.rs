@@ -153,14 +153,8 @@ impl Script {
         batch: &[Write],
         confirmed: &[bool],
     ) {
-        let confirmed = batch.iter().zip(confirmed).filter(|it| *it.1).map(|it| it.0.clone());
-        let mut confirmed = Vec::from_iter(confirmed);
-        // A witness is confirmed only by a later block or sync.
-        let synced = confirmed.iter().rposition(|it| matches!(it, Write::Block(..) | Write::Sync));
-        confirmed
-            .extract_if(synced.unwrap_or(0).., |it| matches!(it, Write::Witness(_)))
-            .for_each(drop);
-        let (mut least, mut most) = (after(before, &confirmed), after(before, batch));
+        let taken = batch.iter().zip(confirmed).filter(|it| *it.1).map(|it| it.0.clone());
+        let (mut least, mut most) = (after(before, &Vec::from_iter(taken)), after(before, batch));
         let (mut reader, found) = (frail.store.reader(), &frail.recovered);
         let all = [least.recovered(), found.clone(), most.recovered()];
 
@@ -197,6 +191,10 @@ impl Script {
         for &(slot, signer) in &found.proofs {
             assert_eq!(reader.proof_against(slot, signer), most.proof_against(slot, signer));
         }
+        // A witness is confirmed by a later block or sync, unless a write has failed between the two.
+        let flawless = &batch[..confirmed.iter().take_while(|&&it| it).count()];
+        let synced = flawless.iter().rposition(|it| matches!(it, Write::Block(..) | Write::Sync));
+        let mut before = after(before, &flawless[..synced.unwrap_or(0)]);
         for slot in (0..=self.slot).map(Slot) {
             let rooted = chain.iter().find(|block| block.slot == slot);
             if rooted.is_none() {
@@ -204,10 +202,12 @@ impl Script {
                 assert!(allowed.contains(&reader.noted_leader(slot)), "the note of {slot}");
             }
             let held = reader.witnesses(slot);
-            let sets = rooted.map_or(&[][..], |block| &self.blocks[block].sets);
-            let mut lost = least.witnesses(slot).into_iter().filter(|it| !held.contains(it));
-            let is_kept = lost.all(|it| sets.iter().any(|set| set.header() == it.header()));
-            assert!(is_kept, "a witness of {slot} is lost");
+            let mut lost = before.witnesses(slot).into_iter().filter(|it| !held.contains(it));
+            let covered = rooted.map_or(&[][..], |block| &self.blocks[block].sets);
+            assert!(
+                lost.all(|it| covered.iter().any(|set| set.header().id() == it.header().id())),
+                "a witness of {slot} is lost"
+            );
         }
     }
 }
