@@ -59,7 +59,6 @@ mod time;
 mod tree;
 mod wire;
 
-pub use chain::write_queue::{BLOCK_OVERHEAD_BYTES, DiskRoom};
 pub use cluster::auth::{Authenticator, NodeKeys, PathKeys};
 pub use cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,

@@ -42,7 +42,7 @@ impl SimDisk {
             Write::Witness(witness) => {
                 transfer(witness.shred().map_or(SignedHeader::BYTES, |it| it.as_bytes().len()))
             }
-            Write::Discard(_) | Write::UseReserve(_) => 0,
+            Write::Discard(_) => 0,
             _ if self.writes.back().is_some_and(shares_sync) => 0,
             _ => rates::SYNC,
         };
@@ -103,6 +103,5 @@ pub(crate) fn corrupt(store: &mut ModelStore, rng: &mut Rng) {
 }
 
 fn is_durable(write: &Write) -> bool {
-    write.set().is_none()
-        && !matches!(write, Write::Witness(_) | Write::Discard(_) | Write::UseReserve(_))
+    write.set().is_none() && !matches!(write, Write::Witness(_) | Write::Discard(_))
 }

@@ -4,6 +4,7 @@
 mod filling_disk;
 mod frail_archive;
 mod frail_disk;
+mod model_limit;
 mod model_store;
 mod page_cache;
 mod slow_disk;
@@ -12,6 +13,7 @@ pub mod store_contract;
 pub use filling_disk::FillingDisk;
 pub use frail_archive::{ArchiveFault, FrailArchive, Shelf, flipped};
 pub use frail_disk::{FrailDisk, Image, Machine};
+pub use model_limit::ModelLimit;
 pub use model_store::ModelStore;
 pub use page_cache::stays_unsynced;
 pub use slow_disk::SlowDisk;

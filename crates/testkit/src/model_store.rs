@@ -70,7 +70,6 @@ impl ModelStore {
         match write {
             Write::Drop(entries) => self.drop_all(&entries)?,
             Write::Discard(slot) => self.discard(slot),
-            Write::UseReserve(_) => {}
             Write::NoteLeader(slot, note) => {
                 self.unsaved_notes.insert(slot, note);
                 require(!self.full)?;

@@ -69,7 +69,6 @@ fn publish_code(error: &PublishError) -> Code {
         PublishError::NotReady
         | PublishError::Signer(..)
         | PublishError::DiskFault
-        | PublishError::DiskCrowded
         | PublishError::Backlog
         | PublishError::NotStored(_) => Code::Unavailable,
         PublishError::NotOpen(_) => Code::Aborted,

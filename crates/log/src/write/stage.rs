@@ -111,7 +111,6 @@ impl Writer {
                 self.log.discard(*slot, |_| true);
                 return Ok(Due::Now);
             }
-            Write::UseReserve(_) => return Ok(Due::Now),
             Write::Trial(bytes) => {
                 return self.log.make_room(Rank::Ordinary, *bytes, 0).map(|()| Due::AfterCommit);
             }

@@ -73,11 +73,6 @@ impl Finality {
         self.waiting.keys().next_back().map(|root| root.slot)
     }
 
-    /// Whether the node is more than `bytes` behind a chain that has not been seen to move on.
-    pub(crate) fn is_far_behind_a_halt(&self, bytes: u64) -> bool {
-        self.waiting.len() == 1 && self.trail.traced_bytes() > bytes
-    }
-
     /// The named roots, and the blocks that are known to be their ancestors.
     pub(crate) fn covered(&self, forks: &Forks) -> BTreeSet<BlockRef> {
         let mut covered = BTreeSet::new();

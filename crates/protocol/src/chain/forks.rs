@@ -120,11 +120,6 @@ impl Forks {
         connected
     }
 
-    /// Whether any block is held that only filling in can judge.
-    pub(crate) fn holds_any_before_start(&self) -> bool {
-        !self.before_start.is_empty()
-    }
-
     /// The block before the start with this name, if it is held.
     pub(crate) fn held_before_start(&self, block: BlockRef) -> Option<BlockInfo> {
         self.before_start.get(&block).copied()
@@ -257,13 +252,6 @@ impl Forks {
     pub(crate) fn in_slots(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = BlockInfo> {
         let from_first = self.blocks.range(first_of(*slots.start())..).map(|(_, entry)| entry.info);
         from_first.take_while(move |info| info.block.slot <= *slots.end())
-    }
-
-    /// Whether `slot` is the root's, or has a connected block. `None` stands for genesis.
-    pub(crate) fn is_slot_connected(&self, slot: Option<Slot>) -> bool {
-        let has_connected =
-            |slot| self.in_slots(slot..=slot).any(|it| self.is_connected(Some(it.block)));
-        slot == self.root.map(|root| root.slot) || slot.is_some_and(has_connected)
     }
 
     /// The held `block` and its ancestors, backwards, as far as they are held.

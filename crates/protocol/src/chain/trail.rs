@@ -1,7 +1,7 @@
 //! The way from the durable root to the roots that the client has named (D8).
 //!
-//! A block's id proves its ancestors, but only backwards, and a disk with a limit can take a long
-//! chain only forwards: each block must be rooted before it can move to the archive. So the chain is
+//! A block's id proves its ancestors, but only backwards, while the root can move only forwards.
+//! So the chain is
 //! first *traced* backwards by its headers alone, and then fetched and rooted from its oldest block.
 //!
 //! The trail holds one chain, and the client's latest call decides which: that root is the *target*. A target
@@ -50,14 +50,12 @@ pub(crate) struct Trail {
     target: Option<BlockRef>,
     /// The awaited start, which is fetched whatever the target is.
     start: Option<NamedRoot>,
-    /// The blocks that the latest frontier had to fetch.
-    next: Vec<BlockRef>,
+    /// The oldest block that the latest frontier had to fetch.
+    next: Option<BlockRef>,
     /// The blocks that have turned out not to descend from the root, until they are taken.
     lost: Vec<BlockRef>,
     /// A named root that has turned out not to descend from the awaited start, until it is taken.
     pub(crate) passes_start: Option<BlockRef>,
-    /// The latest slot whose block has had its turn to be fetched, by the disk's room or by its wait for that.
-    granted: Option<Slot>,
 }
 
 impl Trail {
@@ -98,11 +96,6 @@ impl Trail {
         start.into_iter().chain(self.chain.blocks()).chain(self.candidate.blocks())
     }
 
-    /// The bytes of the blocks that have been traced.
-    pub(crate) fn traced_bytes(&self) -> u64 {
-        self.chain.0.values().filter_map(|entry| entry.traced).map(|traced| traced.bytes).sum()
-    }
-
     pub(crate) fn contains(&self, block: BlockRef) -> bool {
         self.chain.contains(block)
             || self.candidate.contains(block)
@@ -115,21 +108,9 @@ impl Trail {
         self.start.map(|it| it.block).into_iter().chain(oldest.into_iter().flatten())
     }
 
-    /// Whether `slot` has one of the oldest blocks, and that is known to lead on from the root. A named
-    /// root that is still being traced may be any distance away. The block must have had its turn, since
-    /// the oldest blocks together may be larger than the disk's limit.
-    pub(crate) fn is_next(&self, slot: Slot) -> bool {
-        Some(slot) <= self.granted && self.next.iter().any(|block| block.slot == slot)
-    }
-
-    /// Notes that it is the turn of the block in `slot`. That is never taken back, since its shreds may be on their way.
-    pub(crate) fn grant(&mut self, slot: Slot) {
-        self.granted = self.granted.max(Some(slot));
-    }
-
     /// The oldest block that the latest frontier had to fetch.
     pub(crate) fn next_block(&self) -> Option<BlockRef> {
-        self.next.first().copied()
+        self.next
     }
 
     /// Follows the links that are known, and returns what it takes to go further.
@@ -138,7 +119,7 @@ impl Trail {
         let mut frontier = self.find_frontier(forks);
         // The candidate goes first, since the chain may be a dead fork whose requests take all of the pace.
         frontier.to_trace.splice(..0, candidate);
-        self.next = frontier.to_fetch.iter().map(|&(block, ..)| block).collect();
+        self.next = frontier.to_fetch.first().map(|&(block, ..)| block);
         frontier
     }
 

@@ -1,14 +1,11 @@
-//! Tracks the writes that wait for the store: whether the store keeps up, whether its writes
-//! succeed, and how much room it has.
+//! Tracks the writes that wait for the store: whether the store keeps up, and whether its writes succeed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_shred::{PublicKey, Set, SetId, Slot};
 
-use crate::BlockInfo;
-use crate::chain::patience::Patience;
-use crate::ingest::assembly::Assembly;
+use crate::chain::bulk_queue::BulkQueue;
 use crate::io::action::Event;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
@@ -40,83 +37,10 @@ const FAILURE_BACKOFF: Duration = ms(500);
 /// A disk that has failed, and has had nothing to write for this long since, is tried again.
 const IDLE_AFTER_FAILURE: Duration = ms(2000);
 
-/// About what a block takes on disk beyond its bytes: two copies of its manifest, and padding to whole pages.
-pub const BLOCK_OVERHEAD_BYTES: u64 = 3 * 4096;
-
-/// About what each set adds to those two copies.
-const SET_ENTRY_BYTES: u64 = 400;
-
-/// The room for blocks on a disk that has a limit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DiskRoom {
-    /// The most bytes of blocks that the disk should hold.
-    pub limit_bytes: u64,
-    /// How far below the limit it is.
-    pub free_bytes: u64,
-    /// How far over the limit it is.
-    pub excess_bytes: u64,
-    /// Whether more room is going to be freed without any further write, unless there is room for
-    /// a few of the largest blocks already.
-    pub is_freeing: bool,
-}
-
-/// How much of a disk's limit is taken by blocks that do not connect to the root (D8). No archive can
-/// free those, so if they filled the disk, the node could never fetch the blocks that connect them.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Crowding {
-    /// What those blocks take, with the padding of their sets.
-    loose_bytes: u64,
-    /// The most that the next set can add to that. The first is let in whatever its size.
-    next_bytes: u64,
-    limit_bytes: u64,
-    /// How far the disk is over its limit; 0 while the disk itself is nearly full.
-    excess_bytes: u64,
-    /// The oldest slot that the trees have fed lately. Earlier blocks belong to a gap, which must not take
-    /// the room of the new ones.
-    first_new_slot: Option<Slot>,
-}
-
-impl Crowding {
-    pub(crate) fn is_over_half(self) -> bool {
-        self.loose_bytes > self.limit_bytes / 2
-    }
-
-    /// Whether there is room for another such block in `slot`, which the client may have asked for.
-    ///
-    /// A disk that is over its limit keeps every block of the chain in the end, so refusing a new one
-    /// would only make it late. So new blocks get their share of all that the disk holds.
-    pub(crate) fn has_room(self, slot: Slot, is_asked: bool) -> bool {
-        let is_new = self.first_new_slot.is_some_and(|first| slot >= first);
-        let share = |whole: u64| if is_asked { whole / 4 * 3 } else { whole / 2 };
-        let held = self.limit_bytes.saturating_add(self.excess_bytes);
-        self.loose_bytes + self.next_bytes <= share(if is_new { held } else { self.limit_bytes })
-    }
-
-    /// Whether those blocks have used up their half of the limit.
-    pub(crate) fn is_crowded(self) -> bool {
-        self.loose_bytes + self.next_bytes > self.limit_bytes / 2
-    }
-
-    /// What is free of the half of the limit that is kept for the chain, if new blocks have taken the disk over it.
-    pub(crate) fn room_for_the_chain(self) -> u64 {
-        let beyond_half = self.loose_bytes.saturating_sub(self.limit_bytes / 2);
-        if self.excess_bytes > 0 { beyond_half.saturating_sub(self.excess_bytes) } else { 0 }
-    }
-
-    /// Whether both the blocks that connect and those that do not have used up half of the limit.
-    fn are_both_halves_full(self) -> bool {
-        self.is_crowded()
-            && self.loose_bytes.saturating_sub(self.limit_bytes / 2) < self.excess_bytes
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct WriteQueue {
-    /// The room as it was last measured, less what has been queued; `None` if there is no limit.
-    room: Option<DiskRoom>,
-    patience: Patience,
-    /// Whether the disk itself is nearly full, whatever its limit.
-    pub(crate) is_disk_low: bool,
+    pub(crate) bulk: BulkQueue,
+    /// The bytes of all other sets.
     queued_bytes: usize,
     queued_notes: usize,
     /// The latest note, if its write has failed, and when to try it again.
@@ -129,7 +53,7 @@ pub(crate) struct WriteQueue {
     has_written_since: bool,
     /// Whether a [`Write::Trial`] is under way.
     is_trying: bool,
-    /// The sets of the blocks that may take the store's reserve, at most two, and when a write of one last failed.
+    /// The sets of the block that may take the store's reserve, and when a write of one last failed.
     reserved_for: Vec<SetId>,
     reserve_failed_at: Option<Time>,
 }
@@ -140,7 +64,7 @@ impl WriteQueue {
     }
 
     pub(crate) fn queued_bytes(&self) -> usize {
-        self.queued_bytes
+        self.queued_bytes + self.bulk.bytes()
     }
 
     /// Tries the disk if only a write can end its fault, and none seems to be coming. That happens in a halt.
@@ -154,7 +78,7 @@ impl WriteQueue {
         if is_due && !self.has_written_since && !std::mem::replace(&mut self.is_trying, true) {
             let set_bytes = env.cluster.settings().coding.set_bytes();
             let largest_set = set_bytes.min(env.cluster.largest_block_bytes());
-            out.write(Write::Trial(largest_set + BLOCK_OVERHEAD_BYTES as usize));
+            out.write(Write::Trial(largest_set));
         }
     }
 
@@ -174,95 +98,13 @@ impl WriteQueue {
             && failed_at.is_none_or(|at| now > at + FAILURE_BACKOFF)
     }
 
-    /// Lets the blocks of these sets take the space that the store has set aside.
-    pub(crate) fn use_reserve(&mut self, out: &mut Outputs, sets: Vec<SetId>) {
-        if sets != self.reserved_for {
-            self.reserved_for.clone_from(&sets);
-            out.write(Write::UseReserve(sets));
-        }
+    /// Lets the block of these sets take the space that the store has set aside.
+    pub(crate) fn reserve_for(&mut self, sets: Vec<SetId>) {
+        self.reserved_for = sets;
     }
 
-    pub(crate) fn set_room(&mut self, env: &Env, room: DiskRoom) {
-        self.patience.pass_time(env, self.is_short(env));
-        let free_bytes = room.free_bytes.saturating_sub(self.queued_bytes as u64);
-        self.room = Some(DiskRoom { free_bytes, ..room });
-    }
-
-    pub(crate) fn limit_bytes(&self) -> Option<u64> {
-        Some(self.room?.limit_bytes)
-    }
-
-    /// How crowded the disk is with the `loose` blocks. The next set has `offered` bytes, if that is known.
-    pub(crate) fn crowding(
-        &self,
-        env: &Env,
-        assembly: &Assembly,
-        loose: impl Iterator<Item = BlockInfo>,
-        offered: Option<u32>,
-    ) -> Crowding {
-        let lately = env.cluster.clock().missing_after();
-        let is_new = |&slot: &Slot| env.now < assembly.fed_by_tree(slot) + lately;
-        let Some(room) = self.room else { return Crowding::default() };
-        let set_bytes = env.cluster.settings().coding.set_bytes() as u64;
-        let mut loose_bytes =
-            assembly.unclaimed_bytes().saturating_sub(offered.unwrap_or(0).into());
-        let mut full_sets = loose_bytes / set_bytes;
-        for len in loose.map(|info| u64::from(info.len)) {
-            loose_bytes += len + BLOCK_OVERHEAD_BYTES;
-            full_sets += len / set_bytes;
-        }
-        let padding = set_bytes.next_multiple_of(4096) - set_bytes + SET_ENTRY_BYTES;
-        let largest_set = set_bytes.min(env.cluster.largest_block_bytes() as u64);
-        let next = offered.map_or(largest_set, |len| largest_set.min(len.into()));
-        let next_bytes = next + next / set_bytes * padding + BLOCK_OVERHEAD_BYTES;
-        Crowding {
-            loose_bytes: loose_bytes + full_sets * padding,
-            next_bytes: if loose_bytes > 0 { next_bytes } else { 0 },
-            limit_bytes: room.limit_bytes,
-            excess_bytes: if self.is_disk_low { 0 } else { room.excess_bytes },
-            first_new_slot: assembly.slots().find(is_new),
-        }
-    }
-
-    /// Whether less room is left than a block of the largest size takes.
-    pub(crate) fn is_at_limit(&self, env: &Env) -> bool {
-        self.room.is_some_and(|room| room.free_bytes < largest_block(env))
-    }
-
-    /// How many bytes of old blocks may be fetched now (D8). Room is left for the next new block. If no
-    /// more is going to be freed, waiting would not help, so one block is always allowed.
-    pub(crate) fn catch_up_bytes(&self, env: &Env) -> u64 {
-        let Some(DiskRoom { free_bytes, is_freeing, .. }) = self.room else { return u64::MAX };
-        let largest_block = largest_block(env);
-        free_bytes.saturating_sub(largest_block).max(if is_freeing { 0 } else { largest_block })
-    }
-
-    /// Whether old blocks have to wait for room.
-    fn is_short(&self, env: &Env) -> bool {
-        self.is_at_limit(env) || self.catch_up_bytes(env) < largest_block(env)
-    }
-
-    /// How many old blocks may be fetched although they do not fit the limit (D8). That must not fill the
-    /// disk itself. But if it has filled, only the next block can free it.
-    pub(crate) fn overdue_blocks(&mut self, env: &Env, crowding: Crowding) -> usize {
-        let is_short = self.is_short(env);
-        self.patience.pass_time(env, is_short);
-        if crowding.are_both_halves_full() {
-            // More waiting would not keep the limit, and the new blocks would use up their share meanwhile.
-            self.patience.run_out();
-        }
-        let may_exceed = is_short && (!self.is_disk_low || self.has_fault());
-        if may_exceed { self.patience.overdue_blocks(env) } else { 0 }
-    }
-
-    /// Whether no room at all has been made for a long time.
-    pub(crate) fn has_waited_long(&self) -> bool {
-        self.patience.has_waited_long()
-    }
-
-    /// Notes that repair has brought the first block of a slot.
-    pub(crate) fn note_fetched(&mut self, env: &Env) {
-        self.patience.note_fetched(env);
+    pub(crate) fn is_reserved_for(&self, set: SetId) -> bool {
+        self.reserved_for.contains(&set)
     }
 
     /// Notes that the store has been asked to record a slot that this node leads.
@@ -276,7 +118,8 @@ impl WriteQueue {
 
     /// How many more bytes may wait for the disk, if this node's own blocks hold `unrecorded` bytes.
     fn spare_bytes(&self, env: &Env, unrecorded: usize) -> usize {
-        let waiting = self.queued_bytes + if self.is_stalled(env.now) { unrecorded } else { 0 };
+        let waiting = self.queued_bytes
+            + if self.is_stalled(env.now) { unrecorded + self.bulk.bytes() } else { 0 };
         MAX_QUEUED_BYTES.max(2 * env.cluster.largest_block_bytes()).saturating_sub(waiting)
     }
 
@@ -298,12 +141,8 @@ impl WriteQueue {
         if taken {
             self.queued_at.push_back(env.now);
             self.queued_bytes += set.data().len();
-            if let Some(room) = &mut self.room {
-                let overhead = if set.header().last { BLOCK_OVERHEAD_BYTES } else { 0 };
-                room.free_bytes =
-                    room.free_bytes.saturating_sub(set.data().len() as u64 + overhead);
-            }
-            out.write(Write::Set(set));
+            let is_final = self.is_reserved_for(set.header().id());
+            out.write(if is_final { Write::FinalSet(set) } else { Write::Set(set) });
         }
         taken
     }
@@ -342,16 +181,15 @@ impl WriteQueue {
             self.failed_note = result.is_err().then(|| (env.now + NOTE_RETRY, slot, note));
             return;
         }
-        if matches!(write, Write::Set(_) | Write::Lead(_)) {
+        if matches!(write, Write::Set(_) | Write::FinalSet(_) | Write::Lead(_)) {
             self.queued_at.pop_front();
         }
-        if let Write::Set(set) = write {
+        if let Write::Set(set) | Write::FinalSet(set) = write {
             debug_assert!(self.queued_bytes >= set.data().len(), "the set was never queued");
             self.queued_bytes = self.queued_bytes.saturating_sub(set.data().len());
         }
-        if let (Write::Root(_), Some(room)) = (write, &mut self.room) {
-            // Rooted blocks can move to the archive, although the last measurement knew of none.
-            room.is_freeing = true;
+        if let Write::BulkSet(set) = write {
+            self.bulk.finish(out, set);
         }
         self.is_trying &= !matches!(write, Write::Trial(_));
         // A full disk still overwrites its state in place, and takes the next finalized block from its reserve.
@@ -363,7 +201,7 @@ impl WriteQueue {
         };
         if result.is_err() {
             let set = match write {
-                Write::Set(set) => Some(set.header().id()),
+                Write::FinalSet(set) => Some(set.header().id()),
                 Write::Block(info, _) => Some(info.block.id.into()),
                 _ => None,
             };
@@ -376,7 +214,7 @@ impl WriteQueue {
             }
         } else {
             self.has_written_since |= took_space;
-            if matches!(write, Write::Set(set) if !self.reserved_for.contains(&set.header().id())) {
+            if matches!(write, Write::Set(_) | Write::BulkSet(_)) {
                 self.try_disk_after(FAILURE_BACKOFF, env, out);
             }
             self.end_fault_if_over(env, out);
@@ -390,8 +228,4 @@ impl WriteQueue {
             out.emit(Event::DiskRecovered);
         }
     }
-}
-
-fn largest_block(env: &Env) -> u64 {
-    env.cluster.largest_block_bytes() as u64 + BLOCK_OVERHEAD_BYTES
 }

@@ -291,14 +291,6 @@ impl Assembly {
         }
     }
 
-    /// The bytes of the sets that have been stored, and that belong to no block yet.
-    pub(crate) fn unclaimed_bytes(&self) -> u64 {
-        let sets = self.slots.values().flat_map(SlotState::sets);
-        sets.filter(|set| set.stage.is_whole() && !set.claimed)
-            .map(|set| u64::from(set.header.len))
-            .sum()
-    }
-
     /// The blocks that have been handed to the store, and that the node still `lacks`.
     pub(crate) fn blocks_being_written(
         &self,

@@ -56,10 +56,6 @@ pub enum PublishError {
     #[error("the parent must be of an earlier slot, the one in its id, and not below the root")]
     BadParent,
     #[error(
-        "the parent does not connect to the root yet, and the disk has no room for more blocks that do not"
-    )]
-    DiskCrowded,
-    #[error(
         "this node has yet to send or store the blocks of earlier slots; its link, its signer or its disk is too slow"
     )]
     Backlog,

@@ -70,7 +70,7 @@ impl Dropped {
 /// How many of the latest slots with [witnesses](Write::Witness) a node keeps in mind. It asks the store for the others.
 pub const KEPT_WITNESSES: usize = 1024;
 
-/// One change to the store. Every write except `Set`, `Witness`, `Discard` and `UseReserve` must be durable
+/// One change to the store. Every write except a set, `Witness` and `Discard` must be durable
 /// before it is acknowledged. Any write may be repeated, and a write that fails must leave everything
 /// else as it was.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -101,9 +101,6 @@ pub enum Write {
     Drop(Vec<Dropped>),
     /// Drop the slot's sets that no block has claimed.
     Discard(Slot),
-    /// Let these sets, in place of any named before, and their blocks take the space that the store has
-    /// set aside. They are of the next finalized block or the start's parent, which it takes to free a full disk.
-    UseReserve(Vec<SetId>),
     /// Keep a witness for ever, and make it readable at once. A shred takes the place of its set's header. The store
     /// may forget a slot's witnesses once all of them are of its rooted block. A witness is durable once a later
     /// `Block` or `Sync` has succeeded, if no write but a `Set` has failed in between, and once the store is closed.

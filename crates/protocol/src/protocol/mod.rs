@@ -290,9 +290,6 @@ impl Protocol {
             Err(PublishError::AlreadySigned(slot))
         } else if self.may_precede_start(slot) {
             Err(PublishError::BeforeStart(slot))
-        } else if !self.forks.is_connected(parent) && self.crowding(None).is_over_half() {
-            // A node stores its own blocks whatever the limit, and no archive could free this one (D8).
-            Err(PublishError::DiskCrowded)
         } else if !self
             .write_queue
             .has_room_to_lead(&self.env, self.leader.unrecorded_bytes(&self.env))

@@ -3,7 +3,6 @@
 
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::chain::write_queue::{Crowding, DiskRoom};
 use crate::io::action::Event;
 use crate::io::errors::{RootError, RootStatus};
 use crate::io::storage::{BlockInfo, Write};
@@ -144,23 +143,6 @@ impl Protocol {
         self.fill_next();
     }
 
-    /// Tells the protocol how much room a disk with a limit has left. Until this is called, there
-    /// is no limit.
-    pub fn set_disk_room(&mut self, now: Time, room: DiskRoom) {
-        self.advance_to(now);
-        self.write_queue.set_room(&self.env, room);
-        self.fill_next();
-        if self.finality.latest_waiting().is_some() {
-            self.repair.schedule_round(now);
-        }
-    }
-
-    /// Tells the protocol whether the disk itself is nearly full. While it is, old blocks wait for room
-    /// within the limit however long that takes.
-    pub fn set_disk_low(&mut self, is_low: bool) {
-        self.write_queue.is_disk_low = is_low;
-    }
-
     /// The first block of the rooted chain; `None` if the node has the chain from genesis.
     pub fn start(&self) -> Option<BlockInfo> {
         self.forks.start()
@@ -223,57 +205,18 @@ impl Protocol {
     }
 
     /// Adds the start's parent to the chain if it is held, and otherwise fetches it if the client
-    /// has asked for that, or the disk needs it. One block at a time bounds what filling in can take
+    /// has asked for that. One block at a time bounds what filling in can take
     /// from the running slots.
     pub(super) fn fill_next(&mut self) {
         let Some(parent) = self.forks.parent_of_start() else { return };
         let is_asked = self.records.instructions.fill_from.is_some_and(|from| from <= parent.slot);
-        let has_room = self.write_queue.catch_up_bytes(&self.env)
-            >= self.env.cluster.largest_block_bytes() as u64;
         if self.forks.held_before_start(parent).is_some() {
             if !std::mem::replace(&mut self.is_extending, true) {
                 self.out.write(Write::Extend(parent));
             }
-        } else if (is_asked || self.must_fill())
-            && has_room
-            && self.repair.want(parent, Reason::Fill)
-        {
+        } else if is_asked && self.repair.want(parent, Reason::Fill) {
             self.ingest.assembly.forget(&mut self.out, |slot| slot == parent.slot);
             self.repair.schedule_round(self.env.now);
         }
-    }
-
-    /// Whether blocks before the start may be what fills the disk. They can move to the archive or be pruned
-    /// only once filling in has reached them. Over the limit, each block on the way there moves at once.
-    fn must_fill(&self) -> bool {
-        self.write_queue.has_fault()
-            && self.write_queue.is_at_limit(&self.env)
-            && self.forks.holds_any_before_start()
-    }
-
-    /// The block that is being filled in to free the disk, and so may take the store's reserve.
-    pub(super) fn freeing_fill(&self) -> Option<BlockRef> {
-        let is_wanted = |&parent: &_| self.repair.wants().reason(parent) == Some(Reason::Fill);
-        self.forks.parent_of_start().filter(is_wanted).filter(|_| self.must_fill())
-    }
-
-    /// How many old blocks may be fetched although they do not fit the limit (D8). That is for keeping up
-    /// with the chain, so a history that is larger than the whole limit waits longer while the chain stands still.
-    pub(super) fn overdue_blocks(&mut self, crowding: Crowding) -> usize {
-        let overdue = self.write_queue.overdue_blocks(&self.env, crowding);
-        let may_wait = overdue > 0 && !self.write_queue.has_waited_long();
-        let limit = self.write_queue.limit_bytes().filter(|_| may_wait);
-        if limit.is_some_and(|it| self.finality.is_far_behind_a_halt(it)) { 0 } else { overdue }
-    }
-
-    /// How much of a disk with a limit is taken by blocks that do not connect to the root (D8). That
-    /// leaves out `offered` bytes, which have been rebuilt and not yet stored. If they counted, repair
-    /// could find room for a set that the store then had none for, and fetch it for ever.
-    pub(super) fn crowding(&self, offered: Option<u32>) -> Crowding {
-        let assembly = &self.ingest.assembly;
-        let loose = self.forks.iter().filter(|(_, is_connected)| !is_connected);
-        let coming = assembly.blocks_being_written(|block| self.forks.lacks(block));
-        let blocks = loose.map(|(info, _)| info).chain(coming);
-        self.write_queue.crowding(&self.env, assembly, blocks, offered)
     }
 }

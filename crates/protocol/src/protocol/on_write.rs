@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_shred::{BlockRef, CodedSet, Header, Slot};
+use kestrel_shred::{BlockRef, CodedSet, Header, Set, Slot};
 
 use crate::chain::forks::Trace;
 use crate::equivocation::versions::SHOWN_TO;
@@ -11,6 +11,7 @@ use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::storage::{BlockInfo, Dropped, Write, WriteFailed};
 use crate::protocol::Protocol;
+use crate::repair::walk::is_long_past;
 use crate::repair::wants::Reason;
 use crate::time::Time;
 
@@ -18,9 +19,11 @@ impl Protocol {
     /// Stores a whole set, followed at once by any block that the set completes.
     pub(super) fn store_set(&mut self, coded: &CodedSet) {
         let (header, unrecorded) = (coded.header(), self.leader.unrecorded_bytes(&self.env));
-        if !self.has_room_for(header)
-            || !self.write_queue.offer(&self.env, &mut self.out, coded.set(), unrecorded)
-        {
+        let is_taken = match self.is_bulk(header) {
+            true => self.write_queue.bulk.offer(&mut self.out, coded.set()),
+            false => self.write_queue.offer(&self.env, &mut self.out, coded.set(), unrecorded),
+        };
+        if !is_taken {
             self.out.count(Counter::UnstoredSets);
             return self.ingest.assembly.decline_set(header.slot, header.number, header.id());
         }
@@ -28,8 +31,11 @@ impl Protocol {
     }
 
     /// Stores the blocks of `slot` that are whole. One that is being voided must wait, or the voiding
-    /// would remove its new copy.
+    /// would remove its new copy. So must one whose sets the store may yet put off.
     fn store_blocks(&mut self, slot: Slot) {
+        if self.write_queue.bulk.has(slot) {
+            return;
+        }
         self.ingest.assembly.commit(&mut self.out, slot, |info| {
             let block = info.block;
             let is_needed = (self.forks.lacks(block) && !self.finality.is_closing(block.slot))
@@ -38,17 +44,22 @@ impl Protocol {
         });
     }
 
-    /// Whether the disk's limit allows a set to be stored. Blocks that may not connect to the root for a
-    /// long time must not take the room that the node needs to catch up (D8).
-    fn has_room_for(&self, header: &Header) -> bool {
-        self.write_queue.limit_bytes().is_none()
-            || self.forks.is_slot_connected(header.parent_slot)
-            || header.signer == self.env.public_key
-            || self.repair.wants().is_refetching(header.slot)
-            || self.finality.trail.is_next(header.slot)
-            || self
-                .crowding(Some(header.len))
-                .has_room(header.slot, self.repair.wants().is_asked(header.slot))
+    /// Whether a set can wait for room (D8). Consensus needs the live slots, and the root and its descendants
+    /// once they have been held.
+    fn is_bulk(&self, header: &Header) -> bool {
+        let (slot, assembly) = (header.slot, &self.ingest.assembly);
+        let is_recent = self.forks.root().is_none_or(|root| slot >= root.slot);
+        is_long_past(&self.env, assembly, slot)
+            && assembly.find(slot, Some(header.number), header.id()).is_some_and(|it| it.repaired)
+            && !(is_recent && self.repair.wants().is_refetching(slot))
+            && !self.write_queue.is_reserved_for(header.id())
+    }
+
+    /// Takes back the set of a [`Write::BulkSet`] for which the store has no room now, in place of that write's
+    /// result. This is no fault, and the set is offered again.
+    pub fn handle_no_room(&mut self, now: Time, set: Set) {
+        self.advance_to(now);
+        self.write_queue.bulk.put_off(now, set);
     }
 
     /// Handles the result of an [`Action::Write`](crate::Action::Write).
@@ -60,6 +71,7 @@ impl Protocol {
     ) {
         self.advance_to(now);
         let (env, out) = (&self.env, &mut self.out);
+        let had_bulk_room = self.write_queue.bulk.has_room();
         // Pruning a block can remove sets that an unfinished version shares with it. Such versions
         // share a parent, so the unfinished one has lost too, and a failure to store it is no disk
         // fault.
@@ -70,10 +82,13 @@ impl Protocol {
         }
         self.witnesses.handle_write_result(out, &write, result);
         match (write, result) {
-            (Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set), Ok(()))
-                if self.repair.wants().is_refetching(set.header().slot) => {}
-            (Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set), Ok(())) => {
-                self.ingest.assembly.stored(out, set.header(), set.header().id())
+            (Write::Set(set) | Write::FinalSet(set), Ok(())) => self.set_stored(set.header()),
+            (Write::BulkSet(set), Ok(())) => {
+                self.set_stored(set.header());
+                self.store_blocks(set.header().slot);
+                if !had_bulk_room && self.write_queue.bulk.has_room() {
+                    self.repair.schedule_round(now);
+                }
             }
             (Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set), Err(_)) => {
                 let header = set.header();
@@ -126,7 +141,13 @@ impl Protocol {
             }
             // Whatever a failed discard leaves behind is removed when the store is next opened.
             (Write::Discard(_), _) => {}
-            (Write::UseReserve(_) | Write::Trial(_), _) => {}
+            (Write::Trial(_), _) => {}
+        }
+    }
+
+    fn set_stored(&mut self, header: &Header) {
+        if !self.repair.wants().is_refetching(header.slot) {
+            self.ingest.assembly.stored(&mut self.out, header, header.id());
         }
     }
 
@@ -151,7 +172,6 @@ impl Protocol {
         if self.forks.parent_of_start() == Some(info.block) {
             return self.filled(info);
         }
-        let is_crowded = self.crowding(None).is_crowded();
         let (block, env, out) = (info.block, &self.env, &mut self.out);
         // A block can be written more than once, and may have been rooted between the writes (D2,
         // I6).
@@ -175,10 +195,6 @@ impl Protocol {
             self.deadlines.note_broadcast(env, out, &self.forks, block.slot);
         }
         let repaired = self.ingest.assembly.was_repaired(block);
-        if repaired && self.forks.versions(block.slot) == 0 {
-            // If every version counted, a leader that signs many could use up the pace of catching up (D8).
-            self.write_queue.note_fetched(env);
-        }
         let later_wave = self.ingest.assembly.needed_later_wave(block);
         out.emit(Event::Complete { info, repaired, later_wave });
         self.following.upstreams.note_block(env, out, block.slot);
@@ -188,8 +204,8 @@ impl Protocol {
 
         let inherited = reason.filter(|&it| it == Reason::Asked).unwrap_or(Reason::Ancestor);
         match self.repair.want_chain(&self.forks, block, inherited) {
-            // The way to a root, and a gap on a crowded disk, are fetched forwards.
-            Trace::Connected if self.finality.latest_waiting().is_none() && !is_crowded => {}
+            // The way to a root is fetched forwards.
+            Trace::Connected if self.finality.latest_waiting().is_none() => {}
             Trace::Connected | Trace::Lacks(_) => self.repair.schedule_round(self.env.now),
             Trace::Lost => self.finality.refuse_lost(&mut self.out, &self.forks),
         }
@@ -200,17 +216,8 @@ impl Protocol {
     /// Fetches a held block again, since the store has found it damaged (D3). The client is not
     /// told of the block a second time.
     pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
-        self.fetch_again(now, block, Reason::Damaged);
-    }
-
-    /// The same for a block that the archive has lost, which waits for room within the disk's limit (D8).
-    pub fn handle_archive_loss(&mut self, now: Time, block: BlockRef) {
-        self.fetch_again(now, block, Reason::Lost);
-    }
-
-    fn fetch_again(&mut self, now: Time, block: BlockRef, reason: Reason) {
         self.advance_to(now);
-        if self.forks.keeps(block) && self.repair.want(block, reason) {
+        if self.forks.keeps(block) && self.repair.want(block, Reason::Damaged) {
             self.ingest.assembly.forget(&mut self.out, |slot| slot == block.slot);
             self.repair.schedule_round(now);
         }
@@ -218,6 +225,6 @@ impl Protocol {
 
     /// Whether `block` has been [found damaged](Self::handle_damage), and is not stored again yet.
     pub fn is_mending(&self, block: BlockRef) -> bool {
-        self.repair.wants().reason(block) >= Some(Reason::Lost)
+        self.repair.wants().reason(block) == Some(Reason::Damaged)
     }
 }

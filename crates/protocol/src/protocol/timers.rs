@@ -45,6 +45,7 @@ enum Timer {
     AnswersToGuests,
     Feeds,
     Pruning,
+    BulkWrites,
     Sweep,
 }
 
@@ -107,6 +108,7 @@ impl Protocol {
             Timer::Readiness => self.readiness.wake_at(),
             Timer::Repair => self.repair.wake_at(),
             Timer::Pruning => self.finality.wake_at(),
+            Timer::BulkWrites => self.write_queue.bulk.wake_at(),
             Timer::Sweep => self.sweep_at,
         }
     }
@@ -154,6 +156,7 @@ impl Protocol {
             Timer::Readiness => self.update_readiness(),
             Timer::Repair => self.repair_round(),
             Timer::Pruning => self.finality.tick(env, out),
+            Timer::BulkWrites => self.write_queue.bulk.tick(out),
             Timer::Sweep => self.sweep(),
         }
     }
@@ -205,11 +208,8 @@ impl Protocol {
         if self.env.cluster.settings().repair {
             let delay = ms(self.env.cluster.settings().repair_delay_ms.into());
             self.repair.set_guests(self.following.greeter.all());
-            let crowding = self.crowding(None);
-            let overdue_blocks = self.overdue_blocks(crowding);
             let may_use_reserve = self.write_queue.may_use_reserve(self.env.now)
                 && self.finality.waits_only_for_blocks(&self.forks);
-            let freeing_fill = self.freeing_fill().filter(|_| may_use_reserve);
             let held = Holdings {
                 assembly: &self.ingest.assembly,
                 forks: &self.forks,
@@ -219,23 +219,12 @@ impl Protocol {
                 long_over: self.status_poller.reached_by(self.env.now - delay),
                 may_fetch: self.write_queue.has_room(self.env.now),
                 may_use_reserve,
-                freeing_fill,
-                overdue_blocks,
-                catch_up_bytes: self
-                    .write_queue
-                    .catch_up_bytes(&self.env)
-                    .max(self.crowding(None).room_for_the_chain()),
-                crowding,
-                is_at_limit: self.write_queue.is_at_limit(&self.env) && overdue_blocks == 0,
-                left_to_trail: self.write_queue.limit_bytes().and(self.finality.latest_waiting()),
+                may_fetch_bulk: self.write_queue.bulk.has_room(),
             };
             self.finality.aim_trail(self.env.now, &self.forks);
             self.repair.tick(&self.env, &mut self.out, held, &mut self.finality.trail);
-            let next = self.finality.trail.next_block().filter(|_| may_use_reserve);
-            let sets_of = |block| self.repair.sets_of(&self.ingest.assembly, block);
-            let sets = Vec::from_iter(next.into_iter().chain(freeing_fill).flat_map(sets_of));
-            if !sets.is_empty() {
-                self.write_queue.use_reserve(&mut self.out, sets);
+            if let Some(next) = self.finality.trail.next_block().filter(|_| may_use_reserve) {
+                self.write_queue.reserve_for(self.repair.sets_of(&self.ingest.assembly, next));
             }
             if self.finality.refuse_traced_as_lost(&mut self.out) {
                 self.follow_roots();
@@ -278,7 +267,7 @@ impl Protocol {
         self.ingest.sweep(
             &self.env,
             &mut self.out,
-            |slot| self.repair.wants().is_refetching(slot),
+            |slot| self.repair.wants().is_refetching(slot) || self.write_queue.bulk.has(slot),
             |block| self.forks.lacks(block),
         );
         self.equivocations.sweep(&self.env, &mut self.out);

@@ -7,7 +7,7 @@
 //! [`status`] polls peers for their tips, which is how a node
 //! learns of blocks that it missed altogether.
 
-mod lost;
+mod mending;
 mod peers;
 mod requests;
 pub(crate) mod search;

@@ -19,7 +19,6 @@ use crate::chain::deadlines::Deadlines;
 use crate::chain::forks::Forks;
 use crate::chain::lineage::Traced;
 use crate::chain::trail::{Frontier, Trail};
-use crate::chain::write_queue::{BLOCK_OVERHEAD_BYTES, Crowding};
 use crate::cluster::MAX_BLOCK_BYTES;
 use crate::equivocation::Equivocations;
 use crate::follow::reception::Reception;
@@ -27,7 +26,7 @@ use crate::ingest::assembly::{Assembly, Stage};
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::policy::SEND_BY;
-use crate::repair::lost::OLD_BLOCKS_TURN;
+use crate::repair::mending::{Progress, TURN};
 use crate::repair::requests::{Need, RequestKey, Requests};
 use crate::repair::wants::{Reason, Wants};
 use crate::time::{Time, ms};
@@ -71,9 +70,12 @@ const LONGEST_EXTENSION: Duration = ms(400);
 /// A feed counts as still delivering a slot for this long after its last useful shred.
 const FEED_SILENCE: Duration = ms(150);
 
-/// Blocks behind the root are fetched this many at a time. They take turns, so that
-/// those which every node has lost keep out neither the others nor the new blocks.
-const OLD_BLOCKS_AT_ONCE: usize = 8;
+/// Whether `slot` is not running, and neither the trees nor a feed have lately brought any of it.
+pub(crate) fn is_long_past(env: &Env, assembly: &Assembly, slot: Slot) -> bool {
+    let schedule = env.schedule();
+    (schedule.start(slot) == Time::NEVER || !schedule.live(slot).contains(&env.now))
+        && env.now >= assembly.fed_by_tree(slot) + env.cluster.clock().missing_after()
+}
 
 /// How an id from the client vouches for a set (I2).
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -123,17 +125,8 @@ pub(crate) struct Holdings<'a> {
     pub(crate) may_fetch: bool,
     /// Whether the next block of the trail is fetched all the same, to free a disk that may be full.
     pub(crate) may_use_reserve: bool,
-    /// The start's parent, if that is fetched all the same too.
-    pub(crate) freeing_fill: Option<BlockRef>,
-    /// How many bytes of finalized blocks the disk has room for.
-    pub(crate) catch_up_bytes: u64,
-    /// How many of those blocks have waited too long for room, and are fetched without it.
-    pub(crate) overdue_blocks: usize,
-    pub(crate) crowding: Crowding,
-    /// Whether another block could take the disk over its limit, and none is overdue.
-    pub(crate) is_at_limit: bool,
-    /// On a disk with a limit, the blocks up to this slot are fetched only along the trail.
-    pub(crate) left_to_trail: Option<Slot>,
+    /// Whether it can also take the sets of slots that are [long past](is_long_past).
+    pub(crate) may_fetch_bulk: bool,
 }
 
 /// A set that a walk visits.
@@ -227,7 +220,6 @@ impl<'a> Round<'a> {
     pub(super) fn run(mut self, trail: &mut Trail) -> (Time, BTreeMap<SetId, Cover>) {
         if !self.held.may_fetch {
             self.follow(trail, self.held.may_use_reserve.into());
-            self.mend(self.held.freeing_fill);
             return (self.wake_at, self.covered);
         }
         let mending = self
@@ -250,32 +242,24 @@ impl<'a> Round<'a> {
             self.unasked(Priority::Leftover);
         }
         self.mend_in_turns(old);
-        self.mend_lost();
         (self.wake_at, self.covered)
-    }
-
-    /// Begins as many of the blocks that the archive has lost as the disk has room for (D8). Those
-    /// that are arriving go on without room, since only a whole block can move to the archive.
-    fn mend_lost(&mut self) {
-        let lately = self.env.now - OLD_BLOCKS_TURN;
-        let lost = self.wants.iter().filter(|&(_, reason)| reason == Reason::Lost);
-        let (arriving, waiting): (Vec<_>, Vec<_>) = (lost.map(|(block, _)| block))
-            .partition(|block| self.held.assembly.is_touched_after(block.slot, lately));
-        let fitting =
-            self.held.catch_up_bytes / self.env.cluster.largest_block_bytes().max(1) as u64;
-        let more = (fitting.min(OLD_BLOCKS_AT_ONCE as u64) as usize).saturating_sub(arriving.len());
-        self.mend_in_turns(arriving);
-        let begun = self.wants.lost_turns.take(self.env.now, waiting, more);
-        self.mend(begun);
     }
 
     /// Fetches the blocks whose turn it is.
     fn mend_in_turns(&mut self, blocks: Vec<BlockRef>) {
-        let turn = (self.env.now - self.env.started).div_duration_f64(OLD_BLOCKS_TURN) as usize;
-        let turns = blocks.len().div_ceil(OLD_BLOCKS_AT_ONCE).max(1);
-        self.mend(
-            blocks.into_iter().skip(turn % turns * OLD_BLOCKS_AT_ONCE).take(OLD_BLOCKS_AT_ONCE),
-        );
+        let (now, assembly) = (self.env.now, self.held.assembly);
+        let progress = |BlockRef { slot, id }| {
+            let keys = [RequestKey::Headers(slot, id.into()), RequestKey::Shreds(slot, id.into())];
+            match keys.map(|key| self.requests.refusals(key) >= REFUSALS_FOR_SKIPPED) {
+                _ if assembly.is_touched_after(slot, now - TURN) => Progress::Arriving,
+                [false, false] => Progress::Unknown,
+                _ => Progress::Refused,
+            }
+        };
+        if self.held.may_fetch_bulk {
+            let chosen = self.wants.mending.choose(now, blocks, progress);
+            self.mend(chosen);
+        }
     }
 
     /// Fetches blocks that the store has asked for, or that fill in the chain.
@@ -304,16 +288,14 @@ impl<'a> Round<'a> {
     fn follow(&mut self, trail: &mut Trail, most: usize) {
         let frontier = self.trace_trail(trail);
         self.priority = Priority::Asked(Cover::Final);
-        let mut room = self.held.catch_up_bytes;
-        let largest = self.env.cluster.largest_block_bytes() as u64;
-        for (place, &(block, since, bytes)) in frontier.to_fetch.iter().take(most).enumerate() {
-            // A block from an epoch that this node lacks may be larger than room is ever made for.
-            let fits = room >= bytes.min(largest) + BLOCK_OVERHEAD_BYTES;
-            if !(fits || place < self.held.overdue_blocks) || self.window == 0 {
+        // Refused sets do not count against the window. Without a bound of its own, a busy peer would be asked
+        // for so many blocks that it finished none.
+        let mut room = (WINDOW * self.env.cluster.settings().coding.set_bytes()) as u64;
+        for &(block, since, bytes) in frontier.to_fetch.iter().take(most) {
+            if room == 0 || self.window == 0 {
                 break;
             }
-            room = room.saturating_sub(bytes + BLOCK_OVERHEAD_BYTES);
-            trail.grant(block.slot);
+            room = room.saturating_sub(bytes);
             self.fetch_final(block, since);
         }
     }
@@ -446,8 +428,7 @@ impl<'a> Round<'a> {
     fn slot(&mut self, slot: Slot) {
         let Holdings { assembly, forks, deadlines, equivocations, .. } = self.held;
         let is_settled = deadlines.is_settled(slot) || forks.is_final(slot);
-        let pointless =
-            is_settled || equivocations.has(slot) || Some(slot) <= self.held.left_to_trail;
+        let pointless = is_settled || equivocations.has(slot);
         let is_known = self.env.signer(slot).is_ok() && slot >= forks.first_slot();
         if pointless || !is_known || self.steps == 0 {
             return;
@@ -525,15 +506,14 @@ impl<'a> Round<'a> {
         let (env, forks, is_asked) =
             (self.env, self.held.forks, self.priority == Priority::Asked(Cover::Asked));
         // A block of a slot that consensus has not reached could stay on disk for ever.
-        let (left_to_trail, wanted) = (self.held.left_to_trail, self.wanted);
+        let wanted = self.wanted;
         let is_worth_fetching = |slot| {
             let is_reached = Some(slot) <= env.schedule().running(env.now)
                 || env.schedule().live(slot).contains(&env.now);
-            let is_left = Some(slot) <= left_to_trail && !(is_asked && slot == block.slot);
             let has_room = is_asked
                 || wanted == Some((slot, Need::Backed))
                 || forks.versions(slot) < MAX_VERSIONS;
-            is_reached && slot >= forks.first_slot() && has_room && !is_left
+            is_reached && slot >= forks.first_slot() && has_room
         };
         if !is_worth_fetching(block.slot) {
             return;
@@ -544,26 +524,12 @@ impl<'a> Round<'a> {
             |slot| if env.schedule().start(slot) == Time::NEVER { named_at } else { Time::NEVER };
         if self.is_due(block.slot, since(block.slot), named_at) {
             let oldest = if reason.is_some() { self.oldest_lacking_slot() } else { block.slot };
-            let is_passing = !self.has_room_for(block.slot);
-            if is_passing && self.held.is_at_limit {
-                // The rest of the gap waits a while for the client to root what is connected.
-                self.walk(Step::last_set_of(block), block.slot, |_, _| false);
-                return;
-            }
-            let start = self.wants.resume_at(block).filter(|_| is_passing).unwrap_or(block);
-            let (mut deepest, steps) = (start, self.steps);
-            self.walk(Step::last_set_of(start), oldest, |round, parent| {
-                let enters = forks.lacks(parent)
+            self.walk(Step::last_set_of(block), oldest, |round, parent| {
+                forks.lacks(parent)
                     && round.wants.reason(parent) < reason
                     && is_worth_fetching(parent.slot)
-                    && round.is_due(parent.slot, since(parent.slot), named_at);
-                deepest = if enters { parent } else { deepest };
-                enters
+                    && round.is_due(parent.slot, since(parent.slot), named_at)
             });
-            if is_passing && steps - self.steps >= steps_per_walk(env) {
-                self.wants.set_resume_at(block, deepest);
-                self.wake_at = if deepest == start { self.wake_at } else { env.now };
-            }
         } else if is_asked && env.awaits_opening(block.slot) {
             let mut step = Some(Step::last_set_of(block));
             while let Some(header) = step.and_then(|step| self.find_header(step, block.slot)) {
@@ -627,20 +593,10 @@ impl<'a> Round<'a> {
         is_sound.then_some(header)
     }
 
-    /// Whether the disk would take a block of `slot` even if it does not connect.
-    fn has_room_for(&self, slot: Slot) -> bool {
-        self.priority == Priority::Asked(Cover::Final)
-            || self.held.crowding.has_room(slot, self.wants.is_asked(slot))
-    }
-
     /// Asks for what one set lacks. Returns the set's header, unless the walk cannot or should not
     /// go on.
     fn visit(&mut self, step @ Step { slot, number, set }: Step, oldest: Slot) -> Option<Header> {
         let header = self.find_header(step, oldest)?;
-        if !self.has_room_for(slot) && !self.held.forks.is_slot_connected(header.parent_slot) {
-            // The set could not be stored, but its header leads on to an ancestor that can (D8).
-            return Some(header);
-        }
         // Unfinished versions count towards the limit too, since they take memory and disk.
         let has_too_many = self.need(slot) < Need::Backed
             && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
@@ -655,7 +611,10 @@ impl<'a> Round<'a> {
     }
 
     fn fetch(&mut self, header: &Header, set: SetId, held: ShredBitmap) {
-        if self.window == 0 {
+        let Holdings { may_fetch_bulk, may_use_reserve, assembly, .. } = self.held;
+        let must_wait =
+            || !may_fetch_bulk && !may_use_reserve && is_long_past(self.env, assembly, header.slot);
+        if self.window == 0 || must_wait() {
             return;
         }
         let (slot, have) = (header.slot, held.count());

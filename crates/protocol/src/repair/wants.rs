@@ -12,7 +12,7 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace, first_of};
 use crate::io::env::Env;
-use crate::repair::lost::LostTurns;
+use crate::repair::mending::Mending;
 use crate::time::{Time, ms};
 
 /// The most blocks that are wanted as hints, and for each other reason that nothing else bounds.
@@ -36,8 +36,6 @@ pub(crate) enum Reason {
     Asked,
     /// The block is the parent of the start, and the client asked for the chain to be filled in (D7).
     Fill,
-    /// The archive has lost the block, and nothing else waits for it. So it waits for room (D8).
-    Lost,
     /// The block is held, but the store has found it damaged (D3).
     Damaged,
 }
@@ -49,13 +47,11 @@ pub(crate) struct Wants {
     awaited: BTreeMap<BlockRef, Time>,
     /// The latest blocks that the client has awaited and that are not connected, even if they are held.
     proposals: VecDeque<BlockRef>,
-    /// For some of the wanted blocks, the lacking ancestor from which the next walk is to go on.
-    resume_at: BTreeMap<BlockRef, BlockRef>,
     /// For each block that the client has asked for or awaits, the time of the first round since.
     named_at: BTreeMap<BlockRef, Time>,
     /// The slot that was running in the latest round.
     running: Option<Slot>,
-    pub(super) lost_turns: LostTurns,
+    pub(super) mending: Mending,
 }
 
 impl Wants {
@@ -73,7 +69,6 @@ impl Wants {
         let (alike, most): (fn(&Reason) -> bool, _) = match reason {
             Reason::Hint(_) => (|reason| matches!(reason, Reason::Hint(_)), MAX_HINTS),
             Reason::Asked => (|reason| *reason == Reason::Asked, MAX_ALIKE),
-            Reason::Lost => (|reason| *reason == Reason::Lost, MAX_ALIKE),
             Reason::Damaged => (|reason| *reason == Reason::Damaged, MAX_ALIKE),
             Reason::Ancestor | Reason::Fill => (|_| false, usize::MAX),
         };
@@ -135,25 +130,8 @@ impl Wants {
         self.awaited.keys().rev().copied()
     }
 
-    /// Whether the client or the store has asked for a block of `slot`.
-    pub(crate) fn is_asked(&self, slot: Slot) -> bool {
-        let of_slot = first_of(slot)..first_of(slot.next());
-        self.reasons.range(of_slot.clone()).any(|(_, reason)| *reason >= Reason::Asked)
-            || self.awaited.range(of_slot).next().is_some()
-    }
-
     pub(crate) fn reason(&self, block: BlockRef) -> Option<Reason> {
         self.reasons.get(&block).copied()
-    }
-
-    /// Has the walks from the wanted `block` begin at `ancestor`, until that is held. A crowded
-    /// disk takes only the oldest block of a gap, and the gap may be longer than one walk (D8).
-    pub(super) fn set_resume_at(&mut self, block: BlockRef, ancestor: BlockRef) {
-        self.resume_at.insert(block, ancestor);
-    }
-
-    pub(super) fn resume_at(&self, block: BlockRef) -> Option<BlockRef> {
-        self.resume_at.get(&block).copied()
     }
 
     /// The held blocks that are being fetched again.
@@ -180,15 +158,12 @@ impl Wants {
         self.reasons.retain(|&block, reason| match *reason {
             Reason::Hint(until) if now >= until => false,
             Reason::Fill => forks.parent_of_start() == Some(block),
-            Reason::Lost | Reason::Damaged => true,
+            Reason::Damaged => true,
             _ => forks.lacks(block),
         });
-        self.resume_at.retain(|block, at| self.reasons.contains_key(block) && forks.lacks(*at));
         let asked = self.iter().filter(|&(_, reason)| reason == Reason::Asked);
         let named = asked.map(|(block, _)| block).chain(self.awaited());
         self.named_at = named.map(|block| (block, self.named_at(block).min(now))).collect();
-        let lost = self.reasons.iter().filter(|&(_, &reason)| reason == Reason::Lost);
-        self.lost_turns.sweep(now, lost.map(|(&block, _)| block));
         self.running = env.schedule().running(now);
     }
 

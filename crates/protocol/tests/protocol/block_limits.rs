@@ -2,8 +2,8 @@
 
 use kestrel_protocol::duty::link_budgets;
 use kestrel_protocol::{
-    BadCluster, Body, Cluster, Counter, DiskRoom, EpochSpec, MAX_BLOCK_BYTES, PublishError,
-    RelayMapId, Route, ValidatorFile,
+    BadCluster, Body, Cluster, Counter, EpochSpec, MAX_BLOCK_BYTES, PublishError, RelayMapId,
+    Route, ValidatorFile,
 };
 use kestrel_shred::Slot;
 
@@ -98,11 +98,10 @@ fn a_node_syncs_blocks_larger_than_its_epochs_allow_even_onto_a_disk_with_little
     net.restart(3, Disk::default());
     net.run(3000);
     assert_eq!(net.nodes[3].protocol.tip(), None, "a peer's word is not enough");
-    let room =
-        DiskRoom { limit_bytes: 2_000_000, free_bytes: 400_000, excess_bytes: 0, is_freeing: true };
+    net.nodes[3].limit = Some(ModelLimit::new(2_000_000));
     net.set_root(3, chain[1]);
     for _ in 0..30 {
-        net.with(3, |protocol, now| protocol.set_disk_room(now, room));
+        net.limit(3).local_bytes = 1_600_000;
         net.run(100);
     }
     assert_eq!(net.nodes[3].protocol.root(), Some(chain[1]));

@@ -1,6 +1,6 @@
 //! An engine that syncs opens no slots. Its node must catch up all the same, on a disk with a limit too (D8).
 
-use kestrel_protocol::{BLOCK_OVERHEAD_BYTES, DiskRoom, ScheduleKind, ValidatorFile};
+use kestrel_protocol::{ScheduleKind, ValidatorFile};
 use kestrel_shred::BlockRef;
 
 use crate::consensus_slots::{launch, open_at, publish};
@@ -31,6 +31,7 @@ impl Syncing {
         }
         it.net.run(5000);
         it.net.nodes[BEHIND].linked = true;
+        it.net.nodes[BEHIND].limit = Some(ModelLimit::new(LIMIT_BLOCKS * BLOCK_BYTES));
         it
     }
 
@@ -48,26 +49,13 @@ impl Syncing {
         self.net.nodes[BEHIND].protocol.root().map_or(0, |root| root.slot.0 as usize)
     }
 
-    /// Tells the node its room once so many blocks have `moved` to its archive. Returns how many it holds.
-    fn measure(&mut self, moved: u64) -> u64 {
-        let held = self.rooted() as u64 - moved;
-        let room = DiskRoom {
-            limit_bytes: LIMIT_BLOCKS * BLOCK_BYTES,
-            free_bytes: LIMIT_BLOCKS.saturating_sub(held) * BLOCK_BYTES,
-            excess_bytes: held.saturating_sub(LIMIT_BLOCKS) * BLOCK_BYTES,
-            is_freeing: held > 0,
-        };
-        self.net.with(BEHIND, |it, now| it.set_disk_room(now, room));
-        held
-    }
-
     /// Runs the `engine` every 10 ms, while the archive is down and the chain makes four blocks in `slot_ms`.
     fn assert_catches_up(mut self, engine: impl Fn(&mut Self)) {
+        self.net.limit(BEHIND).fail_archive();
         for tick in 0..6000 {
             if tick % 10 == 0 {
                 self.grow();
             }
-            self.measure(0);
             engine(&mut self);
             self.net.run(10);
             if self.rooted() + 20 >= self.chain.len() {
@@ -106,7 +94,6 @@ fn an_engine_that_names_the_latest_root_and_awaits_the_old_blocks_outruns_a_fast
 
 // Bug 310.
 #[test]
-#[should_panic(expected = "the node has not caught up")]
 fn an_engine_that_only_names_roots_outruns_a_fast_chain_without_room() {
     Syncing::new().assert_catches_up(Syncing::name_the_latest);
 }
@@ -115,16 +102,17 @@ fn an_engine_that_only_names_roots_outruns_a_fast_chain_without_room() {
 fn a_client_that_names_old_roots_quickly_does_not_take_the_disk_over_its_limit() {
     let peaks = [200, 2, 1].map(|roots_per_tick| {
         let mut it = Syncing::new();
-        let (mut unnamed, mut moved, mut peak) = (it.chain.clone().into_iter(), 0, 0);
+        let mut unnamed = it.chain.clone().into_iter();
         for tick in 0..1000 {
             // The archive takes a block in 160 ms, which is more than two in `slot_ms`.
-            moved += u64::from(tick % 4 == 0 && moved < it.rooted() as u64);
-            peak = peak.max(it.measure(moved));
+            if tick % 4 == 0 {
+                it.net.limit(BEHIND).archive(BLOCK_BYTES);
+            }
             unnamed.by_ref().take(roots_per_tick).for_each(|root| it.net.set_root(BEHIND, root));
             it.net.run(40);
         }
         assert_eq!(it.rooted(), 200);
-        peak
+        it.net.limit(BEHIND).peak_bytes.div_ceil(BLOCK_BYTES)
     });
     assert!(peaks.iter().all(|&peak| peak <= LIMIT_BLOCKS), "the node held {peaks:?} blocks");
 }

@@ -1,8 +1,7 @@
 //! Wrong roots do not hold up a right one that is named after them, however many they are and wherever they lie (T3, D8).
 
 use kestrel_protocol::{
-    BLOCK_OVERHEAD_BYTES, Counter, DiskRoom, Event, Message, Request, ScheduleKind, ValidatorFile,
-    Write, WriteFailed,
+    Counter, Event, Message, Request, ScheduleKind, ValidatorFile, Write, WriteFailed,
 };
 use kestrel_shred::{BlockRef, Slot};
 
@@ -306,10 +305,11 @@ fn a_right_root_is_rooted_behind_a_long_dead_fork_of_large_blocks_on_a_slow_link
 /// Gives the node a limit that leaves room to fetch so many `blocks` at a time.
 fn leave_room_for(net: &mut Net, blocks: u64) {
     let largest = with_links(4, 1000).max_block_bytes as u64 + BLOCK_OVERHEAD_BYTES;
-    let free_bytes = largest + blocks * (100 + BLOCK_OVERHEAD_BYTES);
-    let room =
-        DiskRoom { limit_bytes: 1000 * largest, free_bytes, excess_bytes: 0, is_freeing: true };
-    net.with(BEHIND, |it, now| it.set_disk_room(now, room));
+    let mut limit = ModelLimit::reached(1000 * largest);
+    // A sixty-fourth of the limit is kept for live blocks.
+    limit.local_bytes -= limit.local_bytes / 64 + blocks * (100 + BLOCK_OVERHEAD_BYTES);
+    limit.fail_archive();
+    net.nodes[BEHIND].limit = Some(limit);
 }
 
 #[test]
@@ -328,14 +328,10 @@ fn is_rooted_on_a_full_disk(dead_blocks: u64) -> bool {
     let (mut net, _, right) = dead_fork(dead_blocks);
     net.nodes[BEHIND].stalled = Some(Vec::new());
     name(&mut net, &[right]);
-    let mut reserved = Vec::new();
     for _ in 0..6000 {
         for write in net.nodes[BEHIND].stalled.replace(Vec::new()).unwrap() {
-            if let Write::UseReserve(sets) = &write {
-                reserved.clone_from(sets);
-            }
             let result = match &write {
-                Write::Set(set) if !reserved.contains(&set.header().id()) => Err(WriteFailed),
+                Write::Set(_) | Write::BulkSet(_) => Err(WriteFailed),
                 Write::Trial(_) => Err(WriteFailed),
                 _ => net.nodes[BEHIND].disk.apply(write.clone()),
             };
@@ -356,7 +352,7 @@ fn a_right_root_is_rooted_behind_a_dead_fork_on_a_full_disk() {
 fn a_true_chain_whose_root_stands_still_gets_no_more_than_its_room() {
     let (mut net, chain) = gap(1..=200, 1000);
     leave_room_for(&mut net, 0);
-    net.with(BEHIND, |it, _| it.set_disk_low(true));
+    net.limit(BEHIND).set_disk_low(true);
     name(&mut net, &chain);
     net.run(120_000);
     assert_eq!(net.nodes[BEHIND].protocol.forks().count(), 0);
