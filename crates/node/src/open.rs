@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    BadCluster, Compute, DiskRoom, EpochSpec, Identity, NodeKeys, Protocol, Time, WallOffset,
+    BadCluster, Compute, EpochSpec, Identity, NodeKeys, Protocol, Time, WallOffset,
 };
 use kestrel_shred::PublicKey;
 use kestrel_store::{Reader, Store};
@@ -67,14 +67,6 @@ pub(crate) fn open(
             needed_mbit,
             link_mbit,
             "the feeds of full blocks cannot fit this node's link, so its followers may fall behind"
-        );
-    }
-    if let Some(history) = &config.history {
-        // No old block is fetched until the room has been measured.
-        let limit_bytes = history.local_limit_bytes;
-        protocol.set_disk_room(
-            now,
-            DiskRoom { limit_bytes, free_bytes: 0, excess_bytes: 0, is_freeing: true },
         );
     }
     if let Some(mut start) = config.start.clone() {

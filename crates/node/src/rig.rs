@@ -172,10 +172,7 @@ impl SteppedNode {
             reporter: Reporter(Arc::new(move |result| mailer.post(Mail::Disk(result)))),
             writes,
             queries,
-            archive_queues: steps::ArchiveQueues {
-                queries: archive_sender,
-                downloads: download_sender,
-            },
+            archive_queues: steps::ArchiveQueues::new(archive_sender, download_sender),
             archive_queries,
             downloads,
             reads,
@@ -234,7 +231,7 @@ impl SteppedNode {
             }
             Worker::Serve => {
                 if let Ok(query) = self.queries.try_recv() {
-                    steps::serve(&mut reader, compute, query, &self.archive_queues, reporter);
+                    steps::serve(&mut reader, compute, query, &mut self.archive_queues, reporter);
                 }
             }
             Worker::ServeArchived => {

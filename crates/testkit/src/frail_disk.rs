@@ -193,6 +193,16 @@ impl Image {
         sizes.sum()
     }
 
+    /// The same without the blank pages at the files' ends, which is where a store has its reserve.
+    pub fn written_bytes_under(&self, dir: &Path) -> usize {
+        let blank = self.under(dir).map(|(_, name)| {
+            let Name::File(inode) = name else { return 0 };
+            let pages = self.inodes[*inode].visible.rchunks(PAGE);
+            pages.take_while(|&page| page == [0; PAGE]).count() * PAGE
+        });
+        self.bytes_under(dir).saturating_sub(blank.sum())
+    }
+
     fn under(&self, dir: &Path) -> impl Iterator<Item = (&PathBuf, &Name)> {
         let after = self.visible.range::<Path, _>((Bound::Excluded(dir), Bound::Unbounded));
         after.take_while(move |(path, _)| path.starts_with(dir))

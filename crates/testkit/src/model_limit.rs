@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use kestrel_protocol::{Time, Write};
+use kestrel_shred::BlockRef;
 use kestrel_store::{DiskSpace, Limit};
 
 /// Counts what a store takes, and says which writes it puts off.
@@ -35,13 +36,19 @@ impl ModelLimit {
         Self { local_bytes: limit_bytes, ..Self::new(limit_bytes) }
     }
 
-    /// Whether the store takes this write.
-    pub fn takes(&mut self, now: Time, write: &Write) -> bool {
+    /// Whether a store with this root takes this write.
+    pub fn takes(&mut self, now: Time, root: Option<BlockRef>, write: &Write) -> bool {
         let Some(set) = write.set() else { return true };
         let bytes =
             set.data().len() as u64 + u64::from(set.header().last) * Self::BLOCK_OVERHEAD_BYTES;
+        let is_history = root.is_some_and(|root| set.header().slot < root.slot);
         let is_taken = !matches!(write, Write::BulkSet(_))
-            || self.rules.admits(self.origin + (now - Time(0)), self.local_bytes, bytes);
+            || self.rules.admits(
+                self.origin + (now - Time(0)),
+                self.local_bytes,
+                bytes,
+                is_history,
+            );
         self.local_bytes += if is_taken { bytes } else { 0 };
         self.peak_bytes = self.peak_bytes.max(self.local_bytes);
         is_taken

@@ -170,8 +170,7 @@ impl Client {
     /// Publishes a version, in two pieces with a pause between them.
     pub async fn publish(&self, version: &Version) -> Result<BlockRef, Error> {
         let Version { block, parent, ref bytes, .. } = *version;
-        let mut attempt = self.model().begin_attempt(&self.ledger(), self.world.now(), version);
-        attempt.note_loose_bytes(self.loose_bytes());
+        let attempt = self.model().begin_attempt(&self.ledger(), self.world.now(), version);
         let call = async {
             let split = self.world.draw(0..=bytes.len() as u64) as usize;
             let mut publisher = self.node.begin_block(block.slot, parent).await?;
@@ -182,22 +181,10 @@ impl Client {
         };
         let on = parent.map_or("genesis".into(), |parent| parent.to_string());
         let answer = self.call(format!("publish {block} on {on}"), call).await;
-        attempt.note_loose_bytes(self.loose_bytes());
         self.check(|model, ledger, now| {
             model.check_publish(ledger, now, &attempt, version, &answer)
         });
         answer
-    }
-
-    /// The size of the slot files that may hold a block which is neither rooted nor connected.
-    fn loose_bytes(&self) -> u64 {
-        let (model, ledger) = (self.model(), self.ledger());
-        let machine = self.world.nodes[self.me].machine.borrow();
-        let is_loose = |&slot: &Slot| {
-            Some(slot) > model.root_slot()
-                && ledger.versions_at(slot).any(|it| !model.is_connected(&ledger, it.block))
-        };
-        machine.bytes_of(machine.slot_files().into_iter().filter(is_loose).collect())
     }
 
     /// Reads a block to its end.

@@ -20,14 +20,6 @@ pub struct Attempt {
     had_parent: bool,
     /// The highest floor that the node may have had, before this attempt raised it.
     floor_asked: Option<Slot>,
-    /// The most that unconnected blocks took on the node's disk, when it was asked or when it answered.
-    loose_bytes: u64,
-}
-
-impl Attempt {
-    pub fn note_loose_bytes(&mut self, bytes: u64) {
-        self.loose_bytes = self.loose_bytes.max(bytes);
-    }
 }
 
 impl NodeModel {
@@ -44,7 +36,6 @@ impl NodeModel {
             had_epoch: self.has_epoch_of(&ledger.plan, slot),
             had_parent: self.has_parent(ledger, version),
             floor_asked: self.stored.floor_asked,
-            loose_bytes: 0,
         };
         self.stored.floor_asked = self.stored.floor_asked.map(|floor| floor.max(slot.next()));
         attempt
@@ -100,15 +91,6 @@ impl NodeModel {
             PublishError::AlreadySigned(_) => self.attempts[&slot] > 1 || self.may_bar_gap(slot),
             PublishError::BadParent => version.parent.map(|it| it.slot) < root_asked,
             PublishError::DiskFault | PublishError::NotStored(_) => is_disk_troubled,
-            // Blocks that do not connect must take half of the limit (D8), and those that wait to be
-            // written count. The model sees only the disk, so it asks for a third. Any number may be
-            // waiting for a troubled disk.
-            PublishError::DiskCrowded => {
-                let had_parent = attempt.had_parent && self.has_parent(ledger, version);
-                let limit = plan.archiving[self.me].map(|it| it.limit_bytes);
-                !had_parent
-                    && limit.is_some_and(|it| attempt.loose_bytes > it / 3 || is_disk_troubled)
-            }
             PublishError::TooEarly(_) if plan.is_clock() => {
                 attempt.asked_at + ms(1500) <= plan.slot_start(slot)
             }

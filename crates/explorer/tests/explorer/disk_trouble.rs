@@ -109,7 +109,7 @@ fn a_node_that_took_new_blocks_over_its_limit_catches_up_and_is_within_it_once_i
 {
     let mut net = back_without_its_archive(ScheduleKind::Clock, 300);
     net.grow(60, true);
-    let bytes = |net: &Net| net.disk().machine().image.bytes_under(Path::new("/data/blocks"));
+    let bytes = |net: &Net| net.local_bytes();
     net.archive.shelf().fault = None;
     net.grow(15, true);
     let most = bytes(&net);
@@ -138,7 +138,7 @@ fn blocks_that_never_connect_take_at_most_half_of_a_disk_that_is_over_its_limit(
     let mut net = Net::new(ScheduleKind::Clock);
     net.archive.shelf().fault = Some(ArchiveFault::Down);
     net.grow(50, true);
-    let bytes = |net: &Net| net.disk().machine().image.bytes_under(Path::new("/data/blocks"));
+    let bytes = |net: &Net| net.local_bytes();
     let rooted = bytes(&net);
     net.tip = Some(BlockRef::made_up(net.slot.next(), 1));
     net.wait(1);
@@ -156,7 +156,7 @@ fn a_node_that_lacks_more_than_its_limit_connects_the_tip_with_no_archive_and_no
     net.is_cut_off = false;
     net.name_root(net.tip.unwrap());
     net.wait(20);
-    let bytes = net.disk().machine().image.bytes_under(Path::new("/data/blocks")) as u64;
+    let bytes = net.local_bytes() as u64;
     assert!(bytes <= LIMIT_BYTES, "it waits out a short outage: {}", net.describe());
     net.grow(200, false);
     assert_eq!(net.processes[TROUBLED].node.protocol().tip(), net.tip, "{}", net.describe());
@@ -171,7 +171,7 @@ fn a_node_that_is_far_behind_a_halt_stays_within_its_limit_however_long_a_slow_a
     net.name_root(net.tip.unwrap());
     for _ in 0..60 {
         net.wait(1);
-        let bytes = net.disk().machine().image.bytes_under(Path::new("/data/blocks")) as u64;
+        let bytes = net.local_bytes() as u64;
         assert!(bytes <= LIMIT_BYTES, "{}", net.describe());
     }
 }
@@ -194,7 +194,7 @@ fn joiner_on_a_full_disk(schedule: ScheduleKind, gap: u64, fills: bool) -> Net {
 }
 
 fn assert_disk_is_freed(net: &Net) {
-    let bytes = net.disk().machine().image.bytes_under(Path::new("/data/blocks")) as u64;
+    let bytes = net.local_bytes() as u64;
     assert!(bytes <= LIMIT_BYTES, "its disk stays full: {}", net.describe());
 }
 
@@ -241,10 +241,9 @@ fn a_node_that_is_given_an_archive_keeps_up_while_its_old_blocks_move() {
 fn lose_old_objects(net: &mut Net) -> Vec<Slot> {
     net.grow(120, true);
     let old = Vec::from_iter(net.archive.shelf().objects.keys().cloned());
-    let slots = Vec::from_iter(
-        old.iter()
-            .filter_map(|name| name.rsplit('/').next()?.split_once('-')?.0.parse().ok().map(Slot)),
-    );
+    let reader = net.processes[TROUBLED].node.reader();
+    let moved = reader.chain(..reader.archived_before(), usize::MAX).unwrap();
+    let slots = Vec::from_iter(moved.iter().map(|info| info.block.slot));
     assert!(slots.len() > 70);
     net.grow(10, true);
     net.archive.shelf().objects.retain(|name, _| name == "identity" || !old.contains(name));
@@ -267,20 +266,20 @@ fn blocks_that_the_archive_has_lost_are_fetched_again_within_the_limit() {
     }
     for _ in 0..600 {
         net.grow(1, true);
-        let bytes = net.disk().machine().image.bytes_under(Path::new("/data/blocks"));
+        let bytes = net.local_bytes();
         assert!(bytes as u64 <= LIMIT_BYTES, "the blocks take {bytes} bytes");
     }
     lost.iter().for_each(|&slot| assert!(read_slot(&mut net, slot).is_ok(), "slot {slot}"));
 }
 
 fn lose_at_peers(net: &mut Net, gone: &[Slot]) {
-    net.processes.clear();
-    for disk in &net.disks[..TROUBLED] {
-        let files = disk.machine().image.files();
-        let is_gone = |file: &&PathBuf| {
-            file.starts_with("/data/blocks") && gone.iter().any(|it| file.ends_with(it.to_string()))
-        };
-        files.keys().filter(is_gone).for_each(|file| disk.remove(file).unwrap());
+    for (process, disk) in net.processes.drain(..).zip(&net.disks[..TROUBLED]) {
+        let reader = process.node.reader();
+        for &slot in gone {
+            let block = reader.rooted(slot).unwrap().unwrap().block;
+            let (file, place) = reader.locate(block).unwrap().remove(0);
+            disk.machine().image.edit(&file, |bytes| bytes[place.start as usize] ^= 1);
+        }
     }
     net.processes = (0..NODES).map(|node| net.start(node)).collect();
     net.wait(5);
@@ -303,7 +302,6 @@ fn lost_blocks_that_nobody_has_do_not_hold_up_those_that_a_peer_has() {
 
 // Bug 315.
 #[test]
-#[should_panic(expected = "blocks that a peer has still wait")]
 fn steady_reads_of_lost_blocks_that_nobody_has_do_not_hold_up_those_that_a_peer_has() {
     let mut net = Net::new(ScheduleKind::Clock);
     net.grow(200, true);
@@ -326,18 +324,16 @@ fn steady_reads_of_lost_blocks_that_nobody_has_do_not_hold_up_those_that_a_peer_
 fn a_damaged_local_block_is_mended_while_those_that_the_archive_has_lost_wait_for_room() {
     let mut net = Net::new(ScheduleKind::Clock);
     let lost = lose_old_objects(&mut net);
-    let local = net.slot;
+    let local = net.tip.unwrap();
     net.archive.shelf().fault = Some(ArchiveFault::Full);
     net.grow(10, true);
     lost.iter().for_each(|&slot| assert!(read_slot(&mut net, slot).is_err()));
-    let files = net.disk().machine().image.files();
-    let file =
-        files.keys().find(|it| it.starts_with("/data/blocks") && it.ends_with(local.to_string()));
-    net.disk().machine().image.edit(file.unwrap(), |bytes| bytes[100] ^= 1);
+    let (file, place) = net.processes[TROUBLED].node.reader().locate(local).unwrap().remove(0);
+    net.disk().machine().image.edit(&file, |bytes| bytes[place.start as usize] ^= 1);
     net.wait(10);
-    let _ = read_slot(&mut net, local);
+    let _ = read_slot(&mut net, local.slot);
     net.wait(2);
-    assert!(read_slot(&mut net, local).is_ok());
+    assert!(read_slot(&mut net, local.slot).is_ok());
     assert!(read_slot(&mut net, lost[0]).is_err());
 }
 
@@ -401,7 +397,7 @@ fn a_node_that_is_far_behind_stays_within_its_limit_while_its_archive_works() {
         net.name_root(net.tip.unwrap());
         for _ in 0..slots {
             net.grow(1, true);
-            let bytes = net.disk().machine().image.bytes_under(Path::new("/data/blocks")) as u64;
+            let bytes = net.local_bytes() as u64;
             assert!(bytes <= LIMIT_BYTES + 2 * BLOCK_BYTES as u64, "{}", net.describe());
         }
         assert_eq!(net.root_of(TROUBLED), net.tip, "{}", net.describe());
@@ -601,7 +597,7 @@ struct Net {
     block_bytes: usize,
     /// The troubled node's limit, as of its next start. Without one it has no archive.
     limit_bytes: Option<u64>,
-    /// How long its archiver takes to move four blocks.
+    /// How long each step of its archiver takes.
     archive_step: Duration,
     now: Time,
     /// Stands for the beginning, in the clocks of the disks.
@@ -676,6 +672,11 @@ impl Net {
 
     fn disk(&self) -> &FrailDisk {
         &self.disks[TROUBLED]
+    }
+
+    /// What the troubled node's segments take, without the blank reserve at their end.
+    fn local_bytes(&self) -> usize {
+        self.disk().machine().image.written_bytes_under(Path::new("/data/segments"))
     }
 
     fn handles(&self) -> Vec<Node> {

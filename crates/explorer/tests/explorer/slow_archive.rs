@@ -60,7 +60,6 @@ fn none_of_eight_such_nodes_stands_still() {
 
 // Bug 225.
 #[test]
-#[should_panic(expected = "a root stood still")]
 fn nor_does_one_of_eight_that_also_ask_each_other_stand_still() {
     assert_none_stands_still(race(8, 1, 1, 30, 4_000_000));
 }

@@ -1,23 +1,22 @@
 //! Keeping the history within the disk. One thread watches the disk's space. If the node has an
 //! archive, another thread moves old blocks there.
 //!
-//! They are two threads so that an archive which hangs cannot hide that the node is over its limit,
-//! from the operator or from the protocol.
+//! They are two threads so that an archive which hangs cannot hide that the node is over its limit.
 
 use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use kestrel_protocol::{Cluster, DiskRoom};
+use kestrel_protocol::Cluster;
 use kestrel_store::{Archiver, DiskSpace, Error, Reader, Store};
 
 use crate::config::History;
-use crate::disk::reporter::{DiskResult, Reporter};
+use crate::disk::reporter::Reporter;
 use crate::stats::HistoryStats;
 
 /// How often the space is measured, and how long the archiver rests when it has nothing to move.
@@ -31,9 +30,8 @@ const CHECK_GAP: Duration = Duration::from_secs(10);
 /// A warning is logged when its cause begins, and then this often while the cause lasts.
 const REMINDER: Duration = Duration::from_secs(600);
 
-/// The archiver keeps room for this many of the largest blocks. The protocol leaves one for the next
-/// new block, and catches up within the others while earlier ones move. With fewer than two it would
-/// wait for room that the archiver does not mean to free.
+/// The archiver keeps room for this many of the largest blocks. One is for the next new block, and a node
+/// catches up within the others while earlier ones move.
 const HEADROOM_BLOCKS: u64 = 4;
 
 /// The disk counts as filling once less than `1 / LOW_SHARE` of its bytes or of its inodes is free, or
@@ -44,9 +42,6 @@ const NOTICE: Duration = Duration::from_secs(3 * 24 * 3600);
 /// Old blocks are fetched beyond the limit only while the disk has space for this many of the largest, or
 /// is not filling. That is several seconds of fetching, so the disk is measured again before it is full.
 const SPARE_BLOCKS: u64 = 20;
-
-/// The same for inodes, of which a block takes one however small it is.
-const SPARE_INODES: u64 = 4096;
 
 /// The limit counts only the blocks' bytes, so blocks also move while less than `1 / FREE_INODES_SHARE` of the inodes
 /// are free. That is more than the share at which the node warns, so a working archive raises no warning.
@@ -73,7 +68,7 @@ impl HistoryThreads {
         mover: Option<Mover>,
         reporter: impl Fn() -> Reporter,
     ) -> io::Result<Self> {
-        let gauge = mover.as_ref().map(|mover| (mover.gauge.clone(), reporter()));
+        let gauge = mover.as_ref().map(|mover| mover.gauge.clone());
         let (stop, stopped) = crossbeam_channel::bounded(0);
         let (wake_archiver, woken) = crossbeam_channel::bounded(1);
         if let Some(mut mover) = mover {
@@ -109,30 +104,16 @@ fn rest(signals: &Receiver<()>, time: Duration) -> bool {
     signals.recv_timeout(time) != Err(RecvTimeoutError::Disconnected)
 }
 
-/// Measures the local blocks, for the statistics and for the protocol.
+/// Measures the local blocks, for the statistics and for the limit.
 struct Gauge {
     archiver: Archiver,
     largest_block: LargestBlock,
-    /// While this is set the disk has no room, whatever the limit leaves.
-    is_low_on_inodes: AtomicBool,
     stats: Arc<Mutex<HistoryStats>>,
-    /// Both threads measure. They take turns, so that an older figure never replaces a newer one.
-    turn: Mutex<()>,
 }
 
 impl Gauge {
-    fn measure(&self, reporter: &Reporter) -> HistoryStats {
-        let _turn = self.turn.lock().expect("no measurement panics");
+    fn measure(&self) -> HistoryStats {
         let measured = self.archiver.local_bytes().ok();
-        if let Some((local_bytes, limit_bytes)) =
-            measured.zip(update(&self.stats, |_| ()).limit_bytes)
-        {
-            let (free_bytes, excess_bytes) =
-                (limit_bytes.saturating_sub(local_bytes), local_bytes.saturating_sub(limit_bytes));
-            let room = DiskRoom { limit_bytes, free_bytes, excess_bytes, is_freeing: true };
-            let free_bytes = if self.is_low_on_inodes.load(Relaxed) { 0 } else { room.free_bytes };
-            reporter.report(DiskResult::Room(DiskRoom { free_bytes, ..room }));
-        }
         update(&self.stats, |stats| {
             stats.local_bytes = measured.unwrap_or(stats.local_bytes);
             stats.archive = self.archiver.counts();
@@ -169,20 +150,18 @@ impl Mover {
         let archiver = store.archive_to(history.archive, history.local_limit_bytes);
         let limit_bytes = Some(history.local_limit_bytes);
         let stats = Arc::new(Mutex::new(HistoryStats { limit_bytes, ..HistoryStats::default() }));
-        let (is_low_on_inodes, turn) = Default::default();
-        let gauge = Arc::new(Gauge { archiver, largest_block, is_low_on_inodes, stats, turn });
+        let gauge = Arc::new(Gauge { archiver, largest_block, stats });
         let (pause, until_check, failing) = Default::default();
         Self { gauge, reader: store.reader(), pause, until_check, failing }
     }
 
-    /// Reports the room, moves a few blocks if any need to go, and returns how long to rest. There
-    /// is no rest after a move, so the room that it frees is reported at once.
+    /// Moves a few segments if any need to go, and returns how long to rest.
     pub(crate) fn step(&mut self, reporter: &Reporter) -> Duration {
         self.gauge
             .archiver
             .set_headroom(HEADROOM_BLOCKS * self.gauge.largest_block.0.load(Relaxed));
-        self.gauge.measure(reporter);
         let step = self.move_or_check();
+        self.gauge.measure();
         reporter.report_damage(&self.reader);
         update(&self.gauge.stats, |stats| {
             stats.archive_fault = step.is_err();
@@ -220,7 +199,7 @@ impl Mover {
 struct Watch {
     folder: PathBuf,
     reader: Reader,
-    gauge: Option<(Arc<Gauge>, Reporter)>,
+    gauge: Option<Arc<Gauge>>,
     stats: Arc<Mutex<HistoryStats>>,
     byte_trend: Trend,
     inode_trend: Trend,
@@ -236,8 +215,8 @@ struct Supply {
 }
 
 impl Watch {
-    fn new(folder: PathBuf, reader: Reader, gauge: Option<(Arc<Gauge>, Reporter)>) -> Self {
-        let stats = gauge.as_ref().map_or_else(Arc::default, |(gauge, _)| gauge.stats.clone());
+    fn new(folder: PathBuf, reader: Reader, gauge: Option<Arc<Gauge>>) -> Self {
+        let stats = gauge.as_ref().map_or_else(Arc::default, |gauge| gauge.stats.clone());
         let (byte_trend, inode_trend, filling, over_limit) = Default::default();
         Self { folder, reader, gauge, stats, byte_trend, inode_trend, filling, over_limit }
     }
@@ -273,16 +252,16 @@ impl Watch {
             (stats.disk_free_bytes, stats.disk_filling) = (bytes.free, is_filling);
             stats.archived_before = self.reader.archived_before();
         });
-        if let Some((gauge, reporter)) = &self.gauge {
+        if let Some(gauge) = &self.gauge {
             let largest_block = gauge.largest_block.0.load(Relaxed);
             let is_short = inodes.free < inodes.total / FREE_INODES_SHARE
                 || is_low(bytes.free / 2, bytes.total, largest_block);
-            let space = if is_short { DiskSpace::Short } else { DiskSpace::Ample };
+            let space = match is_low(bytes.free, bytes.total, largest_block) {
+                true => DiskSpace::Low,
+                false if is_short => DiskSpace::Short,
+                false => DiskSpace::Ample,
+            };
             gauge.archiver.set_disk_space(bytes.total, space);
-            let is_low_on_inodes = inodes.free < SPARE_INODES.min(inodes.total / LOW_SHARE);
-            gauge.is_low_on_inodes.store(is_low_on_inodes, Relaxed);
-            let is_low = is_low(bytes.free, bytes.total, largest_block);
-            reporter.report(DiskResult::Low(is_low || is_low_on_inodes));
         }
         if self.filling.is_due(is_filling) {
             let hours_left = time_left.map(|time| time.as_secs() / 3600);
@@ -292,8 +271,8 @@ impl Watch {
     }
 
     fn measure_blocks(&mut self) {
-        let Some((gauge, reporter)) = &self.gauge else { return };
-        let stats = gauge.measure(reporter);
+        let Some(gauge) = &self.gauge else { return };
+        let stats = gauge.measure();
         if self.over_limit.is_due(stats.is_over_limit()) {
             let HistoryStats { local_bytes, limit_bytes, .. } = stats;
             tracing::warn!(local_bytes, limit_bytes, "the local blocks are over their limit");
@@ -380,6 +359,7 @@ mod tests {
         let (cluster, key, mut parent) = (ClusterId([7; 32]), SecretKey::from_seed([9; 32]), None);
         let mut store =
             kestrel_testkit::open_store(Arc::new(FrailDisk::default()), "/data".as_ref(), cluster);
+        store.set_segment_bytes(0);
         for slot in (0..count).map(Slot) {
             let shredder = Shredder::new(cluster, key.clone(), CodingRule::default(), slot, parent);
             let set = shredder.sets(b"small").next().unwrap().set();
@@ -392,22 +372,20 @@ mod tests {
         store
     }
 
-    /// A node whose blocks are far below its limit, and what it reports.
-    fn below_the_limit() -> (Store, Mover, Watch, Reporter, Receiver<DiskResult>) {
+    /// A node whose blocks are far below its limit.
+    fn below_the_limit() -> (Store, Mover, Watch, Reporter) {
         let mut store = store_of_small_blocks(20);
         let archive = Arc::new(FrailArchive::new(1));
         let history = History { archive, local_limit_bytes: TERABYTE / 2 };
         let mover = Mover::new(&mut store, history, LargestBlock(Arc::new(1000.into())));
-        let (reports, reported) = crossbeam_channel::unbounded();
-        let report = Arc::new(move |result| _ = reports.send(result));
-        let gauge = Some((mover.gauge.clone(), Reporter(report.clone())));
+        let gauge = Some(mover.gauge.clone());
         let watch = Watch::new("/".into(), store.reader(), gauge);
-        (store, mover, watch, Reporter(report), reported)
+        (store, mover, watch, Reporter(Arc::new(drop)))
     }
 
     #[test]
     fn blocks_move_below_the_limit_before_other_files_have_filled_the_disk() {
-        let (_store, mut mover, mut watch, reporter, _reported) = below_the_limit();
+        let (_store, mut mover, mut watch, reporter) = below_the_limit();
         for (free, moves) in [(40_000, false), (39_000, true), (0, true), (40_000, false)] {
             watch.note_disk(Supply { free, total: TERABYTE }, Supply { free: 0, total: 0 });
             assert_eq!(mover.step(&reporter).is_zero(), moves, "{free} are free");
@@ -415,24 +393,21 @@ mod tests {
     }
 
     #[test]
-    fn as_inodes_run_out_blocks_move_below_the_limit_then_the_node_warns_then_it_has_no_room() {
-        let (_store, mut mover, mut watch, reporter, reported) = below_the_limit();
-        // The inodes that are free and in all; whether blocks move, the node warns, and it has room.
+    fn as_inodes_run_out_blocks_move_below_the_limit_and_then_the_node_warns() {
+        let (_store, mut mover, mut watch, reporter) = below_the_limit();
+        // The inodes that are free and in all; whether blocks move, and the node warns.
         for (free, total, expected) in [
-            (0, 0, [false, false, true]),
-            (300_000, 1_000_000, [false, false, true]),
-            (150_000, 1_000_000, [true, false, true]),
-            (50_000, 1_000_000, [true, true, true]),
-            (1_000, 1_000_000, [true, true, false]),
-            (250_000, 1_000_000, [false, false, true]),
+            (0, 0, [false, false]),
+            (300_000, 1_000_000, [false, false]),
+            (150_000, 1_000_000, [true, false]),
+            (50_000, 1_000_000, [true, true]),
+            (1_000, 1_000_000, [true, true]),
+            (250_000, 1_000_000, [false, false]),
         ] {
             watch.note_disk(Supply { free: TERABYTE, total: TERABYTE }, Supply { free, total });
             let has_moved = mover.step(&reporter).is_zero();
-            let reports = Vec::from_iter(reported.try_iter());
-            let [DiskResult::Low(is_low), DiskResult::Room(room)] = reports[..] else { panic!() };
             let is_filling = watch.stats.lock().unwrap().disk_filling;
-            assert_eq!([has_moved, is_filling, room.free_bytes > 0], expected, "{free} are free");
-            assert_eq!(is_low, room.free_bytes == 0);
+            assert_eq!([has_moved, is_filling], expected, "{free} are free");
         }
     }
 

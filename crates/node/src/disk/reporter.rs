@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::{Answer, DiskRoom, Write};
+use kestrel_protocol::{Answer, Write};
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::Reader;
 
@@ -16,13 +16,9 @@ pub(crate) enum DiskResult {
     /// The scrub has checked this many more bytes.
     Scrubbed { bytes: u64 },
     /// A read has found a block damaged.
-    Damaged { block: BlockRef, may_wait: bool },
+    Damaged(BlockRef),
     /// A read has found the proof of this slot and signer damaged.
     DamagedProof(Slot, PublicKey),
-    /// The room on a disk with a limit has been measured.
-    Room(DiskRoom),
-    /// Whether the disk itself is nearly full.
-    Low(bool),
     /// A thread has ended, perhaps by a panic. The node cannot go on without it.
     ThreadEnded,
 }
@@ -38,7 +34,7 @@ impl Reporter {
     pub(super) fn report_damage(&self, reader: &Reader) {
         for block in reader.take_damaged() {
             tracing::warn!(%block, "a stored block is damaged; fetching it again");
-            self.report(DiskResult::Damaged { block, may_wait: false });
+            self.report(DiskResult::Damaged(block));
         }
         for (slot, signer) in reader.take_damaged_proofs() {
             tracing::warn!(%slot, "a stored proof is damaged; fetching it again");

@@ -1,10 +1,11 @@
 //! One step of each disk thread's work. No step waits for its queue or sleeps, so a test rig can
 //! run them all in one thread, in any order.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::{Compute, Precedence, Query, Write};
+use kestrel_protocol::{Compute, Precedence, Query, ValidatorIndex, Write};
 use kestrel_store::{Download, Plan, Presence, Reader, Scrubber, Store};
 
 use crate::disk::reporter::{DiskResult, Reporter};
@@ -22,27 +23,48 @@ const SCRUB_MIN_BYTES: u64 = 64 << 10;
 /// A step of the scrub ends once it has counted this much, because clients' reads wait for it.
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
 
-/// The most queries of peers that may wait for the archive. A peer may have twice as many open, so
+/// The most queries that may wait for the archive, in all and of one peer. Twice as many may be open, so
 /// a slow archive never keeps a peer from being served recent blocks.
-pub(crate) const MAX_ARCHIVE_QUERIES: usize = 32;
+pub(crate) const MAX_ARCHIVE_QUERIES: usize = 256;
+const MAX_ARCHIVE_QUERIES_PER_PEER: usize = 32;
 
-/// A query is queued for the archive only while fewer than this many wait, so the last places are the members' (F7).
-fn archive_places(precedence: Precedence) -> usize {
+/// How many queries may be waiting for the archive, and what share of the memory for downloads may be taken,
+/// for a peer to add to that. So the last places are the members' (F7).
+fn archive_places(precedence: Precedence) -> (usize, f64) {
     match precedence {
-        Precedence::Member => MAX_ARCHIVE_QUERIES,
-        Precedence::Greeted | Precedence::Listed => MAX_ARCHIVE_QUERIES / 4,
-        Precedence::Validator | Precedence::Stranger => MAX_ARCHIVE_QUERIES / 8,
+        Precedence::Member => (MAX_ARCHIVE_QUERIES, 1.0),
+        Precedence::Greeted | Precedence::Listed => (MAX_ARCHIVE_QUERIES_PER_PEER, 0.75),
+        Precedence::Validator | Precedence::Stranger => (MAX_ARCHIVE_QUERIES_PER_PEER / 8, 0.5),
     }
 }
 
-/// How many downloads are made at once ahead of peers' queries. A query plans more only while fewer than
-/// this many wait.
-pub(crate) const DOWNLOADS_AT_ONCE: usize = 12;
+/// How many downloads are made at once for peers.
+pub(crate) const DOWNLOADS_AT_ONCE: usize = 24;
 
 /// The queues of the threads that call the archive for peers.
 pub(crate) struct ArchiveQueues {
-    pub(crate) queries: Sender<Query>,
-    pub(crate) downloads: Sender<Download>,
+    queries: Sender<Query>,
+    /// The peers of the latest queries in that queue, oldest first.
+    peers: VecDeque<ValidatorIndex>,
+    downloads: Sender<Download>,
+}
+
+impl ArchiveQueues {
+    pub(crate) fn new(queries: Sender<Query>, downloads: Sender<Download>) -> Self {
+        Self { queries, peers: VecDeque::new(), downloads }
+    }
+
+    /// Has a query wait for its download, or returns it if too many wait.
+    fn hold(&mut self, query: Query) -> Option<Query> {
+        let (peer, places) = (query.peer(), archive_places(query.precedence()).0);
+        self.peers.drain(..self.peers.len() - self.queries.len());
+        let of_peer = self.peers.iter().filter(|&&it| it == peer).count();
+        if self.peers.len() >= places || of_peer >= MAX_ARCHIVE_QUERIES_PER_PEER {
+            return Some(query);
+        }
+        self.peers.push_back(peer);
+        self.queries.try_send(query).err().map(|refused| refused.into_inner())
+    }
 }
 
 /// Applies `first` and the writes that are queued behind it. Returns whether they were all from the
@@ -72,14 +94,14 @@ pub(crate) fn serve(
     reader: &mut Reader,
     compute: &dyn Compute,
     mut query: Query,
-    archive: &ArchiveQueues,
+    archive: &mut ArchiveQueues,
     reporter: &Reporter,
 ) {
     let Plan { presence, downloads } = plan(reader, &query);
     downloads.into_iter().for_each(|it| _ = archive.downloads.send(it));
-    if presence == Presence::Coming && archive.queries.len() < archive_places(query.precedence()) {
-        let Err(refused) = archive.queries.try_send(query) else { return };
-        query = refused.into_inner();
+    if presence == Presence::Coming {
+        let Some(refused) = archive.hold(query) else { return };
+        query = refused;
     }
     reporter.report(DiskResult::Answered(match presence {
         Presence::Here => query.answer(&mut reader.with_downloaded(), compute),
@@ -91,7 +113,7 @@ pub(crate) fn serve(
 
 /// What to download for a query, and for those that will follow it. Who has more places comes first (F7).
 fn plan(reader: &Reader, query: &Query) -> Plan {
-    let share = archive_places(query.precedence()) as f64 / MAX_ARCHIVE_QUERIES as f64;
+    let share = archive_places(query.precedence()).1;
     match (query.asked_set(), query.asked_headers(), query.block_slot()) {
         (Some((slot, set)), ..) => reader.plan_for_set(slot, Some(set), share),
         (_, Some(slots), _) => reader.plan_for_headers(*slots.end(), share),

@@ -67,7 +67,7 @@ impl DiskThreads {
         let (archive_queries, archive_query_queue) =
             crossbeam_channel::bounded(MAX_ARCHIVE_QUERIES);
         let (downloads, download_queue) = crossbeam_channel::unbounded();
-        let archive = ArchiveQueues { queries: archive_queries, downloads };
+        let mut archive = ArchiveQueues::new(archive_queries, downloads);
         let mover = history.map(|history| Mover::new(&mut store, history, largest_block.clone()));
         if mover.is_some() {
             // These threads are never joined, so that stopping a node does not wait for its archive.
@@ -102,7 +102,7 @@ impl DiskThreads {
         disk.spawn("kestrel-upkeep", reporter(), move |_| keep_up(&keeper, woken))?;
         disk.spawn("kestrel-serve", reporter(), move |reporter| {
             for query in query_queue {
-                steps::serve(&mut for_peers, &*compute, query, &archive, reporter);
+                steps::serve(&mut for_peers, &*compute, query, &mut archive, reporter);
             }
         })?;
         disk.spawn("kestrel-read", reporter(), move |reporter| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{BLOCK_OVERHEAD_BYTES, Event, PublishError, RootStatus, Write, WriteFailed};
+use kestrel_protocol::{Event, PublishError, RootStatus, Write, WriteFailed};
 use kestrel_shred::{BlockRef, Slot};
 
 use super::core::{Core, Host};
@@ -22,6 +22,9 @@ use crate::status::{Forks, Status};
 fn answer<T>(replier: Replier<T>, result: Result<T, Error>) {
     let _ = replier.send(result);
 }
+
+/// The most that a set takes in the store beyond its bytes.
+const COMMIT_BYTES: usize = 3 * 4096;
 
 impl<H: Host> Core<H> {
     pub(super) fn handle_mail(&mut self, mail: Mail) {
@@ -198,23 +201,18 @@ impl<H: Host> Core<H> {
     fn handle_disk_result(&mut self, result: DiskResult) {
         match result {
             DiskResult::Written { writes, results, took } => {
-                let (start, is_urgent) = (self.protocol.start(), self.needs_archiver(&writes));
+                let is_urgent = self.needs_archiver(&writes, &results);
                 self.handle_writes(writes, results, took);
                 self.host.largest_block().follow(self.protocol.cluster());
-                if is_urgent || self.protocol.start() != start {
+                if is_urgent {
                     self.host.wake_archiver();
                 }
             }
-            DiskResult::Room(room) => self.protocol.set_disk_room(self.now, room),
-            DiskResult::Low(is_low) => self.protocol.set_disk_low(is_low),
             DiskResult::Answered(answer) => self.protocol.handle_answer(self.now, answer),
             DiskResult::Scrubbed { bytes } => self.stats.disk.scrubbed_bytes += bytes,
-            DiskResult::Damaged { block, may_wait } => {
+            DiskResult::Damaged(block) => {
                 self.stats.disk.damaged_blocks += 1;
-                match may_wait {
-                    true => self.protocol.handle_archive_loss(self.now, block),
-                    false => self.protocol.handle_damage(self.now, block),
-                }
+                self.protocol.handle_damage(self.now, block);
             }
             DiskResult::DamagedProof(slot, signer) => {
                 self.protocol.handle_damaged_proof(self.now, slot, signer)
@@ -223,19 +221,23 @@ impl<H: Host> Core<H> {
         }
     }
 
-    /// Whether the archiver should not finish its rest, because `writes` bring another full block's
-    /// worth of bytes, or root that much. A node that catches up stores them much faster than slots pass.
-    fn needs_archiver(&mut self, writes: &[Write]) -> bool {
-        let full_block = self.protocol.cluster().largest_block_bytes();
-        let lens = writes.iter().map(|write| match write {
-            Write::Set(set) => set.data().len(),
-            Write::Block(..) => BLOCK_OVERHEAD_BYTES as usize,
-            _ => 0,
-        });
-        let (before, now) = (self.stored_bytes, self.stored_bytes.wrapping_add(lens.sum()));
-        let is_rooted = now >= full_block && writes.iter().any(|it| matches!(it, Write::Root(_)));
-        self.stored_bytes = if is_rooted { 0 } else { now };
-        is_rooted || now / full_block != before / full_block
+    /// Whether the archiver should not finish its rest, because the store has taken another full block's worth
+    /// of bytes, or has just run out of room. A node that catches up stores blocks much faster than slots pass.
+    fn needs_archiver(
+        &mut self,
+        writes: &[Write],
+        results: &[Result<(), kestrel_store::Error>],
+    ) -> bool {
+        let stored =
+            writes.iter().zip(results).filter_map(|(write, it)| write.set().filter(|_| it.is_ok()));
+        self.stored_bytes += stored.map(|set| set.data().len() + COMMIT_BYTES).sum::<usize>();
+        let is_full = results.iter().any(|it| matches!(it, Err(kestrel_store::Error::NoRoom)));
+        let enough = if is_full { 1 } else { self.protocol.cluster().largest_block_bytes() };
+        let is_urgent = self.stored_bytes >= enough;
+        if is_urgent {
+            self.stored_bytes = usize::from(!is_full);
+        }
+        is_urgent
     }
 
     fn handle_writes(
@@ -248,11 +250,19 @@ impl<H: Host> Core<H> {
         let synced = writes.iter().any(|write| {
             !matches!(
                 write,
-                Write::Set(_) | Write::Witness(_) | Write::Discard(_) | Write::UseReserve(_)
+                Write::Set(_)
+                    | Write::BulkSet(_)
+                    | Write::FinalSet(_)
+                    | Write::Witness(_)
+                    | Write::Discard(_)
             )
         });
         if synced { &mut disk.sync_time } else { &mut disk.write_time }.record(took);
         for (write, result) in writes.into_iter().zip(results) {
+            if let (Write::BulkSet(set), Err(kestrel_store::Error::NoRoom)) = (&write, &result) {
+                self.protocol.handle_no_room(self.now, set.clone());
+                continue;
+            }
             if let Err(error) = &result {
                 disk.failed_writes += 1;
                 if !self.protocol.has_disk_fault() {

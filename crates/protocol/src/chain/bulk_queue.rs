@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use kestrel_shred::{Set, SetId, Slot};
 
+use crate::chain::forks::Forks;
 use crate::io::outputs::Outputs;
 use crate::io::storage::Write;
 use crate::time::{Time, ms};
 
-/// The most bytes that may wait. Repair stops at half of this, and the rest is for what it has asked for
+/// The most bytes of one [`Age`] that may wait. Repair stops at half of this, and the rest is for what it has asked for
 /// already. The store gets a quarter at a time, which is all that a live block can be queued behind.
 const MAX_BYTES: usize = 16 << 20;
 
@@ -22,11 +23,32 @@ const LEAST_BYTES: usize = 16 << 10;
 /// Sets that were put off are offered again after this long.
 const RETRY: Duration = ms(25);
 
+/// Where a set's slot is. A store may put off history for as long as its archive is down, so each kind has its own
+/// bound. Within a kind the oldest slot goes first, since the root waits for that.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Age {
+    AfterRoot,
+    History,
+}
+
+impl Age {
+    pub(crate) const ALL: [Self; 2] = [Self::AfterRoot, Self::History];
+
+    pub(crate) fn of(forks: &Forks, slot: Slot) -> Self {
+        if forks.root().is_some_and(|root| slot < root.slot) {
+            Self::History
+        } else {
+            Self::AfterRoot
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct BulkQueue {
-    /// Oldest slot first, since the root waits for that. A set that the store has is `None`.
-    sets: BTreeMap<(Slot, SetId), Option<Set>>,
-    bytes: usize,
+    /// A set that the store has is `None`.
+    sets: BTreeMap<(Age, Slot, SetId), Option<Set>>,
+    /// Their bytes, by age.
+    bytes: [usize; 2],
     /// How many of those bytes the store has.
     handed_bytes: usize,
     retry_at: Option<Time>,
@@ -34,25 +56,26 @@ pub(crate) struct BulkQueue {
 
 impl BulkQueue {
     pub(crate) fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes.iter().sum()
     }
 
-    /// Whether repair should fetch more.
-    pub(crate) fn has_room(&self) -> bool {
-        self.bytes < MAX_BYTES / 2
+    /// Whether repair should fetch more, by age.
+    pub(crate) fn has_room(&self) -> [bool; 2] {
+        self.bytes.map(|bytes| bytes < MAX_BYTES / 2)
     }
 
     /// Whether the store has yet to take a set of `slot`.
     pub(crate) fn has(&self, slot: Slot) -> bool {
-        self.sets.range((slot, SetId([0; 32]))..).next().is_some_and(|(key, _)| key.0 == slot)
+        let keys = |age| (age, slot, SetId([0; 32]))..=(age, slot, SetId([u8::MAX; 32]));
+        Age::ALL.into_iter().any(|age| self.sets.range(keys(age)).next().is_some())
     }
 
     /// Takes a set, unless too many wait. Returns whether it did.
-    pub(crate) fn offer(&mut self, out: &mut Outputs, set: Set) -> bool {
-        let is_taken = self.bytes < MAX_BYTES;
-        if is_taken && !self.sets.contains_key(&key(&set)) {
-            self.bytes += weight(&set);
-            self.sets.insert(key(&set), Some(set));
+    pub(crate) fn offer(&mut self, out: &mut Outputs, forks: &Forks, set: Set) -> bool {
+        let age = Age::of(forks, set.header().slot);
+        let is_taken = self.bytes[age as usize] < MAX_BYTES;
+        if is_taken && self.age_of(&set).is_none() {
+            self.insert(age, set);
             self.hand_over(out);
         }
         is_taken
@@ -60,19 +83,30 @@ impl BulkQueue {
 
     /// Notes that the store has written a set, or has failed to.
     pub(crate) fn finish(&mut self, out: &mut Outputs, set: &Set) {
-        if self.sets.remove(&key(set)).is_some() {
-            self.bytes -= weight(set);
-            self.handed_bytes -= weight(set);
-            self.hand_over(out);
-        }
+        self.take_back(set);
+        self.hand_over(out);
     }
 
-    pub(crate) fn put_off(&mut self, now: Time, set: Set) {
-        if let Some(place @ None) = self.sets.get_mut(&key(&set)) {
-            self.handed_bytes -= weight(&set);
-            *place = Some(set);
-            self.retry_at.get_or_insert(now + RETRY);
-        }
+    pub(crate) fn put_off(&mut self, now: Time, forks: &Forks, set: Set) {
+        self.take_back(&set);
+        self.insert(Age::of(forks, set.header().slot), set);
+        self.retry_at.get_or_insert(now + RETRY);
+    }
+
+    fn age_of(&self, set: &Set) -> Option<Age> {
+        Age::ALL.into_iter().find(|&age| self.sets.contains_key(&key(age, set)))
+    }
+
+    fn insert(&mut self, age: Age, set: Set) {
+        self.bytes[age as usize] += weight(&set);
+        self.sets.insert(key(age, &set), Some(set));
+    }
+
+    fn take_back(&mut self, set: &Set) {
+        let age = self.age_of(set).expect("the store has answered a write that it was not given");
+        self.sets.remove(&key(age, set));
+        self.bytes[age as usize] -= weight(set);
+        self.handed_bytes -= weight(set);
     }
 
     pub(crate) fn wake_at(&self) -> Time {
@@ -96,8 +130,8 @@ impl BulkQueue {
     }
 }
 
-fn key(set: &Set) -> (Slot, SetId) {
-    (set.header().slot, set.header().id())
+fn key(age: Age, set: &Set) -> (Age, Slot, SetId) {
+    (age, set.header().slot, set.header().id())
 }
 
 fn weight(set: &Set) -> usize {

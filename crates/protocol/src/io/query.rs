@@ -161,7 +161,7 @@ impl Query {
     /// a request for shreds, they are not charged to the budgets.
     pub fn put_off(self, store: &mut dyn StoreReader, compute: &dyn Compute) -> Answer {
         match self.lookup {
-            Lookup::Shreds { nonce, slot, set, count, .. } if store.header(slot, set).is_none() => {
+            Lookup::Shreds { nonce, count, .. } => {
                 let found = Found::Reply(vec![Message::Nothing(nonce).encode()]);
                 Answer { peer: self.peer, found, extra_reads: 0, put_off: Some(count) }
             }

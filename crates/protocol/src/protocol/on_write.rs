@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use kestrel_shred::{BlockRef, CodedSet, Header, Set, Slot};
 
+use crate::chain::bulk_queue::Age;
 use crate::chain::forks::Trace;
 use crate::equivocation::versions::SHOWN_TO;
 use crate::io::action::Event;
@@ -20,7 +21,7 @@ impl Protocol {
     pub(super) fn store_set(&mut self, coded: &CodedSet) {
         let (header, unrecorded) = (coded.header(), self.leader.unrecorded_bytes(&self.env));
         let is_taken = match self.is_bulk(header) {
-            true => self.write_queue.bulk.offer(&mut self.out, coded.set()),
+            true => self.write_queue.bulk.offer(&mut self.out, &self.forks, coded.set()),
             false => self.write_queue.offer(&self.env, &mut self.out, coded.set(), unrecorded),
         };
         if !is_taken {
@@ -48,7 +49,7 @@ impl Protocol {
     /// once they have been held.
     fn is_bulk(&self, header: &Header) -> bool {
         let (slot, assembly) = (header.slot, &self.ingest.assembly);
-        let is_recent = self.forks.root().is_none_or(|root| slot >= root.slot);
+        let is_recent = Age::of(&self.forks, slot) == Age::AfterRoot;
         is_long_past(&self.env, assembly, slot)
             && assembly.find(slot, Some(header.number), header.id()).is_some_and(|it| it.repaired)
             && !(is_recent && self.repair.wants().is_refetching(slot))
@@ -59,7 +60,7 @@ impl Protocol {
     /// result. This is no fault, and the set is offered again.
     pub fn handle_no_room(&mut self, now: Time, set: Set) {
         self.advance_to(now);
-        self.write_queue.bulk.put_off(now, set);
+        self.write_queue.bulk.put_off(now, &self.forks, set);
     }
 
     /// Handles the result of an [`Action::Write`](crate::Action::Write).
@@ -86,7 +87,7 @@ impl Protocol {
             (Write::BulkSet(set), Ok(())) => {
                 self.set_stored(set.header());
                 self.store_blocks(set.header().slot);
-                if !had_bulk_room && self.write_queue.bulk.has_room() {
+                if had_bulk_room != self.write_queue.bulk.has_room() {
                     self.repair.schedule_round(now);
                 }
             }

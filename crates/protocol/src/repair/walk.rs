@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Header, SetId, Slot};
 
+use crate::chain::bulk_queue::Age;
 use crate::chain::deadlines::Deadlines;
 use crate::chain::forks::Forks;
 use crate::chain::lineage::Traced;
@@ -125,8 +126,8 @@ pub(crate) struct Holdings<'a> {
     pub(crate) may_fetch: bool,
     /// Whether the next block of the trail is fetched all the same, to free a disk that may be full.
     pub(crate) may_use_reserve: bool,
-    /// Whether it can also take the sets of slots that are [long past](is_long_past).
-    pub(crate) may_fetch_bulk: bool,
+    /// Whether it can also take the sets of slots that are [long past](is_long_past), by their [`Age`].
+    pub(crate) may_fetch_bulk: [bool; 2],
 }
 
 /// A set that a walk visits.
@@ -256,7 +257,7 @@ impl<'a> Round<'a> {
                 _ => Progress::Refused,
             }
         };
-        if self.held.may_fetch_bulk {
+        if self.held.may_fetch_bulk[Age::History as usize] {
             let chosen = self.wants.mending.choose(now, blocks, progress);
             self.mend(chosen);
         }
@@ -611,9 +612,12 @@ impl<'a> Round<'a> {
     }
 
     fn fetch(&mut self, header: &Header, set: SetId, held: ShredBitmap) {
-        let Holdings { may_fetch_bulk, may_use_reserve, assembly, .. } = self.held;
-        let must_wait =
-            || !may_fetch_bulk && !may_use_reserve && is_long_past(self.env, assembly, header.slot);
+        let Holdings { may_fetch_bulk, may_use_reserve, assembly, forks, .. } = self.held;
+        let must_wait = || {
+            !may_fetch_bulk[Age::of(forks, header.slot) as usize]
+                && !may_use_reserve
+                && is_long_past(self.env, assembly, header.slot)
+        };
         if self.window == 0 || must_wait() {
             return;
         }

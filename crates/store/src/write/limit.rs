@@ -16,10 +16,10 @@ const SEGMENT_BYTES: [u64; 2] = [32 << 10, 16 << 20];
 /// 100 ms a call it takes this many to reach 100 MB/s.
 pub const SEGMENTS_AT_ONCE: usize = 8;
 
-/// Catching up matters more than the limit. So bulk writes pass it once they have waited this long for an archive
-/// that fails, or the longer time for one that only moves nothing.
-const WAIT_IF_FAILING: Duration = Duration::from_secs(2);
-const WAIT_IF_SILENT: Duration = Duration::from_secs(30);
+/// Catching up matters more than the limit, and passes it once nothing has moved for this long. It waits only the
+/// shorter time if the archive fails and live writes have broken the limit already.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+const WAIT_IF_BROKEN: Duration = Duration::from_secs(2);
 
 /// How much space a disk has left, whatever the limit is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -61,8 +61,9 @@ impl Limit {
         Self { bytes, sealed_bytes: bytes, ..Self::default() }
     }
 
-    /// Whether a bulk write of `len` bytes gets room in a store that holds `local_bytes`.
-    pub fn admits(&mut self, now: Instant, local_bytes: u64, len: u64) -> bool {
+    /// Whether a bulk write of `len` bytes gets room in a store that holds `local_bytes`. One that `is_history`
+    /// is of a slot before the root, and waits however long that takes.
+    pub fn admits(&mut self, now: Instant, local_bytes: u64, len: u64, is_history: bool) -> bool {
         let is_low = self.space == DiskSpace::Low;
         let room = if is_low { 0 } else { self.bytes - self.headroom() / 4 };
         // The last segment cannot move, so waiting would not make room.
@@ -73,8 +74,9 @@ impl Limit {
             self.credit -= len as i64;
             return true;
         }
-        let wait = if self.is_archive_failing { WAIT_IF_FAILING } else { WAIT_IF_SILENT };
-        now >= *self.waiting_since.get_or_insert(now) + wait && !is_low
+        let is_broken = self.is_archive_failing && local_bytes > self.bytes;
+        let wait = if is_broken { WAIT_IF_BROKEN } else { LONGEST_WAIT };
+        now >= *self.waiting_since.get_or_insert(now) + wait && !is_low && !is_history
     }
 
     /// Notes that so many bytes have moved to the archive. If live writes keep the store over its limit, bulk

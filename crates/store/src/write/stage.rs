@@ -137,11 +137,17 @@ impl Writer {
     }
 
     fn has_room_for_bulk(&self, set: &Set) -> bool {
+        let is_history = self.ends.root.is_some_and(|root| set.header().slot < root.slot);
         let Some(mut limit) = self.limit.as_ref().map(|limit| limit.lock()) else { return true };
         let (appender, len) = (&self.log.appender, set.data().len());
         let (end, end_with_set) = (appender.end_with(0, 0), appender.end_with(len, 0));
         let local_bytes = limit.local_bytes(appender.end().segment, end);
-        limit.admits(self.reader.shared.folder.disk.now(), local_bytes, end_with_set - end)
+        limit.admits(
+            self.reader.shared.folder.disk.now(),
+            local_bytes,
+            end_with_set - end,
+            is_history,
+        )
     }
 
     fn rank_of(&self, block: BlockRef) -> Rank {

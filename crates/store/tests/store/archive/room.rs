@@ -77,6 +77,7 @@ fn bulk_writes_pass_the_limit_once_the_archive_fails_or_hangs_unless_the_disk_it
             assert!(!takes(&mut rig, &old.sets[0]));
             rig.wait(wait);
         }
+        assert!(!takes(&mut rig, &history()[0].sets[0]), "history has passed the limit");
         assert!(old.sets.iter().all(|set| takes(&mut rig, set)));
         rig.archiver.set_disk_space(1 << 30, DiskSpace::Low);
         assert!(!takes(&mut rig, &old.sets[0]));
