@@ -17,7 +17,6 @@ pub struct Attempt {
     has_floor: bool,
     was_ready: bool,
     had_epoch: bool,
-    had_parent: bool,
     /// The highest floor that the node may have had, before this attempt raised it.
     floor_asked: Option<Slot>,
 }
@@ -34,7 +33,6 @@ impl NodeModel {
             has_floor: self.running.has_floor,
             was_ready: self.running.was_ready,
             had_epoch: self.has_epoch_of(&ledger.plan, slot),
-            had_parent: self.has_parent(ledger, version),
             floor_asked: self.stored.floor_asked,
         };
         self.stored.floor_asked = self.stored.floor_asked.map(|floor| floor.max(slot.next()));
@@ -125,11 +123,6 @@ impl NodeModel {
         self.stored.has_run_out_of_ranges
             && self.attempts.keys().any(|&it| it < slot)
             && self.attempts.keys().any(|&it| it > slot)
-    }
-
-    /// Whether the version's parent is the root, or is connected to it.
-    fn has_parent(&self, ledger: &Ledger, version: &Version) -> bool {
-        version.parent.map_or(self.stored.root.is_none(), |it| self.is_connected(ledger, it))
     }
 
     fn has_waited(&self, now: Time, slot: Slot) -> bool {

@@ -22,9 +22,16 @@ use crate::format::record::Record;
 use crate::io::archive::Archive;
 use crate::read::lookup::Want;
 use crate::read::reader::Reader;
-use crate::write::limit::{DiskSpace, Limit, SEGMENTS_AT_ONCE};
+use crate::write::limit::{DiskSpace, Limit};
 use crate::write::stage::Writer;
 use crate::write::store::Store;
+
+/// A segment of 8 MiB takes three calls, so at 100 ms a call it takes this many threads to pass 100 MB/s. Each
+/// holds one segment in memory.
+const THREADS: usize = 6;
+
+/// The most segments that share the five calls with which a step checks the archive.
+const SEGMENTS_PER_STEP: usize = 8 * THREADS;
 
 /// So many damaged segments stay in the folder until their blocks have been mended, so that a restart finds the
 /// damage again. More could fill the disk that mending needs.
@@ -126,7 +133,7 @@ impl Archiver {
             local_bytes = local_bytes.saturating_sub(bytes);
             must_move
         });
-        let due = leftovers.take(SEGMENTS_AT_ONCE / 2).chain(oldest).take(SEGMENTS_AT_ONCE);
+        let due = leftovers.take(SEGMENTS_PER_STEP / 2).chain(oldest).take(SEGMENTS_PER_STEP);
         Ok(due.map(|(&number, _)| number).collect())
     }
 
@@ -161,13 +168,8 @@ impl Archiver {
         let (visit, note) = (self.link.visit()?, Note::latest(&self.reader.shared));
         let note = Note { archive: Some(visit.check(note)?), ..note };
         let store = |&segment: &u32| self.store(&visit, segment, kept.contains_key(&segment));
-        let results: Vec<_> = match visit.wants_threads() {
-            true => std::thread::scope(|scope| {
-                let threads = Vec::from_iter(due.iter().map(|it| scope.spawn(move || store(it))));
-                threads.into_iter().map(|it| it.join().expect("a move does not panic")).collect()
-            }),
-            false => due.iter().map(store).collect(),
-        };
+        let results =
+            map_until_failure(due, if visit.wants_threads() { THREADS } else { 1 }, store);
         let failure = results.iter().find_map(|result| result.as_ref().err().cloned());
         let (mut before, mut stored) = (self.moved_before(), Vec::new());
         for packed in results.into_iter().flatten() {
@@ -263,6 +265,26 @@ impl Archiver {
         tally.remove(segment);
         Ok(true)
     }
+}
+
+/// The results of `work` in order, from so many threads. No item is begun once one has failed.
+fn map_until_failure<T: Sync, R: Send>(
+    items: &[T],
+    threads: usize,
+    work: impl Fn(&T) -> Result<R> + Sync,
+) -> Vec<Result<R>> {
+    let (places, results) = (Mutex::new(0..items.len()), Mutex::new(BTreeMap::new()));
+    let run = || {
+        for place in std::iter::from_fn(|| places.lock().next()) {
+            let result = work(&items[place]).inspect_err(|_| *places.lock() = 0..0);
+            results.lock().insert(place, result);
+        }
+    };
+    std::thread::scope(|scope| {
+        (1..threads.min(items.len())).for_each(|_| _ = scope.spawn(run));
+        run();
+    });
+    results.into_inner().into_values().collect()
 }
 
 impl std::fmt::Debug for Archiver {

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::archive::object::{Manifests, ObjectId};
 use crate::error::Result;
 
-/// The most bytes that are kept.
+/// The most bytes that are kept. Parts that no peer awaits stay only while a quarter of this is taken.
 pub const KEPT_BYTES: u64 = 64 << 20;
 
 /// A segment is downloaded for peers in aligned chunks of this size.
@@ -76,9 +76,10 @@ struct Entry {
 }
 
 impl Entry {
-    /// Records and padding take some of a chunk, so it is never read in full.
+    /// Records and padding take some of a chunk, so it is never read in full. Even then a lost answer may be asked for again.
     fn is_awaited(&self, now: Instant) -> bool {
-        now < self.since + ASKS_AGAIN_WITHIN && self.used < self.part.len() / 8 * 7
+        let is_used_up = self.used >= self.part.len() / 16 * 15;
+        now < self.since + ASKS_AGAIN_WITHIN / if is_used_up { 4 } else { 1 }
     }
 }
 
@@ -146,11 +147,13 @@ impl Downloads {
             return &mut kept[known];
         }
         let mut bytes = kept.iter().map(|entry| entry.part.weight()).sum::<u64>() + part.weight();
-        while bytes > KEPT_BYTES
-            && let Some(gone) =
-                kept.remove(kept.iter().position(|it| !it.is_awaited(now)).unwrap_or(0))
-        {
-            bytes -= gone.part.weight();
+        kept.retain(|entry| {
+            let stays = bytes <= KEPT_BYTES / 4 || entry.is_awaited(now);
+            bytes -= if stays { 0 } else { entry.part.weight() };
+            stays
+        });
+        while let Some(oldest) = kept.pop_front_if(|_| bytes > KEPT_BYTES) {
+            bytes -= oldest.part.weight();
         }
         kept.push_back(Entry { part: part.clone(), since: now, used: 0, content: Arc::default() });
         kept.back_mut().expect("one has just been added")

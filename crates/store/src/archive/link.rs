@@ -14,7 +14,7 @@ use crate::error::{Error, Result};
 use crate::format::folder::Folder;
 use crate::io::archive::Archive;
 
-/// The most bytes of an object that one call reads back. That is over half of a usual segment.
+/// The most bytes of an object that one call reads back. That is more than a usual segment.
 const READ_BACK_BYTES: usize = 10 << 20;
 
 /// What has been done with the archive since the store was opened.

@@ -10,11 +10,10 @@ const SHARE: u64 = 16;
 
 /// The smallest segment holds a few commits, so that the record of a move does not fill one. The largest
 /// bounds the memory of a move.
-const SEGMENT_BYTES: [u64; 2] = [32 << 10, 16 << 20];
+const SEGMENT_BYTES: [u64; 2] = [32 << 10, 8 << 20];
 
-/// The most segments that move at once, each in a thread of its own. A move makes nine calls in a row, so at
-/// 100 ms a call it takes this many to reach 100 MB/s.
-pub const SEGMENTS_AT_ONCE: usize = 8;
+/// While bulk writes wait, room is made for this many segments at once, since each move takes several calls.
+const SEGMENTS_FOR_BULK: u64 = SHARE / 2;
 
 /// Catching up matters more than the limit, and passes it once nothing has moved for this long. It waits only the
 /// shorter time if the archive fails and live writes have broken the limit already.
@@ -83,7 +82,7 @@ impl Limit {
     /// writes still get half of that, and so never stop.
     pub fn note_moved(&mut self, bytes: u64) {
         self.sealed_bytes = self.sealed_bytes.saturating_sub(bytes);
-        let most = SEGMENTS_AT_ONCE as u64 * bytes.max(self.segment_bytes()) / 2;
+        let most = SEGMENTS_FOR_BULK * bytes.max(self.segment_bytes()) / 2;
         self.credit = (self.credit + (bytes / 2) as i64).min(most as i64);
         self.waiting_since = None;
     }
@@ -94,9 +93,7 @@ impl Limit {
         let kept = if self.space != DiskSpace::Ample {
             0
         } else if self.waiting_since.is_some() {
-            // Each step takes several calls, so it should free as much as it can.
-            self.bytes
-                .saturating_sub(self.headroom().max(SEGMENTS_AT_ONCE as u64 * self.segment_bytes()))
+            self.bytes.saturating_sub(self.headroom().max(SEGMENTS_FOR_BULK * self.segment_bytes()))
         } else {
             (self.bytes - self.headroom()).max(if is_recent { self.headroom_bytes } else { 0 })
         };

@@ -61,7 +61,8 @@ fn bulk_writes_get_half_of_what_moves_while_live_ones_keep_the_folder_over_its_l
     assert!(!takes(&mut rig, &old.sets[0]));
     let before = rig.local_bytes();
     rig.archiver.step().unwrap();
-    let half = (before - rig.local_bytes()) as usize / 2 / SET;
+    let half = (before - rig.local_bytes()).min(LIMIT / 2) as usize / 2 / SET;
+    rig.root(&chain(40..60, history().last(), 3 * SET));
     let taken = old.sets.iter().take_while(|set| takes(&mut rig, set)).count();
     assert!(half > 2 && taken.abs_diff(half) <= 2, "{taken} for {half}");
 }
