@@ -1,6 +1,7 @@
 """The document is enough: an implementation made from it alone gives the golden vectors."""
 
 import json
+import struct
 from pathlib import Path
 
 import pytest
@@ -92,9 +93,15 @@ def test_transport_keys_match():
 def test_messages_match():
     block = wire.u64(PARENT[0]) + PARENT[1]
     report = wire.encode_report(wire.Report([0, 35, None, 900], 83, {2, 17}))
-    header = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0].header
+    shred = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0]
+    header, signed = shred.header, bytes(shred.header) + shred.signature
     partial_ack = wire.encode_ack(wire.Ack({0, 1, 3, 12}, age=2, shortfall=41))
     settings, epoch = RULES.settings_digest(), wire.u64(0) + RULES.epoch_digest()
+    entry = struct.pack("<QIBB", 7, 0, 0, 13) + b"10.0.0.1:9000"
+
+    def part(number, *counts):
+        return wire.u64(2, 9) + CHALLENGE + struct.pack("<IIIBB", number, 2, 2**32 - 1, *counts)
+
     made = {
         "probe": (wire.PROBE, NONCE, CHALLENGE),
         "probe_for_a_report": (wire.PROBE, NONCE, CHALLENGE + wire.u64(3)),
@@ -104,6 +111,9 @@ def test_messages_match():
         "ask_headers": (wire.ASK_HEADERS, NONCE, block + wire.u64(1)),
         "ask_tail": (wire.ASK_TAIL, NONCE, wire.u64(3)),
         "ask_status": (wire.ASK_STATUS, NONCE, wire.u64(1, 2, 4)),
+        "shown_header_of_the_block_x": (wire.SHOWN, 0, signed),
+        "shown_half_with_that_header": (wire.SHOWN, 1, signed + PARENT[1]),
+        "shown_lacking": (wire.SHOWN, 2, PARENT[1]),
         "nothing": (wire.NOTHING, NONCE),
         "clock": (wire.CLOCK, NONCE, wire.u64(1 << 63 | 0x1112131415161718)),
         "headers_of_the_block_x": (wire.HEADERS, NONCE, bytes(header)),
@@ -113,6 +123,11 @@ def test_messages_match():
         "follow_with_95_percent": (wire.FOLLOW, NONCE, CHALLENGE + bytes([1, 95])),
         "offer_that_feeds_at_depth_2": (wire.OFFER, NONCE, CHALLENGE + bytes([wire.HELD, 2])),
         "offer_of_nothing": (wire.OFFER, NONCE, CHALLENGE + bytes([wire.FULL, 16])),
+        "ask_decided": (22, NONCE),
+        "decided_700_ms_ago": (23, NONCE, b"\2" + PARENT[1] + wire.u64(700, 2, 9) + CHALLENGE),
+        "ask_epoch_parts_32_and_34": (24, NONCE, wire.u64(2) + struct.pack("<II", 32, 5)),
+        "epoch_part_with_a_validator": (25, NONCE, part(0, 1, 0) + b"\5" * 32 + entry),
+        "epoch_part_with_a_leader": (25, NONCE, part(1, 0, 1) + b"\5" * 32),
         "ack_of_sets_0_to_61": (wire.ACK, 3, wire.encode_ack(wire.Ack(range(62)))),
         "ack_of_sets_0_1_3_12_short_by_41_without_slot_1": (wire.ACK, 3, partial_ack),
     }
@@ -152,6 +167,16 @@ def test_the_proof_matches(sets):
     first, second = shreds.check_proof(RULES, PROOF)
     assert first == sets[0][first.index]
     assert shreds.make_proof(first, second) == PROOF
+
+
+def test_the_proof_with_headers_matches_and_needs_every_byte_of_them(sets):
+    proof = bytes.fromhex(VECTORS["proof_with_headers"])
+    first, second = shreds.check_proof(RULES, proof)
+    headers = b"".join(bytes(each.header) + each.signature for each in (sets[1][0], second))
+    assert first == sets[0][0] and proof == b"\3" + headers + PROOF[1:]
+    for at in range(1 + len(headers)):
+        with pytest.raises(shreds.Malformed):
+            shreds.check_proof(RULES, proof[:at] + bytes([proof[at] ^ 1]) + proof[at + 1 :])
 
 
 def test_a_proof_with_any_byte_changed_is_refused():

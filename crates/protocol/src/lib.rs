@@ -108,3 +108,4 @@ pub use wire::relay_map::{Assignment, RelayMap, RelayMapId, RelayMapPart, WaveSh
 pub use wire::shown::Shown;
 pub use wire::shred_bitmap::ShredBitmap;
 pub use wire::status::{BlockStatus, Need, Status};
+pub use wire::trust::{AskEpoch, Decided, EpochName, EpochPart, UpstreamRoot};

@@ -9,14 +9,20 @@ use crate::cluster::BadCluster;
 #[non_exhaustive]
 pub enum StartError {
     /// The data folder and the validator file disagree.
-    #[error("a stored epoch does not fit the validator file: {0}")]
-    Epoch(#[from] BadCluster),
+    #[error("the validator file must be corrected, since a stored epoch does not fit it: {0}")]
+    Epoch(BadCluster),
     /// The folder's blocks were checked against another validator file.
     #[error(
         "the validator file's leaders, stakes or largest block have changed since this folder took its \
          blocks; put the former file back, or if that was the wrong one, run `kestrel recover`"
     )]
     OtherLeaders,
+}
+
+impl From<BadCluster> for StartError {
+    fn from(cause: BadCluster) -> Self {
+        Self::Epoch(cause)
+    }
 }
 
 /// Why a block is not published.
@@ -153,6 +159,11 @@ pub enum NotReady {
     )]
     Unconfirmed,
     #[error(
+        "no trusted upstream has given the node the root since it started; see with `kestrel peers` that one \
+         answers, and with `kestrel status` there that it is ready, or name the root here (`kestrel set-root`)"
+    )]
+    NoUpstreamRoot,
+    #[error(
         "the node lacks a root that it was given, and is fetching it; if that root was a mistake, name the last \
          final block with `kestrel set-root --last`"
     )]
@@ -195,7 +206,8 @@ pub enum NotCurrent {
     NoNewRoot,
     #[error(
         "the node's root is older than max_root_age, so the chain has halted or has left the node behind; name a \
-         newer root (SetRoot, or `kestrel set-root`), or raise max_root_age_ms if finality is always this slow"
+         newer root (SetRoot, or `kestrel set-root`) here or at its trusted upstream, or raise \
+         max_root_age_ms if finality is always this slow"
     )]
     OldRoot,
     #[error("by the node's wall clock, the slot of its root has not begun; set the clock")]

@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use kestrel_protocol::duty::link_budgets;
 use kestrel_protocol::{
-    Ack, Assignment, Authenticator, Bitmap, Body, Cluster, ENVELOPE_BYTES, FeedPlace, Follow,
-    Greeting, MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, NodeKeys, Nonce, Offer, Packet,
-    PathKeys, Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route,
-    Settings, ShredBitmap, Time, ValidatorFile, ValidatorIndex, WaveShape, WaveTrees, default_map,
-    guest_pair_key,
+    Ack, AskEpoch, Assignment, Authenticator, Bitmap, BlockStatus, Body, Cluster, Decided,
+    ENVELOPE_BYTES, EpochName, EpochPart, EpochSpec, FeedPlace, Follow, Greeting,
+    MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, Need, NodeKeys, Nonce, Offer, Packet, PathKeys,
+    Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route, Settings, Shown,
+    ShredBitmap, Status, Time, UpstreamRoot, Validator, ValidatorFile, ValidatorIndex, WaveShape,
+    WaveTrees, default_map, guest_pair_key,
 };
 use kestrel_shred::{
-    BareShred, BlockRef, CodedSet, EquivocationProof, PAYLOAD_BYTES, PublicKey, SecretKey,
-    Shredder, Slot,
+    BareShred, BlockRef, CodedSet, EquivocationProof, Half, PAYLOAD_BYTES, PublicKey, SecretKey,
+    Shred, Shredder, Slot,
 };
 use proptest::prelude::*;
 use serde_json::{Value, json};
@@ -120,7 +121,8 @@ fn wave_vector(cluster: &Cluster, (shows, id, map): (&str, u8, RelayMap)) -> Val
 /// One of each form of message, but for the relay maps.
 fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
     let (slot, set, challenge) = (PARENT.slot, PARENT.id.into(), 0x1112_1314_1516_1718);
-    let header = **sets_of(cluster, b"x")[0].header();
+    let signed = *sets_of(cluster, b"x")[0].header();
+    let header = *signed;
     let round_trips = [Some(0), Some(35), None, Some(900)].map(|ms| ms.map(Duration::from_millis));
     let report = Report {
         position: Position::new(round_trips),
@@ -134,6 +136,16 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
     let follow = Follow { wants_feed: true, delivery_percent: 95, echo: challenge };
     let offer = Offer { depth: Some(2), place: FeedPlace::Held, challenge };
     let ask = |request| Message::Request(NONCE, request);
+    let (first_slot, last_slot, listed) = (Slot(2), Slot(9), kestrel_shred::PublicKey([5; 32]));
+    let epochs = vec![EpochName { first_slot, last_slot, digest: challenge }];
+    let decided = Decided { root: UpstreamRoot::Block(PARENT, Some(crate::net::ms(700))), epochs };
+    let validator = Validator::new(listed, 7, ([10, 0, 0, 1], 9000).into());
+    let epoch = EpochSpec {
+        leaders: vec![listed],
+        ..EpochSpec::new(first_slot..=last_slot, vec![validator])
+    };
+    let part =
+        |number| Message::EpochPart(NONCE, EpochPart::of(&epoch, challenge, number).unwrap());
     vec![
         ("probe", Message::Probe(NONCE, Probe { challenge, report_for: None })),
         ("probe_for_a_report", Message::Probe(NONCE, Probe { challenge, report_for: Some(slot) })),
@@ -143,6 +155,9 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ("ask_headers", ask(Request::Headers { slot, set, oldest: Slot(1) })),
         ("ask_tail", ask(Request::Tail(slot))),
         ("ask_status", ask(Request::Status { from: Slot(1), proofs: vec![Slot(2), Slot(4)] })),
+        ("shown_header_of_the_block_x", Message::Shown(Shown::Headers(vec![signed]))),
+        ("shown_half_with_that_header", Message::Shown(Shown::Half(Box::new(signed), set))),
+        ("shown_lacking", Message::Shown(Shown::Lacking(set))),
         ("nothing", Message::Nothing(NONCE)),
         ("clock", Message::Clock(NONCE, Nonce(1 << 63 | challenge))),
         ("headers_of_the_block_x", Message::Headers(NONCE, vec![header])),
@@ -155,8 +170,36 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
             "offer_of_nothing",
             Message::Offer(NONCE, Offer { depth: None, place: FeedPlace::Full, challenge }),
         ),
+        ("ask_decided", Message::AskDecided(NONCE)),
+        ("decided_700_ms_ago", Message::Decided(NONCE, decided)),
+        (
+            "ask_epoch_parts_32_and_34",
+            Message::AskEpoch(NONCE, AskEpoch { first_slot, first_part: 32, wanted: 5 }),
+        ),
+        ("epoch_part_with_a_validator", part(0)),
+        ("epoch_part_with_a_leader", part(1)),
         ("ack_of_sets_0_to_61", Message::Ack(slot, whole)),
         ("ack_of_sets_0_1_3_12_short_by_41_without_slot_1", Message::Ack(slot, orphaned)),
+        (
+            "status_done_with_slots_1_to_4_and_short_of_sets_3_and_5_of_slot_5",
+            Message::Status(Status {
+                until: Slot(8),
+                spare_mbit: 580,
+                rivals: 1,
+                blocks: vec![
+                    BlockStatus::Done(Slot(1)..slot),
+                    BlockStatus::Open {
+                        slot,
+                        first: 3,
+                        sets: vec![
+                            Need { shreds: 32, held: Some(ShredBitmap([7; 32])) },
+                            Need::NOTHING,
+                            Need::EVERYTHING,
+                        ],
+                    },
+                ],
+            }),
+        ),
     ]
 }
 
@@ -223,6 +266,8 @@ fn vectors() -> Value {
     let whole = |route, set: usize, index| Body::Shred(route, sets[set].shred(index).into());
     let bare = Body::Bare(RelayMapId::FIRST_WAVE, BareShred::from(&sets[1].shred(11)));
     let proof = EquivocationProof::new(sets[0].shred(0).into(), empty[0].shred(0).into());
+    let half = Half::new(*sets[1].header(), sets[0].shred(0).into()).unwrap();
+    let with_headers = EquivocationProof::from_halves(half, Shred::from(empty[0].shred(0)).into());
     let large_map = sign(&cluster, RelayMapId::FIRST_WAVE, &incompressible_map(1501));
     let seed_of = |public| *(0..).map(key).find(|it| it.public() == public).unwrap().seed();
     let named = messages(&cluster).into_iter().map(|(name, it)| (name.into(), to_hex(&it).into()));
@@ -251,12 +296,14 @@ fn vectors() -> Value {
             "set_1_shred_21_to_compare": datagram(whole(Route::Evidence, 1, 21)),
             "set_1_shred_0_as_an_ancestor_of_slot_7": datagram(whole(Route::Ancestor(2), 1, 0)),
             "set_1_shred_22_in_a_feed": datagram(whole(Route::Feed, 1, 22)),
+            "set_1_shred_22_from_a_partner": datagram(whole(Route::Push, 1, 22)),
             "probe": datagram(messages(&cluster)[0].1.encode()),
         },
         "greeting_of_validator_11_by_the_leader": greeting(&cluster, &leader_key, cluster.key(to)),
         "with_transport_keys": transport_vector(),
         "messages": serde_json::Map::from_iter(named),
         "proof_against_an_empty_version": hex::encode(proof.unwrap().to_bytes()),
+        "proof_with_headers": hex::encode(with_headers.unwrap().to_bytes()),
     })
 }
 
