@@ -16,7 +16,7 @@ use kestrel_shred::{PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use self::openings::Openings;
-use crate::time::{SlotClock, Time};
+use crate::time::{LIVE_AFTER_END, SlotClock, Time};
 
 /// What opens the slots of a cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +143,13 @@ impl Schedule {
             None => (0..self.clock.next_after(now).0).rev().map(Slot).take_while(is_live).collect(),
             Some(openings) => openings.recent().rev().filter(is_live).collect(),
         }
+    }
+
+    /// About how far apart the slots are. Consensus may open them faster than the clock would.
+    pub(crate) fn pace(&self) -> Duration {
+        let recent = self.openings.as_ref().map_or(0, |openings| openings.recent().count());
+        let measured = LIVE_AFTER_END.checked_div(recent as u32);
+        measured.map_or(self.clock.slot_len, |measured| measured.min(self.clock.slot_len))
     }
 
     /// The running slot, and those that may start within `notice`.
