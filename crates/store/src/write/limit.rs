@@ -10,16 +10,15 @@ const SHARE: u64 = 16;
 
 /// The smallest segment holds a few commits, so that the record of a move does not fill one. The largest
 /// bounds the memory of a move.
-const SEGMENT_BYTES: [u64; 2] = [32 << 10, 16 << 20];
+const SEGMENT_BYTES: [u64; 2] = [32 << 10, 8 << 20];
 
-/// The most segments that move at once, each in a thread of its own. A move makes nine calls in a row, so at
-/// 100 ms a call it takes this many to reach 100 MB/s.
-pub const SEGMENTS_AT_ONCE: usize = 8;
+/// While bulk writes wait, room is made for this many segments at once, since each move takes several calls.
+const SEGMENTS_FOR_BULK: u64 = SHARE / 2;
 
-/// Catching up matters more than the limit. So bulk writes pass it once they have waited this long for an archive
-/// that fails, or the longer time for one that only moves nothing.
-const WAIT_IF_FAILING: Duration = Duration::from_secs(2);
-const WAIT_IF_SILENT: Duration = Duration::from_secs(30);
+/// Catching up matters more than the limit, and passes it once nothing has moved for this long. It waits only the
+/// shorter time if the archive fails and live writes have broken the limit already.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+const WAIT_IF_BROKEN: Duration = Duration::from_secs(2);
 
 /// How much space a disk has left, whatever the limit is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -61,8 +60,9 @@ impl Limit {
         Self { bytes, sealed_bytes: bytes, ..Self::default() }
     }
 
-    /// Whether a bulk write of `len` bytes gets room in a store that holds `local_bytes`.
-    pub fn admits(&mut self, now: Instant, local_bytes: u64, len: u64) -> bool {
+    /// Whether a bulk write of `len` bytes gets room in a store that holds `local_bytes`. One that `is_history`
+    /// is of a slot before the root, and waits however long that takes.
+    pub fn admits(&mut self, now: Instant, local_bytes: u64, len: u64, is_history: bool) -> bool {
         let is_low = self.space == DiskSpace::Low;
         let room = if is_low { 0 } else { self.bytes - self.headroom() / 4 };
         // The last segment cannot move, so waiting would not make room.
@@ -73,15 +73,16 @@ impl Limit {
             self.credit -= len as i64;
             return true;
         }
-        let wait = if self.is_archive_failing { WAIT_IF_FAILING } else { WAIT_IF_SILENT };
-        now >= *self.waiting_since.get_or_insert(now) + wait && !is_low
+        let is_broken = self.is_archive_failing && local_bytes > self.bytes;
+        let wait = if is_broken { WAIT_IF_BROKEN } else { LONGEST_WAIT };
+        now >= *self.waiting_since.get_or_insert(now) + wait && !is_low && !is_history
     }
 
     /// Notes that so many bytes have moved to the archive. If live writes keep the store over its limit, bulk
     /// writes still get half of that, and so never stop.
     pub fn note_moved(&mut self, bytes: u64) {
         self.sealed_bytes = self.sealed_bytes.saturating_sub(bytes);
-        let most = SEGMENTS_AT_ONCE as u64 * bytes.max(self.segment_bytes()) / 2;
+        let most = SEGMENTS_FOR_BULK * bytes.max(self.segment_bytes()) / 2;
         self.credit = (self.credit + (bytes / 2) as i64).min(most as i64);
         self.waiting_since = None;
     }
@@ -92,9 +93,7 @@ impl Limit {
         let kept = if self.space != DiskSpace::Ample {
             0
         } else if self.waiting_since.is_some() {
-            // Each step takes several calls, so it should free as much as it can.
-            self.bytes
-                .saturating_sub(self.headroom().max(SEGMENTS_AT_ONCE as u64 * self.segment_bytes()))
+            self.bytes.saturating_sub(self.headroom().max(SEGMENTS_FOR_BULK * self.segment_bytes()))
         } else {
             (self.bytes - self.headroom()).max(if is_recent { self.headroom_bytes } else { 0 })
         };

@@ -101,8 +101,8 @@ impl Script {
     }
 
     fn add(&mut self, block: Block) -> Vec<Write> {
-        let ending = vec![witness(block.sets.last().unwrap()), block.claim()];
-        let writes = [block.set_writes(), ending].concat();
+        let writes = block.set_writes().into_iter().chain(block.sets.iter().map(witness));
+        let writes = writes.chain([block.claim()]).collect();
         self.blocks.insert(block.info.block, block);
         writes
     }

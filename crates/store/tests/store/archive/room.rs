@@ -61,7 +61,8 @@ fn bulk_writes_get_half_of_what_moves_while_live_ones_keep_the_folder_over_its_l
     assert!(!takes(&mut rig, &old.sets[0]));
     let before = rig.local_bytes();
     rig.archiver.step().unwrap();
-    let half = (before - rig.local_bytes()) as usize / 2 / SET;
+    let half = (before - rig.local_bytes()).min(LIMIT / 2) as usize / 2 / SET;
+    rig.root(&chain(40..60, history().last(), 3 * SET));
     let taken = old.sets.iter().take_while(|set| takes(&mut rig, set)).count();
     assert!(half > 2 && taken.abs_diff(half) <= 2, "{taken} for {half}");
 }
@@ -77,6 +78,7 @@ fn bulk_writes_pass_the_limit_once_the_archive_fails_or_hangs_unless_the_disk_it
             assert!(!takes(&mut rig, &old.sets[0]));
             rig.wait(wait);
         }
+        assert!(!takes(&mut rig, &history()[0].sets[0]), "history has passed the limit");
         assert!(old.sets.iter().all(|set| takes(&mut rig, set)));
         rig.archiver.set_disk_space(1 << 30, DiskSpace::Low);
         assert!(!takes(&mut rig, &old.sets[0]));
