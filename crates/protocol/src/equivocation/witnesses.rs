@@ -38,8 +38,18 @@ impl WitnessLog {
         if self.queued + self.unsynced.len() + self.failed.len() < MAX_WAITING {
             self.queued += 1;
             out.write(Write::Witness(witness));
+            if self.unsynced.len() >= MAX_WAITING / 2 {
+                // Very small sets must not use up the room while the disk is sound.
+                self.sync(out);
+            }
         } else {
             self.report(out, witness.header().slot);
+        }
+    }
+
+    fn sync(&mut self, out: &mut Outputs) {
+        if !std::mem::replace(&mut self.is_syncing, true) {
+            out.write(Write::Sync);
         }
     }
 
@@ -91,8 +101,8 @@ impl WitnessLog {
 
     /// Has the store sync the witnesses that no block has followed, and writes the failed ones again.
     pub(crate) fn sweep(&mut self, out: &mut Outputs) {
-        if self.is_overdue && !std::mem::replace(&mut self.is_syncing, true) {
-            out.write(Write::Sync);
+        if self.is_overdue {
+            self.sync(out);
         }
         self.is_overdue = !self.unsynced.is_empty();
         for witness in self.failed.drain(..self.failed.len().min(RETRIES_PER_SWEEP)) {
