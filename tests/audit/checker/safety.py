@@ -132,7 +132,8 @@ def honest_leaders_sign_once(history):
     headers, blocks = defaultdict(list), defaultdict(set)
     for text in (text for e in history.all("overheard") for text in e.headers):
         header = Header.parse(bytes.fromhex(text))
-        headers[header.slot].append(header)
+        if header.signer == history.rules.leader_key(header.slot):
+            headers[header.slot].append(header)
     for e in history.events("complete") + history.all("published"):
         blocks[e.slot] |= {e.block} - {None} - history.usurped
     twice |= {s for s, hs in headers.items() if any(conflict(*p) for p in combinations(hs, 2))}

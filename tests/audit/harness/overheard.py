@@ -17,6 +17,7 @@ def flaws(rules, record, heard, parts):
     usurped = {e.block for e in record[:] if e.op == "signed" and e.usurped}
     finalized = {e.block for e in record[:] if e.op == "ask_root"}
     shown, sent = set(map(slot_of, usurped)), set(map(slot_of, usurped & finalized))
+    shown |= {e.slot for e in record[:] if e.kind == "unconfirmed_proof"}
 
     def signer(header, kind):
         taken_by_id = header.slot in (shown if kind == wire.HALF_PROOF else sent)
