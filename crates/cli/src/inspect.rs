@@ -39,7 +39,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Outcome {
-    let reader = match Reader::open(&args.folder) {
+    let mut reader = match Reader::open(&args.folder) {
         Err(flaw @ (Error::NeedsRecovery(_) | Error::LostIdentity(_))) => {
             say!("error: {flaw}");
             return Ok(ExitCode::FAILURE);
@@ -48,6 +48,7 @@ pub fn run(args: Args) -> Outcome {
     };
     if let Some(location) = &args.archive {
         reader.set_archive(kestrel_archive::open(location)?);
+        reader = reader.with_archive();
     }
     let cluster = args.validators.map(|file| read_cluster(&file, &reader)).transpose()?;
     let out = &mut Output;
