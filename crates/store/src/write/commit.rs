@@ -35,6 +35,9 @@ pub struct Log {
     pub reserve: Reserve,
     /// A commit that ends beyond this offset seals its segment.
     pub segment_bytes: u64,
+    /// The records of the blocks that the start found torn, until they are durable. No other frame may come
+    /// first, since a later start would then take those blocks for confirmed.
+    pub torn: Vec<Record>,
     /// The staged records, each with its frame.
     staged: Vec<(Position, Record)>,
     /// The loose sets that staged blocks claim.
@@ -48,9 +51,20 @@ pub struct Log {
 
 impl Log {
     pub fn new(shared: Arc<Shared>, keeper: Keeper, appender: Appender) -> Self {
-        let (reserve, staged, claimed, unwritten, shown) = Default::default();
+        let (reserve, torn, staged, claimed, unwritten, shown) = Default::default();
         let segment_bytes = SEGMENT_BYTES;
-        Self { shared, keeper, appender, reserve, segment_bytes, staged, claimed, unwritten, shown }
+        Self {
+            shared,
+            keeper,
+            appender,
+            reserve,
+            segment_bytes,
+            torn,
+            staged,
+            claimed,
+            unwritten,
+            shown,
+        }
     }
 
     /// Fails unless a write of this rank may add so many bytes of sets and of records.

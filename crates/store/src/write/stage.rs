@@ -64,7 +64,7 @@ impl Writer {
     }
 
     pub fn apply(&mut self, writes: &[Write]) -> Vec<Result<()>> {
-        self.log.appender.refusal = self.reader.shared.folder.check_place().err();
+        self.begin();
         if let Some(limit) = &self.limit {
             self.log.segment_bytes = limit.lock().segment_bytes();
         }
@@ -86,10 +86,25 @@ impl Writer {
 
     /// Durably appends records that no write of the protocol stands for. They may take the whole reserve.
     pub fn append(&mut self, records: Vec<Record>) -> Result<()> {
-        self.log.appender.refusal = self.reader.shared.folder.check_place().err();
+        self.begin();
         let appended = self.log.stage(Rank::Freeing, records).and_then(|()| self.log.commit());
         self.log.appender.close();
         appended
+    }
+
+    /// Finds out whether anything may be written now.
+    fn begin(&mut self) {
+        self.log.appender.refusal = self.reader.shared.folder.check_place().err();
+        if !self.log.torn.is_empty() {
+            match self
+                .log
+                .stage(Rank::Freeing, self.log.torn.clone())
+                .and_then(|()| self.log.commit())
+            {
+                Ok(()) => self.log.torn.clear(),
+                Err(error) => self.log.appender.refusal = Some(error),
+            }
+        }
     }
 
     fn stage(&mut self, write: &Write) -> Result<Due> {

@@ -65,8 +65,8 @@ impl Store {
             // The folder's maker may have been killed before its last sync.
             folder.sync_name(Name::Identity)?;
         }
-        let keeper = Keeper::new(shared.clone(), end.at.segment, lock);
         shared.head.lock().synced = end.at;
+        let keeper = Keeper::new(shared.clone(), end.at.segment, lock);
         let log = Log::new(shared, keeper.clone(), opening::appender(&folder, end)?);
         let mut writer = Writer::new(log, reader.clone());
         // A power cut may have undone the reserve's move to the last segment.
@@ -78,13 +78,12 @@ impl Store {
         let largest = recovered.recently_rooted.iter().map(|info| info.len).max();
         writer.log.reserve.expect(largest.unwrap_or(0), &reader.shared.state.lock());
         _ = writer.log.make_room(Rank::Ordinary, 0, 0);
-        writer.log.appender.close();
-        if !torn.is_empty() {
-            writer.append(torn.into_iter().map(Record::Torn).collect())?;
-        }
+        writer.log.torn = torn.into_iter().map(Record::Torn).collect();
+        writer.apply(&[]);
         // From now on the tail counts as confirmed, so damage to it must not pass for a torn write.
         let is_head_current = found.synced == end.at
-            || Head { synced: end.at, ..found }.overwrite(&folder).is_ok()
+            || writer.log.torn.is_empty()
+                && Head { synced: end.at, ..found }.overwrite(&folder).is_ok()
                 && folder.with(Name::Head, Access::Update, |file| file.sync()).is_ok();
         let is_new = found == Head::default() && tail.is_empty() && is_head_current;
         let writer = Arc::new(Mutex::new(writer));

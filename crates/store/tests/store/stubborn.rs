@@ -41,7 +41,6 @@ fn a_start_whose_own_writes_fail_recovers_nothing_that_a_power_cut_would_take() 
 
 // Bug 343.
 #[test]
-#[should_panic(expected = "StorageFull")]
 fn a_store_opens_on_a_full_disk_after_a_power_cut_at_any_step() {
     before_each_batch(|script, image, model, batch| {
         let Frail { disk, mut store, .. } = Frail::open(image.clone());
