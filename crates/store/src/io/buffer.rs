@@ -99,7 +99,9 @@ pub fn read(file: &dyn DiskFile, range: Range<u64>) -> io::Result<Bytes> {
     let len = (end.next_multiple_of(page) - first) as usize;
     let fill = |buffer: &mut Buffer| {
         buffer.resize(len.max(buffer.len()));
-        file.read_at(&mut buffer[..len], first)?;
+        let mut read = || file.read_at(&mut buffer[..len], first);
+        // A longer read that fails is repeated a page at a time. A page is given up only after a second try.
+        read().or_else(|error| if len == PAGE { read() } else { Err(error) })?;
         Ok(Bytes::copy_from_slice(&buffer[(range.start - first) as usize..(end - first) as usize]))
     };
     if !(LARGE_READ..=HUGE_PAGE).contains(&len) {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::error::Result;
+use crate::format::checkpoint::Checkpoint;
 use crate::format::entry::{Entry, Key};
 use crate::format::run::Run;
 use crate::io::buffer::PAGE;
@@ -48,13 +49,22 @@ impl Shared {
             let mut ranks = search.in_order(0..runs.len());
             match ranks.try_for_each(|rank| search.in_run(self, rank, &runs[rank])) {
                 // A merge may have removed the run.
-                Err(_) if !Arc::ptr_eq(&runs, &self.state.lock().index.runs) => {}
+                Err(_) if self.latest_runs() != runs => {}
                 result => {
                     let found = search.found.into_iter().map(|(key, (_, value))| (key, value));
                     return result.map(|()| found.collect());
                 }
             }
         }
+    }
+
+    fn latest_runs(&self) -> Arc<[Run]> {
+        if let Some(Ok(checkpoint)) =
+            self.is_unlocked.get().map(|()| Checkpoint::load(&self.folder))
+        {
+            self.state.lock().index.runs = checkpoint.runs.into();
+        }
+        self.state.lock().index.runs.clone()
     }
 
     fn run_page(&self, run: &Run, page: u32) -> Result<Arc<[Entry]>> {

@@ -58,7 +58,9 @@ impl Reader {
         let folder = Folder::open(disk, folder)?;
         let replay = || Replayed::read(folder.clone());
         let replayed = (1..UNLOCKED_TRIES).fold(replay(), |last, _| last.or_else(|_| replay()));
-        Ok(Self::new(replayed?.shared))
+        let shared = replayed?.shared;
+        _ = shared.is_unlocked.set(());
+        Ok(Self::new(shared))
     }
 
     /// The cluster that the folder belongs to.
@@ -94,6 +96,11 @@ impl Reader {
     }
 
     pub(crate) fn links(&self, first: Slot, last: Slot, want: Want) -> Result<Vec<Link>> {
+        // The index of a folder that is not locked may have grown since the chain's ends were read.
+        let ends = self.shared.state.lock().ends;
+        let Some(root) = ends.root else { return Ok(Vec::new()) };
+        let (first, last) =
+            (ends.start.map_or(first, |it| first.max(it.block.slot)), last.min(root.slot));
         let entries = self.shared.entries(Table::Chain.keys(first..=last), want)?;
         let links = entries.iter().map(Link::from_entry).collect::<Option<_>>();
         links.ok_or_else(|| Error::UnknownRecord(self.shared.folder.path.join(INDEX)))

@@ -26,6 +26,8 @@ type RunPages = Cache<(u64, u32), Arc<[Entry]>, { 2 << 20 }>;
 pub struct Shared {
     pub folder: Folder,
     pub state: Mutex<State>,
+    /// Set if another process may be writing to the folder.
+    pub is_unlocked: OnceLock<()>,
     /// What the file `head` may now say.
     pub head: Mutex<Head>,
     /// The sets that this process has written, and no block has claimed. Lock `state` first.
@@ -52,6 +54,7 @@ impl Shared {
         Arc::new(Self {
             folder,
             state: state.into(),
+            is_unlocked: OnceLock::new(),
             head: head.into(),
             loose: Mutex::default(),
             recent_sets: Mutex::default(),

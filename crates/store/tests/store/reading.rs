@@ -233,3 +233,15 @@ fn a_chain_starts_at_any_block_and_is_filled_in_back_to_genesis() {
     let report = store.reader().verify(&|_| Some(leader().public()));
     assert_eq!((report.blocks, report.flaws.len()), (120, 0));
 }
+
+// Bug 346.
+#[test]
+fn a_reader_without_the_lock_keeps_its_chain_although_the_index_is_merged_under_it() {
+    let (folder, blocks) = (tempdir().unwrap(), chain(0..20, None, 10));
+    let (mut store, _) = open(folder.path());
+    store.set_segment_bytes(0);
+    store_rooted(&mut store, &blocks[..10]);
+    let reader = Reader::open(folder.path()).unwrap();
+    store_rooted(&mut store, &blocks[10..]);
+    assert!(reader.chain(.., 99).unwrap().into_iter().eq(blocks[..10].iter().map(|it| it.info)));
+}
