@@ -54,6 +54,26 @@ fn a_store_opens_on_a_full_disk_after_a_power_cut_at_any_step() {
     });
 }
 
+// Bug 348.
+#[test]
+#[should_panic(expected = "Some(Damaged")]
+fn a_torn_block_that_a_start_could_not_record_is_never_recovered_as_complete() {
+    before_each_batch(|script, image, model, batch| {
+        let Frail { disk, mut store, .. } = Frail::open(image.clone());
+        let images = steps_of(&disk, || apply(&mut store, batch));
+        for image in images.iter().flat_map(|it| (1..7).map(|seed| it.after_power_cut(seed))) {
+            let steps = Frail::open(image.clone()).disk.machine().steps;
+            for step in 0..steps {
+                let disk = FrailDisk::new(image.clone());
+                disk.machine().failing = step..step + 1;
+                _ = try_open(&disk).and_then(|(mut store, _)| store.keeper().step());
+                let killed = disk.machine().image.clone();
+                script.check_between(&Frail::open(killed), model, batch, &[]);
+            }
+        }
+    });
+}
+
 #[test]
 fn the_log_does_not_grow_with_each_retry_on_a_failing_disk() {
     let block = Block::new(0, None, 3 * SET);
