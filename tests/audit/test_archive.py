@@ -1,9 +1,11 @@
 """Old blocks move to an archive that is unmounted, swapped and damaged, while nodes fail."""
 
+import os
 import random
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -12,6 +14,7 @@ from harness import CORES, KESTREL, PATIENCE, wait_for
 from harness.archive import Archive, init_archive
 from harness.cluster import each
 from harness.engine import Engine
+from harness.layout import archived_segments, flip, stored_blocks
 from harness.ledger import Ledger
 from harness.resumer import Resumer
 
@@ -108,25 +111,38 @@ def test_a_damaged_or_lost_archive_is_mended_from_a_peer_that_has_none(make_clus
     archive, node = Archive(cluster.nodes[:1], limit=20 * BLOCK_BYTES), cluster.nodes[0]
     chance = random.Random(3)
 
-    def wait_until_mended(objects):
-        for block, data in objects.items():
-            file = archive.object_of(block)
+    def wait_until_mended(blocks):
+        for block in blocks:
             wait_for(lambda: node.read(block).code == "OK", f"{block} to be fetched")
-            wait_for(lambda: file.exists() and file.read_bytes() == data, f"{block} to be moved")
+        wait_for(lambda: not stored_blocks(node.data).keys() & blocks, "the blocks to be moved")
+        assert all(node.read(block).code == "OK" for block in blocks)
         assert not node.told("disk_fault")
 
+    places = {}
+
+    def have_moved():
+        places.update(stored_blocks(node.data))
+        return len(places.keys() & archived_by(node)) >= 30
+
     with Engine(cluster.start(), BLOCK_BYTES, quorum=2):
-        wait_for(lambda: len(archived_by(node)) >= 30, "30 blocks to move")
+        wait_for(have_moved, "30 blocks to move")
         archive.stop()
-        objects = {block: archive.object_of(block).read_bytes() for block in archived_by(node)[:20]}
-        cluster.record.note("archive_damaged", blocks=list(objects))
-        for n, (block, data) in enumerate(objects.items()):
-            at = [150, chance.randrange(len(data)), len(data) - 1][n % 3]
-            flipped = data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
-            archive.object_of(block).write_bytes([flipped, data[:at]][n % 2])
-            if n % 5 == 4:
-                archive.object_of(block).unlink()
+        files, moved = archived_segments(node.data, archive.store), archived_by(node)
+        objects = [block for block in moved if block in places][:20]
+        # Other blocks share the segments of these.
+        cluster.record.note("archive_damaged", blocks=moved)
+        for n, block in reversed(list(enumerate(objects))):
+            parts = [place._replace(file=files[place.file.name]) for place in places[block]]
+            size = sum(part.length for part in parts)
+            with suppress(FileNotFoundError, IndexError):
+                if n % 5 == 4:
+                    parts[0].file.unlink()
+                elif n % 2:
+                    os.truncate(parts[0].file, parts[0].offset)
+                else:
+                    flip(parts, [150, chance.randrange(size or 1), size - 1][n % 3])
         wait_until_mended(objects)
+        assert node.status().counters["archive_damaged_blocks"] >= 15
 
         node.kill()
         cluster.record.note("archive_damaged", blocks=cluster.chain())

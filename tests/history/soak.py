@@ -22,7 +22,7 @@ import threading
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
@@ -103,9 +103,15 @@ class Node:
         return int(re.search(field + r":\s*(\d+)", status)[1]) * 1024 / 1e6
 
     def disk_mb(self):
-        """The size of its block files, as the file system gives it."""
-        du = subprocess.run(["du", "-sb", self.folder / "data/blocks"], capture_output=True)
-        return int(du.stdout.split()[0]) / 1e6 if du.stdout else 0
+        """The space of its segments, as the file system gives it, without the unwritten reserve."""
+        total = 0
+        for path in list(self.folder.glob("data/segments/*")):
+            # The search for data ends in an error, and a file may have moved meanwhile.
+            with suppress(OSError), open(path, "rb", buffering=0) as file:
+                while True:
+                    start = file.seek(file.tell(), os.SEEK_DATA)
+                    total += file.seek(start, os.SEEK_HOLE) - start
+        return total / 1e6
 
     def set_root(self, block):
         request = pb.SetRootRequest(block=pb.BlockRef(slot=block[0], id=block[1]))
@@ -440,7 +446,7 @@ def main(options, stack):
         sys.stdout.flush()
         counters = list(pool.map(lambda node: check_node(node, ledger), nodes))
         moved, uploads = (counters[0][f"archive_{what}"] for what in ("moved_blocks", "uploads"))
-        print(f"node 0 moved {moved} blocks to the archive, and uploaded {uploads} of them")
+        print(f"node 0 moved {moved} blocks to the archive, in {uploads} segments")
         print(f"every node gave back all {blocks} blocks", flush=True)
         for node in nodes:
             node.kill()

@@ -5,9 +5,8 @@ import subprocess
 import threading
 from contextlib import contextmanager, suppress
 
-from checker.record import slot_of
 from harness import KESTREL, wait_for
-from harness.layout import bucket, slot_file, slot_files
+from harness.layout import archived_segments, bytes_in, segments, written_bytes
 
 
 def init_archive(folder):
@@ -38,7 +37,7 @@ class Archive:
             node.configure(
                 after=f'[history]\narchive = "{self.path}"\nlocal_limit_bytes = {limit}\n'
             )
-        self._archived, self._stopped = set(), threading.Event()
+        self._stopped = threading.Event()
         self._watcher = threading.Thread(target=self._watch)
         self._watcher.start()
         self._cluster.companions.append(self)
@@ -68,52 +67,42 @@ class Archive:
         assert not underneath, "a node wrote under the mount point"
         assert not instead or files_in(instead) == before, f"a node wrote to {instead.name}"
 
-    def object_of(self, block):
-        name = block.replace("/", "-")
-        return self.store / self._cluster.file["cluster"] / bucket(slot_of(block)) / name
-
     def wait_until_it_grows(self):
         for node in self.nodes:
             before = node.status().archive.archived_before
             wait_for(lambda: node.status().archive.archived_before > before, "blocks to move")
 
     def stop(self):
-        """Ends the watch for rooted blocks that are in neither place."""
+        """Ends the watch for segments that are in neither place."""
         self._stopped.set()
         self._watcher.join()
 
     def _watch(self):
         while not self._stopped.wait(0.2):
             for node in self.nodes:
-                process, rooted = node.process, node.blocks("rooted") - self._archived
-                lacking = [block for block in rooted if not self._has_a_copy(node, block)]
+                process, lacking = node.process, self._lacking(node)
                 # A disk that the test replaced meanwhile has lost its blocks for a reason.
                 if lacking and process and node.process is process:
                     node.note("copies", lacking=lacking)
-                    self._archived.update(lacking)
 
-    def _has_a_copy(self, node, block):
-        backup = node.restored
-        if slot_file(node.data, slot_of(block)).exists():
-            if backup:
-                backup.files.add(str(slot_of(block)))
-            return True
-        if found := self.object_of(block).exists():
-            self._archived.add(block)
-        # A node cannot have deleted a file that its backup missed, and that it has not had since.
-        return found or bool(backup and backup.missed(block))
+    def _lacking(self, node):
+        # A segment is archived before it is removed, so the folder is listed first.
+        local = [file.name for file in segments(node.data)]
+        with suppress(FileNotFoundError, ValueError):
+            earlier = {f"{number:010}" for number in range(int(max(local)))} - set(local)
+            absent = earlier - set(archived_segments(node.data, self.store))
+            return sorted(name for name in absent if not (node.data / "segments" / name).exists())
 
     @contextmanager
     def measuring(self, node):
-        """A context in which the node's block files must stay within the limit."""
+        """A context in which the node's segments must stay within the limit."""
         sizes, done = [0], threading.Event()
 
         def measure():
             while not done.wait(0.02):
-                # Files that come and go during the listing must not add up.
-                with suppress(FileNotFoundError):
-                    files = slot_files(node.data)
-                    sizes.append(sum(file.stat().st_size for file in files))
+                # The limit does not count the reserve, which is slow to tell from the rest.
+                size = bytes_in(segments(node.data))
+                sizes.append(size if size <= self.limit else written_bytes(node.data))
 
         thread = threading.Thread(target=measure)
         thread.start()

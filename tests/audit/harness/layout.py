@@ -126,6 +126,18 @@ def written_bytes(data: Path) -> int:
     return sum(PAGE for file in segments(data) for _ in _written_pages(file))
 
 
+def archived_segments(data: Path, archive: Path) -> dict[str, Path]:
+    """The objects that an archive has for a folder, by the names of their segments."""
+    objects = archive.glob(f"*/{_derived_key(data, 'id').hex()[:32]}/*/*-" + "[0-9a-f]" * 32)
+    return {file.name.split("-")[0]: file for file in objects}
+
+
+def _derived_key(data: Path, purpose: str) -> bytes:
+    identity = (data / "identity").read_bytes()[-PAGE:]
+    secret = bytes(json.loads(identity[: identity.index(0)])["secret"])
+    return blake3(purpose.encode(), key=secret).digest()
+
+
 def _written_pages(file: Path) -> Iterator[bytes]:
     blank = bytes(PAGE)
     with suppress(FileNotFoundError), open(file, "rb", buffering=1 << 20) as opened:
@@ -134,9 +146,7 @@ def _written_pages(file: Path) -> Iterator[bytes]:
 
 def _sound_pages(data: Path, file: Path) -> Iterator[bytes]:
     """The payload of each page that passes its MAC."""
-    identity = (data / "identity").read_bytes()[-PAGE:]
-    secret = bytes(json.loads(identity[: identity.index(0)])["secret"])
-    key = blake3(str(file.relative_to(data)).encode(), key=secret).digest()
+    key = _derived_key(data, str(file.relative_to(data)))
     for page in _written_pages(file):
         length = _number(page[16:18])
         if length < PAGE and blake3(page[16:], key=key).digest(16) == page[:16]:
@@ -167,27 +177,3 @@ def _records(data: bytes) -> Iterator[tuple[int, list[Any]]]:
     while kind_and_lane := stream.read(2):
         kind = kind_and_lane[0]
         yield kind, [stream.read(it) if isinstance(it, int) else it(stream) for it in _FIELDS[kind]]
-
-
-def _without_last_digit(number, bits):
-    """Clears the last digit that is not zero, where a digit has this many bits."""
-    if not number:
-        return 0
-    zeros = (number & -number).bit_length() - 1
-    kept_from = (zeros // bits + 1) * bits
-    return number >> kept_from << kept_from
-
-
-def bucket(slot):
-    path, first = Path(), _without_last_digit(slot >> 4 << 4, 4)
-    while first:
-        path, first = f"from-{first}" / path, _without_last_digit(first, 8)
-    return path
-
-
-def slot_file(data, slot):
-    return data / "blocks" / bucket(slot) / str(slot)
-
-
-def slot_files(data):
-    return list(data.glob("blocks/**/[0-9]*"))
