@@ -63,7 +63,7 @@ async fn catch_up(client: &Client) {
 
 /// Gives the lowest floor that is true. If the disk has recorded all that was signed, it may give 0 in its place.
 async fn give_floor(client: &Client) {
-    let is_record_whole = !client.engine().owes_floor && !client.model().stored.is_state_damaged;
+    let is_record_whole = !client.engine().owes_floor && !client.model().stored.is_log_ruined;
     if is_record_whole && client.world.chance(0.5) {
         client.allow_signing_from(Slot(0)).await;
         return;
@@ -159,14 +159,14 @@ async fn subscribe(client: &Client) {
         let Ok(mut events) = client.call(format!("subscribe {from}"), call).await else { continue };
         cursor.begin(&client.model());
         while !world.mishap(0.015) {
-            let (asked_at, timed) = (world.now(), events.next().await);
+            let timed = events.next().await;
             world.counts().delivered += 1;
             let mut is_sound = false;
             client.check(|model, ledger, now| {
                 is_sound = timed.is_err();
                 let timed = match &timed {
                     Ok(timed) => timed,
-                    Err(error) => return model.check_subscription_end(asked_at, now, error),
+                    Err(error) => return model.check_subscription_end(error),
                 };
                 cursor.check(model, ledger, now, timed)?;
                 is_sound = true;
