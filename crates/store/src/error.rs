@@ -101,7 +101,10 @@ pub enum Error {
     WrongArchive(#[from] WrongArchive),
     /// A bulk write would take the folder over its limit. That is no fault: try it again soon.
     #[error("the data folder is at its limit, until more has moved to the archive")]
-    NoRoom,
+    NoRoom {
+        /// Whether the archive fails, so that no room is about to be made.
+        is_stuck: bool,
+    },
     /// The block cannot be the next root.
     #[error("block {0} does not extend the rooted chain")]
     OffChain(BlockRef),

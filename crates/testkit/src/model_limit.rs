@@ -65,6 +65,11 @@ impl ModelLimit {
         self.rules.is_archive_failing = true;
     }
 
+    /// Whether it does.
+    pub fn is_archive_failing(&self) -> bool {
+        self.rules.is_archive_failing
+    }
+
     /// Says whether the disk itself is nearly full.
     pub fn set_disk_low(&mut self, is_low: bool) {
         self.rules.space = if is_low { DiskSpace::Low } else { DiskSpace::Ample };

@@ -110,13 +110,14 @@ impl Machine {
     pub fn keep_room_for_blocks(&self, bytes: u64) {
         let disk = &mut *self.disk.machine();
         if let Some(capacity) = &mut disk.capacity {
-            let [all, blocks] = [FOLDER, BLOCKS].map(|dir| disk.image.bytes_under(Path::new(dir)));
+            let all = disk.image.bytes_under(Path::new(FOLDER));
+            let blocks = disk.image.written_bytes_under(Path::new(BLOCKS));
             *capacity = (all - blocks + bytes as usize).max(*capacity);
         }
     }
 
     pub fn block_bytes(&self) -> u64 {
-        self.disk.machine().image.bytes_under(Path::new(BLOCKS)) as u64
+        self.disk.machine().image.written_bytes_under(Path::new(BLOCKS)) as u64
     }
 
     /// What is on the disk, in a few words.

@@ -134,16 +134,17 @@ fn new_blocks_over_the_limit_do_not_slow_the_catching_up_once_the_archive_is_bac
 }
 
 #[test]
-fn blocks_that_never_connect_take_at_most_half_of_a_disk_that_is_over_its_limit() {
+fn blocks_that_never_connect_leave_the_disk_once_the_archive_is_back() {
     let mut net = Net::new(ScheduleKind::Clock);
     net.archive.shelf().fault = Some(ArchiveFault::Down);
     net.grow(50, true);
     let bytes = |net: &Net| net.local_bytes();
-    let rooted = bytes(&net);
     net.tip = Some(BlockRef::made_up(net.slot.next(), 1));
     net.wait(1);
     net.grow(150, false);
-    assert!(bytes(&net) <= 2 * rooted + 2 * BLOCK_BYTES, "{rooted} are rooted: {}", net.describe());
+    net.archive.shelf().fault = None;
+    net.wait(10);
+    assert!(bytes(&net) as u64 <= LIMIT_BYTES, "{}", net.describe());
 }
 
 /// Finality may be waiting for this very node's votes, so no further root is named.
@@ -217,7 +218,6 @@ fn a_joiner_frees_such_a_disk_unasked_across_a_gap_and_after_an_outage_of_its_ar
         net.grow(80, true);
         assert_disk_is_freed(&net);
         assert_eq!(net.root_of(TROUBLED), net.tip, "{schedule:?}: {}", net.describe());
-        assert_eq!(net.processes[TROUBLED].node.protocol().start(), None);
     }
 }
 

@@ -12,6 +12,7 @@ use kestrel_protocol::{
     BlockInfo, Cluster, ScheduleKind, Time, Uncached, Validator, ValidatorFile, WallOffset, Write,
 };
 use kestrel_shred::{BlockRef, ClusterId, CodingRule, SecretKey, Shredder, Slot};
+use kestrel_store::DiskSpace;
 use kestrel_testkit::{FrailArchive, FrailDisk};
 
 const CLUSTER: ClusterId = ClusterId([9; 32]);
@@ -147,7 +148,7 @@ fn key(node: usize) -> SecretKey {
     SecretKey::from_seed([node as u8 + 1; 32])
 }
 
-/// Roots a chain on each disk, and moves all of it but the root to the archive. Returns the root.
+/// Roots a chain on each disk, and moves all its sealed segments to the archive. Returns the root.
 fn archive_chain(
     disks: &[FrailDisk],
     archive: &FrailArchive,
@@ -158,7 +159,9 @@ fn archive_chain(
     let open = |disk: &FrailDisk| {
         let mut store =
             kestrel_testkit::open_store(Arc::new(disk.clone()), Path::new("/data"), CLUSTER);
-        (store.archive_to(Arc::new(archive.clone()), 0), store)
+        let archiver = store.archive_to(Arc::new(archive.clone()), 1 << 30);
+        archiver.set_disk_space(1 << 30, DiskSpace::Short);
+        (archiver, store)
     };
     let (mut stores, mut parent) = (Vec::from_iter(disks.iter().map(open)), None);
     for slot in (0..blocks as u64).map(Slot) {

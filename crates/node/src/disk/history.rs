@@ -385,8 +385,8 @@ mod tests {
 
     #[test]
     fn blocks_move_below_the_limit_before_other_files_have_filled_the_disk() {
-        let (_store, mut mover, mut watch, reporter) = below_the_limit();
         for (free, moves) in [(40_000, false), (39_000, true), (0, true), (40_000, false)] {
+            let (_store, mut mover, mut watch, reporter) = below_the_limit();
             watch.note_disk(Supply { free, total: TERABYTE }, Supply { free: 0, total: 0 });
             assert_eq!(mover.step(&reporter).is_zero(), moves, "{free} are free");
         }
@@ -394,7 +394,6 @@ mod tests {
 
     #[test]
     fn as_inodes_run_out_blocks_move_below_the_limit_and_then_the_node_warns() {
-        let (_store, mut mover, mut watch, reporter) = below_the_limit();
         // The inodes that are free and in all; whether blocks move, and the node warns.
         for (free, total, expected) in [
             (0, 0, [false, false]),
@@ -404,6 +403,7 @@ mod tests {
             (1_000, 1_000_000, [true, true]),
             (250_000, 1_000_000, [false, false]),
         ] {
+            let (_store, mut mover, mut watch, reporter) = below_the_limit();
             watch.note_disk(Supply { free: TERABYTE, total: TERABYTE }, Supply { free, total });
             let has_moved = mover.step(&reporter).is_zero();
             let is_filling = watch.stats.lock().unwrap().disk_filling;

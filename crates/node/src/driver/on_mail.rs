@@ -231,7 +231,8 @@ impl<H: Host> Core<H> {
         let stored =
             writes.iter().zip(results).filter_map(|(write, it)| write.set().filter(|_| it.is_ok()));
         self.stored_bytes += stored.map(|set| set.data().len() + COMMIT_BYTES).sum::<usize>();
-        let is_full = results.iter().any(|it| matches!(it, Err(kestrel_store::Error::NoRoom)));
+        let is_full =
+            results.iter().any(|it| matches!(it, Err(kestrel_store::Error::NoRoom { .. })));
         let enough = if is_full { 1 } else { self.protocol.cluster().largest_block_bytes() };
         let is_urgent = self.stored_bytes >= enough;
         if is_urgent {
@@ -259,8 +260,10 @@ impl<H: Host> Core<H> {
         });
         if synced { &mut disk.sync_time } else { &mut disk.write_time }.record(took);
         for (write, result) in writes.into_iter().zip(results) {
-            if let (Write::BulkSet(set), Err(kestrel_store::Error::NoRoom)) = (&write, &result) {
-                self.protocol.handle_no_room(self.now, set.clone());
+            if let (Write::BulkSet(set), Err(kestrel_store::Error::NoRoom { is_stuck })) =
+                (&write, &result)
+            {
+                self.protocol.handle_no_room(self.now, set.clone(), *is_stuck);
                 continue;
             }
             if let Err(error) = &result {

@@ -9,8 +9,11 @@ use std::time::Duration;
 use kestrel_shred::{Set, SetId, Slot};
 
 use crate::chain::forks::Forks;
+use crate::ingest::assembly::Assembly;
+use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::io::storage::Write;
+use crate::repair::wants::Wants;
 use crate::time::{Time, ms};
 
 /// The most bytes of one [`Age`] that may wait. Repair stops at half of this, and the rest is for what it has asked for
@@ -24,7 +27,7 @@ const LEAST_BYTES: usize = 16 << 10;
 const RETRY: Duration = ms(25);
 
 /// Where a set's slot is. A store may put off history for as long as its archive is down, so each kind has its own
-/// bound. Within a kind the oldest slot goes first, since the root waits for that.
+/// bound.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Age {
     AfterRoot,
@@ -33,6 +36,11 @@ pub(crate) enum Age {
 
 impl Age {
     pub(crate) const ALL: [Self; 2] = [Self::AfterRoot, Self::History];
+
+    /// The slots that are nearest to the root go first.
+    fn place(self, slot: Slot) -> u64 {
+        if self == Self::History { !slot.0 } else { slot.0 }
+    }
 
     pub(crate) fn of(forks: &Forks, slot: Slot) -> Self {
         if forks.root().is_some_and(|root| slot < root.slot) {
@@ -43,15 +51,47 @@ impl Age {
     }
 }
 
+/// What decides which slots' sets are bulk, if repair brings them.
+#[derive(Clone, Copy)]
+pub(crate) struct BulkRule {
+    /// The slot of the latest root that the node is catching up to.
+    pub(crate) named: Option<Slot>,
+    pub(crate) is_stuck: bool,
+}
+
+impl BulkRule {
+    /// The age of a slot whose sets can wait for room. Those of a live slot cannot, nor those that mend the root
+    /// or a later block. An awaited block waits for a slow archive, but not for one that fails.
+    pub(crate) fn age(
+        self,
+        env: &Env,
+        assembly: &Assembly,
+        forks: &Forks,
+        wants: &Wants,
+        slot: Slot,
+    ) -> Option<Age> {
+        let (schedule, age) = (env.schedule(), Age::of(forks, slot));
+        let is_running =
+            schedule.start(slot) != Time::NEVER && schedule.live(slot).contains(&env.now);
+        let is_urgent = (is_running && Some(slot) > self.named)
+            || env.now < assembly.fed_by_tree(slot) + env.cluster.clock().missing_after()
+            || wants.is_refetching(slot)
+            || (self.is_stuck && wants.is_awaited(slot));
+        (age == Age::History || !is_urgent).then_some(age)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct BulkQueue {
     /// A set that the store has is `None`.
-    sets: BTreeMap<(Age, Slot, SetId), Option<Set>>,
+    sets: BTreeMap<(Age, u64, SetId), Option<Set>>,
     /// Their bytes, by age.
     bytes: [usize; 2],
     /// How many of those bytes the store has.
     handed_bytes: usize,
     retry_at: Option<Time>,
+    /// Whether the store has last put off a set because its archive fails.
+    pub(crate) is_stuck: bool,
 }
 
 impl BulkQueue {
@@ -66,7 +106,9 @@ impl BulkQueue {
 
     /// Whether the store has yet to take a set of `slot`.
     pub(crate) fn has(&self, slot: Slot) -> bool {
-        let keys = |age| (age, slot, SetId([0; 32]))..=(age, slot, SetId([u8::MAX; 32]));
+        let keys = |age: Age| {
+            (age, age.place(slot), SetId([0; 32]))..=(age, age.place(slot), SetId([u8::MAX; 32]))
+        };
         Age::ALL.into_iter().any(|age| self.sets.range(keys(age)).next().is_some())
     }
 
@@ -130,8 +172,8 @@ impl BulkQueue {
     }
 }
 
-fn key(age: Age, set: &Set) -> (Age, Slot, SetId) {
-    (age, set.header().slot, set.header().id())
+fn key(age: Age, set: &Set) -> (Age, u64, SetId) {
+    (age, age.place(set.header().slot), set.header().id())
 }
 
 fn weight(set: &Set) -> usize {

@@ -5,24 +5,27 @@ use std::collections::BTreeSet;
 
 use kestrel_shred::{BlockRef, CodedSet, Header, Set, Slot};
 
-use crate::chain::bulk_queue::Age;
+use crate::chain::bulk_queue::BulkRule;
 use crate::chain::forks::Trace;
 use crate::equivocation::versions::SHOWN_TO;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::storage::{BlockInfo, Dropped, Write, WriteFailed};
 use crate::protocol::Protocol;
-use crate::repair::walk::is_long_past;
 use crate::repair::wants::Reason;
 use crate::time::Time;
 
 impl Protocol {
     /// Stores a whole set, followed at once by any block that the set completes.
     pub(super) fn store_set(&mut self, coded: &CodedSet) {
-        let (header, unrecorded) = (coded.header(), self.leader.unrecorded_bytes(&self.env));
-        let is_taken = match self.is_bulk(header) {
-            true => self.write_queue.bulk.offer(&mut self.out, &self.forks, coded.set()),
-            false => self.write_queue.offer(&self.env, &mut self.out, coded.set(), unrecorded),
+        self.offer_set(coded.set());
+    }
+
+    fn offer_set(&mut self, set: Set) {
+        let (header, unrecorded) = (*set.header(), self.leader.unrecorded_bytes(&self.env));
+        let is_taken = match self.is_bulk(&header) {
+            true => self.write_queue.bulk.offer(&mut self.out, &self.forks, set),
+            false => self.write_queue.offer(&self.env, &mut self.out, set, unrecorded),
         };
         if !is_taken {
             self.out.count(Counter::UnstoredSets);
@@ -45,22 +48,35 @@ impl Protocol {
         });
     }
 
-    /// Whether a set can wait for room (D8). Consensus needs the live slots, and the root and its descendants
-    /// once they have been held.
+    pub(super) fn bulk_rule(&self) -> BulkRule {
+        BulkRule {
+            named: self.finality.latest_waiting(),
+            is_stuck: self.write_queue.bulk.is_stuck,
+        }
+    }
+
+    /// Whether a set can wait for room (D8).
     fn is_bulk(&self, header: &Header) -> bool {
         let (slot, assembly) = (header.slot, &self.ingest.assembly);
-        let is_recent = Age::of(&self.forks, slot) == Age::AfterRoot;
-        is_long_past(&self.env, assembly, slot)
-            && assembly.find(slot, Some(header.number), header.id()).is_some_and(|it| it.repaired)
-            && !(is_recent && self.repair.wants().is_refetching(slot))
+        assembly.find(slot, Some(header.number), header.id()).is_none_or(|it| it.repaired)
+            && self
+                .bulk_rule()
+                .age(&self.env, assembly, &self.forks, self.repair.wants(), slot)
+                .is_some()
             && !self.write_queue.is_reserved_for(header.id())
     }
 
     /// Takes back the set of a [`Write::BulkSet`] for which the store has no room now, in place of that write's
-    /// result. This is no fault, and the set is offered again.
-    pub fn handle_no_room(&mut self, now: Time, set: Set) {
+    /// result. This is no fault, and the set is offered again. The store `is_stuck` if its archive fails.
+    pub fn handle_no_room(&mut self, now: Time, set: Set, is_stuck: bool) {
         self.advance_to(now);
-        self.write_queue.bulk.put_off(now, &self.forks, set);
+        self.write_queue.bulk.is_stuck = is_stuck;
+        if self.is_bulk(set.header()) {
+            self.write_queue.bulk.put_off(now, &self.forks, set);
+        } else {
+            self.write_queue.bulk.finish(&mut self.out, &set);
+            self.offer_set(set);
+        }
     }
 
     /// Handles the result of an [`Action::Write`](crate::Action::Write).

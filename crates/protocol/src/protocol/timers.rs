@@ -224,6 +224,7 @@ impl Protocol {
                 long_over: self.status_poller.reached_by(self.env.now - delay),
                 may_fetch: self.write_queue.has_room(self.env.now),
                 may_use_reserve,
+                bulk_rule: self.bulk_rule(),
                 may_fetch_bulk: self.write_queue.bulk.has_room(),
             };
             self.finality.aim_trail(self.env.now, &self.forks);

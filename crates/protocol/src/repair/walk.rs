@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use kestrel_shred::{BlockRef, Header, SetId, Slot};
 
-use crate::chain::bulk_queue::Age;
+use crate::chain::bulk_queue::{Age, BulkRule};
 use crate::chain::deadlines::Deadlines;
 use crate::chain::forks::Forks;
 use crate::chain::lineage::Traced;
@@ -71,13 +71,6 @@ const LONGEST_EXTENSION: Duration = ms(400);
 /// A feed counts as still delivering a slot for this long after its last useful shred.
 const FEED_SILENCE: Duration = ms(150);
 
-/// Whether `slot` is not running, and neither the trees nor a feed have lately brought any of it.
-pub(crate) fn is_long_past(env: &Env, assembly: &Assembly, slot: Slot) -> bool {
-    let schedule = env.schedule();
-    (schedule.start(slot) == Time::NEVER || !schedule.live(slot).contains(&env.now))
-        && env.now >= assembly.fed_by_tree(slot) + env.cluster.clock().missing_after()
-}
-
 /// How an id from the client vouches for a set (I2).
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cover {
@@ -126,8 +119,9 @@ pub(crate) struct Holdings<'a> {
     pub(crate) may_fetch: bool,
     /// Whether the next block of the trail is fetched all the same, to free a disk that may be full.
     pub(crate) may_use_reserve: bool,
-    /// Whether it can also take the sets of slots that are [long past](is_long_past), by their [`Age`].
+    /// Whether it can also take bulk sets, by their [`Age`].
     pub(crate) may_fetch_bulk: [bool; 2],
+    pub(crate) bulk_rule: BulkRule,
 }
 
 /// A set that a walk visits.
@@ -612,13 +606,12 @@ impl<'a> Round<'a> {
     }
 
     fn fetch(&mut self, header: &Header, set: SetId, held: ShredBitmap) {
-        let Holdings { may_fetch_bulk, may_use_reserve, assembly, forks, .. } = self.held;
-        let must_wait = || {
-            !may_fetch_bulk[Age::of(forks, header.slot) as usize]
-                && !may_use_reserve
-                && is_long_past(self.env, assembly, header.slot)
-        };
-        if self.window == 0 || must_wait() {
+        let Holdings { may_fetch_bulk, may_use_reserve, bulk_rule, assembly, forks, .. } =
+            self.held;
+        let age = bulk_rule.age(self.env, assembly, forks, self.wants, header.slot);
+        if self.window == 0
+            || age.is_some_and(|it| !may_fetch_bulk[it as usize] && !may_use_reserve)
+        {
             return;
         }
         let (slot, have) = (header.slot, held.count());

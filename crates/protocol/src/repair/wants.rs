@@ -130,6 +130,10 @@ impl Wants {
         self.awaited.keys().rev().copied()
     }
 
+    pub(crate) fn is_awaited(&self, slot: Slot) -> bool {
+        self.awaited.range(first_of(slot)..).next().is_some_and(|(block, _)| block.slot == slot)
+    }
+
     pub(crate) fn reason(&self, block: BlockRef) -> Option<Reason> {
         self.reasons.get(&block).copied()
     }

@@ -77,7 +77,7 @@ impl Store {
 }
 
 impl Archiver {
-    /// Makes it keep this much of the limit free, or half of the limit if that is less.
+    /// Makes it keep this much of the limit free.
     pub fn set_headroom(&self, bytes: u64) {
         self.limit.lock().headroom_bytes = bytes;
     }

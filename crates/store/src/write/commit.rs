@@ -55,7 +55,8 @@ impl Log {
 
     /// Fails unless a write of this rank may add so many bytes of sets and of records.
     pub fn make_room(&mut self, rank: Rank, data: usize, records: usize) -> Result<()> {
-        let shown = if rank == Rank::Freeing { 0 } else { self.shown.len() };
+        let shown =
+            if matches!(rank, Rank::Archiving | Rank::Freeing) { 0 } else { self.shown.len() };
         let end = self.appender.end_with(data, records + shown + UNASKED_RECORD_BYTES);
         let reserve = self.reserve.left_by(rank, &self.shared.state.lock());
         self.appender.allocate(end + reserve)
@@ -154,7 +155,7 @@ impl Log {
         if takes_shown {
             self.appender.push_records(&self.shown);
         } else {
-            self.make_room(Rank::Freeing, 0, 0).inspect_err(|_| self.give_up())?;
+            self.make_room(Rank::Archiving, 0, 0).inspect_err(|_| self.give_up())?;
         }
         // While no next segment can be made, this one grows on.
         let next_allocated = self.is_segment_full().then(|| self.prepare_next().ok()).flatten();

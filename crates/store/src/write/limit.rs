@@ -44,6 +44,8 @@ pub struct Limit {
     pub space: DiskSpace,
     /// Whether the last attempt to move has failed.
     pub is_archive_failing: bool,
+    /// Whether the disk has refused a write for want of space since the last move.
+    pub(crate) has_run_out: bool,
     /// What the segments before `counted_to` take.
     sealed_bytes: u64,
     counted_to: u32,
@@ -82,15 +84,15 @@ impl Limit {
     /// writes still get half of that, and so never stop.
     pub fn note_moved(&mut self, bytes: u64) {
         self.sealed_bytes = self.sealed_bytes.saturating_sub(bytes);
-        let most = SEGMENTS_FOR_BULK * bytes.max(self.segment_bytes()) / 2;
+        let most = bytes.max(SEGMENTS_FOR_BULK * self.segment_bytes()) / 2;
         self.credit = (self.credit + (bytes / 2) as i64).min(most as i64);
-        self.waiting_since = None;
+        (self.waiting_since, self.has_run_out) = (None, false);
     }
 
     /// Whether the oldest segment must move. One that `is_recent` has the root or a fork, which peers and
     /// the client will soon read, so even a tiny limit leaves a few blocks' worth of those.
     pub(crate) fn must_move(&self, local_bytes: u64, is_recent: bool) -> bool {
-        let kept = if self.space != DiskSpace::Ample {
+        let kept = if self.space != DiskSpace::Ample || self.has_run_out {
             0
         } else if self.waiting_since.is_some() {
             self.bytes.saturating_sub(self.headroom().max(SEGMENTS_FOR_BULK * self.segment_bytes()))
@@ -116,6 +118,6 @@ impl Limit {
     }
 
     fn headroom(&self) -> u64 {
-        self.headroom_bytes.clamp(self.bytes / SHARE, self.bytes / 2)
+        self.headroom_bytes.clamp(self.bytes / SHARE, self.bytes)
     }
 }

@@ -24,7 +24,9 @@ const WORKING_COMMITS: u64 = 9;
 /// How much of the reserve a write may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rank {
-    /// All of it: a root, a prune, or the archiver's record.
+    /// All of it: the archiver's record, after which whole segments go.
+    Archiving,
+    /// All that this does not need: a root or a prune.
     Freeing,
     /// All that those do not need: the next finalized block.
     Needed,
@@ -60,7 +62,8 @@ impl Reserve {
         let for_blocks = self.most_fork_bytes.min(3 * self.largest_block) / 8 * 9
             + FREEING_COMMITS * SMALL_COMMIT;
         match rank {
-            Rank::Freeing => 0,
+            Rank::Archiving => 0,
+            Rank::Freeing => FREEING_COMMITS / 2 * SMALL_COMMIT,
             Rank::Needed => for_freeing,
             Rank::Working => for_freeing + for_blocks,
             Rank::Ordinary => for_freeing + for_blocks + WORKING_COMMITS * SMALL_COMMIT,

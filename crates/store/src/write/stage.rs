@@ -5,6 +5,7 @@
 //! whose block is torn.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -29,6 +30,9 @@ const WAITING_BYTES: usize = 256 << 10;
 
 /// The most bytes of witnesses and notes that may wait for a commit.
 const SHOWN_BYTES: usize = 1 << 20;
+
+/// What the commits that claim and root a block will add to its sets, unless they are shared.
+const COMMITS_OF_A_BLOCK: u64 = 4 * crate::io::buffer::PAGE as u64;
 
 /// When a write that has been accepted may be acknowledged.
 #[derive(PartialEq)]
@@ -71,9 +75,14 @@ impl Writer {
         for write in writes {
             let had_room = !self.log.is_segment_full();
             let outcome = self.stage(write);
+            if let (Err(Error::Io { cause, .. }), Some(limit)) = (&outcome, &self.limit) {
+                limit.lock().has_run_out |= matches!(cause.kind(), StorageFull | QuotaExceeded);
+            }
             self.outcomes
                 .push(outcome.map_err(|why| self.log.appender.refusal.clone().unwrap_or(why)));
-            if had_room && self.log.is_segment_full() {
+            // The commit of a live block's claim follows at once, and will seal the segment.
+            let ends_block = matches!(write, Write::Set(set) if set.header().last);
+            if had_room && self.log.is_segment_full() && !ends_block {
                 _ = self.commit();
             }
             self.write_beyond(FULL_FRAME_BYTES);
@@ -87,15 +96,16 @@ impl Writer {
     /// Durably appends records that no write of the protocol stands for. They may take the whole reserve.
     pub fn append(&mut self, records: Vec<Record>) -> Result<()> {
         self.log.appender.refusal = self.reader.shared.folder.check_place().err();
-        let appended = self.log.stage(Rank::Freeing, records).and_then(|()| self.log.commit());
+        let appended = self.log.stage(Rank::Archiving, records).and_then(|()| self.log.commit());
         self.log.appender.close();
         appended
     }
 
     fn stage(&mut self, write: &Write) -> Result<Due> {
         let (rank, record) = match write {
-            Write::BulkSet(set) if !self.has_room_for_bulk(set) => return Err(Error::NoRoom),
-            Write::Set(set) | Write::BulkSet(set) => {
+            Write::Set(set) => return self.log.put(Rank::Ordinary, set).map(|_| Due::Now),
+            Write::BulkSet(set) => {
+                self.check_room_for_bulk(set)?;
                 return self.log.put(Rank::Ordinary, set).map(|_| Due::Now);
             }
             Write::FinalSet(set) => {
@@ -139,18 +149,21 @@ impl Writer {
         self.log.stage(rank, vec![record]).map(|()| Due::AfterCommit)
     }
 
-    fn has_room_for_bulk(&self, set: &Set) -> bool {
-        let is_history = self.ends.root.is_some_and(|root| set.header().slot < root.slot);
-        let Some(mut limit) = self.limit.as_ref().map(|limit| limit.lock()) else { return true };
-        let (appender, len) = (&self.log.appender, set.data().len());
-        let (end, end_with_set) = (appender.end_with(0, 0), appender.end_with(len, 0));
+    fn check_room_for_bulk(&self, set: &Set) -> Result<()> {
+        let Some(limit) = &self.limit else { return Ok(()) };
+        let (reader, slot, appender) = (&self.reader, set.header().slot, &self.log.appender);
+        let is_history = self.ends.root.is_some_and(|root| slot < root.slot)
+            && reader.links_at(slot)?.iter().all(|link| reader.is_out_of_reach(link.frame));
+        let (end, end_with_set) = (appender.end_with(0, 0), appender.end_with(set.data().len(), 0));
+        let loose = reader.shared.loose.lock().values().filter(|it| it.stored.header.last).count();
+        let more = end_with_set - end
+            + u64::from(set.header().last) * (loose as u64 + 1) * COMMITS_OF_A_BLOCK;
+        let mut limit = limit.lock();
         let local_bytes = limit.local_bytes(appender.end().segment, end);
-        limit.admits(
-            self.reader.shared.folder.disk.now(),
-            local_bytes,
-            end_with_set - end,
-            is_history,
-        )
+        match limit.admits(reader.shared.folder.disk.now(), local_bytes, more, is_history) {
+            true => Ok(()),
+            false => Err(Error::NoRoom { is_stuck: limit.is_archive_failing }),
+        }
     }
 
     fn rank_of(&self, block: BlockRef) -> Rank {

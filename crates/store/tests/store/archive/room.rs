@@ -11,7 +11,7 @@ use crate::folders::Frail;
 
 fn takes(rig: &mut Rig, set: &Set) -> bool {
     match rig.frail.store.apply(&[Write::BulkSet(set.clone())]).remove(0) {
-        Err(Error::NoRoom) => false,
+        Err(Error::NoRoom { .. }) => false,
         taken => taken.map(|()| true).unwrap(),
     }
 }
@@ -71,14 +71,17 @@ fn bulk_writes_get_half_of_what_moves_while_live_ones_keep_the_folder_over_its_l
 #[test]
 fn bulk_writes_pass_the_limit_once_the_archive_fails_or_hangs_unless_the_disk_itself_is_low() {
     for (is_failing, seconds) in [(true, 2), (false, 30)] {
-        let (mut rig, old) = (Rig::holding(&history()), Block::new(99, None, 10 * SET));
+        let (mut rig, old) = (Rig::having_moved(&history()[..20]), Block::new(99, None, 10 * SET));
+        let old_history = history().remove(0);
+        rig.root(&history()[20..]);
+        assert!(rig.local_bytes() > LIMIT);
         rig.archive.shelf().fault = Some(ArchiveFault::Down);
         assert!(!is_failing || rig.archiver.step().is_err());
         for wait in [seconds - 1, 1] {
             assert!(!takes(&mut rig, &old.sets[0]));
             rig.wait(wait);
         }
-        assert!(!takes(&mut rig, &history()[0].sets[0]), "history has passed the limit");
+        assert!(!takes(&mut rig, &old_history.sets[0]), "history has passed the limit");
         assert!(old.sets.iter().all(|set| takes(&mut rig, set)));
         rig.archiver.set_disk_space(1 << 30, DiskSpace::Low);
         assert!(!takes(&mut rig, &old.sets[0]));
