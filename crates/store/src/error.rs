@@ -113,6 +113,13 @@ pub enum Error {
     Rooted(BlockRef),
 }
 
+impl Error {
+    pub(crate) fn is_full_disk(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
 /// Adds the path to an error of the operating system.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T>;

@@ -292,10 +292,11 @@ fn lost_blocks_that_nobody_has_do_not_hold_up_those_that_a_peer_has() {
     let lost = lose_old_objects(&mut net);
     let (held, gone): (Vec<Slot>, Vec<Slot>) = lost.iter().partition(|slot| slot.0 % 8 == 0);
     lose_at_peers(&mut net, &gone);
-    for slots in [&gone, &held] {
-        slots.iter().for_each(|&slot| assert!(read_slot(&mut net, slot).is_err()));
-        net.wait(3);
-    }
+    gone.iter().for_each(|&slot| assert!(read_slot(&mut net, slot).is_err()));
+    net.wait(3);
+    // Reading ahead for a peer may have found some of these lost already.
+    held.iter().for_each(|&slot| _ = read_slot(&mut net, slot));
+    net.wait(3);
     held.iter().for_each(|&slot| assert!(read_slot(&mut net, slot).is_ok(), "slot {slot} waits"));
     gone.iter().for_each(|&slot| assert!(read_slot(&mut net, slot).is_err()));
 }

@@ -49,10 +49,7 @@ impl Protocol {
     }
 
     pub(super) fn bulk_rule(&self) -> BulkRule {
-        BulkRule {
-            named: self.finality.latest_waiting(),
-            is_stuck: self.write_queue.bulk.is_stuck,
-        }
+        BulkRule { named: self.finality.latest_waiting(), is_stuck: self.write_queue.bulk.is_stuck }
     }
 
     /// Whether a set can wait for room (D8).

@@ -28,7 +28,8 @@ enum FirstTurn {
 pub(super) enum Progress {
     Arriving,
     Unknown,
-    Refused,
+    /// They have refused it, or have sent all of it.
+    Answered,
 }
 
 #[derive(Default)]
@@ -45,7 +46,7 @@ impl Mending {
         let turn_of = |block| match (self.0.get(&block).copied(), progress(block)) {
             (None, _) => FirstTurn::AwaitedSince(now),
             (_, Progress::Arriving) => FirstTurn::Began(now),
-            (_, Progress::Refused) => FirstTurn::Over,
+            (_, Progress::Answered) => FirstTurn::Over,
             (Some(FirstTurn::Began(at)), _) if now >= at + TURN => FirstTurn::Over,
             (Some(turn), _) => turn,
         };

@@ -246,9 +246,10 @@ impl<'a> Round<'a> {
         let progress = |BlockRef { slot, id }| {
             let keys = [RequestKey::Headers(slot, id.into()), RequestKey::Shreds(slot, id.into())];
             match keys.map(|key| self.requests.refusals(key) >= REFUSALS_FOR_SKIPPED) {
+                _ if assembly.has_all_sets(BlockRef { slot, id }) => Progress::Answered,
                 _ if assembly.is_touched_after(slot, now - TURN) => Progress::Arriving,
                 [false, false] => Progress::Unknown,
-                _ => Progress::Refused,
+                _ => Progress::Answered,
             }
         };
         if self.held.may_fetch_bulk[Age::History as usize] {

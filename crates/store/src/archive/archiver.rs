@@ -60,7 +60,7 @@ impl Store {
     pub fn archive_to(&mut self, archive: Arc<dyn Archive>, limit_bytes: u64) -> Archiver {
         let (reader, limit) = (self.reader(), Limit::new(limit_bytes));
         let (link, limit) = (reader.link_to(archive), Arc::new(Mutex::new(limit)));
-        self.writer.lock().limit = Some(limit.clone());
+        self.writer.lock().log.limit = Some(limit.clone());
         let (tally, kept) = Default::default();
         Archiver { reader, link, writer: Arc::downgrade(&self.writer), limit, tally, kept }
     }
@@ -103,7 +103,7 @@ impl Archiver {
         let (shared, mut tally) = (&self.reader.shared, self.tally.lock());
         let end = shared.head.lock().synced;
         tally.update(shared, end.segment)?;
-        self.limit.lock().note_sealed(tally.bytes, end.segment);
+        self.limit.lock().note_count(tally.bytes, end.segment);
         let last = size_of_segment(&shared.folder, end.segment)?.unwrap_or(0);
         Ok(tally.bytes + last.min(end.offset.into()))
     }

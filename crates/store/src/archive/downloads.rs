@@ -78,7 +78,7 @@ struct Entry {
 impl Entry {
     /// Records and padding take some of a chunk, so it is never read in full. Even then a lost answer may be asked for again.
     fn is_awaited(&self, now: Instant) -> bool {
-        let is_used_up = self.used >= self.part.len() / 16 * 15;
+        let is_used_up = self.used >= self.part.len() / 4 * 3;
         now < self.since + ASKS_AGAIN_WITHIN / if is_used_up { 4 } else { 1 }
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_shred::{Set, SetId, Slot};
+use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::format::codec::Codec;
@@ -19,6 +20,7 @@ use crate::io::disk::Access;
 use crate::read::shared::{LooseSet, Shared};
 use crate::write::appender::Appender;
 use crate::write::keeper::Keeper;
+use crate::write::limit::Limit;
 use crate::write::room::{Rank, Reserve};
 
 /// A start reads a whole segment, and an archive takes one in a call.
@@ -33,6 +35,8 @@ pub struct Log {
     pub keeper: Keeper,
     pub appender: Appender,
     pub reserve: Reserve,
+    /// The limit of a folder that has an archive.
+    pub limit: Option<Arc<Mutex<Limit>>>,
     /// A commit that ends beyond this offset seals its segment.
     pub segment_bytes: u64,
     /// The staged records, each with its frame.
@@ -50,7 +54,18 @@ impl Log {
     pub fn new(shared: Arc<Shared>, keeper: Keeper, appender: Appender) -> Self {
         let (reserve, staged, claimed, unwritten, shown) = Default::default();
         let segment_bytes = SEGMENT_BYTES;
-        Self { shared, keeper, appender, reserve, segment_bytes, staged, claimed, unwritten, shown }
+        Self {
+            shared,
+            keeper,
+            appender,
+            reserve,
+            limit: None,
+            segment_bytes,
+            staged,
+            claimed,
+            unwritten,
+            shown,
+        }
     }
 
     /// Fails unless a write of this rank may add so many bytes of sets and of records.
@@ -92,6 +107,9 @@ impl Log {
         {
             return Ok(claimed.stored);
         }
+        if rank == Rank::Ordinary && self.limit.is_some() {
+            self.check_upkeep()?;
+        }
         self.make_room(rank, set.data().len(), 0)?;
         let (header, at) = (*set.header(), self.appender.push_data(set.data()));
         let stored = StoredSet { header, at, checksum: checksum(set.data()) };
@@ -102,6 +120,15 @@ impl Log {
         self.shared.recent_sets.lock().keep(self.shared.folder.disk.now(), set);
         self.unwritten.push(key);
         Ok(stored)
+    }
+
+    /// Fails while a seal or a checkpoint waits for space. Nothing more can move to the archive without
+    /// those, so they come first for whatever the archiver frees.
+    fn check_upkeep(&mut self) -> Result<()> {
+        if u64::from(self.appender.synced().offset) >= self.segment_bytes {
+            self.prepare_next()?;
+        }
+        self.keeper.starved_checkpoint().map_or(Ok(()), Err)
     }
 
     /// A loose set that no staged block claims.
@@ -168,6 +195,8 @@ impl Log {
             self.shown.clear();
         }
         if let Some(allocated) = next_allocated {
+            let Position { segment, offset } = self.appender.end();
+            self.limit.iter().for_each(|limit| limit.lock().note_seal(segment, offset.into()));
             self.appender.move_on(allocated);
         }
         self.take_effect();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::format::checkpoint::Checkpoint;
 use crate::format::folder::{Folder, INDEX, Lock, Name};
 use crate::format::head::Head;
@@ -33,13 +33,21 @@ struct Inner {
     head: Mutex<Head>,
     /// The latest segment that this process has made. One that it found may not be durable.
     made: Mutex<u32>,
+    /// The error of the last checkpoint, if the disk had no space for it.
+    starved: Mutex<Option<Error>>,
     _lock: Lock,
 }
 
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>, last_segment: u32, lock: Lock) -> Self {
         let head = *shared.head.lock();
-        Self(Arc::new(Inner { shared, head: head.into(), made: last_segment.into(), _lock: lock }))
+        Self(Arc::new(Inner {
+            shared,
+            head: head.into(),
+            made: last_segment.into(),
+            starved: None.into(),
+            _lock: lock,
+        }))
     }
 
     /// Does all the upkeep that is due, and returns the first failure.
@@ -51,7 +59,12 @@ impl Keeper {
     pub(crate) fn tidy(&self) -> Result<()> {
         let mut written = self.0.head.lock();
         let results = [self.write_head(&mut written), self.free(), self.write_checkpoint()];
+        *self.0.starved.lock() = results[2].clone().err().filter(Error::is_full_disk);
         results.into_iter().collect::<Result<()>>().and_then(|()| self.write_head(&mut written))
+    }
+
+    pub(crate) fn starved_checkpoint(&self) -> Option<Error> {
+        self.0.starved.lock().clone()
     }
 
     fn head(&self) -> Head {

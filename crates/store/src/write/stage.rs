@@ -5,13 +5,11 @@
 //! whose block is torn.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Dropped, Write};
 use kestrel_shred::{BlockRef, PublicKey, Set, SetId, Slot};
-use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
 use crate::format::entry::{Key, Table};
@@ -19,7 +17,6 @@ use crate::format::page::PAYLOAD;
 use crate::format::record::{Ends, Link, Manifest, Record, StoredSet};
 use crate::read::reader::Reader;
 use crate::write::commit::Log;
-use crate::write::limit::Limit;
 use crate::write::room::Rank;
 
 /// Within a batch, a frame is written once it has this much, which bounds its buffer.
@@ -45,8 +42,6 @@ enum Due {
 
 pub struct Writer {
     pub log: Log,
-    /// The limit of a folder that has an archive.
-    pub limit: Option<Arc<Mutex<Limit>>>,
     reader: Reader,
     /// The ends of the chain, as they will be once all that is staged is durable.
     ends: Ends,
@@ -64,19 +59,19 @@ impl Writer {
     pub fn new(log: Log, reader: Reader) -> Self {
         let ends = reader.shared.state.lock().ends;
         let (named, extensions, final_slot, outcomes) = Default::default();
-        Self { log, limit: None, reader, ends, named, extensions, final_slot, outcomes }
+        Self { log, reader, ends, named, extensions, final_slot, outcomes }
     }
 
     pub fn apply(&mut self, writes: &[Write]) -> Vec<Result<()>> {
         self.log.appender.refusal = self.reader.shared.folder.check_place().err();
-        if let Some(limit) = &self.limit {
+        if let Some(limit) = &self.log.limit {
             self.log.segment_bytes = limit.lock().segment_bytes();
         }
         for write in writes {
             let had_room = !self.log.is_segment_full();
             let outcome = self.stage(write);
-            if let (Err(Error::Io { cause, .. }), Some(limit)) = (&outcome, &self.limit) {
-                limit.lock().has_run_out |= matches!(cause.kind(), StorageFull | QuotaExceeded);
+            if let (Err(error), Some(limit)) = (&outcome, &self.log.limit) {
+                limit.lock().has_run_out |= error.is_full_disk();
             }
             self.outcomes
                 .push(outcome.map_err(|why| self.log.appender.refusal.clone().unwrap_or(why)));
@@ -150,7 +145,7 @@ impl Writer {
     }
 
     fn check_room_for_bulk(&self, set: &Set) -> Result<()> {
-        let Some(limit) = &self.limit else { return Ok(()) };
+        let Some(limit) = &self.log.limit else { return Ok(()) };
         let (reader, slot, appender) = (&self.reader, set.header().slot, &self.log.appender);
         let is_history = self.ends.root.is_some_and(|root| slot < root.slot)
             && reader.links_at(slot)?.iter().all(|link| reader.is_out_of_reach(link.frame));
@@ -159,7 +154,7 @@ impl Writer {
         let more = end_with_set - end
             + u64::from(set.header().last) * (loose as u64 + 1) * COMMITS_OF_A_BLOCK;
         let mut limit = limit.lock();
-        let local_bytes = limit.local_bytes(appender.end().segment, end);
+        let local_bytes = limit.local_bytes(end);
         match limit.admits(reader.shared.folder.disk.now(), local_bytes, more, is_history) {
             true => Ok(()),
             false => Err(Error::NoRoom { is_stuck: limit.is_archive_failing }),
