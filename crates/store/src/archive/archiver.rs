@@ -86,6 +86,7 @@ impl Archiver {
     pub fn set_disk_space(&self, total_bytes: u64, space: DiskSpace) {
         let mut limit = self.limit.lock();
         (limit.disk_bytes, limit.space) = (Some(total_bytes), space);
+        limit.ran_out_at.take_if(|_| space == DiskSpace::Ample);
     }
 
     /// What has been done with the archive.

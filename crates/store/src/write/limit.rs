@@ -47,8 +47,8 @@ pub struct Limit {
     pub space: DiskSpace,
     /// Whether the last attempt to move has failed.
     pub is_archive_failing: bool,
-    /// Whether the disk has refused a write for want of space since the last move.
-    pub(crate) has_run_out: bool,
+    /// What the sealed segments took when the disk last refused a write for want of space.
+    pub(crate) ran_out_at: Option<u64>,
     /// What the segments before `counted_to` take.
     sealed_bytes: u64,
     counted_to: u32,
@@ -89,21 +89,23 @@ impl Limit {
     pub fn note_moved(&mut self, bytes: u64) {
         self.sealed_bytes = self.sealed_bytes.saturating_sub(bytes);
         let most = bytes.max(SEGMENTS_FOR_BULK * self.segment_bytes()) / 2;
-        self.credit = (self.credit + (bytes / 2) as i64).min(most as i64);
-        (self.waiting_since, self.has_run_out) = (None, false);
+        if self.waiting_since.is_some() || self.credit > 0 {
+            self.credit = (self.credit + (bytes / 2) as i64).min(most as i64);
+        }
+        self.waiting_since = None;
     }
 
     /// Whether the oldest segment must move. One that `is_recent` has the root or a fork, which peers and
     /// the client will soon read, so even a tiny limit leaves a few blocks' worth of those.
     pub(crate) fn must_move(&self, local_bytes: u64, is_recent: bool) -> bool {
-        let kept = if self.space != DiskSpace::Ample || self.has_run_out {
+        let kept = if self.space != DiskSpace::Ample {
             0
         } else if self.waiting_since.is_some() {
             self.bytes.saturating_sub(self.headroom().max(SEGMENTS_FOR_BULK * self.segment_bytes()))
         } else {
             (self.bytes - self.headroom()).max(if is_recent { self.headroom_bytes } else { 0 })
         };
-        local_bytes > kept
+        local_bytes > self.ran_out_at.map_or(kept, |bytes| kept.min(bytes / 2))
     }
 
     pub(crate) fn segment_bytes(&self) -> u64 {
@@ -116,6 +118,10 @@ impl Limit {
         if before >= self.counted_to {
             (self.sealed_bytes, self.counted_to) = (bytes, before);
         }
+    }
+
+    pub(crate) fn note_full_disk(&mut self) {
+        self.ran_out_at = Some(self.sealed_bytes);
     }
 
     pub(crate) fn note_seal(&mut self, segment: u32, bytes: u64) {

@@ -70,8 +70,10 @@ impl Writer {
         for write in writes {
             let had_room = !self.log.is_segment_full();
             let outcome = self.stage(write);
-            if let (Err(error), Some(limit)) = (&outcome, &self.log.limit) {
-                limit.lock().has_run_out |= error.is_full_disk();
+            if let (Err(error), Some(limit)) = (&outcome, &self.log.limit)
+                && error.is_full_disk()
+            {
+                limit.lock().note_full_disk();
             }
             self.outcomes
                 .push(outcome.map_err(|why| self.log.appender.refusal.clone().unwrap_or(why)));
