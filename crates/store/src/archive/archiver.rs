@@ -60,7 +60,7 @@ impl Store {
     pub fn archive_to(&mut self, archive: Arc<dyn Archive>, limit_bytes: u64) -> Archiver {
         let (reader, limit) = (self.reader(), Limit::new(limit_bytes));
         let (link, limit) = (reader.link_to(archive), Arc::new(Mutex::new(limit)));
-        self.writer.lock().limit = Some(limit.clone());
+        self.writer.lock().log.limit = Some(limit.clone());
         let (tally, kept) = Default::default();
         Archiver { reader, link, writer: Arc::downgrade(&self.writer), limit, tally, kept }
     }
@@ -77,7 +77,7 @@ impl Store {
 }
 
 impl Archiver {
-    /// Makes it keep this much of the limit free, or half of the limit if that is less.
+    /// Makes it keep this much of the limit free.
     pub fn set_headroom(&self, bytes: u64) {
         self.limit.lock().headroom_bytes = bytes;
     }
@@ -86,6 +86,7 @@ impl Archiver {
     pub fn set_disk_space(&self, total_bytes: u64, space: DiskSpace) {
         let mut limit = self.limit.lock();
         (limit.disk_bytes, limit.space) = (Some(total_bytes), space);
+        limit.ran_out_at.take_if(|_| space == DiskSpace::Ample);
     }
 
     /// What has been done with the archive.
@@ -103,7 +104,7 @@ impl Archiver {
         let (shared, mut tally) = (&self.reader.shared, self.tally.lock());
         let end = shared.head.lock().synced;
         tally.update(shared, end.segment)?;
-        self.limit.lock().note_sealed(tally.bytes, end.segment);
+        self.limit.lock().note_count(tally.bytes, end.segment);
         let last = size_of_segment(&shared.folder, end.segment)?.unwrap_or(0);
         Ok(tally.bytes + last.min(end.offset.into()))
     }

@@ -15,6 +15,9 @@ const SEGMENT_BYTES: [u64; 2] = [32 << 10, 8 << 20];
 /// While bulk writes wait, room is made for this many segments at once, since each move takes several calls.
 const SEGMENTS_FOR_BULK: u64 = SHARE / 2;
 
+/// The witnesses of the sets that repair asks for at once take about this much, and are never put off.
+const WITNESS_BYTES: u64 = 1 << 20;
+
 /// Catching up matters more than the limit, and passes it once nothing has moved for this long. It waits only the
 /// shorter time if the archive fails and live writes have broken the limit already.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
@@ -44,6 +47,8 @@ pub struct Limit {
     pub space: DiskSpace,
     /// Whether the last attempt to move has failed.
     pub is_archive_failing: bool,
+    /// What the sealed segments took when the disk last refused a write for want of space.
+    pub(crate) ran_out_at: Option<u64>,
     /// What the segments before `counted_to` take.
     sealed_bytes: u64,
     counted_to: u32,
@@ -64,7 +69,8 @@ impl Limit {
     /// is of a slot before the root, and waits however long that takes.
     pub fn admits(&mut self, now: Instant, local_bytes: u64, len: u64, is_history: bool) -> bool {
         let is_low = self.space == DiskSpace::Low;
-        let room = if is_low { 0 } else { self.bytes - self.headroom() / 4 };
+        let spared = (self.headroom() / 4).max(WITNESS_BYTES.min(self.bytes / 3));
+        let room = if is_low { 0 } else { self.bytes - spared };
         // The last segment cannot move, so waiting would not make room.
         if local_bytes.saturating_add(len) <= room || local_bytes <= self.segment_bytes() {
             (self.credit, self.waiting_since) = (0, None);
@@ -82,8 +88,10 @@ impl Limit {
     /// writes still get half of that, and so never stop.
     pub fn note_moved(&mut self, bytes: u64) {
         self.sealed_bytes = self.sealed_bytes.saturating_sub(bytes);
-        let most = SEGMENTS_FOR_BULK * bytes.max(self.segment_bytes()) / 2;
-        self.credit = (self.credit + (bytes / 2) as i64).min(most as i64);
+        let most = bytes.max(SEGMENTS_FOR_BULK * self.segment_bytes()) / 2;
+        if self.waiting_since.is_some() || self.credit > 0 {
+            self.credit = (self.credit + (bytes / 2) as i64).min(most as i64);
+        }
         self.waiting_since = None;
     }
 
@@ -97,7 +105,7 @@ impl Limit {
         } else {
             (self.bytes - self.headroom()).max(if is_recent { self.headroom_bytes } else { 0 })
         };
-        local_bytes > kept
+        local_bytes > self.ran_out_at.map_or(kept, |bytes| kept.min(bytes / 2))
     }
 
     pub(crate) fn segment_bytes(&self) -> u64 {
@@ -105,17 +113,27 @@ impl Limit {
             .clamp(SEGMENT_BYTES[0], SEGMENT_BYTES[1])
     }
 
-    pub(crate) fn note_sealed(&mut self, bytes: u64, before: u32) {
-        (self.sealed_bytes, self.counted_to) = (bytes, before);
+    /// Takes a count of the segments before this one, unless another has been sealed meanwhile.
+    pub(crate) fn note_count(&mut self, bytes: u64, before: u32) {
+        if before >= self.counted_to {
+            (self.sealed_bytes, self.counted_to) = (bytes, before);
+        }
     }
 
-    /// About what the segments take, if the log ends at this offset of this segment.
-    pub(crate) fn local_bytes(&self, segment: u32, offset: u64) -> u64 {
-        let uncounted = u64::from(segment.saturating_sub(self.counted_to));
-        self.sealed_bytes.saturating_add(uncounted * self.segment_bytes() + offset)
+    pub(crate) fn note_full_disk(&mut self) {
+        self.ran_out_at = Some(self.sealed_bytes);
+    }
+
+    pub(crate) fn note_seal(&mut self, segment: u32, bytes: u64) {
+        self.note_count(self.sealed_bytes.saturating_add(bytes), segment + 1);
+    }
+
+    /// What the segments take, if the last one ends at this offset.
+    pub(crate) fn local_bytes(&self, offset: u64) -> u64 {
+        self.sealed_bytes.saturating_add(offset)
     }
 
     fn headroom(&self) -> u64 {
-        self.headroom_bytes.clamp(self.bytes / SHARE, self.bytes / 2)
+        self.headroom_bytes.clamp(self.bytes / SHARE, self.bytes)
     }
 }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Dropped, Write};
 use kestrel_shred::{BlockRef, PublicKey, Set, SetId, Slot};
-use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
 use crate::format::entry::{Key, Table};
@@ -18,7 +17,6 @@ use crate::format::page::PAYLOAD;
 use crate::format::record::{Ends, Link, Manifest, Record, StoredSet};
 use crate::read::reader::Reader;
 use crate::write::commit::Log;
-use crate::write::limit::Limit;
 use crate::write::room::Rank;
 
 /// Within a batch, a frame is written once it has this much, which bounds its buffer.
@@ -29,6 +27,9 @@ const WAITING_BYTES: usize = 256 << 10;
 
 /// The most bytes of witnesses and notes that may wait for a commit.
 const SHOWN_BYTES: usize = 1 << 20;
+
+/// What the commits that claim and root a block will add to its sets, unless they are shared.
+const COMMITS_OF_A_BLOCK: u64 = 4 * crate::io::buffer::PAGE as u64;
 
 /// When a write that has been accepted may be acknowledged.
 #[derive(PartialEq)]
@@ -41,8 +42,6 @@ enum Due {
 
 pub struct Writer {
     pub log: Log,
-    /// The limit of a folder that has an archive.
-    pub limit: Option<Arc<Mutex<Limit>>>,
     reader: Reader,
     /// The ends of the chain, as they will be once all that is staged is durable.
     ends: Ends,
@@ -60,20 +59,27 @@ impl Writer {
     pub fn new(log: Log, reader: Reader) -> Self {
         let ends = reader.shared.state.lock().ends;
         let (named, extensions, final_slot, outcomes) = Default::default();
-        Self { log, limit: None, reader, ends, named, extensions, final_slot, outcomes }
+        Self { log, reader, ends, named, extensions, final_slot, outcomes }
     }
 
     pub fn apply(&mut self, writes: &[Write]) -> Vec<Result<()>> {
         self.begin();
-        if let Some(limit) = &self.limit {
+        if let Some(limit) = &self.log.limit {
             self.log.segment_bytes = limit.lock().segment_bytes();
         }
         for write in writes {
             let had_room = !self.log.is_segment_full();
             let outcome = self.stage(write);
+            if let (Err(error), Some(limit)) = (&outcome, &self.log.limit)
+                && error.is_full_disk()
+            {
+                limit.lock().note_full_disk();
+            }
             self.outcomes
                 .push(outcome.map_err(|why| self.log.appender.refusal.clone().unwrap_or(why)));
-            if had_room && self.log.is_segment_full() {
+            // The commit of a live block's claim follows at once, and will seal the segment.
+            let ends_block = matches!(write, Write::Set(set) if set.header().last);
+            if had_room && self.log.is_segment_full() && !ends_block {
                 _ = self.commit();
             }
             self.write_beyond(FULL_FRAME_BYTES);
@@ -87,7 +93,7 @@ impl Writer {
     /// Durably appends records that no write of the protocol stands for. They may take the whole reserve.
     pub fn append(&mut self, records: Vec<Record>) -> Result<()> {
         self.begin();
-        let appended = self.log.stage(Rank::Freeing, records).and_then(|()| self.log.commit());
+        let appended = self.log.stage(Rank::Archiving, records).and_then(|()| self.log.commit());
         self.log.appender.close();
         appended
     }
@@ -98,7 +104,7 @@ impl Writer {
         if !self.log.torn.is_empty() {
             match self
                 .log
-                .stage(Rank::Freeing, self.log.torn.clone())
+                .stage(Rank::Archiving, self.log.torn.clone())
                 .and_then(|()| self.log.commit())
             {
                 Ok(()) => self.log.torn.clear(),
@@ -109,8 +115,9 @@ impl Writer {
 
     fn stage(&mut self, write: &Write) -> Result<Due> {
         let (rank, record) = match write {
-            Write::BulkSet(set) if !self.has_room_for_bulk(set) => return Err(Error::NoRoom),
-            Write::Set(set) | Write::BulkSet(set) => {
+            Write::Set(set) => return self.log.put(Rank::Ordinary, set).map(|_| Due::Now),
+            Write::BulkSet(set) => {
+                self.check_room_for_bulk(set)?;
                 return self.log.put(Rank::Ordinary, set).map(|_| Due::Now);
             }
             Write::FinalSet(set) => {
@@ -154,18 +161,21 @@ impl Writer {
         self.log.stage(rank, vec![record]).map(|()| Due::AfterCommit)
     }
 
-    fn has_room_for_bulk(&self, set: &Set) -> bool {
-        let is_history = self.ends.root.is_some_and(|root| set.header().slot < root.slot);
-        let Some(mut limit) = self.limit.as_ref().map(|limit| limit.lock()) else { return true };
-        let (appender, len) = (&self.log.appender, set.data().len());
-        let (end, end_with_set) = (appender.end_with(0, 0), appender.end_with(len, 0));
-        let local_bytes = limit.local_bytes(appender.end().segment, end);
-        limit.admits(
-            self.reader.shared.folder.disk.now(),
-            local_bytes,
-            end_with_set - end,
-            is_history,
-        )
+    fn check_room_for_bulk(&self, set: &Set) -> Result<()> {
+        let Some(limit) = &self.log.limit else { return Ok(()) };
+        let (reader, slot, appender) = (&self.reader, set.header().slot, &self.log.appender);
+        let is_history = self.ends.root.is_some_and(|root| slot < root.slot)
+            && reader.links_at(slot)?.iter().all(|link| reader.is_out_of_reach(link.frame));
+        let (end, end_with_set) = (appender.end_with(0, 0), appender.end_with(set.data().len(), 0));
+        let loose = reader.shared.loose.lock().values().filter(|it| it.stored.header.last).count();
+        let more = end_with_set - end
+            + u64::from(set.header().last) * (loose as u64 + 1) * COMMITS_OF_A_BLOCK;
+        let mut limit = limit.lock();
+        let local_bytes = limit.local_bytes(end);
+        match limit.admits(reader.shared.folder.disk.now(), local_bytes, more, is_history) {
+            true => Ok(()),
+            false => Err(Error::NoRoom { is_stuck: limit.is_archive_failing }),
+        }
     }
 
     fn rank_of(&self, block: BlockRef) -> Rank {
