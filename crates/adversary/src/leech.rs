@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Ack, Bitmap, Body, Compute, Follow, Message, Nonce, Packet, PathKeys, Position, Probe,
-    RelayMapId, Report, Request, Route, ShredBitmap, Time, UPSTREAM_PATHS,
+    Ack, Bitmap, Body, Compute, Follow, Message, Nonce, Packet, PathKeys, Probe, RelayMapId,
+    Report, Request, Route, ShredBitmap, Time, UPSTREAM_PATHS,
 };
 use kestrel_scenario::rng::Rng;
 use kestrel_scenario::scenario::FaultKind;
@@ -103,7 +103,7 @@ impl Leech {
         let block = recent.unwrap_or(&self.script.slots[0]).block();
         let (slot, set, held) = (block.slot, block.id.into(), ShredBitmap::default());
         let suspects = Bitmap::from_iter(0..self.script.world.validators());
-        let complaint = Report { position: Position::UNKNOWN, delivery_percent: Some(0), suspects };
+        let complaint = Report { delivery_percent: Some(0), suspects, ..Report::default() };
         let message = match (rng.u8(..10), self.sample.clone()) {
             (0, Some(shred)) => return Body::Shred(Route::Tree(RelayMapId::FIRST_WAVE), shred),
             (1, Some(shred)) => return Body::Shred(Route::Evidence, shred),

@@ -112,6 +112,7 @@ impl Liar {
             position: plan.positions[rank]?,
             delivery_percent: Some(100),
             suspects: plan.accused.clone(),
+            ..Report::default()
         })
     }
 

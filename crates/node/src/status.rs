@@ -70,8 +70,10 @@ pub struct Status {
     /// The largest block that the current epoch allows.
     pub max_block_bytes: usize,
     /// How many bytes of blocks a second the network is thought to carry. A leader's client should
-    /// keep each block within one slot's worth of this, or the block may be late everywhere.
+    /// keep each block within one slot's worth of this. A larger one waits for those before it, and may be refused.
     pub capacity_bytes_per_second: u64,
+    /// Whether the network has lately been at its limit. Otherwise the capacity is only an upper bound.
+    pub capacity_measured: bool,
     /// Whether the waves have failed the node in most of the recent slots, as when it cannot keep up.
     pub overloaded: bool,
     /// Whose feed it has if it is a follower, and whom it feeds.
@@ -115,6 +117,7 @@ impl Status {
             horizon: cluster.horizon(now),
             max_block_bytes: epoch.max_block_bytes(),
             capacity_bytes_per_second: protocol.capacity_bytes_per_second(now),
+            capacity_measured: protocol.is_capacity_measured(now),
             overloaded: protocol.is_overloaded(now),
             feed: protocol.feed_status(),
             next_leader_slots: Vec::new(),

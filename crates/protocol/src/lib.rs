@@ -17,6 +17,7 @@
 //! | `tree` | who relays which shred to whom |
 //! | `relay_record` | what the node has lately seen of the relays, kept only for its operator |
 //! | `led_slots` | the record of the slots that this node may have signed |
+//! | `gauge` | measuring what this node carries |
 //! | `io` | what the parts read (`Env`) and produce (`Outputs`), and the store's contract |
 //! | `signature_budget` | checking leaders' signatures, within a budget of failures for each peer |
 //! | `chain` | completed blocks: forks, the root, pruning, and reports of missing slots |
@@ -39,6 +40,7 @@ mod cluster;
 mod equivocation;
 mod feedback;
 mod follow;
+mod gauge;
 mod ingest;
 mod io;
 mod leader;
@@ -96,7 +98,7 @@ pub use time::{SlotClock, Time, WallOffset};
 pub use tree::duty;
 pub use tree::summary::FirstWaveSummary;
 pub use tree::{Child, Tree, WaveTrees, default_map};
-pub use wire::feedback::{Ack, Bitmap, LANDMARKS, Position, Report};
+pub use wire::feedback::{Ack, Bitmap, LANDMARKS, Position, RateCode, Report};
 pub use wire::greeting::{Greeting, GreetingStep};
 pub use wire::lease::{FeedPlace, Follow, MAX_DEPTH, Offer};
 pub use wire::message::{Digests, Message, Probe, Request};

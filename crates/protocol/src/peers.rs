@@ -16,8 +16,8 @@ use crate::cluster::Cluster;
 use crate::cluster::epoch::{Epoch, ValidatorIndex};
 use crate::peer_table::Contact;
 use crate::policy::{
-    FASTEST_ANSWER_LIFETIME, LONGEST_RUN_OF_LOSSES, MINORITY, PROBE_RETRY, UNKNOWN_ROUND_TRIP,
-    UNRESPONSIVE_AFTER,
+    FASTEST_ANSWER_LIFETIME, FULL_FOR, LONGEST_RUN_OF_LOSSES, MINORITY, PROBE_RETRY,
+    STANDING_QUEUE, UNKNOWN_ROUND_TRIP, UNRESPONSIVE_AFTER,
 };
 use crate::time::{Time, ms};
 use crate::wire::feedback::Report;
@@ -101,9 +101,14 @@ struct Watched {
     /// The first slot of the epoch for which a report was last asked, and the latest such report.
     report_for: Slot,
     report: Option<Box<Report>>,
+    reported_at: Time,
 }
 
 impl Watched {
+    fn queueing(&self) -> Option<Duration> {
+        Some(*self.round_trips.last()? - self.fastest.0)
+    }
+
     fn note_round_trip(&mut self, now: Time, sample: Duration) {
         if self.round_trips.is_full() {
             self.round_trips.remove(0);
@@ -233,6 +238,11 @@ impl Peers {
         self.mac((peer.0, self.addresses[peer.get()].generation, nonce.0))
     }
 
+    /// The same for a probe of the gauge. Its answer is kept out of this table, where it would put off the next report.
+    pub(crate) fn gauge_challenge(&self, peer: ValidatorIndex, nonce: Nonce) -> u64 {
+        self.mac(("gauge", peer.0, nonce.0))
+    }
+
     /// The clock of this process, which `started` then.
     pub(crate) fn process_clock(&self, started: Time) -> ProcessClock {
         ProcessClock(self.mac(("process clock", started.0)))
@@ -317,12 +327,17 @@ impl Peers {
         };
         (watched.answered_for, watched.is_returning) = (nonce.time(), false);
         watched.note_round_trip(now, now - nonce.time());
-        watched.report = report.map(Box::new).or(watched.report.take());
+        if let Some(report) = report {
+            (watched.report, watched.reported_at) = (Some(Box::new(report)), now);
+        }
+        // What a full queue drops is no reason to send more.
+        let is_prompt = watched.queueing() <= Some(STANDING_QUEUE);
         // Each exchange counts once, however many probes it took, so that a member who holds its answers
         // back sways the estimate by no more than its share of the exchanges.
         if let Some((first, _)) =
             watched.unanswered.take_if(|&mut (first, _)| first <= nonce.time())
             && has_stake
+            && is_prompt
         {
             self.loss_samples = (self.loss_samples + 1).min(LOSS_SAMPLES);
             let was_lost = f64::from(first < nonce.time());
@@ -341,6 +356,45 @@ impl Peers {
 
     pub(crate) fn round_trip(&self, peer: ValidatorIndex) -> Option<Duration> {
         self.watched.get(&peer)?.round_trips.iter().min().copied()
+    }
+
+    /// How much longer the answer to the probe with `nonce` has taken than the fastest answer of `peer`.
+    pub(crate) fn queueing(
+        &mut self,
+        now: Time,
+        peer: ValidatorIndex,
+        nonce: Nonce,
+    ) -> Option<Duration> {
+        let watched = self.watched.get_mut(&peer).filter(|it| !it.round_trips.is_empty())?;
+        let sample = now - nonce.time();
+        if sample <= watched.fastest.0 {
+            watched.fastest = (sample, now + FASTEST_ANSWER_LIFETIME);
+        }
+        Some(sample - watched.fastest.0)
+    }
+
+    /// The latest report of `peer`, if what it says of the peer's link still holds.
+    pub(crate) fn fresh_report(&self, now: Time, peer: ValidatorIndex) -> Option<&Report> {
+        self.watched.get(&peer).filter(|it| now < it.reported_at + FULL_FOR)?.report.as_deref()
+    }
+
+    /// The member of `epoch` in a seat of the [gauge's](crate::gauge) panel, which no other node can predict. Seats go by
+    /// stake and by keys in turn, so that neither a few rich members nor many poor ones can fill them.
+    pub(crate) fn panel_member(
+        &self,
+        epoch: &Epoch,
+        me: ValidatorIndex,
+        seat: usize,
+    ) -> Option<ValidatorIndex> {
+        let (staked, draw) = (epoch.staked(), self.mac(("panel", seat as u64)));
+        let by_stake = epoch.by_stake(u128::from(draw) << 64 | u128::from(self.mac(draw)));
+        let first = (draw % staked.len() as u64) as usize;
+        let by_keys = [first, (first + 1) % staked.len()].map(|rank| staked[rank].index);
+        seat.is_multiple_of(2)
+            .then_some(by_stake)
+            .into_iter()
+            .chain(by_keys)
+            .find(|&peer| peer != me)
     }
 
     /// Whether the latest probe of `peer` has not been answered.
@@ -386,7 +440,7 @@ impl Peers {
                 was_up: watched.is_some_and(|it| now < it.answered_for + LONGEST_RUN_OF_LOSSES),
                 is_returning: watched.is_some_and(|it| it.is_returning),
                 round_trip,
-                queueing: watched.and_then(|it| Some(*it.round_trips.last()? - it.fastest.0)),
+                queueing: watched.and_then(Watched::queueing),
                 report: watched
                     .filter(|it| it.report_for == epoch.spec().first_slot)
                     .and_then(|it| it.report.as_deref()),

@@ -18,6 +18,20 @@ pub(crate) const STAKE_TO_DEMOTE: f64 = 0.4;
 /// Bound: a hostile leader can frame relays, so demotion takes away no more of the duty than this.
 pub(crate) const MOST_DUTY_DEMOTED: f64 = 0.5;
 
+// What a node carries.
+
+/// Bound: a delay counts as a queue from here on. Jitter seldom delays a whole lap of probes by as much.
+pub(crate) const STANDING_QUEUE: Duration = ms(30);
+/// Derived: a measured limit doubles in this time, so that the least one is forgotten within a minute.
+pub(crate) const DOUBLING_TIME: Duration = ms(9000);
+/// Derived: a measurement is fresh for this long, in which it grows by under 30%.
+pub(crate) const FULL_FOR: Duration = ms(3000);
+/// Bound: a slowed first wave doubles its pace in this time while no queue shows. The queue that ends this is then
+/// under 100 ms long when the leader hears of it.
+pub(crate) const CALM_DOUBLING_TIME: Duration = ms(400);
+/// Bound: no measurement is below this share of the declared link, so a stalled machine never refuses a small block.
+pub(crate) const LEAST_SHARE_OF_DECLARED: f64 = 1.0 / 64.0;
+
 // Before a slot.
 
 /// Tuned (`promise`): how long before its slot a leader begins to probe everyone closely.
@@ -75,15 +89,10 @@ pub(crate) const STREAM_QUEUES_ONE_IN: usize = 8;
 
 /// Bound: a block is promised within this time of the end of its first wave.
 pub(crate) const PROMISED_WITHIN: Duration = ms(1000);
-/// Bound: the most acknowledgements that a node sends for one slot.
-pub(crate) const MOST_ACKS: usize = 10;
 /// Tuned (`crash-at-peak`): an unfinished block is acknowledged this often in the length of a slot.
 pub(crate) const PARTIAL_ACKS_PER_SLOT: u32 = 6;
 /// Tuned (`promise`): a whole block is acknowledged at once, and again after each of these pauses.
 pub(crate) const ACK_REPEATS: [Duration; 3] = [ms(8), ms(16), ms(70)];
-/// Tuned (`tight-links`): a block that is still unfinished after the length of a slot is acknowledged once more, this
-/// many periods later. The first wave has arrived by then, so the later waves can leave out its last sets too.
-pub(crate) const PERIODS_TO_LAST_PARTIAL_ACK: u32 = 2;
 /// Derived: a leader takes silence for an answer once three acknowledgements should have come.
 pub(crate) const MISSED_ACKS: u32 = 3;
 pub(crate) const WHOLE_ACKS_TAKE: Duration = ACK_REPEATS[0].saturating_add(ACK_REPEATS[1]);
@@ -129,7 +138,6 @@ const _: () = {
     const fn in_ms(time: Duration) -> u128 {
         time.as_millis()
     }
-    assert!(PARTIAL_ACKS_PER_SLOT as usize + 1 + MISSED_ACKS as usize <= MOST_ACKS);
     assert!(MINORITY > 0.1 && STAKE_TO_DEMOTE > 1.0 / 3.0);
     assert!(
         in_ms(CLOSE_PROBE_GAP) + in_ms(UNKNOWN_ROUND_TRIP) + in_ms(UNRESPONSIVE_AFTER)

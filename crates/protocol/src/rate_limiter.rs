@@ -49,6 +49,11 @@ impl Rate {
         Self(mbit * 1_000_000)
     }
 
+    /// The speed at which `bytes` take `time`.
+    pub(crate) fn of(bytes: u64, time: Duration) -> Self {
+        Self((8.0 * bytes as f64 / time.as_secs_f64()) as u64)
+    }
+
     pub(crate) fn times(self, factor: f64) -> Self {
         Self((self.0 as f64 * factor) as u64)
     }

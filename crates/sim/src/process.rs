@@ -143,7 +143,9 @@ impl Process {
     /// Takes a datagram that came `now` and passes the link's queue `at`, if the socket has room.
     pub fn enqueue(&mut self, at: Micros, now: Micros, from: u16, datagram: Datagram) {
         let full = self.inbox.get(rates::SOCKET_PACKETS - 1).is_some_and(|&(at, ..)| at <= now);
-        if !full {
+        if full {
+            self.protocol.note_overflow();
+        } else {
             self.inbox.push_back((at, from, datagram));
         }
     }

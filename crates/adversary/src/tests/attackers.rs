@@ -70,6 +70,7 @@ fn a_liar_accuses_exactly_the_honest_and_acknowledges_nothing_while_its_fault_la
         position: Position::UNKNOWN,
         delivery_percent: Some(40),
         suspects: Bitmap::default(),
+        ..Report::default()
     };
     let (answer, ack) =
         (Message::Alive(Nonce(1), 7, Some(truth)), Message::Ack(Slot(0), Ack::new([0])));

@@ -45,7 +45,7 @@ fn alive(report: Option<Report>) -> Message {
 fn one_attackers_keys_can_be_mute_and_stall_and_complain_at_once() {
     let mut bench = sybil(&["kind = 'stall'", "kind = 'mute'", "kind = 'complain'"]);
     let (position, suspects) = (Position::UNKNOWN, Bitmap::default());
-    let report = Report { position, delivery_percent: Some(99), suspects };
+    let report = Report { position, delivery_percent: Some(99), suspects, ..Report::default() };
     bench.pass_to(0, 0, Message::Ack(Slot(0), Ack::new([])).encode());
     bench.pass_to(0, 0, alive(Some(report.clone())).encode());
     assert_eq!(bench.bodies_until(79 * MILLI), []);

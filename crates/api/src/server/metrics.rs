@@ -140,6 +140,11 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             "How many bytes of blocks a second the network is thought to carry.",
             status.capacity_bytes_per_second as f64,
         ),
+        (
+            "capacity_measured",
+            "1 while the capacity is a measurement, and not only an upper bound.",
+            status.capacity_measured.into(),
+        ),
         ("slot", "The running slot; -1 before genesis.", slot),
         ("tip_slot", "The latest connected block's slot; -1 for genesis.", slot_of(status.tip)),
         ("root_slot", "The root's slot; -1 for genesis.", slot_of(status.root)),

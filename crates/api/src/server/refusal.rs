@@ -71,6 +71,7 @@ fn publish_code(error: &PublishError) -> Code {
         | PublishError::DiskFault
         | PublishError::DiskCrowded
         | PublishError::Backlog
+        | PublishError::OverCapacity(_)
         | PublishError::NotStored(_) => Code::Unavailable,
         PublishError::NotOpen(_) => Code::Aborted,
         _ => Code::Internal,

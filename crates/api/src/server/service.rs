@@ -276,6 +276,7 @@ impl Turbine for Service {
             slot_ms: status.clock.slot_len.as_millis() as u32,
             max_block_bytes: status.max_block_bytes as u32,
             capacity_bytes_per_second: status.capacity_bytes_per_second,
+            capacity_measured: status.capacity_measured,
             overloaded: status.overloaded,
             slot: status.slot.map(|slot| slot.0),
             ready: status.readiness.is_ok(),

@@ -139,7 +139,7 @@ fn as_text(status: &NodeStatus) -> String {
         ("leads", list(&status.next_leader_slots)),
         ("wave", wave),
         ("feed", feed_as_text(&status.feed)),
-        ("capacity", format!("{:.1} MB/s", status.capacity_bytes_per_second as f64 / 1e6)),
+        ("capacity", capacity_as_text(status)),
         ("epochs", epochs),
         ("disk", disk_as_text(status)),
         ("version", status.version.clone()),
@@ -164,6 +164,14 @@ fn feed_as_text(feed: &FeedStatus) -> String {
         feed.feeding.len(),
         feed.followers
     )
+}
+
+fn capacity_as_text(status: &NodeStatus) -> String {
+    let rate = status.capacity_bytes_per_second as f64 / 1e6;
+    match status.capacity_measured {
+        true => format!("{rate:.1} MB/s, measured"),
+        false => format!("at most {rate:.1} MB/s, unmeasured"),
+    }
 }
 
 fn disk_as_text(status: &NodeStatus) -> String {
@@ -205,6 +213,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         })),
         "overloaded": status.overloaded,
         "capacity_bytes_per_second": status.capacity_bytes_per_second,
+        "capacity_measured": status.capacity_measured,
         "key": status.key,
         "address": status.address,
         "cluster": status.cluster,

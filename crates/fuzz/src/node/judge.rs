@@ -14,7 +14,8 @@ use kestrel_store::Reader;
 use crate::cast::{CLUSTER, ID, leader};
 use crate::pick;
 
-const MAX_ACKS_PER_SLOT: usize = 10;
+/// Six in each 400 ms, from 1.5 s before a slot until its waves may end 3.35 s after it, and four of the whole block.
+const MAX_ACKS_PER_SLOT: usize = 79 + 4;
 
 #[derive(Default)]
 pub struct Judge {

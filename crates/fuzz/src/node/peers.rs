@@ -3,8 +3,8 @@
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
-    Ack, Body, LANDMARKS, Message, Nonce, Position, Probe, RelayMap, RelayMapId, Report, Request,
-    Route, ShredBitmap, Time, ValidatorIndex,
+    Ack, Body, LANDMARKS, Message, Nonce, Position, Probe, RateCode, RelayMap, RelayMapId, Report,
+    Request, Route, ShredBitmap, Time, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
@@ -268,6 +268,9 @@ impl Reply {
         let report = Report {
             position: Position([round_trips; LANDMARKS]),
             delivery_percent: Some(delivery_percent).filter(|&percent| percent <= 100),
+            carries: RateCode(round_trips ^ delivery_percent),
+            is_full: delivery_percent > 100,
+            has_overflowed: delivery_percent > 200,
             suspects: bits(suspects).map(usize::from).collect(),
         };
         Message::Alive(nonce, probe.challenge ^ u64::from(!knows_challenge), Some(report))

@@ -110,6 +110,7 @@ impl Driver {
         let Core { protocol, now, stats, host, .. } = &mut self.core;
         if host.link_watch.is_due(*now) {
             let sending = host.outbox.stats();
+            let dropped = host.link_watch.dropped();
             host.link_watch.note(Sample {
                 at: *now,
                 expected_mbit: protocol.expected_link_mbit(*now),
@@ -119,6 +120,9 @@ impl Driver {
                 socket_drops: host.listener.socket.overflows(),
                 send_drops: sending.send_drops,
             });
+            if host.link_watch.dropped() > dropped {
+                protocol.note_overflow();
+            }
         }
     }
 

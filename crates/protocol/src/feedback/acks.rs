@@ -2,10 +2,9 @@
 //!
 //! The leader pushes later waves to every node that has not acknowledged the whole block. So a node
 //! says so at once when it has every set, and repeats that, since nothing confirms an
-//! acknowledgement. While the block is still arriving it says now and then which sets it has, so
+//! acknowledgement. While the block is still arriving it says at a fixed rate which sets it has, so
 //! that a later wave can leave those out.
 
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,15 +16,13 @@ use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::policy::{
-    ACK_REPEATS, LAST_RESORT_AFTER, MOST_ACKS, PARTIAL_ACKS_PER_SLOT, PERIODS_TO_LAST_PARTIAL_ACK,
+    ACK_REPEATS, LAST_RESORT_AFTER, PARTIAL_ACKS_PER_SLOT, REVIEW_PERIOD, SEND_BY, WAVES_END_AFTER,
 };
-use crate::time::{Time, ms};
+use crate::time::Time;
 use crate::wire::feedback::Ack;
 use crate::wire::message::Message;
 use crate::wire::packet::Route;
 
-/// No leader is still listening this long after its slot.
-const LONGEST_DELAY: Duration = ms(2500);
 /// A node names a lacking ancestor only if its own chain ends within this many slots of it. One that is
 /// further behind gains nothing from a single block, and must catch up by repair.
 const NEARLY_CONNECTED_SLOTS: u64 = 4;
@@ -35,25 +32,20 @@ struct Schedule {
     is_whole: bool,
     /// With partners, a block is acknowledged only once an ancestor of it is overdue.
     is_needed: bool,
-    /// How many acknowledgements have been sent of the unfinished block, and of the whole.
-    partial: u32,
+    /// How many acknowledgements have been sent of the whole block.
     whole: usize,
+    /// When a set was last seen or rebuilt.
+    changed_at: Time,
 }
 
 impl Schedule {
     /// Notes that an acknowledgement has been sent. Returns the pause until the next, if there is one.
-    fn advance(&mut self, period: Duration) -> Option<Duration> {
+    fn advance(&mut self, env: &Env) -> Option<Duration> {
         if self.is_whole {
             self.whole += 1;
-            let has_room = self.partial as usize + self.whole < MOST_ACKS;
-            return ACK_REPEATS.get(self.whole - 1).copied().filter(|_| has_room);
+            return ACK_REPEATS.get(self.whole - 1).copied();
         }
-        self.partial += 1;
-        match self.partial.cmp(&PARTIAL_ACKS_PER_SLOT) {
-            Ordering::Less => Some(period),
-            Ordering::Equal => Some(period * PERIODS_TO_LAST_PARTIAL_ACK),
-            Ordering::Greater => None,
-        }
+        (env.now < self.changed_at + WAVES_END_AFTER).then(|| partial_ack_period(env))
     }
 }
 
@@ -68,7 +60,7 @@ impl Acknowledger {
     pub(crate) fn note_set(&mut self, env: &Env, assembly: &Assembly, slot: Slot) {
         // A leader rebuilds a set of its own if it has lost that set, and has nobody to tell.
         let is_own = env.me == Some(env.cluster.leader(slot));
-        let is_late = env.now >= env.schedule().end(slot) + LONGEST_DELAY;
+        let is_late = env.now >= env.schedule().end(slot) + SEND_BY;
         if !env.cluster.settings().acknowledge
             || is_own
             || is_late
@@ -81,11 +73,13 @@ impl Acknowledger {
             due,
             is_whole: false,
             is_needed: !env.cluster.settings().partners,
-            partial: 0,
             whole: 0,
+            changed_at: env.now,
         });
-        if !schedule.is_whole && assembly.has_every_set(slot) {
-            (schedule.due, schedule.is_whole) = (env.now, true);
+        if !schedule.is_whole {
+            schedule.is_whole = assembly.has_every_set(slot);
+            schedule.due = if schedule.is_whole { env.now } else { schedule.due.min(due) };
+            schedule.changed_at = env.now;
         }
     }
 
@@ -111,7 +105,7 @@ impl Acknowledger {
                 out.send_message(env, env.cluster.leader(slot), &Message::Ack(slot, ack));
                 out.count(Counter::AcksSent);
             }
-            let pause = schedule.advance(partial_ack_period(env));
+            let pause = schedule.advance(env);
             schedule.due = pause.map_or(Time::NEVER, |pause| env.now + pause);
         }
     }
@@ -136,5 +130,5 @@ fn lacking_ancestor(assembly: &Assembly, forks: &Forks, slot: Slot) -> Option<u8
 
 /// The time between two acknowledgements of a block that is still arriving.
 pub(crate) fn partial_ack_period(env: &Env) -> Duration {
-    env.cluster.clock().slot_len / PARTIAL_ACKS_PER_SLOT
+    (env.cluster.clock().slot_len / PARTIAL_ACKS_PER_SLOT).max(REVIEW_PERIOD)
 }

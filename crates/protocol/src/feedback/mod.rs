@@ -26,9 +26,8 @@ use crate::ingest::assembly::Assembly;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::peers::Peers;
 use crate::relay::maps::RelayMaps;
-use crate::wire::feedback::Report;
+use crate::wire::feedback::{RateCode, Report};
 use crate::wire::relay_map::RelayMapId;
 
 #[derive(Default)]
@@ -60,11 +59,18 @@ impl Feedback {
     }
 
     /// What this node has observed, for a leader of the epoch that governs `slot`.
-    pub(crate) fn report(&self, env: &Env, peers: &Peers, slot: Slot) -> Report {
+    pub(crate) fn report(&self, env: &Env, out: &Outputs, slot: Slot) -> Report {
         let epoch = env.cluster.epoch(slot);
         Report {
-            position: probing::position(env, peers, epoch),
-            delivery_percent: self.service.delivery_percent(env.now),
+            position: probing::position(env, &out.peers, epoch),
+            carries: out.gauge.limit(env.now).map_or(RateCode::NONE, RateCode::of),
+            is_full: out.gauge.is_full(env.now),
+            has_overflowed: out.gauge.has_overflowed(env.now),
+            // What a full node misses is no reason to send more.
+            delivery_percent: self
+                .service
+                .delivery_percent(env.now)
+                .filter(|_| !out.gauge.is_full(env.now)),
             suspects: self.suspects.ranks(env.now, epoch),
         }
     }

@@ -3,6 +3,7 @@
 //! | who is probed | when | how often |
 //! | --- | --- | --- |
 //! | the landmarks | always | two a second, in turn |
+//! | the [gauge's](crate::gauge) panel | always, so that its round trips are known without a queue | as often as a landmark |
 //! | every member | while this node may be named leader without notice | fifty a second, in turn |
 //! | every member | around this node's own slots | 5,000 a second, shared by stake |
 //!
@@ -14,6 +15,7 @@ use std::time::Duration;
 use kestrel_shred::Slot;
 
 use crate::cluster::epoch::{Epoch, ValidatorIndex};
+use crate::gauge::PANEL;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::peers::Peers;
@@ -39,6 +41,8 @@ pub(crate) struct Probing {
     next_slot: Slot,
     /// This node's slots that are near, in order.
     own_slots: Vec<Slot>,
+    /// When a first wave of this node was last leaving.
+    sent_at: Time,
 }
 
 impl Probing {
@@ -49,6 +53,11 @@ impl Probing {
     /// This node's slots that are near enough to be prepared for, in order.
     pub(crate) fn own_slots(&self) -> &[Slot] {
         &self.own_slots
+    }
+
+    /// Keeps the members watched while a first wave runs on after its slot.
+    pub(crate) fn note_sending(&mut self, now: Time) {
+        self.sent_at = now;
     }
 
     /// Looks at the coming slots afresh, since their leaders or their times have changed.
@@ -87,8 +96,10 @@ impl Probing {
             }
         }
         self.next_slot = self.next_slot.max(upcoming.end);
+        let latest = self.own_slots.last().copied();
         let is_near = |&slot: &Slot| {
-            env.now < env.schedule().end(slot) + LAST_RESORT_AFTER
+            let sent_at = if Some(slot) == latest { self.sent_at } else { Time(0) };
+            env.now < env.schedule().end(slot).max(sent_at) + LAST_RESORT_AFTER
                 && (!env.is_idle() || upcoming.contains(&slot))
         };
         self.own_slots.retain(is_near);
@@ -129,6 +140,7 @@ impl Probing {
                 .into_iter()
                 .for_each(|at| round.find_position(env.cluster.epoch_at(at)));
         }
+        round.time_panel();
         self.wake_at = round.wake_at.max(env.now + GRAIN);
     }
 }
@@ -175,6 +187,16 @@ impl Round<'_> {
         for &landmark in epoch.landmarks() {
             let gap = if self.out.peers.is_measured(landmark) { LANDMARK_GAP } else { PROBE_RETRY };
             self.probe_if_due(landmark, gap, None);
+        }
+    }
+
+    /// One round trip is enough to begin with, since the gauge's own probes improve on it.
+    fn time_panel(&mut self) {
+        for seat in 0..PANEL {
+            let Some(peer) = self.out.panel_member(self.env, seat) else { return };
+            let is_timed =
+                self.out.peers.round_trip(peer).is_some() || self.out.peers.is_measured(peer);
+            self.probe_if_due(peer, if is_timed { LANDMARK_GAP } else { PROBE_RETRY }, None);
         }
     }
 

@@ -4,33 +4,22 @@
 //! Both go by most of the recent slots, so that no one leader decides them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use kestrel_shred::Slot;
 
 use super::outcome::SlotOutcome;
 use crate::io::env::Env;
-use crate::policy::{EVIDENCE_LIFETIME, SLOTS_REPORTED};
-use crate::time::{Time, ms};
-use crate::tree::pace::{self, USABLE_SHARE};
+use crate::policy::{DOUBLING_TIME, EVIDENCE_LIFETIME, LEAST_SHARE_OF_DECLARED, SLOTS_REPORTED};
+use crate::time::Time;
 
 /// The node is overloaded if the waves have failed it in at least `FAILED_SLOTS` of the latest
 /// `SLOTS_KEPT`. Leaders with a tenth of the stake hold that many once in 2,000 slots.
 const SLOTS_KEPT: usize = 8;
 const FAILED_SLOTS: usize = 5;
 const _: () = assert!(SLOTS_KEPT < 2 * FAILED_SLOTS && SLOTS_REPORTED <= SLOTS_KEPT);
-/// What a first wave takes on a link for each byte of block, when the loss is low.
-const WIRE_BYTES_PER_BLOCK_BYTE: f64 = 1.4;
-/// What it takes without any loss, and the hops on which each shred may be lost.
-const WIRE_BYTES_WITHOUT_LOSS: f64 = 1.3;
-const HOPS: i32 = 3;
 /// This share of what a failing wave delivers can be data if a wave is to succeed. The rest is for
 /// recovery shreds, and for relays that send more than they receive.
 const DATA_SHARE: f64 = 0.5;
-/// After an overload the capacity doubles in this time, so that clients find out when the links mend.
-const DOUBLING_TIME: Duration = ms(9000);
-/// The capacity is at least this share of what the declared links carry, so it recovers within a minute.
-const LEAST_SHARE_OF_DECLARED: f64 = 1.0 / 64.0;
 
 struct Verdict {
     expires: Time,
@@ -87,17 +76,14 @@ impl Service {
         self.fresh(now).filter(|verdict| !verdict.is_whole).count() >= FAILED_SLOTS
     }
 
-    /// How many bytes of blocks a second the network is thought to carry, if each hop loses the share `loss`.
-    pub(crate) fn capacity(&self, env: &Env, now: Time, loss: f64) -> u64 {
-        let link = pace::common_link(&env.cluster, env.schedule().running(now).unwrap_or_default());
-        let declared = link.times(USABLE_SHARE).0 as f64 / 8.0 / WIRE_BYTES_PER_BLOCK_BYTE;
-        let measured = self.carried.map_or(declared, |(rate, at)| {
+    /// How many bytes of blocks a second to advise where the links should carry `declared`, and no queue has
+    /// shown otherwise. Waves can fail without any, as they do behind a policer.
+    pub(crate) fn capacity(&self, now: Time, declared: f64) -> f64 {
+        let advised = self.carried.map_or(declared, |(rate, at)| {
             rate.max(declared * LEAST_SHARE_OF_DECLARED)
                 * (now - at).div_duration_f64(DOUBLING_TIME).exp2()
         });
-        let delivery = (1.0 - loss).powi(HOPS);
-        let despite_loss = delivery * WIRE_BYTES_PER_BLOCK_BYTE / WIRE_BYTES_WITHOUT_LOSS;
-        measured.min(declared * despite_loss.clamp(LEAST_SHARE_OF_DECLARED, 1.0)) as u64
+        advised.min(declared)
     }
 }
 

@@ -152,6 +152,8 @@ pub enum Counter {
     SafeFirstWaves,
     /// Slots in which its first wave failed so widely that it sent more to everyone.
     WideFailures,
+    /// Blocks that it refused, because the network was still carrying earlier ones.
+    BlocksOverCapacity,
 }
 
 impl Counter {

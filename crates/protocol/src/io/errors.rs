@@ -69,6 +69,10 @@ pub enum PublishError {
         "this node has yet to send or store the blocks of earlier slots; its link, its signer or its disk is too slow"
     )]
     Backlog,
+    #[error(
+        "the network is still carrying earlier blocks, and nothing of this one was signed; it carries {0} bytes in a slot, so keep blocks within the status's `capacity_bytes_per_second`"
+    )]
+    OverCapacity(usize),
     #[error("the block is larger than its epoch's limit of {0} bytes")]
     TooLarge(usize),
     #[error("no block is open for slot {0}")]

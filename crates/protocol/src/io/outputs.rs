@@ -13,16 +13,19 @@ use kestrel_shred::{SignRequest, Slot};
 use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::{Guests, Precedence};
+use crate::gauge::Gauge;
 use crate::io::action::{Action, Event, Transmit};
 use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
 use crate::io::query::Query;
 use crate::io::storage::Write;
 use crate::peers::Peers;
-use crate::rate_limiter::RateLimiter;
+use crate::policy::STANDING_QUEUE;
+use crate::rate_limiter::{Rate, RateLimiter};
 use crate::relay_record::{Demotions, RelayRecord};
 use crate::time::Time;
 use crate::tree::WaveTrees;
+use crate::tree::pace::USABLE_SHARE;
 use crate::tree::summary::FirstWaveSummary;
 use crate::wire::feedback::Report;
 use crate::wire::greeting::Greeting;
@@ -43,7 +46,9 @@ pub(crate) enum Priority {
     RunningSlot,
     /// Relaying the first wave of the slot before or after it.
     NeighbouringSlot,
-    /// Relaying any other wave.
+    /// Relaying a first wave at another time, as when its leader has been slowed down.
+    OtherSlot,
+    /// Recovery, which gets only what the others leave of the measured link.
     Spare,
 }
 
@@ -55,7 +60,7 @@ impl Priority {
             Self::OwnBlock => 1700,
             Self::RunningSlot => 1500,
             Self::NeighbouringSlot => 1300,
-            Self::Spare => 1100,
+            Self::OtherSlot | Self::Spare => 1100,
         })
     }
 }
@@ -76,6 +81,7 @@ pub(crate) struct Outputs {
     pub(crate) rng: fastrand::Rng,
     auth: Authenticator,
     pub(crate) peers: Peers,
+    pub(crate) gauge: Gauge,
     pub(crate) clocks: PeerClocks,
     /// While this node is a follower, the peers that it asks in place of the members.
     pub(crate) upstreams: Option<Vec<ValidatorIndex>>,
@@ -92,6 +98,8 @@ pub(crate) struct Outputs {
     waiting_for_guests: [VecDeque<(ValidatorIndex, Body)>; 2],
     /// How far everything sent so far has filled this node's link.
     link: RateLimiter,
+    /// The same at the rate that the gauge has measured, while it has one. Only recovery waits for this.
+    measured_link: RateLimiter,
     /// When the last of the traffic that has found the link busy goes on.
     link_wanted_until: Time,
     last_nonce: Time,
@@ -114,6 +122,8 @@ impl Outputs {
             actions: VecDeque::new(),
             waiting_for_guests: Default::default(),
             link: RateLimiter::default(),
+            measured_link: RateLimiter::default(),
+            gauge: Gauge::default(),
             link_wanted_until: now,
             last_nonce: now,
         }
@@ -257,7 +267,14 @@ impl Outputs {
     }
 
     fn charge(&mut self, env: &Env, datagram_len: usize) {
-        self.link.charge(env.now, env.link_rate.time_for(datagram_len + IP_UDP_BYTES));
+        let bytes = datagram_len + IP_UDP_BYTES;
+        self.link.charge(env.now, env.link_rate.time_for(bytes));
+        self.gauge.traffic.sent += bytes as u64;
+        if let Some(limit) = self.gauge.limit(env.now) {
+            // A longer queue than this has dropped the rest.
+            let longest = 3 * STANDING_QUEUE;
+            self.measured_link.admit(env.now, limit.times(USABLE_SHARE).time_for(bytes), longest);
+        }
         self.count(Counter::SentPackets);
         self.count_many(Counter::SentBytes, datagram_len);
     }
@@ -294,10 +311,35 @@ impl Outputs {
     /// When traffic of this priority may go on, unless it may now. A node that has been kept from running
     /// makes up for the time that its link stood idle.
     pub(crate) fn link_busy_until(&mut self, env: &Env, priority: Priority) -> Option<Time> {
+        if priority == Priority::Spare
+            && let Some(go_on) = self.has_nothing_spare_until(env)
+        {
+            return Some(go_on);
+        }
         let is_busy = self.link.backlog(env.now) > priority.burst() + env.lateness;
         let go_on = is_busy.then(|| self.link.drains_to(priority.burst() - DRAIN_STEP))?;
         self.link_wanted_until = self.link_wanted_until.max(go_on);
         Some(go_on)
+    }
+
+    /// When recovery may go on, if live blocks have taken all that this node has been seen to carry.
+    pub(crate) fn has_nothing_spare_until(&self, env: &Env) -> Option<Time> {
+        let burst = STANDING_QUEUE / 2;
+        let is_busy = self.measured_link.backlog(env.now) > burst;
+        is_busy.then(|| self.measured_link.drains_to(burst - DRAIN_STEP))
+    }
+
+    /// What this node carries each way: its declared link, or less if it has measured less.
+    pub(crate) fn link_rate(&self, env: &Env) -> Rate {
+        self.gauge.limit(env.now).map_or(env.link_rate, |limit| limit.min(env.link_rate))
+    }
+
+    /// The peer that the gauge probes in `seat`. Only a member that probes and hears the others has a panel.
+    pub(crate) fn panel_member(&self, env: &Env, seat: usize) -> Option<ValidatorIndex> {
+        let me = env.me.filter(|_| {
+            env.cluster.settings().relay_maps && env.is_member() && !self.is_following()
+        })?;
+        self.peers.panel_member(env.cluster.epoch_at(env.now), me, seat)
     }
 
     /// When a full packet may be sent to a follower: once all other traffic has gone on, and the link has

@@ -22,6 +22,8 @@ use super::send::batch::Wave;
 use super::send::first_wave::FirstWave;
 use super::send::laps::Laps;
 use super::send::later_waves::LaterWaves;
+use super::throttle::Throttle;
+use super::turns::Turns;
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::Precedence;
@@ -44,10 +46,13 @@ pub(super) struct Shared<'a> {
     pub key: &'a SecretKey,
     pub maps: &'a mut RelayMaps,
     pub forks: &'a Forks,
+    pub turns: &'a mut Turns,
     pub first_wave_pace: &'a mut RateLimiter,
     pub spare_capacity_pace: &'a mut RateLimiter,
     /// Whether a later wave of any slot is behind its pace, for want of the link.
     pub is_link_short: bool,
+    /// Whether a first wave of this node is unfinished, among the earlier slots that this tick has been through.
+    pub is_sending: bool,
 }
 
 enum Stage {
@@ -68,6 +73,7 @@ pub(super) struct Broadcast {
     later_waves: LaterWaves,
     /// With partners, these take the place of the later waves.
     laps: Option<Laps>,
+    pub(super) throttle: Throttle,
 }
 
 impl Broadcast {
@@ -90,11 +96,13 @@ impl Broadcast {
             || outlook.likely_bytes >= Announcement::expected_bytes(env, slot);
         let may_announce =
             env.cluster.settings().relay_maps && is_worthwhile && !may_have_announced;
+        let throttle = Throttle::new(env, out, slot, outlook);
         let (plan, id, announcement) = match out.peers.loss().filter(|_| may_announce) {
             None => (FirstWavePlan::without_measurements(env, slot), RelayMapId::DEFAULT, None),
             Some(loss) => {
                 let observations = out.peers.observations(env.now, env.cluster.epoch(slot));
-                let plan = FirstWavePlan::new(env, slot, loss, &observations, outlook);
+                let plan =
+                    FirstWavePlan::new(env, slot, loss, &observations, outlook, &throttle.links);
                 plan.count(out);
                 out.note_demotions(env, slot, &plan.demoted);
                 out.count(Counter::RelayMaps);
@@ -105,10 +113,26 @@ impl Broadcast {
             }
         };
         let first_wave = FirstWave::new(env, slot, id, &plan, announcement);
-        let later_waves =
-            LaterWaves::new(Audience::new(env, &out.peers, first_wave.trees(), plan.demoted));
+        let later_waves = LaterWaves::new(Audience::new(
+            env,
+            &out.peers,
+            first_wave.trees(),
+            plan.demoted,
+            throttle.links.spare_time_per_shred,
+        ));
         let laps = env.cluster.settings().partners.then(|| Laps::new(env, &first_wave));
-        Self { slot, stage: Stage::FirstWave, first_wave, later_waves, laps }
+        Self { slot, stage: Stage::FirstWave, first_wave, later_waves, laps, throttle }
+    }
+
+    /// Has both kinds of wave follow the members' latest reports.
+    fn follow_links(&mut self, env: &Env, out: &Outputs, turns: &mut Turns) {
+        if self.throttle.review(env, out, turns, &mut self.first_wave) {
+            let (audience, Throttle { links, outlook, .. }) =
+                (&mut self.later_waves.audience, &self.throttle);
+            audience.time_per_shred = links.spare_time_per_shred;
+            let times = links.spare_times(env, self.slot, outlook.likely_bytes);
+            audience.progress.iter_mut().zip(times).for_each(|(it, time)| it.time_per_shred = time);
+        }
     }
 
     /// How the waves other than the first rank. They are urgent only while the block's second is running.
@@ -125,7 +149,7 @@ impl Broadcast {
 
     /// Whether signed sets are still leaving in the first wave.
     pub(super) fn is_sending(&self) -> bool {
-        self.first_wave.sets.last().is_some_and(|set| set.sent_at == Time::NEVER)
+        self.first_wave.is_sending()
     }
 
     pub(super) fn is_later_wave_behind(&self, now: Time) -> bool {
@@ -175,11 +199,17 @@ impl Broadcast {
         publication: Option<&mut Publication>,
         led: &mut Led,
     ) -> Option<Time> {
-        if publication.as_ref().is_some_and(|it| it.feed != Feed::Open) {
-            let audience = &mut self.later_waves.audience;
-            audience.last_byte_at = audience.last_byte_at.min(env.now);
-        }
         let Stage::FirstWave = self.stage else { return None };
+        if let Some(publication) = &publication {
+            self.throttle.outlook = publication.outlook(self.throttle.outlook);
+        }
+        self.follow_links(env, out, shared.turns);
+        if publication.as_ref().is_some_and(|it| it.feed != Feed::Open) {
+            // A block that has been slowed down is late for that reason, and more shreds would not help.
+            let is_slowed = self.throttle.is_over_capacity(env);
+            let since = &mut self.later_waves.audience.last_byte_at;
+            *since = if is_slowed { env.now } else { env.now.min(*since) };
+        }
         self.send_first_wave(env, out, shared, publication, led)
     }
 
@@ -279,7 +309,16 @@ impl Broadcast {
                     (Stage::LaterWaves(block), env.now);
                 return None;
             }
-            let sets = if go_on.is_none() { publication.take_signed(env, out) } else { Vec::new() };
+            let is_taken = shared.is_sending || shared.turns.is_taken(env, self.slot);
+            if self.throttle.holds_back(env, out, publication, is_taken) {
+                return go_on.or(Some(self.throttle.review_at));
+            }
+            // The next leader begins when it sees the last set, so a very slow block must then be as good as over.
+            let Throttle { links, outlook, .. } = &self.throttle;
+            let most =
+                if links.is_far_exceeded_by(env, outlook.likely_bytes) { 2 } else { u16::MAX };
+            let sets =
+                if go_on.is_none() { publication.take_signed(env, out, most) } else { Vec::new() };
             if sets.is_empty() {
                 let code_more = publication.request(env, out, go_on.is_none());
                 led.requested.extend(publication.awaits_signer().then_some(self.slot));
@@ -297,11 +336,9 @@ impl Broadcast {
         out: &mut Outputs,
         shared: &mut Shared,
     ) -> Option<Time> {
+        self.follow_links(env, out, shared.turns);
         if let Some(laps) = &mut self.laps {
-            let pace = (
-                &mut *shared.spare_capacity_pace,
-                super::send::batch::spare_time_per_shred(env, self.slot),
-            );
+            let pace = (&mut *shared.spare_capacity_pace, self.throttle.links.spare_time_per_shred);
             let first_wave = (&mut self.first_wave, &self.later_waves.audience);
             return laps.tick(env, out, shared.maps, pace, first_wave);
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use kestrel_shred::{Shape, Slot};
 
+use super::links::Links;
 use super::outlook::Outlook;
 use super::routing::{self, FirstWavePlan};
 use super::send::audience::budget;
@@ -23,7 +24,7 @@ use crate::relay::forward::whole_shred_spacing;
 use crate::time::ms;
 use crate::tree::certain_shreds;
 use crate::tree::duty::Duty;
-use crate::wire::feedback::{Bitmap, Position, Report};
+use crate::wire::feedback::{Position, Report};
 use crate::wire::relay_map::RelayMap;
 
 pub use crate::tree::pace::USABLE_SHARE;
@@ -120,8 +121,7 @@ impl Forecast {
             .epoch(slot)
             .common_link_mbit()
             .map_or(env.link_rate, |mbit| Rate::mbit(mbit.into()));
-        let report =
-            |&position| Report { position, delivery_percent: None, suspects: Bitmap::default() };
+        let report = |&position| Report { position, ..Report::default() };
         let reports = Vec::from_iter(situation.positions.iter().map(report));
         let observations = Vec::from_iter(situation.round_trips.iter().zip(&reports).map(
             |(&round_trip, report)| {
@@ -172,7 +172,14 @@ fn first_wave(
         let Situation { block_bytes, loss, .. } = situation;
         let most_bytes = env.cluster.max_block_bytes(slot);
         let outlook = Outlook { likely_bytes: block_bytes, most_bytes, comes_whole: false };
-        FirstWavePlan::new(env, slot, loss, observations, outlook)
+        FirstWavePlan::new(
+            env,
+            slot,
+            loss,
+            observations,
+            outlook,
+            &Links::declared(env, slot, loss),
+        )
     } else {
         FirstWavePlan::without_measurements(env, slot)
     };
@@ -188,7 +195,8 @@ fn later_waves(
     observations: &[Observation],
     sets: [Sets; 2],
 ) -> Vec<Wave> {
-    let affordable = budget(env, slot) / (sets[0].count + sets[1].count);
+    let affordable = budget(env, Links::declared(env, slot, loss).spare_time_per_shred)
+        / (sets[0].count + sets[1].count);
     let in_all =
         |data, twelfths| affordable.min(most_shreds(data) * twelfths / 12).max(shreds_for(data));
     // A head that loses both copies of a wave's map may not get it in time.

@@ -8,6 +8,9 @@
 //! | module | its part |
 //! | --- | --- |
 //! | [`outlook`] | guesses how large the block will be, and how it will be handed over |
+//! | [`links`] | works out what the network carries, from what the members have measured |
+//! | [`throttle`] | slows a block down to that, and holds it back or refuses it if it is too large |
+//! | [`turns`] | tells whether an earlier block is still arriving |
 //! | [`routing`] | turns what the probes showed into a relay map for each wave |
 //! | [`send`] | paces the first wave, and pushes later waves to those who have not acknowledged |
 //! | [`publication`] | holds a block's bytes, codes its sets, and has the signer sign them |
@@ -16,10 +19,13 @@
 
 mod broadcast;
 pub mod forecast;
+pub(crate) mod links;
 mod outlook;
 mod publication;
 mod routing;
 mod send;
+mod throttle;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -34,6 +40,7 @@ use self::outlook::RecentBlocks;
 use self::publication::{Feed, Publication};
 use self::send::announcement::Announcement;
 use self::send::audience::Urgency;
+use self::turns::Turns;
 use crate::chain::forks::Forks;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::feedback::outcome::SlotOutcome;
@@ -92,6 +99,7 @@ pub(crate) struct Leader {
     first_wave_pace: RateLimiter,
     spare_capacity_pace: RateLimiter,
     recent_blocks: RecentBlocks,
+    pub(crate) turns: Turns,
     send_at: Time,
     /// When the latest tick ran, and when it had been due.
     latest_tick: (Time, Time),
@@ -109,6 +117,7 @@ impl Leader {
             first_wave_pace: RateLimiter::default(),
             spare_capacity_pace: RateLimiter::default(),
             recent_blocks: RecentBlocks::default(),
+            turns: Turns::default(),
             send_at: Time::NEVER,
             latest_tick: (Time::NEVER, Time::NEVER),
             signer_fault: None,
@@ -140,7 +149,7 @@ impl Leader {
             return Err(PublishError::TooLate(slot));
         } else if schedule.had_started_by(slot, env.started) {
             return Err(PublishError::BeforeStart(slot));
-        } else if self.overdue_bytes(env) > BACKLOG_BYTES.max(env.cluster.max_block_bytes(slot)) {
+        } else if !self.make_room(env, out, BACKLOG_BYTES.max(env.cluster.max_block_bytes(slot))) {
             return Err(PublishError::Backlog);
         }
 
@@ -149,6 +158,19 @@ impl Leader {
         self.publications.insert(slot, Publication::new(shredder));
         out.write(Write::Lead(slot));
         Ok(())
+    }
+
+    /// Returns whether at most `most` bytes are overdue. If need be, it refuses the blocks that have missed their turns.
+    fn make_room(&mut self, env: &Env, out: &mut Outputs, most: usize) -> bool {
+        for (slot, broadcast) in &self.broadcasts {
+            if self.overdue_bytes(env) > most
+                && let Some(publication) = self.publications.get_mut(slot)
+                && broadcast.throttle.has_missed_turn(env, publication)
+            {
+                broadcast.throttle.refuse(env, out, publication);
+            }
+        }
+        self.overdue_bytes(env) <= most
     }
 
     /// The bytes that no first wave has taken, although their slots have ended.
@@ -429,8 +451,10 @@ impl Leader {
             key: &self.key,
             maps,
             forks,
+            turns: &mut self.turns,
             first_wave_pace: &mut self.first_wave_pace,
             spare_capacity_pace: &mut self.spare_capacity_pace,
+            is_sending: false,
             is_link_short: self.broadcasts.values().any(|it| it.is_later_wave_behind(now)),
         };
         let mut led = Led { forgotten, ..Led::default() };
@@ -475,6 +499,9 @@ impl Leader {
                     publication.filter(|it| it.is_recorded && now >= start && is_in_turn);
                 broadcast.tick_first_wave(env, out, &mut shared, publication, &mut led)
             };
+            shared.is_sending |= self.publications.get(&slot).is_some_and(|it| {
+                it.may_have_signed() && it.feed != Feed::Over && it.feed != Feed::Open
+            });
             let otherwise = if now < start { start } else { schedule.end(slot) + SEND_BY };
             self.send_at = self.send_at.min(go_on.unwrap_or(otherwise).min(otherwise));
         }

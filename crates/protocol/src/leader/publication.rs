@@ -200,11 +200,17 @@ impl Publication {
         }
     }
 
-    /// The next few sets for the first wave, as far as they have been signed.
-    pub(super) fn take_signed(&mut self, env: &Env, out: &mut Outputs) -> Vec<Arc<CodedSet>> {
+    /// The next few sets for the first wave, as far as they have been signed, and not many more than `most`.
+    pub(super) fn take_signed(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        most: u16,
+    ) -> Vec<Arc<CodedSet>> {
         let signed = self.requested.iter().take_while(|it| it.signed.is_some()).count();
         let ends_block = self.feed == Feed::Requested && signed == self.requested.len();
-        let batch = self.requested.drain(..batch_of(env, signed, ends_block));
+        let most = usize::from(most).next_multiple_of(env.cluster.settings().sets_per_tree.into());
+        let batch = self.requested.drain(..batch_of(env, signed, ends_block).min(most));
         let sets = Vec::from_iter(
             batch.filter_map(|it| Some(Arc::new(it.set.with_signature(it.signed?)))),
         );

@@ -15,6 +15,7 @@ mod on_evidence;
 mod on_floor;
 mod on_follow;
 mod on_leaders;
+mod on_load;
 mod on_message;
 mod on_packet;
 mod on_peers;
@@ -415,12 +416,6 @@ impl Protocol {
     /// What has been voided and no longer counts, although the store has not confirmed that yet.
     pub fn voided(&self) -> &[Dropped] {
         self.records.voided()
-    }
-
-    /// How many bytes of blocks a second the network is thought to carry (O2). A leader's client
-    /// should keep each block within one slot's worth of this, or the block may be late everywhere.
-    pub fn capacity_bytes_per_second(&self, now: Time) -> u64 {
-        self.feedback.service.capacity(&self.env, now, self.out.peers.loss().unwrap_or(0.0))
     }
 
     /// Whether the waves have failed to bring most of the recent blocks, as they do when the node's

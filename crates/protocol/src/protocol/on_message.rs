@@ -32,7 +32,7 @@ impl Protocol {
             Message::Probe(nonce, Probe { challenge, report_for }) => {
                 self.server.admit_probe(env, from)?;
                 self.following.upstreams.note_asked(env, from);
-                let report = report_for.map(|slot| self.feedback.report(env, &out.peers, slot));
+                let report = report_for.map(|slot| self.feedback.report(env, out, slot));
                 out.answer_probe(env, from, nonce, challenge, report);
             }
             // The table of peers would take such an answer for one to its own probes, and go without a report.
@@ -40,6 +40,11 @@ impl Protocol {
                 let is_genuine = out.peers.confirm(env.now, from, (nonce, challenge));
                 is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
                 self.partners.circle.note_answer(env.now, from, nonce);
+            }
+            Message::Alive(nonce, challenge, _)
+                if challenge == out.peers.gauge_challenge(from, nonce) =>
+            {
+                out.gauge.note_answer(nonce, out.peers.queueing(env.now, from, nonce));
             }
             Message::Alive(nonce, challenge, report) => {
                 let has_stake =

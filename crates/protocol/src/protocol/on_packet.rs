@@ -35,7 +35,11 @@ impl Protocol {
         self.advance_to(now);
         let mut batch = Batch::new();
         for datagram in datagrams {
-            match UnhashedPacket::parse(datagram).map(|it| (self.handle_unhashed(&it), it)) {
+            let parsed = UnhashedPacket::parse(datagram);
+            let is_repair =
+                matches!(parsed, Ok(UnhashedPacket::Shred { route: Route::Repair, .. }));
+            self.out.gauge.note_received(datagram.len(), is_repair);
+            match parsed.map(|it| (self.handle_unhashed(&it), it)) {
                 Ok((Some(outcome), _)) => self.finish_packet(outcome),
                 Ok((None, unhashed)) => batch.push(unhashed),
                 Err(why) => self.out.count(why.into()),
@@ -49,8 +53,7 @@ impl Protocol {
 
     fn receive_batch(&mut self, batch: &mut Batch<UnhashedPacket>) {
         if !batch.is_empty() {
-            UnhashedPacket::finish_each(batch)
-                .for_each(|packet| self.receive(self.env.now, packet));
+            UnhashedPacket::finish_each(batch).for_each(|packet| self.take_packet(packet));
             batch.clear();
         }
     }
@@ -58,6 +61,12 @@ impl Protocol {
     /// Takes one packet that has already been parsed. It goes the same way as its datagram would.
     pub fn receive(&mut self, now: Time, packet: Packet) {
         self.advance_to(now);
+        let is_repair = matches!(packet.body, Body::Shred(Route::Repair, _));
+        self.out.gauge.note_received(packet.wire_len(), is_repair);
+        self.take_packet(packet);
+    }
+
+    fn take_packet(&mut self, packet: Packet) {
         let outcome = self.handle_packet(packet);
         self.finish_packet(outcome);
     }
@@ -407,6 +416,7 @@ impl Protocol {
             if !route.is_repair() {
                 self.feedback.judge.set_seen(&self.env, slot);
                 self.partners.statuses.note_set(self.env.now);
+                self.leader.turns.note_set(&self.env, slot, header.last);
             }
             self.feedback.acks.note_set(&self.env, &self.ingest.assembly, slot);
         }

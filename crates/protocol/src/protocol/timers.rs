@@ -47,6 +47,8 @@ enum Timer {
     Feeds,
     Pruning,
     Sweep,
+    /// It is last, since what the others send can make it due.
+    Gauge,
 }
 
 impl Protocol {
@@ -98,6 +100,7 @@ impl Protocol {
             Timer::Pushes => self.partners.pushes.wake_at(),
             Timer::Ingest => self.ingest.wake_at(),
             Timer::Probing => self.feedback.probing.wake_at(),
+            Timer::Gauge => self.out.gauge.wake_at().max(self.env.now),
             Timer::Judge => self.feedback.judge.wake_at(&self.env),
             Timer::Deadlines => self.deadlines.wake_at(),
             Timer::Upstreams => self.following.upstreams.wake_at(),
@@ -138,6 +141,7 @@ impl Protocol {
                     self.leader.wake(env.now);
                 }
             }
+            Timer::Gauge => self.tick_gauge(),
             Timer::Judge => {
                 self.feedback.judge_due(env, out, &self.ingest.assembly, &mut self.relay_maps)
             }
@@ -186,6 +190,7 @@ impl Protocol {
             self.store_set(&coded);
         }
         self.leader.sending().for_each(|slot| self.ingest.assembly.note_sent(self.env.now, slot));
+        self.leader.sending().for_each(|_| self.feedback.probing.note_sending(self.env.now));
         forgotten.into_iter().for_each(|block| self.fail_unless_stored(block, self.env.now));
     }
 
@@ -267,6 +272,7 @@ impl Protocol {
         let now = self.env.now;
         self.sweep_at = now + SWEEP_PERIOD;
         self.env.update_link_rate();
+        self.out.gauge.sweep(now, self.env.link_rate);
         let schedule = self.env.schedule().clone();
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
         let root = self.root().map_or(Slot(0), |root| root.slot);

@@ -26,7 +26,7 @@ use crate::wire::message::Message;
 use crate::wire::relay_map::{RelayMap, RelayMapId, RelayMapPart};
 
 /// Even a map that does not compress has room for this many members in each part.
-const MEMBERS_PER_PART: usize = 1024;
+const MEMBERS_PER_PART: usize = 512;
 /// How many peers are shown each first wave's map.
 const COMPARE_WITH: usize = 2;
 

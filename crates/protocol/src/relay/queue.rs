@@ -130,7 +130,7 @@ impl RelayQueue {
             out.count(Counter::UnrelayedShreds);
         }
         let priority = wave.priority(env);
-        let claim = (priority == Priority::Spare && !self.is_empty()).then(|| {
+        let claim = (wave.is_spare_traffic(env) && !self.is_empty()).then(|| {
             let rate = || allowed_rate(env, wave.slot, wave.me);
             wave.claim(env, *self.allowed_rate.get_or_insert_with(rate))
         });
@@ -206,8 +206,10 @@ impl Inflow {
 
 impl Wave<'_> {
     fn priority(&self, env: &Env) -> Priority {
-        if self.is_spare_traffic(env) {
+        if self.id.is_later_wave() {
             Priority::Spare
+        } else if self.is_spare_traffic(env) {
+            Priority::OtherSlot
         } else if self.is_running(env) {
             Priority::RunningSlot
         } else {

@@ -262,7 +262,8 @@ impl Requests {
             | Request::RelayMap(slot, _)
             | Request::Status { from: slot, .. } => (slot, 1, HEDGE),
         };
-        let rate = paced_rate(env);
+        let most = paced_rate(env).times(out.gauge.slow_start(env.now - env.started));
+        let rate = out.gauge.for_repair(env.now, most);
         let cost = rate.time_for(packets * MAX_DATAGRAM_BYTES);
         if !self.pace.admit(env.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {
             return self.pace.drains_to(BURST / 2);

@@ -331,7 +331,7 @@ impl Server {
         }
         asker.spent.charge(env.now, peer_rate(env).time_for(bytes));
         let common = &mut self.spent[Class::of(out, peer) as usize];
-        common.charge(env.now, common_rate(env).time_for(bytes));
+        common.charge(env.now, out.gauge.for_repair(env.now, common_rate(env)).time_for(bytes));
         out.count(Counter::RepairsServed);
         Ok(())
     }
@@ -435,7 +435,7 @@ impl Server {
                 let bytes = (usize::from(count) * MAX_DATAGRAM_BYTES).max(READ_COST) - PUT_OFF_COST;
                 asker.spent.refund(peer_rate(env).time_for(bytes));
                 let common = &mut self.spent[Class::of(out, answer.peer) as usize];
-                common.refund(common_rate(env).time_for(bytes));
+                common.refund(out.gauge.for_repair(env.now, common_rate(env)).time_for(bytes));
             }
         }
     }

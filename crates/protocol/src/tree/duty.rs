@@ -1,6 +1,6 @@
 //! How much each validator relays in one wave: in proportion to its stake, up to two caps.
 //!
-//! One cap is the validator's declared link. The other limits how much of anyone's block depends on
+//! One cap is the validator's link: the declared one, or less if the map says so. The other limits how much of anyone's block depends on
 //! a single relay. Each zone's relays serve that zone alone, and heads take what room is left over.
 //! Caps that cannot hold all the duty are raised alike until they can. All arithmetic is on
 //! integers, because every node must reach the same result (`docs/protocol.md`, section 7).
@@ -10,6 +10,7 @@ use std::iter::successors;
 
 use crate::cluster::Cluster;
 use crate::cluster::epoch::{Epoch, UNDECLARED_LINK_MBIT};
+use crate::wire::feedback::RateCode;
 use crate::wire::relay_map::{Assignment, RelayMap};
 
 /// Certainty, as a chance; or one copy of every shred, as a load.
@@ -171,7 +172,7 @@ impl<'a> Capacity<'a> {
             common_budget: limit_by_link(cluster, epoch, epoch.common_link_mbit()),
         };
         room.size_zones();
-        room.set_budgets(&limits(cluster, epoch));
+        room.set_budgets(&limits(cluster, epoch, |rank| map.members[rank].carries()));
         room
     }
 
@@ -326,13 +327,18 @@ fn limit_by_link(cluster: &Cluster, epoch: &Epoch, mbit: Option<u32>) -> u64 {
     (per_mbit * u128::from(mbit.unwrap_or(UNDECLARED_LINK_MBIT))).min(whole_job(epoch)) as u64
 }
 
-/// By rank. A declared link is only a claim, so it counts for no more than [`Epoch::credible_link`].
-fn limits(cluster: &Cluster, epoch: &Epoch) -> Vec<Limits> {
-    let limits = epoch.members().iter().map(|member| {
+/// By rank. A declared link is only a claim, so it counts for no more than [`Epoch::credible_link`],
+/// nor for more than the member `carries`.
+fn limits(cluster: &Cluster, epoch: &Epoch, carries: impl Fn(usize) -> RateCode) -> Vec<Limits> {
+    let limits = epoch.members().iter().enumerate().map(|(rank, member)| {
         let by_stake =
             MOST_DUTY_FOR_STAKE * whole_job(epoch) * member.stake as u128 / epoch.total_stake();
         Limits {
-            by_link: limit_by_link(cluster, epoch, epoch.credible_link(member)),
+            by_link: limit_by_link(
+                cluster,
+                epoch,
+                carries(rank).limit(epoch.credible_link(member)),
+            ),
             by_stake: (by_stake as u64).max(member.stake.min(1)),
         }
     });
@@ -342,5 +348,14 @@ fn limits(cluster: &Cluster, epoch: &Epoch) -> Vec<Limits> {
 /// By rank: how many copies of a stream of full blocks the member may be asked to send, out of
 /// [`ONE`], unless a wave needs more.
 pub fn link_budgets(cluster: &Cluster, epoch: &Epoch) -> Vec<u64> {
-    limits(cluster, epoch).iter().map(|it| it.budget(Raise::NONE)).collect()
+    measured_budgets(cluster, epoch, |_| RateCode::NONE)
+}
+
+/// The same, where each rank has said what it `carries`.
+pub(crate) fn measured_budgets(
+    cluster: &Cluster,
+    epoch: &Epoch,
+    carries: impl Fn(usize) -> RateCode,
+) -> Vec<u64> {
+    limits(cluster, epoch, carries).iter().map(|it| it.budget(Raise::NONE)).collect()
 }

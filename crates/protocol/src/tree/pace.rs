@@ -13,7 +13,7 @@ use crate::rate_limiter::Rate;
 
 /// A faster link counts as this fast, unless full blocks need more. Beyond it the limit is a
 /// node's processor and socket buffer, which nobody declares.
-const FASTEST_USEFUL_LINK: Rate = Rate::mbit(1000);
+pub(crate) const FASTEST_USEFUL_LINK: Rate = Rate::mbit(1000);
 
 /// The share of a link that shreds may fill. The rest is for messages and for repair.
 pub const USABLE_SHARE: f64 = 0.9;
@@ -52,7 +52,11 @@ pub(crate) fn common_link(cluster: &Cluster, slot: Slot) -> Rate {
 /// What that link has left beside the running slot's first wave. Once a slot has ended, all its
 /// waves together may not exceed this.
 pub(crate) fn spare_rate(cluster: &Cluster, slot: Slot) -> Rate {
-    let link = common_link(cluster, slot);
+    spare_on(common_link(cluster, slot), cluster, slot)
+}
+
+/// What any `link` has left beside the running slot's first wave.
+pub(crate) fn spare_on(link: Rate, cluster: &Cluster, slot: Slot) -> Rate {
     let spare = link.times(USABLE_SHARE).0.saturating_sub(nominal_stream(cluster, slot).0);
     Rate(spare).max(link.times(LEAST_SPARE_SHARE))
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 
+use crate::rate_limiter::Rate;
 use crate::wire::packet::Route;
 
 /// How many validators serve as landmarks, from which all others measure their distance.
@@ -93,6 +94,40 @@ impl FromIterator<usize> for Bitmap {
     }
 }
 
+/// A rate in one byte, to within an eighth: `(8 + code % 8) × 2^(code / 8)` times 125 kbit/s. Code 0 is no rate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RateCode(pub u8);
+
+impl RateCode {
+    /// Nothing has been measured.
+    pub const NONE: Self = Self(0);
+
+    /// The code that is nearest to `mbit` Mbit/s.
+    pub fn of_mbit(mbit: u32) -> Self {
+        Self::of(Rate::mbit(mbit.into()))
+    }
+
+    pub(crate) fn of(rate: Rate) -> Self {
+        let octave = (rate.0 / Rate::mbit(1).0).max(1).ilog2().min(30) as u8;
+        let codes = ((8 * octave).max(1)..=8 * octave + 8).map(Self);
+        codes.min_by_key(|code| code.rate().map(|it| it.0.abs_diff(rate.0))).unwrap_or_default()
+    }
+
+    pub(crate) fn rate(self) -> Option<Rate> {
+        (self != Self::NONE).then(|| Rate((125_000 * u64::from(8 + self.0 % 8)) << (self.0 / 8)))
+    }
+
+    /// The rate in whole Mbit/s, rounded down.
+    pub fn mbit(self) -> Option<u32> {
+        self.rate().map(|rate| (rate.0 / Rate::mbit(1).0) as u32)
+    }
+
+    /// The lower of this rate and a `declared` one in Mbit/s, where `None` is no limit.
+    pub(crate) fn limit(self, declared: Option<u32>) -> Option<u32> {
+        self.mbit().into_iter().chain(declared).min()
+    }
+}
+
 /// What a node has observed, for a coming leader to plan its first wave by.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
@@ -100,8 +135,29 @@ pub struct Report {
     pub position: Position,
     /// The share of recent first waves' shreds that reached it, in percent, if it has seen enough.
     pub delivery_percent: Option<u8>,
+    /// What it has measured that it carries each way, if that is less than it declares.
+    pub carries: RateCode,
+    /// Whether that measurement is fresh.
+    pub is_full: bool,
+    /// Whether its own buffers have lately dropped packets, which they may do without showing any delay.
+    pub has_overflowed: bool,
     /// The ranks of the relays that have lately failed to deliver what they owed it.
     pub suspects: Bitmap,
+}
+
+impl Default for Report {
+    /// The report of a node that has observed nothing.
+    fn default() -> Self {
+        let (carries, is_full, has_overflowed, suspects) = Default::default();
+        Self {
+            position: Position::UNKNOWN,
+            delivery_percent: None,
+            carries,
+            is_full,
+            has_overflowed,
+            suspects,
+        }
+    }
 }
 
 impl Report {
@@ -110,7 +166,10 @@ impl Report {
     pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
         out.put_slice(&self.position.0);
         out.put_u8(self.delivery_percent.unwrap_or(Self::NO_DELIVERY));
-
+        out.put_slice(&[
+            self.carries.0,
+            u8::from(self.is_full) | u8::from(self.has_overflowed) << 1,
+        ]);
         out.put_slice(&self.suspects.0);
     }
 
@@ -121,7 +180,18 @@ impl Report {
             percent @ ..=100 => Some(percent),
             _ => return None,
         };
-        Some(Self { position: Position(position), delivery_percent, suspects: Bitmap::read(rest)? })
+        let carries = RateCode(rest.try_get_u8().ok()?);
+        let flags = rest.try_get_u8().ok().filter(|&flags| flags < 4)?;
+        let (is_full, has_overflowed) = (flags & 1 != 0, flags & 2 != 0);
+        let suspects = Bitmap::read(rest)?;
+        Some(Self {
+            position: Position(position),
+            delivery_percent,
+            carries,
+            is_full,
+            has_overflowed,
+            suspects,
+        })
     }
 }
 

@@ -2,12 +2,14 @@
 //!
 //! Every tree of a wave follows from the wave's map and the slot's seed. A map is signed apart from
 //! the block, so sending a set again under another map is no equivocation. It only says who *may*
-//! relay. How much each of them does follows from stake and declared links (`tree::duty`).
+//! relay. How much each of them does follows from stake and links (`tree::duty`).
 
 use bytes::{Buf, BufMut, Bytes};
 use kestrel_shred::{BadSignature, ClusterId, PublicKey, SecretKey, Signature, Slot};
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
+
+use crate::wire::feedback::RateCode;
 
 /// Which of a slot's relay maps. Each wave has its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,9 +56,9 @@ impl RelayMapId {
     }
 }
 
-/// What a map says about one member of the epoch. It takes one byte.
+/// What a map says about one member of the epoch. Its zone and duty take one byte, and what it carries another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Assignment(u8);
+pub struct Assignment(u8, RateCode);
 
 impl Assignment {
     /// The most zones in one map.
@@ -73,7 +75,25 @@ impl Assignment {
         assert!(zone < Some(Self::ZONES));
         let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
         let zone = zone.map_or(0, |zone| zone as u8 + 1);
-        Self(zone | flag(may_relay, Self::MAY_RELAY) | flag(may_be_head, Self::MAY_BE_HEAD))
+        Self(
+            zone | flag(may_relay, Self::MAY_RELAY) | flag(may_be_head, Self::MAY_BE_HEAD),
+            RateCode::NONE,
+        )
+    }
+
+    /// The same member with other duties.
+    pub fn with_duty(self, may_relay: bool, may_be_head: bool) -> Self {
+        Self::new(self.zone(), may_relay, may_be_head).carrying(self.1)
+    }
+
+    /// The same member, whose duty is to go by `rate` if that is less than it declares.
+    pub fn carrying(self, rate: RateCode) -> Self {
+        Self(self.0, rate)
+    }
+
+    /// What the member has told the leader that it carries.
+    pub fn carries(self) -> RateCode {
+        self.1
     }
 
     /// The zone whose relays serve the member; `None` if the wave does not go to it.
@@ -141,13 +161,18 @@ impl RelayMap {
         id: RelayMapId,
     ) -> Vec<RelayMapPart> {
         const COMPRESSION_LEVEL: u8 = 6;
-        let bytes = Vec::from_iter(self.members.iter().map(|member| member.0));
+        let deflate = |members: &[Assignment]| {
+            let has_rates = members.iter().any(|member| member.1 != RateCode::NONE);
+            let rates = members.iter().map(|member| member.1.0).filter(|_| has_rates);
+            let bytes = Vec::from_iter(members.iter().map(|member| member.0).chain(rates));
+            compress_to_vec(&bytes, COMPRESSION_LEVEL)
+        };
         let mut cuts = (1..=u8::MAX).map(|count| {
-            let ranges = (0..count).map(|number| ranks_of_part(bytes.len(), number, count));
-            Vec::from_iter(ranges.map(|ranks| compress_to_vec(&bytes[ranks], COMPRESSION_LEVEL)))
+            let ranges = (0..count).map(|number| ranks_of_part(self.members.len(), number, count));
+            Vec::from_iter(ranges.map(|ranks| deflate(&self.members[ranks])))
         });
         let fits = |part: &Vec<u8>| part.len() <= RelayMapPart::MAX_DEFLATED_BYTES;
-        let parts = cuts.find(|parts| parts.iter().all(fits)).expect("the largest epoch takes 51");
+        let parts = cuts.find(|parts| parts.iter().all(fits)).expect("the largest epoch takes 102");
         let count = parts.len() as u8;
         let sign = |(number, deflated): (u8, Vec<u8>)| {
             let (shape, deflated, signature) = (self.shape, deflated.into(), [0; 64]);
@@ -167,11 +192,15 @@ impl RelayMap {
         let mut map = Self { shape: parts.peek()?.shape, members: Vec::with_capacity(members) };
         for part in parts {
             let ranks = ranks_of_part(members, part.number, part.count);
-            let bytes = decompress_to_vec_with_limit(&part.deflated, ranks.len() + 1).ok()?;
-            if bytes.len() != ranks.len() || ranks.start != map.members.len() {
+            let bytes = decompress_to_vec_with_limit(&part.deflated, 2 * ranks.len() + 1).ok()?;
+            let (duties, rates) = bytes.split_at_checked(ranks.len())?;
+            if ![0, ranks.len()].contains(&rates.len()) || ranks.start != map.members.len() {
                 return None;
             }
-            map.members.extend(bytes.into_iter().map(Assignment));
+            let rates =
+                rates.iter().copied().map(RateCode).chain(std::iter::repeat(RateCode::NONE));
+            map.members
+                .extend(duties.iter().zip(rates).map(|(&duty, rate)| Assignment(duty, rate)));
         }
         (map.members.len() == members).then_some(map)
     }

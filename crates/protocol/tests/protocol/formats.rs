@@ -7,9 +7,9 @@ use kestrel_protocol::{
     Ack, AskEpoch, Assignment, Authenticator, Bitmap, BlockStatus, Body, Cluster, Decided,
     ENVELOPE_BYTES, EpochName, EpochPart, EpochSpec, FeedPlace, Follow, Greeting,
     MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, Need, NodeKeys, Nonce, Offer, Packet, PathKeys,
-    Position, Probe, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route, Settings,
-    ShredBitmap, Status, Time, UpstreamRoot, Validator, ValidatorFile, ValidatorIndex, WaveShape,
-    WaveTrees, default_map, guest_pair_key,
+    Position, Probe, RateCode, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route,
+    Settings, ShredBitmap, Status, Time, UpstreamRoot, Validator, ValidatorFile, ValidatorIndex,
+    WaveShape, WaveTrees, default_map, guest_pair_key,
 };
 use kestrel_shred::{
     BareShred, BlockRef, CodedSet, EquivocationProof, PAYLOAD_BYTES, PublicKey, SecretKey,
@@ -127,6 +127,9 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         position: Position::new(round_trips),
         delivery_percent: Some(83),
         suspects: Bitmap::from_iter([2, 17]),
+        carries: RateCode::of_mbit(480),
+        is_full: true,
+        has_overflowed: false,
     };
     let mut orphaned = Ack::new([0, 1, 3, 12]);
     (orphaned.lacking_ancestor, orphaned.shortfall) = (Some(2), 41);
@@ -332,7 +335,7 @@ fn every_message_survives_the_wire() {
     let cluster = example_cluster();
     let parts = sign(&cluster, RelayMapId::FIRST_WAVE, &incompressible_map(MAX_VALIDATORS));
     let (position, suspects) = (Position::UNKNOWN, Bitmap::from_iter(0..MAX_VALIDATORS));
-    let report = Report { position, delivery_percent: None, suspects };
+    let report = Report { position, delivery_percent: None, suspects, ..Report::default() };
     let largest =
         [Message::Alive(NONCE, 1, Some(report)), Message::Ack(SLOT, Ack::new(1..=u16::MAX))];
     let usual = messages(&cluster).into_iter().map(|(_, message)| message);
@@ -357,6 +360,26 @@ fn a_map_of_any_size_is_joined_from_no_more_parts_than_a_node_accepts() {
         assert_eq!(RelayMap::from_parts(&parts[1..], members), None);
         assert_eq!(RelayMap::from_parts(&parts, members), Some(map));
     }
+}
+
+#[test]
+fn a_map_with_measured_rates_is_joined_from_no_more_parts_than_a_node_accepts() {
+    let (cluster, mut rng) = (example_cluster(), fastrand::Rng::with_seed(1));
+    for members in [1, 512, 513, 1024, 1346, MAX_VALIDATORS] {
+        let mut map = incompressible_map(members);
+        map.members.iter_mut().for_each(|it| *it = it.carrying(RateCode(rng.u8(..))));
+        let parts = sign(&cluster, RelayMapId::FIRST_WAVE, &map);
+        assert!(parts.len() <= members.div_ceil(512));
+        assert_eq!(RelayMap::from_parts(&parts, members), Some(map));
+    }
+}
+
+#[test]
+fn a_rate_code_is_within_a_sixteenth_of_its_rate() {
+    for mbit in (16..3000).chain([100_000, 1 << 30]) {
+        assert!(RateCode::of_mbit(mbit).mbit().unwrap().abs_diff(mbit) <= mbit / 16, "{mbit}");
+    }
+    assert_eq!([0, 1, 255].map(|it| RateCode(it).mbit()), [None, Some(1), Some(15 << 28)]);
 }
 
 #[test]

@@ -128,8 +128,14 @@ fn every_scenario_that_the_project_ships_loads_under_its_own_name() {
         }
         let scenario = Scenario::load(&path).unwrap();
         assert_eq!(path.file_stem().unwrap(), scenario.name.as_str());
-        let has_equal_stakes =
-            ["home-links", "jams-together", "no-centre", "small-third", "zones-after-a-storm"];
+        let has_equal_stakes = [
+            "home-links",
+            "jams-together",
+            "no-centre",
+            "restart-at-the-limit",
+            "small-third",
+            "zones-after-a-storm",
+        ];
         let stake = if has_equal_stakes.contains(&scenario.name.as_str()) {
             Stake::Equal
         } else {

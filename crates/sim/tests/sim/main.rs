@@ -1,6 +1,7 @@
 //! The real protocol in the simulator, judged by the checker.
 
 mod attackers;
+mod congestion;
 mod followers;
 mod late_blocks;
 mod overload;

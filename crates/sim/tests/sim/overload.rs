@@ -101,8 +101,8 @@ fn leaders_of_an_overloaded_network_are_told_a_rate_that_it_does_carry() {
         _ => None,
     }));
     told.sort_unstable();
-    // The blocks come at 10 MB/s. With relay duty, these links carry about 2.8 MB/s of them.
-    assert!(told.iter().all(|rate| (1_000_000..4_000_000).contains(rate)), "{told:?}");
+    // The blocks come at 10 MB/s. With relay duty, these links carry about 5 MB/s of them.
+    assert!(told.iter().all(|rate| (3_500_000..6_500_000).contains(rate)), "{told:?}");
 
     let heeding = format!("blocks.size='{}B'", told[told.len() / 2] * 400 / 1000);
     let (report, overloaded) = simulate(shipped(OVERLOADED, &[changes[0], changes[2], &heeding]));

@@ -234,6 +234,7 @@ impl Rehearsal<'_> {
             position: Position::new(round_trips),
             delivery_percent: Some((100.0 * (1.0 - self.cast.loss)) as u8),
             suspects: Bitmap::default(),
+            ..Report::default()
         }
     }
 

@@ -55,7 +55,7 @@ impl Chooser<'_> {
                 let mut layout = map.clone();
                 for &rank in &heads[count..] {
                     let member = &mut layout.members[rank];
-                    *member = Assignment::new(member.zone(), member.may_relay(), false);
+                    *member = member.with_duty(member.may_relay(), false);
                 }
                 let duty = Duty::new(&self.env.cluster, self.slot, &layout);
                 let delay = detour + self.queueing(&layout, &duty) + self.risk(count, &duty);
@@ -82,11 +82,7 @@ impl Chooser<'_> {
         options.into_iter().map(move |(limit, _)| {
             let assign = |member: &Assignment| {
                 let has_relays = member.zone().is_some_and(|zone| sizes[zone] > limit);
-                Assignment::new(
-                    member.zone(),
-                    member.may_relay() && has_relays,
-                    member.may_be_head(),
-                )
+                member.with_duty(member.may_relay() && has_relays, member.may_be_head())
             };
             RelayMap { shape: map.shape, members: map.members.iter().map(assign).collect() }
         })
@@ -96,12 +92,14 @@ impl Chooser<'_> {
     fn queueing(&self, layout: &RelayMap, duty: &Duty) -> Duration {
         let (cluster, outlook) = (&self.env.cluster, self.outlook);
         let epoch = cluster.epoch(self.slot);
-        let rates = epoch.members().iter().zip(&duty.load).filter_map(|(member, &load)| {
-            Some(
-                Rate::mbit(epoch.credible_link(member)?.into())
-                    .times(ONE as f64 / load.max(1) as f64),
-            )
-        });
+        let rates = epoch.members().iter().zip(&duty.load).zip(&layout.members).filter_map(
+            |((member, &load), assigned)| {
+                Some(
+                    Rate::mbit(assigned.carries().limit(epoch.credible_link(member))?.into())
+                        .times(ONE as f64 / load.max(1) as f64),
+                )
+            },
+        );
         let Some(slowest) = rates.min() else { return Duration::ZERO };
         let time_for = |bytes: usize| {
             let sets = bytes as f64 / cluster.settings().coding.set_bytes() as f64;

@@ -17,6 +17,7 @@ use kestrel_shred::Slot;
 
 use self::layout::Chooser;
 use self::rate::Path;
+use super::links::Links;
 use super::outlook::Outlook;
 use crate::cluster::epoch::Epoch;
 use crate::io::counters::Counter;
@@ -24,7 +25,7 @@ use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::peers::Observation;
 use crate::policy::{LOSS_WORTH_A_SECOND_COPY, MINORITY, POOR_SERVICE};
-use crate::tree::duty::link_budgets;
+use crate::tree::duty::measured_budgets;
 use crate::tree::{default_map, fewest_relays};
 use crate::wire::relay_map::{Assignment, RelayMap, WaveShape};
 
@@ -73,13 +74,19 @@ impl FirstWavePlan {
         loss: f64,
         observations: &[Observation],
         outlook: Outlook,
+        links: &Links,
     ) -> Self {
         let (settings, epoch, members) =
             (env.cluster.settings(), env.cluster.epoch(slot), observations.len());
         let demoted = votes::demoted(epoch, observations);
-        let mut budgets = link_budgets(&env.cluster, epoch);
+        let mut budgets = measured_budgets(&env.cluster, epoch, |rank| links.reported[rank]);
         let excused = (0..members).filter(|&rank| demoted[rank] || !observations[rank].is_up);
-        excused.clone().chain(busy_leaders(env, slot)).for_each(|rank| budgets[rank] = 0);
+        let busy = busy_leaders(
+            env,
+            slot,
+            excused.clone().filter(|&rank| rank < epoch.staked().len()).count(),
+        );
+        excused.clone().chain(busy).for_each(|rank| budgets[rank] = 0);
 
         let twice_to_head = settings.second_copy && loss >= LOSS_WORTH_A_SECOND_COPY;
         let twice_to_relays =
@@ -87,7 +94,10 @@ impl FirstWavePlan {
         let path = Path { loss, has_relays: true, twice_to_head, twice_to_relays };
         let gear = choose_gear(epoch, observations, &demoted, path.delivery());
 
-        let is_near = gear == Gear::Lean && settings.uses_zones();
+        // A block that the network cannot carry in a slot needs every link, and gains nothing from short paths.
+        let is_near = gear == Gear::Lean
+            && settings.uses_zones()
+            && !links.is_exceeded_by(env, outlook.likely_bytes);
         let zones =
             if is_near { zones::by_position(observations, &budgets) } else { vec![0; members] };
         let has_relays = is_near || settings.uses_relays(members);
@@ -100,7 +110,7 @@ impl FirstWavePlan {
                 .delivery()
                 .min(f64::from(reported.unwrap_or(100)) / 100.0);
             let delivery = if gear == Gear::Lean { expected } else { 0.0 };
-            rate::shreds_per_set(env, slot, delivery, outlook.likely_bytes) as u16
+            rate::shreds_per_set(env, links.common, loss, delivery, outlook.likely_bytes) as u16
         };
         let relays = if has_relays { fewest_relays(members - 1) } else { members };
         let shape = WaveShape {
@@ -109,8 +119,10 @@ impl FirstWavePlan {
             twice_to_relays,
             ignores_stake: false,
         };
-        let assign =
-            |rank: usize| Assignment::new(Some(zones[rank]), budgets[rank] > 0, budgets[rank] > 0);
+        let assign = |rank: usize| {
+            Assignment::new(Some(zones[rank]), budgets[rank] > 0, budgets[rank] > 0)
+                .carrying(links.reported[rank])
+        };
         let mut map = RelayMap { shape, members: (0..members).map(assign).collect() };
         if is_near {
             map = Chooser { env, slot, observations, outlook, loss }.best_layout(&map);
@@ -150,12 +162,12 @@ fn choose_gear(
 }
 
 /// The ranks of the leader, and of the leaders just before and after it, whose own blocks come first on
-/// their links. A small cluster cannot do without all of them.
-fn busy_leaders(env: &Env, slot: Slot) -> impl Iterator<Item = usize> {
+/// their links. A small cluster cannot do without all of them, the less so if others are `excused`.
+fn busy_leaders(env: &Env, slot: Slot, excused: usize) -> impl Iterator<Item = usize> {
     let epoch = env.cluster.epoch(slot);
     let slots = [slot, slot.next(), Slot(slot.0.saturating_sub(1))]
         .into_iter()
-        .take(epoch.staked().len().div_ceil(2));
+        .take(epoch.staked().len().div_ceil(2).saturating_sub(excused).max(1));
     slots.filter_map(|slot| epoch.rank(env.cluster.index_of(env.cluster.signer(slot)?)?))
 }
 

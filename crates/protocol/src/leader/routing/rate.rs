@@ -2,14 +2,16 @@
 //!
 //! The leader estimates what share of them will reach a leaf in two ways, and believes the worse.
 //! The loss of its own probes is known even before any block has been sent. The share that the
-//! validators report of recent first waves also reflects relays that withhold, and full links.
+//! validators report of recent first waves also reflects relays that withhold, but a member
+//! whose own queue is full reports none.
 
-use kestrel_shred::{BareShred, Slot};
+use kestrel_shred::BareShred;
 
 use crate::cluster::settings::Settings;
 use crate::io::env::Env;
-use crate::policy::{MARGIN, MARGIN_WITH_PARTNERS, UNNOTICED_FAILURES};
-use crate::tree::pace::{self, USABLE_SHARE};
+use crate::policy::{LOSS_WORTH_A_SECOND_COPY, MARGIN, MARGIN_WITH_PARTNERS, UNNOTICED_FAILURES};
+use crate::rate_limiter::Rate;
+use crate::tree::pace::USABLE_SHARE;
 
 /// What a first wave takes on a link for each shred, counting the whole shreds among the bare.
 pub(in crate::leader) const MEAN_PACKET_BYTES: usize = BareShred::BYTES * 9 / 8;
@@ -25,25 +27,28 @@ pub(super) struct Path {
     pub twice_to_relays: bool,
 }
 
-/// The shreds of each full set that the first wave of `slot` should send, if this share of them reaches a
-/// leaf. `block_bytes` is the size of the largest recent block.
-pub(super) fn shreds_per_set(env: &Env, slot: Slot, delivery: f64, block_bytes: usize) -> usize {
+/// The shreds of each full set that the first wave should send, if this share of them reaches a
+/// leaf. `block_bytes` is the size of the largest recent block, and `link` what an ordinary member carries.
+pub(super) fn shreds_per_set(
+    env: &Env,
+    link: Rate,
+    loss: f64,
+    delivery: f64,
+    block_bytes: usize,
+) -> usize {
     let settings = env.cluster.settings();
     let shape = settings.coding.full();
     if settings.shreds_per_set > 0 {
         return usize::from(settings.shreds_per_set).clamp(shape.data(), shape.total());
     }
-    let wanted = match settings.partners {
-        true => enough_shreds(shape.data(), delivery, MARGIN_WITH_PARTNERS),
-        false => enough_shreds(shape.data(), delivery * (1.0 - UNNOTICED_FAILURES), MARGIN),
-    };
+    let wanted = shreds_for_delivery(env, delivery);
 
     // Loss may be caused by full links, and then more shreds would make it worse. If blocks of the
-    // recent size do not fit at any rate, this block is presumably smaller.
-    let link = pace::common_link(&env.cluster, slot).times(USABLE_SHARE);
+    // recent size do not fit even with what the loss calls for, they are sent more slowly.
+    let link = link.times(USABLE_SHARE);
     let per_index = link.time_for(settings.coding.sets(block_bytes) * MEAN_PACKET_BYTES);
     let carried = env.cluster.clock().slot_len.div_duration_f64(per_index) * 0.85;
-    let shreds = if carried < 1.1 * shape.data() as f64 { wanted } else { wanted.min(carried) };
+    let shreds = wanted.min(carried.max(shreds_for_loss(env, loss)));
     (shreds.ceil() as usize).min(shape.total())
 }
 
@@ -55,6 +60,22 @@ pub(in crate::leader) fn to_full_margin(settings: &Settings, planned: usize) -> 
     let data = settings.coding.full().data();
     let margin = MARGIN - MARGIN_WITH_PARTNERS;
     enough_shreds(data, data as f64 / planned as f64, margin) / planned as f64
+}
+
+/// The shreds of each full set that make up for this `loss` on each hop, and for nothing else.
+pub(in crate::leader) fn shreds_for_loss(env: &Env, loss: f64) -> f64 {
+    let settings = env.cluster.settings();
+    let is_twice = settings.second_copy && loss >= LOSS_WORTH_A_SECOND_COPY;
+    let path = Path { loss, has_relays: true, twice_to_head: is_twice, twice_to_relays: is_twice };
+    shreds_for_delivery(env, path.delivery())
+}
+
+fn shreds_for_delivery(env: &Env, delivery: f64) -> f64 {
+    let data = env.cluster.settings().coding.full().data();
+    match env.cluster.settings().partners {
+        true => enough_shreds(data, delivery, MARGIN_WITH_PARTNERS),
+        false => enough_shreds(data, delivery * (1.0 - UNNOTICED_FAILURES), MARGIN),
+    }
 }
 
 impl Path {

@@ -58,7 +58,14 @@ pub(in crate::leader) fn plan(
         None => observations[rank].is_up,
     };
     let map = routing::later_wave_map(&observations, Some(&audience.demoted), is_recipient);
-    let mut wave = Wave::through_heads(env, out, signer, (slot, RelayMapId::ANCESTOR), &map);
+    let mut wave = Wave::through_heads(
+        env,
+        out,
+        signer,
+        (slot, RelayMapId::ANCESTOR),
+        &map,
+        audience.time_per_shred,
+    );
     let whole =
         |set: &Arc<CodedSet>| Run { set: set.clone(), first: 0, count: set.header().shape.total() };
     sets.chunks(MIXED_SETS).for_each(|sets| wave.push(sets.iter().map(whole).collect(), false));

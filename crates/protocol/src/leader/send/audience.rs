@@ -15,7 +15,6 @@ use std::time::Duration;
 
 use kestrel_shred::Slot;
 
-use super::batch::spare_time_per_shred;
 use super::first_wave::SentSet;
 use super::progress::{Moment, Progress, shreds_for};
 use crate::cluster::epoch::{Epoch, weighted_quantile};
@@ -62,6 +61,8 @@ pub(in crate::leader) struct Audience {
     pub(super) demoted: Vec<bool>,
     /// The round trip to the first wave's farther heads, by which its paths may be longer than the direct one.
     detour: Duration,
+    /// The pace of the later waves.
+    pub(in crate::leader) time_per_shred: Duration,
     /// Both are [`Time::NEVER`] until then.
     pub(in crate::leader) first_wave_ended: Time,
     pub(in crate::leader) last_byte_at: Time,
@@ -75,6 +76,7 @@ impl Audience {
         peers: &Peers,
         first_wave: &WaveTrees,
         demoted: Vec<bool>,
+        time_per_shred: Duration,
     ) -> Self {
         let epoch = env.cluster.epoch(first_wave.slot());
         let members = epoch.members();
@@ -92,6 +94,7 @@ impl Audience {
             slot: first_wave.slot(),
             progress: vec![Progress::default(); members.len()],
             demoted,
+            time_per_shred,
             detour: detour.map_or(Duration::ZERO, |Reverse(round_trip)| round_trip),
             first_wave_ended: Time::NEVER,
             last_byte_at: Time::NEVER,
@@ -104,7 +107,7 @@ impl Audience {
     }
 
     /// Compares the acknowledgements with the `sets` that have been sent. Only members for which
-    /// `is_reachable` holds are in the answer.
+    /// `is_reachable` holds, and whose links have room, are in the answer.
     pub(super) fn review(
         &mut self,
         env: &Env,
@@ -116,7 +119,7 @@ impl Audience {
         let others =
             (0..observations.len()).filter(|&rank| Some(epoch.members()[rank].index) != env.me);
         let round = sets.iter().map(|set| shreds_for(set.coded.header().shape.data() / 2));
-        let is_scarce = round.sum::<usize>() > budget(env, self.slot);
+        let is_scarce = round.sum::<usize>() > budget(env, self.time_per_shred);
         let moment = self.moments(env, epoch, observations, is_scarce);
 
         let mut overdue_voice = 0.0;
@@ -137,7 +140,9 @@ impl Audience {
             chosen > 0 && !(is_most && self.is_last_resort(env.now))
         };
         let is_put_off = |rank: usize| is_rationed && !observations[rank].is_up;
-        let reachable = others.clone().filter(|&rank| is_reachable(rank));
+        let reachable = others
+            .clone()
+            .filter(|&rank| is_reachable(rank) && self.progress[rank].room(env.now) > 0);
         let (due, wanted) =
             self.due_sets(reachable.clone().filter(|&rank| !is_put_off(rank)), &moment, sets);
         // The near members' acknowledgements tell what the distant ones need, so those are sent the same. So is a member
@@ -213,7 +218,7 @@ impl Audience {
         let allowance = queueing + HANDLING_TIME;
         let (now, ack_period, first_wave_ended) =
             (env.now, partial_ack_period(env), self.first_wave_ended);
-        let (is_last_resort, budget) = (self.is_last_resort(now), budget(env, self.slot));
+        let (is_last_resort, budget) = (self.is_last_resort(now), budget(env, self.time_per_shred));
         move |rank| {
             let Observation { is_up, was_up, round_trip, .. } = observations[rank];
             let is_last_resort =
@@ -227,10 +232,10 @@ impl Audience {
     }
 }
 
-/// The last resort stops once the later waves of `slot` have sent a member this many shreds of sets that it has
+/// The last resort stops once the later waves of a slot have sent a member this many shreds of sets that it has
 /// not acknowledged, which is what its link has spare in one slot. Loss may be the work of a full link, and more would
 /// then make it worse.
-pub(in crate::leader) fn budget(env: &Env, slot: Slot) -> usize {
+pub(in crate::leader) fn budget(env: &Env, time_per_shred: Duration) -> usize {
     let time = env.cluster.clock().slot_len.max(LAST_RESORT_AFTER);
-    time.div_duration_f64(spare_time_per_shred(env, slot)) as usize
+    time.div_duration_f64(time_per_shred) as usize
 }

@@ -8,14 +8,15 @@ use kestrel_shred::{CodedSet, SecretKey, Slot};
 
 use crate::io::counters::Counter;
 use crate::io::env::Env;
-use crate::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
+use crate::io::outputs::{Outputs, Priority};
+use crate::policy::STANDING_QUEUE;
 use crate::rate_limiter::RateLimiter;
 use crate::relay::forward::packets_owed;
 use crate::relay::maps::RelayMaps;
 use crate::time::Time;
-use crate::tree::{WaveTrees, pace};
+use crate::tree::WaveTrees;
 use crate::wire::message::Message;
-use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES};
+use crate::wire::packet::Body;
 use crate::wire::relay_map::{RelayMap, RelayMapId};
 
 /// The shreds that may leave at once, ahead of the pace: a full set and a short one.
@@ -46,7 +47,7 @@ pub(in crate::leader) struct Wave {
     pub(super) id: RelayMapId,
     pub(super) trees: Arc<WaveTrees>,
     /// Each shred that starts a tree is charged this much, since everyone downstream must carry it.
-    time_per_shred: Duration,
+    pub(super) time_per_shred: Duration,
     /// The map's parts, if only the heads need it, and by validator index whether each has been sent them.
     map_for_heads: Vec<Body>,
     has_map: Vec<bool>,
@@ -73,6 +74,7 @@ impl Wave {
         (key, maps): (&SecretKey, &mut RelayMaps),
         (slot, id): (Slot, RelayMapId),
         map: &RelayMap,
+        time_per_shred: Duration,
     ) -> Self {
         out.count(Counter::RelayMaps);
         let parts = map.sign(env.cluster.id(), key, slot, id);
@@ -80,11 +82,7 @@ impl Wave {
         Self {
             map_for_heads: parts.into_iter().map(|part| Message::RelayMap(part).encode()).collect(),
             has_map: vec![false; env.cluster.keys().len()],
-            ..Self::new(
-                id,
-                env.compute.trees(&env.cluster, slot, id, map),
-                spare_time_per_shred(env, slot),
-            )
+            ..Self::new(id, env.compute.trees(&env.cluster, slot, id, map), time_per_shred)
         }
     }
 
@@ -109,22 +107,30 @@ impl Wave {
         out: &mut Outputs,
         pace: &mut RateLimiter,
     ) -> Option<Time> {
-        let burst = self.time_per_shred * BURST_SHREDS + env.lateness;
+        // The declared link does not smooth the bursts of a node that carries less.
+        let longest = out.gauge.limit(env.now).map_or(Duration::MAX, |_| STANDING_QUEUE / 2);
+        let burst = (self.time_per_shred * BURST_SHREDS).min(longest);
         while let Some(batch) = self.batches.front_mut() {
             if batch.sent == batch.to_send {
                 self.batches.pop_front();
                 continue;
             }
-            if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
+            let must_yield = out.has_nothing_spare_until(env).filter(|_| self.id.is_later_wave());
+            if let Some(go_on) = must_yield.or_else(|| out.link_busy_until(env, Priority::OwnBlock))
+            {
                 return Some(go_on);
             }
             let row = batch.sent % batch.rows;
             let runs = batch.runs.iter().filter(|run| row < run.count);
             // A second copy stops at the head, and so is no burden downstream.
             if batch.sent < batch.rows
-                && !pace.admit(env.now, self.time_per_shred * runs.count() as u32, burst)
+                && !pace.admit(
+                    env.now,
+                    self.time_per_shred * runs.count() as u32,
+                    burst + env.lateness,
+                )
             {
-                return Some(pace.drains_to(self.time_per_shred * BURST_SHREDS * 3 / 4));
+                return Some(pace.drains_to(burst * 3 / 4));
             }
             self.send_row(env, out);
         }
@@ -165,9 +171,4 @@ impl Wave {
         }
         batch.sent += 1;
     }
-}
-
-/// The pace at which a recipient may be sent whole shreds beside the running slot's first wave.
-pub(in crate::leader) fn spare_time_per_shred(env: &Env, slot: Slot) -> Duration {
-    pace::spare_rate(&env.cluster, slot).time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES)
 }

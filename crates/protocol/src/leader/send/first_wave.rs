@@ -16,14 +16,15 @@ use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
+use crate::leader::links::Links;
 use crate::leader::routing::FirstWavePlan;
 use crate::leader::routing::rate::{self, MEAN_PACKET_BYTES};
-use crate::policy::PARTNERS_TAKE;
+use crate::policy::{PARTNERS_TAKE, SEND_BY};
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::time::{Time, ms};
 use crate::tree::WaveTrees;
 use crate::tree::duty::ONE;
-use crate::tree::pace::{self, USABLE_SHARE};
+use crate::tree::pace::USABLE_SHARE;
 use crate::tree::summary::FirstWaveSummary;
 use crate::wire::packet::MAX_DATAGRAM_BYTES;
 use crate::wire::relay_map::RelayMapId;
@@ -51,7 +52,6 @@ pub(in crate::leader) struct FirstWave {
     announcement: Option<Announcement>,
     twice_to_head: bool,
     loss: f64,
-    time_per_shred: Duration,
     /// The block's sets, in order.
     pub(in crate::leader) sets: Vec<SentSet>,
 }
@@ -66,14 +66,12 @@ impl FirstWave {
         announcement: Option<Announcement>,
     ) -> Self {
         let trees = env.compute.trees(&env.cluster, slot, id, &plan.map);
-        let time_per_shred = fastest_pace(env, slot, &trees).time_for(MEAN_PACKET_BYTES);
         let FirstWavePlan { twice_to_head, loss, .. } = *plan;
         Self {
-            wave: Wave::new(id, trees, time_per_shred),
+            wave: Wave::new(id, trees, Duration::ZERO),
             announcement,
             twice_to_head,
             loss,
-            time_per_shred,
             sets: Vec::new(),
         }
     }
@@ -86,10 +84,35 @@ impl FirstWave {
         &self.wave.trees
     }
 
+    /// Whether signed sets are still leaving.
+    pub(in crate::leader) fn is_sending(&self) -> bool {
+        self.sets.last().is_some_and(|set| set.sent_at == Time::NEVER)
+    }
+
     /// Tells the client the wave's rate and zones.
     pub(in crate::leader) fn report(&self, env: &Env, out: &mut Outputs) {
         out.note_first_wave(env, &self.wave.trees);
         out.emit(Event::FirstWave(FirstWaveSummary::new(&env.cluster, &self.wave.trees, env.me)));
+    }
+
+    /// Sets the pace for the next sets of a block that is likely to have this many `bytes`. It is `boost` times what
+    /// has been measured, if the declared links allow that.
+    pub(in crate::leader) fn set_pace(
+        &mut self,
+        env: &Env,
+        links: &Links,
+        bytes: usize,
+        boost: f64,
+    ) {
+        let trees = &self.wave.trees;
+        let time_per_shred = |links| fastest_pace(env, trees, links).time_for(MEAN_PACKET_BYTES);
+        let own = links.own.map_or(Duration::ZERO, |own| own.time_for(MAX_DATAGRAM_BYTES));
+        // No measurement may slow a block down so much that it has to be given up.
+        let shreds =
+            env.cluster.settings().coding.sets(bytes) * usize::from(trees.shape().shreds_per_set);
+        let measured = time_per_shred(links).max(own).min(SEND_BY * 3 / 4 / shreds.max(1) as u32);
+        let declared = time_per_shred(&Links::declared(env, trees.slot(), self.loss));
+        self.wave.time_per_shred = measured.div_f64(boost).max(declared);
     }
 
     /// Queues newly signed sets, behind which the leader has the bytes for `waiting` more, of a block that may still be open.
@@ -104,8 +127,8 @@ impl FirstWave {
         let planned = usize::from(self.wave.trees.shape().shreds_per_set);
         // If the leader's own link is what holds up the block or a later wave, recovery shreds make up
         // for the first hop's losses in less time than second copies do.
-        let two_copies = 2 * env.link_rate.time_for(MAX_DATAGRAM_BYTES);
-        let delay = two_copies.saturating_sub(self.time_per_shred)
+        let two_copies = 2 * out.link_rate(env).time_for(MAX_DATAGRAM_BYTES);
+        let delay = two_copies.saturating_sub(self.wave.time_per_shred)
             * ((sets.len() + waiting) * planned) as u32;
         let is_twice =
             self.twice_to_head && !is_link_short && delay <= LONGEST_DELAY_FOR_SECOND_COPIES;
@@ -183,20 +206,22 @@ pub(in crate::leader) fn tail_extra(shape: Shape, sent: usize) -> usize {
     sent.saturating_sub(shape.data()).max(least).min(shape.total().saturating_sub(sent))
 }
 
-/// As fast as the declared links carry nearly all of the duty. The few tighter ones queue what they
+/// As fast as the links carry nearly all of the duty. The few tighter ones queue what they
 /// owe, and the code covers for them. Slow validators must not hold up the chain, so the pace is
-/// always enough for full blocks if the common link is.
-fn fastest_pace(env: &Env, slot: Slot, trees: &WaveTrees) -> Rate {
-    let (cluster, load) = (&env.cluster, &trees.duty().load);
-    let limits = cluster.epoch(slot).members().iter().zip(load).map(|(member, &load)| {
-        let link =
+/// always enough for full blocks if the common link is, or half of it if that was measured.
+fn fastest_pace(env: &Env, trees: &WaveTrees, links: &Links) -> Rate {
+    let (cluster, slot, load) = (&env.cluster, trees.slot(), &trees.duty().load);
+    let members = cluster.epoch(slot).members().iter().zip(&links.reported);
+    let limits = members.zip(load).map(|((member, reported), &load)| {
+        let declared =
             Rate::mbit(if member.link_mbit == 0 { u32::MAX } else { member.link_mbit }.into());
+        let link = reported.rate().map_or(declared, |it| it.times(USABLE_SHARE).min(declared));
         (link.times(1.0 / (load as f64 / ONE as f64).max(1.0)), load)
     });
     let carried = weighted_quantile(limits, DUTY_THAT_MAY_QUEUE).expect("an epoch has members");
     let sets = cluster.settings().coding.sets(cluster.max_block_bytes(slot));
     let bits = 8 * sets * usize::from(trees.shape().shreds_per_set) * MEAN_PACKET_BYTES;
     let full_blocks = Rate(bits as u64).times(1.25 / env.cluster.clock().slot_len.as_secs_f64());
-    let fastest = pace::common_link(cluster, slot).times(USABLE_SHARE);
-    carried.max(full_blocks).min(fastest)
+    let least = links.median.map_or(full_blocks, |median| median.times(0.5).min(full_blocks));
+    carried.max(least).min(links.common.times(USABLE_SHARE))
 }

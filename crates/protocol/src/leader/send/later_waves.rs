@@ -2,12 +2,13 @@
 //!
 //! From its first set on, the leader asks its [`Audience`] every few milliseconds who needs more shreds. It
 //! signs a relay map for those members, and sends the next indices of the sets that they lack through heads
-//! from the whole world, at the pace that the common link has spare.
+//! from the whole world, at the pace that the common link has spare. A member that has less to spare sits
+//! waves out, and slows nobody else down.
 
 use kestrel_shred::SecretKey;
 
 use super::audience::{Audience, Demand, Urgency};
-use super::batch::{Run, Wave, spare_time_per_shred};
+use super::batch::{Run, Wave};
 use super::first_wave::SentSet;
 use super::progress::shreds_for;
 use crate::io::counters::Counter;
@@ -109,7 +110,7 @@ impl LaterWaves {
             // The last resort pauses between its rounds.
             let is_over = self.audience.is_last_resort(env.now)
                 && env.now >= self.sent_by + WAVE_SPACING
-                && !self.audience.progress.iter().any(|it| it.is_awaited(sets.len()));
+                && !self.audience.progress.iter().any(|it| it.is_awaited(env.now, sets.len()));
             return (!is_over).then_some(self.review_at);
         }
 
@@ -126,6 +127,7 @@ impl LaterWaves {
                 (key, maps),
                 (slot, RelayMapId::later_wave(self.waves)),
                 &map,
+                self.audience.time_per_shred,
             );
             let (lasts_until, indices_sent) = (env.now + WAVE_SPACING, Vec::new());
             self.current = Some(Current { wave, recipients: ranks, lasts_until, indices_sent });
@@ -160,10 +162,12 @@ impl LaterWaves {
     /// Queues the next indices of the wanted sets: so few that the next review is not held up for long.
     fn queue(&mut self, env: &Env, sets: &mut [SentSet], wanted: &[bool]) {
         let current = self.current.as_mut().expect("a wave has the recipients");
-        let time_per_row = spare_time_per_shred(env, self.audience.slot)
-            * wanted.iter().filter(|&&it| it).count() as u32;
-        let count =
-            ((2 * REVIEW_PERIOD).div_duration_f64(time_per_row).ceil() as usize).min(shreds_for(0));
+        let row = wanted.iter().filter(|&&it| it).count();
+        let time_per_row = self.audience.time_per_shred * row as u32;
+        let rooms =
+            current.recipients.iter().map(|&rank| self.audience.progress[rank].room(env.now));
+        let most = rooms.max().unwrap_or(0).div_ceil(row.max(1)).min(shreds_for(0));
+        let count = ((2 * REVIEW_PERIOD).div_duration_f64(time_per_row).ceil() as usize).min(most);
         self.sent_by = env.now + time_per_row * count as u32;
         current.indices_sent.resize(sets.len(), 0);
         let mut runs = Vec::new();
@@ -177,6 +181,7 @@ impl LaterWaves {
             current.indices_sent[number] += count;
             for &rank in &current.recipients {
                 self.audience.progress[rank].note_served(number, count, self.sent_by);
+                self.audience.progress[rank].charge(env.now, count);
             }
         }
         if runs.is_empty() {

@@ -9,6 +9,7 @@ use super::first_wave::SentSet;
 use crate::policy::{
     FEWEST_LATER_SHREDS, MISSED_ACKS, SENT_FOR_ONE_LACKING, WAVE_SPACING, WHOLE_ACKS_TAKE,
 };
+use crate::rate_limiter::RateLimiter;
 use crate::time::Time;
 use crate::wire::feedback::Ack;
 
@@ -68,6 +69,9 @@ pub(in crate::leader) struct Progress {
     /// The sum of those shreds, over the sets that the member has not acknowledged.
     shreds_served: usize,
     returning: Return,
+    /// What a shred takes of the member's spare capacity, if it has less than the waves bring, and how far that is taken.
+    pub(in crate::leader) time_per_shred: Duration,
+    link: RateLimiter,
 }
 
 impl Progress {
@@ -81,9 +85,23 @@ impl Progress {
         }
     }
 
-    /// Whether the member is about to return, and lacks any of the first `sets`.
-    pub(super) fn is_awaited(&self, sets: usize) -> bool {
-        self.returning == Return::Awaited && self.lacking(sets).next().is_some()
+    /// Whether the member lacks any of the first `sets`, and is about to return or to have room again.
+    pub(super) fn is_awaited(&self, now: Time, sets: usize) -> bool {
+        (self.returning == Return::Awaited || self.room(now) == 0)
+            && self.lacking(sets).next().is_some()
+    }
+
+    /// How many more shreds the member's link has room for.
+    pub(super) fn room(&self, now: Time) -> usize {
+        let time = WAVE_SPACING.saturating_sub(self.link.backlog(now));
+        time.div_duration_f64(self.time_per_shred).ceil() as usize
+    }
+
+    /// Notes that a wave brings the member this many `shreds`, whether or not it lacks them.
+    pub(super) fn charge(&mut self, now: Time, shreds: usize) {
+        self.link.charge(now, self.time_per_shred * shreds as u32);
+        // Its queue has dropped whatever went far beyond its room.
+        self.link.refund(self.link.backlog(now).saturating_sub(3 * WAVE_SPACING));
     }
 
     /// Keeps `ack`, unless it leaves out a set that has been acknowledged. It was then overtaken, or its sender is

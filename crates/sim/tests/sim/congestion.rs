@@ -1,0 +1,68 @@
+//! Networks that carry less than was declared, or less than their leaders are handed (O3, O4).
+
+use std::num::NonZeroUsize;
+
+use kestrel_check::check;
+use kestrel_check::report::Report;
+use kestrel_scenario::record::Record;
+use kestrel_scenario::scenario::Scenario;
+use kestrel_sim::Options;
+
+const OVERSTATED: &str = include_str!("../../../../scenarios/overstated-links.toml");
+const PACKET_LIMIT: &str = include_str!("../../../../scenarios/packet-limit.toml");
+const RESTART: &str = include_str!("../../../../scenarios/restart-at-the-limit.toml");
+
+/// The nodes have had 5 s to measure by this slot.
+const SETTLED: u64 = 13;
+
+/// Runs a shipped scenario with some keys replaced.
+fn run(text: &str, changes: &[&str]) -> Record {
+    let scenario = Scenario::parse(text).unwrap();
+    let scenario = changes.iter().fold(scenario, |it, change| it.set(change).unwrap());
+    let options = Options { threads: NonZeroUsize::new(2), events: None };
+    kestrel_sim::run(scenario, &options, |_, _| {}).unwrap().record
+}
+
+/// The same with 30 nodes, and half of the blocks and of the declared links.
+fn run_halved(text: &str, changes: &[&str]) -> Record {
+    let halved = [
+        "network.hosts=30",
+        "validators.count=30",
+        "blocks.size='4MB'",
+        "network.declared_link_mbit=500",
+    ];
+    run(text, &[&halved, changes].concat())
+}
+
+fn is_on_time_once_settled(report: &Report) -> bool {
+    let mut settled = report.per_block.iter().filter(|it| it.height >= SETTLED);
+    settled.all(|it| it.on_time >= 0.99 && it.within_1s_of_last_byte >= 0.99)
+}
+
+fn assert_no_collapse(text: &str, limit: &str) {
+    let report = check(&run_halved(text, &[limit]));
+    let unaided = [limit, "protocol.later_waves=false", "protocol.repair=false", "settle_s=2"];
+    let first_wave_alone = check(&run_halved(text, &unaided)).within_1s_share;
+    assert!(is_on_time_once_settled(&report), "{report}");
+    assert!(report.within_1s_share >= first_wave_alone.max(0.9), "{report}");
+}
+
+#[test]
+fn blocks_are_on_time_on_links_that_carry_half_of_what_was_declared() {
+    assert_no_collapse(OVERSTATED, "network.link_mbit=250");
+}
+
+#[test]
+fn blocks_are_on_time_under_a_limit_on_packets_that_nobody_declared() {
+    assert_no_collapse(PACKET_LIMIT, "network.packets_per_second=24000");
+}
+
+// Bug 351.
+#[test]
+#[should_panic(expected = "a block was late")]
+fn a_node_that_catches_up_near_the_limit_makes_no_block_late() {
+    for seed in 1..=20 {
+        let report = check(&run(RESTART, &[&format!("seed={seed}")]));
+        assert!(is_on_time_once_settled(&report), "a block was late on seed {seed}:\n{report}");
+    }
+}
