@@ -22,6 +22,7 @@ use crate::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
 use crate::policy::{PROMISED_WITHIN, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::time::{Time, ms};
+use crate::tree::pace;
 use crate::wire::packet::{Body, Route};
 use crate::wire::shred_bitmap::ShredBitmap;
 use crate::wire::status::{Need, Status};
@@ -134,6 +135,8 @@ pub(crate) struct Pushes {
     wards: BTreeMap<ValidatorIndex, Ward>,
     /// The ward whose turn was the last.
     served: Option<ValidatorIndex>,
+    /// Holds all pushes together to half of an ordinary link, whatever the wards say that they have room for.
+    pace: RateLimiter,
     send_at: Option<Time>,
     sweep_at: Time,
 }
@@ -205,8 +208,13 @@ impl Pushes {
                 rule.sets(env.cluster.largest_block_bytes()) * rule.full().total() * PAYLOAD_BYTES;
             self.shrink_to((blocks * block_bytes as f64) as usize);
         }
-        while let Some(index) = self.next_ward(env.now) {
-            self.send_at = out.link_busy_until(env, Priority::Spare);
+        let slot = env.schedule().running(env.now).unwrap_or_default();
+        let rate = pace::common_link(&env.cluster, slot).min(env.link_rate).times(0.5);
+        while let Some(index) = self.next_ward(env) {
+            let is_ahead = self.pace.backlog(env.now) > BURST + env.lateness;
+            self.send_at = is_ahead
+                .then(|| self.pace.drains_to(BURST / 2))
+                .or_else(|| out.link_busy_until(env, Priority::Spare));
             if self.send_at.is_some() {
                 return;
             }
@@ -214,6 +222,7 @@ impl Pushes {
             if let Some(body) =
                 self.wards.get_mut(&index).and_then(|it| it.next_body(env.now, &self.kept))
             {
+                self.pace.charge(env.now, rate.time_for(body.wire_len() + IP_UDP_BYTES));
                 out.send_bulk(env, index, body);
                 out.count(Counter::PushedShreds);
             }
@@ -221,11 +230,11 @@ impl Pushes {
         self.send_at = self.wards.values().map(|ward| ward.ready_at(env.now) + BURST / 2).min();
     }
 
-    fn next_ward(&self, now: Time) -> Option<ValidatorIndex> {
+    fn next_ward(&self, env: &Env) -> Option<ValidatorIndex> {
         let later = self.wards.range((self.served.map_or(Unbounded, Excluded), Unbounded));
         later
             .chain(&self.wards)
-            .find(|(_, ward)| ward.ready_at(now) <= now)
+            .find(|(_, ward)| ward.ready_at(env.now) <= env.now + env.lateness)
             .map(|(&index, _)| index)
     }
 

@@ -61,8 +61,9 @@ impl Protocol {
         if now - self.next_deadline() > MOST_LATENESS {
             self.limit_memory();
         }
-        self.env.lateness =
-            (now - self.leader.wake_at().min(self.relay.wake_at())).min(MOST_LATENESS);
+        self.env.lateness = (now
+            - self.leader.wake_at().min(self.relay.wake_at()).min(self.partners.pushes.wake_at()))
+        .min(MOST_LATENESS);
         for &timer in Timer::VARIANTS {
             if now >= self.due_at(timer) {
                 self.run(timer);

@@ -5,5 +5,6 @@ mod congestion;
 mod followers;
 mod late_blocks;
 mod overload;
+mod partners;
 mod promises;
 mod withholding_feeders;
