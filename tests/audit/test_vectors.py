@@ -55,6 +55,7 @@ def test_datagrams_match(sets):
         "set_1_shred_20_as_an_answer": link.seal(wire.ANSWER, sets[1][20]).hex(),
         "set_1_shred_21_to_compare": link.seal(wire.HALF_PROOF, sets[1][21]).hex(),
         "set_1_shred_22_in_a_feed": link.seal(wire.FEED, sets[1][22]).hex(),
+        "set_1_shred_22_from_a_partner": link.seal(0x25, sets[1][22]).hex(),
         "set_1_shred_0_as_an_ancestor_of_slot_7": link.seal(wire.ANCESTOR + 2, sets[1][0]).hex(),
     }
 
@@ -101,6 +102,8 @@ def test_messages_match():
     def part(number, *counts):
         return wire.u64(2, 9) + CHALLENGE + struct.pack("<IIIBB", number, 2, 2**32 - 1, *counts)
 
+    needs = bytes([2 * 32 + 1, *[7] * 32, 0, 0xFE, 3])
+    status = struct.pack("<HB", 580, 1) + bytes([1, 2, 0, 0, 3, 3]) + needs
     made = {
         "probe": (wire.PROBE, NONCE, CHALLENGE),
         "probe_for_a_report": (wire.PROBE, NONCE, CHALLENGE + wire.u64(3)),
@@ -126,6 +129,7 @@ def test_messages_match():
         "epoch_part_with_a_leader": (25, NONCE, part(1, 0, 1) + b"\5" * 32),
         "ack_of_sets_0_to_61": (wire.ACK, 3, wire.encode_ack(wire.Ack(range(62)))),
         "ack_of_sets_0_1_3_12_short_by_41_without_slot_1": (wire.ACK, 3, partial_ack),
+        "status_done_with_slots_1_and_2_and_short_of_sets_3_and_5_of_slot_3": (30, 8, status),
     }
     assert {name: wire.message(*it).hex() for name, it in made.items()} == VECTORS["messages"]
 

@@ -180,7 +180,7 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ("ack_of_sets_0_to_61", Message::Ack(slot, whole)),
         ("ack_of_sets_0_1_3_12_short_by_41_without_slot_1", Message::Ack(slot, orphaned)),
         (
-            "status_done_with_slots_1_to_4_and_short_of_sets_3_and_5_of_slot_5",
+            "status_done_with_slots_1_and_2_and_short_of_sets_3_and_5_of_slot_3",
             Message::Status(Status {
                 until: Slot(8),
                 spare_mbit: 580,
