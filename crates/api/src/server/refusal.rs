@@ -68,6 +68,7 @@ fn publish_code(error: &PublishError) -> Code {
         | PublishError::Signer(..)
         | PublishError::DiskFault
         | PublishError::Backlog
+        | PublishError::OverCapacity(_)
         | PublishError::NotStored(_) => Code::Unavailable,
         PublishError::NotOpen(_) => Code::Aborted,
         _ => Code::Internal,

@@ -1,8 +1,10 @@
 //! The real protocol in the simulator, judged by the checker.
 
 mod attackers;
+mod congestion;
 mod followers;
 mod late_blocks;
 mod overload;
+mod partners;
 mod promises;
 mod withholding_feeders;
