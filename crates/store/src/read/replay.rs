@@ -77,10 +77,6 @@ impl Replayed {
 
         let torn = Vec::from_iter(tail.iter().flat_map(|frame| frame.torn_blocks(&folder)));
         torn.iter().for_each(|&block| state.apply(end.at, Record::Torn(block)));
-        if !torn.is_empty() && end == Cursor::first_of(end.at.segment) {
-            // The checkpoint that is due must not have them.
-            state.seal(end.at.segment);
-        }
         let shared = Shared::new(folder, state, head);
         let accused = shared.entries(Table::Accused.keys(ALL_SLOTS), Want::ALL)?;
         shared

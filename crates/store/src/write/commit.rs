@@ -39,9 +39,6 @@ pub struct Log {
     pub limit: Option<Arc<Mutex<Limit>>>,
     /// A commit that ends beyond this offset seals its segment.
     pub segment_bytes: u64,
-    /// The records of the blocks that the start found torn, until they are durable. No other frame may come
-    /// first, since a later start would then take those blocks for confirmed.
-    pub torn: Vec<Record>,
     /// The staged records, each with its frame.
     staged: Vec<(Position, Record)>,
     /// The loose sets that staged blocks claim.
@@ -55,7 +52,7 @@ pub struct Log {
 
 impl Log {
     pub fn new(shared: Arc<Shared>, keeper: Keeper, appender: Appender) -> Self {
-        let (reserve, torn, staged, claimed, unwritten, shown) = Default::default();
+        let (reserve, staged, claimed, unwritten, shown) = Default::default();
         let segment_bytes = SEGMENT_BYTES;
         Self {
             shared,
@@ -64,7 +61,6 @@ impl Log {
             reserve,
             segment_bytes,
             limit: None,
-            torn,
             staged,
             claimed,
             unwritten,

@@ -101,13 +101,10 @@ impl Writer {
     /// Finds out whether anything may be written now.
     fn begin(&mut self) {
         self.log.appender.refusal = self.reader.shared.folder.check_place().err();
-        if !self.log.torn.is_empty() {
-            match self
-                .log
-                .stage(Rank::Archiving, self.log.torn.clone())
-                .and_then(|()| self.log.commit())
-            {
-                Ok(()) => self.log.torn.clear(),
+        let torn = Vec::from_iter(self.reader.shared.torn.lock().iter().copied().map(Record::Torn));
+        if !torn.is_empty() {
+            match self.log.stage(Rank::Archiving, torn).and_then(|()| self.log.commit()) {
+                Ok(()) => self.reader.shared.torn.lock().clear(),
                 Err(error) => self.log.appender.refusal = Some(error),
             }
         }

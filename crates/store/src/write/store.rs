@@ -78,11 +78,11 @@ impl Store {
         let largest = recovered.recently_rooted.iter().map(|info| info.len).max();
         writer.log.reserve.expect(largest.unwrap_or(0), &reader.shared.state.lock());
         _ = writer.log.make_room(Rank::Ordinary, 0, 0);
-        writer.log.torn = torn.into_iter().map(Record::Torn).collect();
+        *reader.shared.torn.lock() = torn;
         writer.apply(&[]);
         // From now on the tail counts as confirmed, so damage to it must not pass for a torn write.
         let is_head_current = found.synced == end.at
-            || writer.log.torn.is_empty()
+            || reader.shared.torn.lock().is_empty()
                 && Head { synced: end.at, ..found }.overwrite(&folder).is_ok()
                 && folder.with(Name::Head, Access::Update, |file| file.sync()).is_ok();
         let is_new = found == Head::default() && tail.is_empty() && is_head_current;

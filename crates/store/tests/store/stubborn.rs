@@ -56,7 +56,6 @@ fn a_store_opens_on_a_full_disk_after_a_power_cut_at_any_step() {
 
 // Bug 348.
 #[test]
-#[should_panic(expected = "Some(Damaged")]
 fn a_torn_block_that_a_start_could_not_record_is_never_recovered_as_complete() {
     before_each_batch(|script, image, model, batch| {
         let Frail { disk, mut store, .. } = Frail::open(image.clone());
