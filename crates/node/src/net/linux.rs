@@ -8,7 +8,7 @@ use std::{io, mem, ptr};
 
 use arrayvec::ArrayVec;
 use libc::{c_int, cmsghdr, iovec, mmsghdr, sockaddr_in6};
-use socket2::SockAddr;
+use socket2::{Domain, SockAddr, SockRef, Type};
 
 use crate::net::message::{BATCH, GsoBatch, RecvMeta};
 
@@ -128,6 +128,38 @@ pub fn enable_gro(socket: &UdpSocket) -> bool {
     set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
 }
 
+/// Opens another socket at the address of `receiver`, for sending. [`claim_arrivals`] must have succeeded.
+///
+/// A node binds its first socket without `SO_REUSEPORT`, so a second node is still refused the port.
+pub fn open_twin(receiver: &UdpSocket) -> io::Result<UdpSocket> {
+    let (address, first) = (receiver.local_addr()?, SockRef::from(receiver));
+    let twin = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    if address.is_ipv6() {
+        twin.set_only_v6(false)?;
+    }
+    // The kernel doubles the size that it is given.
+    twin.set_send_buffer_size(first.send_buffer_size()? / 2)?;
+    twin.set_reuse_port(true)?;
+    first.set_reuse_port(true)?;
+    let bound = twin.bind(&address.into());
+    first.set_reuse_port(false).and(bound)?;
+    // The kernel may look at any socket of the port to decide whether it joins arriving datagrams.
+    let twin = UdpSocket::from(twin);
+    enable_gro(&twin);
+    Ok(twin)
+}
+
+/// Has `receiver` get every datagram for its port, whatever twins it will have.
+pub fn claim_arrivals(receiver: &UdpSocket) -> io::Result<()> {
+    // The program belongs to the port's group of sockets, which exists only once there has been a second one.
+    let _twin = open_twin(receiver)?;
+    let code = (libc::BPF_RET | libc::BPF_K) as u16;
+    let mut choose_first = libc::sock_filter { code, jt: 0, jf: 0, k: 0 };
+    let program = libc::sock_fprog { len: 1, filter: &mut choose_first };
+    let is_set = set_option(receiver, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program);
+    is_set.then_some(()).ok_or_else(io::Error::last_os_error)
+}
+
 /// How many datagrams or GRO batches the kernel has dropped because the receive buffer was full.
 pub fn overflows(socket: &UdpSocket) -> u64 {
     let mut info = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
@@ -138,8 +170,8 @@ pub fn overflows(socket: &UdpSocket) -> u64 {
     info[libc::SK_MEMINFO_DROPS as usize].into()
 }
 
-fn set_option(socket: &UdpSocket, level: c_int, name: c_int, value: c_int) -> bool {
-    let (value, len) = (ptr::from_ref(&value).cast(), size_of::<c_int>() as libc::socklen_t);
+fn set_option<T>(socket: &UdpSocket, level: c_int, name: c_int, value: T) -> bool {
+    let (value, len) = (ptr::from_ref(&value).cast(), size_of::<T>() as libc::socklen_t);
     // SAFETY: the kernel reads `len` bytes, which `value` holds.
     unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, len) == 0 }
 }

@@ -13,6 +13,7 @@ mod message;
 mod os;
 pub(crate) mod outbox;
 pub(crate) mod resolver;
+mod sending;
 pub(crate) mod socket;
 
 pub use message::{BATCH, GsoBatch};

@@ -16,7 +16,7 @@ use arrayvec::ArrayVec;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, select_biased};
 use kestrel_protocol::{Greeting, MAX_DATAGRAM_BYTES, Packet, Protocol, Transmit, ValidatorIndex};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::Timespec;
 
 use crate::net::message::{BATCH, GsoBatch};
 use crate::net::socket::Socket;
@@ -222,15 +222,11 @@ impl BatchSender {
         while let Ok((chunk, addresses)) = next() {
             self.counters.backlog.fetch_sub(bytes_of(&chunk), Relaxed);
             let mut done = self.send(&chunk, &addresses);
-            while done < chunk.len() && self.wait_for_room() {
+            while done < chunk.len() && self.socket.wait_for_room(&SEND_BUFFER_TIMEOUT) {
                 done += self.send(&chunk[done..], &addresses);
             }
             add(&self.counters.dropped, chunk.len() - done);
         }
-    }
-
-    fn wait_for_room(&self) -> bool {
-        poll(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(&SEND_BUFFER_TIMEOUT)) != Ok(0)
     }
 }
 
@@ -393,6 +389,8 @@ impl Drop for Outbox {
 
 #[cfg(test)]
 mod tests {
+    use rustix::event::{PollFd, PollFlags, poll};
+
     use super::*;
     use crate::net::socket::Inbox;
 

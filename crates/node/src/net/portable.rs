@@ -32,6 +32,14 @@ pub fn enable_gro(_: &UdpSocket) -> bool {
     false
 }
 
+pub fn open_twin(_: &UdpSocket) -> io::Result<UdpSocket> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+pub fn claim_arrivals(_: &UdpSocket) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 pub fn overflows(_: &UdpSocket) -> u64 {
     0
 }

@@ -3,11 +3,14 @@
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, SockRef, Type};
 
 use crate::net::message::{BATCH, GsoBatch, RecvMeta};
 use crate::net::os;
+use crate::net::sending::Sending;
 
 /// The size of one receive buffer. GRO can fill 64 KiB. The extra bytes keep the buffers from all
 /// starting at addresses that map to the same CPU cache sets.
@@ -49,7 +52,8 @@ impl Inbox {
 /// A UDP socket that sends and receives in batches.
 #[derive(Debug)]
 pub struct Socket {
-    udp: UdpSocket,
+    udp: Arc<UdpSocket>,
+    sending: Sending,
     address: SocketAddr,
     gso: bool,
     gro: bool,
@@ -71,9 +75,9 @@ impl Socket {
         sizes().find(|&size| socket.set_recv_buffer_size(size).is_ok());
         sizes().find(|&size| socket.set_send_buffer_size(size).is_ok());
         socket.bind(&address.into())?;
-        let udp = UdpSocket::from(socket);
+        let udp = Arc::new(UdpSocket::from(socket));
         let (gso, gro) = (offloads && os::has_gso(&udp), offloads && os::enable_gro(&udp));
-        Ok(Self { address: udp.local_addr()?, udp, gso, gro })
+        Ok(Self { address: udp.local_addr()?, sending: Sending::new(udp.clone()), udp, gso, gro })
     }
 
     /// The address to which the socket is bound.
@@ -102,9 +106,15 @@ impl Socket {
     /// Sends as many of `gso_batches` as the kernel takes, in order, and returns how many.
     ///
     /// # Errors
-    /// If the first could not be sent; [`WouldBlock`](io::ErrorKind) if the buffer is full.
+    /// If the first could not be sent; [`WouldBlock`](io::ErrorKind) if the buffer is full. On Linux
+    /// a fresh buffer takes the place of a full one, unless the process has run out of file descriptors.
     pub fn send(&self, gso_batches: &[GsoBatch]) -> io::Result<usize> {
-        os::send(&self.udp, gso_batches)
+        self.sending.send(gso_batches)
+    }
+
+    /// Waits for room in the send buffer, and returns `false` if `timeout` passes first.
+    pub(crate) fn wait_for_room(&self, timeout: &Timespec) -> bool {
+        poll(&mut [PollFd::new(&self.sending.current(), PollFlags::OUT)], Some(timeout)) != Ok(0)
     }
 
     /// Whether a [`GsoBatch`] may hold several datagrams.
