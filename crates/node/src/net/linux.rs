@@ -162,12 +162,21 @@ pub fn claim_arrivals(receiver: &UdpSocket) -> io::Result<()> {
 
 /// How many datagrams or GRO batches the kernel has dropped because the receive buffer was full.
 pub fn overflows(socket: &UdpSocket) -> u64 {
+    memory_info(socket, libc::SK_MEMINFO_DROPS).into()
+}
+
+/// The memory of the socket's datagrams that have not yet left the machine. It is more than their length.
+pub fn queued_bytes(socket: &UdpSocket) -> usize {
+    memory_info(socket, libc::SK_MEMINFO_WMEM_ALLOC) as usize
+}
+
+fn memory_info(socket: &UdpSocket, item: c_int) -> u32 {
     let mut info = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
     let (fd, mut len) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
     let out = info.as_mut_ptr().cast();
     // SAFETY: the kernel writes at most `len` bytes, which `info` holds. If it fails, none.
     unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, out, &mut len) };
-    info[libc::SK_MEMINFO_DROPS as usize].into()
+    info[item as usize]
 }
 
 fn set_option<T>(socket: &UdpSocket, level: c_int, name: c_int, value: T) -> bool {

@@ -7,6 +7,7 @@
 pub(crate) mod flood_filter;
 pub(crate) mod link_watch;
 pub(crate) mod listener;
+mod load;
 mod message;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]

@@ -10,13 +10,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, select_biased};
 use kestrel_protocol::{Greeting, MAX_DATAGRAM_BYTES, Packet, Protocol, Transmit, ValidatorIndex};
-use rustix::event::Timespec;
 
 use crate::net::message::{BATCH, GsoBatch};
 use crate::net::socket::Socket;
@@ -44,7 +43,7 @@ const MAX_QUEUED_BYTES: [usize; 2] = [24 << 20, 16 << 20];
 const CHUNKS_PER_THREAD: usize = 2;
 
 /// How long a send thread waits for room in the socket buffer, before it drops its chunk.
-const SEND_BUFFER_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+const SEND_BUFFER_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A datagram to send: one of the protocol's packets, or raw bytes from a hook.
 pub(crate) enum Datagram {
@@ -222,8 +221,12 @@ impl BatchSender {
         while let Ok((chunk, addresses)) = next() {
             self.counters.backlog.fetch_sub(bytes_of(&chunk), Relaxed);
             let mut done = self.send(&chunk, &addresses);
-            while done < chunk.len() && self.socket.wait_for_room(&SEND_BUFFER_TIMEOUT) {
-                done += self.send(&chunk[done..], &addresses);
+            let mut sent_at = Instant::now();
+            while done < chunk.len() && sent_at.elapsed() < SEND_BUFFER_TIMEOUT {
+                self.socket.wait_for_room();
+                if let sent @ 1.. = self.send(&chunk[done..], &addresses) {
+                    (done, sent_at) = (done + sent, Instant::now());
+                }
             }
             add(&self.counters.dropped, chunk.len() - done);
         }
@@ -389,7 +392,7 @@ impl Drop for Outbox {
 
 #[cfg(test)]
 mod tests {
-    use rustix::event::{PollFd, PollFlags, poll};
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
     use super::*;
     use crate::net::socket::Inbox;

@@ -40,6 +40,10 @@ pub fn claim_arrivals(_: &UdpSocket) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
+pub fn queued_bytes(_: &UdpSocket) -> usize {
+    0
+}
+
 pub fn overflows(_: &UdpSocket) -> u64 {
     0
 }

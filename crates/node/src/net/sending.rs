@@ -1,64 +1,122 @@
-//! The socket from which datagrams leave. It is replaced whenever its buffer is full.
+//! The socket from which datagrams leave. It is replaced when the datagrams of a few peers have filled it.
 //!
 //! Linux charges a datagram to its socket until it has left the machine. So those that wait for a dead
-//! neighbour's hardware address, or in a queue for one slow peer, would use up the buffer that all peers
-//! share. A socket cannot tell whose datagrams fill it, so any wait for room may be a wait for a dead host.
+//! neighbour's hardware address, or in a queue for one slow peer, would use up the buffer that all peers share.
 //!
-//! A full socket is therefore closed, and a *twin* on the same port takes over. The waiting datagrams stay in the
-//! kernel's queues, each of which has a limit of its own. Only the first socket ever receives, and it stays open.
+//! A full socket is therefore given up at once, and a *twin* on the same port takes over. The waiting datagrams
+//! stay in the kernel's queues, each of which has a limit of its own. Senders are made to wait only if the twin
+//! shows that the link itself is full. Only the first socket ever receives, and it stays open.
 //! See journal/dead-neighbours.md.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::UdpSocket;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
+use crate::net::load::Load;
 use crate::net::message::GsoBatch;
 use crate::net::os;
+
+/// A queue that sends nothing for this long is not the link's. Even 3 Mbit/s carry a datagram in less.
+const LONGEST_STANDSTILL: Duration = Duration::from_millis(5);
+
+/// The most sockets that are kept open after they were given up.
+const MAX_RETIRED: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct Sending {
     receiver: Arc<UdpSocket>,
-    current: Mutex<Arc<UdpSocket>>,
     /// Whether the system keeps arriving datagrams away from twins.
     may_have_twins: bool,
+    state: Mutex<State>,
+}
+
+#[derive(Debug)]
+struct State {
+    current: Arc<UdpSocket>,
+    load: Load,
+    retired: Retired,
+}
+
+/// The sockets that were given up with datagrams waiting. They are kept open only to watch those leave.
+#[derive(Debug, Default)]
+struct Retired {
+    sockets: VecDeque<Arc<UdpSocket>>,
+    /// What they were charged in all at the latest look, and since when.
+    queued_bytes: Option<(usize, Instant)>,
 }
 
 impl Sending {
     /// Sends from `receiver`, which has just been bound, until that is full.
     pub(super) fn new(receiver: Arc<UdpSocket>) -> Self {
         let may_have_twins = os::claim_arrivals(&receiver).is_ok();
-        Self { current: Mutex::new(receiver.clone()), receiver, may_have_twins }
+        let state =
+            State { current: receiver.clone(), load: Load::default(), retired: Retired::default() };
+        Self { receiver, may_have_twins, state: Mutex::new(state) }
     }
 
     pub(super) fn current(&self) -> Arc<UdpSocket> {
-        self.current.lock().expect("no holder panics").clone()
+        self.state().current.clone()
     }
 
     pub(super) fn send(&self, gso_batches: &[GsoBatch]) -> io::Result<usize> {
-        let socket = self.current();
-        match os::send(&socket, gso_batches) {
-            Err(full) if full.kind() == ErrorKind::WouldBlock => {
-                os::send(&*self.replace(&socket).ok_or(full)?, gso_batches)
+        loop {
+            let socket = self.current();
+            let outcome = os::send(&socket, gso_batches);
+            let mut state = self.state();
+            let is_current = Arc::ptr_eq(&socket, &state.current);
+            let is_full = outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::WouldBlock);
+            if is_current && let Ok(sent) = outcome {
+                gso_batches[..sent].iter().for_each(|it| state.load.add(it.to, it.bytes.len()));
             }
-            outcome => outcome,
+            // If the socket is no longer current, another thread has replaced it already.
+            if !is_full || (is_current && !self.make_room(&mut state)) {
+                return outcome;
+            }
         }
     }
 
-    /// The successor of `full`, which another thread may have opened already; `None` if there can be none.
-    fn replace(&self, full: &Arc<UdpSocket>) -> Option<Arc<UdpSocket>> {
-        self.may_have_twins.then_some(())?;
-        let mut current = self.current.lock().expect("no holder panics");
-        if Arc::ptr_eq(&current, full) {
-            *current = Arc::new(os::open_twin(&self.receiver).ok()?);
-        }
-        Some(current.clone())
+    fn make_room(&self, state: &mut State) -> bool {
+        self.may_have_twins && !state.is_link_full() && state.replace(&self.receiver).is_ok()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+}
+
+impl State {
+    /// Whether the current socket's datagrams stand behind those of earlier ones, in one queue that is moving.
+    fn is_link_full(&mut self) -> bool {
+        self.load.waits_as_a_whole(os::queued_bytes(&self.current)) && self.retired.are_draining()
+    }
+
+    fn replace(&mut self, receiver: &UdpSocket) -> io::Result<()> {
+        self.retired.add(std::mem::replace(&mut self.current, Arc::new(os::open_twin(receiver)?)));
+        self.load = Load::default();
+        Ok(())
+    }
+}
+
+impl Retired {
+    fn add(&mut self, socket: Arc<UdpSocket>) {
+        self.sockets.push_front(socket);
+        self.sockets.retain(|socket| os::queued_bytes(socket) > 0);
+        self.sockets.truncate(MAX_RETIRED);
+        self.queued_bytes = None;
+    }
+
+    fn are_draining(&mut self) -> bool {
+        let bytes = self.sockets.iter().map(|socket| os::queued_bytes(socket)).sum();
+        self.queued_bytes.take_if(|(before, _)| *before != bytes);
+        let (_, since) = self.queued_bytes.get_or_insert((bytes, Instant::now()));
+        bytes > 0 && since.elapsed() < LONGEST_STANDSTILL
     }
 }
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::net::Socket;
 
@@ -69,13 +127,18 @@ mod tests {
         Sending::new(Arc::new(receiver))
     }
 
+    fn replace(sending: &Sending) -> Arc<UdpSocket> {
+        sending.state().replace(&sending.receiver).unwrap();
+        sending.current()
+    }
+
     #[test]
     fn a_twin_sends_from_the_same_port_and_takes_nothing_that_arrives() {
         let sending = sending();
         // Left to itself, the kernel would share these peers between the sockets.
         for nth in 0..64 {
             let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
-            sending.replace(&sending.current()).unwrap();
+            replace(&sending);
             let to = peer.local_addr().unwrap();
             sending.send(&[GsoBatch { to, bytes: &[nth], datagram_len: 1 }]).unwrap();
             let (_, source) = peer.recv_from(&mut [0]).unwrap();
@@ -88,12 +151,10 @@ mod tests {
     }
 
     #[test]
-    fn threads_that_find_one_socket_full_share_its_successor_and_the_full_one_is_closed() {
+    fn twins_that_have_drained_are_closed() {
         let sending = sending();
-        let full = sending.replace(&sending.current()).unwrap();
-        let [first, second] = [(); 2].map(|()| sending.replace(&full).unwrap());
-        assert!(Arc::ptr_eq(&first, &second) && !Arc::ptr_eq(&first, &full));
-        assert_eq!(Arc::strong_count(&full), 1);
+        let twins = [(); 4].map(|()| Arc::downgrade(&replace(&sending)));
+        assert_eq!(twins.map(|twin| twin.strong_count()), [0, 0, 0, 1]);
     }
 
     #[test]
@@ -102,7 +163,7 @@ mod tests {
         for _ in 0..2 {
             let second = Socket::bind(sending.receiver.local_addr().unwrap(), 1 << 16, true);
             assert_eq!(second.unwrap_err().kind(), ErrorKind::AddrInUse);
-            sending.replace(&sending.current()).unwrap();
+            replace(&sending);
         }
     }
 }

@@ -107,14 +107,15 @@ impl Socket {
     ///
     /// # Errors
     /// If the first could not be sent; [`WouldBlock`](io::ErrorKind) if the buffer is full. On Linux
-    /// a fresh buffer takes the place of a full one, unless the process has run out of file descriptors.
+    /// that means that the link is full, since a buffer that dead or slow peers have filled is replaced.
     pub fn send(&self, gso_batches: &[GsoBatch]) -> io::Result<usize> {
         self.sending.send(gso_batches)
     }
 
-    /// Waits for room in the send buffer, and returns `false` if `timeout` passes first.
-    pub(crate) fn wait_for_room(&self, timeout: &Timespec) -> bool {
-        poll(&mut [PollFd::new(&self.sending.current(), PollFlags::OUT)], Some(timeout)) != Ok(0)
+    /// Waits until it is worth trying to send again: a millisecond, or less if the buffer has room sooner.
+    pub(crate) fn wait_for_room(&self) {
+        let timeout = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
+        _ = poll(&mut [PollFd::new(&self.sending.current(), PollFlags::OUT)], Some(&timeout));
     }
 
     /// Whether a [`GsoBatch`] may hold several datagrams.
