@@ -140,6 +140,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "The link seems to carry under half of what is expected of it. The log has the rate." }
+      - alert: KestrelNarrowPath
+        expr: kestrel_narrow_paths > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "A path loses full-size datagrams, such as shreds. `kestrel status` says whose MTU to raise." }
       - alert: KestrelDiskSlow
         expr: histogram_quantile(0.99, rate(kestrel_disk_sync_seconds_bucket[5m])) > 0.1
         for: 5m

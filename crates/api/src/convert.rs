@@ -4,7 +4,8 @@
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady, Validator,
+    BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady,
+    PathReport, Validator,
 };
 use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, Header, PublicKey, SignRequest, Slot,
@@ -120,6 +121,23 @@ impl TryFrom<proto::FeedStatus> for FeedStatus {
             followers: feed.followers as usize,
             refusal: Some(feed.refusal).filter(|why| !why.is_empty()),
         })
+    }
+}
+
+impl From<&PathReport> for proto::PathReport {
+    fn from(paths: &PathReport) -> Self {
+        let narrow = paths.narrow.iter().map(ToString::to_string).collect();
+        Self { wide: paths.wide as u32, narrow, own_link: paths.is_own_link }
+    }
+}
+
+impl TryFrom<proto::PathReport> for PathReport {
+    type Error = Status;
+
+    fn try_from(paths: proto::PathReport) -> Result<Self, Status> {
+        let narrow = paths.narrow.iter().map(|address| address.parse()).collect::<Result<_, _>>();
+        let narrow = narrow.map_err(|_| Status::invalid_argument("narrow must hold addresses"))?;
+        Ok(Self { wide: paths.wide as usize, narrow, is_own_link: paths.own_link })
     }
 }
 

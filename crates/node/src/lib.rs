@@ -105,7 +105,8 @@ pub use files::{
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{
     self as protocol, BlockInfo, Cluster, EpochSpec, Event, FeedPolicy, FeedStatus, HeldProof,
-    NotCurrent, NotReady, PeerTable, ScheduleKind, SignerFault, Time, Validator, ValidatorFile,
+    NotCurrent, NotReady, PathReport, PeerTable, ScheduleKind, SignerFault, Time, Validator,
+    ValidatorFile,
 };
 pub use kestrel_shred::{
     self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, SecretKey, SetId,

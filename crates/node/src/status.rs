@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    BlockInfo, Cluster, FeedStatus, Horizon, NotCurrent, NotReady, Protocol, ScheduleKind,
-    SignerFault, SlotClock, Time, WallOffset,
+    BlockInfo, Cluster, FeedStatus, Horizon, NotCurrent, NotReady, PathReport, Protocol,
+    ScheduleKind, SignerFault, SlotClock, Time, WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 
@@ -76,6 +76,8 @@ pub struct Status {
     pub capacity_measured: bool,
     /// Whether the waves have failed the node in most of the recent slots, as when it cannot keep up.
     pub overloaded: bool,
+    /// Whether the paths that it has checked last carry full-size datagrams. Shreds are lost on those that do not.
+    pub paths: PathReport,
     /// Whose feed it has if it is a follower, and whom it feeds.
     pub feed: FeedStatus,
     /// The slots that it leads and that have not started: up to 16, among the next 4,096.
@@ -119,6 +121,7 @@ impl Status {
             capacity_bytes_per_second: protocol.capacity_bytes_per_second(now),
             capacity_measured: protocol.is_capacity_measured(now),
             overloaded: protocol.is_overloaded(now),
+            paths: protocol.paths().clone(),
             feed: protocol.feed_status(),
             next_leader_slots: Vec::new(),
         }

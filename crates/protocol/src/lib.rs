@@ -46,6 +46,7 @@ mod io;
 mod leader;
 mod led_slots;
 mod partners;
+mod paths;
 mod peer_table;
 mod peers;
 mod policy;
@@ -87,6 +88,8 @@ pub use io::storage::{
 };
 pub use leader::forecast;
 pub use led_slots::LedSlots;
+pub use paths::check::{PathCheck, PathWidth};
+pub use paths::report::PathReport;
 pub use peer_table::{Contact, GuestRow, MemberRow, PeerTable, RelayStanding};
 pub use policy::WATCH_BEFORE_SLOT;
 pub use protocol::{Identity, Protocol};
@@ -106,6 +109,7 @@ pub use wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, PairKey, Route,
     WIRE_VERSION,
 };
+pub use wire::path_probe::PathProbe;
 pub use wire::relay_map::{Assignment, RelayMap, RelayMapId, RelayMapPart, WaveShape};
 pub use wire::shown::Shown;
 pub use wire::shred_bitmap::ShredBitmap;

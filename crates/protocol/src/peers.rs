@@ -233,6 +233,21 @@ impl Peers {
         Admission { may_send: used < self.allowance_bytes, must_probe }
     }
 
+    /// Decides on a packet that is not worth a challenge, since each of those takes much of the allowance.
+    pub(crate) fn admit_unchallenged(
+        &mut self,
+        now: Time,
+        peer: ValidatorIndex,
+        body: &Body,
+    ) -> bool {
+        let address = &mut self.addresses[peer.get()];
+        let (used, is_confirmed) = (address.used_bytes as usize, now < address.confirmed_until);
+        if !is_confirmed {
+            address.used_bytes = (used + body.wire_len()).min(self.allowance_bytes) as u32;
+        }
+        is_confirmed || used < self.allowance_bytes
+    }
+
     /// The challenge of the probe to `peer` that has this nonce.
     pub(crate) fn challenge(&self, peer: ValidatorIndex, nonce: Nonce) -> u64 {
         self.mac((peer.0, self.addresses[peer.get()].generation, nonce.0))

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady, SlotClock, Time,
+    BlockInfo, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady, PathReport,
+    SlotClock, Time,
 };
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, SetId, Slot};
 use tonic::Status;
@@ -187,6 +188,7 @@ pub struct NodeStatus {
     pub next_leader_slots: Vec<Slot>,
     pub first_wave: Option<FirstWaveSummary>,
     pub feed: FeedStatus,
+    pub paths: PathReport,
     pub counters: BTreeMap<String, u64>,
 }
 
@@ -238,6 +240,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             next_leader_slots: status.next_leader_slots.into_iter().map(Slot).collect(),
             first_wave: status.first_wave.map(Into::into),
             feed: optional(status.feed)?.unwrap_or_default(),
+            paths: optional(status.paths)?.unwrap_or_default(),
             counters: status.counters,
         })
     }

@@ -173,6 +173,16 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ),
         ("flooded", "1 while a flood of junk is being filtered out.", stats.network.flooded.into()),
         ("slow_link", "1 while the link seems much too slow.", stats.network.slow_link.into()),
+        (
+            "narrow_paths",
+            "How many of the paths that were checked last lose full-size datagrams; raise their MTU.",
+            status.paths.narrow.len() as f64,
+        ),
+        (
+            "narrow_link",
+            "1 while the node's own link loses full-size datagrams; raise its MTU.",
+            status.paths.is_own_link.into(),
+        ),
         ("disk_queued_writes", "Writes waiting for the disk.", stats.disk.queued_writes as f64),
         ("disk_free_bytes", "The space left on the disk.", stats.history.disk_free_bytes as f64),
         (

@@ -287,6 +287,7 @@ impl Turbine for Service {
             max_root_age_ms: status.max_root_age.as_millis().try_into().unwrap_or(u64::MAX),
             disk_fault: status.disk_fault,
             signing_floor: status.signing_floor.map(|slot| slot.0),
+            paths: Some((&status.paths).into()),
             unserved_slot: status.unserved_slot.map(|slot| slot.0),
             signer_down: status.signer_fault == Some(SignerFault::Down),
             signer_fault: status.signer_fault.map(|why| why.to_string()).unwrap_or_default(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_api::client::NodeStatus;
 use kestrel_api::{Code, Status};
-use kestrel_node::{FeedStatus, UNSERVED_ADVICE};
+use kestrel_node::{FeedStatus, PathReport, UNSERVED_ADVICE};
 use kestrel_shred::Slot;
 use serde_json::json;
 use tokio::time::sleep;
@@ -100,6 +100,10 @@ pub(super) fn state(status: &NodeStatus) -> String {
         }
         None => state,
     };
+    let state = match status.paths.fault() {
+        Some((cause, fix)) => format!("{state}; {cause}; {fix}"),
+        None => state,
+    };
     match status.unserved_slot {
         Some(slot) => format!("{state}; no peer sends the block of slot {slot}; {UNSERVED_ADVICE}"),
         None => state,
@@ -190,6 +194,10 @@ fn disk_as_text(status: &NodeStatus) -> String {
     format!("{} MB free{filling}; {history}", mb(status.disk_free_bytes))
 }
 
+fn paths_as_json(paths: &PathReport) -> serde_json::Value {
+    json!({ "wide": paths.wide, "narrow": paths.narrow, "own_link": paths.is_own_link })
+}
+
 fn as_json(status: &NodeStatus) -> serde_json::Value {
     json!({
         "ready": status.ready,
@@ -202,6 +210,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "signer_fault": status.signer_fault,
         "signing_floor": status.signing_floor,
         "unserved_slot": status.unserved_slot,
+        "paths": paths_as_json(&status.paths),
         "disk_free_bytes": status.disk_free_bytes,
         "disk_filling": status.disk_filling,
         "archive": status.archive.as_ref().map(|archive| json!({

@@ -60,7 +60,8 @@ fn judge_mtu(mtu: usize, peer: SocketAddr) -> Finding {
     if mtu >= needed {
         return Finding::Good(seen);
     }
-    let fix = format!("find its device with `ip route get {}`, and set its MTU to 1500", peer.ip());
+    // The kernel may have learned the figure from a distant router.
+    let fix = format!("find the hop with `tracepath {}`, and raise its MTU to {needed}", peer.ip());
     Finding::Failure(seen, fix)
 }
 

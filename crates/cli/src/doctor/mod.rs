@@ -4,6 +4,7 @@
 //! A *failure* stops the node from working. A *warning* makes blocks late under load.
 
 mod machine;
+mod paths;
 mod peers;
 
 use std::fs;
@@ -23,7 +24,7 @@ use crate::verdict::Output;
 /// Check that a node can run well on this machine, and print the fix for whatever is wrong.
 ///
 /// Run this as the node's user, and before starting the node, because probing the peers needs the
-/// node's own UDP port. It exits with 1 if any check fails.
+/// node's own UDP port. A running node is asked what its own probes have found. It exits with 1 if any check fails.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's config.
@@ -71,10 +72,10 @@ pub async fn run(args: Args) -> Outcome {
     let mut config = file.node()?;
     let cluster = with_epochs(config.cluster, &args.epoch)?;
     config.cluster = cluster.with_transport_keys_at(now()).unwrap_or(cluster);
-    let (peers, clock_offsets_ms) = peers::check(&config, &file).await;
+    let (peers, clock_offsets_ms, paths) = peers::check(&config, &file).await;
     let well = [
         machine::buffers(&config).tell("buffers"),
-        machine::mtu(&config.cluster, now()).tell("mtu"),
+        paths::judge(machine::mtu(&config.cluster, now()), &paths).tell("mtu"),
         match config.cluster.schedule().kind().is_clock() {
             true => machine::clock(clock_offsets_ms).tell("clock"),
             false => Finding::Good("slots follow consensus, so clocks need not agree".into())

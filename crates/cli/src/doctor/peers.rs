@@ -7,17 +7,18 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kestrel_api::Client;
+use kestrel_api::client::NodeStatus;
 use kestrel_node::net::Socket;
 use kestrel_node::{Config, default_bind};
 use kestrel_protocol::{
     Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, NodeKeys, Nonce, Packet,
-    Time, ValidatorIndex,
+    PathCheck, PathReport, PathWidth, Time, ValidatorIndex,
 };
 use tokio::net::UdpSocket;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Finding, now};
 use crate::config::NodeFile;
@@ -31,13 +32,40 @@ const ROUND: Duration = Duration::from_millis(400);
 /// How many silent peers are named.
 const NAMED: usize = 5;
 
-/// Probes the peers. Returns the finding, and how many milliseconds each peer's clock is ahead, for
-/// the peers whose messages showed that.
-pub async fn check(config: &Config, file: &NodeFile) -> (Finding, Vec<i64>) {
+/// How many paths are checked together. That takes about 30 Mbit/s each way.
+const PATHS_AT_ONCE: usize = 128;
+
+/// How long a node that has just started is given to finish its first round of path checks.
+const FIRST_REPORT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Probes the peers. Returns the finding, how many milliseconds each peer's clock is ahead, for
+/// the peers whose messages showed that, and which paths carry full-size datagrams.
+pub async fn check(config: &Config, file: &NodeFile) -> (Finding, Vec<i64>, PathReport) {
     match probe(config, file).await {
-        Ok(prober) => (prober.finding(), prober.clock_offsets_ms()),
-        Err(finding) => (finding, Vec::new()),
+        Ok(mut prober) => {
+            let paths = prober.check_paths().await;
+            (prober.finding(), prober.clock_offsets_ms(), paths)
+        }
+        Err(finding) => (finding, Vec::new(), paths_of_running_node(file).await),
     }
+}
+
+async fn status_of_running_node(file: &NodeFile) -> Option<NodeStatus> {
+    let ask =
+        async { anyhow::Ok(Client::connect(&crate::client::target(file)?).await?.status().await?) };
+    timeout(ROUND * 5, ask).await.ok()?.ok()
+}
+
+/// What the node's own probes have found. The report is empty if the node is not running.
+async fn paths_of_running_node(file: &NodeFile) -> PathReport {
+    let began = Instant::now();
+    while let Some(NodeStatus { paths, .. }) = status_of_running_node(file).await {
+        if paths.checked() > 0 || began.elapsed() >= FIRST_REPORT_PATIENCE {
+            return paths;
+        }
+        sleep(ROUND).await;
+    }
+    PathReport::default()
 }
 
 async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Finding> {
@@ -71,8 +99,9 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
     let auth = Authenticator::new(cluster, NodeKeys { key, transport_key: config.key.clone() });
     let members = cluster.epoch_at(now()).members();
     let peers = Vec::from_iter(members.iter().filter(|peer| peer.index != me).copied());
-    let (round_trips, clocks) = Default::default();
-    let mut prober = Prober { cluster, listed, socket, auth, peers, round_trips, clocks };
+    let (round_trips, clocks, nonce_offsets, checks) = Default::default();
+    let mut prober =
+        Prober { cluster, listed, socket, auth, peers, round_trips, clocks, nonce_offsets, checks };
     for _ in 0..ROUNDS {
         prober.ask().await;
         let _over = timeout(ROUND, prober.listen()).await;
@@ -87,14 +116,12 @@ fn listen_on(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> 
 }
 
 async fn cannot_bind(file: &NodeFile, bind: SocketAddr, error: io::Error) -> Finding {
-    let ask =
-        async { anyhow::Ok(Client::connect(&crate::client::target(file)?).await?.status().await?) };
-    match timeout(ROUND * 5, ask).await {
-        Ok(Ok(status)) => Finding::Unknown(format!(
+    match status_of_running_node(file).await {
+        Some(status) => Finding::Unknown(format!(
             "the node is running and {}; stop it to probe each peer from its port",
             if status.current { "is current" } else { "is not current" }
         )),
-        _ => Finding::Failure(
+        None => Finding::Failure(
             format!("cannot listen on UDP {bind}: {error}"),
             format!("see who has it with `ss -ulpn sport = {}`, or change `bind`", bind.port()),
         ),
@@ -113,6 +140,10 @@ struct Prober<'a> {
     /// For each peer, when it sent a message by its own clock, and when that message arrived by
     /// ours.
     clocks: BTreeMap<ValidatorIndex, (Time, Time)>,
+    /// How far the clock by which a peer judges nonces is ahead of ours, for each peer that has told it.
+    nonce_offsets: BTreeMap<ValidatorIndex, u64>,
+    /// The path checks that are under way.
+    checks: BTreeMap<ValidatorIndex, PathCheck>,
 }
 
 impl Prober<'_> {
@@ -123,6 +154,39 @@ impl Prober<'_> {
     async fn ask(&self) {
         for peer in self.silent() {
             self.send(peer, Message::Probe(Nonce::at(now()), Default::default())).await;
+        }
+    }
+
+    /// Checks the path to each peer that has answered, until it is clear that this node's own link is narrow.
+    async fn check_paths(&mut self) -> PathReport {
+        let answered = self.peers.iter().filter(|peer| self.round_trips.contains_key(&peer.index));
+        let mut report = PathReport::default();
+        for peers in Vec::from_iter(answered.copied()).chunks(PATHS_AT_ONCE) {
+            self.run_checks(peers).await;
+            let checks = &self.checks;
+            let found =
+                |width| peers.iter().filter(move |it| checks[&it.index].width() == Some(width));
+            report.narrow.extend(found(PathWidth::Narrow).map(|peer| peer.address));
+            report = PathReport::new(report.wide + found(PathWidth::Wide).count(), report.narrow);
+            if report.is_own_link {
+                break;
+            }
+        }
+        report
+    }
+
+    async fn run_checks(&mut self, peers: &[Member]) {
+        self.checks =
+            peers.iter().map(|peer| (peer.index, PathCheck::new(now(), now().0))).collect();
+        while self.checks.values().any(|check| check.width().is_none()) {
+            for peer in peers {
+                let offset = self.nonce_offsets.get(&peer.index).copied().unwrap_or(0);
+                for probe in self.checks.get_mut(&peer.index).expect("each has a check").step() {
+                    let nonce = Nonce(now().0.wrapping_add(offset));
+                    self.send(peer, Message::PathProbe(nonce, probe)).await;
+                }
+            }
+            let _over = timeout(PathCheck::STEP, self.listen()).await;
         }
     }
 
@@ -154,8 +218,15 @@ impl Prober<'_> {
 
     async fn note(&mut self, from: ValidatorIndex, message: Message) {
         match message {
-            Message::Alive(asked, ..) | Message::Clock(asked, _) => {
+            Message::Alive(asked, ..) => {
                 self.round_trips.insert(from, now() - asked.time());
+            }
+            Message::Clock(asked, reading) => {
+                self.round_trips.entry(from).or_insert(now() - asked.time());
+                self.nonce_offsets.insert(from, reading.0.wrapping_sub(now().0));
+            }
+            Message::PathEcho(_, echo) => {
+                self.checks.entry(from).and_modify(|check| check.note_echo(echo));
             }
             // This peer still asks by the clock of the node that ran here. It is told to use its own.
             Message::Probe(sent, _) | Message::Request(sent, _) if !sent.is_wall_time() => {

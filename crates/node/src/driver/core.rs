@@ -120,6 +120,7 @@ impl<H: Host> Core<H> {
         }
         self.signing.withdraw_unwanted(&self.protocol);
         self.log.note_unserved(self.now, self.protocol.unserved_slot(self.now));
+        self.log.note_paths(self.now, self.protocol.paths());
         self.log.note_readiness(self.now, self.protocol.readiness(self.now));
         self.waiters.poll(&mut self.protocol, self.now);
     }

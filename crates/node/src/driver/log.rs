@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Event, NotReady, Time};
+use kestrel_protocol::{Event, NotReady, PathReport, Time};
 use kestrel_shred::Slot;
 
 use crate::status::UNSERVED_ADVICE;
@@ -11,13 +11,14 @@ use crate::status::UNSERVED_ADVICE;
 /// every slot. So falling behind is logged at most this often.
 const BEHIND_LOG_PERIOD: Duration = Duration::from_secs(10);
 
-/// How often it is logged that no peer sends a block, or that no client has named the root.
+/// How often it is logged that no peer sends a block, that no client has named the root, or that a path is narrow.
 const WAITING_LOG_PERIOD: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct EventLog {
     next_behind: Time,
     next_unserved: Time,
+    next_narrow: Time,
     next_unconfirmed: Option<Time>,
     /// Whether the latest loss of readiness was left out, so that its end is left out too.
     is_muted: bool,
@@ -28,6 +29,15 @@ impl EventLog {
         if let Some(slot) = slot.filter(|_| now >= self.next_unserved) {
             self.next_unserved = now + WAITING_LOG_PERIOD;
             tracing::warn!("no peer sends the block of slot {slot}; {UNSERVED_ADVICE}");
+        }
+    }
+
+    pub(super) fn note_paths(&mut self, now: Time, paths: &PathReport) {
+        if now >= self.next_narrow
+            && let Some((cause, fix)) = paths.fault()
+        {
+            self.next_narrow = now + WAITING_LOG_PERIOD;
+            tracing::warn!("{cause}; {fix}");
         }
     }
 

@@ -44,8 +44,9 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub(crate) fn new(protocol: Protocol, signing: Signing, mut machine: Machine) -> Self {
+    pub(crate) fn new(mut protocol: Protocol, signing: Signing, mut machine: Machine) -> Self {
         let now = machine.clock.now();
+        protocol.watch_paths();
         Self { core: Core::new(protocol, signing, machine, now), addressed_by: None }
     }
 

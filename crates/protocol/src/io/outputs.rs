@@ -179,6 +179,16 @@ impl Outputs {
         self.send(env, to, message.encode());
     }
 
+    /// Sends a message that costs a silent address no more of its allowance than its own length (T4).
+    pub(crate) fn send_unchallenged(&mut self, env: &Env, to: ValidatorIndex, message: &Message) {
+        let body = message.encode();
+        if to.is_guest() {
+            self.send(env, to, body);
+        } else if self.peers.admit_unchallenged(env.now, to, &body) {
+            self.seal(env, to, body, false);
+        }
+    }
+
     /// Sends a probe, and returns its nonce.
     pub(crate) fn probe(
         &mut self,

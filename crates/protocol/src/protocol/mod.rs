@@ -18,6 +18,7 @@ mod on_leaders;
 mod on_load;
 mod on_message;
 mod on_packet;
+mod on_paths;
 mod on_peers;
 mod on_proof;
 mod on_readiness;
@@ -60,6 +61,7 @@ use crate::io::storage::{BlockInfo, Dropped, Recovered};
 use crate::leader::Leader;
 use crate::led_slots::LedSlots;
 use crate::partners::Partners;
+use crate::paths::Paths;
 use crate::peers::Peers;
 use crate::readiness::Readiness;
 use crate::relay::Relay;
@@ -133,6 +135,7 @@ pub struct Protocol {
     server: Server,
     freshness: Freshness,
     status_poller: StatusPoller,
+    paths: Paths,
     readiness: Readiness,
     sweep_at: Time,
     /// The first slot of the epoch whose addresses and transport keys are in force.
@@ -201,6 +204,7 @@ impl Protocol {
             halves: Halves::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
+            paths: Paths::new(),
             readiness: Readiness::new(&env),
             sweep_at: now,
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,

@@ -101,6 +101,15 @@ impl Protocol {
                 out.peers.note_clock(from);
             }
             Message::Shown(shown) => self.handle_shown(from, shown)?,
+            Message::PathProbe(nonce, probe) => {
+                self.server.admit_probe(env, from)?;
+                let echo = Message::PathEcho(nonce, probe);
+                match from.is_guest() {
+                    true => out.send_message(env, from, &echo),
+                    false => out.answer_at_any_address(env, from, &echo),
+                }
+            }
+            Message::PathEcho(_, echo) => self.paths.note_echo(from, echo),
             Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {
                 self.repair.got_headers(env, out, from, nonce, headers)?

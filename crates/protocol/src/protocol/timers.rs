@@ -45,6 +45,7 @@ enum Timer {
     Repair,
     AnswersToGuests,
     Feeds,
+    Paths,
     Pruning,
     BulkWrites,
     Sweep,
@@ -113,6 +114,7 @@ impl Protocol {
             Timer::StatusPoll => self.status_poller.wake_at(),
             Timer::Readiness => self.readiness.wake_at(),
             Timer::Repair => self.repair.wake_at(),
+            Timer::Paths => self.paths.wake_at(),
             Timer::Pruning => self.finality.wake_at(),
             Timer::BulkWrites => self.write_queue.bulk.wake_at(),
             Timer::Sweep => self.sweep_at,
@@ -165,6 +167,7 @@ impl Protocol {
             }
             Timer::Readiness => self.update_readiness(),
             Timer::Repair => self.repair_round(),
+            Timer::Paths => self.paths.tick(env, out),
             Timer::Pruning => self.finality.tick(env, out),
             Timer::BulkWrites => self.write_queue.bulk.tick(out),
             Timer::Sweep => self.sweep(),

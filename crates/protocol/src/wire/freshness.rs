@@ -100,6 +100,7 @@ impl Freshness {
             | Message::Follow(nonce, _)
             | Message::AskDecided(nonce)
             | Message::AskEpoch(nonce, _) => (nonce, false),
+            Message::PathProbe(nonce, _) => (nonce, false),
             _ => return Ok(()),
         };
         if let Some(time) = self.time_of(env, nonce)? {

@@ -9,6 +9,7 @@ use crate::wire::feedback::{Ack, Report};
 use crate::wire::lease::{Follow, Offer};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, Route};
+use crate::wire::path_probe::PathProbe;
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shown::Shown;
 use crate::wire::shred_bitmap::ShredBitmap;
@@ -58,6 +59,10 @@ pub enum Message {
     Clock(Nonce, Nonce),
     /// Signed headers, to be compared or as part of a proof.
     Shown(Shown),
+    /// Send this back, so that I know that datagrams of its length pass both ways.
+    PathProbe(Nonce, PathProbe),
+    /// The answer.
+    PathEcho(Nonce, PathProbe),
 }
 
 /// Short digests of what nodes must agree on. [`Cluster::digests`](crate::Cluster::digests) gives them.
@@ -135,6 +140,8 @@ const DECIDED: u8 = 23;
 const ASK_EPOCH: u8 = 24;
 const EPOCH_PART: u8 = 25;
 const STATUS: u8 = 30;
+const PATH_PROBE: u8 = 40;
+const PATH_ECHO: u8 = 41;
 
 /// Every message starts with its type and one 64-bit word.
 fn start(kind: u8, word: u64) -> Vec<u8> {
@@ -232,6 +239,16 @@ impl Message {
                 shown.write_to(&mut out);
                 out
             }
+            Self::PathProbe(nonce, probe) => {
+                let mut out = start(PATH_PROBE, nonce.0);
+                probe.write_to(&mut out);
+                out
+            }
+            Self::PathEcho(nonce, echo) => {
+                let mut out = start(PATH_ECHO, nonce.0);
+                echo.write_to(&mut out);
+                out
+            }
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
             Self::Request(nonce, request) => request.encode(*nonce),
             Self::RelayMap(part) => {
@@ -285,6 +302,8 @@ impl Message {
             ) => Flow::Request,
             Some(NOTHING | HEADERS | TIP | OFFER | DECIDED | EPOCH_PART | CLOCK) => Flow::Answer,
             Some(SHOWN) => Flow::Evidence,
+            Some(PATH_PROBE) => Flow::Request,
+            Some(PATH_ECHO) => Flow::Answer,
             _ => Flow::AmongMembers,
         }
     }
@@ -320,6 +339,8 @@ impl Message {
             ASK_EPOCH => Self::AskEpoch(nonce, AskEpoch::read(rest)?),
             EPOCH_PART => Self::EpochPart(nonce, EpochPart::read(rest)?),
             RELAY_MAP => Self::RelayMap(RelayMapPart::read(Slot(word), take(rest))?),
+            PATH_PROBE => Self::PathProbe(nonce, PathProbe::read(take(rest))?),
+            PATH_ECHO => Self::PathEcho(nonce, PathProbe::read(take(rest))?),
             HEADERS => {
                 let headers = list(rest, HEADERS_PER_MESSAGE)?.iter().map(Header::from_bytes);
                 Self::Headers(nonce, headers.collect::<Result<_, _>>().ok()?)

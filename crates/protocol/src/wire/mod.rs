@@ -7,6 +7,7 @@ pub(crate) mod lease;
 pub(crate) mod message;
 pub(crate) mod nonce;
 pub(crate) mod packet;
+pub(crate) mod path_probe;
 pub(crate) mod peer_clocks;
 pub(crate) mod relay_map;
 pub(crate) mod shown;

@@ -56,6 +56,7 @@ impl PeerClocks {
         | Message::Nothing(nonce)
         | Message::Headers(nonce, ..)
         | Message::Offer(nonce, _)
+        | Message::PathEcho(nonce, _)
         | Message::Decided(nonce, _)
         | Message::EpochPart(nonce, _)
         | Message::Tip(nonce, ..)) = message

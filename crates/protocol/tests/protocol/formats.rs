@@ -7,8 +7,8 @@ use kestrel_protocol::{
     Ack, AskEpoch, Assignment, Authenticator, Bitmap, BlockStatus, Body, Cluster, Decided,
     ENVELOPE_BYTES, EpochName, EpochPart, EpochSpec, FeedPlace, Follow, Greeting,
     MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, Need, NodeKeys, Nonce, Offer, Packet, PathKeys,
-    Position, Probe, RateCode, RelayMap, RelayMapId, RelayMapPart, Report, Request, Route,
-    Settings, Shown, ShredBitmap, Status, Time, UpstreamRoot, Validator, ValidatorFile,
+    PathProbe, Position, Probe, RateCode, RelayMap, RelayMapId, RelayMapPart, Report, Request,
+    Route, Settings, Shown, ShredBitmap, Status, Time, UpstreamRoot, Validator, ValidatorFile,
     ValidatorIndex, WaveShape, WaveTrees, default_map, guest_pair_key,
 };
 use kestrel_shred::{
@@ -173,6 +173,8 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
             "offer_of_nothing",
             Message::Offer(NONCE, Offer { depth: None, place: FeedPlace::Full, challenge }),
         ),
+        ("path_probe_of_40_bytes", Message::PathProbe(NONCE, PathProbe::new(7, 40))),
+        ("path_echo_of_40_bytes", Message::PathEcho(NONCE, PathProbe::new(7, 40))),
         ("ask_decided", Message::AskDecided(NONCE)),
         ("decided_700_ms_ago", Message::Decided(NONCE, decided)),
         (

@@ -1,0 +1,57 @@
+//! What the checks of several paths add up to, and how an operator is told.
+
+use std::net::SocketAddr;
+
+use crate::wire::packet::MAX_DATAGRAM_BYTES;
+
+/// How many of the peers behind narrow paths a text names.
+const NAMED: usize = 5;
+
+/// Which of the paths that were checked together carry full-size datagrams. Silent peers are left out.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PathReport {
+    /// How many paths carry them both ways.
+    pub wide: usize,
+    /// The peers whose paths carry short datagrams, and lose full-size ones.
+    pub narrow: Vec<SocketAddr>,
+    /// Whether the fault is in this node's own link: several paths are narrow, and none is wide.
+    pub is_own_link: bool,
+}
+
+impl PathReport {
+    /// The report on peers that were chosen without regard to their paths.
+    pub fn new(wide: usize, narrow: Vec<SocketAddr>) -> Self {
+        Self { wide, is_own_link: wide == 0 && narrow.len() > 1, narrow }
+    }
+
+    /// How many paths it covers.
+    pub fn checked(&self) -> usize {
+        self.wide + self.narrow.len()
+    }
+
+    /// What is wrong and how to fix it, for people to read; `None` if no path is narrow.
+    pub fn fault(&self) -> Option<(String, String)> {
+        let first = self.narrow.first()?.ip().to_canonical();
+        let named = Vec::from_iter(self.narrow.iter().take(NAMED).map(SocketAddr::to_string));
+        let (named, narrow, checked) = (named.join(", "), self.narrow.len(), self.checked());
+        let lost = format!("datagrams of {MAX_DATAGRAM_BYTES} bytes are lost, and short ones pass");
+        let cause = match self {
+            Self { is_own_link: true, .. } => format!(
+                "the MTU of this node's own link is too small: {lost}, on all {checked} paths checked"
+            ),
+            Self { wide: 0, .. } => {
+                format!("the MTU on the way to {named} is too small, perhaps at this end: {lost}")
+            }
+            Self { .. } => format!(
+                "the MTU on the way to {named} is too small: {lost}, on only {narrow} of {checked} \
+                 paths checked"
+            ),
+        };
+        let mtu = MAX_DATAGRAM_BYTES + if first.is_ipv4() { 28 } else { 48 };
+        let fix = format!(
+            "find the hop, often a tunnel, with `tracepath {first}`, and raise its MTU to {mtu} or \
+             route around it"
+        );
+        Some((cause, fix))
+    }
+}
