@@ -1,4 +1,4 @@
-//! Closing the store at a stop, which syncs the latest witnesses.
+//! Closing the store at a stop, which finishes the queued writes and syncs the latest witnesses.
 //!
 //! Nobody has been told that those are saved, so a stop does not wait long for them. A sync that takes
 //! longer goes on in its own thread. It keeps the folder locked, so that it cannot spoil a later node's.
@@ -9,7 +9,8 @@ use std::thread;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
-use kestrel_store::Store;
+
+use crate::joiner::Joiner;
 
 /// How long a stop waits for its store to close.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -18,19 +19,24 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// store has. A folder has at most one, since it is locked until then.
 static LATE: Mutex<Vec<(PathBuf, Receiver<()>)>> = Mutex::new(Vec::new());
 
-pub(super) fn close(store: Store, folder: PathBuf) {
-    let (alive, ended) = crossbeam_channel::bounded::<()>(0);
-    let work = move || {
-        store.close();
-        drop(alive);
-    };
-    // If no thread can be had, the stop forgets what a kill would.
-    let _ = thread::Builder::new().name("kestrel-close".into()).spawn(work);
-    if ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
-        tracing::warn!("the disk is slow; stopping before the last witnesses are saved");
-        let mut late = LATE.lock().unwrap_or_else(PoisonError::into_inner);
-        late.retain(|(_, ended)| ended.try_recv().is_err_and(|it| it.is_empty()));
-        late.push((folder, ended));
+/// The threads that write to a folder. Dropping this waits for them, but no longer than [`PATIENCE`].
+pub(super) struct Writers {
+    pub(super) threads: Joiner,
+    pub(super) folder: PathBuf,
+}
+
+impl Drop for Writers {
+    fn drop(&mut self) {
+        let (alive, ended) = crossbeam_channel::bounded::<()>(0);
+        let in_order = (std::mem::take(&mut self.threads), alive);
+        // If no thread can be had, this one waits.
+        let _ = thread::Builder::new().name("kestrel-close".into()).spawn(|| drop(in_order));
+        if ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
+            tracing::warn!("the disk is slow; stopping before its last writes are done");
+            let mut late = LATE.lock().unwrap_or_else(PoisonError::into_inner);
+            late.retain(|(_, ended)| ended.try_recv().is_err_and(|it| it.is_empty()));
+            late.push((self.folder.clone(), ended));
+        }
     }
 }
 

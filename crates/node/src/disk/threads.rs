@@ -11,7 +11,7 @@ use kestrel_protocol::{Compute, Query, Write};
 use kestrel_store::{Keeper, Reader, Store};
 
 use crate::config::History;
-use crate::disk::closing;
+use crate::disk::closing::Writers;
 use crate::disk::history::{HistoryThreads, LargestBlock, Mover};
 use crate::disk::reads::{Job, Reads};
 use crate::disk::reporter::{DiskResult, Reporter};
@@ -39,7 +39,7 @@ pub(crate) struct DiskOptions {
     pub(crate) largest_block: LargestBlock,
 }
 
-/// The packet thread's handle on the disk threads. Dropping it waits for the queued writes to
+/// The packet thread's handle on the disk threads. Dropping it waits a while for the queued writes to
 /// finish.
 pub(crate) struct DiskThreads {
     writes: Sender<Write>,
@@ -47,8 +47,9 @@ pub(crate) struct DiskThreads {
     reads: Reads,
     history: HistoryThreads,
     pub(crate) largest_block: LargestBlock,
-    /// The write thread is at index 0. This field is declared last, so that the queues are closed
+    /// The write thread is at index 0. These fields are declared last, so that the queues are closed
     /// before the threads are joined.
+    writers: Writers,
     threads: Joiner,
 }
 
@@ -91,15 +92,17 @@ impl DiskThreads {
             }
         }
         let history = HistoryThreads::start(folder.clone(), store.reader(), mover, reporter)?;
-        let threads = Joiner::default();
-        let mut disk = Self { writes, queries, reads, history, largest_block, threads };
+        let (writers, threads) =
+            (Writers { threads: Joiner::default(), folder }, Joiner::default());
+        let mut disk = Self { writes, queries, reads, history, largest_block, writers, threads };
         let (mut for_peers, for_clients) = (store.reader(), store.reader());
         let (keeper, (wake_keeper, woken)) = (store.keeper(), crossbeam_channel::bounded(1));
-        disk.spawn("kestrel-write", reporter(), move |reporter| {
+        let writers = &mut disk.writers.threads.0;
+        writers.push(spawn("kestrel-write", reporter(), move |reporter| {
             write(&mut store, write_queue, wake_keeper, reporter);
-            closing::close(store, folder);
-        })?;
-        disk.spawn("kestrel-upkeep", reporter(), move |_| keep_up(&keeper, woken))?;
+            store.close();
+        })?);
+        writers.push(spawn("kestrel-upkeep", reporter(), move |_| keep_up(&keeper, woken))?);
         disk.spawn("kestrel-serve", reporter(), move |reporter| {
             for query in query_queue {
                 steps::serve(&mut for_peers, &*compute, query, &mut archive, reporter);
@@ -127,7 +130,7 @@ impl DiskThreads {
         let hurry = awaited || !is_mid_block(&write);
         let _ = self.writes.send(write);
         if hurry {
-            self.threads.0[0].thread().unpark();
+            self.writers.threads.0[0].thread().unpark();
         }
     }
 
