@@ -25,6 +25,15 @@ pub enum Error {
          config; otherwise {MEND}"
     )]
     DamagedBlock(BlockRef),
+    #[error(
+        "the disk has no room for a second copy of the data folder, which is unchanged: free as much \
+         space as the folder takes and 100 MB more, and migrate again"
+    )]
+    NoRoom,
+    #[error(
+        "the copy that an earlier try had left was damaged, and has been removed: migrate again"
+    )]
+    DamagedCopy,
 }
 
 /// Adds the path to an error of the operating system.

@@ -70,7 +70,8 @@ impl Migration {
             let switch = Switch::prepare(disk, folder, state.signing.sequence)?;
             let damaged_forks = match switch.has_begun()? {
                 true => Vec::new(),
-                false => copy::copy(self, &old, &state, &switch.staging, progress)?,
+                false => copy::copy(self, &old, &state, &switch.staging, progress)
+                    .map_err(|error| switch.give_up(error))?,
             };
             switch.finish()?;
             report = Some(Report { format: old.format, root: state.root(), damaged_forks });

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use kestrel_store::Disk;
 
-use crate::error::{At, Result};
+use crate::error::{At, Error, Result};
 use crate::files::{list, remove_from};
 use crate::old::{self, IDENTITY};
 
@@ -32,6 +32,23 @@ impl<'a> Switch<'a> {
             remove_from(disk, folder, |it| is_new(it) || it.starts_with(STAGING))?;
         }
         Ok(Self { disk, folder, staging: folder.join(name) })
+    }
+
+    /// Removes a copy that cannot go on after `error`, or that has filled the disk on which the old release must run.
+    pub fn give_up(&self, error: Error) -> Error {
+        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+
+        use kestrel_store::Error::{Io, LostIdentity, NeedsRecovery};
+        let error = match error {
+            Error::Store(Io { cause, .. })
+                if [StorageFull, QuotaExceeded].contains(&cause.kind()) =>
+            {
+                Error::NoRoom
+            }
+            Error::Store(NeedsRecovery(_) | LostIdentity(_)) => Error::DamagedCopy,
+            error => return error,
+        };
+        remove_from(self.disk, self.folder, |name| name.starts_with(STAGING)).err().unwrap_or(error)
     }
 
     pub fn has_begun(&self) -> Result<bool> {

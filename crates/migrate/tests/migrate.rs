@@ -201,7 +201,8 @@ fn a_disk_that_fills_leaves_the_old_folder_until_there_is_room() {
     let old = Old::unpack("format-6", KEEPER);
     let disk = old.disk();
     disk.machine().capacity = Some(old.image.bytes_under(DATA.as_ref()) + 1_500_000);
-    assert!(old.migrate(&disk).is_err());
+    assert!(matches!(old.migrate(&disk), Err(Error::NoRoom)));
+    assert_eq!(disk.machine().image.files(), old.image.files());
     old.assert_unchanged(&disk);
     disk.machine().capacity = None;
     old.migrate(&disk).unwrap();
