@@ -136,7 +136,7 @@ impl Circle {
     }
 
     /// Notes that `from` has pushed a shred that was of use.
-    pub(crate) fn note_push(&mut self, now: Time, from: ValidatorIndex) {
+    pub(super) fn note_push(&mut self, now: Time, from: ValidatorIndex) {
         self.partners.iter_mut().filter(|it| it.index == from).for_each(|it| it.helped_at = now);
     }
 

@@ -23,6 +23,7 @@ use self::statuses::Statuses;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
+use crate::time::Time;
 use crate::wire::status::Status;
 
 #[derive(Default)]
@@ -45,6 +46,12 @@ impl Partners {
         self.statuses.note_status(env.now, status);
         self.pushes.handle_status(env, &mut out.rng, from, round_trip, status);
         true
+    }
+
+    /// Notes that `from` has pushed a shred that was of use.
+    pub(crate) fn note_push(&mut self, now: Time, from: ValidatorIndex, datagram_len: usize) {
+        self.circle.note_push(now, from);
+        self.statuses.note_push(datagram_len);
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {

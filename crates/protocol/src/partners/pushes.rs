@@ -209,7 +209,7 @@ impl Pushes {
             self.shrink_to((blocks * block_bytes as f64) as usize);
         }
         let slot = env.schedule().running(env.now).unwrap_or_default();
-        let rate = pace::common_link(&env.cluster, slot).min(env.link_rate).times(0.5);
+        let rate = pace::common_link(&env.cluster, slot).min(out.link_rate(env)).times(0.5);
         while let Some(index) = self.next_ward(env) {
             let is_ahead = self.pace.backlog(env.now) > BURST + env.lateness;
             self.send_at = is_ahead

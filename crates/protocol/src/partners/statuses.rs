@@ -9,16 +9,17 @@ use kestrel_shred::Slot;
 
 use super::circle::{Circle, Partner};
 use super::echo::{self, MISSED_ECHOES};
+use crate::gauge::left_beside;
 use crate::ingest::assembly::{Assembly, SetState, Stage};
 use crate::io::counters::Counter;
 use crate::io::env::Env;
-use crate::io::outputs::Outputs;
+use crate::io::outputs::{IP_UDP_BYTES, Outputs};
 use crate::policy::{PROMISED_WITHIN, SEND_BY};
 use crate::rate_limiter::Rate;
 use crate::relay::Relay;
 use crate::relay::maps::RelayMaps;
 use crate::time::{Time, ms};
-use crate::tree::pace;
+use crate::tree::pace::USABLE_SHARE;
 use crate::wire::message::Message;
 use crate::wire::status::{BlockStatus, Need, Status};
 
@@ -35,6 +36,8 @@ pub(crate) struct Statuses {
     busy_since: Time,
     /// Until when a ward's word shows that the cluster is not idle.
     roused_until: Time,
+    /// The bytes that the node had received by the last status, and has been pushed since.
+    counted_bytes: u64,
 }
 
 impl Statuses {
@@ -55,6 +58,11 @@ impl Statuses {
         if !status.blocks.is_empty() {
             self.roused_until = now + PROMISED_WITHIN;
         }
+    }
+
+    /// Notes a useful push, which has used the spare rate and so has not lowered it.
+    pub(super) fn note_push(&mut self, datagram_len: usize) {
+        self.counted_bytes += (datagram_len + IP_UDP_BYTES) as u64;
     }
 
     /// Notes that the first shred of a set has come.
@@ -80,6 +88,12 @@ impl Statuses {
                 if is_open { PROMISED_WITHIN } else { STATUS_PERIOD * (MISSED_ECHOES + 1) };
             env.now < assembly.fed_by_tree(slot) + patience
         }));
+        let received = out.gauge.traffic.received;
+        let others = received.saturating_sub(std::mem::replace(&mut self.counted_bytes, received));
+        let spare = left_beside(
+            out.link_rate(env).times(USABLE_SHARE),
+            Rate::of(others, env.now - self.sent_at),
+        );
         (self.sent_at, self.is_busy) = (env.now, !arriving.is_empty());
 
         let mut leaders = BTreeSet::from_iter(arriving.into_iter().filter_map(|slot| {
@@ -96,7 +110,6 @@ impl Statuses {
             if env.now < it.helped_at + QUIET_PERIOD { circle.partners().len() as u64 } else { 1 }
         };
         let weights: u64 = circle.partners().iter().map(weight).sum();
-        let spare = spare_rate(env);
         let mut send = |to, rivals: usize, mbit: u64| {
             (status.rivals, status.spare_mbit) =
                 (rivals as u8, mbit.try_into().unwrap_or(u16::MAX));
@@ -137,12 +150,6 @@ fn status(env: &Env, assembly: &Assembly) -> Status {
     let unopened = Some(running.map_or(Slot(0), Slot::next)).filter(|&it| env.awaits_opening(it));
     let until = unopened.unwrap_or_else(|| schedule.upcoming(env.now, PROMISED_WITHIN).end);
     Status { until, blocks, ..Status::default() }
-}
-
-/// What this node's link has left for pushes.
-fn spare_rate(env: &Env) -> Rate {
-    pace::spare_rate(&env.cluster, env.schedule().running(env.now).unwrap_or_default())
-        .min(env.link_rate.times(pace::USABLE_SHARE))
 }
 
 fn open_block(assembly: &Assembly, slot: Slot) -> BlockStatus {

@@ -238,7 +238,7 @@ impl Protocol {
             self.following.upstreams.note_heard(&self.env, from, self.env.now);
         }
         if route == Route::Push && is_useful {
-            self.partners.circle.note_push(self.env.now, from);
+            self.partners.note_push(self.env.now, from, packet.wire_len());
         }
         if route == Route::Repair && is_useful {
             self.repair.got_shred(&self.env, &self.out, from, header);

@@ -96,7 +96,9 @@ impl Laps {
         while let Some(lap) = self.queues.iter().position(|queue| !queue.is_empty()) {
             // A later lap may run less far ahead of the pace, and so yields to the earlier laps of the leader's other slots.
             let burst = REVIEW_PERIOD * (1 + LAPS - lap) as u32 / 2;
-            if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
+            let must_yield = out.has_nothing_spare_until(env);
+            if let Some(go_on) = must_yield.or_else(|| out.link_busy_until(env, Priority::OwnBlock))
+            {
                 self.is_behind = true;
                 return Some(go_on);
             } else if !pace.admit(env.now, time_per_shred, burst + env.lateness) {
