@@ -39,8 +39,10 @@ pub struct Settings {
     /// Whether partners and an echo make up for the first wave, in place of acknowledgements and of later waves to single
     /// members. All nodes must agree on it.
     ///
-    /// It mends a sudden failure sooner and takes about a tenth fewer bytes. It is off because it has yet to be compared
-    /// with later waves under attack and on full links. Turn it on only to make that comparison.
+    /// In the simulator it takes about a tenth fewer bytes, mends a sudden failure sooner and copes better with full
+    /// links. It is off because it has not been through every suite or run on real machines, `kestrel plan` does not
+    /// model it, and a node that cannot send gets only the first wave. Turn it on for a trial, above all where links are
+    /// nearly full. See `docs/partners.md` and `journal/recovery.md`.
     pub partners: bool,
     /// Whether nodes acknowledge blocks. Turning it off shows what happens when every
     /// acknowledgement is lost: all the later waves are sent to everyone.

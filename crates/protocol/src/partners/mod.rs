@@ -22,7 +22,6 @@ use self::pushes::Pushes;
 use self::statuses::Statuses;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
-use crate::io::outputs::Outputs;
 use crate::time::Time;
 use crate::wire::status::Status;
 
@@ -38,13 +37,12 @@ impl Partners {
     pub(crate) fn handle_status(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
         from: ValidatorIndex,
         status: &Status,
     ) -> bool {
         let Some(round_trip) = self.circle.note_status(env.now, from) else { return false };
         self.statuses.note_status(env.now, status);
-        self.pushes.handle_status(env, &mut out.rng, from, round_trip, status);
+        self.pushes.handle_status(env, from, round_trip, status);
         true
     }
 

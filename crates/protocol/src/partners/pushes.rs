@@ -57,20 +57,19 @@ struct Push {
     /// What is left of the present round, and how many shreds all rounds have had.
     owed: usize,
     granted: usize,
-    /// The indices that the ward had, and the last one that was tried.
+    /// The indices that the ward had, and those that the present round has sent.
     held: ShredBitmap,
-    index: usize,
+    sent: ShredBitmap,
 }
 
 impl Push {
     /// Begins a round, unless the ward has had enough to rebuild the set twice over. Each round is larger by all
     /// the earlier ones, so that a run of losses cannot take many.
-    fn begin_round(&mut self, rng: &mut fastrand::Rng, set: &CodedSet, need: Need, rivals: u8) {
+    fn begin_round(&mut self, set: &CodedSet, need: Need, rivals: u8) {
         let shape = set.header().shape;
         let mut wanted = need.of(shape) as f64 * SENT_FOR_ONE_LACKING;
         if self.granted == 0 {
             wanted /= (u64::from(rivals) + 1).min(MOST_PARTS) as f64;
-            self.index = rng.usize(..shape.total());
         }
         if need.held.is_none() {
             wanted *= shape.total() as f64 / (shape.recovery() + need.of(shape)) as f64;
@@ -78,14 +77,20 @@ impl Push {
         let most = 2 * shape.data().max(shape.recovery());
         self.owed = (wanted as usize + EXTRA_SHREDS + self.granted).min(most - self.granted);
         self.granted += self.owed;
+        self.sent = ShredBitmap::default();
     }
 
-    fn next_shred(&mut self, now: Time, set: &CodedSet) -> VerifiedShred {
-        let total = set.header().shape.total();
-        let mut indices = (1..=total).map(|step| (self.index + step) % total);
-        self.index = indices.find(|&it| !self.held.contains(it as u8)).unwrap_or(self.index);
+    /// Draws an index at random. Partners that went through the indices in order would catch up with each other, and
+    /// then all send the same ones.
+    fn next_shred(&mut self, now: Time, rng: &mut fastrand::Rng, set: &CodedSet) -> VerifiedShred {
+        let shape = set.header().shape;
+        let unsent =
+            || shape.indices().filter(|&it| !self.held.contains(it) && !self.sent.contains(it));
+        let index = unsent().nth(rng.usize(..unsent().count().max(1)));
+        let index = index.unwrap_or_else(|| rng.usize(..shape.total()) as u8);
+        self.sent.insert(index);
         (self.owed, self.since) = (self.owed - 1, now);
-        set.shred(self.index as u8)
+        set.shred(index)
     }
 }
 
@@ -115,10 +120,16 @@ impl Ward {
         });
     }
 
-    fn next_body(&mut self, now: Time, kept: &BTreeMap<Place, Kept>) -> Option<Body> {
+    fn next_body(
+        &mut self,
+        now: Time,
+        rng: &mut fastrand::Rng,
+        kept: &BTreeMap<Place, Kept>,
+    ) -> Option<Body> {
         let (leader, mut places) = self.rounds.pop_front()?;
         let push = self.pushes.get_mut(&places[0])?;
-        let body = Body::Shred(Route::Push, push.next_shred(now, &kept[&places[0]].set).into());
+        let body =
+            Body::Shred(Route::Push, push.next_shred(now, rng, &kept[&places[0]].set).into());
         places.pop_front_if(|_| push.owed == 0);
         self.rounds.extend((!places.is_empty()).then_some((leader, places)));
         let rate = Rate::mbit(self.spare_mbit.into());
@@ -167,7 +178,6 @@ impl Pushes {
     pub(super) fn handle_status(
         &mut self,
         env: &Env,
-        rng: &mut fastrand::Rng,
         from: ValidatorIndex,
         round_trip: Duration,
         status: &Status,
@@ -183,7 +193,7 @@ impl Pushes {
             let Kept { set, leader, .. } = &self.kept[&place];
             push.held = need.held.unwrap_or(push.held);
             if need.shreds > 0 && push.owed == 0 && env.now >= push.since + round_trip + GRACE {
-                push.begin_round(rng, set, need, status.rivals);
+                push.begin_round(set, need, status.rivals);
                 match ward.rounds.iter_mut().find(|(it, _)| it == leader) {
                     Some((_, places)) => places.push_back(place),
                     None => ward.rounds.push_back((*leader, [place].into())),
@@ -219,8 +229,10 @@ impl Pushes {
                 return;
             }
             self.served = Some(index);
-            if let Some(body) =
-                self.wards.get_mut(&index).and_then(|it| it.next_body(env.now, &self.kept))
+            if let Some(body) = self
+                .wards
+                .get_mut(&index)
+                .and_then(|it| it.next_body(env.now, &mut out.rng, &self.kept))
             {
                 self.pace.charge(env.now, rate.time_for(body.wire_len() + IP_UDP_BYTES));
                 out.send_bulk(env, index, body);

@@ -57,7 +57,7 @@ impl Protocol {
             Message::Ack(slot, ack) => self.leader.handle_ack(env, from, slot, ack)?,
             Message::Status(status) => {
                 let is_echo = self.leader.handle_status(env.now, from, &status);
-                let is_from_ward = self.partners.handle_status(env, out, from, &status);
+                let is_from_ward = self.partners.handle_status(env, from, &status);
                 (is_echo || is_from_ward).then_some(()).ok_or(DropReason::Unsolicited)?;
             }
             Message::RelayMap(part) => {
