@@ -10,7 +10,7 @@ unresolved neighbour, so two can fill the buffer. A traffic-control queue for on
 | A socket for each peer. | It takes 2,000 descriptors, and ends batching across peers. Not built. |
 | A second socket for peers that have not been heard lately. | A host that has just died has been heard lately, and so has a slow one. Not built. |
 | Replace a socket that stays full for some time. | Every peer would wait that long for each bufferful. Not built. |
-| Replace every full socket at once. | It is the simplest, but loses backpressure from a slow uplink, and the warning about one. It is commit FIRST. |
+| Replace every full socket at once. | It is the simplest, but loses backpressure from a slow uplink, and the warning about one. It is commit `b97e1b46`. |
 | **Replace it at once, unless the link is seen to be full.** | The link is full if nothing has left the fresh socket, its datagrams are not nearly all for one peer, and the older sockets are draining. |
 
 The table gives the pairs of block and healthy node that were on time. Each cell is one run of real processes in network namespaces, on a busy machine.
@@ -24,6 +24,7 @@ The first row has 30 nodes, and the others 6, with the default buffer at the lea
 | uplink of 100 Mbit/s, declared as 1,000; 1.5 MB | 60 of 60, with a warning | 56, with none | 60, with a warning |
 | packets that this uplink's queue dropped | 0 | 33,488 | 5,203 |
 
+With 6 dead hosts of 60, the winner had all 1,296 pairs on time.
 A first version of the winner watched only the latest socket that it had given up. That may stand behind older ones and so seem stuck, and the uplink's queue dropped 11,250.
 
 ## Sharing the port
