@@ -54,7 +54,7 @@ Only the chosen side of each was built. The others were rejected by argument, an
   ones still do not, so a full disk is noticed at once. The gain was not timed by itself on a quiet machine.
 - **A start did not advance `head`.** It confirmed the tail's blocks, and a sector that was zeroed later then passed for a torn write. Seed 77 of the random fault test found it.
 - **The reserve was lost in three ways.** A seal moved only its smallest part to the next segment. A restart forgot how large blocks are. Signed slots and notes, which the old store overwrote in place, used it up.
-- **A start failed on a full disk** if it had to record a torn block (bug 343), and failed for one bad read beside a bad sector (explorer seeds 168 and 269).
+- **A start failed on a full disk** if it had to record a torn block (bug 343). The first fix let a checkpoint overtake that record (bug 348). A start also failed for one bad read beside a bad sector (explorer seeds 168 and 269).
 - **A reader without the lock** failed when the node merged the index under it (bug 346).
 
 ## What remains

@@ -120,6 +120,20 @@ impl Error {
     }
 }
 
+impl Error {
+    /// A start cannot tell a failed read that will pass from two bad sectors, so it names the way out of those.
+    pub(crate) fn advising_recovery(self) -> Self {
+        match self {
+            Self::Io { path, cause } if cause.kind() != io::ErrorKind::PermissionDenied => {
+                let advice =
+                    format!("{cause}; if the drive works and this lasts, run `kestrel recover`");
+                Self::Io { path, cause: io::Error::new(cause.kind(), advice).into() }
+            }
+            other => other,
+        }
+    }
+}
+
 /// Adds the path to an error of the operating system.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T>;

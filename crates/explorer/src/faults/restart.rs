@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use kestrel_node::{Start, StartError};
 use kestrel_shred::Slot;
-use kestrel_store::Error::{LostIdentity, NeedsRecovery};
+use kestrel_store::Error::{Io, LostIdentity, NeedsRecovery};
 use kestrel_testkit::Image;
 
 use super::{draw_end, fail_one_read, wait_until};
@@ -223,7 +223,10 @@ pub async fn boot(world: &Rc<World>, node: usize) {
         world.note(node, Weight::Fault, format!("does not start: {error}"));
         let is_disk_troubled = now < member.model.borrow().disk_excused_until;
         let needs_operator = matches!(error, StartError::Store(NeedsRecovery(_) | LostIdentity(_)));
-        if needs_operator && !member.model.borrow().stored.ruined_files.is_empty() {
+        let ruined = member.model.borrow().stored.ruined_files.clone();
+        let names_ruin =
+            matches!(&error, StartError::Store(Io { path, .. }) if ruined.contains(path));
+        if names_ruin || needs_operator && !ruined.is_empty() {
             recover(world, node);
         } else if needs_operator || !is_disk_troubled {
             world.judge(node, Err(Failure { kind: "does not start", detail: error.to_string() }));
@@ -239,7 +242,11 @@ fn recover(world: &World, node: usize) {
     copy.disk.machine().random = disk.machine().random.fork();
     let ruined = std::mem::take(&mut member.model.borrow_mut().stored.ruined_files);
     let failure = match copy.recover() {
-        Err(LostIdentity(path)) if ruined.contains(&path) => return empty_disk(world, node),
+        Err(LostIdentity(path) | Io { path, .. })
+            if path.ends_with("identity") && ruined.contains(&path) =>
+        {
+            return empty_disk(world, node);
+        }
         Err(error) => Some(error.to_string()),
         Ok(report) => {
             world.note(

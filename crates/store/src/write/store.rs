@@ -55,7 +55,8 @@ impl Store {
         if folder.identity.cluster != cluster {
             return Err(Error::OtherCluster { found: folder.identity.cluster, expected: cluster });
         }
-        let Replayed { shared, end, sealed, tail, torn } = Replayed::read(folder.clone())?;
+        let Replayed { shared, end, sealed, tail, torn } =
+            Replayed::read(folder.clone()).map_err(Error::advising_recovery)?;
         let mut reader = Reader::new(shared.clone());
         let recovered = reader.recovered()?;
 
