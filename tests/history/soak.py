@@ -415,6 +415,9 @@ def main(options, stack):
             link.symlink_to(archive)
         nodes.append(Node(link.parent, archive if server else link, options.limit_bytes))
         stack.callback(nodes[-1].kill)
+    nothing_is_final = pb.SetRootRequest(last=True)
+    for node in nodes:
+        wait_for(lambda: attempt(lambda: node.api.SetRoot(nothing_is_final, 5)), "a node to start")
     wait_for(lambda: all((it := node.status()) and it.ready for node in nodes), "ready nodes")
 
     ledger, done = Ledger(nodes, options.block_bytes), threading.Event()

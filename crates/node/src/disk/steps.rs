@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{Compute, Precedence, Query, ValidatorIndex, Write};
+use kestrel_shred::{SetId, Slot};
 use kestrel_store::{Download, Plan, Presence, Reader, Scrubber, Store};
 
 use crate::disk::reporter::{DiskResult, Reporter};
@@ -44,8 +45,8 @@ pub(crate) const DOWNLOADS_AT_ONCE: usize = 24;
 /// The queues of the threads that call the archive for peers.
 pub(crate) struct ArchiveQueues {
     queries: Sender<Query>,
-    /// The peers of the latest queries in that queue, oldest first.
-    peers: VecDeque<ValidatorIndex>,
+    /// The peers of the latest queries in that queue, oldest first, and the sets that they ask for.
+    peers: VecDeque<(ValidatorIndex, Option<(Slot, SetId)>)>,
     downloads: Sender<Download>,
 }
 
@@ -58,11 +59,13 @@ impl ArchiveQueues {
     fn hold(&mut self, query: Query) -> Option<Query> {
         let (peer, places) = (query.peer(), archive_places(query.precedence()).0);
         self.peers.drain(..self.peers.len() - self.queries.len());
-        let of_peer = self.peers.iter().filter(|&&it| it == peer).count();
-        if self.peers.len() >= places || of_peer >= MAX_ARCHIVE_QUERIES_PER_PEER {
+        let of_peer = self.peers.iter().filter(|it| it.0 == peer).count();
+        let set = query.asked_set();
+        let is_repeat = set.is_some() && self.peers.contains(&(peer, set));
+        if is_repeat || self.peers.len() >= places || of_peer >= MAX_ARCHIVE_QUERIES_PER_PEER {
             return Some(query);
         }
-        self.peers.push_back(peer);
+        self.peers.push_back((peer, set));
         self.queries.try_send(query).err().map(|refused| refused.into_inner())
     }
 }
@@ -115,9 +118,9 @@ pub(crate) fn serve(
 fn plan(reader: &Reader, query: &Query) -> Plan {
     let share = archive_places(query.precedence()).1;
     match (query.asked_set(), query.asked_headers(), query.block_slot()) {
-        (Some((slot, set)), ..) => reader.plan_for_set(slot, Some(set), share),
-        (_, Some(slots), _) => reader.plan_for_headers(*slots.end(), share),
-        (.., Some(slot)) => reader.plan_for_set(slot, None, share),
+        (Some((slot, set)), ..) => reader.plan_for_set(slot, Some(set), query.peer(), share),
+        (_, Some(slots), _) => reader.plan_for_headers(*slots.end(), query.peer(), share),
+        (.., Some(slot)) => reader.plan_for_set(slot, None, query.peer(), share),
         _ => Plan::default(),
     }
 }
@@ -135,7 +138,11 @@ pub(crate) fn serve_archived(
     query: Query,
     reporter: &Reporter,
 ) {
-    reporter.report(DiskResult::Answered(query.answer(&mut reader.with_archived(), compute)));
+    // A download of its own would hold up all the other queries, until their chunks were gone too. A peer
+    // asks again for sets and headers.
+    let is_repeated = query.asked_set().is_some() || query.asked_headers().is_some();
+    let mut store = if is_repeated { reader.with_planned() } else { reader.with_archived() };
+    reporter.report(DiskResult::Answered(query.answer(&mut store, compute)));
     reporter.report_damage(reader);
 }
 

@@ -79,6 +79,18 @@ async fn grow(nodes: &[Node], chain: &mut Vec<BlockRef>, len: usize) -> Result<(
     Ok(())
 }
 
+/// The size of the files in `dir`, without the blank pages at their ends. Any of them may be removed meanwhile.
+fn written_bytes(dir: &std::path::Path) -> u64 {
+    let mut files = Vec::from_iter(std::fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()));
+    // The newest is read first, so that bytes which come and bytes which go meanwhile do not add up.
+    files.sort();
+    let pages =
+        files.iter().rev().flat_map(std::fs::read).map(|bytes| {
+            bytes.chunks(4096).rev().skip_while(|&page| page == [0; 4096]).count() as u64
+        });
+    pages.sum::<u64>() * 4096
+}
+
 async fn wait_for(node: &Node, holds: impl Fn(HistoryStats) -> bool) -> Result<(), Error> {
     while !holds(node.stats().await?.history) {
         pause().await;
@@ -257,19 +269,19 @@ fn a_node_that_is_further_behind_than_its_disk_holds_catches_up_within_its_limit
         config.history = Some(History { archive: archive.clone(), local_limit_bytes: limit });
         archive.set(Health::Down);
         let late = Node::start(config).unwrap();
-        let within_limit = async || {
-            let bytes = late.stats().await.unwrap().history.local_bytes;
+        let within_limit = || {
+            let bytes = written_bytes(&rig.config(1).data_dir.join("segments"));
             assert!(bytes <= limit, "{bytes} bytes are on the disk");
         };
         late.set_root(chain[23]).await?;
         wait_for(&late, |history| history.local_bytes > limit / 2).await?;
         let errors = late.stats().await?.history.archive.errors;
         wait_for(&late, |history| history.archive.errors > errors + 1).await?;
-        within_limit().await;
+        within_limit();
 
         archive.set(Health::Up);
         while late.status().await?.root != Some(chain[23]) {
-            within_limit().await;
+            within_limit();
             pause().await;
         }
         assert!(read(&late, chain[0]).await? == contents(LEN, 0));

@@ -1,11 +1,12 @@
 //! The parts of objects that have lately been downloaded, or are about to be.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use kestrel_protocol::ValidatorIndex;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::archive::object::{Manifests, ObjectId};
@@ -61,14 +62,20 @@ pub enum Content {
     Table(Arc<Manifests>),
 }
 
-/// Oldest first.
 #[derive(Debug, Default)]
-pub struct Downloads(Mutex<VecDeque<Entry>>);
+pub struct Downloads {
+    /// Oldest first.
+    kept: Mutex<VecDeque<Entry>>,
+    /// The peers that have lately wanted a place, and when each last did.
+    askers: Mutex<BTreeMap<ValidatorIndex, Instant>>,
+}
 
 #[derive(Debug)]
 struct Entry {
     part: Part,
     since: Instant,
+    /// The peer for which it was planned.
+    peer: Option<ValidatorIndex>,
     /// How many of its bytes have been read.
     used: u64,
     /// This is locked during the download, so that there is only one however many want it.
@@ -89,7 +96,12 @@ impl Downloads {
         self.take(now, part, 0).is_some()
     }
 
-    /// The same, for a caller that reads so many `bytes` of it.
+    /// Whether the part has a place, and so is here or is about to be.
+    pub fn expects(&self, now: Instant, part: &Part) -> bool {
+        self.fresh(now).iter().any(|entry| entry.part == *part)
+    }
+
+    /// The part if it is here, for a caller that reads so many `bytes` of it.
     pub fn take(&self, now: Instant, part: &Part, bytes: u64) -> Option<Content> {
         let mut kept = self.fresh(now);
         let entry = kept.iter_mut().find(|entry| entry.part == *part)?;
@@ -118,16 +130,28 @@ impl Downloads {
         }
     }
 
-    /// Makes a place for a part, unless that would leave more than `most_bytes` awaited. Returns whether
-    /// the place is new, if it has one.
-    pub fn reserve(&self, now: Instant, part: &Part, most_bytes: u64) -> Option<bool> {
+    /// Makes a place for a part, unless that would leave more than `most_bytes` awaited, or `peer`
+    /// has its equal share of that. Returns whether the place is new, if it has one.
+    pub fn reserve(
+        &self,
+        now: Instant,
+        part: &Part,
+        peer: ValidatorIndex,
+        most_bytes: u64,
+    ) -> Option<bool> {
         let mut kept = self.fresh(now);
         if kept.iter().any(|entry| entry.part == *part) {
             return Some(false);
         }
-        let awaited = kept.iter().filter(|it| it.is_awaited(now)).map(|it| it.part.weight());
-        (awaited.sum::<u64>() + part.weight() <= most_bytes).then_some(())?;
-        Self::place(&mut kept, now, part);
+        let mut askers = self.askers.lock();
+        askers.retain(|_, at| now < *at + ASKS_AGAIN_WITHIN);
+        askers.insert(peer, now);
+        let awaited = kept.iter().filter(|it| it.is_awaited(now));
+        let all: u64 = awaited.clone().map(|it| it.part.weight()).sum();
+        let own: u64 = awaited.filter(|it| it.peer == Some(peer)).map(|it| it.part.weight()).sum();
+        let share = (most_bytes / askers.len() as u64).max(2 * CHUNK_BYTES);
+        (all + part.weight() <= most_bytes && own + part.weight() <= share).then_some(())?;
+        Self::place(&mut kept, now, part).peer = Some(peer);
         Some(true)
     }
 
@@ -137,7 +161,7 @@ impl Downloads {
     }
 
     fn fresh(&self, now: Instant) -> MutexGuard<'_, VecDeque<Entry>> {
-        let mut kept = self.0.lock();
+        let mut kept = self.kept.lock();
         while kept.pop_front_if(|entry| now >= entry.since + LIFETIME).is_some() {}
         kept
     }
@@ -155,7 +179,13 @@ impl Downloads {
         while let Some(oldest) = kept.pop_front_if(|_| bytes > KEPT_BYTES) {
             bytes -= oldest.part.weight();
         }
-        kept.push_back(Entry { part: part.clone(), since: now, used: 0, content: Arc::default() });
+        kept.push_back(Entry {
+            part: part.clone(),
+            since: now,
+            peer: None,
+            used: 0,
+            content: Arc::default(),
+        });
         kept.back_mut().expect("one has just been added")
     }
 }

@@ -17,14 +17,23 @@ use crate::io::archive::Archive;
 use crate::read::reader::Reader;
 use crate::read::shared::Shared;
 
+/// What a reader waits for. All but the first are for peers, which ask for a set at a time, and so read whole
+/// chunks that are kept.
+#[derive(Debug)]
+pub(super) enum Patience {
+    ExactRanges,
+    Nothing,
+    PlannedDownloads,
+    /// So many more downloads, planned or not.
+    Downloads(AtomicUsize),
+}
+
 /// The segments of the folder, and behind them those of the archive.
 #[derive(Debug)]
 pub(super) struct Tiers {
     pub shared: Arc<Shared>,
     pub link: Arc<ArchiveLink>,
-    /// For a peer, which asks for a set at a time: how many more downloads it may wait for. They are of
-    /// whole chunks, which are kept. Without this, just the range that is asked for is read.
-    waits: Option<AtomicUsize>,
+    patience: Patience,
 }
 
 impl Tiers {
@@ -44,11 +53,19 @@ impl Tiers {
         if let Some(kept) = self.link.downloads.take(self.shared.folder.disk.now(), part, bytes) {
             return Ok(kept);
         }
-        let spend =
-            |waits: &AtomicUsize| waits.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1));
-        match self.waits.as_ref().map(spend) {
-            Some(Err(_)) => Err(Error::Archive(Arc::new(std::io::ErrorKind::WouldBlock.into()))),
-            _ => self.download(part, bytes),
+        let may_wait = match &self.patience {
+            Patience::ExactRanges => true,
+            Patience::Nothing => false,
+            Patience::PlannedDownloads => {
+                self.link.downloads.expects(self.shared.folder.disk.now(), part)
+            }
+            Patience::Downloads(left) => {
+                left.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok()
+            }
+        };
+        match may_wait {
+            true => self.download(part, bytes),
+            false => Err(Error::Archive(Arc::new(std::io::ErrorKind::WouldBlock.into()))),
         }
     }
 
@@ -86,10 +103,12 @@ impl Source for Tiers {
         }
         let Some(object) = Object::find(&self.shared, segment)? else { return local };
         let range = range.start..range.end.min(object.id.len.into());
-        match self.waits {
+        match self.patience {
             _ if range.is_empty() => Ok(Bytes::new()),
-            Some(_) => self.read_chunks(&object, range),
-            None => self.link.visit()?.read(Note::latest(&self.shared), object.id, range),
+            Patience::ExactRanges => {
+                self.link.visit()?.read(Note::latest(&self.shared), object.id, range)
+            }
+            _ => self.read_chunks(&object, range),
         }
     }
 
@@ -119,20 +138,20 @@ impl Reader {
         self.shared.archive.get_or_init(link).clone()
     }
 
-    pub(super) fn tiers(&self, waits: Option<usize>) -> Option<Tiers> {
+    pub(super) fn tiers(&self, patience: Patience) -> Option<Tiers> {
         let (shared, link) = (self.shared.clone(), self.shared.archive.get()?.clone());
-        Some(Tiers { shared, link, waits: waits.map(AtomicUsize::new) })
+        Some(Tiers { shared, link, patience })
     }
 
-    pub(super) fn with_tiers(&self, waits: Option<usize>) -> Self {
+    pub(super) fn with_tiers(&self, patience: Patience) -> Self {
         let with = |tiers| Self { source: Arc::new(tiers), ..self.clone() };
-        self.tiers(waits).map_or_else(|| self.clone(), with)
+        self.tiers(patience).map_or_else(|| self.clone(), with)
     }
 
     /// A reader that reads from the archive what this one calls [`Error::Archived`], if the store has been
     /// given one. That may be slow, so use it on a thread that nothing urgent depends on.
     pub fn with_archive(&self) -> Self {
-        self.with_tiers(None)
+        self.with_tiers(Patience::ExactRanges)
     }
 
     /// Every rooted block before this slot has moved to the archive, but for those that have been filled in

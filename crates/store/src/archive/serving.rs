@@ -4,10 +4,11 @@
 //! backwards, and then fetches the blocks forwards. So each of its queries plans a few [`Download`]s, which
 //! other threads make side by side. Planning never waits for the archive.
 
+use kestrel_protocol::ValidatorIndex;
 use kestrel_shred::{SetId, Slot};
 
 use crate::archive::downloads::{CHUNK_BYTES, KEPT_BYTES, Part};
-use crate::archive::reading::Tiers;
+use crate::archive::reading::{Patience, Tiers};
 use crate::error::{Error, Result};
 use crate::format::record::{Link, StoredSet};
 use crate::read::lookup::Want;
@@ -55,6 +56,7 @@ struct Planner {
     reader: Reader,
     /// A place is made only while the downloads that nobody has used yet take less than this.
     most_bytes: u64,
+    peer: ValidatorIndex,
     plan: Plan,
 }
 
@@ -64,7 +66,9 @@ impl Planner {
         if downloads.has(now, &part) {
             return Presence::Here;
         }
-        let Some(is_new) = downloads.reserve(now, &part, most_bytes) else { return Presence::Busy };
+        let Some(is_new) = downloads.reserve(now, &part, self.peer, most_bytes) else {
+            return Presence::Busy;
+        };
         self.plan.downloads.extend(is_new.then_some(Download(part)));
         Presence::Coming
     }
@@ -129,8 +133,8 @@ impl Planner {
 impl Reader {
     /// Plans for a peer that asks for the headers from `slot` backwards. Nothing is planned for it while more
     /// than this `share` of the memory for downloads is taken.
-    pub fn plan_for_headers(&self, slot: Slot, share: f64) -> Plan {
-        self.plan(share, |planner| {
+    pub fn plan_for_headers(&self, slot: Slot, peer: ValidatorIndex, share: f64) -> Plan {
+        self.plan(peer, share, |planner| {
             if !planner.need(slot, |_| false)? {
                 return Ok(());
             }
@@ -140,8 +144,14 @@ impl Reader {
     }
 
     /// The same for one that asks for a set, or else for the last set of a block.
-    pub fn plan_for_set(&self, slot: Slot, id: Option<SetId>, share: f64) -> Plan {
-        self.plan(share, |planner| {
+    pub fn plan_for_set(
+        &self,
+        slot: Slot,
+        id: Option<SetId>,
+        peer: ValidatorIndex,
+        share: f64,
+    ) -> Plan {
+        self.plan(peer, share, |planner| {
             let is_asked = |set: &StoredSet| id.map_or(set.header.last, |id| set.header.id() == id);
             if !planner.need(slot, is_asked)? || id.is_none() {
                 return Ok(());
@@ -157,10 +167,15 @@ impl Reader {
         })
     }
 
-    fn plan(&self, share: f64, make: impl FnOnce(&mut Planner) -> Result<()>) -> Plan {
-        let Some(tiers) = self.tiers(Some(0)) else { return Plan::default() };
+    fn plan(
+        &self,
+        peer: ValidatorIndex,
+        share: f64,
+        make: impl FnOnce(&mut Planner) -> Result<()>,
+    ) -> Plan {
+        let Some(tiers) = self.tiers(Patience::Nothing) else { return Plan::default() };
         let (reader, most_bytes) = (self.with_downloaded(), (KEPT_BYTES as f64 * share) as u64);
-        let mut planner = Planner { tiers, reader, most_bytes, plan: Plan::default() };
+        let mut planner = Planner { tiers, reader, most_bytes, peer, plan: Plan::default() };
         // What cannot be planned cannot be read either, and the answer says so.
         let _ = make(&mut planner);
         planner.plan
@@ -168,16 +183,21 @@ impl Reader {
 
     /// Makes a planned download. If that fails, a query that waits for it tries again.
     pub fn download(&self, Download(part): Download) {
-        _ = self.tiers(None).map(|tiers| tiers.download(&part, 0));
+        _ = self.tiers(Patience::Nothing).map(|tiers| tiers.download(&part, 0));
     }
 
     /// A reader for peers that also has what has been downloaded. It never waits for the archive.
     pub fn with_downloaded(&self) -> Self {
-        self.with_tiers(Some(0))
+        self.with_tiers(Patience::Nothing)
     }
 
-    /// A reader for one query of a peer, which waits for a few downloads. So a small request cannot cause many.
+    /// The same, but it waits for the downloads that have been planned.
+    pub fn with_planned(&self) -> Self {
+        self.with_tiers(Patience::PlannedDownloads)
+    }
+
+    /// A reader for one query of a peer, which may also begin a few downloads. So a small request cannot cause many.
     pub fn with_archived(&self) -> Self {
-        self.with_tiers(Some(WAITS_PER_QUERY))
+        self.with_tiers(Patience::Downloads(WAITS_PER_QUERY.into()))
     }
 }

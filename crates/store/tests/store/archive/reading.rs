@@ -1,7 +1,7 @@
 //! Reading from the archive: no wrong byte, and few calls.
 
 use crc_fast::CrcAlgorithm;
-use kestrel_protocol::StoreReader;
+use kestrel_protocol::{StoreReader, ValidatorIndex};
 use kestrel_store::{Error, Plan, Presence};
 use kestrel_testkit::{ArchiveFault, FrailArchive, flipped};
 
@@ -70,6 +70,8 @@ fn an_archive_that_is_down_or_whose_drive_reads_nothing_is_not_taken_for_damage(
     assert!(rig.reader.take_damaged().is_empty());
 }
 
+const PEER: ValidatorIndex = ValidatorIndex(0);
+
 /// A store that has just started, and nearly all of whose blocks are archived in segments of 1 MiB.
 fn archived(blocks: &[Block]) -> Rig {
     let mut rig = Rig::on(Frail::new(), &FrailArchive::new(1), 16 << 20);
@@ -94,14 +96,14 @@ fn a_peer_that_traces_the_chain_and_then_fetches_it_seldom_waits_and_costs_one_d
     let blocks = chain(0..100, None, 3 * SET + 5);
     let (rig, mut waits) = (archived(&blocks), 0);
     for block in blocks.iter().rev().map(|block| block.info.block) {
-        waits += usize::from(follow(&rig, rig.reader.plan_for_headers(block.slot, 1.0)));
+        waits += usize::from(follow(&rig, rig.reader.plan_for_headers(block.slot, PEER, 1.0)));
         assert!(rig.reader.with_downloaded().header(block.slot, block.id.into()).is_some());
     }
     let gets = rig.archive.shelf().gets;
     assert!(gets <= rig.objects().len() && rig.archive.shelf().bytes_read < 100_000);
     for set in blocks.iter().flat_map(|block| block.sets.iter().rev()) {
         let (slot, id) = (set.header().slot, set.header().id());
-        waits += usize::from(follow(&rig, rig.reader.plan_for_set(slot, Some(id), 1.0)));
+        waits += usize::from(follow(&rig, rig.reader.plan_for_set(slot, Some(id), PEER, 1.0)));
         assert_eq!(rig.reader.with_downloaded().set(slot, id).as_ref(), Some(set));
     }
     let shelf = rig.archive.shelf();
@@ -117,7 +119,7 @@ fn what_peers_can_have_downloaded_is_bounded_for_each_query_and_in_time() {
         let plans = blocks
             .iter()
             .map(|it| it.info.block)
-            .map(|block| rig.reader.plan_for_set(block.slot, Some(block.id.into()), share));
+            .map(|block| rig.reader.plan_for_set(block.slot, Some(block.id.into()), PEER, share));
         let counts = Vec::from_iter(plans.map(|plan| (plan.downloads.len(), follow(&rig, plan)).0));
         assert!(counts.iter().all(|&count| count <= 10));
         std::mem::take(&mut rig.archive.shelf().bytes_read)
