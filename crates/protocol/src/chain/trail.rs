@@ -37,7 +37,7 @@ pub(crate) struct NamedRoot {
 pub(crate) struct Frontier {
     /// The blocks whose headers are needed.
     pub(crate) to_trace: Vec<(BlockRef, Time)>,
-    /// The blocks that will connect to the root once they are fetched, with their lengths.
+    /// The blocks that will connect to the root once they are fetched, each with the bytes from it to the next.
     pub(crate) to_fetch: Vec<(BlockRef, Time, u64)>,
 }
 
@@ -216,6 +216,8 @@ impl Trail {
                 will_connect.insert(block);
                 if !forks.holds(block) {
                     frontier.to_fetch.push((block, since, bytes));
+                } else if let Some((.., earlier)) = frontier.to_fetch.last_mut() {
+                    *earlier += bytes;
                 }
             } else if let Some(needed) = needs.filter(|&it| it != block && forks.may_be_rooted(it))
             {

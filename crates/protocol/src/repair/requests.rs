@@ -180,6 +180,8 @@ pub(super) struct Requests {
     pub(super) search: Search,
     pace: RateLimiter,
     holder: Option<Holder>,
+    /// The slot of the block that the root waits for. A busy peer's refusals must not make the requests for it rare.
+    pub(super) next_final: Option<Slot>,
     /// An estimate of the share of requested shreds that arrive, from peers that answer at all.
     delivery: f64,
 }
@@ -187,7 +189,15 @@ pub(super) struct Requests {
 impl Default for Requests {
     fn default() -> Self {
         let (attempts, peers, search, pace) = Default::default();
-        Self { attempts, peers, search, pace, holder: None, delivery: INITIAL_DELIVERY }
+        Self {
+            attempts,
+            peers,
+            search,
+            pace,
+            holder: None,
+            next_final: None,
+            delivery: INITIAL_DELIVERY,
+        }
     }
 }
 
@@ -271,6 +281,9 @@ impl Requests {
         let mut attempt =
             self.attempts.remove(&key).unwrap_or(Attempt { need, ..Attempt::default() });
         self.close(out, key, &mut attempt);
+        if self.next_final == Some(slot) {
+            attempt.failures = attempt.failures.min(EARLY_FAILURES);
+        }
 
         let mut asked = match &out.upstreams {
             Some(upstreams) if attempt.failures + attempt.refusals >= SETBACKS_BEFORE_SAMPLING => {

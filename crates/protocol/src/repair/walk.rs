@@ -283,6 +283,7 @@ impl<'a> Round<'a> {
     /// Traces the trail, and fetches at most so many of its oldest blocks (D8).
     fn follow(&mut self, trail: &mut Trail, most: usize) {
         let frontier = self.trace_trail(trail);
+        self.requests.next_final = trail.next_block().map(|block| block.slot);
         self.priority = Priority::Asked(Cover::Final);
         // Refused sets do not count against the window. Without a bound of its own, a busy peer would be asked
         // for so many blocks that it finished none.

@@ -118,9 +118,10 @@ impl Source for Tiers {
 
     fn manifest(&self, link: Link) -> Result<Option<Arc<Manifest>>> {
         Ok(match self.table_of(link)?.map(|part| self.content(&part, 0)).transpose()? {
-            Some(Content::Table(table)) => {
-                table.get(&(link.frame.offset, link.info.block)).cloned()
-            }
+            Some(Content::Table(table)) => table
+                .get(&(link.frame.offset, link.info.block))
+                .cloned()
+                .inspect(|it| self.shared.remember(link.frame, it)),
             _ => None,
         })
     }
