@@ -7,12 +7,14 @@
 pub(crate) mod flood_filter;
 pub(crate) mod link_watch;
 pub(crate) mod listener;
+mod load;
 mod message;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]
 mod os;
 pub(crate) mod outbox;
 pub(crate) mod resolver;
+mod sending;
 pub(crate) mod socket;
 
 pub use message::{BATCH, GsoBatch};

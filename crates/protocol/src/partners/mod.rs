@@ -22,7 +22,7 @@ use self::pushes::Pushes;
 use self::statuses::Statuses;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
-use crate::io::outputs::Outputs;
+use crate::time::Time;
 use crate::wire::status::Status;
 
 #[derive(Default)]
@@ -37,14 +37,19 @@ impl Partners {
     pub(crate) fn handle_status(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
         from: ValidatorIndex,
         status: &Status,
     ) -> bool {
         let Some(round_trip) = self.circle.note_status(env.now, from) else { return false };
         self.statuses.note_status(env.now, status);
-        self.pushes.handle_status(env, &mut out.rng, from, round_trip, status);
+        self.pushes.handle_status(env, from, round_trip, status);
         true
+    }
+
+    /// Notes that `from` has pushed a shred that was of use.
+    pub(crate) fn note_push(&mut self, now: Time, from: ValidatorIndex, datagram_len: usize) {
+        self.circle.note_push(now, from);
+        self.statuses.note_push(datagram_len);
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
