@@ -197,23 +197,30 @@ impl Log {
         if let Some(allocated) = next_allocated {
             let Position { segment, offset } = self.appender.end();
             self.limit.iter().for_each(|limit| limit.lock().note_seal(segment, offset.into()));
+            let reserve = self.appender.room();
             self.appender.move_on(allocated);
+            let most = self.reserve.left_by(Rank::Ordinary, &self.shared.state.lock());
+            _ = self.appender.allocate(u64::from(self.appender.end().offset) + reserve.min(most));
         }
         self.take_effect();
         Ok(())
     }
 
-    /// Has the next segment made, with what is left of the reserve. Returns its size.
+    /// Has the next segment made, with what is left of the reserve. If the disk has no room for that twice,
+    /// most of it follows once the seal has freed it. Returns the segment's size.
     fn prepare_next(&mut self) -> Result<u64> {
         let first = Position::first_of(self.appender.end().segment + 1);
-        let [least, most] = [Rank::Needed, Rank::Ordinary]
+        let [least, most] = [Rank::Freeing, Rank::Ordinary]
             .map(|it| self.reserve.left_by(it, &self.shared.state.lock()));
         let reserve = self.appender.room().clamp(least, most);
-        let space = first.range((reserve as usize).next_multiple_of(PAGE));
         self.keeper.make_segment(first.segment)?;
         let name = Name::Segment(first.segment);
-        self.shared.folder.with(name, Access::Update, |file| file.allocate(space.clone()))?;
-        Ok(space.end)
+        let allocate = |bytes: u64| {
+            let space = first.range((bytes as usize).next_multiple_of(PAGE));
+            self.shared.folder.with(name, Access::Update, |file| file.allocate(space.clone()))?;
+            Ok(space.end)
+        };
+        allocate(reserve).or_else(|_| allocate(least))
     }
 
     fn take_effect(&mut self) {
