@@ -14,7 +14,7 @@ use kestrel_shred::{ClusterId, SecretKey};
 
 use crate::Outcome;
 use crate::client::sign::note_new_key;
-use crate::launch_note::LaunchNote;
+use crate::launch_note::{LaunchNote, NoRootNote};
 
 /// Write keys, a validator file, and a config and a data folder for each node of a new cluster on this machine.
 #[derive(clap::Args)]
@@ -105,7 +105,8 @@ pub fn run(args: Args) -> Outcome {
     confirm!("    kestrel publish {} {dir}/validators.toml", config(0));
     confirm!("    kestrel watch {} --from 0 --blocks 1 --quiet", config(last));
     confirm!(
-        "\nA node that restarts needs `kestrel set-root`, with the last final block or --none."
+        "\nA node that restarts needs `kestrel set-root`, with the last final block or --none,\n\
+         and `kestrel allow-signing` before it leads."
     );
     Ok(ExitCode::SUCCESS)
 }
@@ -151,7 +152,9 @@ impl Args {
 
     fn write(&self, keys: &[Keys], validators: &ValidatorFile) -> Result<()> {
         fs::create_dir_all(&self.dir)?;
-        fs::write(self.dir.join("validators.toml"), toml::to_string(validators)?)?;
+        let validator_file = self.dir.join("validators.toml");
+        fs::write(&validator_file, toml::to_string(validators)?)?;
+        NoRootNote::beside(&validator_file).write()?;
         let cluster = Cluster::new(validators.clone())?;
         for (node, keys) in (0..).zip(keys) {
             let (api, metrics) = (self.address(node), self.address(self.count() + node));

@@ -3,13 +3,16 @@
 //! That is true only once. So the note is removed for good before it is acted on, and a copy of it does not count.
 //! It is the directory `KEY_FILE.launch`, with an empty file and a stamp. The stamp names the key, the cluster, and
 //! that file's inode and time of change, which no program that copies or restores files can reproduce.
+//!
+//! The cluster stops being new when any node has a root, perhaps long before another first starts. So that half of
+//! the word is a file which the nodes share, `VALIDATOR_FILE.launch`.
 
 use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use kestrel_node::{ClusterId, PublicKey};
+use kestrel_node::{ClusterId, Node, PublicKey, Slot};
 
 const MARK: &str = "mark";
 const STAMP: &str = "stamp";
@@ -58,5 +61,36 @@ impl LaunchNote {
             mark.ctime(),
             mark.ctime_nsec()
         ))
+    }
+}
+
+/// Says that none of the nodes which share a validator file has had a root.
+pub struct NoRootNote(PathBuf);
+
+impl NoRootNote {
+    pub fn beside(validator_file: &Path) -> Self {
+        Self(validator_file.with_added_extension("launch"))
+    }
+
+    pub fn write(&self) -> io::Result<()> {
+        fs::write(&self.0, "")
+    }
+
+    pub fn exists(&self) -> bool {
+        self.0.exists()
+    }
+
+    /// Removes the note as soon as `node` has a root. If a crash undoes that, the next process does it again.
+    pub async fn remove_at_first_root(&self, node: &Node) {
+        if !self.exists() {
+            return;
+        }
+        let Ok(status) = node.status().await else { return };
+        if (status.root.is_some() || node.rooted_chain(Slot(0)).next().await.is_ok())
+            && let Err(error) = fs::remove_file(&self.0)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, "remove {}, since a block is final", self.0.display());
+        }
     }
 }

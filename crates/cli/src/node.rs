@@ -10,7 +10,7 @@ use kestrel_node::{Node, ScheduleKind, Slot, block_on};
 use crate::Outcome;
 use crate::client::sign::note_use_in_node;
 use crate::config::NodeFile;
-use crate::launch_note::LaunchNote;
+use crate::launch_note::{LaunchNote, NoRootNote};
 
 /// Run one validator or follower, until SIGTERM or Ctrl-C.
 #[derive(clap::Args)]
@@ -36,17 +36,21 @@ pub fn run(args: Args) -> Outcome {
         }
         tracing::info!(version, key = %node.key(), udp = %node.address(), "started");
         let note = LaunchNote::beside(&file.key_file, node.key(), cluster);
-        signals.exit_during(|| block_on(launch(&node, &note, joins_late)))?;
-        signals.serve_with(node.clone(), &api, crate::systemd::report(node))?;
+        let no_root = NoRootNote::beside(&file.validator_file);
+        let is_new_cluster = no_root.exists() && !joins_late;
+        signals.exit_during(|| block_on(launch(&node, &note, is_new_cluster)))?;
+        signals.serve_with(node.clone(), &api, async {
+            tokio::join!(crate::systemd::report(node.clone()), no_root.remove_at_first_root(&node));
+        })?;
         Ok(ExitCode::SUCCESS)
     })
 }
 
 /// Makes the calls that `kestrel init` has left for the first process, or says that a floor is needed.
-async fn launch(node: &Node, note: &LaunchNote, joins_late: bool) -> Result<()> {
+async fn launch(node: &Node, note: &LaunchNote, is_new_cluster: bool) -> Result<()> {
     let advice = || format!("cannot use up {}; remove it", note.path().display());
     let (is_launch, status) = (note.take().with_context(advice)?, node.status().await?);
-    if is_launch && !joins_late && status.root.is_none() {
+    if is_launch && is_new_cluster && status.root.is_none() {
         node.set_last_root(None).await?;
     }
     // An engine that opens the slots gives the floor itself.

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use kestrel_api::{Client, Code};
-use kestrel_node::Slot;
+use kestrel_node::{NotReady, Slot};
 use rustix::process::Signal;
 
 use crate::devnet::{Devnet, Ran, eventually, publish};
@@ -148,4 +148,23 @@ fn a_config_with_a_mount_file_is_told_how_to_upgrade() {
     let net = Devnet::init(1, 0);
     net.edit("node-0/node.toml", "data_dir", "mount_file = \"mount\"\ndata_dir");
     net.at(0, "node").says(2, "mount_file has been removed: delete this line");
+}
+
+// Bug 360.
+#[tokio::test]
+async fn a_first_start_is_ready_by_itself_only_until_another_node_has_a_root() {
+    let mut net = Devnet::init(1, 2);
+    net.start(0);
+    let client = net.up(0).await;
+    let block = publish(&client, None, b"final").await;
+    net.start(1);
+    assert!(net.up(1).await.status().await.unwrap().ready);
+
+    client.set_root(block).await.unwrap();
+    publish(&client, Some(block), b"a slot later").await;
+    net.start(2);
+    let late = net.up(2).await;
+    assert_eq!(late.status().await.unwrap().not_ready, Some(NotReady::Unconfirmed));
+    late.set_root(block).await.unwrap();
+    eventually(async || late.status().await.unwrap().ready.then_some(())).await;
 }
