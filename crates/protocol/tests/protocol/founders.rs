@@ -52,6 +52,7 @@ fn assert_wait_for_the_epoch(net: &mut Net, founders: usize, last: BlockRef) {
     let spec = net.nodes[founders].protocol.cluster().epoch(last.slot).spec().clone();
     for node in 0..founders {
         net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+        assert_eq!(net.readiness(node), Err(NotReady::Unconfirmed), "an epoch names no root");
         net.set_root(node, last);
     }
     net.run(30_000);

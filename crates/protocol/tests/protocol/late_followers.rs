@@ -345,3 +345,26 @@ fn a_follower_that_loses_its_validator_is_fed_by_its_sibling() {
 fn a_follower_that_loses_its_validator_is_fed_by_a_sibling_whose_validator_has_a_fast_clock() {
     assert_sibling_fails_over(5000);
 }
+
+/// A slow clock delays the blocks, and so the roots of a client that goes by its own node.
+#[test]
+fn followers_that_name_their_own_blocks_stay_current_no_longer_than_their_clocks_are_slow() {
+    for (slow_ms, fault) in [(2200, Fault::FullDisk), (1000, Fault::NoLongDatagrams)] {
+        for sound_slots in 50..58 {
+            let (mut net, mut chain) = (open_net().naming_roots(), Vec::new());
+            let pair = [follower(&mut net, &[0, 4]), follower(&mut net, &[1, 3])];
+            extend(&mut net, &mut chain, 30, &pair);
+            assert!(pair.iter().all(|&it| net.is_current(it)));
+            pair.iter().for_each(|&it| net.set_clock(it, -slow_ms));
+            extend(&mut net, &mut chain, sound_slots, &[]);
+            begin_fault(&mut net, &pair, fault);
+            let slots = SLOTS_IN_FIVE_SECONDS + (slow_ms as usize).div_ceil(400);
+            for _ in 0..25 {
+                extend(&mut net, &mut chain, 1, &[]);
+                let old = chain[chain.len() - 1 - slots];
+                let is_behind = |node: usize| net.nodes[node].completed(old).is_none();
+                assert!(!pair.iter().any(|&it| is_behind(it) && net.is_current(it)));
+            }
+        }
+    }
+}

@@ -106,12 +106,14 @@ fn the_smaller_side_of_a_partition_stops_being_current() {
 #[test]
 fn a_node_that_falls_behind_says_so_until_it_has_caught_up() {
     let mut net = Net::of(5).naming_roots();
+    let mut chain = net.chain(0..1, 1000);
+    net.run_to_slot(1);
     net.nodes[1].disk.full = true;
-    net.chain(0..20, 1000);
-    assert_eq!(net.currency(1), Err(NotCurrent::NoNewRoot));
+    net.extend_chain(&mut chain, 1..21);
+    assert_eq!(net.currency(1), Err(NotCurrent::OldRoot));
     net.nodes[1].disk.full = false;
     net.run(4000);
-    assert_eq!(net.currency_changes(1), [Ok(())]);
+    assert_eq!(net.currency_changes(1), ONE_LAPSE);
 }
 
 /// Three of four have the block, which is enough to make it final, and then one of them loses it.
@@ -370,9 +372,11 @@ fn a_block_that_never_connects_does_not_unsettle_a_node_with_a_healthy_disk_whil
 #[test]
 fn two_of_four_that_fall_behind_together_do_not_make_each_other_current() {
     let mut net = Net::of(4).naming_roots();
+    let mut chain = net.chain(0..1, 1000);
+    net.run_to_slot(1);
     (2..4).for_each(|node| net.nodes[node].disk.full = true);
-    net.chain(0..20, 1000);
-    (2..4).for_each(|node| assert_eq!(net.currency_changes(node), []));
+    net.extend_chain(&mut chain, 1..21);
+    (2..4).for_each(|node| assert_eq!(net.currency_changes(node), ONE_LAPSE[..2]));
     (0..2).for_each(|node| assert_eq!(net.currency_changes(node), [Ok(())]));
 }
 
