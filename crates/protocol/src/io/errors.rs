@@ -11,6 +11,12 @@ pub enum StartError {
     /// The data folder and the validator file disagree.
     #[error("the validator file must be corrected, since a stored epoch does not fit it: {0}")]
     Epoch(BadCluster),
+    /// The validator file claims slots of an epoch that the folder has.
+    #[error(
+        "a stored epoch begins before the validator file's set ends; lower the file's `last_slot` to the \
+         slot before the first epoch that was added"
+    )]
+    FileEndsLate,
     /// The folder's blocks were checked against another validator file.
     #[error(
         "the validator file's leaders, stakes or largest block have changed since this folder took its \
@@ -21,7 +27,10 @@ pub enum StartError {
 
 impl From<BadCluster> for StartError {
     fn from(cause: BadCluster) -> Self {
-        Self::Epoch(cause)
+        match cause {
+            BadCluster::Overlap { .. } => Self::FileEndsLate,
+            _ => Self::Epoch(cause),
+        }
     }
 }
 
@@ -36,7 +45,10 @@ pub enum PublishError {
         "no known epoch governs slot {0}; give the node that epoch, or its last one with a later `last_slot` (`kestrel add-epoch`)"
     )]
     NoEpoch(Slot),
-    #[error("this node is still catching up, and does not lead until it has")]
+    #[error(
+        "this node has not been ready since it started, and does not lead until then; name its root (SetRoot, \
+         or `kestrel set-root`), and see `kestrel status` for anything else that it lacks"
+    )]
     NotReady,
     #[error("slot {0} is too far off; a block may be begun 1.5 s before its slot")]
     TooEarly(Slot),
@@ -142,7 +154,9 @@ pub enum RootError {
     BeforeAwaitedStart { start: BlockRef, asked: BlockRef },
     #[error("{0} does not descend from the root")]
     OffChain(BlockRef),
-    #[error("slot {0} has not started")]
+    #[error(
+        "slot {0} has not started by the node's clock; if the root is right, set the clock and name it again"
+    )]
     Future(Slot),
     #[error("{0} cannot exist, because its id is that of a block of another slot")]
     WrongSlot(BlockRef),
@@ -155,7 +169,8 @@ pub enum RootError {
 pub enum NotReady {
     #[error(
         "the node has not been given the root since it started; name the last final block (SetRoot, or \
-         `kestrel set-root`), or say that there is none (`last` with no block, or `kestrel set-root --none`)"
+         `kestrel set-root`), or say that there is none (`last` with no block, or `kestrel set-root --none`); \
+         nothing before the node's own root counts"
     )]
     Unconfirmed,
     #[error(
@@ -200,8 +215,8 @@ pub enum NotCurrent {
     #[error("the node is not ready; `kestrel status` says why")]
     NotReady,
     #[error(
-        "the node's root has not moved since it started; name each block that becomes final (SetRoot, or \
-         `kestrel set-root`)"
+        "the node has rooted no new block since it started; name each block that becomes final (SetRoot, or \
+         `kestrel set-root`), and if slots follow consensus, either open its slot in time or name it with `last`"
     )]
     NoNewRoot,
     #[error(

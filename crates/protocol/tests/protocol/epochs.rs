@@ -241,7 +241,8 @@ fn a_validator_file_that_claims_the_slots_of_a_stored_or_lost_epoch_is_refused()
     for _ in 0..2 {
         assert_eq!(refusal_of(&net, file([1; 3])), Some(BadCluster::FixedSet.into()));
         let refusal = refusal_of(&net, ending(2, file([1; 3])));
-        assert!(matches!(refusal, Some(StartError::Epoch(BadCluster::Overlap { .. }))));
+        assert_eq!(refusal, Some(StartError::FileEndsLate));
+        assert!(StartError::FileEndsLate.to_string().contains("lower the file's `last_slot`"));
         net.nodes[1].disk.lose_epochs();
     }
 }
@@ -283,11 +284,13 @@ fn nothing_slips_past_a_late_epoch_while_the_disk_is_stalled_or_failing() {
     net.nodes[1].stalled = Some(Vec::new());
     fetch_stale_chain(&mut net, &[19], None);
     assert!(net.nodes[1].stalled.iter().flatten().any(|it| matches!(it, Write::Block(..))));
-    add(&mut net, 1, epoch(2, 2)).unwrap();
     send_stale_proof(&mut net, 21);
+    add(&mut net, 1, epoch(2, 2)).unwrap();
+    send_stale_proof(&mut net, 22);
     send_stale_block(&mut net, 20, None);
     net.unstall(1);
     assert!(holds_nothing(&mut net));
+    assert_eq!(net.nodes[1].disk.recovered().proofs, [(Slot(21), key(0).public())]);
     let is_claim = |event: &Event| matches!(event, Event::Complete { .. } | Event::Equivocation(_));
     assert_eq!(net.nodes[1].when(is_claim), None);
 

@@ -34,3 +34,16 @@ fn a_process_whose_clock_is_behind_needs_a_floor_whatever_its_disk_has() {
         begin(&mut net, 7).unwrap();
     }
 }
+
+#[test]
+fn each_refusal_to_lead_after_a_restart_names_the_command_that_ends_it() {
+    let mut net = Net::of(1);
+    net.gives_floors = false;
+    net.restart(0, Default::default());
+    net.run_to_slot(5);
+    assert!(begin(&mut net, 6).unwrap_err().to_string().contains("`kestrel set-root`"));
+    net.set_last_root(0, None);
+    assert!(begin(&mut net, 6).unwrap_err().to_string().contains("`kestrel allow-signing`"));
+    net.with(0, |it, _| it.allow_signing_from(Slot(6)));
+    begin(&mut net, 6).unwrap();
+}
