@@ -12,7 +12,7 @@
 pub(crate) mod assembly;
 pub(crate) mod parked;
 pub(crate) mod partial_set;
-mod unopened;
+pub(crate) mod unopened;
 mod vetting;
 
 use std::collections::VecDeque;

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
+use crate::time::Time;
 use crate::wire::packet::{Body, Packet};
 
 /// There is room for this many packets for each data shred of the largest block, which covers all
@@ -24,10 +25,14 @@ const FEWEST_PLACES: usize = 4096;
 /// A packet's slot, sender and MAC, which all its copies share.
 type Identity = (Slot, ValidatorIndex, u64);
 
+/// A packet that has waited, with its sender and the time at which it came.
+pub(crate) type Kept = (ValidatorIndex, Time, Packet);
+
 #[derive(Clone)]
 struct Waiting {
     /// How many packets had come before it.
     arrival: u64,
+    at: Time,
     packet: Packet,
 }
 
@@ -54,7 +59,7 @@ impl Unopened {
         let Entry::Vacant(place) = self.packets.entry((slot, from, tag)) else {
             return true;
         };
-        place.insert(Waiting { arrival, packet });
+        place.insert(Waiting { arrival, at: env.now, packet });
         self.arrivals += 1;
         self.change_queue(from, |queue| _ = queue.insert(arrival, (slot, tag)));
 
@@ -71,7 +76,7 @@ impl Unopened {
         &mut self,
         slots: RangeInclusive<Slot>,
         mut picked: impl FnMut(Slot) -> bool,
-    ) -> Vec<(ValidatorIndex, Packet)> {
+    ) -> Vec<Kept> {
         // Packets come slot by slot, so each slot is judged once.
         let mut judged = None;
         let released =
@@ -87,11 +92,7 @@ impl Unopened {
 
     /// Copies of the shreds of the sets of `slot` that `picked` picks. The shreds themselves stay, because this
     /// node may owe them to others once their slot is opened.
-    pub(crate) fn copy_sets(
-        &self,
-        slot: Slot,
-        mut picked: impl FnMut(SetId) -> bool,
-    ) -> Vec<(ValidatorIndex, Packet)> {
+    pub(crate) fn copy_sets(&self, slot: Slot, mut picked: impl FnMut(SetId) -> bool) -> Vec<Kept> {
         let mut is_picked = |packet: &Packet| match &packet.body {
             Body::Shred(_, shred) => picked(shred.signed_header().id()),
             Body::Bare(_, shred) => picked(shred.place().set),
@@ -138,11 +139,11 @@ fn of_slots(slots: RangeInclusive<Slot>) -> RangeInclusive<Identity> {
 
 /// Puts relay maps first, and each set's whole shreds before its bare ones, so that none has to
 /// wait again.
-fn in_order(mut packets: Vec<(Identity, Waiting)>) -> Vec<(ValidatorIndex, Packet)> {
-    packets.sort_by_key(|((slot, ..), Waiting { arrival, packet })| match &packet.body {
+fn in_order(mut packets: Vec<(Identity, Waiting)>) -> Vec<Kept> {
+    packets.sort_by_key(|((slot, ..), Waiting { arrival, packet, .. })| match &packet.body {
         Body::Message(_) => (None, *arrival),
         Body::Shred(_, shred) => (Some((*slot, shred.signed_header().number, false)), *arrival),
         Body::Bare(_, shred) => (Some((*slot, shred.place().number, true)), *arrival),
     });
-    packets.into_iter().map(|((_, sender, _), it)| (sender, it.packet)).collect()
+    packets.into_iter().map(|((_, sender, _), it)| (sender, it.at, it.packet)).collect()
 }

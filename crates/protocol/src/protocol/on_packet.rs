@@ -14,6 +14,7 @@ use crate::ingest::Standing;
 use crate::ingest::assembly::BareOutcome;
 use crate::ingest::parked::Awaited;
 use crate::ingest::partial_set::InsertOutcome;
+use crate::ingest::unopened::Kept;
 use crate::io::action::Event;
 use crate::io::counters::Counter;
 use crate::io::outcome::{Accepted, DropReason};
@@ -137,11 +138,15 @@ impl Protocol {
         }
     }
 
-    fn handle_kept(&mut self, packets: Vec<(ValidatorIndex, Packet)>) {
-        for (from, packet) in packets {
-            _ = self
+    fn handle_kept(&mut self, packets: Vec<Kept>) {
+        for (from, came_at, packet) in packets {
+            let slot = broadcast_slot(&packet.body);
+            let outcome = self
                 .handle_unhashed(&UnhashedPacket::of(&packet))
                 .unwrap_or_else(|| self.handle_authentic(from, packet));
+            if let (Some(slot), Ok(Accepted::ShredNew)) = (slot, outcome) {
+                self.readiness.roots.note_broadcast(slot, came_at);
+            }
             self.handle_packets_again();
         }
     }

@@ -7,6 +7,7 @@ use crate::io::action::Event;
 use crate::io::errors::{RootError, RootStatus};
 use crate::io::storage::{BlockInfo, Write};
 use crate::protocol::Protocol;
+use crate::readiness::named_roots::Dated;
 use crate::repair::wants::Reason;
 use crate::time::Time;
 
@@ -57,7 +58,11 @@ impl Protocol {
         // A client that names an ancestor of the root is behind the node, and tells it nothing.
         if status.is_ok() && naming != Naming::Recalled && block >= self.forks.root() {
             let at = self.readiness.roots.time_of_call(now);
-            let dated = if let Naming::Relayed(dated) = naming { dated } else { Some(at) };
+            let dated = match naming {
+                Naming::Relayed(dated) => Dated::Latest(dated),
+                Naming::Root if self.env.schedule().is_opened_by_client() => Dated::ByBroadcast,
+                _ => Dated::Latest(Some(at)),
+            };
             self.readiness.roots.note(&self.forks, block, at, dated);
             if naming == Naming::LastRoot {
                 self.finality.take_back_after(&mut self.out, &self.forks, block);

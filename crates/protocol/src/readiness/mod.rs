@@ -13,7 +13,7 @@
 //! current for as long as a block may take, so that a health check does not flap.
 
 mod agreement;
-mod named_roots;
+pub(crate) mod named_roots;
 
 use std::time::Duration;
 

@@ -3,6 +3,9 @@
 //! A root's age counts from when it was first named, so neither a slow fetch nor naming it again makes it younger.
 //! On the clock it counts from the start of its slot, if that is earlier. Each covers for the other: the slot for a
 //! client that names old roots, and the naming for a wall clock that is slow.
+//!
+//! If slots follow consensus, no clock dates a slot, and its broadcast stands in for that. A block that had to be
+//! fetched may be of any age, so an engine that replays old decisions does not make its node current.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,18 +21,30 @@ use crate::time::{Time, ms};
 /// The protocol runs at least twice a second, so a gap this long means that it was suspended.
 const PAUSE: Duration = ms(2000);
 
-/// The most roots that are remembered until they are rooted. Beyond this, the one that was named first is forgotten.
+/// The most roots, and the most broadcasts, that are remembered until they are rooted. Beyond this, the first is forgotten.
 const MAX_PENDING: usize = 1024;
+
+/// What the naming of a root shows of its age.
+#[derive(Clone, Copy)]
+pub(crate) enum Dated {
+    /// No later block was known to be final at this time, if there is one.
+    Latest(Option<Time>),
+    /// Later blocks may be final too, so the root is no younger than the latest broadcast on its chain.
+    ByBroadcast,
+}
 
 #[derive(Clone, Copy)]
 struct Naming {
     at: Time,
-    /// A time by which the block was final, and no later one was known to be.
-    dated: Option<Time>,
+    dated: Dated,
 }
 
+#[derive(Default)]
 pub(crate) struct NamedRoots {
     pending: BTreeMap<BlockRef, Naming>,
+    /// When the broadcasts of the slots above the root came, and when the latest of a rooted block did.
+    broadcasts: BTreeMap<Slot, Time>,
+    rooted_broadcast: Option<Time>,
     has_any: bool,
     has_held_one: bool,
     has_rooted_one: bool,
@@ -42,9 +57,7 @@ pub(crate) struct NamedRoots {
 
 impl NamedRoots {
     pub(super) fn new(now: Time) -> Self {
-        let (pending, has_any, has_held_one, has_rooted_one, rooted_date, pause) =
-            Default::default();
-        Self { pending, has_any, has_held_one, has_rooted_one, rooted_date, ran_at: now, pause }
+        Self { ran_at: now, ..Self::default() }
     }
 
     /// The earliest time at which a call that arrives `now` may have been made. The calls that come just after a
@@ -64,13 +77,7 @@ impl NamedRoots {
     }
 
     /// Notes that the node's root or a later block was named `at` that time. `None` says that no block is final.
-    pub(crate) fn note(
-        &mut self,
-        forks: &Forks,
-        block: Option<BlockRef>,
-        at: Time,
-        dated: Option<Time>,
-    ) {
+    pub(crate) fn note(&mut self, forks: &Forks, block: Option<BlockRef>, at: Time, dated: Dated) {
         self.has_any = true;
         match block.filter(|_| block != forks.root()) {
             Some(block) => _ = self.pending.entry(block).or_insert(Naming { at, dated }),
@@ -83,12 +90,31 @@ impl NamedRoots {
         }
     }
 
+    /// Notes that a block of `slot`, or a true shred that then waited for its opening, came unasked `at` that time.
+    pub(crate) fn note_broadcast(&mut self, slot: Slot, at: Time) {
+        self.broadcasts.entry(slot).or_insert(at);
+        if self.broadcasts.len() > MAX_PENDING {
+            self.broadcasts.pop_first();
+        }
+    }
+
     /// Notes that the root has moved along `path`.
     pub(crate) fn note_rooted(&mut self, path: &[BlockRef]) {
+        let broadcast =
+            path.iter().rev().find_map(|block| self.broadcasts.get(&block.slot).copied());
+        self.rooted_broadcast = broadcast.or(self.rooted_broadcast);
         if let Some(naming) = path.iter().rev().find_map(|block| self.pending.get(block)) {
-            (self.has_rooted_one, self.rooted_date) = (true, naming.dated);
+            self.has_rooted_one = true;
+            self.rooted_date = match naming.dated {
+                Dated::Latest(at) => at,
+                Dated::ByBroadcast => {
+                    self.rooted_broadcast.min(Some(naming.at)).max(self.rooted_date)
+                }
+            };
         }
-        self.pending.retain(|block, _| Some(block.slot) > path.last().map(|root| root.slot));
+        let root = path.last().map(|root| root.slot);
+        self.pending.retain(|block, _| Some(block.slot) > root);
+        self.broadcasts.retain(|&slot, _| Some(slot) > root);
     }
 
     pub(super) fn update(&mut self, now: Time, forks: &Forks) {

@@ -1,11 +1,12 @@
 //! The two facts, `ready` and `current`, on both schedules (D4).
 
-use kestrel_protocol::{Event, NotCurrent, NotReady, ScheduleKind, ValidatorFile};
+use kestrel_protocol::{Body, Event, NotCurrent, NotReady, Route, ScheduleKind, ValidatorFile};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::consensus_slots::{launch, open_at, publish};
 use crate::fitness::ONE_LAPSE;
 use crate::net::*;
+use crate::traffic::shred_in;
 
 pub const SCHEDULES: [ScheduleKind; 2] = [ScheduleKind::Clock, ScheduleKind::Consensus];
 
@@ -65,7 +66,10 @@ fn a_node_on_an_old_or_empty_disk_is_not_ready_until_it_holds_the_root_that_its_
         net.nodes[3].linked = true;
         net.run(2000);
         assert_eq!(net.nodes[3].protocol.root(), Some(chain[11]));
-        assert!(net.is_ready(3) && net.is_current(3));
+        // Only the clock shows that a fetched root is recent.
+        assert_eq!((net.is_ready(3), net.is_current(3)), (true, schedule.is_clock()));
+        finalize(&mut net, &mut chain, 1, VALIDATORS, 150);
+        assert!(net.is_current(3));
     }
 }
 
@@ -207,5 +211,53 @@ fn the_greatest_age_suits_long_slots_and_can_be_raised_for_slow_finality() {
             chain.iter().rev().nth(lag).into_iter().for_each(|&root| net.set_root(1, root));
         }
         assert_eq!(net.currency_changes(1), [Ok(())][..usize::from(is_current)]);
+    }
+}
+
+// Bug 361.
+#[test]
+fn an_engine_that_replays_old_decisions_does_not_make_its_node_current() {
+    for (schedule, fault) in SCHEDULES.into_iter().flat_map(|it| [0, 1, 2, 3].map(|n| (it, n))) {
+        let (mut net, mut chain) = with_a_chain(schedule);
+        // These come by broadcast, but the engine hears only much later that they are final.
+        finalize(&mut net, &mut chain, 2, 3, 150);
+        // With the first fault only the engine is away, and the shreds wait for their openings.
+        net.nodes[3].linked = fault == 0;
+        finalize(&mut net, &mut chain, 60, 3, 150);
+        net.nodes[3].linked = true;
+        match fault {
+            0 | 1 => net.nodes[3].events.clear(),
+            2 => net.restart(3, net.nodes[3].disk.clone()),
+            _ => net.restart(3, Disk::default()),
+        }
+        for &old in &chain[10..30] {
+            if !schedule.is_clock() && old.slot.0 % 2 == 0 {
+                open_at(&mut net, 3, old.slot.0, 0);
+            }
+            net.set_root(3, old);
+            net.run(500);
+        }
+        assert_eq!(net.nodes[3].protocol.root(), Some(chain[29]));
+        assert!(!net.nodes[3].saw(&Event::Current), "{schedule:?}, fault {fault}");
+        finalize(&mut net, &mut chain, 10, VALIDATORS, 150);
+        assert!(net.is_current(3));
+    }
+}
+
+#[test]
+fn a_node_that_has_to_fetch_every_block_is_current_if_each_root_is_named_as_the_last() {
+    let (mut net, mut chain) = with_a_chain(ScheduleKind::Consensus);
+    net.meddler = Box::new(|_, to, body| match body {
+        Body::Shred(Route::Repair, _) => Some(body),
+        _ => (to != 3 || shred_in(&body).is_none()).then_some(body),
+    });
+    for (is_last, is_current) in [(false, false), (true, true)] {
+        for _ in 0..5 {
+            finalize(&mut net, &mut chain, 1, 3, 2500);
+            let root = chain[chain.len() - 1];
+            assert_eq!(net.nodes[3].completed(root), Some(true));
+            if is_last { net.set_last_root(3, Some(root)) } else { net.set_root(3, root) }
+        }
+        assert_eq!(net.is_current(3), is_current);
     }
 }
