@@ -496,6 +496,12 @@ impl Assembly {
         }
     }
 
+    /// Whether every set of `block` has been rebuilt.
+    pub(crate) fn has_all_sets(&self, block: BlockRef) -> bool {
+        let last = self.find(block.slot, None, block.id.into());
+        last.is_some_and(|last| self.slots[&block.slot].block(last).is_some())
+    }
+
     /// Whether any shred that a block was built from had been asked for.
     pub(crate) fn was_repaired(&self, block: BlockRef) -> bool {
         let last = self.find(block.slot, None, block.id.into());

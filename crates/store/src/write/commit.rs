@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_shred::{Set, SetId, Slot};
+use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::format::codec::Codec;
@@ -19,6 +20,7 @@ use crate::io::disk::Access;
 use crate::read::shared::{LooseSet, Shared};
 use crate::write::appender::Appender;
 use crate::write::keeper::Keeper;
+use crate::write::limit::Limit;
 use crate::write::room::{Rank, Reserve};
 
 /// A start reads a whole segment, and an archive takes one in a call.
@@ -33,6 +35,8 @@ pub struct Log {
     pub keeper: Keeper,
     pub appender: Appender,
     pub reserve: Reserve,
+    /// The limit of a folder that has an archive.
+    pub limit: Option<Arc<Mutex<Limit>>>,
     /// A commit that ends beyond this offset seals its segment.
     pub segment_bytes: u64,
     /// The records of the blocks that the start found torn, until they are durable. No other frame may come
@@ -59,6 +63,7 @@ impl Log {
             appender,
             reserve,
             segment_bytes,
+            limit: None,
             torn,
             staged,
             claimed,
@@ -69,7 +74,8 @@ impl Log {
 
     /// Fails unless a write of this rank may add so many bytes of sets and of records.
     pub fn make_room(&mut self, rank: Rank, data: usize, records: usize) -> Result<()> {
-        let shown = if rank == Rank::Freeing { 0 } else { self.shown.len() };
+        let shown =
+            if matches!(rank, Rank::Archiving | Rank::Freeing) { 0 } else { self.shown.len() };
         let end = self.appender.end_with(data, records + shown + UNASKED_RECORD_BYTES);
         let reserve = self.reserve.left_by(rank, &self.shared.state.lock());
         self.appender.allocate(end + reserve)
@@ -105,6 +111,9 @@ impl Log {
         {
             return Ok(claimed.stored);
         }
+        if rank == Rank::Ordinary && self.limit.is_some() {
+            self.check_upkeep()?;
+        }
         self.make_room(rank, set.data().len(), 0)?;
         let (header, at) = (*set.header(), self.appender.push_data(set.data()));
         let stored = StoredSet { header, at, checksum: checksum(set.data()) };
@@ -115,6 +124,15 @@ impl Log {
         self.shared.recent_sets.lock().keep(self.shared.folder.disk.now(), set);
         self.unwritten.push(key);
         Ok(stored)
+    }
+
+    /// Fails while a seal or a checkpoint waits for space. Nothing more can move to the archive without
+    /// those, so they come first for whatever the archiver frees.
+    fn check_upkeep(&mut self) -> Result<()> {
+        if u64::from(self.appender.synced().offset) >= self.segment_bytes {
+            self.prepare_next()?;
+        }
+        self.keeper.starved_checkpoint().map_or(Ok(()), Err)
     }
 
     /// A loose set that no staged block claims.
@@ -168,7 +186,7 @@ impl Log {
         if takes_shown {
             self.appender.push_records(&self.shown);
         } else {
-            self.make_room(Rank::Freeing, 0, 0).inspect_err(|_| self.give_up())?;
+            self.make_room(Rank::Archiving, 0, 0).inspect_err(|_| self.give_up())?;
         }
         // While no next segment can be made, this one grows on.
         let next_allocated = self.is_segment_full().then(|| self.prepare_next().ok()).flatten();
@@ -181,6 +199,8 @@ impl Log {
             self.shown.clear();
         }
         if let Some(allocated) = next_allocated {
+            let Position { segment, offset } = self.appender.end();
+            self.limit.iter().for_each(|limit| limit.lock().note_seal(segment, offset.into()));
             self.appender.move_on(allocated);
         }
         self.take_effect();
