@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    BlockInfo, Cluster, FeedStatus, Horizon, NotCurrent, NotReady, Protocol, ScheduleKind,
-    SignerFault, SlotClock, Time, WallOffset,
+    BlockInfo, Cluster, FeedStatus, Horizon, NotCurrent, NotReady, PathReport, Protocol,
+    ScheduleKind, SignerFault, SlotClock, Time, WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 
@@ -70,10 +70,14 @@ pub struct Status {
     /// The largest block that the current epoch allows.
     pub max_block_bytes: usize,
     /// How many bytes of blocks a second the network is thought to carry. A leader's client should
-    /// keep each block within one slot's worth of this, or the block may be late everywhere.
+    /// keep each block within one slot's worth of this. A larger one waits for those before it, and may be refused.
     pub capacity_bytes_per_second: u64,
+    /// Whether the network has lately been at its limit. Otherwise the capacity is only an upper bound.
+    pub capacity_measured: bool,
     /// Whether the waves have failed the node in most of the recent slots, as when it cannot keep up.
     pub overloaded: bool,
+    /// Whether the paths that it has checked last carry full-size datagrams. Shreds are lost on those that do not.
+    pub paths: PathReport,
     /// Whose feed it has if it is a follower, and whom it feeds.
     pub feed: FeedStatus,
     /// The slots that it leads and that have not started: up to 16, among the next 4,096.
@@ -115,7 +119,9 @@ impl Status {
             horizon: cluster.horizon(now),
             max_block_bytes: epoch.max_block_bytes(),
             capacity_bytes_per_second: protocol.capacity_bytes_per_second(now),
+            capacity_measured: protocol.is_capacity_measured(now),
             overloaded: protocol.is_overloaded(now),
+            paths: protocol.paths().clone(),
             feed: protocol.feed_status(),
             next_leader_slots: Vec::new(),
         }

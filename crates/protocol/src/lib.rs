@@ -17,6 +17,7 @@
 //! | `tree` | who relays which shred to whom |
 //! | `relay_record` | what the node has lately seen of the relays, kept only for its operator |
 //! | `led_slots` | the record of the slots that this node may have signed |
+//! | `gauge` | measuring what this node carries |
 //! | `io` | what the parts read (`Env`) and produce (`Outputs`), and the store's contract |
 //! | `signature_budget` | checking leaders' signatures, within a budget of failures for each peer |
 //! | `chain` | completed blocks: forks, the root, pruning, and reports of missing slots |
@@ -39,11 +40,13 @@ mod cluster;
 mod equivocation;
 mod feedback;
 mod follow;
+mod gauge;
 mod ingest;
 mod io;
 mod leader;
 mod led_slots;
 mod partners;
+mod paths;
 mod peer_table;
 mod peers;
 mod policy;
@@ -85,6 +88,8 @@ pub use io::storage::{
 };
 pub use leader::forecast;
 pub use led_slots::LedSlots;
+pub use paths::check::{PathCheck, PathWidth};
+pub use paths::report::PathReport;
 pub use peer_table::{Contact, GuestRow, MemberRow, PeerTable, RelayStanding};
 pub use policy::WATCH_BEFORE_SLOT;
 pub use protocol::{Identity, Protocol};
@@ -95,7 +100,7 @@ pub use time::{SlotClock, Time, WallOffset};
 pub use tree::duty;
 pub use tree::summary::FirstWaveSummary;
 pub use tree::{Child, Tree, WaveTrees, default_map};
-pub use wire::feedback::{Ack, Bitmap, LANDMARKS, Position, Report};
+pub use wire::feedback::{Ack, Bitmap, LANDMARKS, Position, RateCode, Report};
 pub use wire::greeting::{Greeting, GreetingStep};
 pub use wire::lease::{FeedPlace, Follow, MAX_DEPTH, Offer};
 pub use wire::message::{Digests, Message, Probe, Request};
@@ -104,6 +109,7 @@ pub use wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, PairKey, Route,
     WIRE_VERSION,
 };
+pub use wire::path_probe::PathProbe;
 pub use wire::relay_map::{Assignment, RelayMap, RelayMapId, RelayMapPart, WaveShape};
 pub use wire::shown::Shown;
 pub use wire::shred_bitmap::ShredBitmap;

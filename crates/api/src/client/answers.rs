@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady, SlotClock, Time,
+    BlockInfo, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady, PathReport,
+    SlotClock, Time,
 };
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, SetId, Slot};
 use tonic::Status;
@@ -157,6 +158,7 @@ pub struct NodeStatus {
     pub clock: SlotClock,
     pub max_block_bytes: usize,
     pub capacity_bytes_per_second: u64,
+    pub capacity_measured: bool,
     pub overloaded: bool,
     pub slot: Option<Slot>,
     pub ready: bool,
@@ -186,6 +188,7 @@ pub struct NodeStatus {
     pub next_leader_slots: Vec<Slot>,
     pub first_wave: Option<FirstWaveSummary>,
     pub feed: FeedStatus,
+    pub paths: PathReport,
     pub counters: BTreeMap<String, u64>,
 }
 
@@ -208,6 +211,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             clock,
             max_block_bytes: status.max_block_bytes as usize,
             capacity_bytes_per_second: status.capacity_bytes_per_second,
+            capacity_measured: status.capacity_measured,
             overloaded: status.overloaded,
             slot: status.slot.map(Slot),
             ready: status.ready,
@@ -236,6 +240,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             next_leader_slots: status.next_leader_slots.into_iter().map(Slot).collect(),
             first_wave: status.first_wave.map(Into::into),
             feed: optional(status.feed)?.unwrap_or_default(),
+            paths: optional(status.paths)?.unwrap_or_default(),
             counters: status.counters,
         })
     }

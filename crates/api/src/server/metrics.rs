@@ -145,6 +145,11 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             "How many bytes of blocks a second the network is thought to carry.",
             status.capacity_bytes_per_second as f64,
         ),
+        (
+            "capacity_measured",
+            "1 while the capacity is a measurement, and not only an upper bound.",
+            status.capacity_measured.into(),
+        ),
         ("slot", "The running slot; -1 before genesis.", slot),
         ("tip_slot", "The latest connected block's slot; -1 for genesis.", slot_of(status.tip)),
         ("root_slot", "The root's slot; -1 for genesis.", slot_of(status.root)),
@@ -168,6 +173,16 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ),
         ("flooded", "1 while a flood of junk is being filtered out.", stats.network.flooded.into()),
         ("slow_link", "1 while the link seems much too slow.", stats.network.slow_link.into()),
+        (
+            "narrow_paths",
+            "How many of the paths that were checked last lose full-size datagrams; raise their MTU.",
+            status.paths.narrow.len() as f64,
+        ),
+        (
+            "narrow_link",
+            "1 while the node's own link loses full-size datagrams; raise its MTU.",
+            status.paths.is_own_link.into(),
+        ),
         ("disk_queued_writes", "Writes waiting for the disk.", stats.disk.queued_writes as f64),
         ("disk_free_bytes", "The space left on the disk.", stats.history.disk_free_bytes as f64),
         (

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_api::client::NodeStatus;
 use kestrel_api::{Code, Status};
-use kestrel_node::{FeedStatus, UNSERVED_ADVICE};
+use kestrel_node::{FeedStatus, PathReport, UNSERVED_ADVICE};
 use kestrel_shred::Slot;
 use serde_json::json;
 use tokio::time::sleep;
@@ -100,6 +100,10 @@ pub(super) fn state(status: &NodeStatus) -> String {
         }
         None => state,
     };
+    let state = match status.paths.fault() {
+        Some((cause, fix)) => format!("{state}; {cause}; {fix}"),
+        None => state,
+    };
     match status.unserved_slot {
         Some(slot) => format!("{state}; no peer sends the block of slot {slot}; {UNSERVED_ADVICE}"),
         None => state,
@@ -139,7 +143,7 @@ fn as_text(status: &NodeStatus) -> String {
         ("leads", list(&status.next_leader_slots)),
         ("wave", wave),
         ("feed", feed_as_text(&status.feed)),
-        ("capacity", format!("{:.1} MB/s", status.capacity_bytes_per_second as f64 / 1e6)),
+        ("capacity", capacity_as_text(status)),
         ("epochs", epochs),
         ("disk", disk_as_text(status)),
         ("version", status.version.clone()),
@@ -166,6 +170,14 @@ fn feed_as_text(feed: &FeedStatus) -> String {
     )
 }
 
+fn capacity_as_text(status: &NodeStatus) -> String {
+    let rate = status.capacity_bytes_per_second as f64 / 1e6;
+    match status.capacity_measured {
+        true => format!("{rate:.1} MB/s, measured"),
+        false => format!("at most {rate:.1} MB/s, unmeasured"),
+    }
+}
+
 fn disk_as_text(status: &NodeStatus) -> String {
     let mb = |bytes: u64| bytes / 1_000_000;
     let filling = if status.disk_filling { ", and filling up" } else { "" };
@@ -182,6 +194,10 @@ fn disk_as_text(status: &NodeStatus) -> String {
     format!("{} MB free{filling}; {history}", mb(status.disk_free_bytes))
 }
 
+fn paths_as_json(paths: &PathReport) -> serde_json::Value {
+    json!({ "wide": paths.wide, "narrow": paths.narrow, "own_link": paths.is_own_link })
+}
+
 fn as_json(status: &NodeStatus) -> serde_json::Value {
     json!({
         "ready": status.ready,
@@ -194,6 +210,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "signer_fault": status.signer_fault,
         "signing_floor": status.signing_floor,
         "unserved_slot": status.unserved_slot,
+        "paths": paths_as_json(&status.paths),
         "disk_free_bytes": status.disk_free_bytes,
         "disk_filling": status.disk_filling,
         "archive": status.archive.as_ref().map(|archive| json!({
@@ -205,6 +222,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         })),
         "overloaded": status.overloaded,
         "capacity_bytes_per_second": status.capacity_bytes_per_second,
+        "capacity_measured": status.capacity_measured,
         "key": status.key,
         "address": status.address,
         "cluster": status.cluster,

@@ -44,8 +44,9 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub(crate) fn new(protocol: Protocol, signing: Signing, mut machine: Machine) -> Self {
+    pub(crate) fn new(mut protocol: Protocol, signing: Signing, mut machine: Machine) -> Self {
         let now = machine.clock.now();
+        protocol.watch_paths();
         Self { core: Core::new(protocol, signing, machine, now), addressed_by: None }
     }
 
@@ -108,6 +109,7 @@ impl Driver {
         let Core { protocol, now, stats, host, .. } = &mut self.core;
         if host.link_watch.is_due(*now) {
             let sending = host.outbox.stats();
+            let dropped = host.link_watch.dropped();
             host.link_watch.note(Sample {
                 at: *now,
                 expected_mbit: protocol.expected_link_mbit(*now),
@@ -117,6 +119,9 @@ impl Driver {
                 socket_drops: host.listener.socket.overflows(),
                 send_drops: sending.send_drops,
             });
+            if host.link_watch.dropped() > dropped {
+                protocol.note_overflow();
+            }
         }
     }
 

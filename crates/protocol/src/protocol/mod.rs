@@ -15,8 +15,10 @@ mod on_evidence;
 mod on_floor;
 mod on_follow;
 mod on_leaders;
+mod on_load;
 mod on_message;
 mod on_packet;
+mod on_paths;
 mod on_peers;
 mod on_proof;
 mod on_readiness;
@@ -59,6 +61,7 @@ use crate::io::storage::{BlockInfo, Dropped, Recovered};
 use crate::leader::Leader;
 use crate::led_slots::LedSlots;
 use crate::partners::Partners;
+use crate::paths::Paths;
 use crate::peers::Peers;
 use crate::readiness::Readiness;
 use crate::relay::Relay;
@@ -132,6 +135,7 @@ pub struct Protocol {
     server: Server,
     freshness: Freshness,
     status_poller: StatusPoller,
+    paths: Paths,
     readiness: Readiness,
     sweep_at: Time,
     /// The first slot of the epoch whose addresses and transport keys are in force.
@@ -200,6 +204,7 @@ impl Protocol {
             halves: Halves::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
+            paths: Paths::new(),
             readiness: Readiness::new(&env),
             sweep_at: now,
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
@@ -416,12 +421,6 @@ impl Protocol {
     /// What has been voided and no longer counts, although the store has not confirmed that yet.
     pub fn voided(&self) -> &[Dropped] {
         self.records.voided()
-    }
-
-    /// How many bytes of blocks a second the network is thought to carry (O2). A leader's client
-    /// should keep each block within one slot's worth of this, or the block may be late everywhere.
-    pub fn capacity_bytes_per_second(&self, now: Time) -> u64 {
-        self.feedback.service.capacity(&self.env, now, self.out.peers.loss().unwrap_or(0.0))
     }
 
     /// Whether the waves have failed to bring most of the recent blocks, as they do when the node's

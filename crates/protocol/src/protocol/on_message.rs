@@ -32,7 +32,7 @@ impl Protocol {
             Message::Probe(nonce, Probe { challenge, report_for }) => {
                 self.server.admit_probe(env, from)?;
                 self.following.upstreams.note_asked(env, from);
-                let report = report_for.map(|slot| self.feedback.report(env, &out.peers, slot));
+                let report = report_for.map(|slot| self.feedback.report(env, out, slot));
                 out.answer_probe(env, from, nonce, challenge, report);
             }
             // The table of peers would take such an answer for one to its own probes, and go without a report.
@@ -40,6 +40,11 @@ impl Protocol {
                 let is_genuine = out.peers.confirm(env.now, from, (nonce, challenge));
                 is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
                 self.partners.circle.note_answer(env.now, from, nonce);
+            }
+            Message::Alive(nonce, challenge, _)
+                if challenge == out.peers.gauge_challenge(from, nonce) =>
+            {
+                out.gauge.note_answer(nonce, out.peers.queueing(env.now, from, nonce));
             }
             Message::Alive(nonce, challenge, report) => {
                 let has_stake =
@@ -96,6 +101,15 @@ impl Protocol {
                 out.peers.note_clock(from);
             }
             Message::Shown(shown) => self.handle_shown(from, shown)?,
+            Message::PathProbe(nonce, probe) => {
+                self.server.admit_probe(env, from)?;
+                let echo = Message::PathEcho(nonce, probe);
+                match from.is_guest() {
+                    true => out.send_message(env, from, &echo),
+                    false => out.answer_at_any_address(env, from, &echo),
+                }
+            }
+            Message::PathEcho(_, echo) => self.paths.note_echo(from, echo),
             Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {
                 self.repair.got_headers(env, out, from, nonce, headers)?

@@ -45,9 +45,12 @@ enum Timer {
     Repair,
     AnswersToGuests,
     Feeds,
+    Paths,
     Pruning,
     BulkWrites,
     Sweep,
+    /// It is last, since what the others send can make it due.
+    Gauge,
 }
 
 impl Protocol {
@@ -60,8 +63,9 @@ impl Protocol {
         if now - self.next_deadline() > MOST_LATENESS {
             self.limit_memory();
         }
-        self.env.lateness =
-            (now - self.leader.wake_at().min(self.relay.wake_at())).min(MOST_LATENESS);
+        self.env.lateness = (now
+            - self.leader.wake_at().min(self.relay.wake_at()).min(self.partners.pushes.wake_at()))
+        .min(MOST_LATENESS);
         for &timer in Timer::VARIANTS {
             if now >= self.due_at(timer) {
                 self.run(timer);
@@ -99,6 +103,7 @@ impl Protocol {
             Timer::Pushes => self.partners.pushes.wake_at(),
             Timer::Ingest => self.ingest.wake_at(),
             Timer::Probing => self.feedback.probing.wake_at(),
+            Timer::Gauge => self.out.gauge.wake_at().max(self.env.now),
             Timer::Judge => self.feedback.judge.wake_at(&self.env),
             Timer::Deadlines => self.deadlines.wake_at(),
             Timer::Upstreams => self.following.upstreams.wake_at(),
@@ -109,6 +114,7 @@ impl Protocol {
             Timer::StatusPoll => self.status_poller.wake_at(),
             Timer::Readiness => self.readiness.wake_at(),
             Timer::Repair => self.repair.wake_at(),
+            Timer::Paths => self.paths.wake_at(),
             Timer::Pruning => self.finality.wake_at(),
             Timer::BulkWrites => self.write_queue.bulk.wake_at(),
             Timer::Sweep => self.sweep_at,
@@ -140,6 +146,7 @@ impl Protocol {
                     self.leader.wake(env.now);
                 }
             }
+            Timer::Gauge => self.tick_gauge(),
             Timer::Judge => {
                 self.feedback.judge_due(env, out, &self.ingest.assembly, &mut self.relay_maps)
             }
@@ -160,6 +167,7 @@ impl Protocol {
             }
             Timer::Readiness => self.update_readiness(),
             Timer::Repair => self.repair_round(),
+            Timer::Paths => self.paths.tick(env, out),
             Timer::Pruning => self.finality.tick(env, out),
             Timer::BulkWrites => self.write_queue.bulk.tick(out),
             Timer::Sweep => self.sweep(),
@@ -190,6 +198,7 @@ impl Protocol {
             self.store_set(&coded);
         }
         self.leader.sending().for_each(|slot| self.ingest.assembly.note_sent(self.env.now, slot));
+        self.leader.sending().for_each(|_| self.feedback.probing.note_sending(self.env.now));
         forgotten.into_iter().for_each(|block| self.fail_unless_stored(block, self.env.now));
     }
 
@@ -258,6 +267,7 @@ impl Protocol {
         let now = self.env.now;
         self.sweep_at = now + SWEEP_PERIOD;
         self.env.update_link_rate();
+        self.out.gauge.sweep(now, self.env.link_rate);
         let schedule = self.env.schedule().clone();
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
         let root = self.root().map_or(Slot(0), |root| root.slot);
