@@ -55,6 +55,8 @@ struct Mark {
     traffic: Traffic,
     /// How much longer the answer took than that peer's fastest.
     queueing: Option<Duration>,
+    /// That peer's limit, if it was asked and has one.
+    peers_limit: Option<Rate>,
 }
 
 #[derive(Default)]
@@ -63,6 +65,16 @@ struct Lap {
     /// Whether traffic had paused before it, so that no rate can be measured across its start.
     follows_pause: bool,
     has_overflowed: bool,
+}
+
+impl Lap {
+    /// The limit that half of the panel keeps within. A new process begins with it, or it would have to spoil a block to find its own.
+    fn usual_limit(&self) -> Option<Rate> {
+        let mut limits =
+            ArrayVec::<_, PANEL>::from_iter(self.marks.iter().filter_map(|it| it.peers_limit));
+        limits.sort_unstable();
+        limits.get(PANEL / 2 - 1).copied()
+    }
 }
 
 /// What the node was seen to carry, and when.
@@ -148,7 +160,7 @@ impl Gauge {
     /// The seat of the panel that is to be probed now, unless traffic has only just begun.
     pub(crate) fn next_seat(&mut self, now: Time) -> Option<usize> {
         let follows_pause = now > self.latest.at + LAP;
-        self.latest = Mark { at: now, traffic: self.traffic, queueing: None };
+        self.latest = Mark { at: now, traffic: self.traffic, ..Mark::default() };
         if follows_pause {
             self.laps.pop_back_if(|lap| !lap.marks.is_full());
         }
@@ -164,10 +176,16 @@ impl Gauge {
         lap.marks.push(Mark { at: nonce.time(), ..self.latest });
     }
 
-    pub(crate) fn note_answer(&mut self, nonce: Nonce, queueing: Option<Duration>) {
+    pub(crate) fn note_answer(
+        &mut self,
+        nonce: Nonce,
+        queueing: Option<Duration>,
+        peers_limit: Option<Rate>,
+    ) {
         let mut marks = self.laps.iter_mut().flat_map(|lap| &mut lap.marks);
         if let Some(mark) = marks.find(|mark| mark.at == nonce.time()) {
             mark.queueing = mark.queueing.or(queueing);
+            mark.peers_limit = peers_limit;
         }
     }
 
@@ -189,6 +207,7 @@ impl Gauge {
         };
         while let Some(lap) = self.laps.pop_front_if(is_over) {
             self.anchor.take_if(|_| lap.follows_pause);
+            self.seen = self.seen.or_else(|| Some(Seen { rate: lap.usual_limit()?, at: now }));
             let answered = lap.marks.iter().filter(|it| it.queueing.is_some());
             match answered.min_by_key(|it| it.queueing).filter(|_| answers(&lap) > 1) {
                 Some(&mark) => {

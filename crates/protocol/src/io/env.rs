@@ -12,6 +12,7 @@ use crate::cluster::epoch::{UNDECLARED_LINK_MBIT, ValidatorIndex};
 use crate::io::compute::Compute;
 use crate::io::outcome::DropReason;
 use crate::io::storage::BlockInfo;
+use crate::policy::FULL_FOR;
 use crate::rate_limiter::Rate;
 use crate::schedule::Schedule;
 use crate::schedule::openings::Openings;
@@ -119,6 +120,11 @@ impl Env {
     /// Whether no known epoch governs the running slot, so that the node refuses every new block.
     pub(crate) fn lacks_epoch_at(&self, now: Time) -> bool {
         self.schedule().running(now).is_some_and(|slot| !self.cluster.governs(slot))
+    }
+
+    /// Whether this process is too young to have measured what it carries.
+    pub(crate) fn is_new(&self) -> bool {
+        self.now < self.started + FULL_FOR
     }
 
     /// Whether the running epoch lists this node.

@@ -309,14 +309,15 @@ impl Broadcast {
                     (Stage::LaterWaves(block), env.now);
                 return None;
             }
-            let is_taken = shared.is_sending || shared.turns.is_taken(env, self.slot);
+            // A block that takes several slots is too costly to lose. So it leaves the one before it the links for its later
+            // waves, and goes in short batches, of which a wave that has begun at the same moment spoils little.
+            let Throttle { links, outlook, .. } = &self.throttle;
+            let is_long = links.is_far_exceeded_by(env, outlook.likely_bytes);
+            let is_taken = shared.is_sending || shared.turns.is_taken(env, self.slot, is_long);
             if self.throttle.holds_back(env, out, publication, is_taken) {
                 return go_on.or(Some(self.throttle.review_at));
             }
-            // The next leader begins when it sees the last set, so a very slow block must then be as good as over.
-            let Throttle { links, outlook, .. } = &self.throttle;
-            let most =
-                if links.is_far_exceeded_by(env, outlook.likely_bytes) { 2 } else { u16::MAX };
+            let most = if is_long { 2 } else { u16::MAX };
             let sets =
                 if go_on.is_none() { publication.take_signed(env, out, most) } else { Vec::new() };
             if sets.is_empty() {

@@ -7,32 +7,53 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{Header, Slot};
 
 use super::links::Links;
+use crate::ingest::assembly::{Assembly, SetState};
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
 use crate::rate_limiter::RateLimiter;
 use crate::time::ms;
+use crate::tree::pace::largest_batch;
 
 /// A wave is arriving while it takes this share of an ordinary link, with no pause longer than this.
-const BUSY_SHARE: f64 = 0.25;
-const LONGEST_PAUSE: Duration = ms(100);
+const BUSY_SHARE: f64 = 0.125;
+const LONGEST_PAUSE: Duration = ms(60);
+
+/// How far another leader's first wave has got, as this node sees it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Arriving,
+    /// Its last set has been seen, but it has left an earlier batch unfinished.
+    NeedsLaterWaves,
+    Ending,
+}
 
 #[derive(Default)]
 pub(crate) struct Turns {
-    /// For each live slot of another leader that has been begun: whether its last set has been seen.
-    has_ended: BTreeMap<Slot, bool>,
+    /// For each live slot that another leader has begun.
+    waves: BTreeMap<Slot, Stage>,
     /// How many bytes this node had received when it last looked, and how far those ran ahead of [`BUSY_SHARE`].
     received: u64,
     inflow: RateLimiter,
 }
 
 impl Turns {
-    /// Notes that a wave has brought a set of `slot`.
-    pub(crate) fn note_set(&mut self, env: &Env, slot: Slot, is_last: bool) {
-        *self.has_ended.entry(slot).or_default() |= is_last;
-        self.has_ended.retain(|&slot, _| env.schedule().live(slot).contains(&env.now));
+    /// Notes that a wave has brought the set with this `header`.
+    pub(crate) fn note_set(&mut self, env: &Env, assembly: &Assembly, header: &Header) {
+        let is_overdue = |set: &SetState| {
+            !set.is_whole()
+                && usize::from(set.header.number) + largest_batch(&env.cluster)
+                    < header.number.into()
+        };
+        let stage = match header.last {
+            false => Stage::Arriving,
+            true if assembly.sets(header.slot).any(is_overdue) => Stage::NeedsLaterWaves,
+            true => Stage::Ending,
+        };
+        self.waves.entry(header.slot).and_modify(|it| *it = stage.max(*it)).or_insert(stage);
+        self.waves.retain(|&slot, _| env.schedule().live(slot).contains(&env.now));
     }
 
     /// Looks at what has arrived since the last call.
@@ -44,9 +65,10 @@ impl Turns {
         self.inflow.charge(env.now, Duration::from_secs_f64(seconds.min(room.as_secs_f64())));
     }
 
-    /// Whether the first wave of a slot before `slot` is still arriving.
-    pub(super) fn is_taken(&self, env: &Env, slot: Slot) -> bool {
+    /// Whether the first wave of a slot before `slot` is still arriving, or with `is_patient` the later waves that it needs.
+    pub(super) fn is_taken(&self, env: &Env, slot: Slot, is_patient: bool) -> bool {
+        let over = if is_patient { Stage::Ending } else { Stage::NeedsLaterWaves };
         self.inflow.backlog(env.now) > LONGEST_PAUSE / 10
-            && self.has_ended.range(..slot).any(|(_, &has_ended)| !has_ended)
+            && self.waves.range(..slot).any(|(_, &stage)| stage < over)
     }
 }

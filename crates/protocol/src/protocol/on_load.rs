@@ -36,15 +36,17 @@ impl Protocol {
     /// Sends the gauge's next probe, and has it judge the earlier ones.
     pub(super) fn tick_gauge(&mut self) {
         let (env, out) = (&self.env, &mut self.out);
+        let slot = env.cluster.epoch_at(env.now).spec().first_slot;
         let seat = out.gauge.next_seat(env.now);
         if let Some(peer) = seat.and_then(|seat| out.panel_member(env, seat)) {
             let nonce = out.nonce(env);
-            let probe =
-                Probe { challenge: out.peers.gauge_challenge(peer, nonce), report_for: None };
+            let probe = Probe {
+                challenge: out.peers.gauge_challenge(peer, nonce),
+                report_for: env.is_new().then_some(slot),
+            };
             out.send_message(env, peer, &Message::Probe(nonce, probe));
             out.gauge.note_probe(nonce);
         }
-        let slot = env.cluster.epoch_at(env.now).spec().first_slot;
         let declared = pace::common_link(&env.cluster, slot).min(env.link_rate);
         out.gauge
             .judge(env.now, declared.min(pace::FASTEST_USEFUL_LINK).times(LEAST_SHARE_OF_DECLARED));

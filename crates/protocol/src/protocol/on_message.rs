@@ -41,10 +41,11 @@ impl Protocol {
                 is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
                 self.partners.circle.note_answer(env.now, from, nonce);
             }
-            Message::Alive(nonce, challenge, _)
+            Message::Alive(nonce, challenge, report)
                 if challenge == out.peers.gauge_challenge(from, nonce) =>
             {
-                out.gauge.note_answer(nonce, out.peers.queueing(env.now, from, nonce));
+                let limit = report.filter(|_| env.is_new()).and_then(|it| it.carries.rate());
+                out.gauge.note_answer(nonce, out.peers.queueing(env.now, from, nonce), limit);
             }
             Message::Alive(nonce, challenge, report) => {
                 let has_stake =

@@ -420,7 +420,7 @@ impl Protocol {
             if !route.is_repair() {
                 self.feedback.judge.set_seen(&self.env, slot);
                 self.partners.statuses.note_set(self.env.now);
-                self.leader.turns.note_set(&self.env, slot, header.last);
+                self.leader.turns.note_set(&self.env, &self.ingest.assembly, header);
             }
             self.feedback.acks.note_set(&self.env, &self.ingest.assembly, slot);
         }

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use kestrel_check::check;
 use kestrel_check::report::Report;
-use kestrel_scenario::record::Record;
+use kestrel_scenario::record::{Record, RecordEvent};
 use kestrel_scenario::scenario::Scenario;
 use kestrel_sim::Options;
 
@@ -55,6 +55,44 @@ fn blocks_are_on_time_on_links_that_carry_half_of_what_was_declared() {
 #[test]
 fn blocks_are_on_time_under_a_limit_on_packets_that_nobody_declared() {
     assert_no_collapse(PACKET_LIMIT, "network.packets_per_second=24000");
+}
+
+#[test]
+fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that_is() {
+    // The stream of 10 MB/s needs links of 195 Mbit/s, if those are declared truly.
+    for overload in [1.25, 4.0] {
+        let link = format!("network.link_mbit={:.0}", 195.0 / overload);
+        let record = run_halved(OVERSTATED, &[&link, "slots=60", "settle_s=4"]);
+        let span = record.script.time_of(SETTLED as f64)..record.script.time_of(60.0);
+        let (mut bytes, mut told) = (0, Vec::new());
+        for entry in record.parts[0].entries.iter().filter(|entry| span.contains(&entry.at)) {
+            match entry.event {
+                RecordEvent::Complete { len, .. } => bytes += len,
+                RecordEvent::Capacity { bytes_per_second } => told.push(bytes_per_second),
+                _ => {}
+            }
+        }
+        let carried = 10e6 / overload;
+        let delivered = bytes as f64 / 30.0 / (0.4 * (60 - SETTLED) as f64);
+        assert!(delivered >= 0.8 * carried, "{delivered} of {carried} bytes a second");
+        let is_near = |&rate: &u64| (rate as f64 / carried - 1.0).abs() <= 0.3;
+        // The record does not show which figures were marked as unmeasured, as a few are.
+        assert!(
+            10 * told.iter().filter(|it| is_near(it)).count() >= 9 * told.len(),
+            "{told:?} for {carried}"
+        );
+    }
+}
+
+#[test]
+fn a_node_that_catches_up_near_the_limit_makes_no_other_node_late() {
+    let report = check(&run(RESTART, &[]));
+    for block in report.per_block.iter().filter(|it| it.height >= SETTLED) {
+        let has_just_restarted = (31..36).contains(&block.height);
+        let late = ((1.0 - block.on_time) * block.pairs as f64).round();
+        assert!(late <= f64::from(has_just_restarted), "{report}");
+    }
+    assert_eq!(report.not_caught_up, 0, "{report}");
 }
 
 // Bug 351.

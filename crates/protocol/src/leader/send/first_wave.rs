@@ -52,6 +52,7 @@ pub(in crate::leader) struct FirstWave {
     announcement: Option<Announcement>,
     twice_to_head: bool,
     loss: f64,
+    own_limit: Option<Rate>,
     /// The block's sets, in order.
     pub(in crate::leader) sets: Vec<SentSet>,
 }
@@ -72,6 +73,7 @@ impl FirstWave {
             announcement,
             twice_to_head,
             loss,
+            own_limit: None,
             sets: Vec::new(),
         }
     }
@@ -106,7 +108,10 @@ impl FirstWave {
     ) {
         let trees = &self.wave.trees;
         let time_per_shred = |links| fastest_pace(env, trees, links).time_for(MEAN_PACKET_BYTES);
-        let own = links.own.map_or(Duration::ZERO, |own| own.time_for(MAX_DATAGRAM_BYTES));
+        // A leader that has measured nothing goes by what it would believe of any such member.
+        let rank = env.cluster.epoch(trees.slot()).rank(trees.leader());
+        self.own_limit = links.own.or_else(|| links.reported[rank?].rate());
+        let own = self.own_limit.map_or(Duration::ZERO, |own| own.time_for(MAX_DATAGRAM_BYTES));
         // No measurement may slow a block down so much that it has to be given up.
         let shreds =
             env.cluster.settings().coding.sets(bytes) * usize::from(trees.shape().shreds_per_set);
@@ -127,7 +132,8 @@ impl FirstWave {
         let planned = usize::from(self.wave.trees.shape().shreds_per_set);
         // If the leader's own link is what holds up the block or a later wave, recovery shreds make up
         // for the first hop's losses in less time than second copies do.
-        let two_copies = 2 * out.link_rate(env).time_for(MAX_DATAGRAM_BYTES);
+        let link = self.own_limit.into_iter().fold(out.link_rate(env), Rate::min);
+        let two_copies = 2 * link.time_for(MAX_DATAGRAM_BYTES);
         let delay = two_copies.saturating_sub(self.wave.time_per_shred)
             * ((sets.len() + waiting) * planned) as u32;
         let is_twice =
