@@ -93,7 +93,7 @@ def test_transport_keys_match():
 
 def test_messages_match():
     block = wire.u64(PARENT[0]) + PARENT[1]
-    report = wire.encode_report(wire.Report([0, 35, None, 900], 83, {2, 17}))
+    report = wire.encode_report(wire.Report([0, 35, None, 900], 83, {2, 17}, 0x47, 1))
     shred = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0]
     header, signed = shred.header, bytes(shred.header) + shred.signature
     partial_ack = wire.encode_ack(wire.Ack({0, 1, 3, 12}, age=2, shortfall=41))

@@ -20,20 +20,21 @@ def _by_link(rules, link):
     return min((10_000 if link == NOT_LIMITED else link) * per_mbit, len(rules.members) * ONE)
 
 
-def _limits(rules):
+def _limits(rules, relay_map):
     """Each member's limit by its link, and by its stake."""
     whole = len(rules.members) * ONE
 
-    def limits(member):
+    def limits(rank, member):
         by_stake = max(1, 256 * whole * member.stake // rules.total_stake) if member.stake else 0
-        return _by_link(rules, rules.credible_link(member)), by_stake
+        link = rules.credible_link(member)
+        return _by_link(rules, relay_map.limit(rank, link) if relay_map else link), by_stake
 
-    return [limits(member) for member in rules.members]
+    return [limits(rank, member) for rank, member in enumerate(rules.members)]
 
 
-def budgets(rules, lift=ONE):
+def budgets(rules, lift=ONE, relay_map=None):
     """Each member's budget, before any stretching."""
-    return [min(by_link, by_stake * lift // ONE) for by_link, by_stake in _limits(rules)]
+    return [min(by_link, by_stake * lift // ONE) for by_link, by_stake in _limits(rules, relay_map)]
 
 
 def _share_out(total, ranks, cap, weight):
@@ -95,7 +96,8 @@ class Duty:
     def _budgets(self):
         willing = self._may(MAY_RELAY | MAY_BE_HEAD, self._others)
         needed = (self._copies + sum(zone.leaves for zone in self.zones.values())) * ONE * 9 // 8
-        limits, share = _limits(self._rules), needed * self._share(max(1, len(willing))) // ONE
+        limits = _limits(self._rules, self._map)
+        share = needed * self._share(max(1, len(willing))) // ONE
         common = _by_link(self._rules, self._rules.common_link()) * 3 // 2
         carried = min(common, needed * 9 // max(54, len(willing)))
 
@@ -107,7 +109,7 @@ class Duty:
         wanted = min(needed, usable(UNLIMITED))
         while lift < least or usable(lift) < wanted:
             lift += lift // 16
-        budget = budgets(self._rules, lift)
+        budget = budgets(self._rules, lift, self._map)
         offered = sum(budget[i] for i in willing)
         if 0 < offered < needed:
             return [min(needed, b * needed // offered) for b in budget]

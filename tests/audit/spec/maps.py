@@ -40,6 +40,12 @@ class RelayMap:
     id: int
     shape: Shape
     assignments: bytes
+    rates: bytes = b""
+
+    def limit(self, rank, link):
+        """The lower of `link` and the member's rate code, in Mbit/s."""
+        code = self.rates[rank] if self.rates else 0
+        return min(link, ((8 + code % 8) << (code // 8)) // 8) if code else link
 
     def zone(self, rank):
         """The number of the member's zone, or None if the wave does not go to it."""
@@ -97,9 +103,9 @@ def sign_map(cluster, key, slot, relay_map, count=1, level=9):
     parts = []
     for number in range(count):
         ranks = _ranks(len(relay_map.assignments), number, count)
-        deflated = zlib.compress(
-            relay_map.assignments[ranks.start : ranks.stop], level, _RAW_DEFLATE
-        )
+        span = slice(ranks.start, ranks.stop)
+        inflated = relay_map.assignments[span] + relay_map.rates[span]
+        deflated = zlib.compress(inflated, level, _RAW_DEFLATE)
         parts.append(Part(slot, relay_map.id, number, count, relay_map.shape, deflated))
     return [part.signed(cluster, key) for part in parts]
 
@@ -107,10 +113,10 @@ def sign_map(cluster, key, slot, relay_map, count=1, level=9):
 def join(parts, members):
     """The map whose parts these are, in any order, for an epoch of so many members."""
     parts = sorted(parts, key=lambda part: part.number)
-    count, assignments = len(parts), b""
+    count, assignments, rates = len(parts), b"", b""
     if [(part.number, part.count) for part in parts] != [(p, count) for p in range(count)]:
         raise Malformed("a part of a map is missing")
-    if count > math.ceil(members / 1024):
+    if count > math.ceil(members / 512):
         raise Malformed("a map has too many parts")
     for part in parts:
         inflater, length = (
@@ -118,10 +124,11 @@ def join(parts, members):
             len(_ranks(members, part.number, count)),
         )
         try:
-            inflated = inflater.decompress(part.deflated, length + 1)
+            inflated = inflater.decompress(part.deflated, 2 * length + 1)
         except zlib.error as error:
             raise Malformed("a part of a map does not inflate") from error
-        if len(inflated) != length or not inflater.eof:
+        if len(inflated) not in (length, 2 * length) or not inflater.eof:
             raise Malformed("a part of a map has the wrong number of assignments")
-        assignments += inflated
-    return RelayMap(parts[0].id, parts[0].shape, assignments)
+        assignments += inflated[:length]
+        rates += inflated[length:].ljust(length, b"\0")
+    return RelayMap(parts[0].id, parts[0].shape, assignments, rates if any(rates) else b"")

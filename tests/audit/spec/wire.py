@@ -34,7 +34,7 @@ FULL, FREE, HELD = range(3)
 _UNKNOWN, _LONGEST_BITMAP = 255, 1280
 
 # There is a round trip, in ms, for each of 32 landmarks. What is unknown is None.
-Report = namedtuple("Report", "round_trips delivery suspects")
+Report = namedtuple("Report", "round_trips delivery suspects limit flags", defaults=[0, 0])
 Ack = namedtuple("Ack", "sets age shortfall", defaults=[0, _UNKNOWN])
 
 
@@ -173,16 +173,16 @@ def ask_shreds(slot, set_id, held, count):
 def encode_report(report):
     position = (_UNKNOWN if ms is None else min(254, ms // 2) for ms in report.round_trips)
     delivery = _UNKNOWN if report.delivery is None else report.delivery
-    fixed = bytes(position).ljust(32, b"\xff") + bytes([delivery])
+    fixed = bytes(position).ljust(32, b"\xff") + bytes([delivery, report.limit, report.flags])
     return fixed + bitmap(report.suspects)
 
 
 def decode_report(data):
-    if not 33 <= len(data) <= 33 + _LONGEST_BITMAP or 100 < data[32] < _UNKNOWN:
+    if not 35 <= len(data) <= 35 + _LONGEST_BITMAP or 100 < data[32] < _UNKNOWN or data[34] > 3:
         raise Malformed("a malformed report")
     round_trips = [None if byte == _UNKNOWN else 2 * byte for byte in data[:32]]
     delivery = None if data[32] == _UNKNOWN else data[32]
-    return Report(round_trips, delivery, bits(data[33:]))
+    return Report(round_trips, delivery, bits(data[35:]), data[33], data[34])
 
 
 def encode_ack(ack):
