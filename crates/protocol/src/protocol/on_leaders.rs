@@ -181,9 +181,11 @@ impl Protocol {
         Ok(())
     }
 
-    /// Times an open slot from now, if its block has only now begun.
+    /// Dates a slot by its broadcast, and times an open one from now, if its block has only now begun.
     pub(super) fn note_block_begun(&mut self, slot: Slot, is_own: bool) {
         let now = self.env.now;
+        let came_at = self.readiness.roots.time_of_call(now);
+        self.readiness.roots.note_broadcast(slot, came_at);
         if self.env.change_openings(|it| it.note_block_begun(now, slot, is_own)) == Some(true) {
             self.repair.schedule_round(now);
         }

@@ -209,10 +209,6 @@ impl Protocol {
             self.deadlines.note_broadcast(env, out, &self.forks, block.slot);
         }
         let repaired = self.ingest.assembly.was_repaired(block);
-        if !repaired {
-            let came_at = self.readiness.roots.time_of_call(env.now);
-            self.readiness.roots.note_broadcast(block.slot, came_at);
-        }
         let later_wave = self.ingest.assembly.needed_later_wave(block);
         out.emit(Event::Complete { info, repaired, later_wave });
         self.following.upstreams.note_block(env, out, block.slot);

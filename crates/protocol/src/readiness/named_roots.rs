@@ -4,8 +4,8 @@
 //! On the clock it counts from the start of its slot, if that is earlier. Each covers for the other: the slot for a
 //! client that names old roots, and the naming for a wall clock that is slow.
 //!
-//! If slots follow consensus, no clock dates a slot, and its broadcast stands in for that. A block that had to be
-//! fetched may be of any age, so an engine that replays old decisions does not make its node current.
+//! If slots follow consensus, no clock dates a slot, and its broadcast stands in for that. A block whose slot
+//! the node did not hear may be of any age, so an engine that replays old decisions does not make its node current.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,7 +42,7 @@ struct Naming {
 #[derive(Default)]
 pub(crate) struct NamedRoots {
     pending: BTreeMap<BlockRef, Naming>,
-    /// When the broadcasts of the slots above the root came, and when the latest of a rooted block did.
+    /// When the broadcasts of the slots above the root began here, and when the latest of a rooted slot did.
     broadcasts: BTreeMap<Slot, Time>,
     rooted_broadcast: Option<Time>,
     has_any: bool,
@@ -90,9 +90,9 @@ impl NamedRoots {
         }
     }
 
-    /// Notes that a block of `slot`, or a true shred that then waited for its opening, came unasked `at` that time.
+    /// Notes that a true shred of `slot` came unasked `at` that time, or that this node then began its block.
     pub(crate) fn note_broadcast(&mut self, slot: Slot, at: Time) {
-        self.broadcasts.entry(slot).or_insert(at);
+        self.broadcasts.entry(slot).and_modify(|first| *first = at.min(*first)).or_insert(at);
         if self.broadcasts.len() > MAX_PENDING {
             self.broadcasts.pop_first();
         }
@@ -100,9 +100,8 @@ impl NamedRoots {
 
     /// Notes that the root has moved along `path`.
     pub(crate) fn note_rooted(&mut self, path: &[BlockRef]) {
-        let broadcast =
-            path.iter().rev().find_map(|block| self.broadcasts.get(&block.slot).copied());
-        self.rooted_broadcast = broadcast.or(self.rooted_broadcast);
+        let broadcasts = path.iter().filter_map(|block| self.broadcasts.get(&block.slot));
+        self.rooted_broadcast = broadcasts.copied().chain(self.rooted_broadcast).max();
         if let Some(naming) = path.iter().rev().find_map(|block| self.pending.get(block)) {
             self.has_rooted_one = true;
             self.rooted_date = match naming.dated {

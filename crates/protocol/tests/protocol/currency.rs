@@ -3,7 +3,7 @@
 use kestrel_protocol::{Body, Event, NotCurrent, NotReady, Route, ScheduleKind, ValidatorFile};
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::consensus_slots::{launch, open_at, publish};
+use crate::consensus_slots::{launch, open_at, publish, sign};
 use crate::fitness::ONE_LAPSE;
 use crate::net::*;
 use crate::traffic::shred_in;
@@ -260,4 +260,40 @@ fn a_node_that_has_to_fetch_every_block_is_current_if_each_root_is_named_as_the_
         }
         assert_eq!(net.is_current(3), is_current);
     }
+}
+
+#[test]
+fn a_root_that_needed_repair_makes_a_node_current_if_it_heard_part_of_the_broadcast() {
+    let (mut net, mut chain) = with_a_chain(ScheduleKind::Consensus);
+    net.run(15_000);
+    let mut has_one = false;
+    net.meddler = Box::new(move |_, to, body| match body {
+        Body::Shred(Route::Repair, _) => Some(body),
+        Body::Shred(..) if to == 3 && !std::mem::replace(&mut has_one, true) => Some(body),
+        _ => (to != 3 || shred_in(&body).is_none()).then_some(body),
+    });
+    let slot = net.cluster.clock().next_after(net.now).0;
+    (0..VALIDATORS).for_each(|node| open_at(&mut net, node, slot, 0));
+    let root = publish(&mut net, 0, slot, chain.pop(), 100_000);
+    net.run(2500);
+    assert_eq!((net.nodes[3].completed(root), net.is_current(3)), (Some(true), false));
+    net.set_root(3, root);
+    assert!(net.is_current(3));
+}
+
+// Bug 362.
+#[test]
+#[should_panic(expected = "an old block passes for a broadcast")]
+fn a_peer_that_sends_an_old_block_again_does_not_make_a_replaying_node_current() {
+    let (mut net, mut chain) = with_a_chain(ScheduleKind::Consensus);
+    net.nodes[3].linked = false;
+    finalize(&mut net, &mut chain, 60, 3, 150);
+    net.restart(3, net.nodes[3].disk.clone());
+    let slot = chain[10].slot.0;
+    open_at(&mut net, 3, slot, 0);
+    let sets = sign(&net, 0, slot, Some(chain[9]), &bytes(1000, slot));
+    sets[0].shreds().for_each(|it| net.inject(0, 3, Body::Shred(Route::LATER_WAVE, it.into())));
+    net.set_root(3, chain[10]);
+    assert_eq!(net.nodes[3].protocol.root(), Some(chain[10]));
+    assert!(!net.is_current(3), "an old block passes for a broadcast");
 }
