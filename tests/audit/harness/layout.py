@@ -83,7 +83,7 @@ def stored_epochs(data: Path) -> list[int]:
     for frame in frames(data):
         for kind, fields in frame.records:
             if kind == EPOCH:
-                slots.add(json.loads(fields[0])["first_slot"])
+                slots.add(_number(fields[0]))
             elif kind == FORGET_EPOCHS:
                 slots = {slot for slot in slots if slot >= _number(fields[0])}
     return sorted(slots)
@@ -172,7 +172,7 @@ def _ranges(stream: io.BytesIO) -> bytes:
 # The fields of each kind of record that a segment can have: a size, or how to read the field.
 _FIELDS: dict[int, list[int | Callable[[io.BytesIO], Any]]] = {
     1: [12], 2: [_sets], 3: [_sets], 4: [40], 5: [40], 6: [40], 7: [8, 1, 40], 8: [8], 9: [_string],
-    10: [_string], 11: [8], 12: [1, 8, 1, 32, _string], 13: [4, _string], 14: [], 17: [_ranges],
+    10: [8, 12, 4, 1], 11: [8], 12: [1, 8, 1, 32, _string], 13: [4, _string], 14: [], 17: [_ranges],
 }  # fmt: skip
 
 

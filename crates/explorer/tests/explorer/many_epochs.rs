@@ -3,7 +3,6 @@
 //!
 //! `EPOCHS` sets how many there are. `docs/testing.md` has the command for a long run.
 
-use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -39,6 +38,7 @@ fn memory_the_folder_and_the_work_of_an_epoch_and_of_a_start_do_not_grow_with_th
     assert!(few.heap_bytes > 1_000_000, "something else holds on to the node's memory");
     assert!(is_flat(|it| it.heap_bytes, more_slots * BYTES_PER_REMEMBERED_SLOT));
     assert!(is_flat(|it| it.bytes_read_to_start, more_slots * BYTES_PER_REMEMBERED_SLOT));
+    assert!(few.epoch_bytes_on_disk > 1_000_000, "the epochs' pages were not found");
     assert!(is_flat(|it| it.epoch_bytes_on_disk, 0));
     assert!(is_flat(|it| it.bytes_allocated_for_an_epoch, 0));
 }
@@ -71,12 +71,14 @@ impl Costs {
         let time_to_start = began.elapsed();
         assert_eq!(restarted.protocol().cluster().kept_from().0, epochs - KEPT_EPOCHS as u64);
         let machine = disk.machine();
-        let files = machine.image.files().into_iter();
-        let of_epochs = |path: &Path| path.to_string_lossy().starts_with("/data/epoch");
+        let segments =
+            machine.image.files().into_keys().filter(|it| it.starts_with("/data/segments"));
+        let pages = segments.flat_map(|file| machine.image.read(&file).chunks(4096));
+        let of_epochs = pages.filter(|page| page.windows(7).any(|it| it == br#""stake""#));
         Self {
             epochs,
             heap_bytes: freed as u64,
-            epoch_bytes_on_disk: files.filter(|it| of_epochs(&it.0)).map(|it| it.1 as u64).sum(),
+            epoch_bytes_on_disk: of_epochs.map(|page| page.len() as u64).sum(),
             bytes_allocated_for_an_epoch: allocated,
             bytes_read_to_start: (machine.bytes_read - read_before) as u64,
             time_for_an_epoch,

@@ -121,7 +121,7 @@ impl Source for Tiers {
             Some(Content::Table(table)) => table
                 .get(&(link.frame.offset, link.info.block))
                 .cloned()
-                .inspect(|it| self.shared.remember(link.frame, it)),
+                .inspect(|it| self.shared.remember(link.frame, it, 0)),
             _ => None,
         })
     }

@@ -7,6 +7,7 @@ use kestrel_shred::{BlockRef, Slot};
 use crate::error::{Error, Result};
 use crate::format::checkpoint::Checkpoint;
 use crate::format::codec::Codec;
+use crate::format::epoch::{self, StoredEpoch};
 use crate::format::folder::Name;
 use crate::format::frame::{self, Found};
 use crate::format::identity::Identity;
@@ -14,6 +15,7 @@ use crate::format::record::Record;
 use crate::format::segment::Position;
 use crate::io::buffer::{self, Buffer, PAGE};
 use crate::io::disk::Access;
+use crate::read::replay::Replayed;
 use crate::read::shared::Shared;
 
 /// How many pages of a file, or frames of a segment, one step checks.
@@ -71,10 +73,11 @@ impl Round {
     /// Checks a few pages, and returns how many bytes it has read.
     pub fn step(&mut self, shared: &Shared, flaws: &mut Vec<Flaw>) -> u64 {
         let Some((name, from)) = self.left.pop() else { return 0 };
-        let (mut pages, mut found) = (Vec::new(), Vec::new());
+        let (mut pages, mut epochs, mut found) = (Vec::new(), Vec::new(), Vec::new());
         let next = match name {
             Name::Segment(segment) => {
-                frame_pages(shared, Position { segment, offset: from }, &mut pages, &mut found)
+                let at = Position { segment, offset: from };
+                frame_pages(shared, at, &mut pages, &mut epochs, &mut found)
             }
             _ => page_count(shared, name).map(|count| {
                 let numbers = from..count.min(from + STEP);
@@ -100,11 +103,37 @@ impl Round {
                 let _ = compare(shared, name, &pages, Access::Update);
             }
         }
+        for epoch in epochs.iter().filter(|it| keeps(shared, it)) {
+            found.extend(self.check_epoch(shared, name, epoch));
+            pages.extend(epoch.copies());
+        }
         if is_in_use(shared, name) {
             flaws.append(&mut found);
         }
         (2 * PAGE * pages.len()) as u64
     }
+
+    fn check_epoch(&self, shared: &Shared, name: Name, epoch: &StoredEpoch) -> Option<Flaw> {
+        let pages = Vec::from_iter(epoch.copies());
+        let flaw = compare(shared, name, &pages, Access::Read).err()?;
+        // The epoch may have been freed meanwhile, and by another process if the folder is not locked.
+        let latest =
+            shared.is_unlocked.get().and_then(|()| Replayed::read(shared.folder.clone()).ok());
+        if !keeps(latest.as_ref().map_or(shared, |it| &it.shared), epoch) {
+            return None;
+        }
+        if self.mends {
+            let _ = compare(shared, name, &pages, Access::Update);
+        }
+        Some(match flaw {
+            Flaw::Unreadable(Error::NeedsRecovery(path)) => Flaw::LostRecords(path),
+            flaw => flaw,
+        })
+    }
+}
+
+fn keeps(shared: &Shared, epoch: &StoredEpoch) -> bool {
+    shared.state.lock().epochs.get(&epoch.first_slot).is_some_and(|kept| kept.pages == epoch.pages)
 }
 
 /// A segment may have moved to the archive since the round began, and a run may have been merged.
@@ -127,11 +156,12 @@ fn page_count(shared: &Shared, name: Name) -> Result<u32> {
     }
 }
 
-/// Lists the record pages of a few durable frames from `at` on, or at offset 0 the label. Returns where to go on.
+/// Lists the record pages and epochs of a few durable frames from `at` on, or at offset 0 the label. Returns where to go on.
 fn frame_pages(
     shared: &Shared,
     mut at: Position,
     pages: &mut Vec<[u64; 2]>,
+    epochs: &mut Vec<StoredEpoch>,
     flaws: &mut Vec<Flaw>,
 ) -> Result<Option<u32>> {
     let (folder, name, synced) =
@@ -147,7 +177,9 @@ fn frame_pages(
         at.offset = match frame::read(folder, &folder.key(name), at)? {
             Found::Frame(shape, records) => {
                 pages.extend(shape.copies());
-                if Record::decode_all(&records).is_some_and(|it| it.last() == Some(&Record::Seal)) {
+                let records = Record::decode_all(&records).unwrap_or_default();
+                epochs.extend(records.iter().filter_map(Record::epoch).cloned());
+                if records.last() == Some(&Record::Seal) {
                     return Ok(None);
                 }
                 shape.end()
@@ -167,7 +199,7 @@ fn compare(shared: &Shared, name: Name, pages: &[[u64; 2]], access: Access) -> R
     let (folder, key) = (&shared.folder, shared.folder.key(name));
     let is_sound = |page: &bytes::Bytes| match name {
         Name::Identity => Identity::from_page(page).is_some(),
-        _ => key.open(page).is_some(),
+        _ => key.open(page).or_else(|| epoch::key(&key).open(page)).is_some(),
     };
     folder.with(name, access, |file| {
         let mut verdict = Ok(());

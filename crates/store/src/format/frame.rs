@@ -55,7 +55,7 @@ impl Shape {
         })
     }
 
-    /// The offsets of the pages that have the bytes of sets.
+    /// The offsets of the pages that have the bytes of sets and of epochs.
     pub fn data(self) -> Range<u64> {
         let start = u64::from(self.offset) + PAGE as u64;
         start..start + u64::from(self.data_pages) * PAGE as u64
@@ -136,7 +136,7 @@ pub enum Found {
 
 /// Reads the records of the frame at `at`. It is an error if pages that cannot be read may hide it.
 pub fn read(source: &dyn Source, key: &PageKey, at: Position) -> Result<Found> {
-    let mut pages = Pages { source, key, segment: at.segment, failures: BTreeMap::new() };
+    let mut pages = Pages::new(source, key, at.segment);
     let Some((shape, number, part)) = pages.search(at.offset)? else {
         return pages.absent(Found::End);
     };
@@ -163,7 +163,7 @@ pub fn read(source: &dyn Source, key: &PageKey, at: Position) -> Result<Found> {
 }
 
 /// Reads a segment's pages, and steps over those that the drive cannot read.
-struct Pages<'a> {
+pub struct Pages<'a> {
     source: &'a dyn Source,
     key: &'a PageKey,
     segment: u32,
@@ -171,7 +171,11 @@ struct Pages<'a> {
     failures: BTreeMap<u64, Error>,
 }
 
-impl Pages<'_> {
+impl<'a> Pages<'a> {
+    pub fn new(source: &'a dyn Source, key: &'a PageKey, segment: u32) -> Self {
+        Self { source, key, segment, failures: BTreeMap::new() }
+    }
+
     /// The first record page of a frame that begins at `offset` or later.
     fn search(&mut self, offset: u32) -> Result<Option<(Shape, u32, Bytes)>> {
         let mut range = u64::from(offset)..u64::from(offset) + PAGE as u64;
@@ -194,7 +198,7 @@ impl Pages<'_> {
     }
 
     /// The pages in `range`. One that cannot be read is empty.
-    fn read(&mut self, range: Range<u64>) -> Result<Vec<Bytes>> {
+    pub fn read(&mut self, range: Range<u64>) -> Result<Vec<Bytes>> {
         match self.source.read_at(self.segment, range.clone()) {
             Ok(bytes) => return Ok(bytes.chunks(PAGE).map(|page| bytes.slice_ref(page)).collect()),
             Err(Error::Io { .. }) => {}
@@ -209,9 +213,9 @@ impl Pages<'_> {
         pages.collect()
     }
 
-    /// That no frame is there, unless failed reads may hide one. Each record page has two copies, so
+    /// That nothing is there, unless failed reads may hide it. Each page has two copies, so
     /// a single bad sector hides nothing.
-    fn absent(self, found: Found) -> Result<Found> {
+    pub fn absent<T>(self, found: T) -> Result<T> {
         self.failures.into_values().nth(1).map_or(Ok(found), Err)
     }
 }

@@ -3,6 +3,7 @@
 pub mod checkpoint;
 pub mod codec;
 pub mod entry;
+pub mod epoch;
 pub mod folder;
 pub mod frame;
 pub mod head;

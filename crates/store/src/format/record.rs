@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Instructions, LedSlots};
+use kestrel_protocol::{BlockInfo, Dropped, Instructions, LedSlots};
 use kestrel_shred::{BlockRef, Set, SetId, SignedHeader, Slot};
 
 use crate::format::codec::{Codec, fields, via};
 use crate::format::entry::{Key, LANE};
+use crate::format::epoch::StoredEpoch;
 use crate::format::page::checksum;
 use crate::format::segment::{Extent, Position};
 
@@ -60,7 +61,7 @@ records! {
     8 Lead(slot: Slot),
     9 Instructions(instructions: Arc<Instructions>),
     /// A validator set, in place of any that begins in the same slot.
-    10 Epoch(spec: Arc<EpochSpec>),
+    10 Epoch(epoch: StoredEpoch),
     11 ForgetEpochs(before: Slot),
     /// A piece of evidence, a note or a proof, as the index keeps it.
     12 Entry(key: Key, value: Bytes),
@@ -73,6 +74,12 @@ records! {
     16 Ends(ends: Ends),
     /// Only in a checkpoint or from a migration: every slot that the node may have signed.
     17 Led(slots: LedSlots),
+}
+
+impl Record {
+    pub fn epoch(&self) -> Option<&StoredEpoch> {
+        if let Self::Epoch(epoch) = self { Some(epoch) } else { None }
+    }
 }
 
 /// A set, and where its bytes are.
@@ -110,7 +117,9 @@ via!(Manifest, Vec<StoredSet>, |it| it.sets.clone(), Manifest::new);
 
 impl Manifest {
     /// `None` unless the sets are a whole block.
-    pub fn new(sets: Vec<StoredSet>) -> Option<Self> {
+    pub fn new(mut sets: Vec<StoredSet>) -> Option<Self> {
+        // The cache of manifests counts only the sets that there are.
+        sets.shrink_to_fit();
         let first = Some(sets.first()?.header).filter(|first| first.number == 0)?;
         let (block, len) =
             (sets.last()?.header.block()?, sets.iter().map(|it| it.header.len).sum());

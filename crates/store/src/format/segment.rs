@@ -1,7 +1,7 @@
 //! A segment: one numbered file of the log. It has a label, and then [frames](super::frame).
 //!
 //! The last frame of a *sealed* segment has a `Seal` record. Such a segment changes only in that
-//! sets which no block claims become zeros, and that a damaged page gets its twin's bytes.
+//! sets and epochs which are not kept become zeros, and that a damaged page gets its twin's bytes.
 //! A folder never gives two segments one number, but a restored copy of it does so again.
 
 use std::fmt::Debug;
@@ -42,7 +42,7 @@ impl Position {
     }
 }
 
-/// Whole pages that hold nothing but bytes of one set, and so can be given back to the disk.
+/// Whole pages that hold nothing but bytes of one set or epoch, and so can be given back to the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Extent {
     pub start: Position,

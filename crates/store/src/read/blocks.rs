@@ -79,7 +79,7 @@ impl Reader {
             let mut wanted = None;
             for record in Record::decode_all(&records)? {
                 if let Record::Block(manifest) | Record::Mended(manifest) = record {
-                    self.shared.remember(frame, &manifest);
+                    self.shared.remember(frame, &manifest, 0);
                     wanted = Some(manifest).filter(|it| it.info == info).or(wanted);
                 }
             }

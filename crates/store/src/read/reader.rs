@@ -186,7 +186,13 @@ impl Reader {
 
     /// The validator sets that are kept, in order.
     pub fn epochs(&self) -> Vec<EpochSpec> {
-        self.shared.state.lock().epochs.values().map(|spec| EpochSpec::clone(spec)).collect()
+        self.shared
+            .state
+            .lock()
+            .epochs
+            .values()
+            .filter_map(|it| it.spec.as_deref().cloned())
+            .collect()
     }
 
     /// The slot before which the validator sets have been forgotten.

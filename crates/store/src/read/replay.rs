@@ -15,6 +15,7 @@ use crate::error::{Error, Result};
 use crate::format::checkpoint::Checkpoint;
 use crate::format::codec::Codec;
 use crate::format::entry::{ALL_SLOTS, Table};
+use crate::format::epoch::StoredEpoch;
 use crate::format::folder::{Folder, INDEX, Name, SEGMENTS};
 use crate::format::frame::{self, Cursor, Found, Shape};
 use crate::format::head::Head;
@@ -32,7 +33,7 @@ pub struct Replayed {
     /// Where each sealed segment after the checkpoint ends.
     pub sealed: Vec<Position>,
     /// The frames of the tail. They count, though they may not be durable yet.
-    pub tail: Vec<(Position, Shape)>,
+    pub tail: Vec<Frame>,
     /// The blocks of the tail that do not count.
     pub torn: Vec<BlockRef>,
 }
@@ -52,28 +53,36 @@ impl Replayed {
         let (mut end, mut tail) = (Cursor::first_of(segment), Vec::<Frame>::new());
         let (source, mut synced) = (ReadAhead::new(&folder), head.synced);
         let (mut frames, mut sealed) = (Frames::new(&folder, &source, segment), Vec::new());
-        while let Some(frame) = frames.next().transpose()? {
+        while let Some(mut frame) = frames.next().transpose()? {
             synced = synced.max(frames.synced);
-            tail.retain(|earlier| earlier.at >= synced);
+            tail.extract_if(.., |it| it.at < synced).for_each(|it| it.apply_to(&mut state));
             if frame.follows(end) {
-                frame.records.iter().for_each(|record| state.apply(frame.at, record.clone()));
+                frame.load_epochs(&folder, &source)?;
                 end = end.past(frame.shape);
-                if frame.records.last() == Some(&Record::Seal) {
+                if frame.seals() {
                     sealed.push(end.at);
                     end = Cursor::first_of(end.at.segment + 1);
                     frames = Frames::new(&folder, &source, end.at.segment);
                 }
-                tail.extend(Some(frame).filter(|frame| frame.at >= synced));
+                tail.push(frame);
             }
         }
+        synced = synced.max(frames.synced);
+        if let Some(cut) = cut_at_torn_epoch(&mut tail, synced) {
+            end = cut;
+            sealed.retain(|it| it.segment < end.at.segment);
+        }
+        tail.iter().for_each(|frame| frame.apply_to(&mut state));
+        tail.retain(|frame| frame.at >= synced);
         check_files(&folder, &state, end.at.segment)?;
-        let goes_on =
-            end.at < synced.max(frames.synced) || has_later_frames(&folder, end.at.segment)?;
+        let goes_on = end.at < synced || has_later_frames(&folder, end.at.segment)?;
         // A reader that does not lock the folder may have been overtaken by a running node.
         if end.at < head.synced || goes_on && Head::load(&folder)?.synced == head.synced {
             return Err(folder.needs_recovery(Name::Segment(end.at.segment)));
         }
-        tail.retain(|frame| frame.at >= frames.synced);
+        if let Some(lost) = state.epochs.values().find(|it| it.spec.is_none()) {
+            return Err(folder.needs_recovery(Name::Segment(lost.pages.start.segment)));
+        }
 
         let torn = Vec::from_iter(tail.iter().flat_map(|frame| frame.torn_blocks(&folder)));
         torn.iter().for_each(|&block| state.apply(end.at, Record::Torn(block)));
@@ -84,13 +93,7 @@ impl Replayed {
             .lock()
             .proofs
             .extend(accused.iter().map(|(it, _)| (it.slot, PublicKey(it.id))));
-        Ok(Self {
-            shared,
-            end,
-            sealed,
-            tail: tail.iter().map(|it| (it.at, it.shape)).collect(),
-            torn,
-        })
+        Ok(Self { shared, end, sealed, tail, torn })
     }
 }
 
@@ -110,6 +113,13 @@ fn has_later_frames(folder: &Folder, last: u32) -> Result<bool> {
         || Frames::new(folder, folder, last + 1).next().transpose()?.is_some())
 }
 
+/// Ends the log before the first frame from `synced` on that lacks an epoch's page, and says where that is.
+pub fn cut_at_torn_epoch(tail: &mut Vec<Frame>, synced: Position) -> Option<Cursor> {
+    let is_torn = |it: &Frame| it.at >= synced && it.epochs().any(|it| it.spec.is_none());
+    let torn = tail.iter().position(is_torn)?;
+    Some(tail.split_off(torn)[0].start())
+}
+
 /// A whole frame.
 pub struct Frame {
     pub at: Position,
@@ -119,7 +129,30 @@ pub struct Frame {
 
 impl Frame {
     pub fn follows(&self, end: Cursor) -> bool {
-        end == Cursor { at: self.at, stamp: self.shape.previous }
+        end == self.start()
+    }
+
+    pub fn seals(&self) -> bool {
+        self.records.last() == Some(&Record::Seal)
+    }
+
+    fn start(&self) -> Cursor {
+        Cursor { at: self.at, stamp: self.shape.previous }
+    }
+
+    fn apply_to(&self, state: &mut State) {
+        self.records.iter().for_each(|record| state.apply(self.at, record.clone()));
+    }
+
+    pub fn load_epochs(&mut self, folder: &Folder, source: &dyn Source) -> Result<()> {
+        self.records.iter_mut().try_for_each(|record| match record {
+            Record::Epoch(epoch) => epoch.load(source, &folder.key(Name::Segment(self.at.segment))),
+            _ => Ok(()),
+        })
+    }
+
+    pub fn epochs(&self) -> impl Iterator<Item = &StoredEpoch> {
+        self.records.iter().filter_map(Record::epoch)
     }
 
     pub fn torn_blocks(&self, folder: &Folder) -> impl Iterator<Item = BlockRef> {

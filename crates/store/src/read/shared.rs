@@ -71,8 +71,9 @@ impl Shared {
         })
     }
 
-    pub fn remember(&self, frame: Position, manifest: &Arc<Manifest>) {
-        let bytes = (manifest.sets.len() + 1) * size_of::<StoredSet>();
+    /// Caches a manifest, which counts for at least `least_bytes` there.
+    pub fn remember(&self, frame: Position, manifest: &Arc<Manifest>, least_bytes: usize) {
+        let bytes = least_bytes.max((manifest.sets.len() + 1) * size_of::<StoredSet>());
         self.manifests.lock().insert((frame, manifest.info.block), manifest.clone(), bytes);
     }
 }

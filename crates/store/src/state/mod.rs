@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{Dropped, EpochSpec, Instructions, LedSlots};
+use kestrel_protocol::{Dropped, Instructions, LedSlots};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, SetId, Slot};
 
 use crate::format::checkpoint::Checkpoint;
 use crate::format::entry::Table;
+use crate::format::epoch::StoredEpoch;
 use crate::format::record::{Archived, Ends, Fork, Link, Manifest, Record};
 use crate::format::segment::{Extent, Position};
 use crate::state::index::Index;
@@ -30,10 +31,10 @@ pub struct State {
     pub dropped: VecDeque<(Slot, Dropped)>,
     pub led: LedSlots,
     pub instructions: Arc<Instructions>,
-    pub epochs: BTreeMap<Slot, Arc<EpochSpec>>,
+    pub epochs: BTreeMap<Slot, StoredEpoch>,
     pub epochs_kept_from: Slot,
     pub proofs: BTreeSet<(Slot, PublicKey)>,
-    /// The pages that no block claims, and that have not been given back to the disk.
+    /// The pages that no block or epoch claims, and that have not been given back to the disk.
     pub unclaimed: BTreeSet<Extent>,
     pub archived: Archived,
     pub index: Index,
@@ -69,10 +70,14 @@ impl State {
             }
             Record::Lead(slot) => self.led.insert(slot, self.ends.root.map(|root| root.slot)),
             Record::Instructions(instructions) => self.instructions = instructions,
-            Record::Epoch(spec) => _ = self.epochs.insert(spec.first_slot, spec),
+            Record::Epoch(epoch) => {
+                let replaced = self.epochs.insert(epoch.first_slot, epoch);
+                self.unclaimed.extend(replaced.map(|it| it.pages));
+            }
             Record::ForgetEpochs(before) => {
                 self.epochs_kept_from = self.epochs_kept_from.max(before);
-                self.epochs = self.epochs.split_off(&before);
+                let forgotten = self.epochs.extract_if(..before, |_, _| true);
+                self.unclaimed.extend(forgotten.map(|(_, it)| it.pages));
             }
             Record::Entry(key, value) => {
                 if key.table == Table::Proofs {

@@ -118,6 +118,17 @@ impl Appender {
         self.end.at.plus(place)
     }
 
+    /// Where [`push_pages`](Self::push_pages) would put its pages.
+    pub fn next_page(&self) -> Position {
+        self.end.at.plus(self.data.len().next_multiple_of(PAGE))
+    }
+
+    /// Adds whole pages to the next frame's data.
+    pub fn push_pages(&mut self, pages: &[u8]) {
+        self.data.resize(self.data.len().next_multiple_of(PAGE));
+        self.data.push(pages);
+    }
+
     pub fn push_records(&mut self, encoded: &[u8]) {
         self.records.extend_from_slice(encoded);
     }

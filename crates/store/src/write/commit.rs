@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kestrel_protocol::EpochSpec;
 use kestrel_shred::{Set, SetId, Slot};
 use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::format::codec::Codec;
 use crate::format::entry::Key;
+use crate::format::epoch::StoredEpoch;
 use crate::format::folder::Name;
 use crate::format::page::checksum;
 use crate::format::record::{Record, StoredSet};
@@ -90,6 +92,20 @@ impl Log {
             }
             self.staged.push((self.appender.end(), record));
         }
+        Ok(())
+    }
+
+    /// Stages an epoch's pages and its record in one frame.
+    pub fn stage_epoch(&mut self, spec: &EpochSpec) -> Result<()> {
+        let start = self.appender.next_page();
+        let key = self.shared.folder.key(Name::Segment(start.segment));
+        let (mut epoch, pages) = StoredEpoch::new(spec, &key, start);
+        let encoded = Record::Epoch(epoch.clone()).encode();
+        self.make_room(Rank::Ordinary, pages.len(), encoded.len())?;
+        self.appender.push_pages(&pages);
+        self.appender.push_records(&encoded);
+        epoch.spec = Some(Arc::new(spec.clone()));
+        self.staged.push((self.appender.end(), Record::Epoch(epoch)));
         Ok(())
     }
 
@@ -220,7 +236,8 @@ impl Log {
         let mut state = self.shared.state.lock();
         for (frame, record) in self.staged.drain(..) {
             if let Record::Block(manifest) | Record::Mended(manifest) = &record {
-                self.shared.remember(frame, manifest);
+                // Only the latest few hundred blocks are likely to be read, however small they are.
+                self.shared.remember(frame, manifest, PAGE);
             }
             state.apply(frame, record);
         }

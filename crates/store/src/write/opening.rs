@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use crate::error::{At, Error, FORMAT, Result};
 use crate::format::checkpoint::Checkpoint;
+use crate::format::epoch;
 use crate::format::folder::{self, Folder, INDEX, Name, SEGMENTS};
-use crate::format::frame::{Cursor, Shape};
+use crate::format::frame::Cursor;
 use crate::format::head::Head;
 use crate::format::identity::Identity;
 use crate::format::page::PageKey;
-use crate::format::segment::{self, Position};
+use crate::format::segment;
 use crate::io::buffer::{self, Buffer, HUGE_PAGE, PAGE};
 use crate::io::disk::{Access, Disk, DiskFile};
+use crate::read::replay::Frame;
 use crate::write::appender::Appender;
 
 /// Makes an empty data folder. It becomes one at the last step, so this can be repeated after a crash.
@@ -66,26 +68,36 @@ pub fn create_dirs(disk: &dyn Disk, dir: &Path) -> Result<()> {
 }
 
 /// Writes the frames of the tail over themselves, and syncs them. A sync alone would not do: after one
-/// that has failed, a cache may show pages that it will never write. Each record page gets both its copies.
-pub fn save_tail(folder: &Folder, tail: &[(Position, Shape)]) -> Result<()> {
-    for frames in tail.chunk_by(|a, b| a.0.segment == b.0.segment) {
-        let name = Name::Segment(frames[0].0.segment);
+/// that has failed, a cache may show pages that it will never write. Each page that is kept twice gets both its copies.
+pub fn save_tail(folder: &Folder, tail: &[Frame]) -> Result<()> {
+    for frames in tail.chunk_by(|a, b| a.at.segment == b.at.segment) {
+        let name = Name::Segment(frames[0].at.segment);
         let key = folder.key(name);
         folder.with(name, Access::Update, |file| {
-            for &(_, shape) in frames {
+            for frame @ Frame { shape, .. } in frames {
                 rewrite(file, shape.data())?;
                 for copies in shape.copies() {
-                    let mut pages =
-                        copies.iter().flat_map(|&at| buffer::read(file, at..at + PAGE as u64));
-                    let sound = pages.find(|page| shape.has_page(&key, page));
-                    let sound = Buffer::copy_of(&sound.ok_or(ErrorKind::InvalidData)?);
-                    copies.iter().try_for_each(|&at| file.write_at(&sound, at))?;
+                    rewrite_both(file, copies, |page| shape.has_page(&key, page))?;
+                }
+                let epochs = frame.epochs().filter(|it| it.spec.is_some());
+                for copies in epochs.flat_map(|it| it.copies()) {
+                    rewrite_both(file, copies, |page| epoch::key(&key).open(page).is_some())?;
                 }
             }
             file.sync()
         })?;
     }
     Ok(())
+}
+
+fn rewrite_both(
+    file: &dyn DiskFile,
+    copies: [u64; 2],
+    is_sound: impl Fn(&[u8]) -> bool,
+) -> std::io::Result<()> {
+    let mut pages = copies.iter().flat_map(|&at| buffer::read(file, at..at + PAGE as u64));
+    let sound = Buffer::copy_of(&pages.find(|page| is_sound(page)).ok_or(ErrorKind::InvalidData)?);
+    copies.iter().try_for_each(|&at| file.write_at(&sound, at))
 }
 
 /// Leaves out the pages that cannot be read.

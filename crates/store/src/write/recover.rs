@@ -4,12 +4,13 @@
 //! segment. It writes a checkpoint after each segment, so a run that is interrupted loses little work.
 //! Until it ends, the head keeps a node from starting.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_shred::{BlockRef, ClusterId};
+use kestrel_shred::{BlockRef, ClusterId, Slot};
 
 use crate::error::{Error, Result};
 use crate::format::checkpoint::Checkpoint;
@@ -22,7 +23,7 @@ use crate::format::segment::{self, Position, Source};
 use crate::io::buffer::PAGE;
 use crate::io::disk::{Access, Disk};
 use crate::read::reader::Reader;
-use crate::read::replay::{Frames, ReadAhead};
+use crate::read::replay::{Frame, Frames, ReadAhead, cut_at_torn_epoch};
 use crate::read::shared::Shared;
 use crate::state::State;
 use crate::write::keeper::Keeper;
@@ -49,6 +50,8 @@ pub struct Recovery {
     /// The head as it was found.
     head: Head,
     incomplete: Vec<PathBuf>,
+    /// The segment of each epoch whose pages are gone. It is lost unless it is replaced or forgotten later.
+    absent_epochs: BTreeMap<Slot, u32>,
 }
 
 impl Recovery {
@@ -68,7 +71,8 @@ impl Recovery {
         folder.check_drive()?;
         let shared = Shared::new(folder, State::at(checkpoint), head);
         let (keeper, reader) = (Keeper::new(shared.clone(), last, lock), Reader::new(shared));
-        Ok(Self { reader, keeper, segments: first..last + 1, head, incomplete: Vec::new() })
+        let (incomplete, absent_epochs) = Default::default();
+        Ok(Self { reader, keeper, segments: first..last + 1, head, incomplete, absent_epochs })
     }
 
     /// The cluster that the folder belongs to.
@@ -99,6 +103,8 @@ impl Recovery {
         self.keeper.make_segment(end)?;
         self.checkpoint(end)?;
         self.set_head(Position::first_of(end), end)?;
+        let lost = self.absent_epochs.range(self.reader.epochs_kept_from()..);
+        self.incomplete.extend(lost.map(|(_, &number)| folder.path_of(Name::Segment(number))));
         self.incomplete.sort();
         self.incomplete.dedup();
         let (root, forks) = (self.reader.root(), shared.state.lock().forks.len());
@@ -147,33 +153,46 @@ impl Recovery {
         let (folder, path) = (&shared.folder, shared.folder.path_of(Name::Segment(number)));
         let ahead = ReadAhead::new(&*source);
         let source = BadSectorsAsZeros { source: &ahead, folder };
-        let (mut end, mut tail) = (Cursor::first_of(number), Vec::new());
+        let (mut end, mut tail) = (Cursor::first_of(number), Vec::<Frame>::new());
         for frame in Frames::new(folder, &source, number) {
-            let frame = frame?;
+            let mut frame = frame?;
+            frame.load_epochs(folder, &source)?;
+            tail.extract_if(.., |it| it.at.offset < frame.shape.synced)
+                .try_for_each(|it| self.apply_all(&it))?;
             self.incomplete.extend((!frame.follows(end)).then(|| path.clone()));
-            frame.records.iter().try_for_each(|record| self.apply(frame.at, record.clone()))?;
-            if frame.records.last() == Some(&Record::Seal) {
-                return Ok(());
-            }
             end = end.past(frame.shape);
             tail.push(frame);
-            let synced = tail[tail.len() - 1].shape.synced;
-            tail.retain(|earlier| earlier.at.offset >= synced);
+            if tail.last().is_some_and(Frame::seals) {
+                break;
+            }
         }
-        let is_before_head = end.at < self.head.synced && self.head.synced.offset != u32::MAX;
-        self.incomplete.extend((is_before_head || number + 1 < self.segments.end).then_some(path));
-        if !is_local {
+        let confirmed =
+            Some(self.head.synced).filter(|it| it.offset != u32::MAX).unwrap_or_default();
+        let ends_log = is_local && number + 1 == self.segments.end;
+        if ends_log {
+            end = cut_at_torn_epoch(&mut tail, confirmed).unwrap_or(end);
+        }
+        tail.iter().try_for_each(|frame| self.apply_all(frame))?;
+        let is_sealed = tail.last().is_some_and(Frame::seals);
+        if !is_sealed && (end.at < confirmed || number + 1 < self.segments.end) {
+            self.incomplete.push(path);
+        }
+        if !is_local || is_sealed && !ends_log {
             return Ok(());
         }
-        opening::save_tail(folder, &Vec::from_iter(tail.iter().map(|it| (it.at, it.shape))))?;
+        opening::save_tail(folder, &tail)?;
         let torn =
             Vec::from_iter(tail.iter().flat_map(|it| it.torn_blocks(folder)).map(Record::Torn));
         torn.iter().for_each(|record| shared.state.lock().apply(end.at, record.clone()));
-        seal(folder, end, torn)
+        if is_sealed { Ok(()) } else { seal(folder, end, torn) }
+    }
+
+    fn apply_all(&mut self, frame: &Frame) -> Result<()> {
+        frame.records.iter().try_for_each(|record| self.apply(frame.at, record.clone()))
     }
 
     /// Applies a record, although earlier ones on which it rests may have been lost.
-    fn apply(&self, frame: Position, record: Record) -> Result<()> {
+    fn apply(&mut self, frame: Position, record: Record) -> Result<()> {
         let record = match record {
             Record::Mended(it) if self.reader.link(it.info.block)?.is_none() => Record::Block(it),
             record => record,
@@ -185,6 +204,13 @@ impl Recovery {
                 path.into_iter().rev().for_each(|block| state.apply(frame, Record::Root(block)));
             }
             Record::Extend(block) if !state.ends.follows(block) => {}
+            Record::Epoch(epoch) if epoch.spec.is_none() => {
+                self.absent_epochs.insert(epoch.first_slot, frame.segment);
+            }
+            Record::Epoch(ref epoch) => {
+                self.absent_epochs.remove(&epoch.first_slot);
+                state.apply(frame, record);
+            }
             Record::Seal => {}
             record => state.apply(frame, record),
         }

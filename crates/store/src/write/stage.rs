@@ -2,13 +2,13 @@
 //!
 //! A batch of writes is one commit, except that a write waits for the commit of any earlier one that
 //! names the same slot. So each write is checked against durable state, and no crash can leave a root
-//! whose block is torn.
+//! whose block is torn. Nor is an epoch freed by its own commit, which a start would take for torn.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, Dropped, Write};
+use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Write};
 use kestrel_shred::{BlockRef, PublicKey, Set, SetId, Slot};
 
 use crate::error::{Error, Result};
@@ -45,7 +45,7 @@ pub struct Writer {
     reader: Reader,
     /// The ends of the chain, as they will be once all that is staged is durable.
     ends: Ends,
-    /// The slots of the blocks that the staged records name.
+    /// The slots of the blocks and epochs that the staged records name.
     named: BTreeSet<Slot>,
     /// The blocks that are to begin the chain, once they are durable themselves.
     extensions: Vec<BlockRef>,
@@ -149,13 +149,25 @@ impl Writer {
             }
             Write::Lead(slot) => (Rank::Working, Record::Lead(*slot)),
             Write::Instructions(it) => (Rank::Working, Record::Instructions(Arc::new(it.clone()))),
-            Write::Epoch(spec) => {
-                self.log.reserve.allow_for(spec.max_block_bytes.unwrap_or(0));
-                (Rank::Ordinary, Record::Epoch(Arc::new(spec.clone())))
+            Write::Epoch(spec) => return self.epoch(spec),
+            Write::ForgetEpochs(before) => {
+                if self.named.first().is_some_and(|slot| slot < before) {
+                    self.settle();
+                }
+                (Rank::Working, Record::ForgetEpochs(*before))
             }
-            Write::ForgetEpochs(before) => (Rank::Working, Record::ForgetEpochs(*before)),
         };
         self.log.stage(rank, vec![record]).map(|()| Due::AfterCommit)
+    }
+
+    fn epoch(&mut self, spec: &EpochSpec) -> Result<Due> {
+        if self.named.contains(&spec.first_slot) {
+            self.settle();
+        }
+        self.log.reserve.allow_for(spec.max_block_bytes.unwrap_or(0));
+        self.log.stage_epoch(spec)?;
+        self.named.insert(spec.first_slot);
+        Ok(Due::AfterCommit)
     }
 
     fn check_room_for_bulk(&self, set: &Set) -> Result<()> {

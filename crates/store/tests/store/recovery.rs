@@ -21,7 +21,7 @@ fn try_recover(
 
 /// The store that opens after a recovery and a power cut.
 #[track_caller]
-fn recover(image: Image) -> (Frail, RecoveryReport) {
+pub fn recover(image: Image) -> (Frail, RecoveryReport) {
     let disk = FrailDisk::new(image);
     let report = try_recover(&disk, |_, _| ()).unwrap();
     let image = disk.machine().image.after_power_cut(0);
@@ -29,7 +29,7 @@ fn recover(image: Image) -> (Frail, RecoveryReport) {
 }
 
 #[track_caller]
-fn assert_is_refused_unchanged(image: &Image, file: &Path) {
+pub fn assert_is_refused_unchanged(image: &Image, file: &Path) {
     let disk = FrailDisk::new(image.clone());
     let error = try_open(&disk).unwrap_err();
     assert!(matches!(&error, Error::NeedsRecovery(named) if named == file), "{error}");

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use kestrel_protocol::Write;
+use kestrel_shred::Slot;
 use kestrel_store::{Error, Recovery};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
 use super::{LIMIT, Rig, history};
-use crate::blocks::{SET, apply, chain};
-use crate::folders::DATA;
+use crate::blocks::{SET, apply, chain, epoch};
+use crate::folders::{DATA, Frail};
 
 /// The folder after it has lost every file but its identity and perhaps its segments, and has been recovered.
 fn recover(rig: &Rig, archive: &FrailArchive, keeps_segments: bool) -> Result<Image, Error> {
@@ -82,6 +83,19 @@ fn each_copy_of_a_folder_finds_its_own_among_the_segments_with_one_number() {
     for (rig, own) in copies {
         recovered(&rig).assert_reads(&[past.clone(), own].concat());
     }
+}
+
+#[test]
+fn an_epoch_whose_segment_has_moved_is_found_by_a_start_without_the_archive_and_by_a_recovery() {
+    let mut rig = Rig::holding(&[]);
+    apply(&mut rig.frail.store, &[1, 2, 3].map(|slot| Write::Epoch(epoch(slot))));
+    apply(&mut rig.frail.store, &[Write::ForgetEpochs(Slot(2))]);
+    rig.root(&history());
+    rig.settle();
+    apply(&mut rig.frail.store, &[Write::ForgetEpochs(Slot(3))]);
+    assert!(!rig.frail.image().files().keys().any(|file| file.ends_with("segments/0000000000")));
+    assert_eq!(Frail::open(rig.frail.image()).recovered.epochs, [epoch(3)]);
+    assert_eq!(recovered(&rig).frail.recovered.epochs, [epoch(3)]);
 }
 
 #[test]
