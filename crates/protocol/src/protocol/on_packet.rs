@@ -396,9 +396,9 @@ impl Protocol {
         if !Cover::admits(cover, &self.env, header) {
             return Err(self.env.signer(slot).err().unwrap_or(DropReason::NotLeader));
         }
-        let is_fetched = (is_wanted || self.repair.is_fetching(header))
-            && self.ingest.assembly.versions(slot, header.number) < MAX_VERSIONS;
-        let is_expected = cover.is_some() || is_fetched || self.repair.needs(header);
+        let versions = self.ingest.assembly.versions(slot, header.number);
+        let is_fetched = (is_wanted || self.repair.is_fetching(header)) && versions < MAX_VERSIONS;
+        let is_expected = cover.is_some() || is_fetched || self.repair.needs(header, versions);
         let standing = Standing {
             is_within_rule: Cover::is_within_rule(cover, &self.env, header),
             is_expected,

@@ -158,9 +158,10 @@ impl Repair {
         self.requests.is_open(RequestKey::Shreds(header.slot, header.id()))
     }
 
-    /// Whether this set is being fetched however many versions of it the node has.
-    pub(crate) fn needs(&self, header: &SignedHeader) -> bool {
-        self.requests.need(RequestKey::Shreds(header.slot, header.id())) >= Need::Backed
+    /// Whether this set is being fetched although the node has so many `versions` of it.
+    pub(crate) fn needs(&self, header: &SignedHeader, versions: usize) -> bool {
+        let need = self.requests.need(RequestKey::Shreds(header.slot, header.id()));
+        need > Need::Possible && versions < need.most_versions()
     }
 
     /// Whether a shred with this header could be the answer to an open request.

@@ -13,6 +13,7 @@ use crate::io::query::HEADERS_PER_ANSWER;
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::repair::peers::{self, Peers};
 use crate::repair::search::Search;
+use crate::repair::walk::MAX_VERSIONS;
 use crate::time::{Time, ms};
 use crate::wire::message::{HEADERS_PER_MESSAGE, Message, Request};
 use crate::wire::nonce::Nonce;
@@ -130,6 +131,18 @@ pub(super) enum Need {
     Backed,
     /// The client or the store has named it, or a descendant.
     Named,
+}
+
+impl Need {
+    /// A set is fetched only while the node has fewer versions of it, finished or not, since each takes memory and disk.
+    /// A held block's parent has places that a peer cannot use up by naming versions and never sending them.
+    pub(super) fn most_versions(self) -> usize {
+        match self {
+            Self::Possible => MAX_VERSIONS,
+            Self::Parent => 2 * MAX_VERSIONS,
+            Self::Backed | Self::Named => usize::MAX,
+        }
+    }
 }
 
 /// The latest attempt at one [`RequestKey`].

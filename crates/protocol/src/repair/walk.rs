@@ -53,8 +53,7 @@ pub(super) fn steps_per_round(env: &Env) -> usize {
 }
 
 /// The most versions of a slot that are fetched without consensus having asked for them. The parent of a
-/// held block is fetched besides if most peers name its chain or the client has awaited it, or the slot's leader
-/// could keep it out with others.
+/// held block is fetched besides if the client has awaited that, or the slot's leader could keep it out with others.
 pub(crate) const MAX_VERSIONS: usize = 4;
 
 /// A slot of which no shred was seen counts as skipped once this many peers have nothing of it
@@ -594,9 +593,8 @@ impl<'a> Round<'a> {
     /// go on.
     fn visit(&mut self, step @ Step { slot, number, set }: Step, oldest: Slot) -> Option<Header> {
         let header = self.find_header(step, oldest)?;
-        // Unfinished versions count towards the limit too, since they take memory and disk.
-        let has_too_many = self.need(slot) < Need::Backed
-            && self.held.assembly.versions(slot, header.number) >= MAX_VERSIONS;
+        let has_too_many =
+            self.held.assembly.versions(slot, header.number) >= self.need(slot).most_versions();
         match self.held.assembly.find(slot, number, set).map(|known| &known.stage) {
             None if has_too_many => return None,
             None => self.fetch(&header, set, ShredBitmap::default()),
