@@ -15,7 +15,7 @@ use crate::format::segment::Source;
 use crate::io::buffer::{HUGE_PAGE, PAGE};
 use crate::io::disk::Access;
 use crate::read::reader::Reader;
-use crate::read::replay::Frames;
+use crate::read::replay::{Frames, ReadAhead};
 
 /// The most suspects that fit an entry of the index. With so many, only a segment that can be read whole is sound.
 const MOST_SUSPECTS: usize = 128;
@@ -46,7 +46,7 @@ pub fn pack(reader: &Reader, segment: u32, suspects: &[Slot]) -> Result<(Packed,
     let last = shared.head.lock().synced.segment;
     let mut later = Vec::new();
     for number in segment + 1..=if has_unread_pages { last } else { segment + 1 } {
-        match held_manifests(reader, &shared.folder, number) {
+        match held_manifests(reader, &ReadAhead::new(&shared.folder), number) {
             Err(error) if has_unread_pages => return Err(error),
             found => later.extend(found.unwrap_or_default().0),
         }

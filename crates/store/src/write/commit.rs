@@ -9,7 +9,7 @@ use kestrel_protocol::EpochSpec;
 use kestrel_shred::{Set, SetId, Slot};
 use parking_lot::Mutex;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::format::codec::Codec;
 use crate::format::entry::Key;
 use crate::format::epoch::StoredEpoch;
@@ -27,6 +27,9 @@ use crate::write::room::{Rank, Reserve};
 
 /// A start reads a whole segment, and an archive takes one in a call.
 const SEGMENT_BYTES: u64 = 64 << 20;
+
+/// So many segments' worth may wait for a seal or a checkpoint, which is a quarter of a small limit.
+const UNMOVABLE_SEGMENTS: u64 = 4;
 
 /// More than the records that a frame gets without asking for room: a set's `Unclaimed`, and a `Seal`.
 const UNASKED_RECORD_BYTES: usize = 32;
@@ -138,13 +141,17 @@ impl Log {
         Ok(stored)
     }
 
-    /// Fails while a seal or a checkpoint waits for space. Nothing more can move to the archive without
-    /// those, so they come first for whatever the archiver frees.
+    /// Tells the limit if a seal or a checkpoint waits for space, and fails once that has gone on for a few segments.
+    /// Nothing more can move to the archive without those, so they come first for whatever the archiver frees.
     fn check_upkeep(&mut self) -> Result<()> {
-        if u64::from(self.appender.synced().offset) >= self.segment_bytes {
-            self.prepare_next()?;
-        }
-        self.keeper.starved_checkpoint().map_or(Ok(()), Err)
+        let end = self.appender.synced();
+        let unsealed = u64::from(end.offset) / self.segment_bytes.max(1);
+        let seal =
+            if unsealed > 0 { self.prepare_next().err().filter(Error::is_full_disk) } else { None };
+        let Some(error) = seal.or_else(|| self.keeper.starved_checkpoint()) else { return Ok(()) };
+        self.limit.iter().for_each(|limit| limit.lock().note_full_disk());
+        let unmovable = unsealed + u64::from(end.segment - self.shared.head.lock().checkpointed);
+        if unmovable < UNMOVABLE_SEGMENTS { Ok(()) } else { Err(error) }
     }
 
     /// A loose set that no staged block claims.
