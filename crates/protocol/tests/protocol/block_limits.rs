@@ -99,10 +99,13 @@ fn a_node_syncs_blocks_larger_than_its_epochs_allow_even_onto_a_disk_with_little
     net.run(3000);
     assert_eq!(net.nodes[3].protocol.tip(), None, "a peer's word is not enough");
     net.nodes[3].limit = Some(ModelLimit::new(2_000_000));
+    net.limit(3).local_bytes = 1_600_000;
     net.set_root(3, chain[1]);
     for _ in 0..30 {
-        net.limit(3).local_bytes = 1_600_000;
+        // The archiver makes room while sets wait.
+        net.limit(3).archive(100_000);
         net.run(100);
     }
     assert_eq!(net.nodes[3].protocol.root(), Some(chain[1]));
+    assert!(net.limit(3).peak_bytes <= 2_000_000);
 }
