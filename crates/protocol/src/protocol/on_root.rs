@@ -190,7 +190,7 @@ impl Protocol {
         self.follow_roots();
         path.iter().for_each(|block| self.judge_versions(block.slot..=block.slot));
         self.feedback.probing.note_slot(&self.env, root);
-        self.readiness.roots.note_rooted(path);
+        self.readiness.roots.note_rooted(path, self.tip());
         self.update_readiness();
         self.fill_next();
     }

@@ -42,7 +42,7 @@ struct Naming {
 #[derive(Default)]
 pub(crate) struct NamedRoots {
     pending: BTreeMap<BlockRef, Naming>,
-    /// When the broadcasts of the slots above the root began here, and when the latest of a rooted slot did.
+    /// When the broadcasts of the slots above the root began here, and when the latest on the root's chain did.
     broadcasts: BTreeMap<Slot, Time>,
     rooted_broadcast: Option<Time>,
     has_any: bool,
@@ -98,9 +98,11 @@ impl NamedRoots {
         }
     }
 
-    /// Notes that the root has moved along `path`.
-    pub(crate) fn note_rooted(&mut self, path: &[BlockRef]) {
-        let broadcasts = path.iter().filter_map(|block| self.broadcasts.get(&block.slot));
+    /// Notes that the root has moved along `path`. The `tip` descends from it, so its broadcast counts too: failed
+    /// views can hold finality seconds behind that.
+    pub(crate) fn note_rooted(&mut self, path: &[BlockRef], tip: Option<BlockRef>) {
+        let broadcasts =
+            path.iter().chain(&tip).filter_map(|block| self.broadcasts.get(&block.slot));
         self.rooted_broadcast = broadcasts.copied().chain(self.rooted_broadcast).max();
         if let Some(naming) = path.iter().rev().find_map(|block| self.pending.get(block)) {
             self.has_rooted_one = true;

@@ -216,17 +216,25 @@ fn the_greatest_age_suits_long_slots_and_can_be_raised_for_slow_finality() {
 
 // Bug 361.
 #[test]
-fn an_engine_that_replays_old_decisions_does_not_make_its_node_current() {
-    for (schedule, fault) in SCHEDULES.into_iter().flat_map(|it| [0, 1, 2, 3].map(|n| (it, n))) {
+fn an_engine_that_replays_old_decisions_does_not_make_a_node_current_that_lacks_later_ones() {
+    for (schedule, fault) in SCHEDULES.into_iter().flat_map(|it| [0, 1, 2, 3, 4].map(|n| (it, n))) {
         let (mut net, mut chain) = with_a_chain(schedule);
         // These come by broadcast, but the engine hears only much later that they are final.
         finalize(&mut net, &mut chain, 2, 3, 150);
-        // With the first fault only the engine is away, and the shreds wait for their openings.
-        net.nodes[3].linked = fault == 0;
-        finalize(&mut net, &mut chain, 60, 3, 150);
+        // With fault 0 the engine opens the slots and names no roots. With fault 4 it is away, and the shreds wait.
+        net.nodes[3].linked = matches!(fault, 0 | 4);
+        if fault == 4 && !schedule.is_clock() {
+            for slot in (chain[11].slot.0 + 1..).take(60) {
+                net.run_to_slot(slot);
+                (0..3).for_each(|node| open_at(&mut net, node, slot, 0));
+                chain.push(publish(&mut net, 0, slot, chain.last().copied(), 1000));
+            }
+        } else {
+            finalize(&mut net, &mut chain, 60, 3, 150);
+        }
         net.nodes[3].linked = true;
         match fault {
-            0 | 1 => net.nodes[3].events.clear(),
+            0 | 1 | 4 => net.nodes[3].events.clear(),
             2 => net.restart(3, net.nodes[3].disk.clone()),
             _ => net.restart(3, Disk::default()),
         }
@@ -235,10 +243,16 @@ fn an_engine_that_replays_old_decisions_does_not_make_its_node_current() {
                 open_at(&mut net, 3, old.slot.0, 0);
             }
             net.set_root(3, old);
-            net.run(500);
+            for _ in 0..500 {
+                let lacks_nothing = net.nodes[3].protocol.tip() == chain.last().copied();
+                assert!(lacks_nothing || !net.is_current(3), "{schedule:?}, fault {fault}");
+                net.run(1);
+            }
         }
         assert_eq!(net.nodes[3].protocol.root(), Some(chain[29]));
-        assert!(!net.nodes[3].saw(&Event::Current), "{schedule:?}, fault {fault}");
+        // Only an engine that has opened the latest slot lets its node hear that broadcast.
+        let has_heard = fault < 2 && !schedule.is_clock();
+        assert!(has_heard || !net.nodes[3].saw(&Event::Current), "{schedule:?}, fault {fault}");
         finalize(&mut net, &mut chain, 10, VALIDATORS, 150);
         assert!(net.is_current(3));
     }
@@ -296,4 +310,16 @@ fn a_peer_that_sends_an_old_block_again_does_not_make_a_replaying_node_current()
     net.set_root(3, chain[10]);
     assert_eq!(net.nodes[3].protocol.root(), Some(chain[10]));
     assert!(!net.is_current(3), "an old block passes for a broadcast");
+}
+
+#[test]
+fn failed_views_do_not_end_currency_while_the_root_moves_two_blocks_behind_the_tip() {
+    let (mut net, mut chain) = with_a_chain(ScheduleKind::Consensus);
+    finalize(&mut net, &mut chain, 2, 0, 150);
+    for _ in 0..5 {
+        net.run(2400);
+        finalize(&mut net, &mut chain, 1, 0, 150);
+        net.finalize(0..VALIDATORS, chain[chain.len() - 3]);
+    }
+    (0..VALIDATORS).for_each(|node| assert_eq!(net.currency_changes(node), [Ok(())]));
 }
