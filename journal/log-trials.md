@@ -1,6 +1,6 @@
 # The fault trials on the log
 
-The log replaced every file that the audit's trials damaged, copied or measured. They were carried over, and the store was then attacked
+The log replaced every file that the audit's trials damaged, copied or measured. They were carried over, and the store was then put through faults
 on real processes, by a model that wrote none of the store.
 
 ## The audit
@@ -17,10 +17,79 @@ No limit, seed or workload changed.
 | faults: `twenty_forks` | The losers' files are gone when `pruned` is told. | Each whole page of the losers becomes zeros, and the winner stays. It waits for that, since holes are made after the commit. |
 | churn: the fault `backup` | The node starts on any copy that was made while it ran. | **Changed promise:** `kestrel recover` is run first if the copy is refused, and only then. |
 | epochs: `whose_epochs_are_older…`, now `whose_checkpoint_is_older…` | The epochs are copied early, and the blocks late. | Both are in the log, so that copy cannot be made. All but the segments is copied early. |
-| epochs: `at_every_height`, and the rule `old_epochs_are_forgotten` | They count the epochs' files, and add up lengths. | They count the epochs that the log has not forgotten, and add up allocated space. |
+| epochs: `at_every_height`, and the rule `old_epochs_are_forgotten` | They count the epochs' files, and add up lengths. | They count the epochs that the log has not forgotten, and add up allocated space. The folder's limit is missed, so that half is a case of its own, marked as bug 370. |
 | hostile: `flooding_leader` | It adds up lengths. | It adds up allocated space. |
 | outnumbered: `twenty_versions` | It adds up the blocks' files. | It counts every written page of the log, with records, witnesses and the proof. |
 
 `test_mounts.py` and `test_equivocation.py` pass as they were. No trial was removed.
 
-The breakages `archive-unchecked`, `block-not-synced`, `damage-returned`, `names-not-synced`, `prunes-ancestor` and `proofs-unchecked` make the same mistakes in the new code.
+The breakages `archive-unchecked`, `block-not-synced`, `damage-returned`, `names-not-synced` and `prunes-ancestor` make the same mistakes in the new code.
+Their parts in the store, and `no-fsync`, were each seen to fail a test of the store. `tests/breakages/run` was not run as a whole.
+
+## Trying to lose confirmed data
+
+Three to seven plain nodes ran under load, with forks, on both schedules. A client recorded every call and event, and checked the record: no wrong
+byte, and no block, root, proof or epoch lost once it was confirmed. After about two restarts in five the node was questioned with no peer in reach.
+The scripts are not in the repository.
+
+| | first round | repeat, on builds from `2e0e969b` to `0e42c971` |
+| --- | --- | --- |
+| runs | 50 | 19 |
+| nodes killed or stopped, with or without a power cut | 3,953 | 1,697 |
+| power cuts on ext4, by shutting it down unflushed; some during the two commands below | 1,712 | 634 |
+| power cuts that undo random unsynced sectors, and how many hit a segment | 974, 240 | 452, 130 |
+| spells of failing syncs and writes | 381 | 316 |
+| single bad sectors (zeros, junk or unreadable) in every kind of file, and how many in the log's last 16 kB | 410, 117 | 237, 54 |
+| `kestrel recover` after lost files or a live copy, and how often it was interrupted | 81, 1,515 | 27, 554 |
+| `kestrel migrate` on folders that `cfd07c8`, `d1fd3b9` and `8f3efd57` wrote, and the same | 20, 505 | 4, 105 |
+| blocks read and compared | 422,308 | 121,257 |
+
+**No confirmed data was lost, no wrong byte was returned, and no single fault needed a recovery.** A disk full of forks took a final block that it lacked within a second.
+One that filled while its archive was away caught up within five seconds of the archive's return. Both held on ext4 too, and after ten power cuts while full.
+
+| bug | what happened | state |
+| --- | --- | --- |
+| | Signed slots and notes took the next final block's room on a full disk. This was found by reading. | fixed |
+| 343 | A start failed on a full disk if a power cut had torn a block. | fixed |
+| 348 | That fix let a checkpoint make the torn block complete. | fixed |
+| 345 | `inspect --verify --archive` did not read the archive, and passed although objects were lost. | fixed |
+| 346 | `inspect` on a running node failed in 2 of 1,206 runs. | fixed; 0 of 513 since |
+| 347 | A migration without room left the disk full, and named no remedy. | fixed |
+| 350, at first 344 | 300 forgotten epochs grew the folder by 40 MB, where 1 MB is allowed. | fixed, but for 2.5 MB: bug 370 |
+
+Two findings remain.
+
+- **Small blocks take more space than before at ordinary rates,** since each commit leaves 8 kB (bug 370). A rooted block of 100 bytes took 22.6 kB on the clock
+  and 29.9 kB under consensus, against 12.1 kB at `8f3efd57`. A view without a block took 7.7 kB, against nothing.
+- **`--verify --archive` reads only the objects that hold a block.** It noticed 20 of 21 lost objects. The other probably had only pruned forks, but a recovery would miss its records. No test shows this.
+
+Six runs raised alarms that the record explains, and the first runs of a disk full of forks were stuck, on a build whose protocol did not yet claim the reserve.
+
+| alarm | cause |
+| --- | --- |
+| a pruned fork stays on the disk, twice | The script had zeroed a sector, and put its bytes back into the hole that the prune had made meanwhile. |
+| a proof is not reported | The client ignored `unconfirmed_proof`, by which a proof of a forgotten epoch is told. |
+| a refusal names no remedy; a node does not start | The script judged a damaged folder by a plain `inspect`. In the second run an index file was cut short, and the node rightly named `kestrel recover`. |
+| the chain stalls for 4 s | The client lagged by 7 s on a busy machine, and built on old parents. The nodes' tips moved. |
+
+The old trial of a disk without inodes waits for a disk fault, which no longer comes: the last segment grows on.
+Not tried: S3, XFS, signers' records and epochs in a migration, and a real drive's cache.
+
+## The Rust tests that the switch changed
+
+The store's old tests were compared by name and fault, and the changed tests of the node and the explorer line by line, up to `2e0e969b`. Most of the store's went with
+the files that they damaged. Its kills, power cuts, failed steps and bad sectors now run over random scripts against the model. The failing disk is stricter, since a failed sync of a directory loses its names.
+
+| too weak | outcome |
+| --- | --- |
+| The script excused the loss of any witness but that of a last set. | It checks every confirmed witness. |
+| No test had a start whose own writes fail, a full disk after a power cut, no inodes, endless retries, or a real sync. | `stubborn.rs` has them. They found bugs 343 and 348. |
+| `a_node_that_is_further_behind_than_its_disk_holds…` trusted the node's own count of its bytes. | It measures the files again. |
+| `a_joiner_frees_such_a_disk_unasked…` no longer checked that the chain is filled in. | It checks that again. |
+
+These promise less than they did:
+
+- A store opened on a disk that takes no writes at all, after any power cut. It now does so only if there is no tail to write again.
+- Retries did not grow a block's file. If only some of their steps fail, the log may now grow by less than the block.
+- Blocks that never connect took at most half of a disk. Now they move to the archive, and nothing bounds them while it is down.
+- Nodes that shared an archive uploaded each block once. Each folder now has objects of its own.
