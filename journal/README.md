@@ -36,6 +36,15 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [memory](memory.md) | What held the memory of an overloaded node, and what bounds it now? |
 | [hostile-peers](hostile-peers.md) | Which shared queues and budgets could a well-formed peer use up? |
 | [layout](layout.md) | How is the protocol crate divided, and how was it shown that dividing it changed nothing? |
+| [congestion](congestion.md) | How does a network near its limit keep from collapsing? |
+| [recovery](recovery.md) | Who should send the extra shreds: the leader, or partners? |
+| [ready-and-current](ready-and-current.md) | Why is readiness two local facts? |
+| [trusted-upstreams](trusted-upstreams.md) | How does a follower without a client become current? |
+| [epoch-ends](epoch-ends.md) | Why does every epoch have an end? |
+| [confirmed-leaders](confirmed-leaders.md) | Why does a proof not say who led? |
+| [witnesses](witnesses.md) | Why is every header logged, and what does that cost? |
+| [one-chain-of-roots](one-chain-of-roots.md) | Which of many named roots is fetched? |
+| [narrow-paths](narrow-paths.md) | How is a path that loses long packets told from a lossy one? |
 
 ## The node
 
@@ -49,6 +58,10 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [api-cost](api-cost.md) | What do the allocator and the gRPC API cost? |
 | [api-limits](api-limits.md) | What can a stranger take from a node through its API, its metrics port or its log? |
 | [dependencies](dependencies.md) | Why are the fastest coder and hasher optional, and why is no version pinned? |
+| [log](log.md) | Why one log in place of twenty kinds of file, and what does it cost? |
+| [migration](migration.md) | How do old folders come over whole? |
+| [format-and-floor](format-and-floor.md) | Why does only a command make a folder, and why does every process need a floor? |
+| [dead-neighbours](dead-neighbours.md) | Why is a full sending socket replaced? |
 
 ## Testing and measuring
 
@@ -69,3 +82,6 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [built-in-world](built-in-world.md) | How close are the built-in stakes and latencies to measured ones? |
 | [planner](planner.md) | How does `kestrel plan` predict rare failures, and how well? |
 | [against-agave](against-agave.md) | How was Agave measured without overstating its cost? |
+| [fast-tests](fast-tests.md) | What made the tests slow, and why did the launcher report lost data? |
+| [log-trials](log-trials.md) | What did an attempt to lose data from the log find? |
+| [checking-the-told-ledger](checking-the-told-ledger.md) | What did an attempt to break floors, readiness, epochs and proofs find? |
