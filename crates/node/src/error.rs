@@ -72,7 +72,7 @@ pub enum Error {
     #[error("the subscriber fell too far behind; subscribe again from the last rooted slot")]
     Lagged,
     #[error(
-        "block {0} is complete, but was pruned, archived or damaged before the stream could give all of it"
+        "block {0} is complete, but was pruned or could not be read before the stream could give all of it"
     )]
     LeftOut(BlockRef),
     #[error("the node has as many subscribers as it allows")]

@@ -311,7 +311,7 @@ impl Node {
     /// Pieces of different slots and versions are interleaved. A version may never be finished, or
     /// may turn out to be invalid, so wait for [`Event::Complete`](crate::Event::Complete) before
     /// you commit any result. If a block completes that the stream could not give whole, because it was
-    /// pruned, archived or damaged first, the stream ends with [`Error::LeftOut`].
+    /// pruned or unreadable first, the stream ends with [`Error::LeftOut`].
     pub async fn follow_bytes(&self) -> Result<ByteStream, Error> {
         self.mailer().call(Command::FollowBytes).await
     }

@@ -59,6 +59,10 @@ enum Read {
     Arrived(Option<Set>),
     /// A set of a complete block that has not been given whole, and the sets after it.
     Owed(Set, BlockSets),
+    /// A complete block has moved to the archive, as one may that waits long for its root.
+    Moved(BlockRef),
+    /// The next set of such a block.
+    Fetched(Set, BlockRef),
     Lost(BlockRef),
 }
 
@@ -66,7 +70,15 @@ impl Read {
     fn next_of(mut sets: BlockSets) -> Self {
         match sets.next() {
             Some(Ok(set)) => Self::Owed(set, sets),
-            _ => Self::Lost(sets.info().block),
+            Some(Err(error)) => Self::failed(sets.info().block, error),
+            None => Self::Lost(sets.info().block),
+        }
+    }
+
+    fn failed(block: BlockRef, error: kestrel_store::Error) -> Self {
+        match error {
+            kestrel_store::Error::Archived(_) => Self::Moved(block),
+            _ => Self::Lost(block),
         }
     }
 }
@@ -105,9 +117,26 @@ impl ByteStream {
                         return Ok(self.give(at, &set));
                     }
                 }
+                Read::Moved(block) => self.reading = Some((at, self.fetch(block, 0))),
+                Read::Fetched(set, block) => {
+                    if !set.header().last {
+                        self.reading = Some((at, self.fetch(block, set.header().number + 1)));
+                    }
+                    if !self.given.contains(&set.header().id()) {
+                        return Ok(self.give(at, &set));
+                    }
+                }
                 Read::Lost(block) => self.left_out = Some(block),
             }
         }
+    }
+
+    fn fetch(&self, block: BlockRef, number: u16) -> Reply<Read> {
+        self.reads.start_slow(move |reader| {
+            let sets = reader.read_archived_sets(block, number.into(), 1);
+            let set = sets.ok().and_then(|sets| sets.into_iter().next());
+            Ok(set.map_or(Read::Lost(block), |set| Read::Fetched(set, block)))
+        })
     }
 
     fn follows(&self, set: &Set) -> bool {
@@ -124,7 +153,9 @@ impl ByteStream {
                 if !self.given.contains(&block.id.into()) =>
             {
                 Some(self.reads.start(move |reader| {
-                    Ok(reader.block_sets(block).map_or(Read::Lost(block), Read::next_of))
+                    Ok(reader
+                        .block_sets(block)
+                        .map_or_else(|it| Read::failed(block, it), Read::next_of))
                 }))
             }
             _ => None,

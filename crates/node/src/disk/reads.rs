@@ -44,9 +44,15 @@ impl Reads {
         first: usize,
         most: usize,
     ) -> Reply<Vec<Set>> {
-        Self::enqueue(&self.archived, move |reader| {
-            Ok(reader.read_archived_sets(block, first, most)?)
-        })
+        self.start_slow(move |reader| Ok(reader.read_archived_sets(block, first, most)?))
+    }
+
+    /// Queues a read that may wait for the archive.
+    pub(crate) fn start_slow<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Reader) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<T> {
+        Self::enqueue(&self.archived, read)
     }
 
     fn enqueue<T: Send + 'static>(
