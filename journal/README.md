@@ -59,6 +59,8 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [api-limits](api-limits.md) | What can a stranger take from a node through its API, its metrics port or its log? |
 | [dependencies](dependencies.md) | Why are the fastest coder and hasher optional, and why is no version pinned? |
 | [log](log.md) | Why one log in place of twenty kinds of file, and what does it cost? |
+| [archive-of-segments](archive-of-segments.md) | How does the archive take whole segments, and how fast? |
+| [the-store-sets-the-pace](the-store-sets-the-pace.md) | Why does the store, and not the protocol, budget the disk? |
 | [migration](migration.md) | How do old folders come over whole? |
 | [format-and-floor](format-and-floor.md) | Why does only a command make a folder, and why does every process need a floor? |
 | [dead-neighbours](dead-neighbours.md) | Why is a full sending socket replaced? |
@@ -82,6 +84,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [built-in-world](built-in-world.md) | How close are the built-in stakes and latencies to measured ones? |
 | [planner](planner.md) | How does `kestrel plan` predict rare failures, and how well? |
 | [against-agave](against-agave.md) | How was Agave measured without overstating its cost? |
+| [promises](promises.md) | What did the documents promise, and what has changed? |
 | [fast-tests](fast-tests.md) | What made the tests slow, and why did the launcher report lost data? |
 | [log-trials](log-trials.md) | What did an attempt to lose data from the log find? |
 | [checking-the-told-ledger](checking-the-told-ledger.md) | What did an attempt to break floors, readiness, epochs and proofs find? |

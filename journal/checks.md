@@ -127,3 +127,35 @@ An independent review found the test as strict as before, and no fault of the no
 
 Since the fix of bug 217, `OpenSlot` fails for a slot that the root has passed if the chain's index is damaged there and cannot be mended. Before, it took any leader. The explorer's seeds 224135 and 224162 showed that at `f97f98a`.
 The model now allows those two errors for such a slot, under the same conditions as for an old epoch.
+
+## The searches until `8f3efd57`
+
+**No search of 20,000 scenarios has been clean yet.** These are the latest, each on seeds that had not been used:
+
+| search | commit | first seed | seeds | failed | the causes |
+| --- | --- | --- | --- | --- | --- |
+| [the explorer](../docs/testing.md#the-explorer) | `a08209c` | 30,000,000 | 20,000 | 3 | A paused node blamed its signer, twice. The model was wrong once. |
+| the explorer | `5c796f2` | 31,100,000 | 20,000 | 0 | |
+| `sim --explore` | `a08209c` | 96,000,000 | 20,000 | 3 | The script or the checker was wrong. |
+| `sim --explore` | `89492fe` | 97,000,000 | 19,000 | 4 | A node whose clock was put right left two slots unreported. The simulator or the checker was wrong three times. |
+| `sim --explore` | `2e43e3b` | 98,000,000 | 8,000 | 1 | See below. |
+| the explorer | `d1fd3b9` | 730,000,000 | 3,991 | 5 | Bug 208 once. Four times the model [asked more of a halt than is promised](checks.md), as it did with seed 97. Two more seeds ran out of time on a busy machine, and pass alone. |
+| `sim --explore` | `d1fd3b9` | 740,000,000 | 2,000 | 0 | |
+| the explorer | `19dbae3` | 750,000,000 | 500 | 0 | |
+| `sim --explore` | `19dbae3` | 760,000,000 | 250 | 1 | Bug 213. |
+| the explorer | `7360ec3`, with the fix of 208 and of the model | 750,010,000 | 1,500 | 1 | The explorer's operator removed a sound file. |
+| `sim --explore` | the same | 760,010,000 | 250 | 0 | A second batch was stopped before it had reported. |
+| the explorer | `6250f91`, with the fixes of 208 and 213, of the model and of the operator | 750,020,000 | 500 | 0 | |
+| the explorer | `8100249` | 810,000,000 | 8,000 | 2 | Bugs 242 and 248. |
+| `sim --explore` | `8100249` | 820,000,000 | 4,000 | 1 | Bug 249. |
+| the explorer | `80af9fd` | 830,000,000 | 6,000 | 1 | Bug 242. |
+| the explorer | `0a78825` | 840,000,000 | 13,326 | 11 | All 11 ran out of wall time while the search had no processor, and each passes alone in under 2 s. The search was stopped short of 20,000. |
+| `sim --explore` | `0a78825` | 850,000,000 | 6,200 | 1 | Bug 274. It was stopped short of 10,000. |
+| the explorer | a first fix of bug 293, never committed | 860,000,000 | 600 | 16 | It told proofs twice. |
+| the explorer | `2ac8c42` | 870,000,000 | 12,600 | 0 | It was stopped for the next. |
+| `sim --explore` | `2ac8c42` | 880,000,000 | 5,200 | 0 | It was stopped for the next. |
+| the explorer | `dce9fa4` | 890,000,000 | 20,000 | 5 | Bug 231 three times, and bug 321. In 890005000, `SetRoot` of an old block gave `UNAVAILABLE` while the index was lost and the archive away. The .proto allows that, and the model, which was left as it is, does not. |
+| `sim --explore` | `dce9fa4` | 900,000,000 | 10,000 | 1 | Bug 231. |
+
+Several of the first five searches' failures were met by changing the script or the checker, and one such change (`d5610f6`) hid bug 46. In 98002483, the stand-in consensus gave a leader on an empty disk no time to search for
+the versions of three equivocated slots. [The journal](checks.md) lists the excuses that have since been taken out, and those that are left.

@@ -1,0 +1,179 @@
+# The list of promises, and what has changed in it
+
+## Promises that were changed after `8f3efd57`
+
+These are changes of what is promised, and not fixes. The changelog has their upgrade steps. P1 to P12 are the brief's, and have not changed.
+The list as a whole has not been checked again since.
+
+| | what is promised now |
+| --- | --- |
+| P15, P16 | A node that is given only true floors never signs a slot twice, whatever its disk and its clock. |
+| P18, P19 | No process signs until its client has given it a floor, on either schedule. The stored floor never falls, but allows nothing by itself. |
+| P20 | `Publish` may refuse, having signed nothing, a block that the network cannot carry. |
+| P29, P34 | No proof is withdrawn. A proof is told once, and once more if it becomes confirmed. A slot whose leader is unknown can have one for each key with stake. |
+| P44, P46 | The root that was named last is fetched first. A right root that wrong ones were named after may have to be named again. A root that nobody has stays until it is passed or taken back. |
+| P48, P50 | A node is ready once it holds the root that its client has named since it started, whatever its peers say. A fifth version of a slot needs a named root. |
+| P49 | A current node lacks no block that has been final for longer than `max_root_age`, plus its clock's error. |
+| P62 to P64 | No kill, power cut, failed sync, full disk or single bad sector keeps a node from starting. A folder that lacks a file, or whose files differ in age, is refused, and `kestrel recover` rebuilds it. |
+| P73, P114 | The store keeps the limit, by putting off bulk writes. Catching up passes it once the archive has taken nothing for 30 s, or for 2 s if live blocks have broken it. Blocks that do not connect are no longer held to half of it. |
+| P74 | Nodes can share an archive, but no longer share objects in it. |
+| P89, P90 | No epoch changes a leader. Nothing is taken unasked beyond the known epochs. A late epoch voids only blocks that were taken by their ids. |
+| P92 | Memory stays flat, and what a forgotten epoch leaves in the folder does not depend on its size. That the folder stays flat is broken by bug 370. |
+| P93 | Epochs have no files of their own. A folder that has lost one is refused, like any that has lost a record. |
+| P97, P112 | A follower is current only while its root is recent. No peer can make a node ready or current, unless it is a trusted upstream. |
+
+## The promises of `cfd07c8`, as they stood at `8f3efd57`
+
+An independent review listed all that the brief and the documents promised at `cfd07c8`. The list is fixed: a later document cannot weaken it.
+It was last checked at **`dce9fa4`**, after the last change of the code, on plain node processes under load and faults, by 253 runs of the review's own fault trials, which are not in this repository.
+[The journal](audit.md#the-promises-at-dce9fa4) has the totals and the alarms of that check, and of those before it.
+
+83 promises held, and 35 are broken. A promise is broken if a [known issue](../docs/known-issues.md) breaks it, or a fix has narrowed it, whatever the trials saw; the numbers
+are those bugs'. The last column is from the check at `2430dbf`. It names the review's trials, then [the audit](../docs/testing.md#the-audit)'s tests, and then what was not checked.
+A † marks a trial that raised a false alarm or ran out of time on the overloaded machine, and held in a second run.
+
+| | promise | verdict | evidence |
+| --- | --- | --- | --- |
+| | **The brief** | | |
+| P1 | Complete means exactly the signed bytes. | held | every trial |
+| P2 | Every shred is checked against the signed root. | held | `strangers`; audit: `forgeries`, `altered` |
+| P3 | Versions are never combined. | held | `twins`, `split_versions`; audit: `interleaved` |
+| P4 | Every node reports an equivocation. | **broken**: 80, 86, 187, 189, 318 | held in `both_versions`, `late_versions`, `views_proof_away` |
+| P5 | A proof is sound, and accuses no honest leader. | **broken**: 85, 210, 290, 293 | held in `many_proofs`, `late_epoch`; audit: `most_of_the_stake` |
+| P6 | At 15% loss with a tenth down, 99% complete within 1 s, unrepaired. | **broken**: 66, 171, 175, 182, 249, 258 | held in `slow_leaders`, `a_tenth_down`, `waves`, `rolling_restart` |
+| P7 | The rest complete or report the slot within 3 s. | **broken**: 69, 138 | held in `a_tenth_down`, `views_waves` |
+| P8 | Late shreds change nothing. | held | `strangers`, `late_versions` |
+| P9 | A restart keeps the rooted chain. | held | held in `power_cuts`, `killloop`, `newcomer_is_killed_while_it_syncs` |
+| P10 | The root and its ancestors are never pruned. | held | `storm`, `archive_kills` |
+| P11 | Losers go only after the root moves. | held | held in `storm`, `stall` |
+| P12 | Twenty forks of 8 MB fit, and are pruned promptly. | **broken**: 282 | held in `twenty_forks` |
+| | **Publishing** | | |
+| P13 | `Publish` succeeds only once the block is sent and stored. | held | `power_cuts`, `views_power_cuts` |
+| P14 | An unfinished `Publish` makes no block. | held | `unfinished` |
+| P15 | A node never signs a slot twice. | **broken**: 151 | held in `sign_again`, `leader_killed_while_it_signs` |
+| P16 | On the clock, not with a lost disk either. | held | `sign_again` |
+| P17 | A slot signed under a fast clock bars no earlier one. | held | `future_block` |
+| P18 | The signing floor is durable, and never falls. | held | `restored`; not for a block under way |
+| P19 | Under consensus, only rising slots are signed, and none without a record or floor. | held since bugs 131, 193 and 209 were fixed | `leader_kills`, `usurper`; `a_block_that_is_still_open_is_given_up` |
+| P20 | A rightful `Publish` is taken, and a wrong one gets its code. | **broken**: 207, and narrowed by the fix of 48 | `codes`† |
+| P21 | `Publish` always ends. | held since bug 159 was fixed | `hung_disk`, `publish_stalls`; `a_publisher_gets_an_end_although_the_disk_hangs` |
+| P22 | A block whose answer was lost can be read by its slot. | held | `views_power_cuts` |
+| | **Events** | | |
+| P23 | Events come in order, with none missed. | held | `subscribers`† |
+| P24 | `connected` means that all ancestors are held. | held | `storm`, `parents` |
+| P25 | `rooted` comes in order, once durable. | held | `storm`, `power_cuts` |
+| P26 | On the clock, every slot has a verdict within 3 s. | held | `clock_steps`, `waves` |
+| P27 | `missing` is true. | held | `storm` |
+| P28 | A subscriber that resumes misses nothing. | held | `resume` |
+| P29 | A replay has the proofs, and what was dropped. | held | `resume`, `lost_proof` |
+| P30 | A replay says only what is true. | held | `storm`, `long_chain`† |
+| P31 | A slow subscriber is cut off, and slows nothing. | held | `subscribers`†; audit: `never_reads` |
+| P32 | A replay waits for a damaged block, and then fails. | held | `replay_damage` |
+| P33 | `StreamBytes` gives verified bytes with no gap. | **broken**: [narrowed](#promises-that-a-fix-has-narrowed) | `storm`, `one_failed_name_sync`, `odd_settings`† |
+| P34 | A proof is told once, kept, and given to nodes that were away. | **broken**: 80 | `many_proofs`, `unstored_proof` |
+| P35 | No node completes an invalid version. | held | audit: `badly_coded` |
+| P36 | `pruned` and `ListForks` are true. | **broken**: 282 | held in `storm`, `twenty_forks` |
+| | **Reading, and the root** | | |
+| P37 | `GetBlock` gives the right block, whole. | held | `slow_readers`, `storm` |
+| P38 | `NOT_FOUND` is never said of a final block. | held | `minority_empty`, `stale_ready` |
+| P39 | Damage is never returned, and is mended. | held | `scrub`, `rot_everywhere`, `failing_disk` |
+| P40 | `AwaitBlock` and `Fetch` bring the block. | held | `stalled_root_gap`, `next_slot_await` |
+| P41 | No value in a call harms the node. | held | `parents`, `huge_slots` |
+| P42 | `GetStatus` is true. | held | `storm` |
+| P43 | `rooted: true` is durable. | held | `power_cuts` |
+| P44 | A named root is fetched from any distance. | **broken**: 216, 245, 265, 310 | held in `archive_down_gap`, `full_of_forks`, `far_root_*` |
+| P45 | Naming an old root changes nothing, and a wrong one is refused. | held | `chaos_*`, `codes`† |
+| P46 | A root that nobody has is given up. | **broken**: 105 | held in `wrong_start`, `mistaken_root_far_ahead` |
+| P47 | Blocks on losers, and unfinished ones, leave nothing. | held | `parents`, `unfinished` |
+| | **Readiness and recovery** | | |
+| P48 | A node is not ready below a named root. | held | `minority_empty`, `chaos_*` |
+| P49 | On the clock, it is ready only when it has caught up. | **broken**: 29, 257, 292, 317 | held in `readiness`, `pause`; `founders_that_have_become_a_minority` (bug 130); `founders_whose_clocks` (bug 167); `a_peer_that_is_catching_up` (bug 224); `nodes_with_hung_disks` (bug 234); `nodes_that_cannot_write_a_root` (bug 255) |
+| P50 | It becomes ready again by itself. | **broken**: 231, 273, 298, 302, 310, 319 | `killloop`, `whales`, `halt`, `replay_*` |
+| P51 | Each change of readiness is told. | held | `readiness`, `broken_paths`† |
+| P52 | Stepping the clock is safe. | **broken**: 207 | held in `clock_*`; the skipped slots were not counted; `a_launched_cluster_is_ready_again` (bug 183) |
+| P53 | A node with other settings says so. | held | `other_settings` |
+| P54 | SIGTERM is clean. | held | `storm`, `archive_stuck` |
+| P55 | A node never dies unasked. | held | every trial |
+| P56 | An overloaded node says so, and recovers. | held | `overload`; not the capacity, and see P113 for its memory |
+| P57 | A leader leaves no member out. | **broken**: 171 | `later_waves`, `broken_paths`† |
+| P58 | A hoarded parent is sent on by the next leader. | held | audit: `hoarded_parent` |
+| | **Storage and the archive** | | |
+| P59 | What was confirmed survives a power cut. | held | held in `power_cuts`, `first_start`; audit: `mounts` |
+| P60 | A full or failing disk changes nothing, and the node recovers. | held | `full_disk`, `full_of_forks`, `failing_disk`; `a_disk_fault_lasts_while` (bug 256) |
+| P61 | A wrong folder is refused, and not harmed. | held | `refusals` |
+| P62 | A damaged file is mended. | held | `refusals`, `files`† |
+| P63 | With both states lost, no block is. | **broken**: 246, 262, 275 | `files`† |
+| P64 | A copy of a running node's folder opens. | held | `storm`, `chaos_*` |
+| P65 | Opening does not grow with the history. | held | `archive_stuck`, `huge_slots` |
+| P66 | `inspect --verify` finds every flaw. | held | `scrub`, `archive_kills` |
+| P67 | A local block goes only once it is verified in the archive. | held | `archive_power_cuts`, `archive_flaps` |
+| P68 | Archived blocks are read and served. | **broken**: 225 | held in `archive_catch_up`; for one peer from a slow S3 since bug 200 was fixed: `slows3`, `a_node_outruns_a_chain`; for a few peers: `nodes_that_catch_up_at_once` |
+| P69 | A node keeps up while its archive is down. | held | `archive_down_gap`, `archive_added`, `archive_stuck`, `return_while_the_archive_is_down` |
+| P70 | Only its own archive is used. | held | `archive_swaps`, `archive_unmount` |
+| P71 | A damaged object is never returned, and is mended. | **broken**: 314 | held in `archive_damage` |
+| P72 | A damaged block holds up no later move. | held | `archive_owed` |
+| P73 | With its archive up, a node stays within its limit. | **broken**: 266, 267, 314, 321 | held in `small_disk`; `awaited_ancestors_of_a_named_root` (bug 248); not with a slow archive |
+| P74 | Nodes can share an archive. | held | `archive_kills` |
+| P75 | An archive can be moved or replaced. | **broken**: 315 | held in `archive_swaps`, `refusals` |
+| | **Joining late, and slots that follow consensus** | | |
+| P76 | A start needs no history, and is durable. | held | `views_power_cuts`, `late_join`† |
+| P77 | Another start replaces one that is not held. | held | `wrong_start`, `mistyped_start` |
+| P78 | Nothing before the start is denied or missing. | held | `replay_before_start`, `joiner_files`† |
+| P79 | A joiner keeps the ancestors that it has. | held | `odd_starts`†; audit: `keeps_the_ancestors` |
+| P80 | Filling in is durable, and needs no epoch. | held | `fill_in_*` |
+| P81 | The five promises hold under consensus. | **broken**: 80, 85 | held in `fast_views`, `storm_views` |
+| P82 | Exactly the opened slots get verdicts. | held | `fast_views`, `rounds`, `views_kills`† |
+| P83 | Gaps in the numbering cost nothing. | **broken**: [narrowed](#promises-that-a-fix-has-narrowed) | `huge_slots`, `extreme_slots` |
+| P84 | Early shreds are handled at the opening. | held | `staggered`, `big_views` |
+| P85 | The calls have no required order. | held | `halts`, `unnamed_tip` |
+| P86 | An id is enough to fetch and root a block. | **broken**: [narrowed](#promises-that-a-fix-has-narrowed) | `old_ids`, `replay_*` |
+| P87 | In an opened slot only the leader's block counts. | held | `usurper`, `block_planted_in_a_coming_round` |
+| | **Epochs and followers** | | |
+| P88 | An epoch needs no restart, and is durable. | **broken**: [narrowed](#promises-that-a-fix-has-narrowed) | `move`, `chaos_*` |
+| P89 | A late epoch voids the wrong blocks, and only those. | **broken**: 290 | held in `late_epoch`, `epochs` |
+| P90 | Nothing is taken or led after `last_slot`. | held | audit: `after_the_last_slot` |
+| P91 | No validator's entry harms an epoch. | held | `entries_that_copy_others`; audit: `own_entry` |
+| P92 | An epoch at every height keeps memory and the folder flat. | held | audit: `at_every_height`, `outlast` |
+| P93 | A lost epoch file is noticed, and taken again. | held | `epochs`; only that it recovers |
+| P94 | A newcomer catches up after every founder has gone. | held | `handover`, `whole_set_is_replaced` |
+| P95 | A follower has the same promises, but for the time limits. | **broken**: 80, 102, 162 | held in `chaos_followers`, `upstream_that_poses_as_another` |
+| P96 | A follower leaves a failed feed within a second. | **broken**: 309, 319 | held in `feeders_that_withhold_in_tiers`, `follower_failover` |
+| P97 | A follower is ready only behind a ready upstream. | held | `followers_cut_off_together`, `follower_that_gets_no_shreds`; bugs 32 and 161 were fixed after that commit |
+| P98 | Only those whom the policy allows are fed. | held | audit: `a_feed_goes`; not the time |
+| P99 | Followers cannot make a validator late. | held | `greedy_followers`, without limited links; the tests of bug 58 |
+| P100 | A newcomer needs one upstream, and nodes change roles. | held | `newcomer_without_epochs`, `chaos_halves` |
+| | **Signers and security** | | |
+| P101 | A bad signer only spends the slot. | **broken**: [narrowed](#promises-that-a-fix-has-narrowed) | `signer_that_is_silent`; audit: `a_bad_signer` |
+| P102 | `kestrel sign` never signs twice. | held | `signer_under_a_thief`, `signer_with_a_damaged_record` |
+| P103 | Signer and node may restart, and a second signer takes over. | held | `chaos_signers`, `signer_that_was_replaced_comes_back` |
+| P104 | A transport key signs no set, and can be replaced. | held | audit: `a_stolen`; not the time |
+| P105 | Changes need the token, and TLS beyond loopback. | held | audit: `need_the_token`, `beyond_loopback` |
+| P106 | Clients without the token are bounded. | held | `fdlimit`, `readers`, `stalled_streams` |
+| P107 | A stranger's datagrams change nothing. | **broken**: 102, 106, 109, 162, 281, 320 | held in `strangers` |
+| P108 | Safety needs no honest majority. | **broken**: 85 | held in the audit's `most_of_the_stake`, `only_peer` |
+| P109 | A node cannot be aimed at a third party. | held | audit: `a_silent_address`, `a_feed_goes` |
+| P110 | A hostile leader's versions are bounded, and starve no other slot. | **broken**: 110, 111, 191 | held in the audit's `flooding_leader`, `twenty_versions` |
+| P111 | Relays that withhold lose their duty, and are covered for. | **broken**: 139 | held in the audit's `a_withholder`, `parent_that_garbles` |
+| P112 | Under a third of the stake cannot decide readiness. | held | audit: `a_quarter_of_the_stake`; `a_minority_that_denies_a_final_block` (bug 257) |
+| | **Bounds and operations** | | |
+| P113 | Memory stays within 160 MB. | **broken**: 141, 203 | `memory`: up to 175 MB at starved nodes; held in `hung_disk`, `bigcatch` |
+| P114 | Disk above the root is bounded. | **broken**: [narrowed](#promises-that-a-fix-has-narrowed) | audit: `twenty_versions`, `do_not_connect` |
+| P115 | Few descriptors, or a blocked log, stop nothing. | held | `fdlimit`, `logs` |
+| P116 | No datagram is over 1,432 bytes. | held | every trial; audit: `a_narrow_route` |
+| P117 | Exit codes are as documented. | held | `refusals`; only three subcommands |
+| P118 | Nothing crosses between clusters or wire formats. | held | `refusals`; audit: `forgeries`, `strangers` |
+
+### Promises that a fix has narrowed
+
+The documents now promise less than the list in these places, besides the known issues. Those of P20, P50, P73, P83, P86, P88 and P89 were seen in trials.
+
+| | what the documents now allow |
+| --- | --- |
+| P20 | A leader that has been ready may refuse `Publish`, while more than a largest block of ended slots is unsent. So does one that was ready only by a launch, while a step of its clock has taken that back. A step that makes a slow clock right can do so until a root, or none, is named (207). |
+| P73, P114 | A node that catches up goes over its limit after 2 s if its archive is slow. The new blocks that it takes meanwhile can keep it there until it has caught up. No limit counts the reserve and the latest witnesses, 31 MB together, or the 4 kB that each older or lower witness takes for ever. |
+| P75 | A block that the archive has lost is not fetched again while the node is at its limit and its archive takes blocks no faster than the chain makes them. |
+| P34 | If over a third of the stake is hostile, a slot whose leader is unknown can have a proof for each signer. |
+| P50 | Nodes that restart together are ready only once a root has been named. If there is none yet, their clients must say so. |
+| P83, P88 | `OpenSlot` and `AddEpoch` fail for a slot that the root has passed, while the chain's index is damaged there and cannot be mended. |
+| P89 | A late epoch without `last_slot` voids a block or a proof that a later epoch might allow only if the call says that it is the latest. Otherwise it is refused, so a client that replays such epochs oldest first can stay behind (P86, P88). |
+| P33, P101 | A piece of `StreamBytes` may come twice. A silent signer's block may fail as too late, if the node has not listened for 1.25 s without a pause. |
