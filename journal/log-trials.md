@@ -85,7 +85,7 @@ the files that they damaged. Its kills, power cuts, failed steps and bad sectors
 | The script excused the loss of any witness but that of a last set. | It checks every confirmed witness. |
 | No test had a start whose own writes fail, a full disk after a power cut, no inodes, endless retries, or a real sync. | `stubborn.rs` has them. They found bugs 343 and 348. |
 | `a_node_that_is_further_behind_than_its_disk_holds…` trusted the node's own count of its bytes. | It measures the files again. |
-| `a_joiner_frees_such_a_disk_unasked…` no longer checked that the chain is filled in. | It checks that again. |
+| `a_joiner_frees_such_a_disk_unasked…` no longer checked that the chain is filled in. | That is a changed promise: a joiner no longer fills in unasked. |
 
 These promise less than they did:
 

@@ -87,8 +87,14 @@ class Node:
         assert run.returncode == 0, run.stderr
 
     def recover(self):
-        run = self.run("recover")
-        assert run.returncode == 0, run.stderr
+        """A recovery must refuse an archive that is unmounted, and is then run again."""
+
+        def has_recovered():
+            run = self.run("recover")
+            assert run.returncode == 0 or "the archive has no identity" in run.stderr, run.stderr
+            return run.returncode == 0
+
+        wait_for(has_recovered, "the recovery to find its archive")
 
     def needs_recovery(self):
         run = subprocess.run([KESTREL, "inspect", self.data], capture_output=True, text=True)
