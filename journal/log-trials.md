@@ -15,7 +15,7 @@ No limit, seed or workload changed.
 | storage: `running_node` | It waits until the third block's file changes. | It waits until that block's latest record leads to its true bytes. |
 | faults: `every_fault` | Half of the blocks' files get a flipped bit, are cut short, or are removed. | Half of the blocks get a flipped bit, zeros from some byte on, or zeros throughout. |
 | faults: `twenty_forks` | The losers' files are gone when `pruned` is told. | Each whole page of the losers becomes zeros, and the winner stays. It waits for that, since holes are made after the commit. |
-| churn: the fault `backup` | The node starts on any copy that was made while it ran. | **Changed promise:** `kestrel recover` is run first if the copy is refused, and only then. |
+| churn: the fault `backup` | The node starts on any copy that was made while it ran. | **Changed promise:** `kestrel recover` is run first if the copy is refused, and only then. It is repeated while the archive is unmounted. |
 | epochs: `whose_epochs_are_older…`, now `whose_checkpoint_is_older…` | The epochs are copied early, and the blocks late. | Both are in the log, so that copy cannot be made. All but the segments is copied early. |
 | epochs: `at_every_height`, and the rule `old_epochs_are_forgotten` | They count the epochs' files, and add up lengths. | They count the epochs that the log has not forgotten, and add up allocated space. The folder's limit is missed, so that half is a case of its own, marked as bug 370. |
 | hostile: `flooding_leader` | It adds up lengths. | It adds up allocated space. |
@@ -57,8 +57,11 @@ One that filled while its archive was away caught up within five seconds of the 
 | 347 | A migration without room left the disk full, and named no remedy. | fixed |
 | 350, at first 344 | 300 forgotten epochs grew the folder by 40 MB, where 1 MB is allowed. | fixed, but for 2.5 MB: bug 370 |
 
-Two findings remain.
+Three findings remain.
 
+- **On a starved machine a node with an archive can pass 160 MB** (bug 349). In the audit's `disk_smaller_than_the_chain[clock]`, with a load of 95 to 150 on 32 cores, the leaders
+  peaked at 156 to 168 MB, against 123 in a run that passed. That needed no peer to catch up. The segments of a lagging archiver are suspected, but it was not traced. In one of those runs
+  38 blocks were also refused as over capacity, so the chain grew too slowly for the trial.
 - **Small blocks take more space than before at ordinary rates,** since each commit leaves 8 kB (bug 370). A rooted block of 100 bytes took 22.6 kB on the clock
   and 29.9 kB under consensus, against 12.1 kB at `8f3efd57`. A view without a block took 7.7 kB, against nothing.
 - **`--verify --archive` reads only the objects that hold a block.** It noticed 20 of 21 lost objects. The other probably had only pruned forks, but a recovery would miss its records. No test shows this.
