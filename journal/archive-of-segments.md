@@ -48,6 +48,9 @@ Four empty nodes catch up on blocks of 4 MB from one peer, at 200 ms a call, in 
 
 I guessed twice that the server was unfair. A trace showed that the server was idle, while one set of each asker's oldest block was asked for once in two seconds, and later blocks had slid past it.
 
+Those runs kept 64 MiB of downloads. On real processes with blocks of 8 MB, two serving nodes then took 171 and 172 MB, where the audit allows 160. With 44 MiB the audit passed, but the four nodes fell to 0.78.
+With 48 MiB, and a used-up chunk that gives way after 0.2 s and not 0.6, both passed, once each.
+
 ## What failed
 
 A segment with a bad page stays until its block is mended. But that block's manifest could be in the next segment, which had moved meanwhile. After a restart the first then passed for sound, and was removed.

@@ -12,8 +12,8 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::archive::object::{Manifests, ObjectId};
 use crate::error::Result;
 
-/// The most bytes that are kept. Parts that no peer awaits stay only while a quarter of this is taken.
-pub const KEPT_BYTES: u64 = 64 << 20;
+/// The most bytes that are kept. Parts that no peer awaits go first.
+pub const KEPT_BYTES: u64 = 48 << 20;
 
 /// A segment is downloaded for peers in aligned chunks of this size.
 pub const CHUNK_BYTES: u64 = 1 << 20;
@@ -86,7 +86,7 @@ impl Entry {
     /// Records and padding take some of a chunk, so it is never read in full. Even then a lost answer may be asked for again.
     fn is_awaited(&self, now: Instant) -> bool {
         let is_used_up = self.used >= self.part.len() / 4 * 3;
-        now < self.since + ASKS_AGAIN_WITHIN / if is_used_up { 4 } else { 1 }
+        now < self.since + ASKS_AGAIN_WITHIN / if is_used_up { 12 } else { 1 }
     }
 }
 
@@ -172,7 +172,7 @@ impl Downloads {
         }
         let mut bytes = kept.iter().map(|entry| entry.part.weight()).sum::<u64>() + part.weight();
         kept.retain(|entry| {
-            let stays = bytes <= KEPT_BYTES / 4 || entry.is_awaited(now);
+            let stays = bytes <= KEPT_BYTES || entry.is_awaited(now);
             bytes -= if stays { 0 } else { entry.part.weight() };
             stays
         });
