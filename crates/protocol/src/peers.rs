@@ -192,20 +192,22 @@ impl Peers {
                     unanswered_bytes,
                     challenged_ms: if has_allowance { 0 } else { address.challenged_ms },
                 };
-                // A peer that has been silent all along is not probed any faster for having moved.
-                if self.round_trip(peer).is_some() {
-                    self.watched.remove(&peer);
-                }
+                self.forget_peer(peer);
             }
         }
     }
 
+    /// Forgets what `peer` has answered. One that has been silent all along is not probed any faster for having a new
+    /// address or key.
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.watched.remove(&peer);
+        if self.round_trip(peer).is_some() {
+            self.watched.remove(&peer);
+        }
     }
 
-    /// Gives the next holder of the index `peer` an allowance of its own.
+    /// Gives the next holder of the index `peer` an allowance of its own, and none of the last one's silence.
     pub(crate) fn forget_address(&mut self, peer: ValidatorIndex) {
+        self.watched.remove(&peer);
         self.addresses[peer.get()] = Address::default();
     }
 
