@@ -245,6 +245,9 @@ impl Gauge {
             // The queue drains only at a lower rate. A full one has also dropped some of what counted as sent.
             let queued = mark.queueing.unwrap_or(STANDING_QUEUE).div_duration_f64(DRAIN_TIME);
             let rate = rate.times(1.0 / (1.0 + queued.min(1.0)));
+            // One lap can be far out, if the whole panel has queues too.
+            let fresh = self.limit(now).filter(|_| self.is_full(now));
+            let rate = fresh.map_or(rate, |it| Rate(it.0.midpoint(rate.0)));
             (self.seen, self.full_until) = (Some(Seen { rate, at: now }), now + FULL_FOR);
         } else if let Some(limit) = self.limit(now) {
             if rate > limit.times(HEADROOM) {
