@@ -16,6 +16,8 @@ use crate::pick;
 
 /// Six in each 400 ms, from 1.5 s before a slot until its waves may end 3.35 s after it, and four of the whole block.
 const MAX_ACKS_PER_SLOT: usize = 79 + 4;
+/// Six of an unfinished block and four of the whole one, in any time shorter than a slot.
+const MAX_ACKS_AT_ONCE: usize = 6 + 4;
 
 #[derive(Default)]
 pub struct Judge {
@@ -43,7 +45,7 @@ pub struct Judge {
 struct ProcessState {
     /// How often each shred has been sent to each peer in each wave.
     relayed: BTreeMap<(Slot, u16, u8, RelayMapId, ValidatorIndex), usize>,
-    acks_sent: BTreeMap<Slot, usize>,
+    acks_sent: BTreeMap<Slot, Vec<Time>>,
     completed: BTreeMap<BlockRef, BlockInfo>,
     root: Option<BlockRef>,
 }
@@ -138,7 +140,7 @@ impl Judge {
             Body::Bare(map, shred) => {
                 (self.header_of(shred), shred.place().index, Route::Tree(*map))
             }
-            Body::Message(bytes) => return self.sent_message(*to, bytes),
+            Body::Message(bytes) => return self.sent_message(now, *to, bytes),
         };
         self.check_header(&header);
         match route.wave(header.slot) {
@@ -165,11 +167,18 @@ impl Judge {
         *set.header()
     }
 
-    fn sent_message(&mut self, to: ValidatorIndex, bytes: &[u8]) {
+    fn sent_message(&mut self, now: Time, to: ValidatorIndex, bytes: &[u8]) {
         if let Ok(Message::Ack(slot, _)) = Message::parse(bytes) {
             let sent = self.process.acks_sent.entry(slot).or_default();
-            *sent += 1;
-            assert!(*sent <= MAX_ACKS_PER_SLOT, "A1: too many acknowledgements of slot {slot}");
+            sent.push(now);
+            assert!(
+                sent.len() <= MAX_ACKS_PER_SLOT,
+                "A1: too many acknowledgements of slot {slot}"
+            );
+            // A sixth of a slot is rounded down.
+            let since = now - CLUSTER.clock().slot_len / 6 * 6;
+            let recent = sent.iter().filter(|&&at| at > since).count();
+            assert!(recent <= MAX_ACKS_AT_ONCE, "A1: slot {slot} is acknowledged too fast");
             assert_eq!(to, CLUSTER.leader(slot), "A1: acknowledged to another than the leader");
         }
     }
