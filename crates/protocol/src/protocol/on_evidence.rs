@@ -123,8 +123,7 @@ impl Protocol {
         }
         headers.retain(|it| self.shred_in_memory(it.id()).is_none() && !self.has_held_end(it));
         let first = *headers.first()?;
-        // A leader's header outruns its own wave, and a leader that equivocates need not answer.
-        if self.would_show_on(&first) && from != self.env.cluster.leader(first.slot) {
+        if self.would_show_on(&first) {
             self.out.send_message(&self.env, from, &Message::Shown(Shown::Lacking(first.id())));
         }
         if headers.iter().any(|header| self.may_conflict_with_store(header)) {

@@ -64,7 +64,14 @@ fn no_relay_sends_a_shred_to_a_node_twice_in_one_wave() {
     assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
 
     let (mut relayed, mut shown) = (BTreeSet::new(), vec![BTreeSet::new(); 30]);
+    let (mut askers, mut may_show) = (BTreeSet::new(), [None; 30]);
     for Sent { from, to, body, .. } in net.recorded() {
+        // The leader's header can outrun its wave. Whoever it is shown to then asks for a shred, and shows that on (E4).
+        if let Body::Message(bytes) = &body
+            && let Ok(Message::Shown(Shown::Lacking(_))) = Message::parse(bytes)
+        {
+            assert!(to == 0 && shown[0].contains(&from) && askers.insert(from));
+        }
         // Each node shows four peers the last header of what it has completed.
         if let Body::Message(bytes) = &body
             && let Ok(Message::Shown(Shown::Headers(headers))) = Message::parse(bytes)
@@ -78,7 +85,15 @@ fn no_relay_sends_a_shred_to_a_node_twice_in_one_wave() {
             Route::Tree(map) => {
                 assert!(from == 0 || relayed.insert((to, map, place.set, place.index)))
             }
-            Route::Evidence | Route::Repair | Route::Ancestor(_) => panic!("nobody lacks a block"),
+            Route::Evidence => {
+                match &mut may_show[from] {
+                    _ if from == 0 => assert!(askers.remove(&to)),
+                    Some(left @ 1..) => *left -= 1,
+                    _ => panic!("node {from} has no shred to show on"),
+                }
+                may_show[to].get_or_insert(4u8);
+            }
+            Route::Repair | Route::Ancestor(_) => panic!("nobody lacks a block"),
             Route::Feed | Route::Push => panic!("there are no followers and no partners"),
         }
     }
