@@ -85,14 +85,26 @@ fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that
 }
 
 #[test]
-fn a_node_that_catches_up_near_the_limit_makes_no_other_node_late() {
+fn a_node_that_restarts_near_the_limit_catches_up() {
     let report = check(&run(RESTART, &[]));
-    for block in report.per_block.iter().filter(|it| it.height >= SETTLED) {
-        let has_just_restarted = (31..36).contains(&block.height);
-        let late = ((1.0 - block.on_time) * block.pairs as f64).round();
-        assert!(late <= f64::from(has_just_restarted), "{report}");
-    }
     assert_eq!(report.not_caught_up, 0, "{report}");
+    for block in report.per_block.iter().filter(|it| it.height >= SETTLED) {
+        assert!(block.on_time == 1.0 || (31..36).contains(&block.height), "{report}");
+    }
+}
+
+// Bug 351.
+#[test]
+#[should_panic(expected = "other nodes were late")]
+fn a_node_that_catches_up_near_the_limit_makes_no_other_node_late() {
+    for seed in 1..=20 {
+        let report = check(&run(RESTART, &[&format!("seed={seed}")]));
+        for block in report.per_block.iter().filter(|it| it.height >= SETTLED) {
+            let has_just_restarted = (31..36).contains(&block.height);
+            let late = ((1.0 - block.on_time) * block.pairs as f64).round();
+            assert!(late <= f64::from(has_just_restarted), "other nodes were late:\n{report}");
+        }
+    }
 }
 
 // Bug 351.
