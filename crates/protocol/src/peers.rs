@@ -43,7 +43,7 @@ const ROUND_TRIP_SAMPLES: usize = 3;
 /// A peer is no longer hurried for a sample once it has left this many probes unanswered.
 const TRIES_FOR_A_SAMPLE: u32 = 8;
 /// The loss is an average over about this many probes, since runs of loss even out slowly.
-const LOSS_SAMPLES: u32 = 800;
+const LOSS_SAMPLES: u32 = 1000;
 const FEWEST_LOSS_SAMPLES: u32 = 30;
 
 /// What a packet for a peer may do.
