@@ -97,6 +97,46 @@ These were variants of a few lines, and were not committed.
 | new: `an_overloaded_network_delivers_most…` | It first wanted every figure within 30%, and failed. It wants nine in ten, since the record lacks the mark "unmeasured". The protocol's test checks every marked figure. |
 | new: `a_node_that_catches_up_near_the_limit_makes_no_block_late` | It failed, and is bug 351. A second test checks the other nodes. |
 
+### A second reading of those changes
+
+| test | verdict |
+| --- | --- |
+| `a_node_acknowledges_at_a_fixed_rate…` | It bounds only the sum. With the next test, which pins the spacing to 2 ms, it is as strict as A1. |
+| `…_goes_on_being_acknowledged`, and the test that this ends | They are stricter than the old one. |
+| the fuzz judge's bound | It was weaker than A1, since all 83 could come at once. It now also allows only ten within a slot's length. |
+| `leaders_of_an_overloaded_network_are_told…` | It is stricter, since the range spans a factor of 1.9 and not 4. But it passes by luck: see bug 380 below. |
+| `four_unfinished_versions…` | The mark was wrong, since the test passed on some streams. |
+| `an_overloaded_network_delivers_most…` | It is weaker than it says. The tenth that it excuses can be marked as measured. |
+| `…makes_no_block_late` | It is sound, since it tries 20 seeds. Its companion passed by luck. |
+
+## On other random streams
+
+| test | failed | cause | change | fails now |
+| --- | --- | --- | --- | --- |
+| `the_capacity_is_called_measured…` | 8 of 31 | One lap set the limit, and read 30 to 72 Mbit/s on a link of 40. | A full node averages each measurement with its limit. | 0 of 31 |
+| `a_new_transport_key_in_each_epoch…` | 2 of 5 | A new key made every node hurry for a round trip again. | It follows the rule for a new address. | 0 of 5 |
+| `four_unfinished_versions…`, after the fix of bug 342 | 13 of 31 | The test let the four be finished, and T3 then keeps the parent out. | In the test, they now stay unfinished. | 0 of 21 |
+| `no_relay_sends_a_shred_to_a_node_twice…` | 11 of 31 | The leader's header outruns its wave, and the test forbade the shred that E4 then requires. | The test allows that shred and its showing on, and no other. | 0 of 21 |
+| sim `…makes_no_other_node_late` | 5 of 10 | Bug 351. | It is marked, and tries 20 seeds. `a_node_that_restarts_near_the_limit_catches_up` keeps the rest. | 5 of 10 |
+| `the_rate_rises_within_a_second…` | 2 of 21 | After 1.2 s of 15% loss the estimate is 6%. | None. | 2 of 21 |
+| `later_waves_keep_to_what_the_common_link…` | 1 of 21 | Rate and end are right. The bound on the sum assumes a start at most 50 ms before the first wave ends, and jitter makes that 17 to 57. | None. | 1 of 21 |
+
+The average turned `…makes_no_other_node_late` red on its own seed, although it fails as often without. These were tried and not kept:
+
+| variant | gain | why not |
+| --- | --- | --- |
+| a tenth more capacity for relays and leader | the capacity test failed 0 of 31 | Three simulator tests failed. |
+| the same for the leader alone | 3 of 31 | It is too little. |
+| 800 samples of the loss ("Follow a change of the loss a fifth sooner") | the rate test failed 0 of 21 | It changes every first wave, was not measured at scale, and moved seed 232 onto bug 380. |
+| probing when a probe is due within 1 ms | none | The rate test failed 11 of 11. |
+| not asking a leader for the shred that it shows ("Do not ask a leader…") | the old relays' test failed 0 of 41 | It is one more rule, and also moved seed 232 onto bug 380. |
+| starting a hopeless request afresh when its need rises | none | It was a wrong guess at bug 342. |
+
+**Bug 380.** The first block after the links mend can be refused, presumably since the capacity has not risen in time. `overloaded` with 20 nodes showed it on seed 232 in the builds above,
+and not on seeds 0 to 5. The kept build escapes it only by its random stream. It has no test yet.
+
+**A lead on bug 351.** In three of four failures that were traced, the restarted node had led the slot before the late one. It had to use the default map, and so sent all 256 shreds where about 141 fit.
+
 ## What is left
 
 - **Bug 351.** At 90% of the limit, a block can be late in the 2 s after a restart, on about one seed in three, and sometimes at every node. Try giving a process no duty until it has measured, and let its first block use a panel's loss.
