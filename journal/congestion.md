@@ -115,7 +115,7 @@ These were variants of a few lines, and were not committed.
 | --- | --- | --- | --- | --- |
 | `the_capacity_is_called_measured…` | 8 of 31 | One lap set the limit, and read 30 to 72 Mbit/s on a link of 40. | A full node averages each measurement with its limit. | 0 of 31 |
 | `a_new_transport_key_in_each_epoch…` | 2 of 5 | A new key made every node hurry for a round trip again. | It follows the rule for a new address. | 0 of 5 |
-| `four_unfinished_versions…`, after the fix of bug 342 | 13 of 31 | The test let the four be finished, and T3 then keeps the parent out. | In the test, they now stay unfinished. | 0 of 21 |
+| `four_unfinished_versions…`, after the fix of bug 342 | 13 of 31 | The test let the four be finished, and T3 then keeps the parent out. | In the test, they now stay unfinished. Without that fix it fails 13 of 21. | 0 of 21 |
 | `no_relay_sends_a_shred_to_a_node_twice…` | 11 of 31 | The leader's header outruns its wave, and the test forbade the shred that E4 then requires. | The test allows that shred and its showing on, and no other. | 0 of 21 |
 | sim `…makes_no_other_node_late` | 5 of 10 | Bug 351. | It is marked, and tries 20 seeds. `a_node_that_restarts_near_the_limit_catches_up` keeps the rest. | 5 of 10 |
 | `the_rate_rises_within_a_second…` | 2 of 21 | After 1.2 s of 15% loss the estimate is 6%. | None. | 2 of 21 |
@@ -133,7 +133,7 @@ The average turned `…makes_no_other_node_late` red on its own seed, although i
 | starting a hopeless request afresh when its need rises | none | It was a wrong guess at bug 342. |
 
 **Bug 380.** The first block after the links mend can be refused, presumably since the capacity has not risen in time. `overloaded` with 20 nodes showed it on seed 232 in the builds above,
-and not on seeds 0 to 5. The kept build escapes it only by its random stream. It has no test yet.
+and the kept build shows it on 5 of seeds 0 to 29. So that build escapes it on seed 232 only by luck. `no_block_is_refused_once_the_links_have_mended` tries 40 seeds.
 
 **A lead on bug 351.** In three of four failures that were traced, the restarted node had led the slot before the late one. It had to use the default map, and so sent all 256 shreds where about 141 fit.
 

@@ -111,3 +111,15 @@ fn leaders_of_an_overloaded_network_are_told_a_rate_that_it_does_carry() {
     // The last blocks of the fault are still on their way when it ends.
     assert!(overloaded == 0 && 10 * completed >= 9 * blocks, "{completed} of {blocks}: {report}");
 }
+
+// Bug 380.
+#[test]
+#[should_panic(expected = "never finished sending it")]
+fn no_block_is_refused_once_the_links_have_mended() {
+    for seed in 1..=40 {
+        let seed = format!("seed={seed}");
+        let changes = ["validators.count=20", "blocks.size='4MB'", "fault.0.link_mbit=70", &seed];
+        let report = check(&run(shipped(OVERLOADED, &changes)).record);
+        assert!(report.passed(), "{report}");
+    }
+}
