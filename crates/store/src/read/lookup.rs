@@ -10,7 +10,6 @@ use crate::error::Result;
 use crate::format::checkpoint::Checkpoint;
 use crate::format::entry::{Entry, Key};
 use crate::format::run::Run;
-use crate::io::buffer::PAGE;
 use crate::read::shared::Shared;
 use crate::state::index::Entries;
 
@@ -72,7 +71,8 @@ impl Shared {
             return Ok(entries);
         }
         let entries = Arc::<[Entry]>::from(run.page(&self.folder, page)?);
-        self.run_pages.lock().insert((run.number, page), entries.clone(), 2 * PAGE);
+        let bytes = entries.iter().map(|(_, value)| size_of::<Entry>() + value.len()).sum();
+        self.run_pages.lock().insert((run.number, page), entries.clone(), bytes);
         Ok(entries)
     }
 }

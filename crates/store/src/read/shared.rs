@@ -20,7 +20,7 @@ use crate::state::State;
 const MAX_DAMAGED: usize = 4096;
 
 type Manifests = Cache<(Position, BlockRef), Arc<Manifest>, { 2 << 20 }>;
-type RunPages = Cache<(u64, u32), Arc<[Entry]>, { 2 << 20 }>;
+type RunPages = Cache<(u64, u32), Arc<[Entry]>, { 1 << 20 }>;
 
 #[derive(Debug)]
 pub struct Shared {
