@@ -247,6 +247,13 @@ fn recover(world: &World, node: usize) {
         {
             return empty_disk(world, node);
         }
+        // It is right to refuse while the archive is away, and the operator tries again.
+        Err(kestrel_node::store::Error::WrongArchive(_))
+            if world.now() < member.model.borrow().archive_excused_until =>
+        {
+            member.model.borrow_mut().stored.ruined_files = ruined;
+            None
+        }
         Err(error) => Some(error.to_string()),
         Ok(report) => {
             world.note(
