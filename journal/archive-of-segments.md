@@ -76,3 +76,9 @@ The old store's `archive.rs`, `archive_identity.rs`, `freeing.rs` and `lost_stat
 | `slow_archive.rs` | the same limits; its chain is archived in segments of the usual size, where a limit of 0 would make one for each set |
 
 `an_archive_that_is_first_given_to_a_full_disk_frees_it_...` has no successor yet.
+
+## Four threads, and not six
+
+The rates above are with six threads. Starved nodes with an archive then reached 161 to 172 MB, against a bound of 160 (bug 349), also while no peer was catching up.
+That was not traced, but each thread holds 8 MiB. The bound is a promise and the rate only an aim, so there are now four. By proportion that is about 77 MB/s at 100 ms a call, which has not been measured.
+Uploading a segment in parts would give both.

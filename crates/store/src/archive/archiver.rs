@@ -26,12 +26,12 @@ use crate::write::limit::{DiskSpace, Limit};
 use crate::write::stage::Writer;
 use crate::write::store::Store;
 
-/// A segment of 8 MiB takes three calls, so at 100 ms a call it takes this many threads to pass 100 MB/s. Each
-/// holds one segment in memory.
-const THREADS: usize = 6;
+/// A segment of 8 MiB takes three calls, so at 100 ms a call each thread moves at most 28 MB/s. Each
+/// holds one segment in memory, and more of them would take a busy node over its bound.
+const THREADS: usize = 4;
 
 /// The most segments that share the five calls with which a step checks the archive.
-const SEGMENTS_PER_STEP: usize = 8 * THREADS;
+const SEGMENTS_PER_STEP: usize = 12 * THREADS;
 
 /// So many damaged segments stay in the folder until their blocks have been mended, so that a restart finds the
 /// damage again. More could fill the disk that mending needs.
