@@ -96,3 +96,20 @@ These promise less than they did:
 - Retries did not grow a block's file. If only some of their steps fail, the log may now grow by less than the block.
 - Blocks that never connect took at most half of a disk. Now they move to the archive, and nothing bounds them while it is down.
 - Nodes that shared an archive uploaded each block once. Each folder now has objects of its own.
+
+## What the whole suite and the explorer found afterwards
+
+| what showed | the cause | the change |
+| --- | --- | --- |
+| 12 of 300 seeds reported a fault of a small disk that had room | A seal needed the reserve twice. | The next segment may start with a small part, and takes the rest once the seal has freed it. By itself that left 1 such seed of 200. |
+| A stream of bytes left out a complete block | A segment can move before its blocks are streamed. | The stream reads the archive. |
+| A stop hung with its disk | Only the closing was bounded, and not the write or upkeep thread. | The stop waits a second for all of them. |
+| The heap grew by 83.6 kB over 16,800 slots, where 33.6 are allowed | The index's cache counted every page alike. | It counts real sizes, and the heap grew by 15.2 kB. |
+| Seed 35 could not be recovered | The explorer's operator ran the recovery while the archive was emptied, and it rightly refused. | The operator tries again. Nobody else has checked this change to the explorer. |
+
+At `9c7383c6`, 2 of 1,000 fresh seeds failed, from 950,000,000 on. Both follow a recovery of a folder that had lost parts of its log, and neither is traced.
+
+- **Bug 381,** seed 950000912. A folder was twice restored from a torn backup and recovered, and then lost its checkpoint. The third recovery named no loss, and lost the root.
+  Such copies leave several objects with one segment's number. Where no later segment names the right one, `rediscovery.rs` takes the first, which is a guess. Look there first.
+- **Bug 382,** seed 950000382. A joiner lost the end of its only segment, which brought back a mistaken start that it had replaced. It then began its chain at the next root.
+  That may be what the documents allow, and the model's mistake.

@@ -31,3 +31,19 @@ fn a_node_that_is_restored_from_an_old_backup_catches_up_within_its_limit() {
     let story = run(890_016_284);
     assert!(story.failures.is_empty(), "{}", story.abridged());
 }
+
+// Bug 381.
+#[test]
+#[should_panic(expected = "loses its root in a restart")]
+fn a_recovery_keeps_the_root_of_a_folder_that_was_twice_restored_from_a_torn_backup() {
+    let story = run(950_000_912);
+    assert!(story.failures.is_empty(), "{}", story.abridged());
+}
+
+// Bug 382.
+#[test]
+#[should_panic(expected = "connects a loose block")]
+fn a_joiner_that_is_recovered_without_the_end_of_its_log_connects_only_blocks_of_its_chain() {
+    let story = run(950_000_382);
+    assert!(story.failures.is_empty(), "{}", story.abridged());
+}
