@@ -39,10 +39,14 @@ async fn send_two_sets(leader: &Node, node: &Node) -> Result<Publisher, Error> {
     Ok(publisher)
 }
 
-/// Waits until the watched node's folder has a witness of the second set.
+/// Whether the watched node's folder has a witness of the second set.
+fn is_witnessed(rig: &Rig) -> bool {
+    let on_disk = Reader::open(&rig.config(1).data_dir).map(|mut it| it.witnesses(SLOT));
+    on_disk.iter().flatten().any(|it| it.header().number == 1)
+}
+
 async fn witnessed(rig: &Rig) {
-    let on_disk = || Reader::open(&rig.config(1).data_dir).map(|mut it| it.witnesses(SLOT));
-    while !on_disk().iter().flatten().any(|it| it.header().number == 1) {
+    while !is_witnessed(rig) {
         pause().await;
     }
 }
@@ -64,8 +68,7 @@ fn a_witness_that_met_a_full_disk_is_written_although_nothing_else_is() {
         let _publisher = send_two_sets(&leader, &node).await?;
         is_full.store(true, SeqCst);
         // On a slow machine the witness may have been written already.
-        let is_written = || rig.config(1).data_dir.join("older-witnesses").exists();
-        while refusals.load(SeqCst) == 0 && !is_written() {
+        while refusals.load(SeqCst) == 0 && !is_witnessed(&rig) {
             pause().await;
         }
         is_full.store(false, SeqCst);
