@@ -113,3 +113,15 @@ At `9c7383c6`, 2 of 1,000 fresh seeds failed, from 950,000,000 on. Both follow a
   Such copies leave several objects with one segment's number. Where no later segment names the right one, `rediscovery.rs` takes the first, which is a guess. Look there first.
 - **Bug 382,** seed 950000382. A joiner lost the end of its only segment, which brought back a mistaken start that it had replaced. It then began its chain at the next root.
   That may be what the documents allow, and the model's mistake.
+
+Of 3,000 more, from 951,000,000 on, 7 failed. They are untraced, and stand together as **bug 383**. The first two may lose data.
+
+| seed | failure |
+| --- | --- |
+| 951001468 | loses its earliest blocks in a restart |
+| 951002685 | moves a block to an archive that has lost the chain |
+| 951000834, 951000844 | goes over its disk limit; the second also fills its disk, and never reaches the root |
+| 951000872, 951002920 | never catches up, or never reaches the finalized root |
+| 951001770 | asks its archive for a local block |
+
+None of 1,000 random scenarios failed in the simulator, from 960,000,000 on.

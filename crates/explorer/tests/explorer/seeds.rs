@@ -47,3 +47,12 @@ fn a_joiner_that_is_recovered_without_the_end_of_its_log_connects_only_blocks_of
     let story = run(950_000_382);
     assert!(story.failures.is_empty(), "{}", story.abridged());
 }
+
+// Bug 383.
+#[test]
+#[should_panic(expected = "these seeds still fail")]
+fn the_untraced_seeds_of_the_last_search_keep_their_promises() {
+    let mut seeds = Vec::from([834, 844, 872, 1468, 1770, 2685, 2920].map(|it| 951_000_000 + it));
+    seeds.retain(|&seed| !run(seed).failures.is_empty());
+    assert!(seeds.is_empty(), "these seeds still fail: {seeds:?}");
+}
