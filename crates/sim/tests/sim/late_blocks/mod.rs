@@ -42,8 +42,8 @@ fn blocks_are_on_time_on_links_that_the_planner_accepts() {
 #[should_panic(expected = "a block was late")]
 fn blocks_are_on_time_on_every_seed_on_links_that_are_just_too_slow_for_the_planner() {
     let file = include_str!("tight-links.toml");
-    // One seed in some hundreds is late. The first three were when they were found.
-    assert_on_time(file, [2023, 8020, 1179].into_iter().chain(1011..=1300));
+    // About one seed in a thousand is late. The first three were when they were found.
+    assert_on_time(file, [2023, 8020, 3882].into_iter().chain(1011..=1300));
 }
 
 #[test]
