@@ -32,6 +32,7 @@ mod hash;
 mod header;
 mod ids;
 mod keys;
+mod lanes;
 mod locate;
 mod malformed;
 mod merkle;
@@ -47,6 +48,7 @@ pub use coding::{BadRule, CodingRule, MAX_SHREDS, PAYLOAD_BYTES, Payload, Shape}
 pub use header::{Conflict, Header, SignRequest, SignedHeader, VerifiedHeader};
 pub use ids::{BadHex, BlockId, BlockRef, ClusterId, PublicKey, SetId, Slot};
 pub use keys::{BadSignature, Secret, SecretKey, Signature};
+pub use lanes::{BadLanes, Lane, Lanes, PerLane};
 pub use malformed::Malformed;
 pub use proof::{BadProof, EquivocationProof, Half};
 pub use set::{BadCode, CodedSet, Set, UnsignedSet};

@@ -1,0 +1,57 @@
+# Lanes
+
+## The problem
+
+A slot had one leader, and the root was one chain. A DAG ledger that numbered its slots `round × 16 + proposer` published 519 to 681 of
+1,600 small batches, and its first root pruned every other proposer's blocks. One cluster for each proposer had the right meaning, but
+took 16 ports, 16 folders and about 80 threads for each validator.
+
+## Numbering
+
+| option | cost |
+| --- | --- |
+| A lane field beside every slot | About 394 sites in 102 files, and every stored id changes. |
+| The lane in the low 8 bits | One lane loses 8 bits of slots, and stored ids change their meaning. |
+| **The place, `slot × lanes + lane`** | An id no longer gives its slot without the number of lanes. |
+
+With one lane the place is the slot, so ids, files and packets stay as they are. The number of lanes is fixed for a cluster's life. The
+folder's `identity` and the settings digest both record it.
+
+## The inner types
+
+- `Lane`, `Lanes` and `PerLane<T>` are in `kestrel-shred`. `Lanes` has all the arithmetic.
+- Headers, ids, packets, the store, `Protocol`, `Schedule` and `Cluster`'s look-ups take places, in the type `Slot`.
+- `SlotClock`, `EpochSpec`, the validator file, `kept_from` and the signing floor count true slots.
+- The forks, the way to the root and the openings exist once for each lane, and are the code that one lane had.
+
+## The public shape
+
+Each lane looks like a whole cluster of one lane. `Node::lane(lane)` gives a handle with the same calls, in which every slot is a true
+slot. Events carry their lane beside them. In gRPC a `lane` stands beside each slot, and the command takes `--lane`. A call that needs a
+lane and names none is refused if there are several, since a default of 0 would answer about the wrong chain.
+
+The other choice was a second set of events, errors and block names with a lane in each. It would have doubled the library, since programs
+written for one lane must go on compiling.
+
+## Cuts
+
+A root is a *cut*: a list with one entry for each lane, which is a block or else nothing. A list of the lanes that have moved would be
+shorter, but a node on an old disk could not tell a lane that was left out from one with no final block, and would say that it is ready.
+
+The whole cut is checked before any of it takes effect. All its tips that are held go to the disk in one write. A lane that lacks its tip
+follows when it has fetched it, and the node is not ready until then. Making the other lanes wait would let one lane hold back the pruning
+of all, and a node that is far behind would have to hold its whole backlog as forks.
+
+## Who leads
+
+`Cluster::signer` is called for every packet, so it must be cheap for any lane.
+
+| option | fault |
+| --- | --- |
+| Draw one after another, without replacement | Lane 255 takes 256 draws, so it needs a cache. Large stakes lead less than their share. |
+| Equally spaced points on the line of stake | One draw decides all lanes, so a well-placed third of the stake has every lane in a third of the slots. |
+| **One draw in each equal part of that line** | A validator that lies across two parts needs a rule, so that it is not drawn twice. |
+
+The last is Deville's systematic sampling. A validator's chance of leading is exactly its share of the stake times the lanes, up to 1.
+With one lane it is the old draw. If an epoch has fewer validators than lanes, the last lanes have no leader. Giving a key two lanes
+instead would have broken the signers' guard, which allows only rising slots.
