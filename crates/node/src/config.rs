@@ -31,7 +31,7 @@ pub struct History {
 }
 
 /// Where a node that joins late begins its rooted chain. These are the calls
-/// [`add_epoch`](crate::Node::add_epoch), [`start_from`](crate::Node::start_from) and
+/// [`add_epoch`](crate::Transport::add_epoch), [`start_from`](crate::Node::start_from) and
 /// [`fill_from`](crate::Node::fill_from), made before the node has heard any peer.
 #[derive(Clone, Debug)]
 pub struct Start {
@@ -45,7 +45,7 @@ pub struct Start {
     pub fill_from: Option<Slot>,
 }
 
-/// A start with nothing filled in. Its epoch may be [added](crate::Node::add_epoch) later.
+/// A start with nothing filled in. Its epoch may be [added](crate::Transport::add_epoch) later.
 impl From<BlockId> for Start {
     fn from(id: BlockId) -> Self {
         Self { block: id.into(), epoch: None, fill_from: None }

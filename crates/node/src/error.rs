@@ -41,6 +41,11 @@ pub enum StartError {
 pub enum Error {
     #[error("the node has stopped")]
     Stopped,
+    #[error(
+        "this call needs the ledger, and the node runs as a transport only; to have one, start it \
+         with a data folder"
+    )]
+    NoLedger,
     #[error(transparent)]
     Publish(#[from] PublishError),
     #[error(transparent)]

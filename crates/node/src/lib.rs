@@ -1,8 +1,8 @@
 //! A Kestrel Turbine validator, to embed in a ledger.
 //!
 //! A [`Node`] gets each leader's block to this process, verified and on disk. Consensus is yours:
-//! it [publishes](Node::publish) blocks in its own slots, votes on the node's
-//! [events](Node::subscribe), and tells the node which block is [final](Node::set_root).
+//! it [publishes](Transport::publish) blocks in its own slots, votes on the node's
+//! [events](Transport::subscribe), and tells the node which block is [final](Node::set_root).
 //!
 //! ```
 //! use kestrel_node::{Cluster, ClusterId, Config, Event, Node, Slot, Validator, ValidatorFile};
@@ -87,6 +87,7 @@ pub mod rig;
 mod signer;
 mod stats;
 mod status;
+mod transport;
 
 pub use bytes::Bytes;
 pub use client::block::BlockReader;
@@ -120,6 +121,7 @@ pub use pollster::block_on;
 pub use signer::{PendingSignature, Signer};
 pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, OutcomeStats, Stats};
 pub use status::{Fork, Forks, Status, UNSERVED_ADVICE};
+pub use transport::Transport;
 
 /// Compiles and runs the README's example with the documentation tests.
 #[cfg(doctest)]

@@ -1,14 +1,11 @@
 //! The handle through which a client starts a node and calls it.
 
 use std::net::SocketAddr;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::thread;
 
-use bytes::Bytes;
-use kestrel_protocol::{
-    BadCluster, Cluster, EpochSpec, HeldProof, PeerTable, RootError, RootStatus, SignerFault,
-    Uncached,
-};
+use kestrel_protocol::{HeldProof, RootError, RootStatus, Uncached};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use kestrel_store::{Recovery, RecoveryReport, Store};
 use tokio::sync::watch;
@@ -18,9 +15,7 @@ use crate::client::block::BlockReader;
 use crate::client::byte_stream::ByteStream;
 use crate::client::command::{Command, RootKind};
 use crate::client::mailbox::{self, Mail, Mailer, StopOnDrop};
-use crate::client::publisher::Publisher;
 use crate::client::rooted_chain::RootedChain;
-use crate::client::subscription::Subscription;
 use crate::clock::Clock;
 use crate::config::Config;
 use crate::disk::closing;
@@ -36,11 +31,11 @@ use crate::net::link_watch::LinkWatch;
 use crate::net::listener::{Listener, SocketOptions, default_bind, every_interface};
 use crate::net::outbox::Outbox;
 use crate::net::resolver::Resolver;
-use crate::open::{Opened, open, warn_of_bad_entries};
+use crate::open::{Opened, open};
 use crate::reply::Reply;
 use crate::signer::{Signer, Signing};
-use crate::stats::Stats;
-use crate::status::{Forks, Status};
+use crate::status::Forks;
+use crate::transport::Transport;
 
 /// The result of [`Node::set_root`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,18 +51,28 @@ pub enum RootOutcome {
     Fetching,
 }
 
-/// A running validator. Clones refer to the same node, which stops when the last clone is dropped.
+/// A running validator: a [`Transport`], whose calls it has too, and a ledger on disk. Clones refer to the
+/// same node, which stops when the last clone is dropped.
 ///
 /// Once the node has stopped, every call fails with [`Error::Stopped`].
 #[derive(Clone)]
 pub struct Node {
-    key: PublicKey,
-    signer: Option<Arc<dyn Signer>>,
-    address: watch::Receiver<SocketAddr>,
-    stop_on_drop: Arc<StopOnDrop>,
-    reads: Reads,
-    /// This channel closes when all the node's threads have ended.
-    running: watch::Receiver<()>,
+    pub(crate) transport: Transport,
+    pub(crate) reads: Reads,
+}
+
+impl Deref for Node {
+    type Target = Transport;
+
+    fn deref(&self) -> &Transport {
+        &self.transport
+    }
+}
+
+impl From<Node> for Transport {
+    fn from(node: Node) -> Self {
+        node.transport
+    }
 }
 
 impl Node {
@@ -99,7 +104,7 @@ impl Node {
     }
 
     /// Opens the data folder that [`format`](Self::format) has made, binds the socket and starts the node's
-    /// threads. The node signs nothing until it is [given a floor](Self::allow_signing_from).
+    /// threads. The node signs nothing until it is [given a floor](Transport::allow_signing_from).
     ///
     /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
     /// key that it shares with that validator.
@@ -172,32 +177,10 @@ impl Node {
         reads: Reads,
         running: watch::Receiver<()>,
     ) -> Self {
-        Self { key, signer, address, stop_on_drop: Arc::new(StopOnDrop(mailer)), reads, running }
-    }
-
-    /// Stops the node. When this returns its writes are done, and its folder and port are free.
-    ///
-    /// The stop itself makes one more write, of the witnesses of unfinished blocks, and waits only a
-    /// second for that. On a slower disk the folder stays locked until that write ends, and
-    /// [`Self::start`] waits for it.
-    pub async fn shutdown(&self) {
-        self.mailer().send_now(Command::Stop);
-        self.stopped().await;
-    }
-
-    /// Waits until the node has stopped: it was shut down, or one of its threads panicked.
-    pub async fn stopped(&self) {
-        let _closed = self.running.clone().changed().await;
-    }
-
-    /// This validator's key.
-    pub fn key(&self) -> PublicKey {
-        self.key
-    }
-
-    /// The address to which the node's UDP socket is bound.
-    pub fn address(&self) -> SocketAddr {
-        *self.address.borrow()
+        let stop_on_drop = Arc::new(StopOnDrop(mailer));
+        let transport =
+            Transport { key, signer, address, stop_on_drop, reads: Some(reads.clone()), running };
+        Self { transport, reads }
     }
 
     /// Waits until the node is ready: it has been given the root since it started, holds every root that it was
@@ -205,7 +188,7 @@ impl Node {
     /// [`Self::set_last_root`] with `None` if no block is final yet.
     ///
     /// A node may stop being ready, which [`Event::NotReady`](crate::Event::NotReady) and
-    /// [`Self::status`] report.
+    /// [`Transport::status`] report.
     pub async fn ready(&self) -> Result<(), Error> {
         self.mailer().call(Command::AwaitReady).await
     }
@@ -215,86 +198,6 @@ impl Node {
     /// consensus must not wait for this.
     pub async fn current(&self) -> Result<(), Error> {
         self.mailer().call(Command::AwaitCurrent).await
-    }
-
-    /// Starts `slot` at this node and names its leader, in a cluster whose slots follow consensus.
-    ///
-    /// Call it at every node as its engine enters each view. Slots may be skipped, any time apart,
-    /// and opened in any order. The shreds that came before the call are handled now, and blocks of the
-    /// slot that another key signed are voided. Only opened slots are ever reported missing. A restart
-    /// forgets what was opened. A slot that the root has passed may be looked up on disk, so that
-    /// can fail with [`Error::Damaged`] or [`Error::ArchiveDown`]: call again later.
-    pub async fn open_slot(&self, slot: Slot, leader: PublicKey) -> Result<(), Error> {
-        let open = |stored| {
-            self.mailer().call(move |reply| Command::OpenSlot(slot, leader, stored, reply))
-        };
-        if open(None).await? {
-            return Ok(());
-        }
-        let stored = self.reads.start(move |it| Ok(it.chain(slot.., 1)?.pop())).await?;
-        open(Some(stored.ok_or(Error::NotYetKnown(slot))?)).await.map(drop)
-    }
-
-    /// Promises that this validator has never signed `lowest` or any later slot. The node then signs no
-    /// earlier slot, ever. The call returns once that is on disk, and a lower value than an earlier
-    /// call gave changes nothing. A block of an earlier slot that has been begun, and is not fully
-    /// signed yet, is given up.
-    ///
-    /// A node does not lead until it has been told this, **after every start**, since it cannot tell whether
-    /// its disk is an old copy or its clock is behind. Give the slot after the last in which you may have asked
-    /// this key to publish, from a record of your own. So 0 is right only for a key that has never signed.
-    pub async fn allow_signing_from(&self, lowest: Slot) -> Result<(), Error> {
-        self.mailer().call(|reply| Command::AllowSigningFrom(lowest, reply)).await
-    }
-
-    /// Publishes a whole block, as [`Self::begin_block`] and a [`Publisher`] would.
-    pub async fn publish(
-        &self,
-        slot: Slot,
-        parent: Option<BlockRef>,
-        bytes: impl Into<Bytes>,
-    ) -> Result<BlockRef, Error> {
-        let bytes = bytes.into();
-        let mut publisher = self.begin_block(slot, parent).await?;
-        publisher.append(bytes).await?;
-        publisher.finish().await
-    }
-
-    /// Begins the block of a slot that this node leads, on `parent`, or on genesis if `None`.
-    ///
-    /// It may be called up to 1.5 s early; nothing is signed before the slot starts.
-    pub async fn begin_block(
-        &self,
-        slot: Slot,
-        parent: Option<BlockRef>,
-    ) -> Result<Publisher, Error> {
-        Publisher::begin(self.mailer(), slot, parent).await
-    }
-
-    /// Subscribes to the node's events. The events about single sets are left out;
-    /// [`Self::follow_bytes`] is for those.
-    ///
-    /// If `from` is given, the subscription first replays the events of that slot and all later
-    /// ones, with no gap before the live events. The latest 2,048 events are replayed exactly.
-    /// Older events are reconstructed from the store, slot by slot: each held block as complete,
-    /// connected and rooted, as far as it is; each proof; and each decided slot without a block as
-    /// missing, which under consensus means those opened since the node started.
-    /// Before those come the blocks and proofs that were pruned or voided, out of the latest 4,096. A
-    /// block before `from` is left out if it was dropped under a root that is before `from` too.
-    ///
-    /// The replay also has every proof for an earlier slot, and the missing slots of the 1.5 s
-    /// before `from`, because those can be reported after a later root. A proof or a missing slot
-    /// may be reported twice. A proof that is damaged comes later, once the node has fetched it again.
-    ///
-    /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
-    pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
-        self.mailer().call(|reply| Command::Subscribe(from, reply)).await
-    }
-
-    /// Subscribes only to the changes of readiness, of currency and of the disk's health, from now on. A burst of
-    /// other events cannot cut this subscription off.
-    pub async fn subscribe_to_health(&self) -> Result<Subscription, Error> {
-        self.mailer().call(Command::SubscribeToHealth).await
     }
 
     /// Follows the rooted chain from the slot `from` on, or from the node's [start](Self::start_from) if
@@ -356,7 +259,7 @@ impl Node {
     /// is `None` unless the leader signed the block for that slot and on `parent`, and it is no larger than
     /// its epoch allows. That is all that must be checked of it before executing it and voting.
     ///
-    /// It waits and fails as [`Self::open_slot`] and [`Self::await_block`] do.
+    /// It waits and fails as [`Transport::open_slot`] and [`Self::await_block`] do.
     pub async fn await_proposal(
         &self,
         slot: Slot,
@@ -402,7 +305,7 @@ impl Node {
     }
 
     /// Joins late: makes `block` this node's first root, without fetching the blocks before it.
-    /// The node needs [the epochs](Self::add_epoch) from that of the block's slot on, and no earlier one.
+    /// The node needs [the epochs](Transport::add_epoch) from that of the block's slot on, and no earlier one.
     ///
     /// The node trusts the caller that `block` is final. It is not ready until it has fetched that
     /// block, and must then fetch all later ones, so name a recent block. On a node that already has
@@ -485,59 +388,6 @@ impl Node {
             Ok((proofs, damaged))
         });
         read.await
-    }
-
-    /// Adds a validator set, and returns once it is on disk. Adding one again with a later `last_slot`
-    /// extends it, and with any other changes nothing. Epochs may come in any order, and must not overlap.
-    /// The validator file must name the last slot of its own set.
-    ///
-    /// Give each epoch to every node before the one before it ends. Beyond its known epochs a node is not
-    /// ready, and takes a block only by its id. A late epoch voids those of them that it rules out, with an event
-    /// for each, and is refused if a rooted block contradicts it. After
-    /// [`Error::DiskFault`], the node goes on trying to store the epoch. After [`Error::Damaged`] or
-    /// [`Error::ArchiveDown`], call again later: a damaged index hides the rooted blocks for now.
-    pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
-        warn_of_bad_entries(&spec);
-        let add = |spec, stored| {
-            self.mailer().call(move |reply| Command::AddEpoch { spec, stored, reply })
-        };
-        match add(spec.clone(), None).await {
-            Err(Error::Epoch(BadCluster::EpochUnchecked(first))) => {
-                let stored = self.reads.start(move |it| Ok(it.chain(first.., 1)?.pop())).await?;
-                add(spec, stored).await
-            }
-            answer => answer,
-        }
-    }
-
-    /// The cluster, with the epochs added so far. It says who leads each slot, and when.
-    pub async fn cluster(&self) -> Result<Arc<Cluster>, Error> {
-        self.mailer().call(Command::GetCluster).await
-    }
-
-    /// A snapshot of the node's readiness, root, tip and coming leader slots.
-    pub async fn status(&self) -> Result<Status, Error> {
-        let (mut status, cluster) =
-            self.mailer().call(|reply| Command::GetStatus(self.key, reply)).await?;
-        if self.signer.as_ref().is_some_and(|signer| signer.is_down()) {
-            status.signer_fault = Some(SignerFault::Down);
-        }
-        Ok(status.with_leader_slots(&cluster))
-    }
-
-    /// What the node knows of its peers, and of its own standing as a relay. The call sends no packet. The
-    /// packet thread makes the table, with a row for each member, so ask no more than a few times a second.
-    pub async fn peers(&self) -> Result<PeerTable, Error> {
-        self.mailer().call(Command::GetPeers).await
-    }
-
-    /// A snapshot of the node's counters and histograms, for metrics.
-    pub async fn stats(&self) -> Result<Stats, Error> {
-        self.mailer().call(Command::GetStats).await
-    }
-
-    fn mailer(&self) -> &Mailer {
-        &self.stop_on_drop.0
     }
 }
 

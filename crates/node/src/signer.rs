@@ -44,7 +44,7 @@ pub trait Signer: Send + Sync {
     /// the request is on its way: a block is then delayed by one round trip, however many sets it has.
     fn sign(&self, pending: PendingSignature);
 
-    /// Whether the signer knows that it cannot sign now. [`Node::status`](crate::Node::status) asks, so
+    /// Whether the signer knows that it cannot sign now. [`Transport::status`](crate::Transport::status) asks, so
     /// that an operator can learn of it before a slot is lost.
     fn is_down(&self) -> bool {
         false

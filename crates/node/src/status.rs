@@ -50,7 +50,7 @@ pub struct Status {
     /// That its signer is down, or else why that last failed, unless it has signed in time since.
     pub signer_fault: Option<SignerFault>,
     /// The floor below which it signs nothing. While this is `None` it does not lead at all, and waits for
-    /// [`allow_signing_from`](crate::Node::allow_signing_from).
+    /// [`allow_signing_from`](crate::Transport::allow_signing_from).
     pub signing_floor: Option<Slot>,
     /// The slot of a block that its client has named or that it must mend, if no peer has sent that for
     /// 10 s. See [`UNSERVED_ADVICE`].

@@ -39,7 +39,7 @@ fn code(error: &Error) -> Code {
         ) => Code::FailedPrecondition,
         Error::Epoch(BadCluster::TooManyWaiting) => Code::ResourceExhausted,
         Error::Epoch(_) => Code::InvalidArgument,
-        Error::Open(_) => Code::FailedPrecondition,
+        Error::Open(_) | Error::NoLedger => Code::FailedPrecondition,
 
         Error::NotFound(_) => Code::NotFound,
         Error::BeforeStart { .. } => Code::OutOfRange,

@@ -9,7 +9,7 @@ use crate::client::replay::Replay;
 use crate::client::subscribers::{Feed, TimedEvent};
 use crate::error::Error;
 
-/// A node's events, in order. See [`Node::subscribe`](crate::Node::subscribe).
+/// A node's events, in order. See [`Transport::subscribe`](crate::Transport::subscribe).
 pub struct Subscription {
     pub(crate) replay: Option<Replay>,
     pub(crate) live: Feed,

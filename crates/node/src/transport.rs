@@ -1,0 +1,207 @@
+//! The calls that need no ledger. A [`Node`] has them too.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_protocol::{BadCluster, BlockInfo, Cluster, EpochSpec, PeerTable, SignerFault};
+use kestrel_shred::{BlockRef, PublicKey, Slot};
+use tokio::sync::watch;
+
+use crate::client::command::Command;
+use crate::client::mailbox::{Mailer, StopOnDrop};
+use crate::client::publisher::Publisher;
+use crate::client::subscription::Subscription;
+use crate::disk::reads::Reads;
+use crate::error::Error;
+use crate::node::Node;
+use crate::open::warn_of_bad_entries;
+use crate::signer::Signer;
+use crate::stats::Stats;
+use crate::status::Status;
+
+/// The part of a validator that sends and receives. Clones refer to the same one, which stops when the
+/// last clone is dropped.
+///
+/// Once it has stopped, every call fails with [`Error::Stopped`].
+#[derive(Clone)]
+pub struct Transport {
+    pub(crate) key: PublicKey,
+    pub(crate) signer: Option<Arc<dyn Signer>>,
+    pub(crate) address: watch::Receiver<SocketAddr>,
+    pub(crate) stop_on_drop: Arc<StopOnDrop>,
+    /// The way to the store, if there is a ledger.
+    pub(crate) reads: Option<Reads>,
+    /// This channel closes when all the node's threads have ended.
+    pub(crate) running: watch::Receiver<()>,
+}
+
+impl Transport {
+    /// The full node that this transport is a part of, or else [`Error::NoLedger`].
+    pub fn ledger(&self) -> Result<Node, Error> {
+        let reads = self.reads.clone().ok_or(Error::NoLedger)?;
+        Ok(Node { transport: self.clone(), reads })
+    }
+
+    /// Stops the node. When this returns its writes are done, and its folder and port are free.
+    ///
+    /// The stop itself makes one more write, of the witnesses of unfinished blocks, and waits only a
+    /// second for that. On a slower disk the folder stays locked until that write ends, and
+    /// [`Node::start`] waits for it.
+    pub async fn shutdown(&self) {
+        self.mailer().send_now(Command::Stop);
+        self.stopped().await;
+    }
+
+    /// Waits until the node has stopped: it was shut down, or one of its threads panicked.
+    pub async fn stopped(&self) {
+        let _closed = self.running.clone().changed().await;
+    }
+
+    /// This validator's key.
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    /// The address to which the node's UDP socket is bound.
+    pub fn address(&self) -> SocketAddr {
+        *self.address.borrow()
+    }
+
+    /// Starts `slot` at this node and names its leader, in a cluster whose slots follow consensus.
+    ///
+    /// Call it at every node as its engine enters each view. Slots may be skipped, any time apart,
+    /// and opened in any order. The shreds that came before the call are handled now, and blocks of the
+    /// slot that another key signed are voided. Only opened slots are ever reported missing. A restart
+    /// forgets what was opened. A slot that the root has passed may be looked up on disk, so that
+    /// can fail with [`Error::Damaged`] or [`Error::ArchiveDown`]: call again later.
+    pub async fn open_slot(&self, slot: Slot, leader: PublicKey) -> Result<(), Error> {
+        let open = |stored| {
+            self.mailer().call(move |reply| Command::OpenSlot(slot, leader, stored, reply))
+        };
+        if open(None).await? {
+            return Ok(());
+        }
+        let stored = self.first_rooted_from(slot).await?;
+        open(Some(stored.ok_or(Error::NotYetKnown(slot))?)).await.map(drop)
+    }
+
+    /// Promises that this validator has never signed `lowest` or any later slot. The node then signs no
+    /// earlier slot, ever. The call returns once that is on disk, and a lower value than an earlier
+    /// call gave changes nothing. A block of an earlier slot that has been begun, and is not fully
+    /// signed yet, is given up.
+    ///
+    /// A node does not lead until it has been told this, **after every start**, since it cannot tell whether
+    /// its disk is an old copy or its clock is behind. Give the slot after the last in which you may have asked
+    /// this key to publish, from a record of your own. So 0 is right only for a key that has never signed.
+    pub async fn allow_signing_from(&self, lowest: Slot) -> Result<(), Error> {
+        self.mailer().call(|reply| Command::AllowSigningFrom(lowest, reply)).await
+    }
+
+    /// Publishes a whole block, as [`Self::begin_block`] and a [`Publisher`] would.
+    pub async fn publish(
+        &self,
+        slot: Slot,
+        parent: Option<BlockRef>,
+        bytes: impl Into<Bytes>,
+    ) -> Result<BlockRef, Error> {
+        let bytes = bytes.into();
+        let mut publisher = self.begin_block(slot, parent).await?;
+        publisher.append(bytes).await?;
+        publisher.finish().await
+    }
+
+    /// Begins the block of a slot that this node leads, on `parent`, or on genesis if `None`.
+    ///
+    /// It may be called up to 1.5 s early; nothing is signed before the slot starts.
+    pub async fn begin_block(
+        &self,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> Result<Publisher, Error> {
+        Publisher::begin(self.mailer(), slot, parent).await
+    }
+
+    /// Subscribes to the node's events. The events about single sets are left out;
+    /// [`Node::follow_bytes`] is for those.
+    ///
+    /// If `from` is given, the subscription first replays the events of that slot and all later
+    /// ones, with no gap before the live events. The latest 2,048 events are replayed exactly.
+    /// Older events are reconstructed from the store, slot by slot: each held block as complete,
+    /// connected and rooted, as far as it is; each proof; and each decided slot without a block as
+    /// missing, which under consensus means those opened since the node started.
+    /// Before those come the blocks and proofs that were pruned or voided, out of the latest 4,096. A
+    /// block before `from` is left out if it was dropped under a root that is before `from` too.
+    ///
+    /// The replay also has every proof for an earlier slot, and the missing slots of the 1.5 s
+    /// before `from`, because those can be reported after a later root. A proof or a missing slot
+    /// may be reported twice. A proof that is damaged comes later, once the node has fetched it again.
+    ///
+    /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
+    pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
+        self.mailer().call(|reply| Command::Subscribe(from, reply)).await
+    }
+
+    /// Subscribes only to the changes of readiness, of currency and of the disk's health, from now on. A burst of
+    /// other events cannot cut this subscription off.
+    pub async fn subscribe_to_health(&self) -> Result<Subscription, Error> {
+        self.mailer().call(Command::SubscribeToHealth).await
+    }
+
+    /// Adds a validator set, and returns once it is on disk. Adding one again with a later `last_slot`
+    /// extends it, and with any other changes nothing. Epochs may come in any order, and must not overlap.
+    /// The validator file must name the last slot of its own set.
+    ///
+    /// Give each epoch to every node before the one before it ends. Beyond its known epochs a node is not
+    /// ready, and takes a block only by its id. A late epoch voids those of them that it rules out, with an event
+    /// for each, and is refused if a rooted block contradicts it. After
+    /// [`Error::DiskFault`], the node goes on trying to store the epoch. After [`Error::Damaged`] or
+    /// [`Error::ArchiveDown`], call again later: a damaged index hides the rooted blocks for now.
+    pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
+        warn_of_bad_entries(&spec);
+        let add = |spec, stored| {
+            self.mailer().call(move |reply| Command::AddEpoch { spec, stored, reply })
+        };
+        match add(spec.clone(), None).await {
+            Err(Error::Epoch(BadCluster::EpochUnchecked(first))) => {
+                let stored = self.first_rooted_from(first).await?;
+                add(spec, stored).await
+            }
+            answer => answer,
+        }
+    }
+
+    /// The cluster, with the epochs added so far. It says who leads each slot, and when.
+    pub async fn cluster(&self) -> Result<Arc<Cluster>, Error> {
+        self.mailer().call(Command::GetCluster).await
+    }
+
+    /// A snapshot of the node's readiness, root, tip and coming leader slots.
+    pub async fn status(&self) -> Result<Status, Error> {
+        let (mut status, cluster) =
+            self.mailer().call(|reply| Command::GetStatus(self.key, reply)).await?;
+        if self.signer.as_ref().is_some_and(|signer| signer.is_down()) {
+            status.signer_fault = Some(SignerFault::Down);
+        }
+        Ok(status.with_leader_slots(&cluster))
+    }
+
+    /// What the node knows of its peers, and of its own standing as a relay. The call sends no packet. The
+    /// packet thread makes the table, with a row for each member, so ask no more than a few times a second.
+    pub async fn peers(&self) -> Result<PeerTable, Error> {
+        self.mailer().call(Command::GetPeers).await
+    }
+
+    /// A snapshot of the node's counters and histograms, for metrics.
+    pub async fn stats(&self) -> Result<Stats, Error> {
+        self.mailer().call(Command::GetStats).await
+    }
+
+    async fn first_rooted_from(&self, slot: Slot) -> Result<Option<BlockInfo>, Error> {
+        self.ledger()?.reads.start(move |it| Ok(it.chain(slot.., 1)?.pop())).await
+    }
+
+    pub(crate) fn mailer(&self) -> &Mailer {
+        &self.stop_on_drop.0
+    }
+}
