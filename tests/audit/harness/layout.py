@@ -44,7 +44,10 @@ class Frame(NamedTuple):
 
 
 def segments(data: Path) -> list[Path]:
-    return sorted(data.glob("segments/[0-9]*"))
+    """The segments in a folder. One that is being wiped meanwhile has none."""
+    with suppress(FileNotFoundError):
+        return sorted(data.glob("segments/[0-9]*"))
+    return []
 
 
 def frames(data: Path) -> Iterator[Frame]:
