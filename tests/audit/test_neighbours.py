@@ -25,11 +25,23 @@ def dead_neighbours(cluster):
 
 
 def one_slow_queue(cluster):
-    cluster.hosts[0].shell(
+    """Slows all that goes to one host: first the long datagrams, and then the probes too.
+
+    The leader stops using a peer whose probes are late, and may do so before its buffer is full.
+    """
+    host = cluster.hosts[0]
+    to_last = "tc filter add dev eth0 parent 1: protocol ip u32 match ip dst 10.0.5.2"
+    host.shell(
         "tc qdisc add dev eth0 root handle 1: htb",
         "tc class add dev eth0 parent 1: classid 1:1 htb rate 500kbit",
-        "tc filter add dev eth0 parent 1: protocol ip u32 match ip dst 10.0.5.2 flowid 1:1",
+        f"{to_last} match u16 1024 0x400 at 2 flowid 1:1",
     )
+    wait_for(lambda: has_replaced_its_socket(host), "the buffer to fill")
+    host.shell(f"{to_last} flowid 1:1")
+
+
+def has_replaced_its_socket(host):
+    return len(host.run("ss", "-Huan").splitlines()) > 1
 
 
 @pytest.mark.parametrize("hold_up", [dead_neighbours, one_slow_queue])
@@ -44,7 +56,7 @@ def test_datagrams_that_wait_for_some_peers_cost_the_others_none(make_cluster, h
     # A datagram is dropped if it finds no room for 100 ms, so this needs no timing of its own.
     assert leader.counter("send_drops") == 0
     assert "link seems much slower" not in (leader.folder / "log").read_text()
-    assert len(cluster.hosts[0].run("ss", "-Huan").splitlines()) > 1, "no buffer was ever full"
+    assert has_replaced_its_socket(cluster.hosts[0]), "no buffer was ever full"
 
 
 def test_a_slow_uplink_holds_the_sender_back_and_is_reported(make_cluster):
