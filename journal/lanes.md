@@ -55,3 +55,12 @@ of all, and a node that is far behind would have to hold its whole backlog as fo
 The last is Deville's systematic sampling. A validator's chance of leading is exactly its share of the stake times the lanes, up to 1.
 With one lane it is the old draw. If an epoch has fewer validators than lanes, the last lanes have no leader. Giving a key two lanes
 instead would have broken the signers' guard, which allows only rising slots.
+
+## The store
+
+Only the index's table of rooted blocks sorts by lane first. Sorted by place, the next block of a lane that had stopped for a day would
+take a scan of that day. A cut needs no record of its own, since the records of one frame take effect together.
+
+A lane that stops would have filled the checkpoint with its notes. The first cure dropped them one seal after another lane's root had passed
+them. Seed 17 of the store's random faults found that wrong: a start may seal the same segment again, so a seal must not depend on the one
+before. They now leave at the first seal.

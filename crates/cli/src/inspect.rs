@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use kestrel_protocol::{BlockInfo, Cluster};
-use kestrel_shred::Slot;
+use kestrel_shred::{Lanes, Slot};
 use kestrel_store::{Error, Reader};
 
 use crate::Outcome;
@@ -63,6 +63,8 @@ fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Cluster> {
     let cluster = kestrel_node::read_validator_file(file)?;
     let (given, found) = (cluster.id(), reader.cluster());
     ensure!(given == found, "the validator file is for cluster {given}, the folder for {found}");
+    let (given, found) = (Lanes::ONE, reader.lanes());
+    ensure!(given == found, "the validator file has {given} lanes, and the folder {found}");
     let epochs = reader.epochs();
     let cluster = cluster.with_stored_epochs(&epochs)?;
     Ok(cluster.keeping_epochs_from(reader.epochs_kept_from()))
@@ -71,27 +73,35 @@ fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Cluster> {
 /// Prints the folder's contents, and returns whether the rooted chain could be read to its end.
 fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Result<bool> {
     writeln!(out, "cluster {}", reader.cluster())?;
-    writeln!(out, "root    {}", reader.root().map_or("genesis".into(), |root| root.to_string()))?;
-    if let Some(start) = reader.start() {
-        writeln!(out, "start   {}; the node joined late, and lacks earlier blocks", start.block)?;
+    let lanes = reader.lanes();
+    for (lane, root) in lanes.iter().zip(reader.cut()) {
+        writeln!(out, "root    {}", root.map_or("genesis".into(), |root| lanes.show_block(root)))?;
+        if let Some(start) = reader.start(lane).map(|start| lanes.show_block(start.block)) {
+            writeln!(out, "start   {start}; the node joined late, and lacks earlier blocks")?;
+        }
     }
-    if reader.archived_before() > Slot(0) {
-        writeln!(out, "the blocks before slot {} are in an archive", reader.archived_before())?;
+    let archived_before = lanes.slot_of(reader.archived_before());
+    if archived_before > Slot(0) {
+        writeln!(out, "the blocks before slot {archived_before} are in an archive")?;
     }
 
-    let after_root = reader.root().map_or(0, |root| root.slot.next().0);
+    let after_root = reader.root().map_or(0, |root| lanes.slot_of(root.slot).next().0);
     let first = Slot(from.unwrap_or(after_root.saturating_sub(RECENT_SLOTS)));
     writeln!(out, "\nrooted chain, from slot {first}:")?;
     let mut is_whole = true;
-    for info in reader.walk_chain(first) {
+    for info in reader.walk_chain(lanes.first_place(first)) {
         is_whole &= info.is_ok();
-        writeln!(out, "{}", info.map_or_else(|error| error.to_string(), describe))?;
+        writeln!(
+            out,
+            "{}",
+            info.map_or_else(|error| error.to_string(), |info| describe(lanes, info))
+        )?;
     }
 
     let forks = reader.forks();
     writeln!(out, "\nblocks off the rooted chain: {}", forks.len())?;
     for info in forks {
-        writeln!(out, "{}", describe(info))?;
+        writeln!(out, "{}", describe(lanes, info))?;
     }
 
     let proofs = reader.proofs();
@@ -102,14 +112,16 @@ fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Res
             .ok()
             .flatten()
             .map(|proof| proof.conflict().to_string());
+        let slot = lanes.show(slot);
         writeln!(out, "{slot:>10}  {}  by {signer:.8}", conflict.as_deref().unwrap_or("damaged"))?;
     }
     Ok(is_whole)
 }
 
-fn describe(BlockInfo { block, parent, len, signer }: BlockInfo) -> String {
-    let parent = parent.map_or("genesis".into(), |parent| parent.to_string());
-    format!("{:>10}  {}  {len:>8} bytes  on {parent}  by {signer:.8}", block.slot, block.id)
+fn describe(lanes: Lanes, BlockInfo { block, parent, len, signer }: BlockInfo) -> String {
+    let parent = parent.map_or("genesis".into(), |parent| lanes.show_block(parent));
+    let slot = lanes.show(block.slot);
+    format!("{slot:>10}  {}  {len:>8} bytes  on {parent}  by {signer:.8}", block.id)
 }
 
 /// Verifies the folder, prints the result, and returns whether it has no flaws.

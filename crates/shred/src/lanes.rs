@@ -9,7 +9,7 @@ use std::ops::{Index, IndexMut, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::Slot;
+use crate::ids::{BlockRef, Slot};
 
 /// One leader's share of every slot. Each lane has a chain of its own. Lanes count from 0.
 #[derive(
@@ -124,12 +124,17 @@ impl Lanes {
         parent.is_none_or(|parent| parent < place && self.lane_of(parent) == self.lane_of(place))
     }
 
-    /// Names `place` for a person, after the word "slot": as `7`, or with several lanes as `7 of lane 2`.
-    pub fn show(self, place: Slot) -> impl fmt::Display {
-        fmt::from_fn(move |f| match self.is_one() {
-            true => write!(f, "{place}"),
-            false => write!(f, "{} of lane {}", self.slot_of(place), self.lane_of(place)),
-        })
+    /// Names `place` for a person: as `SLOT`, or with several lanes as `SLOT.LANE`.
+    pub fn show(self, place: Slot) -> String {
+        match self.is_one() {
+            true => place.to_string(),
+            false => format!("{}.{}", self.slot_of(place), self.lane_of(place)),
+        }
+    }
+
+    /// The same for a block, followed by the start of its id.
+    pub fn show_block(self, block: BlockRef) -> String {
+        format!("{}/{:.8}", self.show(block.id.slot()), block.id)
     }
 }
 

@@ -9,7 +9,8 @@ use kestrel_protocol::{
     RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot, Witness,
+    BlockId, BlockRef, EquivocationProof, Lane, Lanes, PerLane, PublicKey, Set, SetId,
+    SignedHeader, Slot, Witness,
 };
 use rustc_hash::FxHashMap;
 
@@ -32,7 +33,7 @@ pub struct ModelStore {
     pub was_opened: bool,
     /// The sets that were written and have not been claimed since, by slot.
     loose: BTreeMap<Slot, Vec<SetId>>,
-    rooted: BTreeSet<BlockRef>,
+    rooted: PerLane<BTreeSet<BlockRef>>,
     /// Every proof.
     pub proofs: BTreeMap<(Slot, PublicKey), EquivocationProof>,
     witnesses: BTreeMap<(Slot, SetId), Witness>,
@@ -57,6 +58,11 @@ pub struct ModelStore {
 }
 
 impl ModelStore {
+    /// An empty store for a cluster that has so many lanes. The default has one.
+    pub fn with_lanes(lanes: Lanes) -> Self {
+        Self { rooted: PerLane::new(lanes, |_| BTreeSet::new()), ..Self::default() }
+    }
+
     /// Applies one write, which is durable at once unless it is a set or a witness.
     pub fn apply(&mut self, write: Write) -> Result<(), WriteFailed> {
         let is_state = matches!(
@@ -91,7 +97,7 @@ impl ModelStore {
                 self.notes.append(&mut self.unsaved_notes);
                 path.into_iter().for_each(|block| self.make_rooted(block));
             }
-            Write::Extend(block) if self.rooted.contains(&block) => {}
+            Write::Extend(block) if self.rooted[block.slot].contains(&block) => {}
             Write::Extend(block) => {
                 require(self.holds(block) && self.precedes_chain(block))?;
                 self.make_rooted(block);
@@ -138,7 +144,7 @@ impl ModelStore {
     }
 
     fn make_rooted(&mut self, block: BlockRef) {
-        self.rooted.insert(block);
+        self.rooted[block.slot].insert(block);
         let (witnesses, sets) = (self.witnesses(block.slot), &self.blocks[&block].1);
         if witnesses
             .iter()
@@ -150,8 +156,9 @@ impl ModelStore {
 
     fn drop_all(&mut self, entries: &[Dropped]) -> Result<(), WriteFailed> {
         require(!entries.iter().filter_map(Dropped::block).any(|it| self.is_rooted(it)))?;
-        let root = self.root().map_or(Slot(0), |root| root.slot);
         for &entry in entries {
+            let root = entry.block().and_then(|block| self.rooted[block.slot].last());
+            let root = root.map_or(Slot(0), |root| root.slot);
             self.dropped.retain(|&(_, earlier)| earlier != entry);
             self.dropped.push_back((root, entry));
             self.dropped.drain(..self.dropped.len().saturating_sub(Dropped::KEPT));
@@ -197,30 +204,43 @@ impl ModelStore {
         self.sets.contains_key(set) && !self.damaged.contains(set)
     }
 
-    fn start(&self) -> Option<BlockInfo> {
-        Some(self.blocks.get(self.rooted.first()?)?.0).filter(|first| first.parent.is_some())
+    fn start(&self, lane: Lane) -> Option<BlockInfo> {
+        Some(self.blocks.get(self.rooted[lane].first()?)?.0).filter(|first| first.parent.is_some())
     }
 
     fn precedes_chain(&self, block: BlockRef) -> bool {
-        self.start().is_some_and(|start| start.parent == Some(block))
+        self.start(self.lanes().lane_of(block.slot))
+            .is_some_and(|start| start.parent == Some(block))
     }
 }
 
 /// What the store holds. None of these counts as a read by the node.
 impl ModelStore {
-    /// The end of the rooted chain.
-    pub fn root(&self) -> Option<BlockRef> {
-        self.rooted.last().copied()
+    /// How many lanes it was made for.
+    pub fn lanes(&self) -> Lanes {
+        self.rooted.lanes()
     }
 
-    /// The rooted chain, oldest first.
+    /// The latest rooted block of any lane.
+    pub fn root(&self) -> Option<BlockRef> {
+        self.rooted.values().filter_map(BTreeSet::last).max().copied()
+    }
+
+    /// The end of each lane's rooted chain.
+    pub fn cut(&self) -> Vec<Option<BlockRef>> {
+        self.rooted.values().map(|chain| chain.last().copied()).collect()
+    }
+
+    /// The rooted blocks of all lanes, oldest first.
     pub fn chain(&self) -> Vec<BlockRef> {
-        self.rooted.iter().copied().collect()
+        let mut chain = Vec::from_iter(self.rooted.values().flatten().copied());
+        chain.sort();
+        chain
     }
 
     /// Whether the block is on the rooted chain.
     pub fn is_rooted(&self, block: BlockRef) -> bool {
-        self.rooted.contains(&block)
+        self.rooted[block.slot].contains(&block)
     }
 
     /// Whether the block is stored, damaged or not.
@@ -265,7 +285,7 @@ impl ModelStore {
         witnessed.drain(..witnessed.len().saturating_sub(KEPT_WITNESSES));
         Recovered {
             root: self.root(),
-            start: self.start(),
+            start: self.start(Lane(0)),
             recently_rooted: rooted,
             blocks,
             proofs: self.proofs.keys().copied().collect(),

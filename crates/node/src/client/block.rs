@@ -182,7 +182,9 @@ fn find(
     Standing { voided, signer, .. }: &Standing,
 ) -> Result<(BlockInfo, Option<BlockSets>, bool), Error> {
     // This is asked first, since a block that is absent below may be filled in just afterwards.
-    let later_start = reader.start().filter(|start| start.parent.is_some_and(|it| slot <= it.slot));
+    let later_start = reader
+        .start(reader.lanes().lane_of(slot))
+        .filter(|start| start.parent.is_some_and(|it| slot <= it.slot));
     let rooted = reader.rooted(slot)?.map(|info| info.block);
     let mut held = reader.blocks_at(slot)?;
     held.retain(|info| !voided.contains(&info.block));

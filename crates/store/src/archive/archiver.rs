@@ -142,14 +142,20 @@ impl Archiver {
         self.reader.shared.state.lock().archived.before
     }
 
-    /// The first segment that has a part of the root, of a fork or of an unfinished block.
+    /// The first segment that has a part of the latest root, of a fork or of an unfinished block. The forks that
+    /// another lane's root has passed do not count, or a lane that has stopped would hold back the rest.
     fn first_recent_segment(&self) -> u32 {
         let (reader, shared) = (&self.reader, &self.reader.shared);
-        let root = reader.root().and_then(|root| reader.manifest(reader.link(root).ok()??).ok());
+        let (latest, lanes) = (reader.root(), reader.lanes());
+        let is_left_behind = |slot| {
+            latest.is_some_and(|it| slot < it.slot && lanes.lane_of(slot) != lanes.lane_of(it.slot))
+        };
+        let root = latest.and_then(|root| reader.manifest(reader.link(root).ok()??).ok());
         let root = root.iter().flat_map(|manifest| &manifest.sets).map(|set| set.at).min();
         let loose = shared.loose.lock().values().map(|set| set.stored.at).min();
         let state = shared.state.lock();
-        let forks = state.forks.values().flat_map(|fork| {
+        let forks = state.forks.values().filter(|fork| !is_left_behind(fork.link.info.block.slot));
+        let forks = forks.flat_map(|fork| {
             fork.extents.first().map(|pages| pages.start).into_iter().chain([fork.link.frame])
         });
         let recent = forks.chain(root).chain(loose).map(|at| at.segment);

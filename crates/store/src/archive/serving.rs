@@ -11,7 +11,6 @@ use crate::archive::downloads::{CHUNK_BYTES, KEPT_BYTES, Part};
 use crate::archive::reading::{Patience, Tiers};
 use crate::error::{Error, Result};
 use crate::format::record::{Link, StoredSet};
-use crate::read::lookup::Want;
 use crate::read::reader::Reader;
 
 /// Reading ahead looks at this many blocks, which is what a peer fetches at once, and at no more of their
@@ -138,7 +137,7 @@ impl Reader {
             if !planner.need(slot, |_| false)? {
                 return Ok(());
             }
-            let earlier = self.links(Slot(0), slot, Want::Last(2 * BLOCKS_AHEAD))?;
+            let earlier = self.links_until(slot, 2 * BLOCKS_AHEAD)?;
             planner.read_ahead(earlier.into_iter().rev(), false)
         })
     }
@@ -156,8 +155,7 @@ impl Reader {
             if !planner.need(slot, is_asked)? || id.is_none() {
                 return Ok(());
             }
-            let (later, mut bytes) =
-                (self.links(slot, Slot(u64::MAX), Want::First(BLOCKS_AHEAD))?, 0);
+            let (later, mut bytes) = (self.links_from(slot, BLOCKS_AHEAD)?, 0);
             let near = later.into_iter().take_while(|link| {
                 let is_near = bytes < BYTES_AHEAD;
                 bytes += u64::from(link.info.len);

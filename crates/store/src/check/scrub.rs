@@ -79,7 +79,7 @@ impl Scrubber {
             Err(error) => self.flaws.push(error.into()),
         }
         if self.queue.len() == LINKS {
-            self.rooted_until = self.queue[0].info.parent.map(|parent| parent.slot);
+            self.rooted_until = self.queue[0].info.block.slot.0.checked_sub(1).map(Slot);
         }
         self.queue.retain(|link| !self.reader.is_out_of_reach(link.frame));
     }

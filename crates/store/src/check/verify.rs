@@ -1,6 +1,6 @@
 //! Checking everything in a folder against what its leaders signed, not just against checksums.
 
-use kestrel_shred::{BlockRef, CodedSet, PublicKey, Set, Slot};
+use kestrel_shred::{BlockRef, CodedSet, PerLane, PublicKey, Set, Slot};
 
 use crate::check::copies::{Flaw, Round};
 use crate::error::Error;
@@ -28,7 +28,7 @@ pub struct VerifyReport {
 type Leaders<'a> = &'a dyn Fn(Slot) -> Option<PublicKey>;
 
 impl Reader {
-    /// Reads every block, codes each set again to check it against its Merkle root, follows the
+    /// Reads every block, codes each set again to check it against its Merkle root, follows each
     /// rooted chain from its start, and checks both copies of everything else.
     ///
     /// Every signature is checked against its header's signer, and a block's signer against the slot's
@@ -54,16 +54,18 @@ impl Reader {
     }
 
     fn verify_chain(&self, leaders: Leaders<'_>, report: &mut VerifyReport) -> Result<(), Flaw> {
-        let (root, mut last) = (self.root(), self.start().and_then(|start| start.parent));
+        let (cut, mut last) =
+            (self.cut(), PerLane::new(self.lanes(), |lane| self.start(lane)?.parent));
         for info in self.walk_chain(Slot(0)) {
             let info = info?;
-            if last.replace(info.block) == info.parent {
+            if last[info.block.slot].replace(info.block) == info.parent {
                 self.verify_block(info.block, leaders, report);
             } else {
                 report.flaws.push(Flaw::BrokenChain(info.block));
             }
         }
-        root.filter(|_| last < root).map_or(Ok(()), |root| Err(Flaw::BrokenChain(root)))
+        let unreached = cut.into_iter().flatten().find(|&root| last[root.slot] < Some(root));
+        unreached.map_or(Ok(()), |root| Err(Flaw::BrokenChain(root)))
     }
 
     fn verify_block(&self, block: BlockRef, leaders: Leaders<'_>, report: &mut VerifyReport) {

@@ -4,14 +4,11 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 
 use crate::format::codec::{Codec, fields, via};
 use crate::format::record::Link;
 use crate::format::segment::Position;
-
-/// The lane of every record and entry, until the protocol has several.
-pub const LANE: u8 = 0;
 
 /// What an entry is, which says what its id and its value are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,7 +32,7 @@ impl Table {
         [Self::Chain, Self::Evidence, Self::Notes, Self::Proofs, Self::Accused, Self::Segments];
 
     pub fn key(self, slot: Slot, id: [u8; 32]) -> Key {
-        Key { table: self, slot, lane: LANE, id }
+        Key { table: self, slot, lane: 0, id }
     }
 
     /// Every key of these slots.
@@ -50,11 +47,18 @@ pub const ALL_SLOTS: RangeInclusive<Slot> = Slot(0)..=Slot(u64::MAX);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     pub table: Table,
-    pub slot: Slot,
+    /// It is 0 except in [`Table::Chain`], where it keeps each lane's chain together.
     pub lane: u8,
+    pub slot: Slot,
     pub id: [u8; 32],
 }
 fields!(Key: table, slot, lane, id);
+
+impl Key {
+    pub fn in_lane(self, lane: Lane) -> Self {
+        Self { lane: lane.0, ..self }
+    }
+}
 
 pub type Entry = (Key, Bytes);
 
@@ -68,10 +72,11 @@ struct LinkValue {
 fields!(LinkValue: parent, len, signer, frame);
 
 impl Link {
-    pub fn entry(&self) -> Entry {
+    pub fn entry(&self, lanes: Lanes) -> Entry {
         let BlockInfo { block, parent, len, signer } = self.info;
         let value = LinkValue { parent: parent.map(|it| it.id), len, signer, frame: self.frame };
-        (Table::Chain.key(block.slot, block.id.0), Bytes::copy_from_slice(&value.encode()))
+        let key = Table::Chain.key(block.slot, block.id.0).in_lane(lanes.lane_of(block.slot));
+        (key, Bytes::copy_from_slice(&value.encode()))
     }
 
     pub fn from_entry((key, value): &Entry) -> Option<Self> {

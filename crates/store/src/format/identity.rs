@@ -1,7 +1,7 @@
 //! The file that says what a folder is. Its envelope is the same in every format, so that any
 //! version of the program can name the format of any folder.
 
-use kestrel_shred::ClusterId;
+use kestrel_shred::{ClusterId, Lanes};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, FORMAT, Result};
@@ -17,6 +17,8 @@ const TRAILER: usize = 12;
 pub struct Identity {
     pub format: u32,
     pub cluster: ClusterId,
+    #[serde(default, skip_serializing_if = "Lanes::is_one")]
+    pub lanes: Lanes,
     /// The key of every other file is derived from this one.
     pub secret: PageKey,
 }

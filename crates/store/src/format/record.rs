@@ -1,7 +1,7 @@
 //! The records of the log and of a checkpoint.
 //!
-//! A record is its kind, its lane, and its fields. Only lane 0 is in use. The records of one frame
-//! take effect together, so a `Root` for each of several lanes is one cut.
+//! A record is its kind, a zero byte, and its fields. The records of one frame take effect together, so
+//! the `Root` records of several lanes are one cut.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use kestrel_protocol::{BlockInfo, Dropped, Instructions, LedSlots};
 use kestrel_shred::{BlockRef, Set, SetId, SignedHeader, Slot};
 
 use crate::format::codec::{Codec, fields, via};
-use crate::format::entry::{Key, LANE};
+use crate::format::entry::Key;
 use crate::format::epoch::StoredEpoch;
 use crate::format::page::checksum;
 use crate::format::segment::{Extent, Position};
@@ -26,7 +26,7 @@ macro_rules! records {
             fn put(&self, out: &mut Vec<u8>) {
                 match self {
                     $(Self::$name $(($($field),+))? => {
-                        out.extend([$kind, LANE]);
+                        out.extend([$kind, 0]);
                         $($($field.put(out);)+)?
                     })+
                 }
@@ -34,7 +34,7 @@ macro_rules! records {
 
             fn take(bytes: &mut &[u8]) -> Option<Self> {
                 match <[u8; 2]>::take(bytes)? {
-                    $([$kind, LANE] => Some(Self::$name $(($(<$type as Codec>::take(bytes)?),+))?),)+
+                    $([$kind, 0] => Some(Self::$name $(($(<$type as Codec>::take(bytes)?),+))?),)+
                     _ => None,
                 }
             }
@@ -70,7 +70,7 @@ records! {
     14 Seal,
     /// Only in a checkpoint: a block that is not rooted.
     15 Fork(fork: Fork),
-    /// Only in a checkpoint.
+    /// Only in a checkpoint, for each lane that has a root.
     16 Ends(ends: Ends),
     /// Only in a checkpoint or from a migration: every slot that the node may have signed.
     17 Led(slots: LedSlots),
@@ -151,7 +151,7 @@ pub struct Fork {
 }
 fields!(Fork: link, extents, sets);
 
-/// The two ends of the rooted chain.
+/// The two ends of a lane's rooted chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Ends {
     pub root: Option<BlockRef>,

@@ -9,7 +9,7 @@ use kestrel_shred::Slot;
 
 use crate::error::{At, Error, Result};
 use crate::format::codec::{Codec, fields};
-use crate::format::entry::{ALL_SLOTS, Entry, Key, Table};
+use crate::format::entry::{Entry, Key, Table};
 use crate::format::folder::{Folder, Name};
 use crate::format::page::PAYLOAD;
 use crate::io::buffer::PAGE;
@@ -45,8 +45,8 @@ impl Run {
         folder.create(name, pages.as_flattened())?;
         folder.sync_name(name).inspect_err(|_| _ = folder.remove(name))?;
         let slots = Table::ALL.map(|table| {
-            let mut slots = entries.range(table.keys(ALL_SLOTS)).map(|(key, _)| key.slot);
-            slots.clone().next().zip(slots.next_back())
+            let slots = entries.keys().filter(|key| key.table == table).map(|key| key.slot);
+            slots.clone().min().zip(slots.max())
         });
         Ok(Self { number, pages: pages.len() as u32, slots: slots.into() })
     }

@@ -9,8 +9,8 @@ use kestrel_protocol::{
     BlockInfo, Dropped, EpochSpec, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader, Unreadable,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot,
-    Witness,
+    BlockId, BlockRef, ClusterId, EquivocationProof, Lane, Lanes, PublicKey, Set, SetId,
+    SignedHeader, Slot, Witness,
 };
 
 use crate::error::{Error, Result};
@@ -68,14 +68,24 @@ impl Reader {
         self.shared.folder.identity.cluster
     }
 
-    /// The end of the rooted chain.
-    pub fn root(&self) -> Option<BlockRef> {
-        self.shared.state.lock().ends.root
+    /// How many lanes the folder was made for. Every slot that a reader takes or gives is a place.
+    pub fn lanes(&self) -> Lanes {
+        self.shared.folder.identity.lanes
     }
 
-    /// The first block of the rooted chain, if the node joined late and lacks that block's parent.
-    pub fn start(&self) -> Option<BlockInfo> {
-        self.shared.state.lock().ends.start
+    /// The latest rooted block of any lane.
+    pub fn root(&self) -> Option<BlockRef> {
+        self.shared.state.lock().latest_root()
+    }
+
+    /// The end of each lane's rooted chain.
+    pub fn cut(&self) -> Vec<Option<BlockRef>> {
+        self.shared.state.lock().ends.values().map(|ends| ends.root).collect()
+    }
+
+    /// The first block of a lane's rooted chain, if the node joined late and lacks that block's parent.
+    pub fn start(&self, lane: Lane) -> Option<BlockInfo> {
+        self.shared.state.lock().ends[lane].start
     }
 
     /// The completed blocks that are not on the rooted chain, by slot.
@@ -83,7 +93,7 @@ impl Reader {
         self.shared.state.lock().forks.values().map(|fork| fork.link.info).collect()
     }
 
-    /// The first `limit` blocks of the rooted chain in `slots`, oldest first.
+    /// The first `limit` rooted blocks of all lanes in `slots`, oldest first.
     pub fn chain(&self, slots: impl RangeBounds<Slot>, limit: usize) -> Result<Vec<BlockInfo>> {
         let within = |bound: Bound<&Slot>, step, outermost| match bound {
             Bound::Included(&slot) => Some(slot),
@@ -95,18 +105,55 @@ impl Reader {
         Ok(self.links(first, last, Want::First(limit))?.iter().map(|link| link.info).collect())
     }
 
-    pub(crate) fn links(&self, first: Slot, last: Slot, want: Want) -> Result<Vec<Link>> {
+    /// The first `limit` rooted blocks from `first` on that are in its lane.
+    pub fn lane_chain(&self, first: Slot, limit: usize) -> Result<Vec<BlockInfo>> {
+        Ok(self.links_from(first, limit)?.iter().map(|link| link.info).collect())
+    }
+
+    pub(crate) fn links_from(&self, first: Slot, limit: usize) -> Result<Vec<Link>> {
+        self.lane_links(self.lanes().lane_of(first), first, *ALL_SLOTS.end(), Want::First(limit))
+    }
+
+    /// The last `limit` rooted blocks up to `last` that are in its lane.
+    pub(crate) fn links_until(&self, last: Slot, limit: usize) -> Result<Vec<Link>> {
+        self.lane_links(self.lanes().lane_of(last), Slot(0), last, Want::Last(limit))
+    }
+
+    /// The rooted blocks of all lanes from `first` to `last`, in order.
+    pub(crate) fn links(&self, mut first: Slot, mut last: Slot, want: Want) -> Result<Vec<Link>> {
+        let (lanes, mut links) = (self.lanes(), Vec::new());
+        for place in (first.0..=last.0).take(lanes.count()) {
+            links.extend(self.lane_links(lanes.lane_of(Slot(place)), first, last, want)?);
+            links.sort_by_key(|link| link.info.block.slot);
+            // Once there are enough, they narrow the search of the other lanes.
+            match want {
+                Want::First(limit) if links.len() > limit => {
+                    last = links.split_off(limit)[0].info.block.slot
+                }
+                Want::Last(limit) if links.len() > limit => {
+                    let excess = links.len() - limit;
+                    first = links[excess - 1].info.block.slot;
+                    links.drain(..excess);
+                }
+                _ => {}
+            }
+        }
+        Ok(links)
+    }
+
+    fn lane_links(&self, lane: Lane, first: Slot, last: Slot, want: Want) -> Result<Vec<Link>> {
         // The index of a folder that is not locked may have grown since the chain's ends were read.
-        let ends = self.shared.state.lock().ends;
+        let ends = self.shared.state.lock().ends[lane];
         let Some(root) = ends.root else { return Ok(Vec::new()) };
         let (first, last) =
             (ends.start.map_or(first, |it| first.max(it.block.slot)), last.min(root.slot));
-        let entries = self.shared.entries(Table::Chain.keys(first..=last), want)?;
+        let (first, last) = Table::Chain.keys(first..=last).into_inner();
+        let entries = self.shared.entries(first.in_lane(lane)..=last.in_lane(lane), want)?;
         let links = entries.iter().map(Link::from_entry).collect::<Option<_>>();
         links.ok_or_else(|| Error::UnknownRecord(self.shared.folder.path.join(INDEX)))
     }
 
-    /// The rooted chain from `first` on, oldest first. It ends after an error.
+    /// The rooted blocks of all lanes from `first` on, oldest first. It ends after an error.
     pub fn walk_chain(&self, first: Slot) -> impl Iterator<Item = Result<BlockInfo>> {
         let batch = |start| self.chain((start, Bound::Unbounded), WALK_BLOCKS);
         let batches = std::iter::successors(Some(batch(Bound::Included(first))), move |last| {
@@ -225,7 +272,7 @@ impl Reader {
         drop(state);
         Ok(Recovered {
             root: self.root(),
-            start: self.start(),
+            start: self.start(Lane(0)),
             recently_rooted: latest.iter().map(|link| link.info).collect(),
             blocks: self.forks(),
             proofs: self.proofs(),

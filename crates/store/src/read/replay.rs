@@ -43,7 +43,8 @@ impl Replayed {
         // A running node changes nothing in a way that these, read in this order, would not allow.
         let mut head = Head::load(&folder)?;
         let checkpoint = Checkpoint::load(&folder)?;
-        let (segment, mut state) = (checkpoint.segment, State::at(checkpoint));
+        let (segment, mut state) =
+            (checkpoint.segment, State::at(checkpoint, folder.identity.lanes));
         head.checkpointed = head.checkpointed.min(segment);
         if head.checkpointed < segment {
             // Nothing shows that this checkpoint is durable, so its segments can move only once it is written again.

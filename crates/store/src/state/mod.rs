@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{Dropped, Instructions, LedSlots};
-use kestrel_shred::{BlockId, BlockRef, PublicKey, SetId, Slot};
+use kestrel_shred::{BlockId, BlockRef, Lanes, PerLane, PublicKey, SetId, Slot};
 
 use crate::format::checkpoint::Checkpoint;
 use crate::format::entry::Table;
@@ -23,11 +23,11 @@ const CARRIED_ENTRIES: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub struct State {
-    pub ends: Ends,
+    pub ends: PerLane<Ends>,
     pub forks: BTreeMap<BlockRef, Fork>,
     /// The total length of those blocks.
     pub fork_bytes: u64,
-    /// What was dropped, oldest first, each with the slot of the root at that moment.
+    /// What was dropped, oldest first, each with the slot of its lane's root at that moment.
     pub dropped: VecDeque<(Slot, Dropped)>,
     pub led: LedSlots,
     pub instructions: Arc<Instructions>,
@@ -43,8 +43,8 @@ pub struct State {
 }
 
 impl State {
-    pub fn at(checkpoint: Checkpoint) -> Self {
-        let mut state = Self::default();
+    pub fn at(checkpoint: Checkpoint, lanes: Lanes) -> Self {
+        let mut state = Self { ends: PerLane::new(lanes, |_| Ends::default()), ..Self::default() };
         state.index.runs = checkpoint.runs.into();
         checkpoint.records.into_iter().for_each(|record| state.apply(Position::default(), record));
         state
@@ -68,7 +68,7 @@ impl State {
                 self.dropped.drain(..self.dropped.len().saturating_sub(Dropped::KEPT));
                 what.block().into_iter().for_each(|block| self.release(block));
             }
-            Record::Lead(slot) => self.led.insert(slot, self.ends.root.map(|root| root.slot)),
+            Record::Lead(slot) => self.led.insert(slot, self.latest_root().map(|root| root.slot)),
             Record::Instructions(instructions) => self.instructions = instructions,
             Record::Epoch(epoch) => {
                 let replaced = self.epochs.insert(epoch.first_slot, epoch);
@@ -89,9 +89,14 @@ impl State {
             Record::Archived(archived) => self.archived = archived,
             Record::Seal => self.seal(frame.segment + 1),
             Record::Fork(fork) => self.add_fork(fork),
-            Record::Ends(ends) => self.ends = ends,
+            Record::Ends(ends) => ends.root.iter().for_each(|root| self.ends[root.slot] = ends),
             Record::Led(slots) => self.led = slots,
         }
+    }
+
+    /// The latest rooted block of any lane.
+    pub fn latest_root(&self) -> Option<BlockRef> {
+        self.ends.values().filter_map(|ends| ends.root).max()
     }
 
     pub fn forks_at(&self, slot: Slot) -> impl Iterator<Item = Link> {
@@ -132,7 +137,7 @@ impl State {
 
     fn root(&mut self, block: BlockRef, join: fn(&mut Ends, kestrel_protocol::BlockInfo)) {
         if let Some(fork) = self.take_fork(block) {
-            join(&mut self.ends, fork.link.info);
+            join(&mut self.ends[block.slot], fork.link.info);
             self.dropped.retain(|(_, what)| what.block() != Some(block));
             self.link(&fork);
         }
@@ -140,7 +145,7 @@ impl State {
 
     /// Enters a rooted block in the index, where it stands for its own witnesses and its slot's note.
     fn link(&mut self, rooted: &Fork) {
-        let (key, value) = rooted.link.entry();
+        let (key, value) = rooted.link.entry(self.ends.lanes());
         self.index.insert(key, value);
         self.index.forget(Table::Evidence, key.slot, |it| rooted.sets.contains(&SetId(it.id)));
         self.index.forget(Table::Notes, key.slot, |_| true);
@@ -148,19 +153,25 @@ impl State {
 
     /// Makes a checkpoint due, which covers the segments before `segment`.
     pub fn seal(&mut self, segment: u32) {
-        let mut places = 0..CARRIED_ENTRIES;
+        let (mut places, latest) = (0..CARRIED_ENTRIES, self.latest_root().map(|root| root.slot));
         self.index.freeze(|key| {
+            let ends = &self.ends[key.slot];
+            // A lane that the others have left behind may never be rooted again.
+            let is_left_behind =
+                ends.root.map(|it| it.slot) < Some(key.slot) && Some(key.slot) < latest;
             matches!(key.table, Table::Evidence | Table::Notes)
-                && !self.ends.spans(key.slot)
+                && !ends.spans(key.slot)
+                && !is_left_behind
                 && places.next().is_some()
         });
-        let mut records = vec![
-            Record::Ends(self.ends),
+        let ends = self.ends.values().filter(|ends| ends.root.is_some());
+        let mut records = Vec::from_iter(ends.copied().map(Record::Ends));
+        records.extend([
             Record::Led(self.led.clone()),
             Record::Instructions(self.instructions.clone()),
             Record::ForgetEpochs(self.epochs_kept_from),
             Record::Archived(self.archived.clone()),
-        ];
+        ]);
         records.extend(self.epochs.values().cloned().map(Record::Epoch));
         records.extend(self.dropped.iter().map(|&(root, what)| Record::Dropped(root, what)));
         records.extend(self.forks.values().cloned().map(Record::Fork));

@@ -4,6 +4,8 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
+use kestrel_shred::{ClusterId, Lanes};
+
 use crate::error::{At, Error, FORMAT, Result};
 use crate::format::checkpoint::Checkpoint;
 use crate::format::epoch;
@@ -19,7 +21,7 @@ use crate::read::replay::Frame;
 use crate::write::appender::Appender;
 
 /// Makes an empty data folder. It becomes one at the last step, so this can be repeated after a crash.
-pub fn format(disk: Arc<dyn Disk>, path: &Path, cluster: kestrel_shred::ClusterId) -> Result<()> {
+pub fn format(disk: Arc<dyn Disk>, path: &Path, cluster: ClusterId, lanes: Lanes) -> Result<()> {
     let path = std::path::absolute(path).at(path)?;
     let refuse_folder = |disk: &dyn Disk| match folder::exists(disk, &path)? {
         true => Err(Error::Formatted(path.clone())),
@@ -33,7 +35,7 @@ pub fn format(disk: Arc<dyn Disk>, path: &Path, cluster: kestrel_shred::ClusterI
     }
     let mut secret = PageKey([0; 32]);
     disk.fill_random(&mut secret.0).at(&path)?;
-    let identity = Identity { format: FORMAT, cluster, secret };
+    let identity = Identity { format: FORMAT, cluster, lanes, secret };
     let folder = Folder { disk: folder::pin(disk, &path)?.0, path: path.clone(), identity };
     let _lock = folder.lock()?;
     refuse_folder(&*folder.disk)?;

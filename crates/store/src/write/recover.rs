@@ -33,7 +33,7 @@ use crate::write::opening;
 #[derive(Debug, Default)]
 #[non_exhaustive]
 pub struct RecoveryReport {
-    /// The end of the rooted chain. If a rooted block has been lost, the chain ends before that one.
+    /// The latest rooted block. If a rooted block has been lost, its lane's chain ends before that one.
     pub root: Option<BlockRef>,
     /// How many other blocks are held.
     pub forks: usize,
@@ -69,7 +69,8 @@ impl Recovery {
         let last = folder.numbers(SEGMENTS)?.into_iter().rfind(is_used).unwrap_or(0);
         let last = last.max(head.synced.segment).max(first.saturating_sub(1));
         folder.check_drive()?;
-        let shared = Shared::new(folder, State::at(checkpoint), head);
+        let state = State::at(checkpoint, folder.identity.lanes);
+        let shared = Shared::new(folder, state, head);
         let (keeper, reader) = (Keeper::new(shared.clone(), last, lock), Reader::new(shared));
         let (incomplete, absent_epochs) = Default::default();
         Ok(Self { reader, keeper, segments: first..last + 1, head, incomplete, absent_epochs })
@@ -203,7 +204,7 @@ impl Recovery {
                 let path = self.path_to(&state, block).unwrap_or_default();
                 path.into_iter().rev().for_each(|block| state.apply(frame, Record::Root(block)));
             }
-            Record::Extend(block) if !state.ends.follows(block) => {}
+            Record::Extend(block) if !state.ends[block.slot].follows(block) => {}
             Record::Epoch(epoch) if epoch.spec.is_none() => {
                 self.absent_epochs.insert(epoch.first_slot, frame.segment);
             }
@@ -222,10 +223,12 @@ impl Recovery {
     fn path_to(&self, state: &State, block: BlockRef) -> Option<Vec<BlockRef>> {
         let may_start = |at| self.incomplete.is_empty() || state.instructions.start == Some(at);
         let (mut path, mut next) = (Vec::new(), Some(block));
-        while next != state.ends.root {
+        while next != state.ends[block.slot].root {
             let info = state.forks.get(&next?)?.link.info;
             path.push(info.block);
-            next = info.parent.filter(|_| state.ends.root.is_some() || !may_start(info.block));
+            next = info
+                .parent
+                .filter(|_| state.ends[block.slot].root.is_some() || !may_start(info.block));
         }
         Some(path)
     }

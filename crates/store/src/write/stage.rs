@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Write};
-use kestrel_shred::{BlockRef, PublicKey, Set, SetId, Slot};
+use kestrel_shred::{BlockRef, PerLane, PublicKey, Set, SetId, Slot};
 
 use crate::error::{Error, Result};
 use crate::format::entry::{Key, Table};
@@ -43,8 +43,8 @@ enum Due {
 pub struct Writer {
     pub log: Log,
     reader: Reader,
-    /// The ends of the chain, as they will be once all that is staged is durable.
-    ends: Ends,
+    /// The ends of the chains, as they will be once all that is staged is durable.
+    ends: PerLane<Ends>,
     /// The slots of the blocks and epochs that the staged records name.
     named: BTreeSet<Slot>,
     /// The blocks that are to begin the chain, once they are durable themselves.
@@ -57,7 +57,7 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(log: Log, reader: Reader) -> Self {
-        let ends = reader.shared.state.lock().ends;
+        let ends = reader.shared.state.lock().ends.clone();
         let (named, extensions, final_slot, outcomes) = Default::default();
         Self { log, reader, ends, named, extensions, final_slot, outcomes }
     }
@@ -173,7 +173,7 @@ impl Writer {
     fn check_room_for_bulk(&self, set: &Set) -> Result<()> {
         let Some(limit) = &self.log.limit else { return Ok(()) };
         let (reader, slot, appender) = (&self.reader, set.header().slot, &self.log.appender);
-        let is_history = self.ends.root.is_some_and(|root| slot < root.slot)
+        let is_history = self.ends[slot].root.is_some_and(|root| slot < root.slot)
             && reader.links_at(slot)?.iter().all(|link| reader.is_out_of_reach(link.frame));
         let (end, end_with_set) = (appender.end_with(0, 0), appender.end_with(set.data().len(), 0));
         let loose = reader.shared.loose.lock().values().filter(|it| it.stored.header.last).count();
@@ -202,7 +202,11 @@ impl Writer {
             self.stage_manifest(info, sets, Record::Block)?;
         }
         self.named.insert(block.slot);
-        Ok(if self.ends.follows(block) { self.begin_chain_with(info) } else { Due::AfterCommit })
+        Ok(if self.ends[block.slot].follows(block) {
+            self.begin_chain_with(info)
+        } else {
+            Due::AfterCommit
+        })
     }
 
     /// A copy of a set that no other block claims. If there is none, another block's is copied.
@@ -253,8 +257,9 @@ impl Writer {
     /// Skips the blocks that are rooted already. If `may_start`, an empty chain can begin at any block.
     fn root(&mut self, path: &[BlockRef], may_start: bool) -> Result<Due> {
         self.wait_for(path.iter().copied());
-        let (mut ends, mut records) = (self.ends, Vec::new());
+        let (mut cut, mut records) = (self.ends.clone(), Vec::new());
         for &block in path {
+            let ends = &mut cut[block.slot];
             if ends.root.is_some_and(|root| block.slot <= root.slot) {
                 self.reader.is_rooted(block)?.then_some(()).ok_or(Error::OffChain(block))?;
                 continue;
@@ -270,21 +275,21 @@ impl Writer {
             return Ok(Due::Now);
         }
         self.log.stage(Rank::Freeing, records)?;
-        self.ends = ends;
+        self.ends = cut;
         self.named.extend(path.iter().map(|block| block.slot));
         Ok(Due::AfterCommit)
     }
 
     fn extend(&mut self, block: BlockRef) -> Result<Due> {
         self.wait_for([block]);
-        if self.ends.follows(block) {
+        if self.ends[block.slot].follows(block) {
             return self.fork(block).map(|info| self.begin_chain_with(info));
         }
         self.reader.is_rooted(block)?.then_some(Due::Now).ok_or(Error::OffChain(block))
     }
 
     fn begin_chain_with(&mut self, info: BlockInfo) -> Due {
-        self.ends.prepend(info);
+        self.ends[info.block.slot].prepend(info);
         self.named.insert(info.block.slot);
         self.extensions.push(info.block);
         Due::AfterExtension
@@ -298,9 +303,11 @@ impl Writer {
                 return Err(Error::Rooted(block));
             }
         }
-        let root = self.ends.root.map_or(Slot(0), |root| root.slot);
-        self.log
-            .stage(Rank::Freeing, entries.iter().map(|&it| Record::Dropped(root, it)).collect())?;
+        let record = |&what: &Dropped| {
+            let root = what.block().and_then(|block| self.ends[block.slot].root);
+            Record::Dropped(root.map_or(Slot(0), |root| root.slot), what)
+        };
+        self.log.stage(Rank::Freeing, entries.iter().map(record).collect())?;
         self.named.extend(blocks.map(|block| block.slot));
         Ok(Due::AfterCommit)
     }
@@ -378,7 +385,7 @@ impl Writer {
             }
         }
         self.named.clear();
-        self.ends = self.reader.shared.state.lock().ends;
+        self.ends = self.reader.shared.state.lock().ends.clone();
         extended
     }
 }

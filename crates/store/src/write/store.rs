@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kestrel_protocol::{LedSlots, Recovered, Write};
-use kestrel_shred::ClusterId;
+use kestrel_shred::{ClusterId, Lanes};
 use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
@@ -35,7 +35,17 @@ pub struct Store {
 impl Store {
     /// Makes an empty data folder, and the directories that lead to it. It never overwrites one.
     pub fn format(disk: Arc<dyn Disk>, folder: &Path, cluster: ClusterId) -> Result<()> {
-        opening::format(disk, folder, cluster)
+        Self::format_with_lanes(disk, folder, cluster, Lanes::ONE)
+    }
+
+    /// Like [`format`](Self::format), for a cluster that has so many lanes.
+    pub fn format_with_lanes(
+        disk: Arc<dyn Disk>,
+        folder: &Path,
+        cluster: ClusterId,
+        lanes: Lanes,
+    ) -> Result<()> {
+        opening::format(disk, folder, cluster, lanes)
     }
 
     /// Opens a data folder, and keeps other stores out of it until dropped. It never makes one, and

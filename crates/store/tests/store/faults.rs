@@ -11,8 +11,8 @@ use crate::script::{Script, after};
 
 /// Calls `test` with the disk and the model as they are before each batch of two scripts.
 pub fn before_each_batch(test: impl Fn(&Script, &Image, &ModelStore, &[Write])) {
-    for script in [0, 1].map(|seed| Script::new(seed, 25)) {
-        let (mut frail, mut model) = (Frail::new(), ModelStore::default());
+    for script in [Script::new(0, 25), Script::new(1, 25), Script::with_lanes(3, 25, 3)] {
+        let (mut frail, mut model) = script.begin();
         for batch in &script.batches {
             let mut whole = script.repeated(batch);
             whole.truncate(whole.len() / 2);
@@ -136,10 +136,12 @@ fn a_store_opens_on_a_disk_that_takes_no_writes() {
 fn random_faults_of_every_kind_in_any_order_leave_what_the_model_has() {
     let seeds = std::env::var("KESTREL_STORE_SEEDS").unwrap_or("0..80".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
-        println!("seed {seed}");
-        let (script, mut random) = (Script::new(seed, 40), fastrand::Rng::with_seed(seed));
-        let (mut frail, mut model) = (Frail::new(), ModelStore::default());
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    for (seed, lanes) in seeds.flat_map(|seed| [(seed, 1), (seed, 3)]) {
+        println!("seed {seed}, {lanes} lanes");
+        let (script, mut random) =
+            (Script::with_lanes(seed, 40, lanes), fastrand::Rng::with_seed(seed));
+        let (mut frail, mut model) = script.begin();
         for batch in &script.batches {
             draw_faults(&frail.disk, &mut random);
             let mut confirmed = confirmed(&mut frail, batch);

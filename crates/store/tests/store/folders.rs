@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kestrel_protocol::Recovered;
+use kestrel_shred::Lanes;
 use kestrel_store::{Error, Flaw, OsDisk, Scrubber, Store};
 use kestrel_testkit::{FrailDisk, Image};
 use tempfile::TempDir;
@@ -59,8 +60,12 @@ pub struct Frail {
 
 impl Frail {
     pub fn new() -> Self {
+        Self::with_lanes(Lanes::ONE)
+    }
+
+    pub fn with_lanes(lanes: Lanes) -> Self {
         let disk = FrailDisk::default();
-        Store::format(Arc::new(disk.clone()), DATA.as_ref(), CLUSTER).unwrap();
+        Store::format_with_lanes(Arc::new(disk.clone()), DATA.as_ref(), CLUSTER, lanes).unwrap();
         let image = disk.machine().image.clone();
         Self::open(image)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use kestrel_protocol::{Recovered, StoreReader, Write};
-use kestrel_shred::{ClusterId, Slot};
+use kestrel_shred::{ClusterId, Lane, Slot};
 use kestrel_store::{Error, OsDisk, Reader, Recovery, Scrubber, Store};
 use tempfile::tempdir;
 
@@ -201,7 +201,7 @@ fn assert_chain(store: &Store, blocks: &[Block]) {
     let reader = store.reader();
     let infos = Vec::from_iter(blocks.iter().map(|block| block.info));
     assert_eq!(reader.chain(.., usize::MAX).unwrap(), infos);
-    assert_eq!(reader.start(), infos[0].parent.map(|_| infos[0]));
+    assert_eq!(reader.start(Lane(0)), infos[0].parent.map(|_| infos[0]));
     for Block { info, bytes, .. } in blocks {
         assert_eq!(reader.rooted(info.block.slot).unwrap(), Some(*info));
         assert_eq!(reader.rooted(info.block.slot.next()).unwrap(), None);
@@ -226,7 +226,10 @@ fn a_chain_starts_at_any_block_and_is_filled_in_back_to_genesis() {
         drop(store);
         let recovered;
         (store, recovered) = open(folder.path());
-        assert_eq!((recovered.start, recovered.blocks), (store.reader().start(), Vec::new()));
+        assert_eq!(
+            (recovered.start, recovered.blocks),
+            (store.reader().start(Lane(0)), Vec::new())
+        );
         assert_chain(&store, &blocks[first..]);
     }
     assert!(matches!(store.apply(&[prune([&blocks[3]])])[..], [Err(Error::Rooted(_))]));

@@ -55,7 +55,7 @@ fn caches(image: &Image) -> Vec<PathBuf> {
 // Bugs 246, 262, 266 and 275.
 #[test]
 fn the_segments_alone_give_back_everything_but_the_floor() {
-    for script in [0, 1, 2, 3].map(|seed| Script::new(seed, 40)) {
+    for script in (0..4).flat_map(|seed| [1, 3].map(|lanes| Script::with_lanes(seed, 40, lanes))) {
         let (frail, model) = script.run();
         let caches = caches(&frail.image());
         assert!(caches.len() > 2);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 
 use kestrel_protocol::{Dropped, Instructions, Recovered, StoreReader, Write};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lanes, Slot};
 use kestrel_store::Error;
 use kestrel_testkit::ModelStore;
 
@@ -17,15 +17,23 @@ pub struct Script {
     pub blocks: BTreeMap<BlockRef, Block>,
     /// The next slot that has nothing yet.
     slot: u64,
+    lanes: Lanes,
 }
 
 impl Script {
     /// With an odd seed the node joins late, and fills in its chain.
     pub fn new(seed: u64, batches: usize) -> Self {
-        let (mut random, mut model) = (fastrand::Rng::with_seed(seed), ModelStore::default());
-        let early = chain(0..8 * (seed % 2), None, 5000);
+        Self::with_lanes(seed, batches, 1)
+    }
+
+    pub fn with_lanes(seed: u64, batches: usize, lanes: u64) -> Self {
+        let (slot, lanes) = (8 * lanes, Lanes::new(lanes).unwrap());
+        let (mut random, mut model) =
+            (fastrand::Rng::with_seed(seed), ModelStore::with_lanes(lanes));
+        let early =
+            chain((0..8 * (seed % 2)).map(|slot| lanes.first_place(Slot(slot)).0), None, 5000);
         let blocks = early.iter().map(|block| (block.info.block, block.clone())).collect();
-        let mut script = Self { batches: Vec::new(), blocks, slot: 8 };
+        let mut script = Self { batches: Vec::new(), blocks, slot, lanes };
         if let [.., parent, start] = &early[..] {
             script.batches = vec![
                 [parent.writes(), start.writes()].concat(),
@@ -49,6 +57,8 @@ impl Script {
     }
 
     fn draw(&mut self, random: &mut fastrand::Rng, model: &ModelStore) -> Vec<Write> {
+        let cut = model.cut();
+        let tip_for = |slot: u64| cut[slot as usize % cut.len()];
         let Recovered { root: tip, start, blocks: forks, led, .. } = model.recovered();
         let fork = random.choice(&forks).map(|info| self.blocks[&info.block].clone());
         let len = random.choice([0, 100, 5000, 20_000, SET, 2 * SET + 7, 9 * SET]).unwrap();
@@ -61,7 +71,7 @@ impl Script {
                 let path =
                     std::iter::successors(Some(&fork), |it| Some(&self.blocks[&parent(it)?.block]));
                 let path = Vec::from_iter(path);
-                match path[path.len() - 1].info.parent == tip {
+                match path[path.len() - 1].info.parent == tip_for(fork.info.block.slot.0) {
                     true => vec![root(path.into_iter().rev())],
                     false => vec![Write::Drop(vec![Dropped::Pruned(fork.info.block)])],
                 }
@@ -93,8 +103,11 @@ impl Script {
                 self.blocks[&block.unwrap()].writes()
             }
             (_, fork) => {
-                let parent =
-                    fork.filter(|_| random.bool()).or(tip.map(|it| self.blocks[&it].clone()));
+                let fork = fork
+                    .filter(|it| self.lanes.allows_parent(Slot(slot), Some(it.info.block.slot)));
+                let parent = fork
+                    .filter(|_| random.bool())
+                    .or(tip_for(slot).map(|it| self.blocks[&it].clone()));
                 self.add(Block::new(slot, parent.as_ref(), len))
             }
         }
@@ -116,11 +129,16 @@ impl Script {
         batch.iter().chain(batch).flat_map(whole).collect()
     }
 
+    /// An empty store for the script, and its model.
+    pub fn begin(&self) -> (Frail, ModelStore) {
+        (Frail::with_lanes(self.lanes), ModelStore::with_lanes(self.lanes))
+    }
+
     /// A store that has taken the whole script, and its model.
     pub fn run(&self) -> (Frail, ModelStore) {
-        let mut frail = Frail::new();
+        let (mut frail, model) = self.begin();
         self.batches.iter().for_each(|batch| apply(&mut frail.store, batch));
-        (frail, after(&ModelStore::default(), &self.batches.concat()))
+        (frail, after(&model, &self.batches.concat()))
     }
 
     /// Writes the blocks that the scrub finds damaged again. Returns how many there were.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_protocol::Write;
-use kestrel_shred::Slot;
+use kestrel_shred::{Lane, Slot};
 use kestrel_store::{Error, Recovery};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
@@ -57,7 +57,7 @@ fn a_joiner_finds_its_archived_start_and_the_blocks_that_it_had_filled_in() {
         rig.root(&blocks[21..]);
         rig.settle();
         let rig = recovered(&rig);
-        assert_eq!(rig.reader.start(), (first > 0).then_some(blocks[first].info));
+        assert_eq!(rig.reader.start(Lane(0)), (first > 0).then_some(blocks[first].info));
         rig.assert_reads(&blocks[first..]);
     }
 }
