@@ -103,7 +103,7 @@ apart are exactly those, so zones grew, and a captured one held 5% of the member
 
 ## Whole blocks and small networks
 
-No size of cluster has a mode of its own. Zones are used at every size, and [one search](../crates/protocol/src/leader/routing/layout.rs) decides how many heads there
+No size of cluster has a mode of its own. Zones are used at every size, and [one search](../crates/broadcast/src/leader/routing/layout.rs) decides how many heads there
 are and which zones have relays. Zones with relays everywhere had made `rough-links` much worse than no zones (a median p99 of 771 against 466 for 8 MB
 blocks), because a run of losses at one of five relays takes a fifth of a member's shreds. Charging a layout for the share that one sender carries, and more so under
 loss, lets the same formula serve small zones directly there, and through relays in `five-sites`.

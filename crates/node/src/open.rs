@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    BadCluster, Compute, EpochSpec, Identity, NodeKeys, Protocol, Time, WallOffset,
+    BadCluster, EpochSpec, Identity, NodeKeys, Protocol, Time, TreeCompute, WallOffset,
 };
 use kestrel_shred::PublicKey;
 use kestrel_store::{Reader, Store};
@@ -24,7 +24,7 @@ pub(crate) fn open(
     config: &Config,
     key: PublicKey,
     seed: u64,
-    compute: Arc<dyn Compute>,
+    compute: Arc<dyn TreeCompute>,
     read_clock: impl FnOnce() -> (Time, WallOffset),
 ) -> Result<Opened, StartError> {
     let slot_len = config.cluster.clock().slot_len;

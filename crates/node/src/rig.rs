@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{
-    Compute, Event, Greeting, Protocol, Query, Time, Transmit, WallOffset, Write,
+    Event, Greeting, Protocol, Query, Time, Transmit, TreeCompute, WallOffset, Write,
 };
 use kestrel_store::{Download, Reader, Store};
 use tokio::sync::watch;
@@ -114,7 +114,7 @@ pub struct SteppedNode {
     core: Core<Queues>,
     mailbox: Mailbox,
     store: Store,
-    compute: Arc<dyn Compute>,
+    compute: Arc<dyn TreeCompute>,
     reporter: Reporter,
     writes: Receiver<Write>,
     queries: Receiver<Query>,
@@ -134,7 +134,7 @@ impl SteppedNode {
     pub fn start(
         config: Config,
         seed: u64,
-        compute: Arc<dyn Compute>,
+        compute: Arc<dyn TreeCompute>,
         now: Time,
         wall: WallOffset,
     ) -> Result<(Node, Self), StartError> {

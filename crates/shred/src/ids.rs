@@ -161,3 +161,16 @@ impl fmt::Display for BlockRef {
         write!(f, "{}/{:.8}", self.slot, self.id)
     }
 }
+
+/// A completed block, without its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockInfo {
+    /// The block.
+    pub block: BlockRef,
+    /// Its parent; `None` for genesis.
+    pub parent: Option<BlockRef>,
+    /// Its length in bytes.
+    pub len: u32,
+    /// Who signed all its sets.
+    pub signer: PublicKey,
+}

@@ -46,7 +46,7 @@ pub use bare::{BareShred, Place, UnhashedBare};
 pub use coder::warm_up;
 pub use coding::{BadRule, CodingRule, MAX_SHREDS, PAYLOAD_BYTES, Payload, Shape};
 pub use header::{Conflict, Header, SignRequest, SignedHeader, VerifiedHeader};
-pub use ids::{BadHex, BlockId, BlockRef, ClusterId, PublicKey, SetId, Slot};
+pub use ids::{BadHex, BlockId, BlockInfo, BlockRef, ClusterId, PublicKey, SetId, Slot};
 pub use keys::{BadSignature, Secret, SecretKey, Signature};
 pub use lanes::{BadLanes, Lane, Lanes, PerLane};
 pub use malformed::Malformed;

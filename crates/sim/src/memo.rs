@@ -9,7 +9,8 @@ use std::sync::{Arc, OnceLock, RwLock};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    Cluster, Compute, NodeKeys, PairKey, RelayMap, RelayMapId, Uncached, ValidatorIndex, WaveTrees,
+    Cluster, Compute, NodeKeys, PairKey, RelayMap, RelayMapId, TreeCompute, Uncached,
+    ValidatorIndex, WaveTrees,
 };
 use kestrel_scenario::digest::Digest;
 use kestrel_shred::{
@@ -107,6 +108,21 @@ impl Meter {
     }
 }
 
+impl TreeCompute for Meter {
+    fn trees(
+        &self,
+        cluster: &Cluster,
+        slot: Slot,
+        id: RelayMapId,
+        map: &RelayMap,
+    ) -> Arc<WaveTrees> {
+        self.charge(rates::TREES, cluster.keys().len());
+        let leader = *cluster.key(cluster.leader(slot));
+        let key = (slot, cluster.epoch(slot).spec().first_slot, leader, id.get(), map.clone());
+        self.memo.trees.get(key, || Uncached.trees(cluster, slot, id, map))
+    }
+}
+
 impl Compute for Meter {
     fn verify(
         &self,
@@ -170,19 +186,6 @@ impl Compute for Meter {
         self.charge(rates::ENCODE, set.header().shape.total());
         let key = (set.header().id(), address(set.data()));
         self.memo.encoded.get(key, || (set.data().clone(), Uncached.encode(set))).1
-    }
-
-    fn trees(
-        &self,
-        cluster: &Cluster,
-        slot: Slot,
-        id: RelayMapId,
-        map: &RelayMap,
-    ) -> Arc<WaveTrees> {
-        self.charge(rates::TREES, cluster.keys().len());
-        let leader = *cluster.key(cluster.leader(slot));
-        let key = (slot, cluster.epoch(slot).spec().first_slot, leader, id.get(), map.clone());
-        self.memo.trees.get(key, || Uncached.trees(cluster, slot, id, map))
     }
 
     /// One stand-in key for every pair, which no simulated node takes advantage of. Every MAC is

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use kestrel_protocol::{
     Action, Body, Cluster, Compute, Identity, Message, NodeKeys, PairKey, Protocol, Query, Time,
-    Uncached, ValidatorIndex, Write, WriteFailed,
+    TreeCompute, Uncached, ValidatorIndex, Write, WriteFailed,
 };
 use kestrel_shred::{BlockRef, SignRequest};
 use kestrel_store::Store;
@@ -23,6 +23,8 @@ const MAX_HEARD: usize = 32;
 
 /// Computes the node's pair keys once, instead of for every input.
 struct CachedPairKeys;
+
+impl TreeCompute for CachedPairKeys {}
 
 impl Compute for CachedPairKeys {
     fn pair_keys(&self, _: &Cluster, _: &NodeKeys, peers: &[ValidatorIndex]) -> Arc<[PairKey]> {

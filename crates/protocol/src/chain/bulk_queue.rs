@@ -6,15 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kestrel_broadcast::ingest::assembly::Assembly;
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
 use kestrel_shred::{Set, SetId, Slot};
 
 use crate::chain::forks::Forks;
-use crate::ingest::assembly::Assembly;
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::io::storage::Write;
 use crate::repair::wants::Wants;
-use crate::time::{Time, ms};
 
 /// The most bytes of one [`Age`] that may wait. Repair stops at half of this, and the rest is for what it has asked for
 /// already. The store gets a quarter at a time, which is all that a live block can be queued behind.

@@ -12,15 +12,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use kestrel_shred::Slot;
+use kestrel_link::io::env::Env;
+use kestrel_link::schedule::Schedule;
+use kestrel_link::time::{CLOCK_TOLERANCE, SlotClock, Time, ms};
+use kestrel_shred::{BlockInfo, Slot};
 
 use crate::chain::forks::Forks;
 use crate::io::action::Event;
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
-use crate::io::storage::{BlockInfo, Recovered};
-use crate::schedule::Schedule;
-use crate::time::{CLOCK_TOLERANCE, SlotClock, Time, ms};
+use crate::io::actions::Outputs;
+use crate::io::storage::Recovered;
 
 /// After a long pause, the overdue slots are reported this many at a time.
 const REPORTS_PER_TICK: usize = 1024;

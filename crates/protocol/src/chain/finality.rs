@@ -6,17 +6,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kestrel_link::io::env::Env;
+use kestrel_link::time::Time;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace};
 use crate::chain::pruning::Pruning;
 use crate::chain::trail::{NamedRoot, Trail};
 use crate::io::action::Event;
-use crate::io::env::Env;
+use crate::io::actions::Outputs;
 use crate::io::errors::{RootError, RootStatus};
-use crate::io::outputs::Outputs;
 use crate::io::storage::{Write, WriteFailed};
-use crate::time::Time;
 
 /// The most roots that may wait for their blocks or for the disk. Beyond this the oldest is
 /// displaced, since writing a later root makes its ancestors durable too.

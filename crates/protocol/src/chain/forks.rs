@@ -10,9 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use kestrel_shred::{BlockId, BlockRef, Slot};
+use kestrel_shred::{BlockId, BlockInfo, BlockRef, Slot};
 
-use crate::io::storage::{BlockInfo, Dropped, Recovered};
+use crate::io::storage::{Dropped, Recovered};
 
 /// How many losers are remembered after the root has passed their slots. A read or write that was
 /// under way may still name one, and it must not be mistaken for a rooted block.

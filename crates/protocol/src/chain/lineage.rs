@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use kestrel_link::time::Time;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, first_of};
-use crate::time::Time;
 
 /// The most blocks in a lineage.
 const MAX_BLOCKS: usize = 4096;

@@ -8,12 +8,12 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::io::storage::{Dropped, Write, WriteFailed};
-use crate::time::{Time, ms};
 
 /// The pause after a batch is this multiple of the time that the batch took, up to `LONGEST_PAUSE`.
 const PAUSE_FACTOR: u32 = 8;

@@ -7,12 +7,12 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
+use kestrel_link::cluster::MAX_WAITING_EPOCHS;
+use kestrel_link::cluster::epoch::EpochSpec;
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::cluster::MAX_WAITING_EPOCHS;
-use crate::cluster::epoch::EpochSpec;
 use crate::io::action::Event;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::io::storage::{Dropped, Instructions, Recovered, Write, WriteFailed};
 
 pub(crate) struct Records {

@@ -12,11 +12,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kestrel_link::time::{Time, ms};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace};
 use crate::chain::lineage::{End, Entry, Lineage, Traced};
-use crate::time::{Time, ms};
 
 /// The oldest this many blocks are traced and fetched at once.
 const WINDOW_BLOCKS: usize = 64;

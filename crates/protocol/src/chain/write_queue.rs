@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
 use kestrel_shred::{PublicKey, Set, SetId, Slot};
 
 use crate::chain::bulk_queue::BulkQueue;
 use crate::io::action::Event;
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::io::storage::{Write, WriteFailed};
-use crate::time::{Time, ms};
 
 /// The most block bytes that may wait for the disk. Further sets are dropped, and fetched again
 /// later. If two of the largest blocks are more than this, those may wait.

@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use kestrel_link::io::compute::Compute;
 use kestrel_shred::{EquivocationProof, Half, Shred, SignedHeader, Slot, Witness};
 
 use crate::equivocation::leaders::StoredLeader;
-use crate::io::compute::Compute;
 use crate::io::storage::StoreReader;
 
 /// How the versions of a slot compare. Only those of one signer can conflict.

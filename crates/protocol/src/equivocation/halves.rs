@@ -5,13 +5,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::packet::{Body, Route};
+use kestrel_link::wire::shown::Shown;
 use kestrel_shred::{EquivocationProof, Half, SetId, Shred, SignedHeader};
-
-use crate::cluster::epoch::ValidatorIndex;
-use crate::time::{Time, ms};
-use crate::wire::message::Message;
-use crate::wire::packet::{Body, Route};
-use crate::wire::shown::Shown;
 
 /// How many parts one peer may have waiting for the rest of their proofs, and for how long.
 const PARTS_PER_PEER: usize = 8;

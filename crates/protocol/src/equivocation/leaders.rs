@@ -4,9 +4,9 @@
 //! or else from what the client has said: an opening, or an epoch whose end is known. The store has a note
 //! of that word, which outlives the opening and the epoch.
 
+use kestrel_link::cluster::Cluster;
 use kestrel_shred::{EquivocationProof, PublicKey, Slot};
 
-use crate::cluster::Cluster;
 use crate::io::action::Event;
 use crate::io::storage::{RootedSigner, StoreReader, Unreadable};
 

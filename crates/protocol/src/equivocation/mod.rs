@@ -24,21 +24,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::rate_limiter::RateLimiter;
+use kestrel_link::signature_budget::SignatureBudget;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::PROOF_SLOTS_PER_MESSAGE;
 use kestrel_shred::{EquivocationProof, PublicKey, Slot};
 
-use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::leaders::HeldProof;
 use crate::io::action::Event;
-use crate::io::counters::Counter;
-use crate::io::env::Env;
-use crate::io::outcome::DropReason;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::io::query::{Lookup, Query};
 use crate::io::storage::{Write, WriteFailed};
-use crate::rate_limiter::RateLimiter;
-use crate::signature_budget::SignatureBudget;
-use crate::time::{Time, ms};
-use crate::wire::message::PROOF_SLOTS_PER_MESSAGE;
 
 /// A new proof is pushed to this many random peers. With 15% loss and a tenth of the nodes down,
 /// the pushes miss one node in a million.
@@ -409,8 +409,8 @@ impl Equivocations {
 }
 
 fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex> {
-    if let Some(upstreams) = &out.upstreams {
-        return out.rng.choose_multiple(upstreams.iter().copied(), count);
+    if let Some(upstreams) = out.upstreams.clone() {
+        return out.rng.choose_multiple(upstreams, count);
     }
     let members = env.cluster.epoch_at(env.now).members().iter().map(|member| member.index);
     out.rng.choose_multiple(members.filter(|&peer| Some(peer) != env.me), count)

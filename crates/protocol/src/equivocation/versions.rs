@@ -12,17 +12,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use kestrel_link::io::env::Env;
+use kestrel_link::time::ms;
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::packet::Body;
+use kestrel_link::wire::shown::{SHOWN_PER_MESSAGE, Shown};
 use kestrel_shred::{BlockRef, Shred, SignedHeader, Slot};
 
 use crate::equivocation::some_peers;
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::io::query::{Lookup, Query};
 use crate::io::storage::KEPT_WITNESSES;
-use crate::time::ms;
-use crate::wire::message::Message;
-use crate::wire::packet::Body;
-use crate::wire::shown::{SHOWN_PER_MESSAGE, Shown};
 
 /// How many peers a version is shown to. One that every node shows on reaches 98% of them.
 pub(crate) const SHOWN_TO: usize = 4;

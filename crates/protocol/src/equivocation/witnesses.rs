@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use kestrel_shred::{Slot, Witness};
 
 use crate::io::action::Event;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::io::storage::{Write, WriteFailed};
 
 /// The most witnesses that wait in memory for a disk that is stalled or full: those of 130 blocks of 8 MB.

@@ -12,19 +12,20 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use kestrel_link::cluster::auth::PathKeys;
+use kestrel_link::cluster::guests::{Guest, Precedence, Serials};
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::io::outputs::IP_UDP_BYTES;
+use kestrel_link::rate_limiter::RateLimiter;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::greeting::Greeting;
+use kestrel_link::wire::packet::PairKey;
 use kestrel_shred::PublicKey;
 
-use crate::cluster::auth::PathKeys;
-use crate::cluster::guests::{Guest, Precedence, Serials};
 use crate::follow::Secrets;
 use crate::follow::leases::Leases;
-use crate::io::env::Env;
-use crate::io::outcome::DropReason;
-use crate::io::outputs::{IP_UDP_BYTES, Outputs};
-use crate::rate_limiter::RateLimiter;
-use crate::time::{Time, ms};
-use crate::wire::greeting::Greeting;
-use crate::wire::packet::PairKey;
+use crate::io::actions::Outputs;
 
 /// A cookie is good in the period in which it was made, and in the next.
 const COOKIE_PERIOD: Duration = ms(2000);

@@ -8,15 +8,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::IP_UDP_BYTES;
+use kestrel_link::rate_limiter::{Rate, RateLimiter};
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 use kestrel_shred::{CodedSet, Shape};
 
-use crate::cluster::epoch::ValidatorIndex;
-use crate::io::counters::Counter;
-use crate::io::env::Env;
-use crate::io::outputs::{IP_UDP_BYTES, Outputs};
-use crate::rate_limiter::{Rate, RateLimiter};
-use crate::time::{Time, ms};
-use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
+use crate::io::actions::Outputs;
 
 /// The margin for bad luck, in standard deviations. A set that falls short makes a whole subtree wait for
 /// its repair, so the margin is wider than a first wave's.

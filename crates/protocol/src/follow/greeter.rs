@@ -11,19 +11,19 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use kestrel_link::cluster::auth::PathKeys;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::cluster::guests::{Guest, Precedence, Serials};
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::policy::LONGEST_ROUND_TRIP;
+use kestrel_link::time::Time;
+use kestrel_link::wire::greeting::Greeting;
 use kestrel_shred::PublicKey;
 
-use crate::cluster::auth::PathKeys;
-use crate::cluster::epoch::ValidatorIndex;
-use crate::cluster::guests::{Guest, Precedence, Serials};
 use crate::follow::Secrets;
 use crate::follow::leases::GUEST_LEASE;
-use crate::io::env::Env;
-use crate::io::outcome::DropReason;
-use crate::io::outputs::Outputs;
-use crate::policy::LONGEST_ROUND_TRIP;
-use crate::time::Time;
-use crate::wire::greeting::Greeting;
+use crate::io::actions::Outputs;
 
 /// How long a `Hello` waits for cookies.
 const PATIENCE: Duration = LONGEST_ROUND_TRIP;

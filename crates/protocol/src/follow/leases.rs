@@ -7,18 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::cluster::guests::Guests;
+use kestrel_link::io::env::Env;
+use kestrel_link::peer_table::{Contact, GuestRow};
+use kestrel_link::rate_limiter::Rate;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::lease::{FeedPlace, Follow, Offer};
 use kestrel_shred::{CodedSet, PublicKey};
 
-use crate::cluster::epoch::ValidatorIndex;
-use crate::cluster::guests::Guests;
 use crate::follow::feed::{self, Feed};
 use crate::follow::{FeedPolicy, Secrets};
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
-use crate::peer_table::{Contact, GuestRow};
-use crate::rate_limiter::Rate;
-use crate::time::{Time, ms};
-use crate::wire::lease::{FeedPlace, Follow, Offer};
+use crate::io::actions::Outputs;
 
 /// A feed stops this long after the last fresh echo.
 const FEED_LEASE: Duration = ms(1000);

@@ -35,6 +35,13 @@ pub(crate) mod upstreams;
 use std::hash::{Hash, Hasher};
 use std::net::SocketAddr;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::wire::greeting::{Greeting, GreetingStep};
+use kestrel_link::wire::lease::{Follow, MAX_DEPTH};
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::packet::PairKey;
 use kestrel_shred::{PublicKey, Secret, SecretKey};
 use siphasher::sip::SipHasher24;
 
@@ -44,15 +51,8 @@ use self::leases::Leases;
 use self::stand_ins::StandIns;
 use self::trust::Trust;
 use self::upstreams::Upstreams;
-use crate::cluster::epoch::ValidatorIndex;
-use crate::io::env::Env;
-use crate::io::outcome::DropReason;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::repair::search::Sought;
-use crate::wire::greeting::{Greeting, GreetingStep};
-use crate::wire::lease::{Follow, MAX_DEPTH};
-use crate::wire::nonce::Nonce;
-use crate::wire::packet::PairKey;
 
 /// Whom a node feeds. The default is nobody.
 ///

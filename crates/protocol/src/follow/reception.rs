@@ -4,13 +4,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use kestrel_broadcast::policy::WAVES_END_AFTER;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{Header, Slot};
-
-use crate::cluster::epoch::ValidatorIndex;
-use crate::io::env::Env;
-use crate::policy::WAVES_END_AFTER;
-use crate::time::{Time, ms};
-use crate::wire::shred_bitmap::ShredBitmap;
 
 /// A set's shreds are counted for this long after the first, since they may be reordered or held up.
 const COUNTING_TIME: Duration = ms(300);

@@ -13,13 +13,14 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
+
 use crate::follow::Secrets;
 use crate::follow::greeter::{Destination, Greeter};
 use crate::follow::upstreams::Upstreams;
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::repair::search::Sought;
-use crate::time::{Time, ms};
 
 /// A source address may be forged. So it is sent this many `Hello`s until it answers. After that the pause
 /// before each is twice the last, which adds at most 32 more, and never shuts out a peer that was only down (T4).

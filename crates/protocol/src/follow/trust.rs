@@ -6,16 +6,16 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::{EpochSpec, ValidatorIndex};
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::trust::{AskEpoch, EpochName, EpochPart};
 use kestrel_shred::BlockRef;
 
-use crate::cluster::epoch::{EpochSpec, ValidatorIndex};
-use crate::io::env::Env;
-use crate::io::outcome::DropReason;
-use crate::io::outputs::Outputs;
-use crate::time::{Time, ms};
-use crate::wire::message::Message;
-use crate::wire::nonce::Nonce;
-use crate::wire::trust::{AskEpoch, EpochName, EpochPart};
+use crate::io::actions::Outputs;
 
 /// How often each trusted upstream is asked. Each tier of followers hears of a root up to this much later.
 const PERIOD: Duration = ms(100);

@@ -11,23 +11,23 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::cluster::guests::Guests;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::peer_table::{Contact, GuestRow};
+use kestrel_link::policy::{LONGEST_ROUND_TRIP, LONGEST_RUN_OF_LOSSES, UNKNOWN_ROUND_TRIP};
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::lease::{FeedPlace, Follow, Offer};
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::{PublicKey, Slot};
 
-use crate::cluster::epoch::ValidatorIndex;
-use crate::cluster::guests::Guests;
 use crate::follow::Secrets;
 use crate::follow::greeter::{Destination, Greeter};
 use crate::follow::reception::Reception;
-use crate::io::counters::Counter;
-use crate::io::env::Env;
-use crate::io::outcome::DropReason;
-use crate::io::outputs::Outputs;
-use crate::peer_table::{Contact, GuestRow};
-use crate::policy::{LONGEST_ROUND_TRIP, LONGEST_RUN_OF_LOSSES, UNKNOWN_ROUND_TRIP};
-use crate::time::{Time, ms};
-use crate::wire::lease::{FeedPlace, Follow, Offer};
-use crate::wire::message::Message;
-use crate::wire::nonce::Nonce;
+use crate::io::actions::Outputs;
 
 /// How often an upstream is asked, and how often if it is only a standby of a node that is well fed.
 const PERIOD: Duration = ms(100);

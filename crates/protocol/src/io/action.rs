@@ -1,27 +1,13 @@
 //! What the protocol asks of its driver, and what it tells its client.
 
-use kestrel_shred::{BlockRef, EquivocationProof, SetId, SignRequest, Slot};
+use kestrel_broadcast::leader::errors::PublishError;
+use kestrel_broadcast::tree::summary::FirstWaveSummary;
+use kestrel_shred::{BlockInfo, BlockRef, EquivocationProof, SetId, SignRequest, Slot};
 
-use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::leaders::HeldProof;
-use crate::io::errors::{NotCurrent, NotReady, PublishError};
+use crate::io::errors::{NotCurrent, NotReady};
 use crate::io::query::Query;
-use crate::io::storage::{BlockInfo, Dropped, Write};
-use crate::tree::summary::FirstWaveSummary;
-use crate::wire::packet::Packet;
-
-/// A packet to send now. The protocol has already paced it.
-#[derive(Clone, Debug)]
-pub struct Transmit {
-    /// The receiver; [`Cluster::address`](crate::Cluster::address) says where a member is, and
-    /// [`Protocol::guest_address`](crate::Protocol::guest_address) where a guest is.
-    pub to: ValidatorIndex,
-    /// The datagram.
-    pub packet: Packet,
-    /// Whether the packet is one of many that fell due at once. If packets have to queue, bulk
-    /// packets should wait for the others.
-    pub is_bulk: bool,
-}
+use crate::io::storage::{Dropped, Write};
 
 /// Something that the driver must do, other than sending a packet.
 #[derive(Debug)]

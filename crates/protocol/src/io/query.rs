@@ -3,23 +3,23 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::cluster::guests::Precedence;
+use kestrel_link::io::compute::Compute;
+use kestrel_link::wire::message::{HEADERS_PER_MESSAGE, Message};
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::packet::{Body, Route};
+use kestrel_link::wire::shown::Shown;
+use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
     BlockRef, CodedSet, EquivocationProof, Half, Header, PublicKey, SetId, Shred, SignedHeader,
     Slot, Witness,
 };
 
-use crate::cluster::epoch::ValidatorIndex;
-use crate::cluster::guests::Precedence;
 use crate::equivocation::comparison::{Comparison, SlotEvidence};
 use crate::equivocation::halves;
 use crate::equivocation::leaders::StoredLeader;
-use crate::io::compute::Compute;
 use crate::io::storage::StoreReader;
-use crate::wire::message::{HEADERS_PER_MESSAGE, Message};
-use crate::wire::nonce::Nonce;
-use crate::wire::packet::{Body, Route};
-use crate::wire::shown::Shown;
-use crate::wire::shred_bitmap::ShredBitmap;
 
 /// The most headers in the answer to one request: enough for the largest block.
 pub(crate) const HEADERS_PER_ANSWER: usize = 24 * HEADERS_PER_MESSAGE;

@@ -1,25 +1,13 @@
 //! The contract between the protocol and the store that keeps its blocks.
 //! `kestrel_testkit::store_contract` checks every implementation against it.
 
+use kestrel_link::cluster::epoch::{EpochDigest, EpochSpec};
 use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot, Witness,
+    BlockId, BlockInfo, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot,
+    Witness,
 };
 
-use crate::cluster::epoch::{EpochDigest, EpochSpec};
 use crate::led_slots::LedSlots;
-
-/// A completed block, without its bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BlockInfo {
-    /// The block.
-    pub block: BlockRef,
-    /// Its parent; `None` for genesis.
-    pub parent: Option<BlockRef>,
-    /// Its length in bytes.
-    pub len: u32,
-    /// Who signed all its sets.
-    pub signer: PublicKey,
-}
 
 /// What the client has told the node, and a restart must not undo.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

@@ -32,8 +32,29 @@ use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kestrel_broadcast::feedback::Feedback;
+use kestrel_broadcast::ingest::Ingest;
+use kestrel_broadcast::leader::Leader;
+use kestrel_broadcast::leader::errors::{PublishError, SignerFault};
+use kestrel_broadcast::partners::Partners;
+use kestrel_broadcast::relay::Relay;
+use kestrel_broadcast::relay::maps::RelayMaps;
+use kestrel_broadcast::tree::compute::TreeCompute;
+use kestrel_broadcast::tree::pace;
+use kestrel_broadcast::tree::summary::FirstWaveSummary;
+use kestrel_link::cluster::Cluster;
+use kestrel_link::cluster::auth::{Authenticator, NodeKeys};
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counters;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Transmit;
+use kestrel_link::paths::Paths;
+use kestrel_link::peers::Peers;
+use kestrel_link::signature_budget::SignatureBudget;
+use kestrel_link::time::{SlotClock, Time};
+use kestrel_link::wire::freshness::Freshness;
 use kestrel_shred::{
-    BlockId, BlockRef, PublicKey, Secret, SecretKey, SignRequest, Slot, VerifiedHeader,
+    BlockId, BlockInfo, BlockRef, PublicKey, Secret, SecretKey, SignRequest, Slot, VerifiedHeader,
 };
 
 use crate::chain::deadlines::Deadlines;
@@ -41,40 +62,21 @@ use crate::chain::finality::Finality;
 use crate::chain::forks::{Forks, Trace};
 use crate::chain::records::Records;
 use crate::chain::write_queue::WriteQueue;
-use crate::cluster::Cluster;
-use crate::cluster::auth::{Authenticator, NodeKeys};
-use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
 use crate::equivocation::halves::Halves;
 use crate::equivocation::versions::Versions;
 use crate::equivocation::witnesses::WitnessLog;
-use crate::feedback::Feedback;
 use crate::follow::{Following, Secrets};
-use crate::ingest::Ingest;
-use crate::io::action::{Action, Transmit};
-use crate::io::compute::Compute;
-use crate::io::counters::Counters;
-use crate::io::env::Env;
-use crate::io::errors::{PublishError, SignerFault, StartError};
-use crate::io::outputs::Outputs;
-use crate::io::storage::{BlockInfo, Dropped, Recovered};
-use crate::leader::Leader;
+use crate::io::action::Action;
+use crate::io::actions::Outputs;
+use crate::io::errors::StartError;
+use crate::io::storage::{Dropped, Recovered, Write};
 use crate::led_slots::LedSlots;
-use crate::partners::Partners;
-use crate::paths::Paths;
-use crate::peers::Peers;
 use crate::readiness::Readiness;
-use crate::relay::Relay;
-use crate::relay::maps::RelayMaps;
 use crate::repair::Repair;
 use crate::repair::server::Server;
 use crate::repair::status::StatusPoller;
 use crate::repair::wants::Reason;
-use crate::signature_budget::SignatureBudget;
-use crate::time::{SlotClock, Time};
-use crate::tree::pace;
-use crate::tree::summary::FirstWaveSummary;
-use crate::wire::freshness::Freshness;
 
 /// A node's keys, and the seed of its random choices.
 #[derive(Clone, Debug)]
@@ -150,7 +152,7 @@ impl Protocol {
         mut cluster: Arc<Cluster>,
         identity: Identity,
         mut recovered: Recovered,
-        compute: Arc<dyn Compute>,
+        compute: Arc<dyn TreeCompute>,
         now: Time,
     ) -> Result<Self, StartError> {
         let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
@@ -173,8 +175,8 @@ impl Protocol {
         let material = [keys.transport_key.seed().as_slice(), &seed.to_le_bytes()];
         let secret = Secret::derive("kestrel turbine v3 probe challenges", &material);
         let peers = Peers::new(secret, &cluster, now);
-        let mut out = Outputs::new(now, auth, peers, seed);
-        let env = Env::new(now, cluster, keys.key, compute);
+        let mut out = Outputs::new(kestrel_link::io::outputs::Outputs::new(now, auth, peers, seed));
+        let env = Env::new(now, cluster, keys.key, compute.clone());
         let mut this = Self {
             server: Server::default(),
             freshness: Freshness::new(&env, out.peers.process_clock(now), holds_blocks),
@@ -187,8 +189,8 @@ impl Protocol {
             has_floor: false,
             unstored: Vec::new(),
             clock_at_start: *env.cluster.clock(),
-            relay_maps: RelayMaps::default(),
-            relay: Relay::default(),
+            relay_maps: RelayMaps::new(compute.clone()),
+            relay: Relay::new(compute),
             ingest: Ingest::default(),
             feedback: Feedback::default(),
             partners: Partners::default(),
@@ -204,7 +206,7 @@ impl Protocol {
             halves: Halves::default(),
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
-            paths: Paths::new(),
+            paths: Paths::default(),
             readiness: Readiness::new(&env),
             sweep_at: now,
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
@@ -305,7 +307,10 @@ impl Protocol {
         } else {
             self.check_signing_floor(slot)?;
             self.note_block_begun(slot, true);
-            self.leader.begin(&self.env, &mut self.out, slot, parent)?;
+            let begun = self.leader.begin(&self.env, &mut self.out, slot, parent);
+            self.pass_on_notices();
+            begun?;
+            self.out.write(Write::Lead(slot));
             self.write_queue.note_lead(self.env.now);
             self.env.expect_blocks();
             self.feedback.probing.note_slot(&self.env, slot);
@@ -340,7 +345,10 @@ impl Protocol {
         answer: Result<VerifiedHeader, SignerFault>,
     ) {
         self.advance_to(now);
-        if self.leader.handle_signature(&self.env, &mut self.out, &request.header, answer) {
+        let is_signed =
+            self.leader.handle_signature(&self.env, &mut self.out, &request.header, answer);
+        self.pass_on_notices();
+        if is_signed {
             self.tick(now);
         }
     }
@@ -458,7 +466,7 @@ impl Protocol {
 
     /// The first wave of the latest slot that this node has led, or has rebuilt a set of.
     pub fn latest_first_wave(&self) -> Option<&FirstWaveSummary> {
-        self.out.latest_first_wave()
+        self.relay_maps.record.latest_first_wave()
     }
 
     /// The protocol's counters.

@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
+use kestrel_link::schedule::Schedule;
+use kestrel_link::time::{CLOCK_TOLERANCE, Time, WallOffset, ms};
 use kestrel_shred::Slot;
 
 use crate::protocol::Protocol;
-use crate::schedule::Schedule;
-use crate::time::{CLOCK_TOLERANCE, Time, WallOffset, ms};
 
 /// After the clock is set back by up to this much, a node waits out the slots that come round again
 /// from before its start. A longer wait would idle a node that had merely booted on a fast clock.
@@ -28,6 +28,7 @@ impl Protocol {
         self.env.set_wall_offset(wall);
         self.follow_running_epoch();
         self.leader.follow_clock(&self.env, &mut self.out);
+        self.pass_on_notices();
         self.feedback.probing.reschedule(&self.env);
         self.deadlines.follow_clock(&self.env, &mut self.out, &self.forks, last_ran);
         self.repair.follow_clock(now);

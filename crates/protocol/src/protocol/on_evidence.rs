@@ -3,19 +3,19 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::packet::{Body, Route};
+use kestrel_link::wire::shown::Shown;
 use kestrel_shred::{BlockRef, EquivocationProof, Half, SetId, Shred, SignedHeader, Slot, Witness};
 
-use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Source;
 use crate::equivocation::comparison::Comparison;
 use crate::equivocation::leaders::StoredLeader;
 use crate::equivocation::versions::{SHOWN_TO, show, show_headers};
-use crate::io::outcome::DropReason;
 use crate::io::query::{Lookup, Query};
 use crate::protocol::Protocol;
-use crate::wire::message::Message;
-use crate::wire::packet::{Body, Route};
-use crate::wire::shown::Shown;
 
 /// Comparing what peers send.
 impl Protocol {

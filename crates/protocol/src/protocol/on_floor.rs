@@ -4,11 +4,11 @@
 //! So it signs nothing until its client has said which slots are unused. What the disk records and what
 //! the clock shows can then only rule out more.
 
+use kestrel_broadcast::leader::errors::PublishError;
+use kestrel_link::schedule::ScheduleKind;
 use kestrel_shred::Slot;
 
 use super::Protocol;
-use crate::io::errors::PublishError;
-use crate::schedule::ScheduleKind;
 
 impl Protocol {
     /// Takes the client's word that this validator has never signed `lowest` or any later slot, and
@@ -21,7 +21,8 @@ impl Protocol {
         if lowest > stored.unwrap_or_default() {
             *stored = Some(lowest);
         }
-        self.leader.raise_floor(&mut self.out, lowest);
+        self.leader.raise_floor(lowest);
+        self.pass_on_notices();
         self.records.write_next(&mut self.out);
     }
 

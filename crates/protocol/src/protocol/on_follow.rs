@@ -3,18 +3,18 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::rate_limiter::Rate;
+use kestrel_link::time::Time;
+use kestrel_link::wire::greeting::Greeting;
+use kestrel_link::wire::message::Flow;
+use kestrel_link::wire::message::{Message, Request};
+use kestrel_link::wire::packet::{Body, Route};
 use kestrel_shred::{CodedSet, PublicKey, Shred, Slot};
 
-use crate::cluster::epoch::ValidatorIndex;
 use crate::follow::{FeedPolicy, FeedStatus};
-use crate::io::counters::Counter;
 use crate::protocol::Protocol;
-use crate::rate_limiter::Rate;
-use crate::time::Time;
-use crate::wire::greeting::Greeting;
-use crate::wire::message::Flow;
-use crate::wire::message::{Message, Request};
-use crate::wire::packet::{Body, Route};
 
 impl Protocol {
     /// Names an upstream, through which the node follows whenever no running epoch lists it, or it hears from

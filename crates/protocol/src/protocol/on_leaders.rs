@@ -8,16 +8,16 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::{PublicKey, Slot};
+use kestrel_link::cluster::epoch::EpochSpec;
+use kestrel_link::cluster::{BadCluster, Cluster};
+use kestrel_link::schedule::openings::nearby;
+use kestrel_link::time::Time;
+use kestrel_shred::{BlockInfo, PublicKey, Slot};
 
-use crate::cluster::epoch::EpochSpec;
-use crate::cluster::{BadCluster, Cluster};
 use crate::io::errors::OpenError;
-use crate::io::storage::{BlockInfo, Dropped};
+use crate::io::storage::Dropped;
 use crate::protocol::Protocol;
 use crate::repair::walk::Cover;
-use crate::schedule::openings::nearby;
-use crate::time::Time;
 
 impl Protocol {
     /// Puts a validator set in force or extends a known one, unless the rooted chain contradicts it.
@@ -116,6 +116,7 @@ impl Protocol {
             self.env.set_cluster(Arc::new(self.env.cluster.keeping_epochs_from(needed_from)));
             self.forget_waves(|slot| slot < needed_from);
             self.leader.forget_before(&self.env, &mut self.out, needed_from);
+            self.pass_on_notices();
             self.records.forget_epochs_before(needed_from);
         }
         let departed = self.env.cluster.departed(now).filter(|&peer| Some(peer) != self.env.me);
@@ -214,7 +215,7 @@ impl Protocol {
         let unfinished = assembly.slots().filter(|&slot| slots.contains(&slot) && is_usurped(slot));
         let emptied = BTreeSet::from_iter(unfinished.chain(blocks.iter().map(|it| it.block.slot)));
 
-        self.ingest.assembly.forget(&mut self.out, |slot| emptied.contains(&slot));
+        self.out.discard(self.ingest.assembly.forget(|slot| emptied.contains(&slot)));
         if !blocks.is_empty() {
             self.void_blocks(&blocks);
         }

@@ -1,11 +1,12 @@
-//! Feeding the [gauge](crate::gauge), and what a node tells its client of the network's capacity.
+//! Feeding the [gauge](kestrel_link::gauge), and what a node tells its client of the network's capacity.
 
-use crate::leader::links::Links;
-use crate::policy::LEAST_SHARE_OF_DECLARED;
+use kestrel_broadcast::leader::links::Links;
+use kestrel_broadcast::tree::pace;
+use kestrel_link::policy::LEAST_SHARE_OF_DECLARED;
+use kestrel_link::time::Time;
+use kestrel_link::wire::message::{Message, Probe};
+
 use crate::protocol::Protocol;
-use crate::time::Time;
-use crate::tree::pace;
-use crate::wire::message::{Message, Probe};
 
 impl Protocol {
     /// Says that the socket or the queue for sending has dropped packets since the last call, for want of room.

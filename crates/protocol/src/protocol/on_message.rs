@@ -1,19 +1,19 @@
 //! The way of an authentic message to the part that it is for, and of the store's answers to peers.
 
+use kestrel_broadcast::ingest::Ingest;
+use kestrel_broadcast::ingest::parked::Awaited;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::{Digests, Message, Probe, Request};
+use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::BlockRef;
 
-use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Source;
-use crate::ingest::Ingest;
-use crate::ingest::parked::Awaited;
-use crate::io::outcome::DropReason;
 use crate::io::query::{Answer, Found};
 use crate::protocol::Protocol;
 use crate::repair::server::Servable;
 use crate::repair::wants::Reason;
-use crate::time::{Time, ms};
-use crate::wire::message::{Digests, Message, Probe, Request};
-use crate::wire::nonce::Nonce;
 
 /// How long repair tries to fetch a block that only a peer's tip has named.
 const HINT_LIFETIME: std::time::Duration = ms(5000);
@@ -45,7 +45,8 @@ impl Protocol {
                 if challenge == out.peers.gauge_challenge(from, nonce) =>
             {
                 let limit = report.filter(|_| env.is_new()).and_then(|it| it.carries.rate());
-                out.gauge.note_answer(nonce, out.peers.queueing(env.now, from, nonce), limit);
+                let queueing = out.peers.queueing(env.now, from, nonce);
+                out.gauge.note_answer(nonce, queueing, limit);
             }
             Message::Alive(nonce, challenge, report) => {
                 let has_stake =

@@ -7,25 +7,25 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use kestrel_broadcast::ingest::Standing;
+use kestrel_broadcast::ingest::assembly::BareOutcome;
+use kestrel_broadcast::ingest::parked::Awaited;
+use kestrel_broadcast::ingest::partial_set::InsertOutcome;
+use kestrel_broadcast::ingest::unopened::Kept;
+use kestrel_broadcast::policy::WAVES_END_AFTER;
+use kestrel_broadcast::relay::UnknownMap;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::outcome::{Accepted, DropReason};
+use kestrel_link::time::Time;
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::packet::{Batch, Body, Packet, Route, UnhashedBarePacket, UnhashedPacket};
 use kestrel_shred::{BlockRef, CodedSet, Shred, SignedHeader, Slot, Unhashed, VerifiedShred};
 
-use crate::cluster::epoch::ValidatorIndex;
-use crate::ingest::Standing;
-use crate::ingest::assembly::BareOutcome;
-use crate::ingest::parked::Awaited;
-use crate::ingest::partial_set::InsertOutcome;
-use crate::ingest::unopened::Kept;
 use crate::io::action::Event;
-use crate::io::counters::Counter;
-use crate::io::outcome::{Accepted, DropReason};
-use crate::policy::WAVES_END_AFTER;
 use crate::protocol::Protocol;
-use crate::relay::UnknownMap;
 use crate::repair::walk::{Cover, MAX_VERSIONS};
 use crate::repair::wants::Reason;
-use crate::time::Time;
-use crate::wire::message::Message;
-use crate::wire::packet::{Batch, Body, Packet, Route, UnhashedBarePacket, UnhashedPacket};
 
 type Outcome = Result<Accepted, DropReason>;
 
@@ -360,8 +360,8 @@ impl Protocol {
             self.partners.pushes.keep(env, coded);
         }
         let first_wave = self.relay.first_wave_id(env, &mut self.relay_maps, header.slot);
-        if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave) {
-            out.note_first_wave(env, trees);
+        if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave).cloned() {
+            self.relay_maps.record.note_first_wave(env, &trees);
         }
         self.feedback.acks.note_set(env, &self.ingest.assembly, header.slot);
     }

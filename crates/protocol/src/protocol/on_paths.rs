@@ -1,6 +1,7 @@
 //! The calls that concern the width of the paths to peers.
 
-use crate::paths::report::PathReport;
+use kestrel_link::paths::report::PathReport;
+
 use crate::protocol::Protocol;
 
 impl Protocol {

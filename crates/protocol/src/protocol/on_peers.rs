@@ -7,10 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::cluster::Cluster;
-use crate::cluster::epoch::ValidatorIndex;
+use kestrel_link::cluster::Cluster;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::time::{Time, ms};
+
 use crate::protocol::Protocol;
-use crate::time::{Time, ms};
 
 /// A released index rests for the length of a slot and this long. That outlasts any broadcast whose
 /// trees have its holder, and any packet that waits in the driver.
@@ -78,6 +79,7 @@ impl Protocol {
     /// index gets another holder, or its holder another transport key.
     pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.out.forget_peer(peer);
+        self.relay_maps.record.forget_peer(peer);
         self.signatures.forget_peer(peer);
         self.relay.forget_peer(peer);
         self.ingest.forget_peer(peer);

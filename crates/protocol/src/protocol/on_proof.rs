@@ -2,16 +2,16 @@
 
 use std::ops::RangeInclusive;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::time::Time;
 use kestrel_shred::{EquivocationProof, PublicKey, Slot};
 
-use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::leaders::{HeldProof, StoredLeader};
 use crate::equivocation::{Accusation, OLD_AFTER, Source};
-use crate::io::outcome::DropReason;
 use crate::io::query::{Lookup, Query};
 use crate::io::storage::Unreadable;
 use crate::protocol::Protocol;
-use crate::time::Time;
 
 /// A start asks the store about this many slots at a time, so that other queries can come between.
 const LEADERS_PER_QUERY: usize = 256;

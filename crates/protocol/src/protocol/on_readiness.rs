@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use kestrel_link::time::Time;
+
 use crate::io::errors::{NotCurrent, NotReady};
 use crate::protocol::Protocol;
-use crate::time::Time;
 
 impl Protocol {
     /// Whether the node is ready, or else why not. It is ready once its client has named the root since it started,

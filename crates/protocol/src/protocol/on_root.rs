@@ -1,15 +1,15 @@
 //! The calls that name a block: rooting it, starting the chain at it, fetching it and waiting for it.
 //! Filling in the blocks before the start is here too (D7).
 
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_link::time::Time;
+use kestrel_shred::{BlockInfo, BlockRef, Slot};
 
 use crate::io::action::Event;
 use crate::io::errors::{RootError, RootStatus};
-use crate::io::storage::{BlockInfo, Write};
+use crate::io::storage::Write;
 use crate::protocol::Protocol;
 use crate::readiness::named_roots::Dated;
 use crate::repair::wants::Reason;
-use crate::time::Time;
 
 /// What is known of a block that is named as a root.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -223,7 +223,7 @@ impl Protocol {
                 self.out.write(Write::Extend(parent));
             }
         } else if is_asked && self.repair.want(parent, Reason::Fill) {
-            self.ingest.assembly.forget(&mut self.out, |slot| slot == parent.slot);
+            self.out.discard(self.ingest.assembly.forget(|slot| slot == parent.slot));
             self.repair.schedule_round(self.env.now);
         }
     }

@@ -1,18 +1,18 @@
 //! A trusted upstream in the place of a consensus client: what an upstream tells, and what its follower takes (F8).
 
-use kestrel_shred::{BlockRef, PublicKey, Slot};
-
-use crate::cluster::BadCluster;
-use crate::cluster::epoch::{EpochSpec, ValidatorIndex};
-use crate::io::outcome::DropReason;
-use crate::protocol::Protocol;
-use crate::protocol::on_root::Naming;
-use crate::time::Time;
-use crate::wire::message::Message;
-use crate::wire::nonce::Nonce;
-use crate::wire::trust::{
+use kestrel_link::cluster::BadCluster;
+use kestrel_link::cluster::epoch::{EpochSpec, ValidatorIndex};
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::time::Time;
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::trust::{
     AskEpoch, Decided, EPOCHS_PER_MESSAGE, EpochName, EpochPart, UpstreamRoot,
 };
+use kestrel_shred::{BlockRef, PublicKey, Slot};
+
+use crate::protocol::Protocol;
+use crate::protocol::on_root::Naming;
 
 /// This many parts of an epoch take as much of a follower's budget as one probe.
 const PARTS_PER_PROBE: usize = 8;

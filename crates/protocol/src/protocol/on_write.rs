@@ -3,17 +3,17 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_shred::{BlockRef, CodedSet, Header, Set, Slot};
+use kestrel_link::io::counters::Counter;
+use kestrel_link::time::Time;
+use kestrel_shred::{BlockInfo, BlockRef, CodedSet, Header, Set, Slot};
 
 use crate::chain::bulk_queue::BulkRule;
 use crate::chain::forks::Trace;
 use crate::equivocation::versions::SHOWN_TO;
 use crate::io::action::Event;
-use crate::io::counters::Counter;
-use crate::io::storage::{BlockInfo, Dropped, Write, WriteFailed};
+use crate::io::storage::{Dropped, Write, WriteFailed};
 use crate::protocol::Protocol;
 use crate::repair::wants::Reason;
-use crate::time::Time;
 
 impl Protocol {
     /// Stores a whole set, followed at once by any block that the set completes.
@@ -40,12 +40,13 @@ impl Protocol {
         if self.write_queue.bulk.has(slot) {
             return;
         }
-        self.ingest.assembly.commit(&mut self.out, slot, |info| {
+        let whole = self.ingest.assembly.commit(slot, |info| {
             let block = info.block;
             let is_needed = (self.forks.lacks(block) && !self.finality.is_closing(block.slot))
                 || self.repair.wants().reason(block) >= Some(Reason::Fill);
             is_needed && !self.records.is_voiding(block)
         });
+        whole.into_iter().for_each(|(info, sets)| self.out.write(Write::Block(info, sets)));
     }
 
     pub(super) fn bulk_rule(&self) -> BulkRule {
@@ -135,7 +136,10 @@ impl Protocol {
                 self.equivocations.handle_write_result(out, proof, result);
                 self.repair.schedule_round(now);
             }
-            (Write::Lead(slot), _) => self.leader.recorded(env, out, slot, result),
+            (Write::Lead(slot), _) => {
+                self.leader.permit(env, slot, result.is_ok());
+                self.pass_on_notices();
+            }
             (Write::Extend(parent), _) => {
                 self.is_extending = false;
                 if let Some(info) = self.forks.held_before_start(parent).filter(|_| result.is_ok())
@@ -161,7 +165,9 @@ impl Protocol {
 
     fn set_stored(&mut self, header: &Header) {
         if !self.repair.wants().is_refetching(header.slot) {
-            self.ingest.assembly.stored(&mut self.out, header, header.id());
+            for (number, set) in self.ingest.assembly.stored(header, header.id()) {
+                self.out.emit(Event::SetAvailable { slot: header.slot, number, set });
+            }
         }
     }
 
@@ -232,7 +238,7 @@ impl Protocol {
     pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
         self.advance_to(now);
         if self.forks.keeps(block) && self.repair.want(block, Reason::Damaged) {
-            self.ingest.assembly.forget(&mut self.out, |slot| slot == block.slot);
+            self.out.discard(self.ingest.assembly.forget(|slot| slot == block.slot));
             self.repair.schedule_round(now);
         }
     }

@@ -2,18 +2,23 @@
 
 use std::time::Duration;
 
+use kestrel_broadcast::leader::Led;
+use kestrel_broadcast::leader::errors::PublishError;
+use kestrel_broadcast::leader::notice::Notice;
+use kestrel_broadcast::partners::Partners;
+use kestrel_broadcast::tree::summary::FirstWaveSummary;
+use kestrel_link::cluster::guests::Precedence;
+use kestrel_link::schedule::openings::nearby;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_shred::{BlockRef, PAYLOAD_BYTES, Slot};
 use strum::VariantArray;
 
+use crate::chain::forks::Trace;
 use crate::io::action::Event;
-use crate::io::errors::PublishError;
-use crate::leader::Led;
-use crate::partners::Partners;
+use crate::io::query::{Lookup, Query};
 use crate::protocol::Protocol;
 use crate::repair::walk::Holdings;
-use crate::schedule::openings::nearby;
-use crate::time::{Time, ms};
-use crate::wire::packet::MAX_DATAGRAM_BYTES;
 
 /// How often old state is dropped, and failed writes are tried again.
 const SWEEP_PERIOD: Duration = ms(500);
@@ -126,7 +131,15 @@ impl Protocol {
         match timer {
             Timer::Leader => self.lead(),
             Timer::Relay => self.relay.tick(env, out, &mut self.relay_maps),
-            Timer::Acks => self.feedback.acks.tick(env, out, &self.ingest.assembly, &self.forks),
+            Timer::Acks => {
+                let gap = |block| match self.forks.trace(block) {
+                    Trace::Lacks(it) => {
+                        Some((self.forks.tip().map_or(Slot(0), |tip| tip.slot), it.slot))
+                    }
+                    _ => None,
+                };
+                self.feedback.acks.tick(env, out, &self.ingest.assembly, &gap);
+            }
             Timer::Circle => self.partners.circle.tick(env, out),
             Timer::Statuses => {
                 let Partners { statuses, circle, .. } = &mut self.partners;
@@ -181,9 +194,10 @@ impl Protocol {
             &self.env,
             &mut self.out,
             &mut self.relay_maps,
-            &self.forks,
+            &|block, slot| self.forks.ancestor_in(block, slot),
             own_slots,
         );
+        self.pass_on_notices();
         outcomes.iter().for_each(|outcome| self.feedback.service.note(&self.env, outcome));
         for slot in requested {
             self.led.insert(slot, self.root().map(|root| root.slot));
@@ -200,6 +214,27 @@ impl Protocol {
         self.leader.sending().for_each(|slot| self.ingest.assembly.note_sent(self.env.now, slot));
         self.leader.sending().for_each(|_| self.feedback.probing.note_sending(self.env.now));
         forgotten.into_iter().for_each(|block| self.fail_unless_stored(block, self.env.now));
+    }
+
+    /// Turns what the leader has said into actions.
+    pub(super) fn pass_on_notices(&mut self) {
+        let (env, out) = (&self.env, &mut self.out);
+        for notice in self.leader.notices.drain(..) {
+            match notice {
+                Notice::Sign(request) => out.request_signature(request),
+                Notice::FirstWave(trees) => {
+                    self.relay_maps.record.note_first_wave(env, &trees);
+                    out.emit(Event::FirstWave(FirstWaveSummary::new(&env.cluster, &trees, env.me)));
+                }
+                Notice::Sent(block) => out.emit(Event::Sent(block)),
+                Notice::Failed(slot, why) => out.emit(Event::PublishFailed(slot, why)),
+                Notice::ReadAncestor { of, ancestor } => out.query(Query {
+                    peer: env.me.expect("a leader has an index"),
+                    precedence: Precedence::Member,
+                    lookup: Lookup::Ancestor { of, ancestor },
+                }),
+            }
+        }
     }
 
     /// Tells the publisher if a block that this node sent is neither on its disk nor on the way there. Only
@@ -280,12 +315,12 @@ impl Protocol {
         for (block, since) in std::mem::take(&mut self.unstored) {
             self.fail_unless_stored(block, since);
         }
-        self.ingest.sweep(
+        let unfinished = self.ingest.sweep(
             &self.env,
-            &mut self.out,
             |slot| self.repair.wants().is_refetching(slot) || self.write_queue.bulk.has(slot),
             |block| self.forks.lacks(block),
         );
+        self.out.discard(unfinished);
         self.equivocations.sweep(&self.env, &mut self.out);
         self.write_queue.retry_note(&self.env, &mut self.out);
         self.sweep_versions();

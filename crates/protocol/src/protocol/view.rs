@@ -1,17 +1,17 @@
 //! Gathering the [`PeerTable`] from the parts of the protocol. Nothing here changes any of them.
 
+use kestrel_broadcast::relay_record::{RelayRecord, Tally};
+use kestrel_link::cluster::epoch::{Member, ValidatorIndex};
+use kestrel_link::peer_table::{MemberRow, PeerTable, RelayStanding};
+use kestrel_link::time::Time;
 use kestrel_shred::PublicKey;
 
-use crate::cluster::epoch::{Member, ValidatorIndex};
-use crate::peer_table::{MemberRow, PeerTable, RelayStanding};
 use crate::protocol::Protocol;
-use crate::relay_record::{RelayRecord, Tally};
-use crate::time::Time;
 
 impl Protocol {
     /// What this node knows of its peers. The call takes time in proportion to their number.
     pub fn peer_table(&self, now: Time) -> PeerTable {
-        let (record, upstreams) = (&self.out.relay_record, &self.following.upstreams);
+        let (record, upstreams) = (&self.relay_maps.record, &self.following.upstreams);
         let epoch = self.env.cluster.epoch_at(now);
         let others = epoch.members().iter().filter(|member| Some(member.index) != self.env.me);
         let me = self.env.me.and_then(|me| epoch.member(me));
@@ -34,7 +34,8 @@ impl Protocol {
 
     fn member_row(&self, now: Time, member: &Member) -> MemberRow {
         let (index, key) = (member.index, self.env.cluster.key(member.index));
-        let counts = self.out.relay_record.recent(now).filter_map(|tally| tally.shreds.get(&index));
+        let counts =
+            self.relay_maps.record.recent(now).filter_map(|tally| tally.shreds.get(&index));
         let (owed, delivered) = counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         MemberRow {
             key: *key,
@@ -50,7 +51,7 @@ impl Protocol {
     }
 
     fn relay_standing(&self, now: Time, me: &Member) -> RelayStanding {
-        let sum = |count: fn(&Tally) -> u32| self.out.relay_record.recent(now).map(count).sum();
+        let sum = |count: fn(&Tally) -> u32| self.relay_maps.record.recent(now).map(count).sum();
         RelayStanding {
             stake: me.stake,
             zone: self.latest_zone(me.index),
@@ -62,10 +63,10 @@ impl Protocol {
     }
 
     fn latest_zone(&self, validator: ValidatorIndex) -> Option<usize> {
-        self.out.relay_record.trees.as_ref()?.zone_of(validator)
+        self.relay_maps.record.trees.as_ref()?.zone_of(validator)
     }
 
     fn was_demoted(&self, key: &PublicKey) -> Option<bool> {
-        Some(self.out.relay_record.demotions.as_ref()?.keys.contains(key))
+        Some(self.relay_maps.record.demotions.as_ref()?.keys.contains(key))
     }
 }

@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::cluster::Cluster;
-use crate::cluster::epoch::ValidatorIndex;
-use crate::io::env::Env;
+use kestrel_link::cluster::Cluster;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::Digests;
+
 use crate::io::errors::NotReady;
-use crate::time::{Time, ms};
-use crate::wire::message::Digests;
 
 /// How long an answer counts. That is 30 polls, so a minority hardly ever has all the answers.
 const ANSWER_LIFETIME: Duration = ms(15_000);

@@ -17,19 +17,19 @@ pub(crate) mod named_roots;
 
 use std::time::Duration;
 
+use kestrel_broadcast::policy::PROMISED_WITHIN;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::Digests;
 use kestrel_shred::Slot;
 
 use crate::chain::forks::Forks;
-use crate::cluster::epoch::ValidatorIndex;
 use crate::io::action::Event;
-use crate::io::env::Env;
+use crate::io::actions::Outputs;
 use crate::io::errors::{NotCurrent, NotReady};
-use crate::io::outputs::Outputs;
-use crate::policy::PROMISED_WITHIN;
 use crate::readiness::agreement::Agreement;
 use crate::readiness::named_roots::NamedRoots;
-use crate::time::{Time, ms};
-use crate::wire::message::Digests;
 
 /// The greatest age of a current node's root, unless its operator sets another: 5 s, or twelve slots if that is longer.
 pub fn default_max_root_age(slot_len: Duration) -> Duration {

@@ -10,13 +10,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kestrel_broadcast::policy::PROMISED_WITHIN;
+use kestrel_link::schedule::Schedule;
+use kestrel_link::time::{Time, ms};
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
 use crate::chain::forks::Forks;
 use crate::io::errors::NotCurrent;
-use crate::policy::PROMISED_WITHIN;
-use crate::schedule::Schedule;
-use crate::time::{Time, ms};
 
 /// The protocol runs at least twice a second, so a gap this long means that it was suspended.
 const PAUSE: Duration = ms(2000);

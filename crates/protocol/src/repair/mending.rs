@@ -6,9 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kestrel_link::time::{Time, ms};
 use kestrel_shred::BlockRef;
-
-use crate::time::{Time, ms};
 
 /// How long a block is asked for, with no shred of it coming, before others have their turn.
 pub(super) const TURN: Duration = ms(1000);

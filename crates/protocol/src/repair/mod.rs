@@ -17,24 +17,23 @@ pub(crate) mod walk;
 pub(crate) mod wants;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
 use std::time::Duration;
 
+use kestrel_broadcast::ingest::assembly::Assembly;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::{BlockRef, Header, SetId, SignedHeader, Slot};
 
 use crate::chain::forks::{Forks, Trace};
 use crate::chain::trail::Trail;
-use crate::cluster::epoch::ValidatorIndex;
-use crate::ingest::assembly::Assembly;
-use crate::io::env::Env;
-use crate::io::outcome::DropReason;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::repair::requests::{Need, RequestKey, Requests};
 use crate::repair::search::Search;
 use crate::repair::walk::{Cover, Holdings, Round, steps_per_round};
 use crate::repair::wants::{Reason, Wants};
-use crate::time::{Time, ms};
-use crate::wire::nonce::Nonce;
 
 /// Answers come in bursts, so after one packet the next round waits this long for the rest.
 const ROUND_DELAY: Duration = ms(3);

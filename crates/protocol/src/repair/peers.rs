@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
-use crate::cluster::epoch::ValidatorIndex;
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
-use crate::policy::LONGEST_ROUND_TRIP;
-use crate::time::ms;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::policy::LONGEST_ROUND_TRIP;
+use kestrel_link::time::ms;
+
+use crate::io::actions::Outputs;
 
 /// The most peers whose round trips are remembered.
 const REMEMBERED: usize = 32;

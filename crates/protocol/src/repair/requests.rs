@@ -3,21 +3,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::rate_limiter::{Rate, RateLimiter};
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::{HEADERS_PER_MESSAGE, Message, Request};
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_shred::{SetId, Slot};
 
-use crate::cluster::epoch::ValidatorIndex;
-use crate::io::counters::Counter;
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::io::query::HEADERS_PER_ANSWER;
-use crate::rate_limiter::{Rate, RateLimiter};
 use crate::repair::peers::{self, Peers};
 use crate::repair::search::Search;
 use crate::repair::walk::MAX_VERSIONS;
-use crate::time::{Time, ms};
-use crate::wire::message::{HEADERS_PER_MESSAGE, Message, Request};
-use crate::wire::nonce::Nonce;
-use crate::wire::packet::MAX_DATAGRAM_BYTES;
 
 /// Requests are paced so that their answers come at no more than this rate, or `LINK_SHARE` of this
 /// node's link. Answers then neither overflow the socket nor crowd out the trees.
@@ -298,9 +298,9 @@ impl Requests {
             attempt.failures = attempt.failures.min(EARLY_FAILURES);
         }
 
-        let mut asked = match &out.upstreams {
+        let mut asked = match out.upstreams.clone() {
             Some(upstreams) if attempt.failures + attempt.refusals >= SETBACKS_BEFORE_SAMPLING => {
-                out.rng.choose_multiple(upstreams.iter().copied(), UPSTREAMS_ASKED_AT_ONCE)
+                out.rng.choose_multiple(upstreams, UPSTREAMS_ASKED_AT_ONCE)
             }
             _ => self.usual_peers(env, out, slot, hedge, &mut attempt),
         };

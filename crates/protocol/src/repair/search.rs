@@ -7,15 +7,15 @@
 
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::policy::LONGEST_RUN_OF_LOSSES;
+use kestrel_link::rate_limiter::RateLimiter;
+use kestrel_link::time::{Time, ms};
 use kestrel_shred::Slot;
 
-use crate::cluster::epoch::ValidatorIndex;
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
-use crate::policy::LONGEST_RUN_OF_LOSSES;
-use crate::rate_limiter::RateLimiter;
+use crate::io::actions::Outputs;
 use crate::repair::requests::Need;
-use crate::time::{Time, ms};
 
 /// A stalled request goes to this many of the outsiders among the members, and to as many guests.
 const ASKED_AT_ONCE: usize = 3;

@@ -7,26 +7,26 @@
 
 use std::time::Duration;
 
+use kestrel_broadcast::ingest::assembly::Assembly;
+use kestrel_broadcast::relay::maps::RelayMaps;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::cluster::guests::Precedence;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::rate_limiter::{Rate, RateLimiter};
+use kestrel_link::time::ms;
+use kestrel_link::wire::message::{Message, Request};
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 use kestrel_shred::{BlockRef, EquivocationProof, Header, Shred, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::chain::forks::Forks;
-use crate::cluster::epoch::ValidatorIndex;
-use crate::cluster::guests::Precedence;
 use crate::equivocation::{Accusation, Equivocations};
-use crate::ingest::assembly::Assembly;
-use crate::io::counters::Counter;
-use crate::io::env::Env;
-use crate::io::outcome::DropReason;
-use crate::io::outputs::Outputs;
+use crate::io::actions::Outputs;
 use crate::io::query::{Answer, HEADERS_PER_ANSWER, Lookup, Query};
-use crate::rate_limiter::{Rate, RateLimiter};
-use crate::relay::maps::RelayMaps;
 use crate::repair::wants::Wants;
-use crate::time::ms;
-use crate::wire::message::{Message, Request};
-use crate::wire::nonce::Nonce;
-use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 
 /// All peers together are served at this rate at most, or at `LINK_SHARE` of this node's link.
 const MAX_RATE: Rate = Rate::mbit(800);

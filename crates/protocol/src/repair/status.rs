@@ -4,16 +4,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::{Message, PROOF_SLOTS_PER_MESSAGE, Request};
+use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::Slot;
 
 use crate::chain::forks::Forks;
-use crate::cluster::epoch::ValidatorIndex;
 use crate::equivocation::Equivocations;
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
-use crate::time::{Time, ms};
-use crate::wire::message::{Message, PROOF_SLOTS_PER_MESSAGE, Request};
-use crate::wire::nonce::Nonce;
+use crate::io::actions::Outputs;
 
 const PERIOD: Duration = ms(500);
 

@@ -13,6 +13,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kestrel_broadcast::ingest::assembly::{Assembly, Stage};
+use kestrel_broadcast::policy::SEND_BY;
+use kestrel_broadcast::tree::pace::time_for_a_batch;
+use kestrel_link::cluster::MAX_BLOCK_BYTES;
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::Request;
+use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{BlockRef, Header, SetId, Slot};
 
 use crate::chain::bulk_queue::{Age, BulkRule};
@@ -20,20 +28,12 @@ use crate::chain::deadlines::Deadlines;
 use crate::chain::forks::Forks;
 use crate::chain::lineage::Traced;
 use crate::chain::trail::{Frontier, Trail};
-use crate::cluster::MAX_BLOCK_BYTES;
 use crate::equivocation::Equivocations;
 use crate::follow::reception::Reception;
-use crate::ingest::assembly::{Assembly, Stage};
-use crate::io::env::Env;
-use crate::io::outputs::Outputs;
-use crate::policy::SEND_BY;
+use crate::io::actions::Outputs;
 use crate::repair::mending::{Progress, TURN};
 use crate::repair::requests::{Need, RequestKey, Requests};
 use crate::repair::wants::{Reason, Wants};
-use crate::time::{Time, ms};
-use crate::tree::pace::time_for_a_batch;
-use crate::wire::message::Request;
-use crate::wire::shred_bitmap::ShredBitmap;
 
 /// The most sets that may be requested at once: enough to fill a link across the world.
 const WINDOW: usize = 192;

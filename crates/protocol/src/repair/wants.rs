@@ -8,12 +8,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace, first_of};
-use crate::io::env::Env;
 use crate::repair::mending::Mending;
-use crate::time::{Time, ms};
 
 /// The most blocks that are wanted as hints, and for each other reason that nothing else bounds.
 /// Beyond these limits one is dropped: see [`Wants::least_urgent`].

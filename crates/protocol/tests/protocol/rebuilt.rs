@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
-use kestrel_protocol::{Compute, Uncached};
+use kestrel_protocol::{Compute, TreeCompute, Uncached};
 use kestrel_shred::{BadCode, CodedSet, MAX_SHREDS, Payload, VerifiedHeader, VerifiedShred};
 
 /// This many sets are remembered, which is two full blocks.
@@ -41,6 +41,8 @@ fn are_enough(header: &VerifiedHeader, indices: impl ExactSizeIterator<Item = u8
     let mut repeats = indices.map(|it| std::mem::replace(&mut held[usize::from(it)], true));
     count >= header.shape.data() && !repeats.any(|is_repeat| is_repeat)
 }
+
+impl TreeCompute for SharedRebuilds {}
 
 impl Compute for SharedRebuilds {
     fn rebuild(&self, header: &VerifiedHeader, shreds: &[VerifiedShred]) -> Rebuilt {

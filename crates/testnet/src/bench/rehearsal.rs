@@ -13,7 +13,8 @@ use std::time::Duration;
 use kestrel_protocol::{
     Action, Authenticator, Bitmap, Body, Cluster, Compute, Identity, Message, NodeKeys, Packet,
     PairKey, Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Report,
-    Request, Route, Time, Transmit, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT, default_map,
+    Request, Route, Time, Transmit, TreeCompute, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT,
+    default_map,
 };
 use kestrel_scenario::rng;
 use kestrel_shred::Slot;
@@ -43,6 +44,8 @@ pub(super) struct Timetable {
 /// Gives every pair of validators the same key, since agreeing on real ones would take most of a
 /// rehearsal's time.
 struct OnePairKey;
+
+impl TreeCompute for OnePairKey {}
 
 impl Compute for OnePairKey {
     fn pair_keys(&self, _: &Cluster, _: &NodeKeys, peers: &[ValidatorIndex]) -> Arc<[PairKey]> {

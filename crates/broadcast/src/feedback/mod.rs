@@ -1,0 +1,114 @@
+//! What a node measures, and what it tells the leaders so that they send it no more than it needs.
+//!
+//! | module | what it works out | who is told |
+//! | --- | --- | --- |
+//! | [`probing`] | whom to probe and when, and where this node is | the table of peers |
+//! | [`acks`] | which sets of a block have been rebuilt | the block's leader, a few times a slot |
+//! | [`outcome`] | the one verdict on each slot's first wave | the two modules below |
+//! | [`service`] | how well the waves have lately served this node | each coming leader, and the client |
+//! | [`suspects`] | which relays fail to deliver | each coming leader |
+
+pub(crate) mod acks;
+pub(crate) mod outcome;
+mod probing;
+mod service;
+mod suspects;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::wire::feedback::{RateCode, Report};
+use kestrel_link::wire::relay_map::RelayMapId;
+use kestrel_shred::Slot;
+
+use self::acks::Acknowledger;
+use self::outcome::{Judge, SlotOutcome};
+use self::probing::Probing;
+use self::service::Service;
+use self::suspects::Suspects;
+use crate::ingest::assembly::Assembly;
+use crate::relay::maps::RelayMaps;
+
+#[derive(Default)]
+pub struct Feedback {
+    pub probing: Probing,
+    pub acks: Acknowledger,
+    pub judge: Judge,
+    pub service: Service,
+    pub suspects: Suspects,
+}
+
+impl Feedback {
+    /// Judges the slots that are due, and learns from the verdicts. Slots whose waves arrived together
+    /// are due together.
+    pub fn judge_due(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        assembly: &Assembly,
+        maps: &mut RelayMaps,
+    ) {
+        while self.judge.wake_at(env) <= env.now {
+            if let Some(outcome) = self.judge.judge_next(env, assembly, maps) {
+                self.service.note(env, &outcome);
+                self.suspects.note(env, out, &outcome);
+                record(env, out, maps, &outcome);
+            }
+        }
+    }
+
+    /// What this node has observed, for a leader of the epoch that governs `slot`.
+    pub fn report(&self, env: &Env, out: &Outputs, slot: Slot) -> Report {
+        let epoch = env.cluster.epoch(slot);
+        Report {
+            position: probing::position(env, &out.peers, epoch),
+            carries: out.gauge.limit(env.now).map_or(RateCode::NONE, RateCode::of),
+            is_full: out.gauge.is_full(env.now),
+            has_overflowed: out.gauge.has_overflowed(env.now),
+            // What a full node misses is no reason to send more.
+            delivery_percent: self
+                .service
+                .delivery_percent(env.now)
+                .filter(|_| !out.gauge.is_full(env.now)),
+            suspects: self.suspects.ranks(env.now, epoch),
+        }
+    }
+
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.suspects.forget_peer(peer);
+    }
+
+    /// Forgets the slots that `doomed` picks.
+    pub fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.acks.forget(&doomed);
+        self.judge.forget(&doomed);
+    }
+}
+
+/// Adds a slot to the operator's record: who delivered what they owed, and what duty this node was given.
+fn record(env: &Env, out: &mut Outputs, maps: &mut RelayMaps, outcome: &SlotOutcome) {
+    let (slot, tally) = (outcome.slot, maps.record.tally(env.now));
+    for shred in &outcome.owed {
+        for debtor in [shred.head, shred.relay].into_iter().flatten() {
+            let (owed, delivered) = tally.shreds.entry(debtor).or_default();
+            *owed += 1;
+            *delivered += u32::from(shred.has_arrived);
+        }
+    }
+
+    let is_own = |slot| env.signer(slot) == Ok(env.public_key);
+    let trees = maps.trees(env, slot, RelayMapId::FIRST_WAVE).filter(|_| !is_own(slot));
+    let me = env.me.and_then(|me| env.cluster.epoch(slot).member(me)).filter(|me| me.stake > 0);
+    let Some((trees, me)) = trees.zip(me) else { return };
+    let has_duty = trees.gives_duty(&env.cluster, me.index);
+    // A leader gives no duty to the leaders of the slots next to its own, whatever it thinks of them.
+    let is_busy = is_own(slot.next()) || is_own(Slot(slot.0.saturating_sub(1)));
+    let is_passed_over = !has_duty && !is_busy && trees.has_relays_near(me.index);
+    let tally = maps.record.tally(env.now);
+    tally.waves += 1;
+    tally.with_duty += u32::from(has_duty);
+    tally.passed_over += u32::from(is_passed_over);
+    out.count_many(Counter::WavesWithDuty, has_duty.into());
+    out.count_many(Counter::WavesPassedOver, is_passed_over.into());
+}

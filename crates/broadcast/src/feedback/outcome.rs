@@ -1,0 +1,144 @@
+//! The one verdict on each slot's first wave, from which everything that a node learns follows.
+//!
+//! Trees are deterministic, so shortly after a slot a node can work out who owed it each shred: the
+//! tree's head, and its relay if this node was a leaf. A shred that was refused because its relay garbles
+//! counts as not delivered.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::time::Time;
+use kestrel_link::wire::relay_map::RelayMapId;
+use kestrel_shred::{PAYLOAD_BYTES, Slot};
+
+use crate::ingest::assembly::{Assembly, SetState};
+use crate::policy::{JUDGE_AFTER, UNKNOWN_ROUND_TRIP};
+use crate::relay::maps::RelayMaps;
+use crate::tree::WaveTrees;
+
+/// Judging costs a search of the tree for each shred, so a large block's sets are sampled.
+const MOST_SETS_JUDGED: usize = 24;
+
+/// One shred that this node should have been sent.
+pub(crate) struct Owed {
+    /// Those who had to pass it on, leaving out the leader and this node.
+    pub(crate) head: Option<ValidatorIndex>,
+    pub(crate) relay: Option<ValidatorIndex>,
+    pub(crate) has_arrived: bool,
+}
+
+/// How one slot's first wave served this node.
+pub struct SlotOutcome {
+    pub(crate) slot: Slot,
+    /// Whether the waves have brought every set that the node knows of.
+    pub(crate) is_whole: bool,
+    /// The payload bytes that the first wave brought, counting no more than each set needed.
+    pub(crate) useful_bytes: Option<usize>,
+    /// A sample of the first wave's shreds. It is empty if the wave had no announced map, or if a later slot
+    /// was judged first.
+    pub(crate) owed: Vec<Owed>,
+}
+
+impl SlotOutcome {
+    /// A slot says nothing of the network if it is judged on fewer shreds than this.
+    const FEWEST_SHREDS: usize = 100;
+
+    /// The outcome of a slot that this node led, of which it knows only whether most members got
+    /// the block.
+    pub(crate) fn of_own_slot(slot: Slot, is_whole: bool) -> Self {
+        Self { slot, is_whole, useful_bytes: None, owed: Vec::new() }
+    }
+
+    /// The share of the first wave that arrived, if it was large enough to tell.
+    pub(crate) fn delivery(&self) -> Option<f32> {
+        let arrived = self.owed.iter().filter(|shred| shred.has_arrived).count();
+        (self.owed.len() >= Self::FEWEST_SHREDS).then(|| arrived as f32 / self.owed.len() as f32)
+    }
+}
+
+/// The live slots of which a wave has brought shreds.
+#[derive(Default)]
+pub struct Judge {
+    /// With when the first set of each was seen.
+    waiting: BTreeMap<Slot, Time>,
+    judged: BTreeSet<Slot>,
+}
+
+impl Judge {
+    /// Notes that a wave has brought a set of `slot`.
+    pub fn set_seen(&mut self, env: &Env, slot: Slot) {
+        if env.schedule().live(slot).contains(&env.now)
+            && env.schedule().end(slot) < Time::NEVER
+            && !self.judged.contains(&slot)
+        {
+            self.waiting.entry(slot).or_insert(env.now);
+        }
+    }
+
+    pub fn wake_at(&self, env: &Env) -> Time {
+        self.next(env).map_or(Time::NEVER, |(due, _)| due)
+    }
+
+    /// When the next slot is due, and which it is. A wave that seems to have begun late, perhaps because this
+    /// node's clock is ahead, is given as long as any other.
+    fn next(&self, env: &Env) -> Option<(Time, Slot)> {
+        let due = |(&slot, &seen): (&Slot, &Time)| {
+            let end_by_wave = seen + env.cluster.clock().slot_len - UNKNOWN_ROUND_TRIP / 2;
+            (env.schedule().end(slot).max(end_by_wave) + JUDGE_AFTER, slot)
+        };
+        self.waiting.iter().map(due).min()
+    }
+
+    /// Forgets the slots that `doomed` picks.
+    pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.waiting.retain(|&slot, _| !doomed(slot));
+        self.judged.retain(|&slot| !doomed(slot));
+    }
+
+    /// Judges the slot that is due, unless its leader has made that meaningless.
+    pub(crate) fn judge_next(
+        &mut self,
+        env: &Env,
+        assembly: &Assembly,
+        maps: &mut RelayMaps,
+    ) -> Option<SlotOutcome> {
+        let (_, slot) = self.next(env)?;
+        self.waiting.remove(&slot);
+        // Hostile leaders could hold scattered slots back, and have them count against a relay as if in a row.
+        let is_in_turn = self.judged.last().is_none_or(|&latest| latest < slot);
+        self.judged.insert(slot);
+        let sets = Vec::from_iter(assembly.sets(slot));
+        // Relays send each index for one version only, so a leader that signs two would frame them.
+        if sets.is_empty()
+            || sets.windows(2).any(|pair| pair[0].header.number == pair[1].header.number)
+        {
+            return None;
+        }
+        let useful_shreds = |set: &&SetState| set.arrived.count().min(set.header.shape.data());
+        let trees =
+            maps.trees(env, slot, RelayMapId::FIRST_WAVE).zip(env.me).filter(|_| is_in_turn);
+        Some(SlotOutcome {
+            slot,
+            is_whole: sets.iter().all(|set| set.is_whole()),
+            useful_bytes: Some(sets.iter().map(useful_shreds).sum::<usize>() * PAYLOAD_BYTES),
+            owed: trees.map_or(Vec::new(), |(trees, me)| shreds_owed(trees, me, &sets)),
+        })
+    }
+}
+
+fn shreds_owed(trees: &WaveTrees, me: ValidatorIndex, sets: &[&SetState]) -> Vec<Owed> {
+    let sample = sets.iter().step_by(sets.len().div_ceil(MOST_SETS_JUDGED));
+    let owed = sample.flat_map(|set| {
+        trees.first_wave_indices(&set.header).filter_map(move |index| {
+            let tree = trees.tree(set.header.number, index);
+            let parent = tree.parent(me).filter(|&parent| parent != trees.leader())?;
+            Some(Owed {
+                head: Some(tree.head()).filter(|&head| head != trees.leader()),
+                relay: Some(parent).filter(|&parent| parent != tree.head()),
+                has_arrived: set.arrived.contains(index),
+            })
+        })
+    });
+    owed.collect()
+}

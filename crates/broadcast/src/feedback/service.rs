@@ -1,0 +1,94 @@
+//! How well the waves have lately served this node: the delivery that it reports to leaders, and the
+//! capacity that it tells its client (O1, O2).
+//!
+//! Both go by most of the recent slots, so that no one leader decides them.
+
+use std::collections::BTreeMap;
+
+use kestrel_link::io::env::Env;
+use kestrel_link::time::Time;
+use kestrel_shred::Slot;
+
+use super::outcome::SlotOutcome;
+use crate::policy::{DOUBLING_TIME, EVIDENCE_LIFETIME, LEAST_SHARE_OF_DECLARED, SLOTS_REPORTED};
+
+/// The node is overloaded if the waves have failed it in at least `FAILED_SLOTS` of the latest
+/// `SLOTS_KEPT`. Leaders with a tenth of the stake hold that many once in 2,000 slots.
+const SLOTS_KEPT: usize = 8;
+const FAILED_SLOTS: usize = 5;
+const _: () = assert!(SLOTS_KEPT < 2 * FAILED_SLOTS && SLOTS_REPORTED <= SLOTS_KEPT);
+/// This share of what a failing wave delivers can be data if a wave is to succeed. The rest is for
+/// recovery shreds, and for relays that send more than they receive.
+const DATA_SHARE: f64 = 0.5;
+
+struct Verdict {
+    expires: Time,
+    delivery: Option<f32>,
+    is_whole: bool,
+    useful_bytes: Option<usize>,
+}
+
+#[derive(Default)]
+pub struct Service {
+    /// At most [`SLOTS_KEPT`]. They are ordered by slot and not by when they were reached, or hostile leaders
+    /// could hold their slots back, and have them judged in a row.
+    recent: BTreeMap<Slot, Verdict>,
+    /// The bytes a second that the waves carried when they last failed, and when that was.
+    carried: Option<(f64, Time)>,
+}
+
+impl Service {
+    pub fn note(&mut self, env: &Env, outcome: &SlotOutcome) {
+        let SlotOutcome { slot, is_whole, useful_bytes, .. } = *outcome;
+        let lifetime = EVIDENCE_LIFETIME.max(env.cluster.clock().slot_len * SLOTS_KEPT as u32);
+        let (expires, delivery) = (env.now + lifetime, outcome.delivery());
+        self.recent.retain(|_, verdict| env.now < verdict.expires);
+        self.recent.insert(slot, Verdict { expires, delivery, is_whole, useful_bytes });
+        if self.recent.len() > SLOTS_KEPT {
+            self.recent.pop_first();
+        }
+        if !is_whole && self.is_overloaded(env.now) {
+            let failed = self.fresh(env.now).filter(|verdict| !verdict.is_whole);
+            let bytes =
+                median(failed.filter_map(|verdict| verdict.useful_bytes).collect()).unwrap_or(0);
+            self.carried = Some((
+                DATA_SHARE * bytes as f64 / env.cluster.clock().slot_len.as_secs_f64(),
+                env.now,
+            ));
+        }
+    }
+
+    /// The verdicts that still count, the latest slot's first.
+    fn fresh(&self, now: Time) -> impl Iterator<Item = &Verdict> {
+        self.recent.values().rev().filter(move |verdict| now < verdict.expires)
+    }
+
+    /// The share of recent first waves that arrived, if more than one was large enough to tell.
+    pub fn delivery_percent(&self, now: Time) -> Option<u8> {
+        let shares = self.fresh(now).filter_map(|verdict| verdict.delivery).take(SLOTS_REPORTED);
+        let mut percents = Vec::from_iter(shares.map(|share| (100.0 * share).round() as u8));
+        percents.sort_unstable();
+        percents.get(1).copied()
+    }
+
+    /// Whether the waves have failed to bring most of the recent blocks.
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.fresh(now).filter(|verdict| !verdict.is_whole).count() >= FAILED_SLOTS
+    }
+
+    /// How many bytes of blocks a second to advise where the links should carry `declared`, and no queue has
+    /// shown otherwise. Waves can fail without any, as they do behind a policer.
+    pub fn capacity(&self, now: Time, declared: f64) -> f64 {
+        let advised = self.carried.map_or(declared, |(rate, at)| {
+            rate.max(declared * LEAST_SHARE_OF_DECLARED)
+                * (now - at).div_duration_f64(DOUBLING_TIME).exp2()
+        });
+        advised.min(declared)
+    }
+}
+
+/// The higher one, if there are two.
+fn median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}

@@ -1,0 +1,221 @@
+//! Collecting shreds into sets, and sets into blocks. [`Ingest`] decides which shreds may enter,
+//! and keeps those that have come too early.
+//!
+//! | module | what it holds |
+//! | --- | --- |
+//! | [`unopened`] | packets that wait for the client to open their slot |
+//! | [`parked`] | packets that wait for their relay map, or for their set's header |
+//! | [`vetting`] | when a bare shred's sender is checked, and whose bare shreds are refused |
+//! | [`partial_set`] | the shreds of one set, until it is rebuilt |
+//! | [`assembly`] | the sets of each slot, until they make a block |
+
+pub mod assembly;
+pub mod parked;
+pub mod partial_set;
+pub mod unopened;
+mod vetting;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::rate_limiter::RateLimiter;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
+use kestrel_shred::{BlockRef, Header, SignedHeader, Slot};
+
+use self::assembly::{Assembly, BareOutcome};
+use self::parked::{Awaited, Parked};
+use self::partial_set::InsertOutcome;
+use self::unopened::Unopened;
+use self::vetting::{Verdict, Vetting};
+use crate::relay::maps::RelayMaps;
+
+/// Of the slots that the client has jumped far over, ten a second are taken unasked, and 256 in a burst. A listed
+/// leader can make up a block for each slot of a gap, and each would leave a witness for ever.
+const JUMPED_SLOT_COST: Duration = ms(100);
+const JUMPED_SLOT_BURST: Duration = ms(25_600);
+
+/// What the rest of the node knows of a set whose first shred has come.
+pub struct Standing {
+    /// Whether it keeps the coding rule, and the limit on its block's size.
+    pub is_within_rule: bool,
+    /// Whether the node knew the set's id beforehand, or is fetching its block.
+    pub is_expected: bool,
+    /// Whether the store may hold a block of its slot.
+    pub is_slot_stored: bool,
+    /// Whether it conflicts with a set in memory, unless the proof of that was refused.
+    pub has_rival: Result<bool, DropReason>,
+}
+
+#[derive(Default)]
+pub struct Ingest {
+    pub assembly: Assembly,
+    pub unopened: Unopened,
+    parked: Parked,
+    vetting: Vetting,
+    jumped_slots: RateLimiter,
+    /// Packets that were parked or must be vetted. It is empty between two received packets.
+    to_handle_again: VecDeque<Packet>,
+}
+
+impl Ingest {
+    /// Decides whether a new set may enter (I2). Unasked, a node takes only sets of live slots that
+    /// fit with those it has, which bounds both its memory and its signature checks.
+    pub fn check_new_set(
+        &self,
+        env: &Env,
+        header: &SignedHeader,
+        standing: Standing,
+    ) -> Result<(), DropReason> {
+        let slot = header.slot;
+        let is_under_way = !standing.is_slot_stored || self.assembly.sets(slot).next().is_some();
+        if !standing.is_within_rule {
+            Err(DropReason::ShredOutsideRule)
+        } else if standing.is_expected {
+            Ok(())
+        } else if standing.has_rival? {
+            Err(DropReason::ShredOtherVersion)
+        } else if env.now >= env.schedule().live(slot).end
+            || !is_under_way
+            || slot < env.first_known_slot
+        {
+            Err(DropReason::ShredLate)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Decides whether a verified set that the client has not asked for may be the first of its slot (I2).
+    pub fn ration_gaps(&mut self, env: &Env, slot: Slot) -> Result<(), DropReason> {
+        let is_admitted = !env.schedule().is_jumped(slot)
+            || self.assembly.sets(slot).next().is_some()
+            || self.jumped_slots.admit(env.now, JUMPED_SLOT_COST, JUMPED_SLOT_BURST);
+        is_admitted.then_some(()).ok_or(DropReason::OverBudget)
+    }
+
+    /// Deals with a bare shred without authenticating it, if that can do no harm (I7).
+    pub fn insert_unvetted(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        bare: &UnhashedBarePacket,
+    ) -> BareOutcome {
+        if self.vetting.has_bans() {
+            return BareOutcome::MustBeVetted;
+        }
+        self.assembly.insert_unvetted(env, out, bare, self.vetting.may_defer(env.now))
+    }
+
+    /// Vets an authentic bare shred, and adds it to its set. Returns `None` if the shred has been
+    /// parked, because its header, or the relay map that it must be vetted by, is not known yet.
+    pub fn insert_authentic(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        maps: &mut RelayMaps,
+        from: ValidatorIndex,
+        bare: &UnhashedBarePacket,
+        packet: &Packet,
+    ) -> Result<Option<InsertOutcome>, DropReason> {
+        let place = bare.shred.place;
+        let live = env.schedule().live(place.slot);
+        let awaited = if self.vetting.is_banned(from) {
+            return Err(DropReason::ShredFromGarbler);
+        } else if env.now < live.start {
+            return Err(DropReason::Early);
+        } else if env.now >= live.end {
+            return Err(DropReason::ShredLate);
+        } else if self.assembly.find(place.slot, Some(place.number), place.set).is_some() {
+            match vetting::vet(env, maps, from, bare)? {
+                // Asking for the map may take long, and most sets turn out to need no vetting.
+                Verdict::UnknownMap => match self.assembly.insert_unvetted(env, out, bare, true) {
+                    BareOutcome::Inserted(outcome) => return Ok(Some(outcome)),
+                    BareOutcome::MustBeVetted => Awaited::RelayMap(place.slot, bare.map),
+                },
+                Verdict::FromParent => {
+                    return Ok(Some(self.assembly.insert_vetted(env, out, from, bare)));
+                }
+            }
+        } else if self.assembly.versions(place.slot, place.number) > 0 {
+            // A bare shred proves nothing against its leader. Its relay has the whole one.
+            return Err(DropReason::ShredOtherVersion);
+        } else {
+            Awaited::Header(place.set)
+        };
+        if self.park(env, awaited, from, packet) { Ok(None) } else { Err(DropReason::OverBudget) }
+    }
+
+    /// Has the packets vetted that were taken out of a set which failed its check.
+    pub fn recheck(&mut self, now: Time, unvetted: Vec<Packet>) {
+        self.vetting.set_failed(now);
+        self.to_handle_again.extend(unvetted);
+    }
+
+    /// Refuses the bare shreds of these relays for a while, and drops those that they have sent.
+    /// Returns the sets that may be sound without them.
+    pub fn ban(&mut self, now: Time, garblers: Vec<ValidatorIndex>) -> Vec<Header> {
+        if garblers.is_empty() {
+            return Vec::new();
+        }
+        let purged = self.assembly.purge(&garblers);
+        self.vetting.ban(now, garblers);
+        purged
+    }
+
+    /// Keeps `packet` until `awaited` comes, and returns whether there was room for it.
+    pub fn park(
+        &mut self,
+        env: &Env,
+        awaited: Awaited,
+        from: ValidatorIndex,
+        packet: &Packet,
+    ) -> bool {
+        self.parked.park(env, awaited, from, packet.clone())
+    }
+
+    /// Sets free the packets that have waited for `awaited`.
+    pub fn release(&mut self, awaited: Awaited) {
+        self.to_handle_again.extend(self.parked.release(awaited));
+    }
+
+    /// The next packet that has been set free, or that must be vetted.
+    pub fn next_to_handle_again(&mut self) -> Option<Packet> {
+        self.to_handle_again.pop_front()
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.parked.wake_at()
+    }
+
+    /// Asks for the relay maps that packets wait for.
+    pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        self.parked.tick(env, out);
+    }
+
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        // Strangers decide how many guests are dropped, and no guest's bare shred is ever kept as vetted.
+        if !peer.is_guest() {
+            self.assembly.purge(&[peer]);
+        }
+        self.unopened.forget_peer(peer);
+        self.parked.forget_peer(peer);
+        self.vetting.forget_peer(peer);
+    }
+
+    /// Drops the packets, the bans and the slots that have expired. See [`Assembly::sweep`] for the
+    /// slots that stay.
+    pub fn sweep(
+        &mut self,
+        env: &Env,
+        refetching: impl Fn(Slot) -> bool,
+        lacks: impl Fn(BlockRef) -> bool,
+    ) -> Vec<Slot> {
+        self.parked.sweep(env.now);
+        self.vetting.sweep(env.now);
+        self.assembly.sweep(env, refetching, lacks)
+    }
+}

@@ -1,0 +1,80 @@
+//! Why a block is not published.
+
+use kestrel_shred::{PublicKey, Slot};
+
+/// Why a block is not published.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
+pub enum PublishError {
+    #[error("slot {slot} is led by {leader}, not by this node")]
+    NotLeader { slot: Slot, leader: PublicKey },
+    #[error(
+        "no known epoch governs slot {0}; give the node that epoch, or its last one with a later `last_slot` (`kestrel add-epoch`)"
+    )]
+    NoEpoch(Slot),
+    #[error(
+        "this node has not been ready since it started, and does not lead until then; name its root (SetRoot, \
+         or `kestrel set-root`), and see `kestrel status` for anything else that it lacks"
+    )]
+    NotReady,
+    #[error("slot {0} is too far off; a block may be begun 1.5 s before its slot")]
+    TooEarly(Slot),
+    #[error("slot {0} is over")]
+    TooLate(Slot),
+    #[error(
+        "slot {0} has been signed, or may have been, and signing it again would be equivocation"
+    )]
+    AlreadySigned(Slot),
+    #[error("slot {0} began before this process did, so an earlier one may have signed it")]
+    BeforeStart(Slot),
+    #[error("slot {0} has not been opened, so its leader is not known")]
+    Unopened(Slot),
+    #[error(
+        "this process has not been told the lowest slot that it may sign: call AllowSigningFrom \
+         (Node::allow_signing_from), or run `kestrel allow-signing`"
+    )]
+    NoSigningFloor,
+    #[error(
+        "slot {slot} may have been signed already; the lowest that is safe to sign is {lowest}"
+    )]
+    BelowSigningFloor { slot: Slot, lowest: Slot },
+    #[error("the parent must be of an earlier slot, the one in its id, and not below the root")]
+    BadParent,
+    #[error(
+        "this node has yet to send or store the blocks of earlier slots; its link, its signer or its disk is too slow"
+    )]
+    Backlog,
+    #[error(
+        "the network is still carrying earlier blocks, and nothing of this one was signed; it carries {0} bytes in a slot, so keep blocks within the status's `capacity_bytes_per_second`"
+    )]
+    OverCapacity(usize),
+    #[error("the block is larger than its epoch's limit of {0} bytes")]
+    TooLarge(usize),
+    #[error("no block is open for slot {0}")]
+    NotOpen(Slot),
+    #[error("the slot could not be recorded on disk, so it is not safe to sign")]
+    DiskFault,
+    #[error(
+        "the block for slot {0} was sent, and peers may have it, but it could not be stored on this node's disk"
+    )]
+    NotStored(Slot),
+    #[error("slot {0} was not signed: {1}")]
+    Signer(Slot, SignerFault),
+}
+
+/// Why the signer gave no signature.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
+pub enum SignerFault {
+    #[error("the signer is down, or is not connected")]
+    Down,
+    /// The signer has refused, or has broken down over a request. The text is for people to read.
+    #[error("the signer failed: {0}")]
+    Failed(String),
+    #[error("the signer gave a signature that is not this validator's for the request")]
+    BadSignature,
+    #[error("the signer did not answer before the slot was over")]
+    TooSlow,
+}

@@ -1,0 +1,213 @@
+//! What a leader would send under given conditions, worked out without sending anything.
+//!
+//! `kestrel plan` builds its model on this. The rate, the heads and everyone's duty come from the
+//! code that a real leader runs, so the model follows when that code changes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_link::cluster::Cluster;
+use kestrel_link::io::compute::Uncached;
+use kestrel_link::io::env::Env;
+use kestrel_link::peers::Observation;
+pub use kestrel_link::policy::USABLE_SHARE;
+use kestrel_link::rate_limiter::Rate;
+use kestrel_link::time::ms;
+use kestrel_link::wire::feedback::{Position, Report};
+use kestrel_link::wire::relay_map::RelayMap;
+use kestrel_shred::{Shape, Slot};
+
+use super::links::Links;
+use super::outlook::Outlook;
+use super::routing::{self, FirstWavePlan};
+use super::send::audience::budget;
+use super::send::first_wave::tail_extra;
+use super::send::later_waves::goes_by_stake;
+use super::send::progress::{most_shreds, shreds_for};
+use crate::relay::forward::whole_shred_spacing;
+use crate::tree::certain_shreds;
+use crate::tree::duty::Duty;
+
+/// The most that the later waves send a member is taken to be spread evenly over this many of them.
+const LATER_WAVES: usize = 4;
+
+/// What the leader is supposed to know when it plans its waves.
+#[derive(Clone, Copy, Debug)]
+pub struct Situation<'a> {
+    /// The length of this block, and of the recent ones.
+    pub block_bytes: usize,
+    /// The share of packets that one hop loses.
+    pub loss: f64,
+    /// By rank: the round trip to each member, or `None` if the member has stopped answering.
+    pub round_trips: &'a [Option<Duration>],
+    /// By rank: the position that each member reports.
+    pub positions: &'a [Position],
+}
+
+/// Those of a block's sets that have one shape.
+#[derive(Clone, Copy, Debug)]
+pub struct Sets {
+    /// Their shape.
+    pub shape: Shape,
+    /// How many such sets the block has.
+    pub count: usize,
+    /// The share of their shreds that a leaf is sent whole in the first wave. The rest are bare.
+    pub whole_share: f64,
+}
+
+/// One wave of a block.
+#[derive(Clone, Debug)]
+pub struct Wave {
+    /// Each member's duty in it.
+    pub duty: Duty,
+    /// By rank: whether the member is in a zone that has relays between the heads and its leaves.
+    pub is_behind_relays: Vec<bool>,
+    /// How many shreds it sends of each set, for each entry of [`Forecast::sets`].
+    pub shreds: [usize; 2],
+    /// How many of those to count on when relays withhold. Real later waves differ in size, and the largest may
+    /// be the one in which the withholders have the most heads.
+    pub sure_shreds: [usize; 2],
+    /// How many it may be worth at best. The largest wave may also be the one in which they have the fewest
+    /// heads, and after a wide failure a member is sent what others are due as well.
+    pub most_shreds: [usize; 2],
+    /// Whether the leader wants to send each shred twice to its head.
+    pub twice_to_head: bool,
+    /// Whether a head sends each shred twice to its relays.
+    pub twice_to_relays: bool,
+}
+
+impl Wave {
+    fn new(env: &Env, slot: Slot, map: &RelayMap, shreds: [usize; 2], twice_to_head: bool) -> Self {
+        let duty = Duty::new(&env.cluster, slot, map);
+        let has_leaves = |zone: usize| duty.zones[zone].leaves() > 0;
+        let is_behind_relays =
+            map.members.iter().map(|it| it.zone().is_some_and(has_leaves)).collect();
+        let twice_to_relays = map.shape.twice_to_relays;
+        Self {
+            duty,
+            is_behind_relays,
+            shreds,
+            sure_shreds: shreds,
+            most_shreds: shreds,
+            twice_to_head,
+            twice_to_relays,
+        }
+    }
+}
+
+/// The broadcast of one block, whose bytes reach the leader evenly over its slot.
+#[derive(Clone, Debug)]
+pub struct Forecast {
+    /// The block's length.
+    pub block_bytes: usize,
+    /// The block's full sets, and then its last set.
+    pub sets: [Sets; 2],
+    /// The first wave.
+    pub first_wave: Wave,
+    /// The extra shreds that the first wave gives to the block's last full sets, all together.
+    pub tail_shreds: usize,
+    /// The later waves, to the nodes that stay short of every set for as long as they last.
+    pub later_waves: Vec<Wave>,
+}
+
+impl Forecast {
+    /// What the leader of `slot` would send, if its link were that of an ordinary validator.
+    pub fn new(cluster: &Arc<Cluster>, slot: Slot, situation: Situation) -> Self {
+        let (leader, settings) = (*cluster.key(cluster.leader(slot)), cluster.settings());
+        let start = cluster.clock().start(slot);
+        let mut env = Env::new(start, cluster.clone(), leader, Arc::new(Uncached));
+        env.link_rate = cluster
+            .epoch(slot)
+            .common_link_mbit()
+            .map_or(env.link_rate, |mbit| Rate::mbit(mbit.into()));
+        let report = |&position| Report { position, ..Report::default() };
+        let reports = Vec::from_iter(situation.positions.iter().map(report));
+        let observations = Vec::from_iter(situation.round_trips.iter().zip(&reports).map(
+            |(&round_trip, report)| {
+                let is_up = round_trip.is_some();
+                Observation {
+                    is_up,
+                    was_up: is_up,
+                    is_returning: false,
+                    round_trip,
+                    queueing: None,
+                    report: is_up.then_some(report),
+                }
+            },
+        ));
+
+        let (rule, block_bytes) = (settings.coding, situation.block_bytes);
+        let last = rule.shape(block_bytes % rule.set_bytes());
+        let sets = [(rule.full(), rule.sets(block_bytes) - 1), (last, 1)].map(|(shape, count)| {
+            let spacing = if settings.bare_shreds { whole_shred_spacing(shape) } else { 1 };
+            Sets { shape, count, whole_share: 1.0 / spacing as f64 }
+        });
+        let first_wave = first_wave(&env, slot, situation, &observations, last);
+        let tail = ms(settings.tail_ms.into()).div_duration_f64(cluster.clock().slot_len).min(1.0);
+        let tail_sets = (tail * sets[0].count as f64).round() as usize;
+        Self {
+            block_bytes,
+            sets,
+            tail_shreds: tail_sets * tail_extra(rule.full(), first_wave.shreds[0]),
+            first_wave,
+            later_waves: later_waves(&env, slot, situation.loss, &observations, sets),
+        }
+    }
+}
+
+/// The shreds of a set of this shape that one round of a later wave sends, once this `share` of the first wave is lost.
+pub fn round_for(shape: Shape, share: f64) -> usize {
+    shreds_for((shape.data() as f64 * share).ceil() as usize)
+}
+
+fn first_wave(
+    env: &Env,
+    slot: Slot,
+    situation: Situation,
+    observations: &[Observation],
+    last: Shape,
+) -> Wave {
+    let FirstWavePlan { map, twice_to_head, .. } = if env.cluster.settings().relay_maps {
+        let Situation { block_bytes, loss, .. } = situation;
+        let most_bytes = env.cluster.max_block_bytes(slot);
+        let outlook = Outlook { likely_bytes: block_bytes, most_bytes, comes_whole: false };
+        FirstWavePlan::new(
+            env,
+            slot,
+            loss,
+            observations,
+            outlook,
+            &Links::declared(env, slot, loss),
+        )
+    } else {
+        FirstWavePlan::without_measurements(env, slot)
+    };
+    let full = env.cluster.settings().coding.full().data();
+    let of_last = certain_shreds(map.shape, full, last.data()).min(last.total());
+    Wave::new(env, slot, &map, [map.shape.shreds_per_set.into(), of_last], twice_to_head)
+}
+
+fn later_waves(
+    env: &Env,
+    slot: Slot,
+    loss: f64,
+    observations: &[Observation],
+    sets: [Sets; 2],
+) -> Vec<Wave> {
+    let affordable = budget(env, Links::declared(env, slot, loss).spare_time_per_shred)
+        / (sets[0].count + sets[1].count);
+    let in_all =
+        |data, twelfths| affordable.min(most_shreds(data) * twelfths / 12).max(shreds_for(data));
+    // A head that loses both copies of a wave's map may not get it in time.
+    let share = (1.0 - loss * loss) / LATER_WAVES as f64;
+    let [shreds, sure_shreds, most_shreds] = [12, 10, 15].map(|twelfths| {
+        sets.map(|sets| (in_all(sets.shape.data(), twelfths) as f64 * share) as usize)
+    });
+    let count = if env.cluster.settings().later_waves { LATER_WAVES } else { 0 };
+    let waves = (0..count).map(|earlier| {
+        let avoided = goes_by_stake(earlier).then_some(&[][..]);
+        let map = routing::later_wave_map(observations, avoided, |_| true);
+        Wave { sure_shreds, most_shreds, ..Wave::new(env, slot, &map, shreds, false) }
+    });
+    waves.collect()
+}

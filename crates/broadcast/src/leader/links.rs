@@ -1,0 +1,160 @@
+//! What the members' links carry, as a leader sees it: each one's declared link, or less if it has lately
+//! [measured](kestrel_link::gauge) less (O2, O3).
+//!
+//! A member's figure lowers only its own duty. Whatever slows everyone goes by the median.
+
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::Member;
+use kestrel_link::gauge::left_beside;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs};
+use kestrel_link::rate_limiter::Rate;
+use kestrel_link::time::Time;
+use kestrel_link::wire::feedback::{RateCode, Report};
+use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
+use kestrel_shred::Slot;
+
+use super::routing::rate::{MEAN_PACKET_BYTES, shreds_for_loss};
+use crate::policy::{MINORITY, STANDING_QUEUE};
+use crate::tree::pace::{self, USABLE_SHARE};
+
+/// Even if duty is as even as it gets, the busiest members send this many copies of the stream.
+const EVEN_DUTY: f64 = 9.0 / 8.0;
+
+#[derive(Clone)]
+pub struct Links {
+    /// By rank: what each member has lately said that it carries, as far as that is believed.
+    pub(super) reported: Vec<RateCode>,
+    /// What this node and the median member have measured, if that is below the declared common link.
+    pub(super) own: Option<Rate>,
+    pub(super) median: Option<Rate>,
+    /// What an ordinary member carries.
+    pub(super) common: Rate,
+    /// The pace at which it may be sent whole shreds beside the running slot's first wave.
+    pub(super) spare_time_per_shred: Duration,
+    /// What a first wave takes on a link for each byte of its block.
+    wire_bytes: f64,
+    /// The bytes of blocks a second that this node can get to everyone.
+    pub capacity: f64,
+    /// Whether whoever sets that figure has lately been full.
+    pub is_full: bool,
+}
+
+impl Links {
+    pub fn new(env: &Env, out: &Outputs, now: Time, slot: Slot) -> Self {
+        let epoch = env.cluster.epoch(slot);
+        let reports =
+            Vec::from_iter(epoch.members().iter().map(|it| out.peers.fresh_report(now, it.index)));
+        let (own, is_own_full) = (out.gauge.limit(now), out.gauge.is_full(now));
+        // A member that has not been asked lately is taken to be like this node. While this node is full, so is one that
+        // has measured nothing, or each would have to spoil a block to find its limit.
+        let is_telling = |it: &&Report| !is_own_full || it.carries != RateCode::NONE;
+        let of = |rank: usize| {
+            reports[rank]
+                .filter(is_telling)
+                .map_or((own, is_own_full), |it| (it.carries.rate(), it.is_full))
+        };
+        let declared = pace::common_link(&env.cluster, slot);
+        let is_limit = |rate: &Rate| *rate < declared;
+        let has_most = epoch.voice_of(|rank| of(rank).0.is_some()) >= 0.5;
+        let median = has_most.then(|| epoch.median(|rank| of(rank).0.or(Some(declared))));
+        let (own, median) = (own.filter(is_limit), median.flatten().filter(is_limit));
+        let loss = out.peers.loss().unwrap_or(0.0);
+        // Where most links carry a part of what they declare, no member gains duty by claiming more, or by saying nothing.
+        let credible = |(member, report): (&Member, &Option<&Report>)| {
+            let claim = report.map_or(RateCode::NONE, |it| it.carries);
+            let Some(median) = median else { return claim };
+            let links = epoch.credible_link(member).zip(epoch.common_link_mbit());
+            let most = median.times(
+                links.map_or(1.0, |(own, common)| f64::from(own) / f64::from(common)).max(1.0),
+            );
+            RateCode::of(claim.rate().map_or(most, |it| it.min(most)))
+        };
+        Self {
+            reported: epoch.members().iter().zip(&reports).map(credible).collect(),
+            is_full: (is_own_full && own.is_some()) || epoch.voice_of(|rank| of(rank).1) >= 0.5,
+            ..Self::of(env, slot, loss, own, median)
+        }
+    }
+
+    /// The links as they are declared.
+    pub(super) fn declared(env: &Env, slot: Slot, loss: f64) -> Self {
+        let reported = vec![RateCode::NONE; env.cluster.epoch(slot).members().len()];
+        Self { reported, ..Self::of(env, slot, loss, None, None) }
+    }
+
+    fn of(env: &Env, slot: Slot, loss: f64, own: Option<Rate>, median: Option<Rate>) -> Self {
+        let common = median.unwrap_or_else(|| pace::common_link(&env.cluster, slot));
+        let shreds_per_second = |link: Rate, bytes: usize| link.0 as f64 / (8 * bytes) as f64;
+        // A measurement grows until a queue shows, so it is a little too high on average. Relays need room for recovery too.
+        let led = own.map(|it| it.times(USABLE_SHARE));
+        let relayed = median.map(|it| it.times(USABLE_SHARE.powi(2)));
+        let relayed = shreds_per_second(relayed.unwrap_or(common), MEAN_PACKET_BYTES)
+            * USABLE_SHARE
+            / EVEN_DUTY;
+        let led = led.map_or(relayed, |own| shreds_per_second(own, MAX_DATAGRAM_BYTES));
+        let set_bytes = env.cluster.settings().coding.set_bytes() as f64;
+        let spare = pace::spare_on(common, &env.cluster, slot);
+        Self {
+            reported: Vec::new(),
+            own,
+            median,
+            common,
+            spare_time_per_shred: spare.time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES),
+            wire_bytes: shreds_for_loss(env, loss) * MEAN_PACKET_BYTES as f64 / set_bytes,
+            capacity: relayed.min(led) * set_bytes / shreds_for_loss(env, loss),
+            is_full: false,
+        }
+    }
+
+    /// By rank: the time that each member's link needs for one more shred, beside first waves of blocks of this
+    /// many `bytes`. It is zero for a member that has as much to spare as the later waves bring.
+    pub(super) fn spare_times(&self, env: &Env, slot: Slot, bytes: usize) -> Vec<Duration> {
+        let slot_len = env.cluster.clock().slot_len;
+        let stream = Rate::of((bytes as f64 * self.wire_bytes) as u64, slot_len);
+        // A block that has had the links for several slots has wasted them unless it is finished.
+        let left = |link| match self.is_far_exceeded_by(env, bytes) {
+            true => pace::spare_on(link, &env.cluster, slot),
+            false => left_beside(link, stream),
+        };
+        let time = |(member, reported): (&Member, &RateCode)| {
+            let declared = (member.link_mbit > 0).then(|| Rate::mbit(member.link_mbit.into()));
+            let by_claim = declared.map(|link| pace::spare_on(link, &env.cluster, slot));
+            let by_measure = reported.rate().or(self.median).map(left);
+            let spare = by_claim.into_iter().chain(by_measure).min();
+            let time = spare.map(|it| it.time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES));
+            time.filter(|&it| it > self.spare_time_per_shred).unwrap_or_default()
+        };
+        env.cluster.epoch(slot).members().iter().zip(&self.reported).map(time).collect()
+    }
+
+    /// Whether the members would show a queue if they had one, and the median member shows none.
+    pub(super) fn are_calm(env: &Env, out: &Outputs, slot: Slot) -> bool {
+        let epoch = env.cluster.epoch(slot);
+        let observations = out.peers.observations(env.now, epoch);
+        let has_overflowed =
+            |rank: usize| observations[rank].report.is_some_and(|it| it.has_overflowed);
+        epoch.median(|rank| observations[rank].queueing).is_some_and(|it| it < STANDING_QUEUE / 2)
+            && epoch.voice_of(has_overflowed) <= MINORITY
+    }
+
+    /// Whether a measurement, and not the declared links, decides the capacity.
+    pub fn is_limited(&self) -> bool {
+        self.own.or(self.median).is_some()
+    }
+
+    /// Whether a block of this many `bytes` takes the network longer than a slot.
+    pub(super) fn is_exceeded_by(&self, env: &Env, bytes: usize) -> bool {
+        bytes > self.bytes_per_slot(env)
+    }
+
+    /// Whether it takes several slots.
+    pub(super) fn is_far_exceeded_by(&self, env: &Env, bytes: usize) -> bool {
+        self.is_exceeded_by(env, bytes / 2)
+    }
+
+    pub(super) fn bytes_per_slot(&self, env: &Env) -> usize {
+        (self.capacity * env.cluster.clock().slot_len.as_secs_f64()) as usize
+    }
+}

@@ -1,0 +1,509 @@
+//! Leading: taking a block from the client, and signing and sending each set as its bytes arrive.
+//!
+//! An honest leader must never sign a slot twice (L1). So a slot is recorded on disk before anything
+//! is signed, is never signed before it starts, and is never signed if it began before this process
+//! did. The last two hold even on an empty disk, unless the clock is stepped back across a restart.
+//! If slots follow consensus, the client's word takes their place (S3).
+//!
+//! | module | its part |
+//! | --- | --- |
+//! | [`outlook`] | guesses how large the block will be, and how it will be handed over |
+//! | [`links`] | works out what the network carries, from what the members have measured |
+//! | [`throttle`] | slows a block down to that, and holds it back or refuses it if it is too large |
+//! | [`turns`] | tells whether an earlier block is still arriving |
+//! | [`routing`] | turns what the probes showed into a relay map for each wave |
+//! | [`send`] | paces the first wave, and pushes later waves to those who have not acknowledged |
+//! | [`publication`] | holds a block's bytes, codes its sets, and has the signer sign them |
+//! | [`broadcast`] | takes one slot through all of that |
+//! | [`forecast`] | says what a leader would send under given conditions, for `kestrel plan` |
+
+mod broadcast;
+pub mod errors;
+pub mod forecast;
+pub mod links;
+pub mod notice;
+mod outlook;
+mod publication;
+mod routing;
+mod send;
+mod throttle;
+mod turns;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::rate_limiter::RateLimiter;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::feedback::Ack;
+use kestrel_link::wire::status::Status;
+use kestrel_shred::{
+    BlockRef, CodedSet, Header, SecretKey, Slot, UnsignedShredder, VerifiedHeader,
+};
+
+use self::broadcast::{Broadcast, Shared};
+use self::outlook::RecentBlocks;
+use self::publication::{Feed, Publication};
+use self::send::announcement::Announcement;
+use self::send::audience::Urgency;
+use self::turns::Turns;
+use crate::feedback::outcome::SlotOutcome;
+use crate::leader::errors::{PublishError, SignerFault};
+use crate::leader::notice::Notice;
+use crate::policy::{SEND_BY, WAVES_END_AFTER};
+use crate::relay::maps::RelayMaps;
+
+/// Later waves go first only while the waiting sets would take the link no longer than this. Otherwise a
+/// leader with slots in a row would fall further behind in each, and its first wave would run into the next slot's.
+const LONGEST_BACKLOG: Duration = ms(40);
+
+/// How long after its slot a block may still be begun.
+const BEGIN_BY: Duration = ms(1000);
+const _: () = assert!(BEGIN_BY.as_millis() + WAVES_END_AFTER.as_millis() < SEND_BY.as_millis());
+
+/// How long the node must have listened for the signer's answer in vain before it blames the signer. A
+/// block that is given whole always leaves that long.
+const SIGNER_PATIENCE: Duration = ms(1250);
+const _: () = assert!(BEGIN_BY.as_millis() + SIGNER_PATIENCE.as_millis() < SEND_BY.as_millis());
+
+/// No block is begun while those of ended slots have this many bytes unsent, or a largest block's if
+/// that is more. It would be late too, and each such block stays in memory until it is given up.
+const BACKLOG_BYTES: usize = 8_000_000;
+
+/// What one tick of the leader has produced for the rest of the node.
+#[derive(Default)]
+pub struct Led {
+    /// The slots for which it has asked the signer.
+    pub requested: Vec<Slot>,
+    /// The sets that have been signed.
+    pub signed: Vec<Arc<CodedSet>>,
+    /// The outcomes of its slots whose waves have ended.
+    pub outcomes: Vec<SlotOutcome>,
+    /// The blocks that it sent, and whose slots it has now forgotten.
+    pub forgotten: Vec<BlockRef>,
+}
+
+pub struct Leader {
+    /// The transport key. The signing key stays with the signer.
+    key: SecretKey,
+    /// A slot stays in both maps until it is too late to begin it again.
+    publications: BTreeMap<Slot, Publication>,
+    broadcasts: BTreeMap<Slot, Broadcast>,
+    /// The live slots that have had a broadcast, even one that an epoch has ended.
+    planned: BTreeSet<Slot>,
+    first_wave_pace: RateLimiter,
+    spare_capacity_pace: RateLimiter,
+    recent_blocks: RecentBlocks,
+    pub turns: Turns,
+    send_at: Time,
+    /// When the latest tick ran, and when it had been due.
+    latest_tick: (Time, Time),
+    /// Why the signer last failed, unless it has signed in time since.
+    signer_fault: Option<SignerFault>,
+    /// The caller takes these after each call.
+    pub notices: Vec<Notice>,
+}
+
+impl Leader {
+    pub fn new(key: SecretKey) -> Self {
+        Self {
+            key,
+            publications: BTreeMap::new(),
+            broadcasts: BTreeMap::new(),
+            planned: BTreeSet::new(),
+            first_wave_pace: RateLimiter::default(),
+            spare_capacity_pace: RateLimiter::default(),
+            recent_blocks: RecentBlocks::default(),
+            turns: Turns::default(),
+            send_at: Time::NEVER,
+            latest_tick: (Time::NEVER, Time::NEVER),
+            signer_fault: None,
+            notices: Vec::new(),
+        }
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.send_at
+    }
+
+    /// The slots whose signed sets are still leaving in the first wave.
+    pub fn sending(&self) -> impl Iterator<Item = Slot> {
+        self.broadcasts.iter().filter(|(_, it)| it.is_sending()).map(|(&slot, _)| slot)
+    }
+
+    /// Opens a block. Nothing of it is signed until the slot has its [permit](Self::permit).
+    pub fn begin(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> Result<(), PublishError> {
+        let schedule = env.schedule();
+        if self.publications.contains_key(&slot) {
+            return Err(PublishError::AlreadySigned(slot));
+        } else if env.now < schedule.live(slot).start {
+            return Err(PublishError::TooEarly(slot));
+        } else if env.now > schedule.end(slot) + BEGIN_BY {
+            return Err(PublishError::TooLate(slot));
+        } else if schedule.had_started_by(slot, env.started) {
+            return Err(PublishError::BeforeStart(slot));
+        } else if !self.make_room(env, out, BACKLOG_BYTES.max(env.cluster.max_block_bytes(slot))) {
+            return Err(PublishError::Backlog);
+        }
+
+        let rule = env.cluster.settings().coding;
+        let shredder = UnsignedShredder::new(env.public_key, rule, slot, parent);
+        self.publications.insert(slot, Publication::new(shredder));
+        Ok(())
+    }
+
+    /// Returns whether at most `most` bytes are overdue. If need be, it refuses the blocks that have missed their turns.
+    fn make_room(&mut self, env: &Env, out: &mut Outputs, most: usize) -> bool {
+        for (slot, broadcast) in &self.broadcasts {
+            if self.overdue_bytes(env) > most
+                && let Some(publication) = self.publications.get_mut(slot)
+                && broadcast.throttle.has_missed_turn(env, publication)
+            {
+                broadcast.throttle.refuse(env, out, publication, &mut self.notices);
+            }
+        }
+        self.overdue_bytes(env) <= most
+    }
+
+    /// The bytes that no first wave has taken, although their slots have ended.
+    fn overdue_bytes(&self, env: &Env) -> usize {
+        let ended = self.publications.iter().filter(|(it, _)| env.schedule().end(**it) <= env.now);
+        let sets: usize = ended.map(|(_, publication)| publication.waiting_sets(env)).sum();
+        sets * env.cluster.settings().coding.set_bytes()
+    }
+
+    /// The bytes of the blocks that wait for the disk to record their slots. One that is still open may
+    /// grow to the largest size.
+    pub fn unrecorded_bytes(&self, env: &Env) -> usize {
+        let waiting =
+            self.publications.iter().filter(|(_, it)| !it.is_recorded && it.feed != Feed::Over);
+        let bytes = |(&slot, it): (_, &Publication)| match it.feed {
+            Feed::Open => env.cluster.max_block_bytes(slot),
+            _ => it.len,
+        };
+        waiting.map(bytes).sum()
+    }
+
+    /// The memory that this node's own blocks take.
+    pub fn held_bytes(&self) -> usize {
+        let unsent = self.publications.values().map(Publication::held_bytes);
+        unsent.chain(self.broadcasts.values().map(Broadcast::held_bytes)).sum()
+    }
+
+    /// Ends the other waves of blocks whose first waves are over, the oldest first, until this node's own blocks
+    /// take no more than `room`. Repair serves those who still lack them.
+    pub fn shrink_to(&mut self, room: usize) {
+        let mut held = self.held_bytes();
+        for broadcast in self.broadcasts.values_mut() {
+            if held > room {
+                held -= broadcast.held_bytes();
+                broadcast.end_other_waves();
+                held += broadcast.held_bytes();
+            }
+        }
+    }
+
+    fn open(&mut self, env: &Env, slot: Slot) -> Result<&mut Publication, PublishError> {
+        self.send_at = env.now;
+        let publication = self.publications.get_mut(&slot).filter(|it| it.feed == Feed::Open);
+        publication.ok_or(PublishError::NotOpen(slot))
+    }
+
+    pub fn append(&mut self, env: &Env, slot: Slot, bytes: &[u8]) -> Result<(), PublishError> {
+        let (publication, limit) = (self.open(env, slot)?, env.cluster.max_block_bytes(slot));
+        if publication.len + bytes.len() > limit {
+            self.abort(slot);
+            return Err(PublishError::TooLarge(limit));
+        }
+        publication.append(env, bytes);
+        Ok(())
+    }
+
+    pub fn finish(&mut self, env: &Env, slot: Slot) -> Result<(), PublishError> {
+        self.open(env, slot).map(|publication| publication.feed = Feed::Closed)
+    }
+
+    /// Gives up a block that is still open. If the signer was not asked, the slot is free again.
+    pub fn abort(&mut self, slot: Slot) {
+        match self.publications.get_mut(&slot).filter(|it| it.feed == Feed::Open) {
+            Some(open) if open.may_have_signed() => _ = open.give_up(),
+            Some(_) => drop(self.publications.remove(&slot)),
+            None => {}
+        }
+    }
+
+    /// Gives up the blocks below a new signing floor that still have a set to be signed (S3).
+    pub fn raise_floor(&mut self, lowest: Slot) {
+        self.give_up_below(lowest, |it| {
+            matches!(it.feed, Feed::Open | Feed::Closed | Feed::Requested)
+        });
+    }
+
+    fn give_up_below(&mut self, lowest: Slot, doomed: fn(&Publication) -> bool) {
+        for (&slot, publication) in self.publications.range_mut(..lowest) {
+            if doomed(publication) {
+                publication.give_up();
+                let why = PublishError::BelowSigningFloor { slot, lowest };
+                self.notices.push(Notice::Failed(slot, why));
+            }
+        }
+    }
+
+    /// Lets the block of `slot` be signed, or fails it because the slot could not be recorded.
+    pub fn permit(&mut self, env: &Env, slot: Slot, is_allowed: bool) {
+        let Some(publication) = self.publications.get_mut(&slot).filter(|it| !it.is_recorded)
+        else {
+            return;
+        };
+        publication.is_recorded = true;
+        self.send_at = env.now;
+        if !is_allowed {
+            self.publications.remove(&slot);
+            self.notices.push(Notice::Failed(slot, PublishError::DiskFault));
+        }
+    }
+
+    /// Takes the signer's answer for `header`. An answer for a block that has been given up is dropped.
+    /// Returns whether that was the last signature that the block was waiting for.
+    pub fn handle_signature(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        header: &Header,
+        answer: Result<VerifiedHeader, SignerFault>,
+    ) -> bool {
+        let slot = header.slot;
+        let Some(publication) = self.publications.get_mut(&slot).filter(|it| it.awaits(header))
+        else {
+            return false;
+        };
+        self.signer_fault = None;
+        match answer {
+            Ok(signed) if **signed == *header => publication.note_signed(env.now, signed),
+            failure => {
+                publication.give_up();
+                let fault = failure.err().unwrap_or(SignerFault::BadSignature);
+                self.fail_for_signer(out, slot, fault);
+                return false;
+            }
+        }
+        // An answer that comes at once carries on the tick that asked, however late that was running.
+        let (ran_at, due_at) = self.latest_tick;
+        self.send_at = self.send_at.min(if ran_at == env.now { due_at } else { env.now });
+        !publication.awaits_signer()
+    }
+
+    fn fail_for_signer(&mut self, out: &mut Outputs, slot: Slot, fault: SignerFault) {
+        out.count(Counter::SignerFailures);
+        self.signer_fault = Some(fault.clone());
+        self.notices.push(Notice::Failed(slot, PublishError::Signer(slot, fault)));
+    }
+
+    pub fn signer_fault(&self) -> Option<&SignerFault> {
+        self.signer_fault.as_ref()
+    }
+
+    pub fn awaits_signer(&self, slot: Slot) -> bool {
+        self.publications.get(&slot).is_some_and(Publication::awaits_signer)
+    }
+
+    /// Takes an acknowledgement of one of this node's blocks.
+    pub fn handle_ack(
+        &mut self,
+        env: &Env,
+        from: ValidatorIndex,
+        slot: Slot,
+        ack: Ack,
+    ) -> Result<(), DropReason> {
+        let broadcast = self.broadcasts.get_mut(&slot).ok_or(DropReason::Unsolicited)?;
+        broadcast.note_ack(env, from, ack);
+        Ok(())
+    }
+
+    /// Takes a status, and returns whether it is part of the echo of one of this node's blocks.
+    pub fn handle_status(&mut self, now: Time, from: ValidatorIndex, status: &Status) -> bool {
+        self.broadcasts
+            .values_mut()
+            .fold(false, |is_echo, it| it.note_status(now, from, status) | is_echo)
+    }
+
+    /// Takes the sets that the store has read for the ancestor wave of `slot`.
+    pub fn ancestor_read(&mut self, now: Time, slot: Slot, sets: Vec<Arc<CodedSet>>) {
+        if let Some(broadcast) = self.broadcasts.get_mut(&slot) {
+            broadcast.ancestor_read(sets);
+            self.send_at = now;
+        }
+    }
+
+    /// Notes a block that has been completed here, whoever led it.
+    pub fn note_block(&mut self, env: &Env, slot: Slot, bytes: usize) {
+        self.recent_blocks.note(env, slot, bytes);
+    }
+
+    /// The wall clock has stepped. A block whose slot now lies too far ahead was begun by a wrong
+    /// clock, and must not be signed when that slot really comes.
+    pub fn follow_clock(&mut self, env: &Env, out: &mut Outputs) {
+        let is_premature = |slot| env.now < env.schedule().live(slot).start;
+        self.drop_slots(env, out, is_premature, PublishError::TooEarly);
+        self.send_at = env.now;
+    }
+
+    /// Gives up the slots before `first`, whose epochs have been forgotten.
+    pub fn forget_before(&mut self, env: &Env, out: &mut Outputs, first: Slot) {
+        self.drop_slots(env, out, |slot| slot < first, PublishError::TooLate);
+    }
+
+    /// Has the leader look at its slots again, since one has been opened or has come near.
+    pub fn wake(&mut self, now: Time) {
+        self.send_at = now;
+    }
+
+    /// Forgets the slots that `doomed` picks, and returns those of their blocks that were sent.
+    ///
+    /// A block whose last set has been signed cannot be given up: this node stores it, and its peers
+    /// then fetch it. So the rest of it is sent, which is at most one batch of sets.
+    fn drop_slots(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        doomed: impl Fn(Slot) -> bool,
+        error: fn(Slot) -> PublishError,
+    ) -> Vec<BlockRef> {
+        let mut sent = Vec::new();
+        for (slot, mut publication) in self.publications.extract_if(.., |&slot, _| doomed(slot)) {
+            if let Feed::Signed(block) = publication.feed
+                && let Some(broadcast) = self.broadcasts.remove(&slot)
+            {
+                self.notices.extend(broadcast.finish_at_once(env, out));
+                self.notices.push(Notice::Sent(block));
+                publication.sent = Some(block);
+            } else if publication.give_up() {
+                self.notices.push(Notice::Failed(slot, error(slot)));
+            }
+            sent.extend(publication.sent);
+        }
+        self.broadcasts.retain(|&slot, _| !doomed(slot));
+        self.planned.retain(|&slot| !doomed(slot));
+        sent
+    }
+
+    /// Drops the slots that it is too late to send, and blames the signer where that has had time to answer.
+    /// A node that was paused could not have heard the answer, so only the time since then counts.
+    /// Returns the blocks that were sent in those slots.
+    fn drop_late_slots(&mut self, env: &Env, out: &mut Outputs) -> Vec<BlockRef> {
+        let is_late = |slot| env.now >= env.schedule().end(slot) + SEND_BY;
+        let is_overdue =
+            |asked_at: Time| env.now - asked_at.max(env.awake_since) >= SIGNER_PATIENCE;
+        let unanswered = self.publications.extract_if(.., |&slot, it| {
+            is_late(slot) && it.unanswered_since().is_some_and(is_overdue)
+        });
+        for slot in Vec::from_iter(unanswered.map(|(slot, _)| slot)) {
+            self.fail_for_signer(out, slot, SignerFault::TooSlow);
+        }
+        self.drop_slots(env, out, is_late, PublishError::TooLate)
+    }
+
+    /// Plans, codes and sends whatever is due. `own_slots` are the coming slots that this node leads.
+    pub fn tick(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        maps: &mut RelayMaps,
+        ancestor_in: &dyn Fn(BlockRef, Slot) -> Option<BlockRef>,
+        own_slots: &[Slot],
+    ) -> Led {
+        let (now, schedule) = (env.now, env.schedule());
+        self.latest_tick = (now, now - env.lateness);
+        let forgotten = self.drop_late_slots(env, out);
+        let open = self.publications.iter().filter(|(_, it)| it.feed != Feed::Over);
+        let coming = own_slots.iter().copied().filter(|&slot| now < schedule.start(slot));
+        let mut slots = Vec::from_iter(
+            open.map(|(&slot, _)| slot).chain(coming).chain(self.broadcasts.keys().copied()),
+        );
+        slots.sort_unstable();
+        slots.dedup();
+
+        let mut shared = Shared {
+            key: &self.key,
+            maps,
+            ancestor_in,
+            notices: &mut self.notices,
+            turns: &mut self.turns,
+            first_wave_pace: &mut self.first_wave_pace,
+            spare_capacity_pace: &mut self.spare_capacity_pace,
+            is_sending: false,
+            is_link_short: self.broadcasts.values().any(|it| it.is_later_wave_behind(now)),
+        };
+        let mut led = Led { forgotten, ..Led::default() };
+        self.send_at = Time::NEVER;
+        // A block's second counts from the end of its first wave, so a first wave can wait a little, and urgent
+        // later waves cannot. Those of older slots share their rate, and so go too. All are asked below when to go on.
+        let urgent = self.broadcasts.iter().rfind(|(_, it)| it.urgency() == Urgency::Urgent);
+        let begun = self.publications.iter().filter(|&(&slot, _)| now >= schedule.start(slot));
+        let backlog: Duration = begun.map(|(_, it)| it.backlog(env)).sum();
+        if let Some((&newest, _)) = urgent.filter(|_| backlog <= LONGEST_BACKLOG) {
+            let older = self.broadcasts.range_mut(..=newest).map(|(_, it)| it);
+            for broadcast in older.filter(|it| it.urgency() <= Urgency::Usual) {
+                broadcast.tick_other_waves(env, out, &mut shared, &mut led);
+            }
+        }
+        // If slots follow consensus, a whole block is signed before any later one, and any other of which
+        // nothing is signed gives way to that (S3).
+        let must_rise = schedule.is_opened_by_client();
+        for slot in slots {
+            let (start, usual) = (schedule.start(slot), self.recent_blocks.outlook(env, slot));
+            let plan_at = start - Announcement::lead_time(env, slot);
+            // A slot that consensus opens cannot be planned ahead, so its plan waits for the block's
+            // first bytes, which show how much a relay map may cost.
+            let begun = self.publications.get(&slot).filter(|it| it.is_ready_to_sign(env));
+            let (is_planned, outlook) =
+                (self.broadcasts.contains_key(&slot), begun.map(|it| it.outlook(usual)));
+            let go_on = if now < plan_at && !is_planned {
+                Some(plan_at)
+            } else if !is_planned && outlook.is_none() && !schedule.gives_notice() {
+                None
+            } else {
+                let broadcast = self.broadcasts.entry(slot);
+                let broadcast = broadcast.or_insert_with(|| {
+                    let (outlook, is_second) =
+                        (outlook.unwrap_or(usual), !self.planned.insert(slot));
+                    Broadcast::new(env, out, slot, outlook, is_second, &mut shared)
+                });
+                let is_in_turn = !must_rise
+                    || !self.publications.range(..slot).any(|(_, it)| it.is_whole_and_unsigned());
+                let publication = self.publications.get_mut(&slot);
+                let publication =
+                    publication.filter(|it| it.is_recorded && now >= start && is_in_turn);
+                broadcast.tick_first_wave(env, out, &mut shared, publication, &mut led)
+            };
+            shared.is_sending |= self.publications.get(&slot).is_some_and(|it| {
+                it.may_have_signed() && it.feed != Feed::Over && it.feed != Feed::Open
+            });
+            let otherwise = if now < start { start } else { schedule.end(slot) + SEND_BY };
+            self.send_at = self.send_at.min(go_on.unwrap_or(otherwise).min(otherwise));
+        }
+        // The other waves get what the first waves leave of the link, and share the spare rate. The oldest slot's
+        // second runs out first, so its later waves go first, unless their urgency is low.
+        let mut in_turn = Vec::from_iter(self.broadcasts.values_mut());
+        in_turn.sort_by_key(|broadcast| broadcast.urgency().max(Urgency::Usual));
+        for broadcast in in_turn {
+            let go_on = broadcast.tick_other_waves(env, out, &mut shared, &mut led);
+            self.send_at = self.send_at.min(go_on.unwrap_or(Time::NEVER));
+        }
+        if let Some(&latest) = led.requested.last().filter(|_| must_rise) {
+            self.give_up_below(latest, |it| !it.may_have_signed());
+        }
+        led
+    }
+}

@@ -1,0 +1,240 @@
+//! One block of this node's: its bytes as the client hands them over, and its sets as they are coded
+//! and signed.
+//!
+//! The signer may take a while. A set's id does not depend on its signature, so later sets are coded
+//! and requested while earlier ones wait, and a block is delayed only once. A request counts as a
+//! signature for every rule against signing a slot twice, since nobody can take it back.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::time::{Time, ms};
+use kestrel_shred::{
+    BlockRef, CodedSet, Header, PAYLOAD_BYTES, SignRequest, UnsignedSet, UnsignedShredder,
+    VerifiedHeader,
+};
+
+use super::outlook::Outlook;
+use crate::leader::notice::Notice;
+use crate::tree::pace::largest_batch;
+
+/// While sets are coded ahead of the first wave, the node does its other work for this long between
+/// two batches.
+const CODING_PAUSE: Duration = ms(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Feed {
+    /// The client may add more bytes.
+    Open,
+    /// The client has given them all.
+    Closed,
+    /// The signer has been asked to sign the last set.
+    Requested,
+    /// The last set has been signed, and given to the first wave.
+    Signed(BlockRef),
+    /// The first wave has been sent, or the block has been given up.
+    Over,
+}
+
+/// A set that the signer has been asked to sign.
+struct Requested {
+    set: UnsignedSet,
+    asked_at: Time,
+    signed: Option<VerifiedHeader>,
+}
+
+pub(super) struct Publication {
+    shredder: UnsignedShredder,
+    pub(super) feed: Feed,
+    /// The bytes that are not yet coded, in a piece for each set, so that each is freed as it is coded. Only the
+    /// last piece may be short. The limit on block size bounds them, and `requested` too.
+    uncoded: VecDeque<Vec<u8>>,
+    /// The sets that the first wave has yet to take, in order.
+    requested: VecDeque<Requested>,
+    /// Whether the signer has ever left a request of this block unanswered until a later time.
+    is_signer_slow: bool,
+    /// All the bytes that the client has given.
+    pub(super) len: usize,
+    /// Whether the store has confirmed that this node leads the slot (L1).
+    pub(super) is_recorded: bool,
+    /// The block, once its first wave has been sent.
+    pub(super) sent: Option<BlockRef>,
+}
+
+impl Publication {
+    pub(super) fn new(shredder: UnsignedShredder) -> Self {
+        Self {
+            shredder,
+            feed: Feed::Open,
+            uncoded: VecDeque::new(),
+            requested: VecDeque::new(),
+            is_signer_slow: false,
+            len: 0,
+            is_recorded: false,
+            sent: None,
+        }
+    }
+
+    pub(super) fn append(&mut self, env: &Env, mut bytes: &[u8]) {
+        let set_bytes = env.cluster.settings().coding.set_bytes();
+        self.len += bytes.len();
+        while !bytes.is_empty() {
+            if self.uncoded.back().is_none_or(|piece| piece.len() == set_bytes) {
+                self.uncoded.push_back(Vec::with_capacity(set_bytes));
+            }
+            let piece = self.uncoded.back_mut().expect("there is one with room");
+            let fitting;
+            (fitting, bytes) = bytes.split_at(bytes.len().min(set_bytes - piece.len()));
+            piece.extend_from_slice(fitting);
+        }
+    }
+
+    fn uncoded_bytes(&self) -> usize {
+        let Some(last) = self.uncoded.back() else { return 0 };
+        (self.uncoded.len() - 1) * self.uncoded[0].len() + last.len()
+    }
+
+    /// The memory that the bytes and the sets take which the first wave has not been given.
+    pub(super) fn held_bytes(&self) -> usize {
+        let shreds: usize = self.requested.iter().map(|it| it.set.header().shape.total()).sum();
+        self.uncoded_bytes() + shreds * PAYLOAD_BYTES
+    }
+
+    /// Whether the signer may have been asked to sign any of the block.
+    pub(super) fn may_have_signed(&self) -> bool {
+        self.len > self.uncoded_bytes() || !matches!(self.feed, Feed::Open | Feed::Closed)
+    }
+
+    /// Whether the client has given all the bytes, and the signer has not been asked for any.
+    pub(super) fn is_whole_and_unsigned(&self) -> bool {
+        self.feed == Feed::Closed && !self.may_have_signed()
+    }
+
+    /// Whether a request is still unanswered.
+    pub(super) fn awaits_signer(&self) -> bool {
+        self.unanswered_since().is_some()
+    }
+
+    /// When the oldest request that is still unanswered was made.
+    pub(super) fn unanswered_since(&self) -> Option<Time> {
+        self.requested.iter().find(|it| it.signed.is_none()).map(|it| it.asked_at)
+    }
+
+    /// Whether the slot is recorded on disk, and there are the bytes for a set.
+    pub(super) fn is_ready_to_sign(&self, env: &Env) -> bool {
+        self.is_recorded && (self.feed == Feed::Closed || self.waiting_sets(env) > 0)
+    }
+
+    /// What is to be expected of this block, where `usual` is expected of one that has not been begun.
+    pub(super) fn outlook(&self, usual: Outlook) -> Outlook {
+        match self.feed {
+            Feed::Open => Outlook { likely_bytes: self.len.max(usual.likely_bytes), ..usual },
+            _ => Outlook::of_given(self.len),
+        }
+    }
+
+    /// Asks for no more signatures, and uses none that is still to come. Returns whether the client is
+    /// still waiting to hear of the block.
+    pub(super) fn give_up(&mut self) -> bool {
+        (self.uncoded, self.requested) = Default::default();
+        std::mem::replace(&mut self.feed, Feed::Over) != Feed::Over
+    }
+
+    /// How many sets the first wave has yet to take, of those for which there are the bytes.
+    pub(super) fn waiting_sets(&self, env: &Env) -> usize {
+        self.requested.len() + self.uncoded_bytes() / env.cluster.settings().coding.set_bytes()
+    }
+
+    /// How long the link would take for those sets, at a nominal two bytes for each of theirs.
+    pub(super) fn backlog(&self, env: &Env) -> Duration {
+        let sets = if self.feed == Feed::Over { 0 } else { self.waiting_sets(env) };
+        env.link_rate.time_for(2 * sets * env.cluster.settings().coding.set_bytes())
+    }
+
+    /// Codes the next few sets and asks for their signatures, if they are due. Returns when to go on.
+    ///
+    /// Coding takes time from sending. So for a signer that answers at once, sets are due only when the
+    /// first wave has run out. For any other they are due as soon as there are the bytes.
+    pub(super) fn request(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        is_idle: bool,
+        notices: &mut Vec<Notice>,
+    ) -> Option<Time> {
+        self.is_signer_slow |=
+            self.requested.iter().any(|it| it.signed.is_none() && it.asked_at < env.now);
+        if self.is_signer_slow || (is_idle && self.requested.is_empty()) {
+            notices.extend((0..self.codable_sets(env)).map(|_| self.request_one(env, out)));
+        }
+        let codes_ahead = self.is_signer_slow || self.awaits_signer();
+        (codes_ahead && self.codable_sets(env) > 0).then(|| env.now + CODING_PAUSE)
+    }
+
+    /// How many sets the next batch has.
+    fn codable_sets(&self, env: &Env) -> usize {
+        let full = self.uncoded_bytes() / env.cluster.settings().coding.set_bytes();
+        match self.feed {
+            Feed::Open => batch_of(env, full, false),
+            Feed::Closed => batch_of(env, full + 1, true),
+            Feed::Requested | Feed::Signed(_) | Feed::Over => 0,
+        }
+    }
+
+    fn request_one(&mut self, env: &Env, out: &mut Outputs) -> Notice {
+        let set = self.shredder.next_set(&self.uncoded.pop_front().unwrap_or_default());
+        if set.header().last {
+            self.feed = Feed::Requested;
+        }
+        out.count(Counter::SignatureRequests);
+        let request = SignRequest { cluster: env.cluster.id(), header: *set.header() };
+        self.requested.push_back(Requested { set, asked_at: env.now, signed: None });
+        Notice::Sign(request)
+    }
+
+    /// Whether the request for `header` is still unanswered.
+    pub(super) fn awaits(&self, header: &Header) -> bool {
+        self.requested.iter().any(|it| it.signed.is_none() && it.set.header() == header)
+    }
+
+    /// Takes a signature that is [awaited](Self::awaits).
+    pub(super) fn note_signed(&mut self, now: Time, signed: VerifiedHeader) {
+        if let Some(it) = self.requested.iter_mut().find(|it| *it.set.header() == **signed) {
+            it.signed = Some(signed);
+            self.is_signer_slow |= it.asked_at < now;
+        }
+    }
+
+    /// The next few sets for the first wave, as far as they have been signed, and not many more than `most`.
+    pub(super) fn take_signed(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        most: u16,
+    ) -> Vec<Arc<CodedSet>> {
+        let signed = self.requested.iter().take_while(|it| it.signed.is_some()).count();
+        let ends_block = self.feed == Feed::Requested && signed == self.requested.len();
+        let most = usize::from(most).next_multiple_of(env.cluster.settings().sets_per_tree.into());
+        let batch = self.requested.drain(..batch_of(env, signed, ends_block).min(most));
+        let sets = Vec::from_iter(
+            batch.filter_map(|it| Some(Arc::new(it.set.with_signature(it.signed?)))),
+        );
+        if let Some(block) = sets.last().and_then(|set| set.header().block()) {
+            self.feed = Feed::Signed(block);
+        }
+        out.count_many(Counter::SignedSets, sets.len());
+        sets
+    }
+}
+
+/// How many of `available` sets make the next batch. Sets that share trees go together (L2), unless
+/// the block ends first.
+fn batch_of(env: &Env, available: usize, ends_block: bool) -> usize {
+    let shared = usize::from(env.cluster.settings().sets_per_tree);
+    let whole = if ends_block { available } else { available / shared * shared };
+    whole.min(largest_batch(&env.cluster))
+}

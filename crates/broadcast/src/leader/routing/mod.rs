@@ -1,0 +1,192 @@
+//! Choosing the relay map of each wave, from what the probes have shown.
+//!
+//! The first wave has two gears. The *lean* gear is optimistic: its heads are near the leader, each leaf's
+//! relay is in the leaf's own zone, and it sends only as many shreds as seem needed. The *safe* gear has
+//! one zone, heads from the whole world, and every shred. A leader chooses afresh for each slot, from the
+//! members' reports, so no gear can keep itself alive.
+//!
+//! The promise rests on neither. It rests on the later waves, whose heads are drawn from the whole world
+//! and serve their recipients themselves, so that no region and no single layer of relays can stop them.
+
+mod layout;
+pub(super) mod rate;
+mod votes;
+mod zones;
+
+use kestrel_link::cluster::epoch::Epoch;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::peers::Observation;
+use kestrel_link::wire::relay_map::{Assignment, RelayMap, WaveShape};
+use kestrel_shred::Slot;
+
+use self::layout::Chooser;
+use self::rate::Path;
+use super::links::Links;
+use super::outlook::Outlook;
+use crate::policy::{LOSS_WORTH_A_SECOND_COPY, MINORITY, POOR_SERVICE};
+use crate::tree::duty::measured_budgets;
+use crate::tree::{default_map, fewest_relays};
+
+/// A head sends twice to its relays only if each serves at least this many leaves.
+const LEAVES_WORTH_A_SECOND_COPY: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Gear {
+    Lean,
+    Safe,
+}
+
+/// How a first wave is to be sent.
+pub(super) struct FirstWavePlan {
+    pub gear: Gear,
+    pub map: RelayMap,
+    /// Whether the leader should send each shred to its head twice, if its link has room.
+    pub twice_to_head: bool,
+    /// The share of packets that a hop loses.
+    pub loss: f64,
+    /// By rank: the members that have been demoted.
+    pub demoted: Vec<bool>,
+    /// How many members may be given no duty.
+    excused: usize,
+}
+
+impl FirstWavePlan {
+    /// The plan that goes with [`default_map`].
+    pub(super) fn without_measurements(env: &Env, slot: Slot) -> Self {
+        let (map, twice_to_head) =
+            (default_map(&env.cluster, slot), env.cluster.settings().second_copy);
+        Self {
+            gear: Gear::Safe,
+            demoted: vec![false; map.members.len()],
+            map,
+            twice_to_head,
+            loss: 0.0,
+            excused: 0,
+        }
+    }
+
+    /// Plans the first wave of `slot`, which this node leads.
+    pub(super) fn new(
+        env: &Env,
+        slot: Slot,
+        loss: f64,
+        observations: &[Observation],
+        outlook: Outlook,
+        links: &Links,
+    ) -> Self {
+        let (settings, epoch, members) =
+            (env.cluster.settings(), env.cluster.epoch(slot), observations.len());
+        let demoted = votes::demoted(epoch, observations);
+        let mut budgets = measured_budgets(&env.cluster, epoch, |rank| links.reported[rank]);
+        let excused = (0..members).filter(|&rank| demoted[rank] || !observations[rank].is_up);
+        let busy = busy_leaders(
+            env,
+            slot,
+            excused.clone().filter(|&rank| rank < epoch.staked().len()).count(),
+        );
+        excused.clone().chain(busy).for_each(|rank| budgets[rank] = 0);
+
+        let twice_to_head = settings.second_copy && loss >= LOSS_WORTH_A_SECOND_COPY;
+        let twice_to_relays =
+            twice_to_head && members >= fewest_relays(members - 1) * LEAVES_WORTH_A_SECOND_COPY;
+        let path = Path { loss, has_relays: true, twice_to_head, twice_to_relays };
+        let gear = choose_gear(epoch, observations, &demoted, path.delivery());
+
+        // A block that the network cannot carry in a slot needs every link, and gains nothing from short paths.
+        let is_near = gear == Gear::Lean
+            && settings.uses_zones()
+            && !links.is_exceeded_by(env, outlook.likely_bytes);
+        let zones =
+            if is_near { zones::by_position(observations, &budgets) } else { vec![0; members] };
+        let has_relays = is_near || settings.uses_relays(members);
+
+        let reported = epoch.median(|rank| {
+            observations[rank].report?.delivery_percent.filter(|_| observations[rank].is_up)
+        });
+        let shreds_per_set = |has_relays: bool| {
+            let expected = Path { has_relays, ..path }
+                .delivery()
+                .min(f64::from(reported.unwrap_or(100)) / 100.0);
+            let delivery = if gear == Gear::Lean { expected } else { 0.0 };
+            rate::shreds_per_set(env, links.common, loss, delivery, outlook.likely_bytes) as u16
+        };
+        let relays = if has_relays { fewest_relays(members - 1) } else { members };
+        let shape = WaveShape {
+            relays: relays.try_into().unwrap_or(u16::MAX),
+            shreds_per_set: shreds_per_set(has_relays),
+            twice_to_relays,
+            ignores_stake: false,
+        };
+        let assign = |rank: usize| {
+            Assignment::new(Some(zones[rank]), budgets[rank] > 0, budgets[rank] > 0)
+                .carrying(links.reported[rank])
+        };
+        let mut map = RelayMap { shape, members: (0..members).map(assign).collect() };
+        if is_near {
+            map = Chooser { env, slot, observations, outlook, loss }.best_layout(&map);
+            map.shape.shreds_per_set =
+                shreds_per_set(map.members.iter().any(|member| member.may_relay()));
+        }
+        for (member, &is_demoted) in map.members.iter().zip(&demoted) {
+            debug_assert!(member.zone().is_some(), "L5: a member is left out of the first wave");
+            debug_assert!(!(is_demoted && (member.may_relay() || member.may_be_head())));
+        }
+        let excused = excused.count();
+        Self { gear, map, twice_to_head, loss, demoted, excused }
+    }
+
+    pub(super) fn count(&self, out: &mut Outputs) {
+        out.count_many(Counter::ValidatorsWithoutDuty, self.excused);
+        out.count_many(Counter::RelaysDemoted, self.demoted.iter().filter(|&&it| it).count());
+        out.count_many(Counter::SafeFirstWaves, usize::from(self.gear == Gear::Safe));
+    }
+}
+
+/// The gear is safe while more than a minority is demoted or poorly served. So large a group of failing
+/// relays has members that have not been found out yet, and those could still capture zones.
+fn choose_gear(
+    epoch: &Epoch,
+    observations: &[Observation],
+    demoted: &[bool],
+    expected_delivery: f64,
+) -> Gear {
+    let is_poorly_served = |observation: &Observation| {
+        let percent = observation.report.and_then(|report| report.delivery_percent);
+        observation.is_up
+            && percent.is_some_and(|it| f64::from(it) / 100.0 < POOR_SERVICE * expected_delivery)
+    };
+    let troubled = epoch.voice_of(|rank| demoted[rank] || is_poorly_served(&observations[rank]));
+    if troubled > MINORITY { Gear::Safe } else { Gear::Lean }
+}
+
+/// The ranks of the leader, and of the leaders just before and after it, whose own blocks come first on
+/// their links. A small cluster cannot do without all of them, the less so if others are `excused`.
+fn busy_leaders(env: &Env, slot: Slot, excused: usize) -> impl Iterator<Item = usize> {
+    let epoch = env.cluster.epoch(slot);
+    let slots = [slot, slot.next(), Slot(slot.0.saturating_sub(1))]
+        .into_iter()
+        .take(epoch.staked().len().div_ceil(2).saturating_sub(excused).max(1));
+    slots.filter_map(|slot| epoch.rank(env.cluster.index_of(env.cluster.signer(slot)?)?))
+}
+
+/// The map of a later wave to the members for which `is_recipient` holds.
+///
+/// There are two kinds of attacker: few keys with much stake, and many keys with little. So the waves
+/// take turns. One draws heads by stake and avoids those that were demoted. The next draws them
+/// equally from all keys that are up, in case the vote was rigged.
+pub(super) fn later_wave_map(
+    observations: &[Observation],
+    avoided: Option<&[bool]>,
+    is_recipient: impl Fn(usize) -> bool,
+) -> RelayMap {
+    let assign = |(rank, observation): (usize, &Observation)| {
+        let is_avoided = avoided.is_some_and(|avoided| avoided.get(rank) == Some(&true));
+        let may_be_head = observation.is_up && !is_avoided;
+        Assignment::new(is_recipient(rank).then_some(0), false, may_be_head)
+    };
+    let shape =
+        WaveShape { relays: u16::MAX, ignores_stake: avoided.is_none(), ..WaveShape::default() };
+    RelayMap { shape, members: observations.iter().enumerate().map(assign).collect() }
+}

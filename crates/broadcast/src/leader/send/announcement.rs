@@ -1,0 +1,67 @@
+//! Telling the members the first wave's relay map, ahead of the shreds that need it.
+//!
+//! Nothing confirms an announcement, so it is repeated for as long as that does not hold up the block. A
+//! node that misses every copy is usually shown the map by a peer, and otherwise asks for it.
+
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::{Outputs, Priority};
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::packet::Body;
+use kestrel_link::wire::relay_map::RelayMapPart;
+use kestrel_shred::Slot;
+
+/// The most copies that each member is sent.
+const MOST_ROUNDS: usize = 3;
+/// A first wave's map is made this long before its announcement must have left.
+const SLACK: Duration = ms(50);
+const LONGEST_LEAD: Duration = ms(600);
+
+pub(in crate::leader) struct Announcement {
+    parts: Vec<Body>,
+    /// The heaviest first.
+    audience: Vec<ValidatorIndex>,
+    /// How many validators have been sent the map, counting each round anew.
+    told: usize,
+    /// No copy after the first is sent later than this.
+    repeat_until: Time,
+}
+
+impl Announcement {
+    pub(in crate::leader) fn new(env: &Env, slot: Slot, parts: Vec<RelayMapPart>) -> Self {
+        let parts = Vec::from_iter(parts.into_iter().map(|part| Message::RelayMap(part).encode()));
+        let members = env.cluster.epoch(slot).members().iter().map(|member| member.index);
+        let audience = members.filter(|&member| Some(member) != env.me).collect();
+        Self { parts, audience, told: 0, repeat_until: env.schedule().start(slot).max(env.now) }
+    }
+
+    /// How long before `slot` its first wave's map is made. The later that is, the fresher the map.
+    pub(in crate::leader) fn lead_time(env: &Env, slot: Slot) -> Duration {
+        (SLACK + env.link_rate.time_for(MOST_ROUNDS * Self::expected_bytes(env, slot)))
+            .min(LONGEST_LEAD)
+    }
+
+    /// About how many bytes it takes to announce the first wave's map of `slot` once.
+    pub(in crate::leader) fn expected_bytes(env: &Env, slot: Slot) -> usize {
+        // A map compresses to about half a byte for each member.
+        let members = env.cluster.epoch(slot).members().len();
+        members * (members / 2 + 150)
+    }
+
+    /// Sends as much as the link allows. Returns when to go on, unless it has all been sent.
+    pub(in crate::leader) fn send(&mut self, env: &Env, out: &mut Outputs) -> Option<Time> {
+        let rounds = if env.now <= self.repeat_until { MOST_ROUNDS } else { 1 };
+        while self.told < rounds * self.audience.len() {
+            if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
+                return Some(go_on);
+            }
+            let validator = self.audience[self.told % self.audience.len()];
+            self.parts.iter().for_each(|part| out.send(env, validator, part.clone()));
+            self.told += 1;
+        }
+        None
+    }
+}

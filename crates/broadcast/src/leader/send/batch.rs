@@ -1,0 +1,174 @@
+//! The unit of a leader's sending: a run of indices from each of some sets, down the trees of one wave.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::{Outputs, Priority};
+use kestrel_link::rate_limiter::RateLimiter;
+use kestrel_link::time::Time;
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::packet::Body;
+use kestrel_link::wire::relay_map::{RelayMap, RelayMapId};
+use kestrel_shred::{CodedSet, SecretKey, Slot};
+
+use crate::policy::STANDING_QUEUE;
+use crate::relay::forward::packets_owed;
+use crate::relay::maps::RelayMaps;
+use crate::tree::WaveTrees;
+
+/// The shreds that may leave at once, ahead of the pace: a full set and a short one.
+const BURST_SHREDS: u32 = 320;
+/// How many copies of a later wave's map go ahead of each head's first shred.
+const MAP_COPIES: usize = 2;
+
+/// Consecutive indices of one set. After the set's last index they go on from 0.
+pub(super) struct Run {
+    pub set: Arc<CodedSet>,
+    pub first: usize,
+    pub count: usize,
+}
+
+/// A batch goes index by index, which spreads a run of losses over all its sets. If they share their
+/// trees, it also lets every relay hand them to the kernel at once. Second copies follow the first.
+struct Batch {
+    runs: Vec<Run>,
+    /// The length of the longest run.
+    rows: usize,
+    /// How many rows have been sent, and how many are to be, counting second copies.
+    sent: usize,
+    to_send: usize,
+}
+
+/// One wave's trees, and the shreds that wait to go down them.
+pub(in crate::leader) struct Wave {
+    pub(super) id: RelayMapId,
+    pub(super) trees: Arc<WaveTrees>,
+    /// Each shred that starts a tree is charged this much, since everyone downstream must carry it.
+    pub(super) time_per_shred: Duration,
+    /// The map's parts, if only the heads need it, and by validator index whether each has been sent them.
+    map_for_heads: Vec<Body>,
+    has_map: Vec<bool>,
+    batches: VecDeque<Batch>,
+}
+
+impl Wave {
+    /// A wave whose map its recipients know, or are told by an announcement.
+    pub(super) fn new(id: RelayMapId, trees: Arc<WaveTrees>, time_per_shred: Duration) -> Self {
+        Self {
+            id,
+            trees,
+            time_per_shred,
+            map_for_heads: Vec::new(),
+            has_map: Vec::new(),
+            batches: VecDeque::new(),
+        }
+    }
+
+    /// Signs the map of a wave that has no relays. Each head is sent the map just before its first shred.
+    pub(super) fn through_heads(
+        env: &Env,
+        out: &mut Outputs,
+        (key, maps): (&SecretKey, &mut RelayMaps),
+        (slot, id): (Slot, RelayMapId),
+        map: &RelayMap,
+        time_per_shred: Duration,
+    ) -> Self {
+        out.count(Counter::RelayMaps);
+        let parts = map.sign(env.cluster.id(), key, slot, id);
+        maps.insert_own(&parts);
+        Self {
+            map_for_heads: parts.into_iter().map(|part| Message::RelayMap(part).encode()).collect(),
+            has_map: vec![false; env.cluster.keys().len()],
+            ..Self::new(id, maps.compute.trees(&env.cluster, slot, id, map), time_per_shred)
+        }
+    }
+
+    pub(super) fn push(&mut self, runs: Vec<Run>, is_twice: bool) {
+        let rows = runs.iter().map(|run| run.count).max().unwrap_or(0);
+        self.batches.push_back(Batch {
+            runs,
+            rows,
+            sent: 0,
+            to_send: if is_twice { 2 * rows } else { rows },
+        });
+    }
+
+    pub(super) fn is_sent(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// Sends what the link and the `pace` allow. Returns when to go on, unless it has all been sent.
+    pub(in crate::leader) fn send(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        pace: &mut RateLimiter,
+    ) -> Option<Time> {
+        // The declared link does not smooth the bursts of a node that carries less.
+        let longest = out.gauge.limit(env.now).map_or(Duration::MAX, |_| STANDING_QUEUE / 2);
+        let burst = (self.time_per_shred * BURST_SHREDS).min(longest);
+        while let Some(batch) = self.batches.front_mut() {
+            if batch.sent == batch.to_send {
+                self.batches.pop_front();
+                continue;
+            }
+            let must_yield = out.has_nothing_spare_until(env).filter(|_| self.id.is_later_wave());
+            if let Some(go_on) = must_yield.or_else(|| out.link_busy_until(env, Priority::OwnBlock))
+            {
+                return Some(go_on);
+            }
+            let row = batch.sent % batch.rows;
+            let runs = batch.runs.iter().filter(|run| row < run.count);
+            // A second copy stops at the head, and so is no burden downstream.
+            if batch.sent < batch.rows
+                && !pace.admit(
+                    env.now,
+                    self.time_per_shred * runs.count() as u32,
+                    burst + env.lateness,
+                )
+            {
+                return Some(pace.drains_to(burst * 3 / 4));
+            }
+            self.send_row(env, out);
+        }
+        None
+    }
+
+    /// Sends all that is left, whatever the link and the pace allow.
+    pub(super) fn flush(&mut self, env: &Env, out: &mut Outputs) {
+        while let Some(batch) = self.batches.front() {
+            (batch.sent..batch.to_send).for_each(|_| self.send_row(env, out));
+            self.batches.pop_front();
+        }
+    }
+
+    /// Sends the next shred of each set of the first batch.
+    fn send_row(&mut self, env: &Env, out: &mut Outputs) {
+        let Some(batch) = self.batches.front_mut() else { return };
+        let row = batch.sent % batch.rows;
+        for run in batch.runs.iter().filter(|run| row < run.count) {
+            let shred = run.set.shred(((run.first + row) % run.set.header().shape.total()) as u8);
+            for (head, body) in packets_owed(
+                env.cluster.settings(),
+                &self.trees,
+                self.id,
+                self.trees.leader(),
+                &shred,
+            ) {
+                if self
+                    .has_map
+                    .get_mut(head.get())
+                    .is_some_and(|has_map| !std::mem::replace(has_map, true))
+                {
+                    let copies = std::iter::repeat_n(&self.map_for_heads, MAP_COPIES).flatten();
+                    copies.for_each(|part| out.send(env, head, part.clone()));
+                }
+                out.send(env, head, body);
+            }
+        }
+        batch.sent += 1;
+    }
+}

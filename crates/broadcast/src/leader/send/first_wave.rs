@@ -1,0 +1,233 @@
+//! The first wave: each set goes out as soon as it is signed, with only as many shreds as the relay
+//! map says (L2).
+//!
+//! The block's last sets decide how long everyone waits. When the block ends they are given more
+//! shreds, so that a leaf need not wait for its slowest paths, nor for shreds that relays rebuild.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::weighted_quantile;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::rate_limiter::{Rate, RateLimiter};
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
+use kestrel_link::wire::relay_map::RelayMapId;
+use kestrel_shred::{CodedSet, Shape, Slot};
+
+use super::announcement::Announcement;
+use super::batch::{Run, Wave};
+use crate::leader::links::Links;
+use crate::leader::notice::Notice;
+use crate::leader::routing::FirstWavePlan;
+use crate::leader::routing::rate::{self, MEAN_PACKET_BYTES};
+use crate::policy::{PARTNERS_TAKE, SEND_BY};
+use crate::tree::WaveTrees;
+use crate::tree::compute::TreeCompute;
+use crate::tree::duty::ONE;
+use crate::tree::pace::USABLE_SHARE;
+
+/// Second copies are left out while they would hold up their own and the waiting sets by more than this.
+const LONGEST_DELAY_FOR_SECOND_COPIES: Duration = ms(10);
+
+/// The last sets get as many extra shreds as they had spare ones, and at least this share of the data.
+const LEAST_TAIL_EXTRA: f64 = 0.2;
+
+/// One part in this many of the duty may be with links that are slower than the pace.
+const DUTY_THAT_MAY_QUEUE: u128 = 5;
+
+/// A set that has been signed.
+pub(in crate::leader) struct SentSet {
+    pub coded: Arc<CodedSet>,
+    /// How many of its indices have been sent, from 0 on, counting those that went round again.
+    pub indices_sent: usize,
+    /// When the first wave had sent it; [`Time::NEVER`] until then.
+    pub sent_at: Time,
+}
+
+pub(in crate::leader) struct FirstWave {
+    wave: Wave,
+    announcement: Option<Announcement>,
+    twice_to_head: bool,
+    loss: f64,
+    own_limit: Option<Rate>,
+    /// The block's sets, in order.
+    pub(in crate::leader) sets: Vec<SentSet>,
+}
+
+impl FirstWave {
+    /// A wave under `plan`, whose map has `id` and is announced by `announcement`.
+    pub(in crate::leader) fn new(
+        env: &Env,
+        compute: &dyn TreeCompute,
+        slot: Slot,
+        id: RelayMapId,
+        plan: &FirstWavePlan,
+        announcement: Option<Announcement>,
+    ) -> Self {
+        let trees = compute.trees(&env.cluster, slot, id, &plan.map);
+        let FirstWavePlan { twice_to_head, loss, .. } = *plan;
+        Self {
+            wave: Wave::new(id, trees, Duration::ZERO),
+            announcement,
+            twice_to_head,
+            loss,
+            own_limit: None,
+            sets: Vec::new(),
+        }
+    }
+
+    pub(super) fn id(&self) -> RelayMapId {
+        self.wave.id
+    }
+
+    pub(in crate::leader) fn trees(&self) -> &WaveTrees {
+        &self.wave.trees
+    }
+
+    /// Whether signed sets are still leaving.
+    pub(in crate::leader) fn is_sending(&self) -> bool {
+        self.sets.last().is_some_and(|set| set.sent_at == Time::NEVER)
+    }
+
+    /// Tells the client the wave's rate and zones.
+    pub(in crate::leader) fn report(&self) -> Notice {
+        Notice::FirstWave(self.wave.trees.clone())
+    }
+
+    /// Sets the pace for the next sets of a block that is likely to have this many `bytes`. It is `boost` times what
+    /// has been measured, if the declared links allow that.
+    pub(in crate::leader) fn set_pace(
+        &mut self,
+        env: &Env,
+        links: &Links,
+        bytes: usize,
+        boost: f64,
+    ) {
+        let trees = &self.wave.trees;
+        let time_per_shred = |links| fastest_pace(env, trees, links).time_for(MEAN_PACKET_BYTES);
+        // A leader that has measured nothing goes by what it would believe of any such member.
+        let rank = env.cluster.epoch(trees.slot()).rank(trees.leader());
+        self.own_limit = links.own.or_else(|| links.reported[rank?].rate());
+        let own = self.own_limit.map_or(Duration::ZERO, |own| own.time_for(MAX_DATAGRAM_BYTES));
+        // No measurement may slow a block down so much that it has to be given up.
+        let shreds =
+            env.cluster.settings().coding.sets(bytes) * usize::from(trees.shape().shreds_per_set);
+        let measured = time_per_shred(links).max(own).min(SEND_BY * 3 / 4 / shreds.max(1) as u32);
+        let declared = time_per_shred(&Links::declared(env, trees.slot(), self.loss));
+        self.wave.time_per_shred = measured.div_f64(boost).max(declared);
+    }
+
+    /// Queues newly signed sets, behind which the leader has the bytes for `waiting` more, of a block that may still be open.
+    pub(in crate::leader) fn push(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        sets: &[Arc<CodedSet>],
+        (waiting, is_open): (usize, bool),
+        is_link_short: bool,
+    ) {
+        let planned = usize::from(self.wave.trees.shape().shreds_per_set);
+        // If the leader's own link is what holds up the block or a later wave, recovery shreds make up
+        // for the first hop's losses in less time than second copies do.
+        let link = self.own_limit.into_iter().fold(out.link_rate(env), Rate::min);
+        let two_copies = 2 * link.time_for(MAX_DATAGRAM_BYTES);
+        let delay = two_copies.saturating_sub(self.wave.time_per_shred)
+            * ((sets.len() + waiting) * planned) as u32;
+        let is_twice =
+            self.twice_to_head && !is_link_short && delay <= LONGEST_DELAY_FOR_SECOND_COPIES;
+        let make_up = if self.twice_to_head && !is_twice { 1.0 + self.loss } else { 1.0 };
+
+        let is_awaited =
+            !is_open || env.now + PARTNERS_TAKE >= env.schedule().end(self.wave.trees.slot());
+        let make_up = make_up
+            * if is_awaited { rate::to_full_margin(env.cluster.settings(), planned) } else { 1.0 };
+
+        let runs = Vec::from_iter(sets.iter().map(|set| {
+            let certain = self.wave.trees.first_wave_indices(set.header()).count();
+            let count = ((certain as f64 * make_up) as usize).min(set.header().shape.total());
+            self.sets.push(SentSet {
+                coded: set.clone(),
+                indices_sent: count,
+                sent_at: Time::NEVER,
+            });
+            Run { set: set.clone(), first: 0, count }
+        }));
+        self.queue(out, runs, is_twice);
+        if sets.last().is_some_and(|set| set.header().last) {
+            self.queue_tail(env, out);
+        }
+    }
+
+    fn queue_tail(&mut self, env: &Env, out: &mut Outputs) {
+        let tail = ms(env.cluster.settings().tail_ms.into());
+        let recent = self
+            .sets
+            .iter_mut()
+            .rev()
+            .take_while(|set| !tail.is_zero() && env.now < set.sent_at + tail);
+        let runs = Vec::from_iter(recent.map(|set| {
+            let (shape, first) = (set.coded.header().shape, set.indices_sent);
+            let count = tail_extra(shape, first);
+            set.indices_sent += count;
+            Run { set: set.coded.clone(), first, count }
+        }));
+        self.queue(out, runs, false);
+    }
+
+    fn queue(&mut self, out: &mut Outputs, runs: Vec<Run>, is_twice: bool) {
+        out.count_many(Counter::FirstWaveShreds, runs.iter().map(|run| run.count).sum());
+        self.wave.push(runs, is_twice);
+    }
+
+    /// Sends the announcement and then the queued sets. Returns when to go on, if any are left.
+    pub(in crate::leader) fn send(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        limiter: &mut RateLimiter,
+    ) -> Option<Time> {
+        if let Some(go_on) = self.announcement.as_mut().and_then(|it| it.send(env, out)) {
+            return Some(go_on);
+        }
+        let go_on = self.wave.send(env, out, limiter);
+        if go_on.is_none() {
+            let unsent = self.sets.iter_mut().rev().take_while(|set| set.sent_at == Time::NEVER);
+            unsent.for_each(|set| set.sent_at = env.now);
+        }
+        go_on
+    }
+
+    /// Sends the queued sets at once.
+    pub(in crate::leader) fn flush(&mut self, env: &Env, out: &mut Outputs) {
+        self.wave.flush(env, out);
+    }
+}
+
+/// How many more shreds one of a block's last sets is given, after `sent` have been.
+pub(in crate::leader) fn tail_extra(shape: Shape, sent: usize) -> usize {
+    let least = (shape.data() as f64 * LEAST_TAIL_EXTRA) as usize;
+    sent.saturating_sub(shape.data()).max(least).min(shape.total().saturating_sub(sent))
+}
+
+/// As fast as the links carry nearly all of the duty. The few tighter ones queue what they
+/// owe, and the code covers for them. Slow validators must not hold up the chain, so the pace is
+/// always enough for full blocks if the common link is, or half of it if that was measured.
+fn fastest_pace(env: &Env, trees: &WaveTrees, links: &Links) -> Rate {
+    let (cluster, slot, load) = (&env.cluster, trees.slot(), &trees.duty().load);
+    let members = cluster.epoch(slot).members().iter().zip(&links.reported);
+    let limits = members.zip(load).map(|((member, reported), &load)| {
+        let declared =
+            Rate::mbit(if member.link_mbit == 0 { u32::MAX } else { member.link_mbit }.into());
+        let link = reported.rate().map_or(declared, |it| it.times(USABLE_SHARE).min(declared));
+        (link.times(1.0 / (load as f64 / ONE as f64).max(1.0)), load)
+    });
+    let carried = weighted_quantile(limits, DUTY_THAT_MAY_QUEUE).expect("an epoch has members");
+    let sets = cluster.settings().coding.sets(cluster.max_block_bytes(slot));
+    let bits = 8 * sets * usize::from(trees.shape().shreds_per_set) * MEAN_PACKET_BYTES;
+    let full_blocks = Rate(bits as u64).times(1.25 / env.cluster.clock().slot_len.as_secs_f64());
+    let least = links.median.map_or(full_blocks, |median| median.times(0.5).min(full_blocks));
+    carried.max(least).min(links.common.times(USABLE_SHARE))
+}

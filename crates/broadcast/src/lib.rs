@@ -1,0 +1,13 @@
+//! Kestrel Turbine's broadcast: sets, trees, relaying, recovery and leading. It knows no disk, fork or root.
+
+#![allow(missing_docs, reason = "most items are public only for the layers above")]
+#![allow(rustdoc::private_intra_doc_links, reason = "each folder lists its private modules too")]
+
+pub mod feedback;
+pub mod ingest;
+pub mod leader;
+pub mod partners;
+pub mod policy;
+pub mod relay;
+pub mod relay_record;
+pub mod tree;

@@ -1,0 +1,186 @@
+//! A node's *circle*: the few dozen members among which it chooses its partners, and which alone may choose it.
+//!
+//! Whether two members are in each other's circles follows from their keys. So members that claim to lack everything
+//! cannot gather at one node, and a new epoch changes few circles. A node probes its circle to learn who is near and
+//! who is up, which takes no positions from anyone and keeps those addresses confirmed (T4).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::{Epoch, ValidatorIndex};
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::packet::KeyPrefix;
+
+use crate::policy::UNKNOWN_ROUND_TRIP;
+use crate::tree::{scale, split_mix};
+
+/// A circle has about this many members with stake, so a region with a twentieth of the members has a few in it.
+const CIRCLE: usize = 64;
+/// How often a partner is probed.
+const PROBE_PERIOD: Duration = ms(500);
+/// How often the rest of the circle is probed, and the partners are chosen afresh.
+const CIRCLE_PERIOD: Duration = ms(8000);
+/// A peer is down once this many probes in a row have failed. At the promised loss, one run in 170 does so by chance.
+const TRIES: u8 = 4;
+
+#[derive(Default)]
+struct Peer {
+    stake: u64,
+    round_trip: Option<Duration>,
+    /// The probes since its last answer, up to the latest [`TRIES`] and one more.
+    unanswered: Vec<Nonce>,
+    probed_at: Time,
+    /// When it last sent a status, which shows a peer that seems down to be worth another try.
+    heard_at: Time,
+}
+
+impl Peer {
+    fn is_down(&self) -> bool {
+        self.unanswered.len() > TRIES.into()
+    }
+
+    fn probe_due(&self, is_partner: bool) -> Time {
+        self.probed_at
+            + if !self.unanswered.is_empty() && !self.is_down() {
+                self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + PROBE_PERIOD / TRIES.into()
+            } else if is_partner || (self.is_down() && self.heard_at > self.probed_at) {
+                PROBE_PERIOD
+            } else {
+                CIRCLE_PERIOD
+            }
+    }
+}
+
+/// A peer to which this node sends its statuses.
+#[derive(Clone, Copy)]
+pub(super) struct Partner {
+    pub index: ValidatorIndex,
+    pub round_trip: Duration,
+    /// When it last pushed a shred that was of use.
+    pub helped_at: Time,
+}
+
+#[derive(Default)]
+pub struct Circle {
+    /// The digest of the epoch from which `peers` was drawn.
+    drawn_for: Option<u64>,
+    peers: BTreeMap<ValidatorIndex, Peer>,
+    partners: Vec<Partner>,
+    /// Among how many answering peers they were chosen, and when.
+    chosen: (usize, Time),
+    wake_at: Time,
+}
+
+impl Circle {
+    pub fn wake_at(&self, env: &Env) -> Time {
+        if env.cluster.settings().partners { self.wake_at } else { Time::NEVER }
+    }
+
+    pub(super) fn partners(&self) -> &[Partner] {
+        &self.partners
+    }
+
+    /// Notes a status of `from`, and returns the round trip to it if it is in the circle.
+    pub(super) fn note_status(&mut self, now: Time, from: ValidatorIndex) -> Option<Duration> {
+        let peer = self.peers.get_mut(&from)?;
+        peer.heard_at = now;
+        Some(peer.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP))
+    }
+
+    /// Keeps the circle and the partners up to date, and sends the probes that are due.
+    pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        let epoch = env.cluster.epoch_at(env.now);
+        if self.drawn_for.replace(epoch.short_digest()) != self.drawn_for {
+            self.draw(env, epoch);
+        }
+        // Round trips waver, so choosing at every tick would keep breaking off pushes.
+        let answering =
+            self.peers.values().filter(|it| it.round_trip.is_some() && !it.is_down()).count();
+        let has_lost_one =
+            self.partners.iter().any(|it| self.peers.get(&it.index).is_none_or(Peer::is_down));
+        if has_lost_one
+            || self.partners.is_empty()
+            || answering > self.chosen.0
+            || env.now >= self.chosen.1 + CIRCLE_PERIOD
+        {
+            self.choose();
+            self.chosen = (answering, env.now);
+        }
+        for (&index, peer) in &mut self.peers {
+            let is_partner = self.partners.iter().any(|it| it.index == index);
+            if env.now >= peer.probe_due(is_partner) && !env.is_idle() {
+                if peer.is_down() {
+                    peer.unanswered.remove(0);
+                }
+                peer.unanswered.push(out.probe(env, index, None));
+                peer.probed_at = env.now;
+            }
+        }
+        self.wake_at = env.now + PROBE_PERIOD / TRIES.into();
+    }
+
+    /// Whether `nonce` is that of one of the circle's own probes, which `peer` has yet to answer.
+    pub fn awaits(&self, peer: ValidatorIndex, nonce: Nonce) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.unanswered.contains(&nonce))
+    }
+
+    /// Takes the genuine answer to such a probe.
+    pub fn note_answer(&mut self, now: Time, from: ValidatorIndex, nonce: Nonce) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        // Queues only ever add to a round trip, so a longer one is believed slowly.
+        let sample = now - nonce.time();
+        peer.round_trip = Some(peer.round_trip.map_or(sample, |known| sample.min(known * 9 / 8)));
+        peer.unanswered.clear();
+    }
+
+    /// Notes that `from` has pushed a shred that was of use.
+    pub(super) fn note_push(&mut self, now: Time, from: ValidatorIndex) {
+        self.partners.iter_mut().filter(|it| it.index == from).for_each(|it| it.helped_at = now);
+    }
+
+    pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        if self.peers.remove(&peer).is_some() {
+            self.partners.retain(|it| it.index != peer);
+            self.drawn_for = None;
+        }
+    }
+
+    fn draw(&mut self, env: &Env, epoch: &Epoch) {
+        let mut known = std::mem::take(&mut self.peers);
+        let Some(me) = env.me.and_then(|me| epoch.member(me)) else { return };
+        let prefix = |index| KeyPrefix::from(env.cluster.key(index)).0;
+        for member in epoch.members().iter().filter(|it| it.index != me.index) {
+            let draw =
+                scale(split_mix(prefix(me.index) ^ prefix(member.index), 0), epoch.staked().len());
+            if draw < CIRCLE && me.stake.max(member.stake) > 0 {
+                let peer = known.remove(&member.index).unwrap_or_default();
+                self.peers.insert(member.index, Peer { stake: member.stake, ..peer });
+            }
+        }
+    }
+
+    /// Near partners answer soonest, and farther ones still have a block when a whole region lacks it. The last is the
+    /// richest, whose place cheap keys cannot take.
+    fn choose(&mut self) {
+        let mut rest = Vec::from_iter(
+            self.peers.iter().filter(|(_, it)| it.stake > 0 && it.round_trip.is_some()),
+        );
+        // If nobody answers, the fault is probably this node's own.
+        if rest.iter().any(|(_, it)| !it.is_down()) {
+            rest.retain(|(_, it)| !it.is_down());
+        }
+        let round_trip = |peer: &Peer| peer.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
+        rest.sort_by_key(|(_, it)| round_trip(it));
+        let count = rest.len();
+        let places = [count * 2 / 3, count / 3, count / 8, 1, 0].map(Some);
+        self.partners.clear();
+        for place in places.into_iter().chain([None]).take(count) {
+            let richest = || (0..rest.len()).rev().max_by_key(|&at| rest[at].1.stake).unwrap_or(0);
+            let (&index, peer) = rest.remove(place.unwrap_or_else(richest).min(rest.len() - 1));
+            self.partners.push(Partner { index, round_trip: round_trip(peer), helped_at: Time(0) });
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Recovery by partners and an echo, which the `partners` setting puts in the place of acknowledgements and of
+//! later waves to single members. `docs/partners.md` has the rules.
+//!
+//! A node tells a few *partners* what it still lacks, and they push it what they have had for long enough. That
+//! mends bad luck and local failures. A failure near the leader strikes everyone, so two small *panels* send the
+//! leader the same status as an *echo*, and the leader sends everyone more when they are short or silent.
+//!
+//! | module | its part |
+//! | --- | --- |
+//! | [`circle`] | the peers that may be partners, and the choice among them |
+//! | [`statuses`] | saying what this node lacks |
+//! | [`pushes`] | sending others what they lack |
+//! | [`echo`] | who is on a leader's panels, and what the leader concludes from them |
+
+mod circle;
+pub(crate) mod echo;
+mod pushes;
+mod statuses;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::time::Time;
+use kestrel_link::wire::status::Status;
+
+use self::circle::Circle;
+use self::pushes::Pushes;
+use self::statuses::Statuses;
+
+#[derive(Default)]
+pub struct Partners {
+    pub circle: Circle,
+    pub statuses: Statuses,
+    pub pushes: Pushes,
+}
+
+impl Partners {
+    /// Takes the status of a peer, and returns whether that peer may have this node as a partner.
+    pub fn handle_status(&mut self, env: &Env, from: ValidatorIndex, status: &Status) -> bool {
+        let Some(round_trip) = self.circle.note_status(env.now, from) else { return false };
+        self.statuses.note_status(env.now, status);
+        self.pushes.handle_status(env, from, round_trip, status);
+        true
+    }
+
+    /// Notes that `from` has pushed a shred that was of use.
+    pub fn note_push(&mut self, now: Time, from: ValidatorIndex, datagram_len: usize) {
+        self.circle.note_push(now, from);
+        self.statuses.note_push(datagram_len);
+    }
+
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.circle.forget_peer(peer);
+        self.pushes.forget_peer(peer);
+    }
+}

@@ -1,0 +1,173 @@
+//! Telling the partners, and the leaders on whose panels this node is, what it still lacks.
+//!
+//! One status covers every block, and is sent at a fixed rate. Nothing confirms it, since the next says it all again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_link::gauge::left_beside;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs};
+use kestrel_link::rate_limiter::Rate;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::status::{BlockStatus, Need, Status};
+use kestrel_shred::Slot;
+
+use super::circle::{Circle, Partner};
+use super::echo::{self, MISSED_ECHOES};
+use crate::ingest::assembly::{Assembly, SetState, Stage};
+use crate::policy::{PROMISED_WITHIN, SEND_BY};
+use crate::relay::Relay;
+use crate::relay::maps::RelayMaps;
+use crate::tree::pace::USABLE_SHARE;
+
+/// The time between two statuses while a block is arriving.
+pub(super) const STATUS_PERIOD: Duration = ms(25);
+/// The same at other times, when a status can only show that the node has missed a block altogether.
+pub(super) const QUIET_PERIOD: Duration = ms(100);
+
+#[derive(Default)]
+pub struct Statuses {
+    sent_at: Time,
+    /// Whether a block is arriving, and since when.
+    is_busy: bool,
+    busy_since: Time,
+    /// Until when a ward's word shows that the cluster is not idle.
+    roused_until: Time,
+    /// The bytes that the node had received by the last status, and has been pushed since.
+    counted_bytes: u64,
+}
+
+impl Statuses {
+    pub fn wake_at(&self, env: &Env) -> Time {
+        let settings = env.cluster.settings();
+        if !settings.partners
+            || !settings.acknowledge
+            || (env.is_idle() && env.now >= self.roused_until)
+        {
+            return Time::NEVER;
+        }
+        (self.sent_at + if self.is_busy { STATUS_PERIOD } else { QUIET_PERIOD })
+            .max(self.busy_since)
+    }
+
+    /// Notes the status of a ward, which may have seen the first block after a pause although this node has not.
+    pub(super) fn note_status(&mut self, now: Time, status: &Status) {
+        if !status.blocks.is_empty() {
+            self.roused_until = now + PROMISED_WITHIN;
+        }
+    }
+
+    /// Notes a useful push, which has used the spare rate and so has not lowered it.
+    pub(super) fn note_push(&mut self, datagram_len: usize) {
+        self.counted_bytes += (datagram_len + IP_UDP_BYTES) as u64;
+    }
+
+    /// Notes that the first shred of a set has come.
+    pub fn note_set(&mut self, now: Time) {
+        if !self.is_busy {
+            (self.is_busy, self.busy_since) = (true, now);
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        circle: &Circle,
+        assembly: &Assembly,
+        (relay, maps): (&Relay, &mut RelayMaps),
+    ) {
+        let mut status = status(env, assembly);
+        // A block that is whole is echoed a few more times, since the leader takes silence for a shortfall.
+        let arriving = Vec::from_iter(assembly.slots().filter(|&slot| {
+            let is_open = status.need(slot, u16::MAX) != Some(Need::NOTHING);
+            let patience =
+                if is_open { PROMISED_WITHIN } else { STATUS_PERIOD * (MISSED_ECHOES + 1) };
+            env.now < assembly.fed_by_tree(slot) + patience
+        }));
+        let received = out.gauge.traffic.received;
+        let others = received.saturating_sub(std::mem::replace(&mut self.counted_bytes, received));
+        let spare = left_beside(
+            out.link_rate(env).times(USABLE_SHARE),
+            Rate::of(others, env.now - self.sent_at),
+        );
+        (self.sent_at, self.is_busy) = (env.now, !arriving.is_empty());
+
+        let mut leaders = BTreeSet::from_iter(arriving.into_iter().filter_map(|slot| {
+            let (me, leader) = (env.me?, env.cluster.index_of(env.cluster.signer(slot)?)?);
+            let first_wave = relay.first_wave_id(env, maps, slot);
+            let is_near = maps
+                .trees(env, slot, first_wave)
+                .is_some_and(|it| echo::is_on_near_panel(&env.cluster, it, me));
+            let has_seat = is_near || echo::world_panel(&env.cluster, slot).any(|it| it == me);
+            (me != leader && has_seat).then_some(leader)
+        }));
+        // The partners divide what the link has spare, and most of it goes to those that are using their parts.
+        let weight = |it: &Partner| {
+            if env.now < it.helped_at + QUIET_PERIOD { circle.partners().len() as u64 } else { 1 }
+        };
+        let weights: u64 = circle.partners().iter().map(weight).sum();
+        let mut send = |to, rivals: usize, mbit: u64| {
+            (status.rivals, status.spare_mbit) =
+                (rivals as u8, mbit.try_into().unwrap_or(u16::MAX));
+            out.send_message(env, to, &Message::Status(status.clone()));
+            out.count(Counter::StatusesSent);
+        };
+        for partner in circle.partners() {
+            let gaps =
+                circle.partners().iter().map(|it| it.round_trip.abs_diff(partner.round_trip));
+            send(
+                partner.index,
+                gaps.filter(|&gap| gap < STATUS_PERIOD).count() - 1,
+                (spare.0 * weight(partner) / weights).div_ceil(Rate::mbit(1).0),
+            );
+            leaders.remove(&partner.index);
+        }
+        leaders.into_iter().for_each(|leader| send(leader, 0, 0));
+    }
+}
+
+/// What this node lacks of the live slots.
+fn status(env: &Env, assembly: &Assembly) -> Status {
+    let schedule = env.schedule();
+    let mut blocks = Vec::new();
+    for slot in assembly
+        .slots()
+        .filter(|&slot| schedule.live(slot).contains(&env.now) && slot < slot.next())
+    {
+        let is_done = assembly.has_every_set(slot) || env.now >= schedule.end(slot) + SEND_BY;
+        match blocks.last_mut() {
+            _ if !is_done => blocks.push(open_block(assembly, slot)),
+            Some(BlockStatus::Done(run)) if run.end == slot => run.end = slot.next(),
+            _ => blocks.push(BlockStatus::Done(slot..slot.next())),
+        }
+    }
+    // Shreds that wait for their slot to be opened are not lacking.
+    let running = schedule.running(env.now);
+    let unopened = Some(running.map_or(Slot(0), Slot::next)).filter(|&it| env.awaits_opening(it));
+    let until = unopened.unwrap_or_else(|| schedule.upcoming(env.now, PROMISED_WITHIN).end);
+    Status { until, blocks, ..Status::default() }
+}
+
+fn open_block(assembly: &Assembly, slot: Slot) -> BlockStatus {
+    let first =
+        assembly.whole_sets(slot).zip(0..).take_while(|(number, nth)| number == nth).count();
+    let mut sets = Vec::new();
+    for set in assembly.sets(slot) {
+        let offset = usize::from(set.header.number).checked_sub(first);
+        let Some(offset) = offset.filter(|&it| it < Status::MOST_SETS) else { continue };
+        sets.resize(sets.len().max(offset + 1), Need::EVERYTHING);
+        sets[offset] = std::cmp::min_by_key(need(set), sets[offset], |it| it.shreds);
+    }
+    BlockStatus::Open { slot, first: first as u16, sets }
+}
+
+fn need(set: &SetState) -> Need {
+    let Stage::PartialSet(partial) = &set.stage else { return Need::NOTHING };
+    let held = partial.usable();
+    let shreds = set.header.shape.data().saturating_sub(held.count()).max(1);
+    Need { shreds: shreds as u8, held: Some(held) }
+}

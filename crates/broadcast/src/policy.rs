@@ -1,0 +1,126 @@
+//! The constants of the control loop, in one place, with their relations asserted.
+//! `docs/control-loop.md` explains the loop, and `journal/control-loop.md` has the evidence.
+//!
+//! Each constant is marked as a *bound*, which a promise or an attack fixes; as *derived* from others;
+//! or as *tuned*, with the scenario that shows what it does.
+
+use std::time::Duration;
+
+pub(crate) use kestrel_link::policy::*;
+use kestrel_link::time::ms;
+
+// Who is believed.
+
+/// Bound: a third of the stake must not be able to demote anyone.
+pub(crate) const STAKE_TO_DEMOTE: f64 = 0.4;
+/// Bound: a hostile leader can frame relays, so demotion takes away no more of the duty than this.
+pub(crate) const MOST_DUTY_DEMOTED: f64 = 0.5;
+
+// Before a slot.
+
+/// Tuned (`promise`): how long before its slot a leader begins to probe everyone closely.
+pub const WATCH_BEFORE_SLOT: Duration = ms(1500);
+/// Tuned (`whales-down`): a close watch sends about one probe in this time, shared by stake.
+pub(crate) const CLOSE_PROBE_SPACING: Duration = Duration::from_micros(200);
+/// Tuned (`crash-at-peak`): the longest that a close watch leaves a member alone, in 2,000 members.
+pub(crate) const CLOSE_PROBE_GAP: Duration = ms(500);
+/// Tuned (`small-ledger`): a node that may lead without notice sends one probe in this time.
+pub(crate) const STANDBY_PROBE_SPACING: Duration = ms(20);
+
+// The first wave.
+
+/// Tuned (`promise`): members whose positions are this near share a zone.
+pub(crate) const ZONE_RADIUS_MS: u32 = 14;
+/// Tuned (`promise`): the margin for a leaf's bad luck, in standard deviations.
+pub(crate) const MARGIN: f64 = 3.0;
+/// Tuned (`promise`): the same where partners make up for bad luck, which they do within a few hops nearby.
+pub(crate) const MARGIN_WITH_PARTNERS: f64 = 1.0;
+/// Tuned (`promise`): partners take about this long to reach a remote member, so later sets get the full margin.
+pub(crate) const PARTNERS_TAKE: Duration = ms(150);
+/// Tuned (`promise`): the share of the shreds that may go to relays which have just died.
+pub(crate) const UNNOTICED_FAILURES: f64 = 0.02;
+/// Tuned (`ordinary`): below this loss, second copies cost more than the recovery shreds they save.
+pub(crate) const LOSS_WORTH_A_SECOND_COPY: f64 = 0.03;
+/// Tuned (`a-third-withholds`): a member is poorly served if it gets less than this share of what the
+/// network's loss would allow.
+pub(crate) const POOR_SERVICE: f64 = 0.7;
+
+/// Bound: one head that fails, of this many, takes about as many shreds as the margin leaves spare.
+pub(crate) const FEWEST_HEADS: usize = 8;
+/// Tuned (`small-ledger`, `rough-links`): a layout is charged these delays, times the share of a member's shreds
+/// that one head or one relay carries. A head's failure strikes every member.
+pub(crate) const COST_OF_A_FAILED_HEAD: Duration = ms(300);
+pub(crate) const COST_OF_A_FAILED_RELAY: Duration = ms(100);
+pub(crate) const LOSS_THAT_DOUBLES_FAILURES: f64 = 0.025;
+/// Tuned (`promise`): the share of a slot for which the largest block may fill a link.
+pub(crate) const FULLEST_LINK: f64 = 0.7;
+/// Tuned (`five-sites`): of a block that is streamed, about one part in this many is in a link's queue at its end.
+pub(crate) const STREAM_QUEUES_ONE_IN: usize = 8;
+
+// Acknowledgements and later waves.
+
+/// Bound: a block is promised within this time of the end of its first wave.
+pub const PROMISED_WITHIN: Duration = ms(1000);
+/// Tuned (`crash-at-peak`): an unfinished block is acknowledged this often in the length of a slot.
+pub(crate) const PARTIAL_ACKS_PER_SLOT: u32 = 6;
+/// Tuned (`promise`): a whole block is acknowledged at once, and again after each of these pauses.
+pub(crate) const ACK_REPEATS: [Duration; 3] = [ms(8), ms(16), ms(70)];
+/// Derived: a leader takes silence for an answer once three acknowledgements should have come.
+pub(crate) const MISSED_ACKS: u32 = 3;
+pub(crate) const WHOLE_ACKS_TAKE: Duration = ACK_REPEATS[0].saturating_add(ACK_REPEATS[1]);
+/// Tuned (`promise`): the time that a set takes to pass three nodes, beyond the measured delays.
+pub(crate) const HANDLING_TIME: Duration = ms(35);
+/// Bound: at the promised loss, with a tenth of the heads down, nearly two thirds of a later wave arrive.
+pub(crate) const SENT_FOR_ONE_LACKING: usize = 2;
+/// Tuned (`crash-at-peak`): a round sends this many shreds of a set beyond that, since luck does not even out in fewer.
+pub(crate) const FEWEST_LATER_SHREDS: usize = 48;
+/// Tuned (`ambush`): how often a leader compares the acknowledgements with what it has sent.
+pub(crate) const REVIEW_PERIOD: Duration = ms(10);
+/// Tuned (`ambush`): the least time between the relay maps of two later waves.
+pub(crate) const WAVE_SPACING: Duration = ms(50);
+/// Derived: from this long after a block's last byte, a leader waits for no acknowledgement. That leaves
+/// the time to send a node a whole block, and for it to cross the world.
+pub(crate) const LAST_RESORT_AFTER: Duration = ms(400);
+/// Derived: a shred that leaves later than this after the first wave may arrive too late.
+pub const WAVES_END_AFTER: Duration = ms(850);
+
+// After a slot.
+
+/// Bound: a leader may go on sending its first wave for this long after its slot.
+pub const SEND_BY: Duration = ms(2500);
+/// Derived: a first wave has crossed the world this long after its slot, so a node judges it then.
+pub(crate) const JUDGE_AFTER: Duration = ms(450);
+/// Derived: a node reports the second worst delivery of this many slots. One leader then cannot decide it, and the
+/// safe gear lasts for the three slots that it takes to find out a relay.
+pub(crate) const SLOTS_REPORTED: usize = 4;
+/// Bound: the verdict on a slot, and a relay's score, count for this long.
+pub(crate) const EVIDENCE_LIFETIME: Duration = ms(6000);
+/// Bound: a suspect has no duty by which to clear itself, so suspicion lasts from this long to
+/// `SUSPICION_SPREAD` longer.
+pub(crate) const SHORTEST_SUSPICION: Duration = ms(30_000);
+pub(crate) const SUSPICION_SPREAD: Duration = ms(20_000);
+/// Bound: the network is back to normal within this time of a fault's end.
+const RECOVERY_TIME: Duration = ms(60_000);
+
+// The order of a slot's timeline.
+const _: () = {
+    const fn in_ms(time: Duration) -> u128 {
+        time.as_millis()
+    }
+    assert!(MINORITY > 0.1 && STAKE_TO_DEMOTE > 1.0 / 3.0);
+    assert!(
+        in_ms(CLOSE_PROBE_GAP) + in_ms(UNKNOWN_ROUND_TRIP) + in_ms(UNRESPONSIVE_AFTER)
+            < in_ms(WATCH_BEFORE_SLOT)
+    );
+    assert!(
+        in_ms(UNKNOWN_ROUND_TRIP) + in_ms(HANDLING_TIME) + in_ms(WHOLE_ACKS_TAKE)
+            < in_ms(LAST_RESORT_AFTER)
+    );
+    assert!(in_ms(FASTEST_ANSWER_LIFETIME) <= in_ms(RECOVERY_TIME));
+    assert!(in_ms(LAST_RESORT_AFTER) + 400 <= in_ms(WAVES_END_AFTER));
+    assert!(in_ms(WAVES_END_AFTER) + in_ms(UNKNOWN_ROUND_TRIP) / 2 <= in_ms(PROMISED_WITHIN));
+    assert!(
+        in_ms(SHORTEST_SUSPICION) + in_ms(SUSPICION_SPREAD) + in_ms(EVIDENCE_LIFETIME)
+            <= in_ms(RECOVERY_TIME)
+    );
+};

@@ -1,0 +1,303 @@
+//! Sending shreds on down their trees.
+//!
+//! A shred is relayed at most once in each wave, whichever version of the slot it is of, and only
+//! when it comes from its parent in the tree or is rebuilt here (R1, R2). So nobody can make this
+//! node send more than its duty, or send in a loop. [`queue`] decides when the packets leave.
+
+pub mod forward;
+pub mod maps;
+pub(crate) mod queue;
+mod recipients;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::time::Time;
+use kestrel_link::wire::relay_map::RelayMapId;
+use kestrel_link::wire::shred_bitmap::ShredBitmap;
+use kestrel_shred::{CodedSet, Slot, VerifiedShred};
+
+use self::maps::RelayMaps;
+use self::queue::{Inflow, Origin, RelayQueue, Wave};
+use self::recipients::RecipientBudgets;
+use crate::tree::compute::TreeCompute;
+
+/// The most shreds that wait in all queues together, which is about 28 MB. There is room for all that
+/// were parked, since those come at once when their relay map does.
+const MAX_WAITING: usize = 16_384;
+
+/// A node shows the first wave's map again whenever it has relayed this many more shreds under it. So the
+/// more harm a map of its own could do, the sooner it finds out (R4).
+const SHREDS_BETWEEN_COMPARISONS: usize = 256;
+
+/// A shred names a relay map that this node does not have.
+pub struct UnknownMap;
+
+#[derive(Default)]
+struct WaveRelay {
+    /// By set number, which the coding rule bounds: the indices that have been sent or queued.
+    relayed: Vec<ShredBitmap>,
+    /// How many have come from a parent, and how many have been rebuilt here.
+    passed_on: usize,
+    rebuilt: usize,
+    queue: RelayQueue,
+}
+
+impl WaveRelay {
+    /// Notes that a shred is being relayed, and returns whether that is the first time.
+    fn claim(&mut self, number: u16, index: u8) -> bool {
+        let number = usize::from(number);
+        self.relayed.resize(self.relayed.len().max(number + 1), ShredBitmap::default());
+        self.relayed[number].insert(index)
+    }
+
+    fn has_relayed(&self, number: u16, index: u8) -> bool {
+        self.relayed.get(usize::from(number)).is_some_and(|relayed| relayed.contains(index))
+    }
+}
+
+#[derive(Default)]
+struct SlotRelay {
+    waves: BTreeMap<RelayMapId, WaveRelay>,
+    /// Whether a parent has sent this node a shred under the default map.
+    uses_default_map: bool,
+}
+
+/// What has one budget of bytes a second, across all its waves and versions.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Account {
+    Slot(Slot),
+    /// Consensus may open slots at any rate, so a leader's slots must share a budget (S6). Those that
+    /// have ended share another, since their waves take the rate that the running ones leave spare.
+    Leader {
+        leader: ValidatorIndex,
+        is_running: bool,
+    },
+}
+
+impl Account {
+    fn of(env: &Env, wave: Wave) -> Self {
+        let (slot, leader) = (wave.charged_slot(env), wave.trees.leader());
+        match env.schedule().has_fixed_rate() {
+            true => Self::Slot(slot),
+            false => Self::Leader { leader, is_running: env.now < env.schedule().end(slot) },
+        }
+    }
+}
+
+impl SlotRelay {
+    fn has_relayed(&self, id: RelayMapId, number: u16, index: u8) -> bool {
+        self.waves.get(&id).is_some_and(|wave| wave.has_relayed(number, index))
+    }
+
+    fn waiting(&self) -> usize {
+        self.waves.values().map(|wave| wave.queue.len()).sum()
+    }
+}
+
+/// What has been relayed in the live slots, and what is waiting to be.
+pub struct Relay {
+    slots: BTreeMap<Slot, SlotRelay>,
+    /// At most one entry for each live slot, or two for each validator.
+    inflows: BTreeMap<Account, Inflow>,
+    recipients: RecipientBudgets,
+    wake_at: Time,
+}
+
+impl Relay {
+    pub fn new(compute: Arc<dyn TreeCompute>) -> Self {
+        Self {
+            slots: BTreeMap::new(),
+            inflows: BTreeMap::new(),
+            recipients: RecipientBudgets::new(compute),
+            wake_at: Time::NEVER,
+        }
+    }
+
+    /// Whether this node must send on the shred at `index` of set `number`, which has just come from
+    /// `from` in this wave.
+    pub fn owes(
+        &mut self,
+        env: &Env,
+        maps: &mut RelayMaps,
+        from: ValidatorIndex,
+        (slot, id): (Slot, RelayMapId),
+        (number, index): (u16, u8),
+    ) -> Result<bool, UnknownMap> {
+        let is_relayed =
+            env.schedule().live(slot).contains(&env.now) && !maps.is_contested(slot, id);
+        let Some(me) = env.me.filter(|_| is_relayed) else {
+            return Ok(false);
+        };
+        let trees = maps.trees(env, slot, id).ok_or(UnknownMap)?;
+        // Finding the parent takes a search, so it is left out for a shred that this node only keeps.
+        let tree = trees.tree(number, index);
+        let is_from_parent = || tree.parent(me) == Some(from);
+        let state = self.slots.entry(slot).or_default();
+        state.uses_default_map |= id == RelayMapId::DEFAULT && is_from_parent();
+        Ok(tree.has_duty(me) && !state.has_relayed(id, number, index) && is_from_parent())
+    }
+
+    /// Whether it is certain that this node need not send on the shred at this place in this wave.
+    pub fn needs_no_relay(
+        &self,
+        env: &Env,
+        maps: &mut RelayMaps,
+        (slot, id): (Slot, RelayMapId),
+        (number, index): (u16, u8),
+    ) -> bool {
+        let (Some(me), Some(trees)) = (env.me, maps.trees(env, slot, id)) else { return false };
+        let has_relayed = |state: &SlotRelay| state.has_relayed(id, number, index);
+        !trees.tree(number, index).has_duty(me) || self.slots.get(&slot).is_some_and(has_relayed)
+    }
+
+    /// Sends on a shred that this node [owes](Self::owes) in this wave.
+    pub fn relay(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        maps: &mut RelayMaps,
+        (slot, id): (Slot, RelayMapId),
+        shred: &VerifiedShred,
+    ) {
+        let (Some(me), Some(trees)) = (env.me, maps.trees(env, slot, id)) else { return };
+        let wave = self.slots.entry(slot).or_default().waves.entry(id).or_default();
+        let inflow =
+            self.inflows.entry(Account::of(env, Wave { slot, id, trees, me })).or_default();
+        let is_first = wave.claim(shred.signed_header().number, shred.index());
+        assert!(is_first, "R2: a shred is relayed once in each wave");
+        out.count(Counter::RelayedShreds);
+        wave.passed_on += 1;
+        let is_time_to_compare = wave.passed_on.is_multiple_of(SHREDS_BETWEEN_COMPARISONS);
+        wave.queue.push(env, shred.clone(), Origin::Parent);
+        let due = wave.queue.send_due(
+            env,
+            out,
+            Wave { slot, id, trees, me },
+            inflow,
+            &mut self.recipients,
+        );
+        self.resume_at(out, due);
+        if id == RelayMapId::FIRST_WAVE && is_time_to_compare {
+            maps.show_again(env, out, slot);
+        }
+    }
+
+    /// The map under which the first wave of `slot` is being sent, as far as this node can tell.
+    /// Anyone can label a shred with the default map, so that counts only if no other is known.
+    pub fn first_wave_id(&self, env: &Env, maps: &mut RelayMaps, slot: Slot) -> RelayMapId {
+        let uses_default_map = self.slots.get(&slot).is_some_and(|state| state.uses_default_map);
+        match maps.trees(env, slot, RelayMapId::FIRST_WAVE) {
+            None if uses_default_map => RelayMapId::DEFAULT,
+            _ => RelayMapId::FIRST_WAVE,
+        }
+    }
+
+    /// Sends the first wave's shreds of a rebuilt set that this node owed and never got (R3). This
+    /// is what stops loss from compounding with depth.
+    pub fn relay_rebuilt(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        maps: &mut RelayMaps,
+        coded: &CodedSet,
+        first_wave_sufficed: bool,
+    ) {
+        let origin = if first_wave_sufficed {
+            Origin::RebuiltFromFirstWave
+        } else {
+            Origin::RebuiltFromLaterWaves
+        };
+        let (header, slot) = (coded.header(), coded.header().slot);
+        let id = self.first_wave_id(env, maps, slot);
+        let (Some(me), Some(state)) = (env.me, self.slots.get_mut(&slot)) else { return };
+        if maps.is_contested(slot, id) {
+            return;
+        }
+        let Some(trees) = maps.trees(env, slot, id) else { return };
+        let wave = state.waves.entry(id).or_default();
+        let comparisons = wave.rebuilt / SHREDS_BETWEEN_COMPARISONS;
+        for index in trees.first_wave_indices(header) {
+            if trees.tree(header.number, index).has_duty(me) && wave.claim(header.number, index) {
+                out.count(Counter::RelayedRebuiltShreds);
+                wave.rebuilt += 1;
+                wave.queue.push(env, coded.shred(index), origin);
+            }
+        }
+        let is_time_to_compare = wave.rebuilt / SHREDS_BETWEEN_COMPARISONS > comparisons;
+        let inflow =
+            self.inflows.entry(Account::of(env, Wave { slot, id, trees, me })).or_default();
+        let due = wave.queue.send_due(
+            env,
+            out,
+            Wave { slot, id, trees, me },
+            inflow,
+            &mut self.recipients,
+        );
+        self.resume_at(out, due);
+        if id == RelayMapId::FIRST_WAVE && is_time_to_compare {
+            maps.show_again(env, out, slot);
+        }
+    }
+
+    /// Notes when a queue that has just grown is to go on, and keeps the queues within their bound.
+    /// The slot with the most shreds waiting gives way, so that a leader crowds out only its own.
+    fn resume_at(&mut self, out: &mut Outputs, due: Time) {
+        if due == Time::NEVER {
+            return;
+        }
+        self.wake_at = self.wake_at.min(due);
+        for _ in MAX_WAITING..self.slots.values().map(SlotRelay::waiting).sum() {
+            let fullest = self.slots.values_mut().max_by_key(|state| state.waiting());
+            let waves = &mut fullest.expect("shreds are waiting").waves;
+            let latest = waves.values_mut().rfind(|wave| !wave.queue.is_empty());
+            latest.expect("the slot has the most").queue.drop_newest(out);
+        }
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.wake_at
+    }
+
+    /// Sends what has waited for the link: first waves before later ones, and old slots before new.
+    pub fn tick(&mut self, env: &Env, out: &mut Outputs, maps: &mut RelayMaps) {
+        self.wake_at = Time::NEVER;
+        let Some(me) = env.me else { return };
+        let waves = self.slots.iter_mut().flat_map(|(&slot, state)| {
+            state.waves.iter_mut().map(move |(&id, wave)| (id, slot, &mut wave.queue))
+        });
+        let mut waiting = Vec::from_iter(waves.filter(|(_, _, queue)| !queue.is_empty()));
+        waiting.sort_by_key(|&(id, slot, _)| (id.is_later_wave(), slot, id));
+        for (id, slot, queue) in waiting {
+            if maps.is_contested(slot, id) {
+                *queue = RelayQueue::default();
+            } else if let Some(trees) = maps.trees(env, slot, id) {
+                let inflow =
+                    self.inflows.entry(Account::of(env, Wave { slot, id, trees, me })).or_default();
+                let due = queue.send_due(
+                    env,
+                    out,
+                    Wave { slot, id, trees, me },
+                    inflow,
+                    &mut self.recipients,
+                );
+                self.wake_at = self.wake_at.min(due);
+            }
+        }
+    }
+
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.inflows
+            .retain(|it, _| !matches!(*it, Account::Leader { leader, .. } if leader == peer));
+    }
+
+    /// Forgets the slots that `doomed` picks.
+    pub fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.slots.retain(|&slot, _| !doomed(slot));
+        self.inflows.retain(|account, _| !matches!(*account, Account::Slot(slot) if doomed(slot)));
+    }
+}

@@ -1,0 +1,281 @@
+//! Hop authentication: each packet carries a MAC under a key that only its two ends know (I1).
+//!
+//! The MAC has no nonce, so there is no nonce that a restart could repeat. A replayed packet is
+//! therefore authentic, and every handler must be safe against seeing a packet again.
+
+use std::hash::Hasher;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex};
+
+use kestrel_shred::{PublicKey, Secret, SecretKey};
+use rustc_hash::FxHashMap;
+use siphasher::sip::SipHasher24;
+
+use crate::cluster::Cluster;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::guests::{Guests, Precedence};
+use crate::time::Time;
+use crate::wire::greeting::{Greeting, GreetingStep};
+use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey, WIRE_VERSION};
+
+/// A packet names its sender by a prefix of its transport key. If several members share that, this
+/// many of them are tried for one packet, besides those known to hold their secret keys. The limit is
+/// needed because anyone can list many keys that start like another's, and then send junk.
+pub(super) const NAMESAKES_TRIED: usize = 16;
+
+/// The keys by which a node's peers know it.
+#[derive(Clone, Debug)]
+pub struct NodeKeys {
+    /// The key that names the validator and signs its sets. The protocol never holds its secret, and
+    /// asks for each signature by an `Action::Sign`.
+    pub key: PublicKey,
+    /// The key that authenticates the node's packets, and signs its relay maps.
+    pub transport_key: SecretKey,
+}
+
+/// The keys of a validator whose signing key is also its transport key.
+impl From<SecretKey> for NodeKeys {
+    fn from(key: SecretKey) -> Self {
+        Self { key: key.public(), transport_key: key }
+    }
+}
+
+impl NodeKeys {
+    /// The key that this node shares with `peer`. If the peer's transport key is not usable, nobody
+    /// else knows it.
+    ///
+    /// The secret comes from the two transport keys, and is bound to the two validators. So a validator
+    /// that lists another's transport key gets a pair key of its own, and is never taken for the other.
+    pub fn pair_key(&self, cluster: &Cluster, peer: ValidatorIndex) -> PairKey {
+        let own = &self.transport_key;
+        let secret = own.agree(cluster.transport_key(peer));
+        let secret =
+            secret.unwrap_or_else(|| Secret::derive("kestrel turbine v1 no peer", &[own.seed()]));
+        let (low, high) = (self.key.min(*cluster.key(peer)), self.key.max(*cluster.key(peer)));
+        let material = [&cluster.id().0[..], &low.0, &high.0, secret.expose()];
+        Secret::derive("kestrel turbine v1 pair key", &material)
+    }
+}
+
+/// Seals the packets that one validator sends, and opens those that it receives.
+#[derive(Clone)]
+pub struct Authenticator {
+    prefix: KeyPrefix,
+    /// The key shared with each validator, by validator index.
+    keys: Arc<[PairKey]>,
+    /// Of the members that share a prefix, those that have sealed a packet. Finding even three
+    /// secret keys with one prefix takes 2^43 tries, so each list stays short.
+    key_holders: Arc<Mutex<FxHashMap<KeyPrefix, Vec<ValidatorIndex>>>>,
+    pub(crate) guests: Guests,
+}
+
+impl Authenticator {
+    /// Agrees on a key with everyone in `cluster`, at about 40 µs each.
+    pub fn new(cluster: &Cluster, own: impl Into<NodeKeys>) -> Self {
+        let own = own.into();
+        let keys = cluster.indices().map(|peer| own.pair_key(cluster, peer));
+        Self::with_keys(&own.transport_key.public(), keys.collect())
+    }
+
+    /// Uses pair keys that have been agreed already, given in order of validator index.
+    pub fn with_keys(own_transport_key: &PublicKey, keys: Arc<[PairKey]>) -> Self {
+        Self {
+            prefix: own_transport_key.into(),
+            keys,
+            key_holders: Arc::default(),
+            guests: Guests::default(),
+        }
+    }
+
+    /// Takes new pair keys for these indices, which come in rising order and leave no gap at the end.
+    pub(crate) fn set_keys(&mut self, peers: &[ValidatorIndex], pair_keys: &[PairKey]) {
+        let len = peers.last().map_or(0, |last| last.get() + 1).max(self.keys.len());
+        let key = |index: usize| match peers.binary_search(&ValidatorIndex(index as u32)) {
+            Ok(place) => pair_keys[place].clone(),
+            Err(_) => self.keys[index].clone(),
+        };
+        // This writes the keys straight to their place. A vector on the way would not be wiped.
+        self.keys = (0..len).map(key).collect();
+    }
+
+    /// Forgets whether `peer` has been seen to hold its secret key.
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.key_holders.lock().expect("no holder panics").retain(|_, known| {
+            known.retain(|&holder| holder != peer);
+            !known.is_empty()
+        });
+    }
+
+    /// The packet that carries `body` to `to`.
+    ///
+    /// # Panics
+    /// If `to` is neither a member nor a guest.
+    pub fn seal(&self, to: ValidatorIndex, body: Body) -> Packet {
+        if to.is_guest() {
+            return self.guests.get(to).expect("it is a guest").path_keys.seal(body);
+        }
+        Packet { sender: self.prefix, tag: tag(&self.keys[to.get()], self.prefix, &body), body }
+    }
+
+    /// The member of `cluster`, or else the guest, that sealed `packet` for this node; `None` if the
+    /// packet is not authentic.
+    pub fn open(&self, cluster: &Cluster, now: Time, packet: &Packet) -> Option<ValidatorIndex> {
+        let from = match cluster.senders(packet.sender) {
+            _ if packet.sender == self.prefix => None,
+            [] => None,
+            &[only] => self.is_sealed_by(only, packet).then_some(only),
+            namesakes => self.find_sealer(namesakes, packet),
+        };
+        from.filter(|&from| cluster.hears(from, now)).or_else(|| {
+            let (index, guest) = self.guests.find(packet.sender)?;
+            (packet.tag == tag(&guest.path_keys.key, packet.sender, &packet.body)).then_some(index)
+        })
+    }
+
+    /// The precedence of a sender that [`Self::open`] has named.
+    pub fn precedence(&self, sender: ValidatorIndex) -> Precedence {
+        self.guests.precedence(sender)
+    }
+
+    /// The precedence of a greeting, as far as that can be told without any cryptography.
+    pub fn precedence_of_greeting(
+        &self,
+        cluster: &Cluster,
+        now: Time,
+        source: SocketAddr,
+        greeting: &Greeting,
+    ) -> Precedence {
+        if greeting.step == GreetingStep::Cookie && self.guests.awaits_cookie(greeting.challenge) {
+            Precedence::Greeted
+        } else if cluster.lists_at(&greeting.key, source, now) {
+            Precedence::Validator
+        } else {
+            Precedence::Stranger
+        }
+    }
+
+    /// The tags that `hello` can have between this node and the validators whose transport key is `peer`.
+    fn hello_tags(
+        &self,
+        cluster: &Cluster,
+        now: Time,
+        peer: PublicKey,
+        hello: &Greeting,
+    ) -> impl Iterator<Item = u64> {
+        let words = [hello.path, hello.serial, hello.challenge].map(u64::to_le_bytes);
+        let sender = KeyPrefix::from(&hello.key);
+        let keys = cluster.heard_with(peer, now).filter_map(|peer| self.keys.get(peer.get()));
+        keys.map(move |key| mac(key, sender, words.as_flattened(), GREETING))
+    }
+
+    /// Adds its tag to a `Hello` of this node, if `peer` is a validator's transport key.
+    pub fn tag_hello(
+        &self,
+        cluster: &Cluster,
+        now: Time,
+        peer: PublicKey,
+        hello: Greeting,
+    ) -> Greeting {
+        Greeting { tag: self.hello_tags(cluster, now, peer, &hello).next().unwrap_or(0), ..hello }
+    }
+
+    /// Whether the validator that `hello` names has tagged it for this node. That costs no budget, as a signature does.
+    pub fn is_tagged(&self, cluster: &Cluster, now: Time, hello: &Greeting) -> bool {
+        self.hello_tags(cluster, now, hello.key, hello).any(|tag| tag == hello.tag)
+    }
+
+    fn is_sealed_by(&self, from: ValidatorIndex, packet: &Packet) -> bool {
+        let Some(key) = self.keys.get(from.get()) else { return false };
+        packet.tag == tag(key, packet.sender, &packet.body)
+    }
+
+    /// Finds which of the members that share a prefix sealed `packet`, by trying their keys. The
+    /// member that joined first is always tried. Among very many, the tag picks which others are
+    /// tried, so one of the true sender's packets is soon recognized.
+    fn find_sealer(&self, namesakes: &[ValidatorIndex], packet: &Packet) -> Option<ValidatorIndex> {
+        let sealed_it = |member: &ValidatorIndex| self.is_sealed_by(*member, packet);
+        let mut key_holders = self.key_holders.lock().expect("no holder panics");
+        let known = key_holders.entry(packet.sender).or_default();
+        known.iter().copied().find(sealed_it).or_else(|| {
+            let (before, after) =
+                namesakes.split_at((packet.tag % namesakes.len() as u64) as usize);
+            let drawn = after.iter().chain(before).take(NAMESAKES_TRIED);
+            let found = namesakes[..1].iter().chain(drawn).copied().find(sealed_it);
+            found.inspect(|&member| known.push(member))
+        })
+    }
+}
+
+/// The MAC of a packet. It covers the sender's prefix, so a packet cannot be reflected back at its
+/// sender.
+fn tag(key: &PairKey, sender: KeyPrefix, body: &Body) -> u64 {
+    mac(key, sender, body.covered(), body.kind())
+}
+
+/// One end's keys for one path between a follower and an upstream (F1).
+#[derive(Clone)]
+pub struct PathKeys {
+    key: PairKey,
+    /// What each end's packets name as their sender. A key's prefix would not tell its paths apart.
+    own: KeyPrefix,
+    pub peer: KeyPrefix,
+}
+
+impl PathKeys {
+    /// The follower's end. `pair_key` is the [`guest_pair_key`](crate::cluster::guests::guest_pair_key) of the two.
+    pub fn new(pair_key: &PairKey, follower: &PublicKey, upstream: &PublicKey, path: u64) -> Self {
+        let material = [&follower.0[..], &upstream.0, &path.to_le_bytes(), pair_key.expose()];
+        let senders = Secret::<16>::derive("kestrel turbine v4 path senders", &material);
+        let [own, peer] =
+            [0, 1].map(|end| KeyPrefix(u64::from_le_bytes(senders.expose().as_chunks().0[end])));
+        Self { key: Secret::derive("kestrel turbine v4 path key", &material), own, peer }
+    }
+
+    /// The keys of the other end.
+    pub fn reversed(self) -> Self {
+        Self { key: self.key, own: self.peer, peer: self.own }
+    }
+
+    /// The packet that carries `body` to the other end.
+    pub fn seal(&self, body: Body) -> Packet {
+        Packet { sender: self.own, tag: tag(&self.key, self.own, &body), body }
+    }
+
+    /// The `Join` with which this end, the holder of `key`, returns a `Cookie`.
+    pub fn join(&self, key: PublicKey, cookie: &Greeting) -> Greeting {
+        let words = [cookie.serial, cookie.challenge, cookie.cookie].map(u64::to_le_bytes);
+        let tag = mac(&self.key, self.own, words.as_flattened(), GREETING);
+        Greeting { step: GreetingStep::Join, key, tag, signature: [0; 64], ..*cookie }
+    }
+
+    /// Adds to `join` a tag for each of the first 8 of the follower's `own` addresses. Port 0 stands for any.
+    pub fn bind(&self, mut join: Greeting, own: &[SocketAddr]) -> Greeting {
+        let tags = Vec::from_iter(own.iter().map(|&address| self.address_tag(&join, address)));
+        join.signature.as_chunks_mut().0.iter_mut().zip(tags).for_each(|(place, tag)| *place = tag);
+        join
+    }
+
+    /// Whether the follower has made `join` for `source` as an address of its own.
+    pub fn is_bound(&self, join: &Greeting, source: SocketAddr) -> bool {
+        let tags = [source, SocketAddr::new(source.ip(), 0)].map(|it| self.address_tag(join, it));
+        join.signature.as_chunks().0.iter().any(|tag| tags.contains(tag))
+    }
+
+    fn address_tag(&self, join: &Greeting, address: SocketAddr) -> [u8; 8] {
+        let words = [join.serial, join.challenge, join.cookie].map(u64::to_le_bytes);
+        let ip = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        let covered = [words.as_flattened(), &ip.octets(), &address.port().to_le_bytes()].concat();
+        mac(&self.key, self.own, &covered, GREETING).to_le_bytes()
+    }
+}
+
+fn mac(key: &PairKey, sender: KeyPrefix, covered: &[u8], kind: u8) -> u64 {
+    let mut mac = SipHasher24::new_with_key(key.expose());
+    mac.write(&sender.0.to_le_bytes());
+    mac.write(covered);
+    mac.write(&[WIRE_VERSION, kind]);
+    mac.finish()
+}

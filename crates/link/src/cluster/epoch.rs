@@ -1,0 +1,470 @@
+//! One validator set: who is in it, with what stake, and who leads each slot.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use kestrel_shred::{ClusterId, PublicKey, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::digests;
+use crate::wire::feedback::LANDMARKS;
+
+/// What a validator that declares no link is taken to be able to send, in Mbit/s. It paces itself to
+/// this rate, so its relay duty must fit this rate too.
+pub const UNDECLARED_LINK_MBIT: u32 = 10_000;
+
+/// A validator's position in the validator file. A validator that joins later gets the lowest index
+/// that is free, which may be that of one that left long ago.
+///
+/// The index is never sent or signed, so nodes need not agree on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ValidatorIndex(pub u32);
+
+impl ValidatorIndex {
+    /// The index as a `usize`, for indexing a table.
+    pub fn get(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// One entry of a validator set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Validator {
+    /// The validator's identity, which signs its blocks.
+    pub key: PublicKey,
+    /// The key that authenticates its packets and signs its relay maps, if that is not `key`.
+    ///
+    /// With one, the key that can equivocate need not be on the node, and a stolen transport key
+    /// can be replaced. That gain is not one that was measured. It is off because it is a second
+    /// key to keep. Give one to a validator that has a separate signer. See `journal/keys.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transport_key: Option<PublicKey>,
+    /// The validator's stake. A member without stake gets every block, and never
+    /// leads or relays.
+    pub stake: u64,
+    /// Where the validator receives UDP.
+    pub address: SocketAddr,
+    /// The capacity of the validator's link in each direction, in Mbit/s; 0 for no limit. Relay duty
+    /// is then capped as for 10 Gbit/s.
+    ///
+    /// Declaring it keeps relay duty within the link. The gain of that alone was not measured. It
+    /// is off because only the operator knows the link. Declare it for any link that is slower than
+    /// 10 Gbit/s. See `journal/real-paths.md`.
+    #[serde(default)]
+    pub link_mbit: u32,
+}
+
+impl Validator {
+    /// An entry with one key, and with no limit on its link.
+    pub fn new(key: PublicKey, stake: u64, address: SocketAddr) -> Self {
+        Self { key, transport_key: None, stake, address, link_mbit: 0 }
+    }
+
+    /// The key that authenticates its packets and signs its relay maps.
+    pub fn transport_key(&self) -> PublicKey {
+        self.transport_key.unwrap_or(self.key)
+    }
+}
+
+/// A validator set as consensus gives it, for the slots from `first_slot` to `last_slot`. No two
+/// epochs share a slot, so none ever changes a leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EpochSpec {
+    /// The first slot that it governs.
+    pub first_slot: Slot,
+    /// The last slot that it is certain to govern. A node accepts nothing unasked for later slots
+    /// until it is given their epoch, or this one again with a later end. An end never moves back.
+    #[serde(default = "EpochSpec::no_end")]
+    pub last_slot: Slot,
+    /// Its members. Their order matters only [if a key is repeated](BadEntry::RepeatedKey). A file
+    /// may list them as the validator file does.
+    #[serde(alias = "validator")]
+    pub validators: Vec<Validator>,
+    /// The leaders of the slots from `first_slot` on, as a list that repeats. If it is empty,
+    /// leaders are drawn by stake.
+    #[serde(default)]
+    pub leaders: Vec<PublicKey>,
+    /// The largest block of its slots, up to [`MAX_BLOCK_BYTES`](crate::cluster::MAX_BLOCK_BYTES). Without
+    /// one, the validator file's value holds, whatever the epoch before has said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_block_bytes: Option<usize>,
+}
+
+/// Something wrong with one entry of a validator set, and what every node makes of it.
+///
+/// Validators write their own entries, so none of these is a reason to refuse an epoch. Only the
+/// validator file, which is checked before there is a ledger to halt, is refused for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum BadEntry {
+    /// Only the key's first entry with stake counts.
+    #[error("the key {0} is listed twice")]
+    RepeatedKey(PublicKey),
+    /// Whoever is not at that address counts as down.
+    #[error("the address {0} is listed twice")]
+    RepeatedAddress(SocketAddr),
+    /// Whoever lacks its secret counts as down.
+    #[error("the transport key {0} is listed twice")]
+    RepeatedTransportKey(PublicKey),
+    /// The member counts as down, whichever of its keys it is.
+    #[error("{0} is not a usable Ed25519 public key")]
+    UnusableKey(PublicKey),
+}
+
+/// Identifies one epoch exactly, so that a node which has lost the epoch can recognize it when it
+/// is given again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EpochDigest {
+    /// The epoch's first slot.
+    pub first_slot: Slot,
+    /// A hash of its members, leaders and largest block.
+    pub hash: [u8; 16],
+}
+
+impl EpochSpec {
+    /// The `last_slot` of a fixed set, and of an epoch that was read without one. A node
+    /// [refuses](crate::cluster::BadCluster::NoEnd) such an epoch.
+    pub const NO_END: Slot = Slot(u64::MAX);
+
+    fn no_end() -> Slot {
+        Self::NO_END
+    }
+
+    /// An epoch of these slots that lists no leaders, and has the validator file's largest block.
+    pub fn new(slots: RangeInclusive<Slot>, validators: Vec<Validator>) -> Self {
+        let (first_slot, last_slot) = slots.into_inner();
+        Self { first_slot, last_slot, validators, leaders: Vec::new(), max_block_bytes: None }
+    }
+
+    /// The slots that it governs.
+    pub fn slots(&self) -> RangeInclusive<Slot> {
+        self.first_slot..=self.last_slot
+    }
+
+    /// Whether `other` is this epoch, whatever end it names.
+    pub(super) fn is_same_as(&self, other: &Self) -> bool {
+        let Self { first_slot, last_slot: _, validators, leaders, max_block_bytes } = other;
+        (&self.first_slot, &self.validators, &self.leaders, &self.max_block_bytes)
+            == (first_slot, validators, leaders, max_block_bytes)
+    }
+
+    /// The epoch's digest, which stays the same when the epoch is extended.
+    pub fn digest(&self) -> EpochDigest {
+        self.digest_with_end(Self::NO_END)
+    }
+
+    /// Whether a stored `digest` is this epoch's. Those that earlier releases stored cover the end too.
+    pub(super) fn has_digest(&self, digest: EpochDigest) -> bool {
+        digest == self.digest() || digest == self.digest_with_end(self.last_slot)
+    }
+
+    fn digest_with_end(&self, end: Slot) -> EpochDigest {
+        let mut hasher = blake3::Hasher::new_derive_key("kestrel turbine v1 epoch");
+        hasher.update(&end.0.to_le_bytes());
+        hasher.update(&(self.validators.len() as u64).to_le_bytes());
+        for Validator { key, transport_key, stake, address, link_mbit } in &self.validators {
+            hasher.update(&key.0).update(&stake.to_le_bytes()).update(&link_mbit.to_le_bytes());
+            hasher.update(address.to_string().as_bytes()).update(&[transport_key.is_some().into()]);
+            transport_key.iter().for_each(|key| _ = hasher.update(&key.0));
+        }
+        self.leaders.iter().for_each(|key| _ = hasher.update(&key.0));
+        self.max_block_bytes.iter().for_each(|&it| _ = hasher.update(&(it as u64).to_le_bytes()));
+        let hash = hasher.finalize().as_bytes().as_chunks().0[0];
+        EpochDigest { first_slot: self.first_slot, hash }
+    }
+
+    /// What is wrong with the epoch's entries, for warning an operator.
+    pub fn bad_entries(&self) -> Vec<BadEntry> {
+        let (mut keys, mut addresses, mut bad) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        let mut transport_keys = BTreeSet::new();
+        for validator @ &Validator { key, transport_key, address, .. } in &self.validators {
+            if !keys.insert(key) {
+                bad.push(BadEntry::RepeatedKey(key));
+            } else if let Some(key) =
+                [key].into_iter().chain(transport_key).find(|it| !it.is_usable())
+            {
+                bad.push(BadEntry::UnusableKey(key));
+            } else if !transport_keys.insert(validator.transport_key()) {
+                bad.push(BadEntry::RepeatedTransportKey(validator.transport_key()));
+            } else if !addresses.insert(address) {
+                bad.push(BadEntry::RepeatedAddress(address));
+            }
+        }
+        bad
+    }
+
+    /// The entry that counts for each key: its first with stake, or else its first. Picking by the
+    /// size of the stake would let a large validator take the place of any smaller one.
+    pub(super) fn entries(&self) -> impl Iterator<Item = &Validator> {
+        let mut entries = BTreeMap::new();
+        for validator in &self.validators {
+            let entry = entries.entry(validator.key).or_insert(validator);
+            if entry.stake == 0 && validator.stake > 0 {
+                *entry = validator;
+            }
+        }
+        entries.into_values()
+    }
+}
+
+/// A member of an epoch.
+#[derive(Clone, Copy, Debug)]
+pub struct Member {
+    /// The member's validator index.
+    pub index: ValidatorIndex,
+    /// Its stake in this epoch.
+    pub stake: u64,
+    /// Its link's capacity in Mbit/s; 0 if it is not limited.
+    pub link_mbit: u32,
+    /// Where it receives UDP in this epoch.
+    pub address: SocketAddr,
+}
+
+/// A checked validator set. A member's *rank* is its position when members are sorted by falling
+/// stake, and then by rising key.
+#[derive(Clone, Debug)]
+pub struct Epoch {
+    spec: EpochSpec,
+    max_block_bytes: usize,
+    short_digest: u64,
+    members: Vec<Member>,
+    /// By rank: the transport keys of the members that list one.
+    transport_keys: BTreeMap<usize, PublicKey>,
+    /// How many of them have stake.
+    staked_count: usize,
+    /// The rank of each member, by validator index.
+    ranks: Vec<Option<u32>>,
+    /// By rank: the stake of this member and all before it.
+    stake_so_far: Vec<u128>,
+    leaders: Vec<ValidatorIndex>,
+    landmarks: Vec<ValidatorIndex>,
+    /// In Mbit/s, with `u32::MAX` for a link that is not limited.
+    common_link: u32,
+    fastest_credible_link: u32,
+}
+
+impl Epoch {
+    /// `spec` must have been checked, and `index_of` must know all its keys. `usual_block_bytes` is the
+    /// validator file's largest block.
+    pub(crate) fn new(
+        spec: EpochSpec,
+        usual_block_bytes: usize,
+        index_of: impl Fn(&PublicKey) -> ValidatorIndex,
+    ) -> Self {
+        let mut ranked = Vec::from_iter(spec.entries());
+        ranked.sort_by_key(|validator| (std::cmp::Reverse(validator.stake), validator.key));
+        let max_block_bytes = spec.max_block_bytes.unwrap_or(usual_block_bytes);
+        let entries = ranked.iter().map(|it| (it.key, it.stake, it.link_mbit));
+        let short_digest = digests::of_epoch(max_block_bytes, entries, &spec.leaders);
+        let listed = ranked.iter().enumerate();
+        let transport_keys =
+            listed.filter_map(|(rank, it)| Some((rank, it.transport_key?))).collect();
+        let members: Vec<_> = (ranked.into_iter())
+            .map(|&Validator { key, stake, address, link_mbit, .. }| Member {
+                index: index_of(&key),
+                stake,
+                link_mbit,
+                address,
+            })
+            .collect();
+        let mut ranks = vec![None; members.iter().map(|m| m.index.get() + 1).max().unwrap_or(0)];
+        for (rank, member) in members.iter().enumerate() {
+            ranks[member.index.get()] = Some(rank as u32);
+        }
+        let stake_so_far = members.iter().scan(0, |sum, member| {
+            *sum += u128::from(member.stake);
+            Some(*sum)
+        });
+        let stake_so_far = stake_so_far.collect();
+        assert!(members.first().is_some_and(|member| member.stake > 0), "the epoch has no stake");
+        let leaders = spec.leaders.iter().map(index_of).collect();
+        let (common_link, fastest_credible_link) = typical_links(&members);
+        let landmarks = Vec::new();
+        let epoch = Self {
+            max_block_bytes,
+            short_digest,
+            spec,
+            staked_count: members.partition_point(|member| member.stake > 0),
+            members,
+            transport_keys,
+            ranks,
+            stake_so_far,
+            leaders,
+            landmarks,
+            common_link,
+            fastest_credible_link,
+        };
+        Self { landmarks: epoch.draw_landmarks(), ..epoch }
+    }
+
+    pub(super) fn extend_to(&mut self, last_slot: Slot) {
+        self.spec.last_slot = last_slot;
+    }
+
+    /// Half are drawn by stake, so that cheap keys cannot be all of them. The others are drawn
+    /// equally, which spreads them further over the world.
+    fn draw_landmarks(&self) -> Vec<ValidatorIndex> {
+        let (staked, mut landmarks) = (self.staked(), Vec::new());
+        for number in 0..8 * LANDMARKS as u64 {
+            let draw = seed("kestrel turbine v2 landmarks", ClusterId([0; 32]), Slot(number));
+            let equally = staked[(draw % staked.len() as u128) as usize].index;
+            let drawn = if number % 2 == 0 { self.by_stake(draw) } else { equally };
+            if landmarks.len() < LANDMARKS && !landmarks.contains(&drawn) {
+                landmarks.push(drawn);
+            }
+        }
+        landmarks
+    }
+
+    /// The members from which all others measure their [`Position`](crate::wire::feedback::Position).
+    pub fn landmarks(&self) -> &[ValidatorIndex] {
+        &self.landmarks
+    }
+
+    /// The stake of all members.
+    pub fn total_stake(&self) -> u128 {
+        self.stake_so_far[self.members.len() - 1]
+    }
+
+    /// The share of the say that the member of this rank has in a leader's decisions: the mean of
+    /// its share of the stake and its share of the keys. So neither a few rich keys nor many cheap
+    /// ones have a majority, and those without stake have no say.
+    pub fn voice(&self, rank: usize) -> f64 {
+        match self.members[rank].stake {
+            0 => 0.0,
+            stake => {
+                (stake as f64 / self.total_stake() as f64 + 1.0 / self.staked_count as f64) / 2.0
+            }
+        }
+    }
+
+    /// The voice of all the members whose ranks `picked` picks.
+    pub fn voice_of(&self, picked: impl Fn(usize) -> bool) -> f64 {
+        (0..self.staked_count).filter(|&rank| picked(rank)).map(|rank| self.voice(rank)).sum()
+    }
+
+    /// The median by voice of a value that some members, given by rank, have.
+    pub fn median<T: Ord + Copy>(&self, value: impl Fn(usize) -> Option<T>) -> Option<T> {
+        let weight = |rank| (self.voice(rank) * u32::MAX as f64) as u64;
+        weighted_quantile(
+            (0..self.staked_count).filter_map(|rank| Some((value(rank)?, weight(rank)))),
+            2,
+        )
+    }
+
+    /// The link that an ordinary validator declares, in Mbit/s; `None` if it is not limited.
+    pub fn common_link_mbit(&self) -> Option<u32> {
+        Some(self.common_link).filter(|&mbit| mbit < u32::MAX)
+    }
+
+    /// The link that `member` declares, as far as it is believed; `None` if it is not limited.
+    pub fn credible_link(&self, member: &Member) -> Option<u32> {
+        Some(declared_link(member).min(self.fastest_credible_link)).filter(|&mbit| mbit < u32::MAX)
+    }
+
+    /// The size of the largest block of its slots, in bytes.
+    pub fn max_block_bytes(&self) -> usize {
+        self.max_block_bytes
+    }
+
+    /// The digest by which peers compare their epochs.
+    pub fn short_digest(&self) -> u64 {
+        self.short_digest
+    }
+
+    /// The set as it was given.
+    pub fn spec(&self) -> &EpochSpec {
+        &self.spec
+    }
+
+    /// The members, by rank.
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// The members that have stake, by rank.
+    pub fn staked(&self) -> &[Member] {
+        &self.members[..self.staked_count]
+    }
+
+    /// The rank of `validator`, if it is a member.
+    pub fn rank(&self, validator: ValidatorIndex) -> Option<usize> {
+        self.ranks.get(validator.get())?.map(|rank| rank as usize)
+    }
+
+    /// The entry of `validator`, if it is a member.
+    pub fn member(&self, validator: ValidatorIndex) -> Option<&Member> {
+        Some(&self.members[self.rank(validator)?])
+    }
+
+    /// The transport key of `validator`, whose key is `key`, if it is a member.
+    pub(super) fn transport_key(
+        &self,
+        validator: ValidatorIndex,
+        key: PublicKey,
+    ) -> Option<PublicKey> {
+        Some(self.transport_keys.get(&self.rank(validator)?).copied().unwrap_or(key))
+    }
+
+    /// The member that a uniformly random `draw` picks, with a chance in proportion to its stake.
+    pub fn by_stake(&self, draw: u128) -> ValidatorIndex {
+        let point = draw % self.total_stake();
+        self.members[self.stake_so_far.partition_point(|&sum| sum <= point)].index
+    }
+
+    pub(crate) fn leader(&self, cluster: ClusterId, slot: Slot) -> ValidatorIndex {
+        match self.leaders.len() as u64 {
+            0 => self.by_stake(seed("kestrel turbine v1 leader", cluster, slot)),
+            len => self.leaders[(slot.0.saturating_sub(self.spec.first_slot.0) % len) as usize],
+        }
+    }
+}
+
+fn declared_link(member: &Member) -> u32 {
+    if member.link_mbit == 0 { u32::MAX } else { member.link_mbit }
+}
+
+/// The common link, and the fastest that is believed.
+///
+/// The common link is the median by key, but no faster than the median by stake, and no slower than
+/// the link of the slowest tenth of the stake. So neither many cheap keys nor a third of the stake
+/// can set it by themselves. A faster link than the median by stake is believed only as far as a
+/// third of the stake has one too, and never beyond twice that median.
+fn typical_links(members: &[Member]) -> (u32, u32) {
+    let staked = members.iter().filter(|member| member.stake > 0);
+    let quantile = |weight: fn(&Member) -> u64, parts| {
+        let links = staked.clone().map(|member| (declared_link(member), weight(member)));
+        weighted_quantile(links, parts).expect("an epoch has stake")
+    };
+    let (by_key, by_stake) = (quantile(|_| 1, 2), quantile(|member| member.stake, 2));
+    let fastest_first = staked.clone().map(|member| (Reverse(declared_link(member)), member.stake));
+    let Reverse(of_a_third) = weighted_quantile(fastest_first, 3).expect("an epoch has stake");
+    let common = by_key.clamp(quantile(|member| member.stake, 10), by_stake);
+    (common, of_a_third.min(by_stake.saturating_mul(2)))
+}
+
+/// The least value that, with all lower ones, has one in `parts` of the weight.
+pub fn weighted_quantile<T: Ord + Copy>(
+    weighted: impl Iterator<Item = (T, u64)>,
+    parts: u128,
+) -> Option<T> {
+    let mut weighted = Vec::from_iter(weighted);
+    weighted.sort_unstable();
+    let (total, mut so_far) =
+        (weighted.iter().map(|&(_, weight)| u128::from(weight)).sum::<u128>(), 0);
+    let reaches = |&(_, weight): &(T, u64)| {
+        so_far += u128::from(weight);
+        parts * so_far >= total
+    };
+    weighted.into_iter().find(reaches).map(|(value, _)| value)
+}
+
+/// A number that every node computes alike, and that no leader can influence.
+pub fn seed(purpose: &str, cluster: ClusterId, slot: Slot) -> u128 {
+    let hash = blake3::derive_key(purpose, &[&cluster.0[..], &slot.0.to_le_bytes()].concat());
+    u128::from_le_bytes(hash.as_chunks().0[0])
+}

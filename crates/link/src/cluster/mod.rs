@@ -1,0 +1,632 @@
+//! What all nodes agree on: the validator file, and the epochs that have been added to it.
+
+pub mod auth;
+mod digests;
+mod directory;
+pub mod epoch;
+pub mod guests;
+pub mod horizon;
+pub mod settings;
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use kestrel_shred::{BlockInfo, BlockRef, ClusterId, PublicKey, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::directory::Directory;
+use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Validator, ValidatorIndex};
+use crate::cluster::settings::{BadSettings, Settings};
+use crate::schedule::{Schedule, ScheduleKind};
+use crate::time::{SlotClock, Time, WallOffset, ms};
+use crate::wire::message::Digests;
+use crate::wire::packet::KeyPrefix;
+
+/// The most epochs that may wait for the disk.
+pub const MAX_WAITING_EPOCHS: usize = 64;
+
+/// A node keeps the epoch of its root, all later ones, and at least this many before.
+pub const KEPT_EPOCHS: usize = 64;
+
+/// The largest block that any cluster may allow.
+pub const MAX_BLOCK_BYTES: usize = 32 << 20;
+
+/// The shortest slot that any cluster may have, in milliseconds.
+const MIN_SLOT_MS: u32 = 10;
+
+/// The most members of one epoch, those without stake included.
+pub const MAX_VALIDATORS: usize = 1 << 16;
+
+/// How long packets are still accepted from a validator that has left, so that its last blocks can
+/// be finished.
+const REMOVED_VALIDATOR_GRACE: std::time::Duration = ms(60_000);
+
+/// The file that defines a cluster. Every node must be given the same one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorFile {
+    /// Distinguishes this cluster from all others. Every signature covers it.
+    pub cluster: ClusterId,
+    /// What opens the slots: the wall clock, or each node's consensus engine.
+    #[serde(default, skip_serializing_if = "ScheduleKind::is_clock")]
+    pub schedule: ScheduleKind,
+    /// When slot 0 starts, in milliseconds since the Unix epoch. It is not used if slots follow
+    /// consensus.
+    pub genesis_unix_ms: u64,
+    /// The length of a slot, in milliseconds. If slots follow consensus, it is the time that the
+    /// largest block may take to send, and slots may be far shorter or longer.
+    #[serde(default = "ValidatorFile::default_slot_ms")]
+    pub slot_ms: u32,
+    /// The largest block, up to [`MAX_BLOCK_BYTES`], in every epoch that names none of its own.
+    #[serde(default = "ValidatorFile::default_max_block_bytes")]
+    pub max_block_bytes: usize,
+    /// The last slot of the first validator set, as [`EpochSpec::last_slot`]. Without one the set is
+    /// *fixed*: it governs every slot, and the cluster takes no epochs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_slot: Option<Slot>,
+    /// The leaders of the slots from 0 on, as a list that repeats. If it is empty, leaders are
+    /// drawn by stake; or, if slots follow consensus, they are not known until the client names them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaders: Vec<PublicKey>,
+    /// The protocol's settings, such as the fanout and the coding rule.
+    #[serde(default, deserialize_with = "Settings::deserialize_table")]
+    pub protocol: Settings,
+    /// The first validator set.
+    #[serde(rename = "validator")]
+    pub validators: Vec<Validator>,
+}
+
+impl ValidatorFile {
+    /// A file with the default slot length, block size and settings.
+    pub fn new(cluster: ClusterId, genesis_unix_ms: u64, validators: Vec<Validator>) -> Self {
+        Self {
+            cluster,
+            schedule: ScheduleKind::Clock,
+            genesis_unix_ms,
+            slot_ms: Self::default_slot_ms(),
+            max_block_bytes: Self::default_max_block_bytes(),
+            last_slot: None,
+            leaders: Vec::new(),
+            protocol: Settings::default(),
+            validators,
+        }
+    }
+
+    /// The same for a cluster whose slots follow consensus, and which therefore has no genesis time.
+    pub fn following_consensus(cluster: ClusterId, validators: Vec<Validator>) -> Self {
+        Self { schedule: ScheduleKind::Consensus, ..Self::new(cluster, 0, validators) }
+    }
+
+    fn default_slot_ms() -> u32 {
+        400
+    }
+
+    fn default_max_block_bytes() -> usize {
+        8_000_000
+    }
+}
+
+/// Why a validator file or an epoch cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
+pub enum BadCluster {
+    #[error(transparent)]
+    Settings(#[from] BadSettings),
+    #[error("slot_ms is {0}, and must be at least {MIN_SLOT_MS}")]
+    SlotLength(u32),
+    /// The start is so late that the slots' times would overflow.
+    #[error(
+        "genesis_unix_ms is {0}, which is in 1970 or centuries away; it must be in milliseconds"
+    )]
+    Genesis(u64),
+    #[error("max_block_bytes is {0}, and must be 1 to {MAX_BLOCK_BYTES}")]
+    BlockSize(usize),
+    #[error("no validator has any stake")]
+    NoStake,
+    #[error("there are {0} validators, and at most {MAX_VALIDATORS} are allowed")]
+    TooMany(usize),
+    #[error(transparent)]
+    Entry(#[from] BadEntry),
+    #[error("the leader {0} is not a validator with stake")]
+    UnknownLeader(PublicKey),
+    #[error("another epoch starts at slot {0}, and only the end of an epoch can be changed")]
+    EpochTaken(Slot),
+    #[error("the epoch rules out the block of slot {0}, which this node has already finalized")]
+    EpochTooLate(Slot),
+    #[error(
+        "the epoch overlaps that of slots {first} to {last}, and no epoch can be cut short; give it \
+         slots outside those"
+    )]
+    Overlap { first: Slot, last: Slot },
+    #[error(
+        "the epoch has no end; set `last_slot` to the last slot that it is certain to govern, and \
+         give it again with a later one to extend it"
+    )]
+    NoEnd,
+    #[error(
+        "the validator file names no `last_slot`, so its set is fixed and takes no epochs; put \
+         `last_slot = N` at the top of every node's validator file, where N is the last slot of the \
+         first set, and restart the nodes"
+    )]
+    FixedSet,
+    /// See `Protocol::add_old_epoch`. A node never gives this
+    /// answer to its client.
+    #[error(
+        "the epoch begins so long ago that only the store has the rooted blocks from slot {0} on"
+    )]
+    EpochUnchecked(Slot),
+    #[error("the epoch's last slot, {0}, is before its first")]
+    EndsBeforeStart(Slot),
+    #[error("{MAX_WAITING_EPOCHS} epochs are already waiting for the disk")]
+    TooManyWaiting,
+}
+
+/// A checked validator file with its epochs and its schedule. A shared copy never changes.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    id: ClusterId,
+    schedule: Schedule,
+    /// The validator file's largest block, and the largest that any kept epoch allows.
+    usual_block_bytes: usize,
+    largest_block_bytes: usize,
+    settings: Settings,
+    settings_digest: u64,
+    /// The digest of what decides which blocks the validator file allows.
+    pub file_digest: u64,
+    /// The epochs that are kept, in order. There is always one.
+    epochs: Vec<Arc<Epoch>>,
+    /// The epochs of the slots before this one have been forgotten.
+    kept_from: Slot,
+    /// The epochs that the node once had, and must be given again.
+    lost: Vec<EpochDigest>,
+    directory: Arc<Directory>,
+    revision: u64,
+}
+
+impl Cluster {
+    /// Checks a validator file.
+    pub fn new(file: ValidatorFile) -> Result<Self, BadCluster> {
+        file.protocol.check()?;
+        if file.slot_ms < MIN_SLOT_MS {
+            return Err(BadCluster::SlotLength(file.slot_ms));
+        }
+        check_block_size(file.max_block_bytes)?;
+        let genesis = Time::from_unix_ms(file.genesis_unix_ms);
+        let is_in_seconds = (1_000_000_000..10_000_000_000).contains(&file.genesis_unix_ms);
+        if is_in_seconds || genesis.0 > Time::NEVER.0 / 2 {
+            return Err(BadCluster::Genesis(file.genesis_unix_ms));
+        }
+        let clock = SlotClock { genesis, slot_len: ms(file.slot_ms.into()), wall: WallOffset(0) };
+        let empty = Self {
+            id: file.cluster,
+            schedule: Schedule::new(file.schedule, clock),
+            usual_block_bytes: file.max_block_bytes,
+            largest_block_bytes: 0,
+            settings_digest: digests::of_settings(&file),
+            file_digest: digests::of_leaders(&file),
+            settings: file.protocol,
+            epochs: Vec::new(),
+            lost: Vec::new(),
+            kept_from: Slot(0),
+            directory: Arc::default(),
+            revision: 0,
+        };
+        let ValidatorFile { last_slot, validators, leaders, .. } = file;
+        let first = EpochSpec {
+            first_slot: Slot(0),
+            last_slot: last_slot.unwrap_or(EpochSpec::NO_END),
+            validators,
+            leaders,
+            max_block_bytes: None,
+        };
+        match first.bad_entries().first() {
+            Some(&entry) => Err(entry.into()),
+            None => empty.with_new_epoch(0, first),
+        }
+    }
+
+    /// This cluster with one more epoch, wherever that falls between the others. A known epoch with a
+    /// later end is extended. With any other end it changes nothing, and nor does an epoch that begins before
+    /// [`Self::kept_from`]. A fault in a single validator's entry never makes this fail: see [`EpochSpec::bad_entries`].
+    pub fn with_epoch(&self, spec: EpochSpec) -> Result<Self, BadCluster> {
+        if self.is_fixed() {
+            return Err(BadCluster::FixedSet);
+        } else if spec.last_slot == EpochSpec::NO_END {
+            return Err(BadCluster::NoEnd);
+        } else if spec.last_slot < spec.first_slot {
+            return Err(BadCluster::EndsBeforeStart(spec.last_slot));
+        } else if spec.first_slot < self.kept_from {
+            return Ok(self.clone());
+        }
+        match self.epochs.binary_search_by_key(&spec.first_slot, |it| it.spec().first_slot) {
+            Ok(known) if self.epochs[known].spec().is_same_as(&spec) => {
+                self.with_end(known, spec.last_slot)
+            }
+            Ok(_) => Err(BadCluster::EpochTaken(spec.first_slot)),
+            Err(place) => self.with_new_epoch(place, spec),
+        }
+    }
+
+    /// This validator file with the epochs that a store holds. Of the file's own epoch only the end is
+    /// taken from there, since its addresses may have been edited.
+    pub fn with_stored_epochs(&self, stored: &[EpochSpec]) -> Result<Self, BadCluster> {
+        stored.iter().try_fold(self.clone(), |cluster, spec| match spec.first_slot {
+            Slot(0) if cluster.is_fixed() && spec.last_slot > Slot(0) => Err(BadCluster::FixedSet),
+            Slot(0) => cluster.with_end(0, spec.last_slot),
+            _ => cluster.with_epoch(spec.clone()),
+        })
+    }
+
+    /// This cluster with the epoch at `place` lasting at least until `last`.
+    fn with_end(&self, place: usize, last: Slot) -> Result<Self, BadCluster> {
+        let (mut next, known) = (self.clone(), self.epochs[place].spec());
+        if last > known.last_slot {
+            self.check_vacant(known.first_slot..=last)?;
+            Arc::make_mut(&mut next.epochs[place]).extend_to(last);
+            next.revision += 1;
+        }
+        Ok(next)
+    }
+
+    /// Fails if any epoch has one of these slots, other than the epoch that begins where they do.
+    fn check_vacant(&self, slots: RangeInclusive<Slot>) -> Result<(), BadCluster> {
+        let (from, until) = slots.into_inner();
+        let held = self.epochs.iter().map(|epoch| epoch.spec().slots().into_inner());
+        let mut all = held.chain(self.lost_epochs().map(|first| (first, first)));
+        match all.find(|&(first, last)| first != from && first <= until && from <= last) {
+            Some((first, last)) => Err(BadCluster::Overlap { first, last }),
+            None => Ok(()),
+        }
+    }
+
+    fn with_new_epoch(&self, place: usize, spec: EpochSpec) -> Result<Self, BadCluster> {
+        check(&spec)?;
+        self.check_vacant(spec.slots())?;
+        let mut next = self.clone();
+        let lost = next.lost.extract_if(.., |lost| lost.first_slot == spec.first_slot).next();
+        if lost.is_some_and(|lost| !spec.has_digest(lost)) {
+            return Err(BadCluster::EpochTaken(spec.first_slot));
+        }
+        let directory = next.directory_mut();
+        for spec in [&spec].into_iter().chain(self.epochs[place..].iter().map(|e| e.spec())) {
+            directory.note_all_left(spec.first_slot);
+            spec.validators.iter().for_each(|it| _ = directory.enrol(it));
+            // Of a key that is listed twice, only one entry counts.
+            spec.entries().for_each(|it| _ = directory.enrol(it));
+        }
+        let index_of = |key: &_| directory.index_of(key).expect("it was enrolled");
+        let epoch = Epoch::new(spec, self.usual_block_bytes, index_of);
+        next.largest_block_bytes = self.largest_block_bytes.max(epoch.max_block_bytes());
+        next.epochs.insert(place, Arc::new(epoch));
+        Ok(next)
+    }
+
+    /// This cluster without the epochs of the slots before `slot`. Nobody is known to lead those slots.
+    pub fn keeping_epochs_from(&self, slot: Slot) -> Self {
+        let mut next = Self { kept_from: self.kept_from.max(slot), ..self.clone() };
+        next.epochs.drain(..self.place_of(slot));
+        next.lost.retain(|lost| lost.first_slot >= slot);
+        let sizes = next.epochs.iter().map(|epoch| epoch.max_block_bytes());
+        next.largest_block_bytes = sizes.max().expect("an epoch is kept");
+        next.revision += 1;
+        next
+    }
+
+    /// The first slot whose epoch has not been forgotten.
+    pub fn kept_from(&self) -> Slot {
+        self.kept_from
+    }
+
+    /// The first slot of the oldest epoch that a node with this `root` still needs (D9).
+    pub fn needed_from(&self, root: Slot, now: Time) -> Slot {
+        let oldest_live = self.schedule.live_slots(now).pop().unwrap_or(root);
+        let place = self.place_of(root).saturating_sub(KEPT_EPOCHS).min(self.place_of(oldest_live));
+        self.epochs[place].spec().first_slot
+    }
+
+    /// The validators that no kept epoch lists, and that are no longer heard.
+    pub fn departed(&self, now: Time) -> impl Iterator<Item = ValidatorIndex> {
+        let oldest = self.epochs[0].spec().first_slot;
+        self.directory.held().filter(move |&peer| {
+            self.directory.holder(peer).left_at.is_some_and(|slot| slot <= oldest)
+                && !self.hears(peer, now)
+        })
+    }
+
+    /// Takes its index from a peer that no kept epoch lists.
+    pub fn release(&mut self, peer: ValidatorIndex) {
+        self.directory_mut().release(peer);
+    }
+
+    /// Lets a released index be given to another key.
+    pub fn free(&mut self, peer: ValidatorIndex) {
+        self.directory_mut().free(peer);
+    }
+
+    fn directory_mut(&mut self) -> &mut Directory {
+        self.revision += 1;
+        Arc::make_mut(&mut self.directory)
+    }
+
+    /// A number that rises whenever the epochs change, the holders of the validator indices, or
+    /// their transport keys.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// This cluster, with a note that the `lost` epochs exist, so that no other can take their place.
+    pub fn with_lost_epochs(&self, lost: &[EpochDigest]) -> Result<Self, BadCluster> {
+        let is_held = |first| self.epoch(first).spec().first_slot == first;
+        let lost = Vec::from_iter(lost.iter().copied().filter(|lost| !is_held(lost.first_slot)));
+        if self.is_fixed() && !lost.is_empty() {
+            return Err(BadCluster::FixedSet);
+        }
+        lost.iter().try_for_each(|it| self.check_vacant(it.first_slot..=it.first_slot))?;
+        Ok(Self { lost, ..self.clone() })
+    }
+
+    /// The first slots of the epochs that the node once had, and must be given again.
+    pub fn lost_epochs(&self) -> impl Iterator<Item = Slot> {
+        self.lost.iter().map(|lost| lost.first_slot)
+    }
+
+    /// The same cluster, with its slots placed by a wall clock whose offset is `wall`.
+    pub fn with_wall_offset(self, wall: WallOffset) -> Self {
+        Self { schedule: self.schedule.with_clock(SlotClock { wall, ..*self.clock() }), ..self }
+    }
+
+    pub(crate) fn schedule_mut(&mut self) -> &mut Schedule {
+        &mut self.schedule
+    }
+
+    /// The cluster's id.
+    pub fn id(&self) -> ClusterId {
+        self.id
+    }
+
+    /// The slot clock. It says when the slots are only if they do not follow consensus.
+    pub fn clock(&self) -> &SlotClock {
+        self.schedule.clock()
+    }
+
+    /// When each slot is at the node that this copy came from.
+    pub fn schedule(&self) -> &Schedule {
+        &self.schedule
+    }
+
+    /// The size of the largest block that the epoch of `slot` allows, in bytes.
+    pub fn max_block_bytes(&self, slot: Slot) -> usize {
+        self.epoch(slot).max_block_bytes()
+    }
+
+    /// The size of the largest block that any kept epoch allows. It sizes whatever all slots share.
+    pub fn largest_block_bytes(&self) -> usize {
+        self.largest_block_bytes
+    }
+
+    /// The protocol's settings.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// What a node with this `tip` tells its peers of its settings and its epoch (D10).
+    pub fn digests(&self, tip: Option<BlockRef>) -> Digests {
+        let epoch = tip.filter(|tip| self.governs(tip.slot)).map(|tip| self.epoch(tip.slot));
+        let epoch = epoch.map(|epoch| (epoch.spec().first_slot, epoch.short_digest()));
+        Digests { settings: self.settings_digest, epoch }
+    }
+
+    /// The epochs that are kept, in order.
+    pub fn epochs(&self) -> &[Arc<Epoch>] {
+        &self.epochs
+    }
+
+    /// The latest epoch that has begun by `slot`. It governs the slot unless it has ended. After
+    /// its end, its members are still the node's peers, but [`signer`](Self::signer) returns
+    /// `None`. The oldest epoch that is kept stands in for the forgotten ones in the same way.
+    pub fn epoch(&self, slot: Slot) -> &Arc<Epoch> {
+        &self.epochs[self.place_of(slot)]
+    }
+
+    fn place_of(&self, slot: Slot) -> usize {
+        self.epochs.partition_point(|epoch| epoch.spec().first_slot <= slot).saturating_sub(1)
+    }
+
+    /// The epoch that governs the slot running at `now`.
+    pub fn epoch_at(&self, now: Time) -> &Arc<Epoch> {
+        self.epoch(self.schedule.running(now).unwrap_or_default())
+    }
+
+    /// Whether a known epoch governs `slot`.
+    pub fn governs(&self, slot: Slot) -> bool {
+        slot >= self.kept_from && self.epoch(slot).spec().slots().contains(&slot)
+    }
+
+    /// Whether the validator file names no last slot, so that its set governs every slot.
+    pub fn is_fixed(&self) -> bool {
+        self.epochs[0].spec().last_slot == EpochSpec::NO_END
+    }
+
+    /// The key that must have signed anything of `slot`; `None` if no known epoch governs the slot,
+    /// or if the client has yet to name its leader. It is never a guess, and no later epoch changes it.
+    pub fn signer(&self, slot: Slot) -> Option<&PublicKey> {
+        (self.governs(slot) && self.knows_leader(slot)).then(|| self.key(self.leader(slot)))
+    }
+
+    /// Whether a known epoch governs `slot`, and does not let `key` lead it. This leaves out the leader
+    /// that the client has named, which a root outweighs and a restart forgets.
+    pub fn epoch_bars(&self, slot: Slot, key: &PublicKey) -> bool {
+        match self.lists_leaders(self.epoch(slot)) {
+            true => self.signer(slot).is_some_and(|leader| leader != key),
+            false => self.governs(slot) && self.staked_index(slot, key).is_none(),
+        }
+    }
+
+    /// The longest that a block of `slot` can be, as far as is known.
+    pub fn length_limit(&self, slot: Slot) -> usize {
+        if self.governs(slot) { self.max_block_bytes(slot) } else { MAX_BLOCK_BYTES }
+    }
+
+    /// Whether the epoch of the block's slot is known, and rules out its signer or its length.
+    pub fn epoch_rules_out(&self, info: &BlockInfo) -> bool {
+        let slot = info.block.slot;
+        self.epoch_bars(slot, &info.signer) || info.len as usize > self.length_limit(slot)
+    }
+
+    /// Whether its epoch or the leader that the client has named rules out the block.
+    pub(crate) fn rules_out(&self, info: &BlockInfo) -> bool {
+        self.epoch_rules_out(info)
+            || self.signer(info.block.slot).is_some_and(|&leader| leader != info.signer)
+    }
+
+    /// Whether a known epoch governs `slot` and allows `key` to lead it. Until the client names the
+    /// leader, that is any key with stake.
+    pub fn may_lead(&self, slot: Slot, key: &PublicKey) -> bool {
+        let has_stake = || self.governs(slot) && self.staked_index(slot, key).is_some();
+        self.signer(slot).map_or_else(has_stake, |leader| leader == key)
+    }
+
+    /// Whether the leader of `slot` follows from its epoch, or has been named by the client.
+    pub fn knows_leader(&self, slot: Slot) -> bool {
+        !self.schedule.is_opened_by_client()
+            || self.listed_leader(slot).is_some()
+            || self.named_leader(slot).is_some()
+    }
+
+    /// Whether the leaders of `epoch` are known before their slots are opened.
+    pub fn lists_leaders(&self, epoch: &Epoch) -> bool {
+        self.schedule.kind().is_clock() || !epoch.spec().leaders.is_empty()
+    }
+
+    /// The leader of `slot`, if its epoch has a list of leaders.
+    pub(crate) fn listed_leader(&self, slot: Slot) -> Option<&PublicKey> {
+        let epoch = self.epoch(slot);
+        (!epoch.spec().leaders.is_empty()).then(|| self.key(epoch.leader(self.id, slot)))
+    }
+
+    /// The leader that the client named, if the slot's epoch lists none.
+    pub(crate) fn named_leader(&self, slot: Slot) -> Option<ValidatorIndex> {
+        let named = self.schedule.named_leader(slot)?;
+        self.staked_index(slot, named).filter(|_| self.listed_leader(slot).is_none())
+    }
+
+    /// The index of the validator with `key`, if it has stake in the epoch of `slot`.
+    pub fn staked_index(&self, slot: Slot, key: &PublicKey) -> Option<ValidatorIndex> {
+        let member = self.epoch(slot).member(self.index_of(key)?)?;
+        (member.stake > 0).then_some(member.index)
+    }
+
+    /// The leader of `slot`, if the slot has a [`signer`](Self::signer).
+    pub fn leader(&self, slot: Slot) -> ValidatorIndex {
+        self.named_leader(slot).unwrap_or_else(|| self.epoch(slot).leader(self.id, slot))
+    }
+
+    /// The key of the latest holder of each validator index.
+    pub fn keys(&self) -> &[PublicKey] {
+        self.directory.keys()
+    }
+
+    /// Every validator index, in order.
+    pub fn indices(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        (0..self.keys().len() as u32).map(ValidatorIndex)
+    }
+
+    /// The validators that hold an index: those that a kept epoch lists, or did until just now.
+    pub fn known(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.directory.held()
+    }
+
+    /// Whether `key` is the transport key of a validator that is heard.
+    pub fn hears_key(&self, key: &PublicKey, now: Time) -> bool {
+        self.heard_with(*key, now).next().is_some()
+    }
+
+    /// Whether `key` is the transport key of a validator that is heard, and is listed at `address`.
+    pub fn lists_at(&self, key: &PublicKey, address: SocketAddr, now: Time) -> bool {
+        self.heard_with(*key, now).any(|peer| self.address(peer, now) == address)
+    }
+
+    fn heard_with(&self, key: PublicKey, now: Time) -> impl Iterator<Item = ValidatorIndex> {
+        let namesakes = self.senders((&key).into()).iter().copied().take(auth::NAMESAKES_TRIED);
+        namesakes.filter(move |&peer| *self.transport_key(peer) == key && self.hears(peer, now))
+    }
+
+    /// The key of `validator`.
+    pub fn key(&self, validator: ValidatorIndex) -> &PublicKey {
+        &self.keys()[validator.get()]
+    }
+
+    /// The index of the validator with `key`.
+    pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
+        self.directory.index_of(key)
+    }
+
+    /// The address of `validator` in the running epoch, or else in the latest epoch that lists it.
+    pub fn address(&self, validator: ValidatorIndex, now: Time) -> SocketAddr {
+        let running = self.epoch_at(now).member(validator);
+        running.map_or(self.directory.holder(validator).address, |member| member.address)
+    }
+
+    /// The transport key that is in force for `validator`: see [`Self::with_transport_keys_at`].
+    pub fn transport_key(&self, validator: ValidatorIndex) -> &PublicKey {
+        &self.directory.holder(validator).transport_key
+    }
+
+    /// This cluster with the transport keys of the epoch that is running at `now` in force, and for any
+    /// other validator that of the latest epoch that lists it. It is `None` if they are in force already.
+    pub fn with_transport_keys_at(&self, now: Time) -> Option<Self> {
+        let (running, mut next) = (self.epoch_at(now), None::<Self>);
+        for peer in self.directory.held() {
+            let listed = running.transport_key(peer, *self.key(peer));
+            let due = listed.unwrap_or(self.directory.holder(peer).latest_transport_key);
+            if due != *self.transport_key(peer) {
+                next.get_or_insert_with(|| self.clone())
+                    .directory_mut()
+                    .set_transport_key(peer, due);
+            }
+        }
+        next
+    }
+
+    /// The key that must have signed the relay maps of `slot`: its leader's transport key in the slot's
+    /// own epoch. It is `None` if the slot has no [`signer`](Self::signer).
+    pub fn map_signer(&self, slot: Slot) -> Option<PublicKey> {
+        let key = *self.signer(slot)?;
+        self.epoch(slot).transport_key(self.leader(slot), key)
+    }
+
+    /// The validators whose transport keys start with `prefix`.
+    pub(crate) fn senders(&self, prefix: KeyPrefix) -> &[ValidatorIndex] {
+        self.directory.senders(prefix)
+    }
+
+    /// Whether packets from `validator` are accepted: it is a member, will be one, or has only just
+    /// left.
+    pub fn hears(&self, validator: ValidatorIndex, now: Time) -> bool {
+        let left_at = self.directory.holder(validator).left_at;
+        left_at.is_none_or(|slot| now < self.schedule.start(slot) + REMOVED_VALIDATOR_GRACE)
+    }
+}
+
+fn check_block_size(bytes: usize) -> Result<(), BadCluster> {
+    (1..=MAX_BLOCK_BYTES).contains(&bytes).then_some(()).ok_or(BadCluster::BlockSize(bytes))
+}
+
+fn check(spec: &EpochSpec) -> Result<(), BadCluster> {
+    spec.max_block_bytes.map_or(Ok(()), check_block_size)?;
+    if spec.validators.len() > MAX_VALIDATORS {
+        return Err(BadCluster::TooMany(spec.validators.len()));
+    }
+    let staked = spec.validators.iter().filter(|validator| validator.stake > 0);
+    let staked = BTreeSet::from_iter(staked.map(|validator| validator.key));
+    if staked.is_empty() {
+        return Err(BadCluster::NoStake);
+    }
+    match spec.leaders.iter().find(|key| !staked.contains(key)) {
+        Some(&key) => Err(BadCluster::UnknownLeader(key)),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,266 @@
+//! Measuring what this node carries, whether its link, a limit on packets or its processor is what holds it back (O3).
+//!
+//! While traffic flows, the node probes a *panel* of peers in turn. A queue of its own delays every answer, so the
+//! least delay of a *lap* around the panel is its own, and one prompt answer rules a queue out. While a queue
+//! stands the node is *full*, and the rate at which traffic passes is all that it carries.
+//!
+//! ```text
+//!               two laps with a queue              3 s without one
+//! unmeasured ──────────────────────────► full ─────────────────────► rising
+//!      ▲                                   ▲─────── a queue again ─────┤
+//!      └──────────────── the figure has grown to the declared link ────┘
+//! ```
+//!
+//! The gauge reads no clock but monotonic time, and knows nothing of slots or blocks.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+
+use crate::io::outputs::IP_UDP_BYTES;
+use crate::policy::{
+    CALM_DOUBLING_TIME, DOUBLING_TIME, FULL_FOR, LEAST_SHARE_OF_DECLARED, STANDING_QUEUE,
+    UNKNOWN_ROUND_TRIP, USABLE_SHARE,
+};
+use crate::rate_limiter::Rate;
+use crate::time::{Time, ms};
+use crate::wire::nonce::Nonce;
+
+/// How many peers a lap probes.
+pub const PANEL: usize = 8;
+/// A probe follows the last after this long, and after this much traffic. So an idle node sends none.
+const PROBE_SPACING: Duration = ms(15);
+const BYTES_PER_PROBE: u64 = 128 << 10;
+const LAP: Duration = PROBE_SPACING.saturating_mul(PANEL as u32);
+/// A queue is to be gone in this time, and no rate is an average over much more.
+const DRAIN_TIME: Duration = LAP.saturating_mul(4);
+/// Once a measurement is old or clearly too low, the node is taken to carry this many times what it has carried without a queue.
+const HEADROOM: f64 = 1.25;
+
+/// The bytes that the node has handled since it started.
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub(crate) sent: u64,
+    pub received: u64,
+    /// The part of `received` that answered requests for repair.
+    pub repaired: u64,
+}
+
+/// The moment at which a probe was sent.
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    at: Time,
+    traffic: Traffic,
+    /// How much longer the answer took than that peer's fastest.
+    queueing: Option<Duration>,
+    /// That peer's limit, if it was asked and has one.
+    peers_limit: Option<Rate>,
+}
+
+#[derive(Default)]
+struct Lap {
+    marks: ArrayVec<Mark, PANEL>,
+    /// Whether traffic had paused before it, so that no rate can be measured across its start.
+    follows_pause: bool,
+    has_overflowed: bool,
+}
+
+impl Lap {
+    /// The limit that half of the panel keeps within. A new process begins with it, or it would have to spoil a block to find its own.
+    fn usual_limit(&self) -> Option<Rate> {
+        let mut limits =
+            ArrayVec::<_, PANEL>::from_iter(self.marks.iter().filter_map(|it| it.peers_limit));
+        limits.sort_unstable();
+        limits.get(PANEL / 2 - 1).copied()
+    }
+}
+
+/// What the node was seen to carry, and when.
+#[derive(Clone, Copy)]
+struct Seen {
+    rate: Rate,
+    at: Time,
+}
+
+#[derive(Default)]
+pub struct Gauge {
+    pub traffic: Traffic,
+    latest: Mark,
+    /// The laps that await answers, the oldest first. Each is judged within half a second of its end.
+    laps: VecDeque<Lap>,
+    /// The mark from which the next rate is measured, and whether its lap had a queue.
+    anchor: Option<(Mark, bool)>,
+    seen: Option<Seen>,
+    full_until: Time,
+    overflowing_until: Time,
+    /// The latest rate of all traffic but repair.
+    live: Option<Seen>,
+}
+
+impl Gauge {
+    /// What the node is thought to carry each way; `None` if it has never been full. The figure grows with its age,
+    /// since only more traffic can show that a link has mended.
+    pub fn limit(&self, now: Time) -> Option<Rate> {
+        let Seen { rate, at } = self.seen?;
+        Some(rate.times((now - at).div_duration_f64(DOUBLING_TIME).exp2()))
+    }
+
+    /// Whether a queue has lately stood at this node, so that [`Self::limit`] is near the truth.
+    pub fn is_full(&self, now: Time) -> bool {
+        now < self.full_until
+    }
+
+    pub fn has_overflowed(&self, now: Time) -> bool {
+        now < self.overflowing_until
+    }
+
+    /// The rate of repair, where the declared link would allow `most`: what the waves leave.
+    pub fn for_repair(&self, now: Time, most: Rate) -> Rate {
+        let live = self.live.filter(|it| now < it.at + FULL_FOR).map_or(Rate(0), |it| it.rate);
+        let left = |limit| left_beside(limit, live.times(1.0 / USABLE_SHARE));
+        self.limit(now).map_or(most, left).min(most)
+    }
+
+    /// The part of its declared rate at which a process of this `age` asks for repair. If waves are reaching it, it
+    /// begins slowly enough to find its limit before it has crowded them out.
+    pub fn slow_start(&self, age: Duration) -> f64 {
+        match self.traffic.received - self.traffic.repaired > BYTES_PER_PROBE {
+            true => {
+                (2.0 * LEAST_SHARE_OF_DECLARED * age.div_duration_f64(CALM_DOUBLING_TIME).exp2())
+                    .min(1.0)
+            }
+            false => 1.0,
+        }
+    }
+
+    /// Forgets a figure that has grown to the `declared` link.
+    pub fn sweep(&mut self, now: Time, declared: Rate) {
+        if self.limit(now) >= Some(declared) {
+            self.seen = None;
+        }
+    }
+
+    #[inline]
+    pub fn note_received(&mut self, datagram_len: usize, is_repair: bool) {
+        let bytes = (datagram_len + IP_UDP_BYTES) as u64;
+        self.traffic.received += bytes;
+        self.traffic.repaired += if is_repair { bytes } else { 0 };
+    }
+
+    pub fn wake_at(&self) -> Time {
+        let total = |traffic: Traffic| traffic.sent + traffic.received;
+        match total(self.traffic) >= total(self.latest.traffic) + BYTES_PER_PROBE {
+            true => self.latest.at + PROBE_SPACING,
+            false => Time::NEVER,
+        }
+    }
+
+    /// The seat of the panel that is to be probed now, unless traffic has only just begun.
+    pub fn next_seat(&mut self, now: Time) -> Option<usize> {
+        let follows_pause = now > self.latest.at + LAP;
+        self.latest = Mark { at: now, traffic: self.traffic, ..Mark::default() };
+        if follows_pause {
+            self.laps.pop_back_if(|lap| !lap.marks.is_full());
+        }
+        if self.laps.back().is_none_or(|lap| lap.marks.is_full()) {
+            self.laps.push_back(Lap { follows_pause, ..Lap::default() });
+        }
+        self.laps.back().map(|lap| lap.marks.len()).filter(|_| !follows_pause)
+    }
+
+    /// Notes the probe for which [`Self::next_seat`] has asked.
+    pub fn note_probe(&mut self, nonce: Nonce) {
+        let lap = self.laps.back_mut().expect("a seat was given out");
+        lap.marks.push(Mark { at: nonce.time(), ..self.latest });
+    }
+
+    pub fn note_answer(
+        &mut self,
+        nonce: Nonce,
+        queueing: Option<Duration>,
+        peers_limit: Option<Rate>,
+    ) {
+        let mut marks = self.laps.iter_mut().flat_map(|lap| &mut lap.marks);
+        if let Some(mark) = marks.find(|mark| mark.at == nonce.time()) {
+            mark.queueing = mark.queueing.or(queueing);
+            mark.peers_limit = peers_limit;
+        }
+    }
+
+    /// Notes that the node's own buffers have dropped packets. They may be too small to show any delay.
+    pub fn note_overflow(&mut self, now: Time) {
+        self.overflowing_until = now + FULL_FOR;
+        if let Some(lap) = self.laps.back_mut() {
+            lap.has_overflowed = true;
+        }
+    }
+
+    /// Judges the laps of which most answers have come, or no more will. A node that carries less than
+    /// `least` is held up by something other than traffic, such as a stall of its machine.
+    pub fn judge(&mut self, now: Time, least: Rate) {
+        let answers = |lap: &Lap| lap.marks.iter().filter(|it| it.queueing.is_some()).count();
+        let is_over = |lap: &mut Lap| {
+            lap.marks.is_full()
+                && (answers(lap) > PANEL / 2 || now > lap.marks[0].at + 2 * UNKNOWN_ROUND_TRIP)
+        };
+        while let Some(lap) = self.laps.pop_front_if(is_over) {
+            self.anchor.take_if(|_| lap.follows_pause);
+            self.seen = self.seen.or_else(|| Some(Seen { rate: lap.usual_limit()?, at: now }));
+            let answered = lap.marks.iter().filter(|it| it.queueing.is_some());
+            match answered.min_by_key(|it| it.queueing).filter(|_| answers(&lap) > 1) {
+                Some(&mark) => {
+                    let has_queue = lap.has_overflowed || mark.queueing > Some(STANDING_QUEUE);
+                    self.measure(now, mark, has_queue, least);
+                }
+                None if lap.has_overflowed => self.measure(now, lap.marks[0], true, least),
+                None => {}
+            }
+        }
+    }
+
+    /// Measures the traffic up to `mark`, from an earlier one in the same state.
+    fn measure(&mut self, now: Time, mark: Mark, has_queue: bool, least: Rate) {
+        let Some((from, _)) = self.anchor.filter(|&(_, had_queue)| had_queue == has_queue) else {
+            self.anchor = Some((mark, has_queue));
+            return;
+        };
+        // What was sent before a probe has passed the queue when the probe has.
+        let passed_at = |mark: Mark| mark.at + mark.queueing.unwrap_or_default();
+        let (took, took_to_pass) = (mark.at - from.at, passed_at(mark) - passed_at(from));
+        if took.min(took_to_pass) < LAP / 2 {
+            return;
+        } else if took > DRAIN_TIME || !has_queue {
+            self.anchor = Some((mark, has_queue));
+        }
+        let (before, after) = (from.traffic, mark.traffic);
+        let sent = Rate::of(after.sent - before.sent, took_to_pass);
+        let received = after.received - before.received;
+        let live = sent.max(Rate::of(received - (after.repaired - before.repaired), took));
+        self.live = Some(Seen { rate: live, at: now });
+
+        let rate = sent.max(Rate::of(received, took));
+        if has_queue && rate >= least {
+            // The queue drains only at a lower rate. A full one has also dropped some of what counted as sent.
+            let queued = mark.queueing.unwrap_or(STANDING_QUEUE).div_duration_f64(DRAIN_TIME);
+            let rate = rate.times(1.0 / (1.0 + queued.min(1.0)));
+            // One lap can be far out, if the whole panel has queues too.
+            let fresh = self.limit(now).filter(|_| self.is_full(now));
+            let rate = fresh.map_or(rate, |it| Rate(it.0.midpoint(rate.0)));
+            (self.seen, self.full_until) = (Some(Seen { rate, at: now }), now + FULL_FOR);
+        } else if let Some(limit) = self.limit(now) {
+            if rate > limit.times(HEADROOM) {
+                // The node has carried clearly more than it was thought to.
+                self.full_until = now;
+            }
+            let shown = if self.is_full(now) { rate } else { rate.times(HEADROOM) };
+            self.seen = Some(Seen { rate: limit.max(shown), at: now });
+        }
+    }
+}
+
+/// What a measured `limit` leaves beside more urgent `traffic`. It is never less than the share that first waves leave
+/// free, or a node that is behind would stay so.
+pub fn left_beside(limit: Rate, traffic: Rate) -> Rate {
+    Rate(limit.0.saturating_sub(traffic.0)).max(limit.times(1.0 - USABLE_SHARE))
+}

@@ -1,0 +1,162 @@
+//! What every part of the protocol may read: the time, the cluster, and who this node is.
+//!
+//! Only `Protocol` changes it. The parts are given `&Env`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_shred::{BlockInfo, PublicKey, Slot};
+
+use crate::cluster::Cluster;
+use crate::cluster::epoch::{UNDECLARED_LINK_MBIT, ValidatorIndex};
+use crate::io::compute::Compute;
+use crate::io::outcome::DropReason;
+use crate::policy::FULL_FOR;
+use crate::rate_limiter::Rate;
+use crate::schedule::Schedule;
+use crate::schedule::openings::Openings;
+use crate::time::{Time, WallOffset, ms};
+
+/// The speed assumed of a link that is declared unlimited.
+const UNLIMITED_LINK_RATE: Rate = Rate::mbit(UNDECLARED_LINK_MBIT as u64);
+
+/// The cluster counts as idle if no block is seen for this long after the node starts.
+const FIRST_BLOCK_TIMEOUT: Duration = ms(5000);
+
+/// The cluster counts as idle if no block is seen for this long after the last one.
+const NEXT_BLOCK_TIMEOUT: Duration = ms(30_000);
+
+pub struct Env {
+    /// The monotonic time of the input that is being handled.
+    pub now: Time,
+    /// When this process started.
+    pub started: Time,
+    /// The validator file, with the epochs that are kept.
+    pub cluster: Arc<Cluster>,
+    /// The node has forgotten the epochs of the slots before this one, or may lack them because it joined
+    /// late. So it does not go by its epochs for who led those slots.
+    pub first_known_slot: Slot,
+    /// This node's key.
+    pub public_key: PublicKey,
+    /// This node's index; `None` until an epoch lists the node.
+    pub me: Option<ValidatorIndex>,
+    pub compute: Arc<dyn Compute>,
+    /// The capacity of this node's link, as the running epoch declares it.
+    pub link_rate: Rate,
+    /// The capacity that the operator declares for when the running epoch does not list the node, or 0.
+    pub unlisted_link_mbit: u32,
+    /// How late the timers that are running now have been started; zero for any other input.
+    pub lateness: Duration,
+    /// When the timers last ran, before any that are running now.
+    pub ticked_at: Time,
+    /// Since when the timers have run without a pause.
+    pub awake_since: Time,
+    /// When the cluster becomes idle, unless a block is seen first.
+    idle_at: Time,
+}
+
+impl Env {
+    pub fn new(
+        now: Time,
+        cluster: Arc<Cluster>,
+        public_key: PublicKey,
+        compute: Arc<dyn Compute>,
+    ) -> Self {
+        let mut env = Self {
+            now,
+            started: now,
+            idle_at: now.max(cluster.schedule().genesis()) + FIRST_BLOCK_TIMEOUT,
+            me: cluster.index_of(&public_key),
+            cluster,
+            first_known_slot: Slot(0),
+            public_key,
+            compute,
+            lateness: Duration::ZERO,
+            ticked_at: now,
+            awake_since: now,
+            link_rate: UNLIMITED_LINK_RATE,
+            unlisted_link_mbit: 0,
+        };
+        env.update_link_rate();
+        env
+    }
+
+    pub fn schedule(&self) -> &Schedule {
+        self.cluster.schedule()
+    }
+
+    /// Changes the table of openings; `None` if the wall clock opens the slots.
+    pub fn change_openings<T>(&mut self, edit: impl FnOnce(&mut Openings) -> T) -> Option<T> {
+        if !self.schedule().is_opened_by_client() {
+            return None;
+        }
+        Arc::make_mut(&mut self.cluster).schedule_mut().openings_mut().map(edit)
+    }
+
+    /// Whether the packets of `slot` cannot be used now, but may be once the client opens it.
+    pub fn awaits_opening(&self, slot: Slot) -> bool {
+        self.schedule().awaits_opening(slot, self.now, || self.signer(slot).is_ok())
+    }
+
+    /// The key of the leader of `slot`, if that is known.
+    pub fn signer(&self, slot: Slot) -> Result<PublicKey, DropReason> {
+        self.cluster.signer(slot).copied().ok_or(DropReason::NoEpoch)
+    }
+
+    /// Whether `slot` is known to have another leader than `signer`.
+    pub fn is_usurper(&self, slot: Slot, signer: PublicKey) -> bool {
+        self.signer(slot).is_ok_and(|leader| leader != signer)
+    }
+
+    /// Whether what is known of the block's slot rules out its signer or its length.
+    pub fn rules_out(&self, info: &BlockInfo) -> bool {
+        self.cluster.rules_out(info)
+    }
+
+    /// Whether no known epoch governs the running slot, so that the node refuses every new block.
+    pub fn lacks_epoch_at(&self, now: Time) -> bool {
+        self.schedule().running(now).is_some_and(|slot| !self.cluster.governs(slot))
+    }
+
+    /// Whether this process is too young to have measured what it carries.
+    pub fn is_new(&self) -> bool {
+        self.now < self.started + FULL_FOR
+    }
+
+    /// Whether the running epoch lists this node.
+    pub fn is_member(&self) -> bool {
+        self.me.is_some_and(|me| self.cluster.epoch_at(self.now).member(me).is_some())
+    }
+
+    /// Whether nobody seems to be publishing blocks. An idle node does not probe the validators
+    /// ahead of its slots, and does not ask its peers about each empty slot.
+    pub fn is_idle(&self) -> bool {
+        self.now >= self.idle_at
+    }
+
+    /// Notes that the cluster is not idle.
+    pub fn expect_blocks(&mut self) {
+        self.idle_at = self.now + NEXT_BLOCK_TIMEOUT;
+    }
+
+    /// Switches to the same cluster with other epochs.
+    pub fn set_cluster(&mut self, cluster: Arc<Cluster>) {
+        self.me = cluster.index_of(&self.public_key);
+        self.cluster = cluster;
+    }
+
+    /// Places the slots by a wall clock that stands at `wall`.
+    pub fn set_wall_offset(&mut self, wall: WallOffset) {
+        if wall != self.cluster.clock().wall {
+            self.cluster = Arc::new(Cluster::clone(&self.cluster).with_wall_offset(wall));
+        }
+    }
+
+    /// Reads this node's link capacity from the epoch that is running.
+    pub fn update_link_rate(&mut self) {
+        let member = self.me.and_then(|me| self.cluster.epoch_at(self.now).member(me));
+        let mbit = member.map_or(self.unlisted_link_mbit, |member| member.link_mbit);
+        let declared = Some(mbit).filter(|&mbit| mbit > 0);
+        self.link_rate = declared.map_or(UNLIMITED_LINK_RATE, |mbit| Rate::mbit(mbit.into()));
+    }
+}

@@ -1,0 +1,7 @@
+//! What every layer reads ([`env`](mod@env)), sends ([`outputs`]) and counts, and the work that a simulator may cache.
+
+pub mod compute;
+pub mod counters;
+pub mod env;
+pub mod outcome;
+pub mod outputs;

@@ -1,0 +1,403 @@
+//! The packets that every layer sends, and what it counts.
+//!
+//! The queues are private, so every packet is sealed, counted and charged to the link in one place.
+//! The random source and the nonces are here too, since drawing from them changes them.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use kestrel_shred::Slot;
+
+use crate::cluster::auth::Authenticator;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::guests::{Guests, Precedence};
+use crate::gauge::Gauge;
+use crate::io::counters::{Counter, Counters};
+use crate::io::env::Env;
+use crate::peers::Peers;
+use crate::policy::{STANDING_QUEUE, USABLE_SHARE};
+use crate::rate_limiter::{Rate, RateLimiter};
+use crate::time::Time;
+use crate::wire::feedback::Report;
+use crate::wire::greeting::Greeting;
+use crate::wire::lease::Offer;
+use crate::wire::message::{Flow, Message, Probe};
+use crate::wire::nonce::Nonce;
+use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Packet, PairKey};
+use crate::wire::peer_clocks::PeerClocks;
+
+/// What IPv4 and UDP add to each datagram.
+pub const IP_UDP_BYTES: usize = 28;
+
+/// A packet to send now. The protocol has already paced it.
+#[derive(Clone, Debug)]
+pub struct Transmit {
+    /// The receiver; [`Cluster::address`](crate::cluster::Cluster::address) says where a member is, and
+    /// `Protocol::guest_address` where a guest is.
+    pub to: ValidatorIndex,
+    /// The datagram.
+    pub packet: Packet,
+    /// Whether the packet is one of many that fell due at once. If packets have to queue, bulk
+    /// packets should wait for the others.
+    pub is_bulk: bool,
+}
+
+/// The kinds of traffic that wait for this node's link, the most urgent first (R6).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    OwnBlock,
+    /// Relaying the first wave of the running slot.
+    RunningSlot,
+    /// Relaying the first wave of the slot before or after it.
+    NeighbouringSlot,
+    /// Relaying a first wave at another time, as when its leader has been slowed down.
+    OtherSlot,
+    /// Recovery, which gets only what the others leave of the measured link.
+    Spare,
+}
+
+impl Priority {
+    /// How far ahead of the link such traffic may run, which is what ranks it. Even the longest burst
+    /// passes a policer, which drops what would have to wait for more than about 2 ms.
+    fn burst(self) -> Duration {
+        Duration::from_micros(match self {
+            Self::OwnBlock => 1700,
+            Self::RunningSlot => 1500,
+            Self::NeighbouringSlot => 1300,
+            Self::OtherSlot | Self::Spare => 1100,
+        })
+    }
+}
+
+/// Traffic that has had to wait goes on when the link has drained by this much.
+const DRAIN_STEP: Duration = Duration::from_micros(1000);
+
+/// Traffic for followers runs no further ahead of the link than this, which is less than any
+/// [`Priority`] may. It therefore never makes other traffic find the link busy (F7).
+const FOLLOWERS_BURST: Duration = Duration::from_micros(1050);
+
+/// The most packets that wait for a spare link in each queue for guests. It is several times what a budget for
+/// their repair lets through in a burst.
+const MAX_WAITING_FOR_GUESTS: usize = 8192;
+
+pub struct Outputs {
+    /// The protocol's only source of randomness. One seed gives one trace.
+    pub rng: fastrand::Rng,
+    auth: Authenticator,
+    pub peers: Peers,
+    pub gauge: Gauge,
+    pub clocks: PeerClocks,
+    /// While this node is a follower, the peers that it asks in place of the members.
+    pub upstreams: Option<Vec<ValidatorIndex>>,
+    /// The followers that this node feeds.
+    pub fed: Vec<ValidatorIndex>,
+    counters: Counters,
+    /// The driver drains these two queues after each batch of inputs, which bounds them.
+    transmits: VecDeque<Transmit>,
+    greetings: VecDeque<(SocketAddr, Greeting)>,
+    /// The first queue is for listed followers and upstreams, and the second for all other guests.
+    waiting_for_guests: [VecDeque<(ValidatorIndex, Body)>; 2],
+    /// How far everything sent so far has filled this node's link.
+    link: RateLimiter,
+    /// The same at the rate that the gauge has measured, while it has one. Only recovery waits for this.
+    measured_link: RateLimiter,
+    /// When the last of the traffic that has found the link busy goes on.
+    link_wanted_until: Time,
+    last_nonce: Time,
+}
+
+impl Outputs {
+    pub fn new(now: Time, auth: Authenticator, peers: Peers, seed: u64) -> Self {
+        Self {
+            peers,
+            clocks: PeerClocks::default(),
+            rng: fastrand::Rng::with_seed(seed),
+            auth,
+            upstreams: None,
+            fed: Vec::new(),
+            counters: Counters::default(),
+            transmits: VecDeque::new(),
+            greetings: VecDeque::new(),
+            waiting_for_guests: Default::default(),
+            link: RateLimiter::default(),
+            measured_link: RateLimiter::default(),
+            gauge: Gauge::default(),
+            link_wanted_until: now,
+            last_nonce: now,
+        }
+    }
+
+    /// Sends a packet. One for a guest waits until the link has nothing better to do, unless it is this
+    /// node's own request. Even short answers must wait, since the guest decides how many there are (F7).
+    pub fn send(&mut self, env: &Env, to: ValidatorIndex, body: Body) {
+        if !to.is_guest() || body.flow() == Flow::Request {
+            return self.transmit(env, to, body, false);
+        }
+        let must_yield = self.guests().precedence(to) < Precedence::Listed;
+        let queue = &mut self.waiting_for_guests[usize::from(must_yield)];
+        if queue.len() < MAX_WAITING_FOR_GUESTS {
+            queue.push_back((to, body));
+        }
+    }
+
+    /// Answers a `Follow` at once, or a busy node would seem silent. The budget for probes bounds these.
+    pub fn offer(&mut self, env: &Env, to: ValidatorIndex, nonce: Nonce, offer: Offer) {
+        self.transmit(env, to, Message::Offer(nonce, offer).encode(), false);
+    }
+
+    /// When [`Self::send_to_guests`] is next needed.
+    pub fn guests_wake_at(&self, env: &Env) -> Time {
+        let is_idle = self.waiting_for_guests.iter().all(VecDeque::is_empty);
+        if is_idle { Time::NEVER } else { self.link_is_spare_at(env) }
+    }
+
+    /// Sends what waits for guests, for as long as the link is spare.
+    pub fn send_to_guests(&mut self, env: &Env) {
+        while self.link_is_spare_at(env) <= env.now
+            && let Some((to, body)) =
+                self.waiting_for_guests.iter_mut().find_map(VecDeque::pop_front)
+        {
+            self.transmit(env, to, body, true);
+        }
+    }
+
+    /// Sends a greeting.
+    pub fn greet(&mut self, env: &Env, to: SocketAddr, greeting: Greeting) {
+        self.charge(env, Greeting::BYTES);
+        self.greetings.push_back((to, greeting));
+    }
+
+    /// Sends one of many packets that fell due at once. The driver lets other packets pass them.
+    pub fn send_bulk(&mut self, env: &Env, to: ValidatorIndex, body: Body) {
+        self.transmit(env, to, body, true);
+    }
+
+    /// Encodes and sends a message.
+    pub fn send_message(&mut self, env: &Env, to: ValidatorIndex, message: &Message) {
+        self.send(env, to, message.encode());
+    }
+
+    /// Sends a message that costs a silent address no more of its allowance than its own length (T4).
+    pub(crate) fn send_unchallenged(&mut self, env: &Env, to: ValidatorIndex, message: &Message) {
+        let body = message.encode();
+        if to.is_guest() {
+            self.send(env, to, body);
+        } else if self.peers.admit_unchallenged(env.now, to, &body) {
+            self.seal(env, to, body, false);
+        }
+    }
+
+    /// Sends a probe, and returns its nonce.
+    pub fn probe(&mut self, env: &Env, to: ValidatorIndex, report_for: Option<Slot>) -> Nonce {
+        let nonce = self.nonce(env);
+        let probe = Probe { challenge: self.peers.challenge(to, nonce), report_for };
+        self.seal(env, to, Message::Probe(nonce, probe).encode(), false);
+        nonce
+    }
+
+    /// Answers a probe. An answer without a report is no longer than its probe, and so goes to any
+    /// address.
+    pub fn answer_probe(
+        &mut self,
+        env: &Env,
+        to: ValidatorIndex,
+        nonce: Nonce,
+        challenge: u64,
+        report: Option<Report>,
+    ) {
+        let full = report.map(|report| Message::Alive(nonce, challenge, Some(report)).encode());
+        let full = full.filter(|body| self.admit(env, to, body));
+        self.seal(
+            env,
+            to,
+            full.unwrap_or_else(|| Message::Alive(nonce, challenge, None).encode()),
+            false,
+        );
+    }
+
+    /// Sends an answer that is no longer than what drew it, whether or not the address is confirmed.
+    pub fn answer_at_any_address(&mut self, env: &Env, to: ValidatorIndex, answer: &Message) {
+        self.seal(env, to, answer.encode(), false);
+    }
+
+    /// Takes a peer's `Clock`, and repeats the message that drew it. Returns whether there was one.
+    pub fn ask_again(
+        &mut self,
+        env: &Env,
+        to: ValidatorIndex,
+        refused: Nonce,
+        reading: Nonce,
+    ) -> bool {
+        let again = self.clocks.told(env, to, refused, reading);
+        again.map(|body| self.seal_as_it_is(env, to, body, false)).is_some()
+    }
+
+    fn transmit(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
+        if self.admit(env, to, &body) {
+            self.seal(env, to, body, is_bulk);
+        }
+    }
+
+    /// Whether `body` may go to an address that may be a stranger's (T4).
+    fn admit(&mut self, env: &Env, to: ValidatorIndex, body: &Body) -> bool {
+        if to.is_guest() {
+            // The greeting has confirmed a guest's address, and its lease ends if it leaves.
+            return self.guests().get(to).is_some();
+        }
+        let admission = self.peers.admit(env.now, to, body);
+        if admission.must_probe {
+            self.probe(env, to, None);
+        }
+        self.count_many(Counter::WithheldFromSilentAddresses, usize::from(!admission.may_send));
+        admission.may_send
+    }
+
+    fn seal(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
+        let body = self.clocks.leave(env, to, body);
+        self.seal_as_it_is(env, to, body, is_bulk);
+    }
+
+    fn seal_as_it_is(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
+        let packet = self.auth.seal(to, body);
+        debug_assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES, "the datagram would be fragmented");
+        self.charge(env, packet.wire_len());
+        self.transmits.push_back(Transmit { to, packet, is_bulk });
+    }
+
+    fn charge(&mut self, env: &Env, datagram_len: usize) {
+        let bytes = datagram_len + IP_UDP_BYTES;
+        self.link.charge(env.now, env.link_rate.time_for(bytes));
+        self.gauge.traffic.sent += bytes as u64;
+        if let Some(limit) = self.gauge.limit(env.now) {
+            // A longer queue than this has dropped the rest.
+            let longest = 3 * STANDING_QUEUE;
+            self.measured_link.admit(env.now, limit.times(USABLE_SHARE).time_for(bytes), longest);
+        }
+        self.count(Counter::SentPackets);
+        self.count_many(Counter::SentBytes, datagram_len);
+    }
+
+    pub fn count(&mut self, counter: Counter) {
+        self.count_many(counter, 1);
+    }
+
+    pub fn count_many(&mut self, counter: Counter, amount: usize) {
+        self.counters.add(counter, amount);
+    }
+
+    /// When traffic of this priority may go on, unless it may now. A node that has been kept from running
+    /// makes up for the time that its link stood idle.
+    pub fn link_busy_until(&mut self, env: &Env, priority: Priority) -> Option<Time> {
+        if priority == Priority::Spare
+            && let Some(go_on) = self.has_nothing_spare_until(env)
+        {
+            return Some(go_on);
+        }
+        let is_busy = self.link.backlog(env.now) > priority.burst() + env.lateness;
+        let go_on = is_busy.then(|| self.link.drains_to(priority.burst() - DRAIN_STEP))?;
+        self.link_wanted_until = self.link_wanted_until.max(go_on);
+        Some(go_on)
+    }
+
+    /// When recovery may go on, if live blocks have taken all that this node has been seen to carry.
+    pub fn has_nothing_spare_until(&self, env: &Env) -> Option<Time> {
+        let burst = STANDING_QUEUE / 2;
+        let is_busy = self.measured_link.backlog(env.now) > burst;
+        is_busy.then(|| self.measured_link.drains_to(burst - DRAIN_STEP))
+    }
+
+    /// What this node carries each way: its declared link, or less if it has measured less.
+    pub fn link_rate(&self, env: &Env) -> Rate {
+        self.gauge.limit(env.now).map_or(env.link_rate, |limit| limit.min(env.link_rate))
+    }
+
+    /// The peer that the gauge probes in `seat`. Only a member that probes and hears the others has a panel.
+    pub fn panel_member(&self, env: &Env, seat: usize) -> Option<ValidatorIndex> {
+        let me = env.me.filter(|_| {
+            env.cluster.settings().relay_maps && env.is_member() && !self.is_following()
+        })?;
+        self.peers.panel_member(env.cluster.epoch_at(env.now), me, seat)
+    }
+
+    /// When a full packet may be sent to a follower: once all other traffic has gone on, and the link has
+    /// drained far enough.
+    pub fn link_is_spare_at(&self, env: &Env) -> Time {
+        let packet = env.link_rate.time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES);
+        self.link.drains_to(FOLLOWERS_BURST.saturating_sub(packet)).max(self.link_wanted_until)
+    }
+
+    /// A nonce that this process has not used. It is a monotonic time, and so also times the reply.
+    pub fn nonce(&mut self, env: &Env) -> Nonce {
+        self.last_nonce = env.now.max(Time(self.last_nonce.0 + 1));
+        Nonce::at(self.last_nonce)
+    }
+
+    /// Whether this node has named upstreams, and gets its blocks through them.
+    pub fn is_following(&self) -> bool {
+        self.upstreams.is_some()
+    }
+
+    /// Whether `peer` is one that this node may ask for something.
+    pub fn may_ask(&self, peer: ValidatorIndex) -> bool {
+        self.upstreams.as_ref().map_or(!peer.is_guest(), |upstreams| upstreams.contains(&peer))
+    }
+
+    /// Whether `peer` is one of those from which [`Self::any_peer`] draws.
+    pub fn is_usual(&self, env: &Env, peer: ValidatorIndex) -> bool {
+        let has_stake =
+            || env.cluster.epoch_at(env.now).member(peer).is_some_and(|it| it.stake > 0);
+        self.upstreams.as_ref().map_or_else(has_stake, |upstreams| upstreams.contains(&peer))
+    }
+
+    /// Draws another member of the running epoch that has stake, each as likely as the next. A follower
+    /// draws one of its upstreams.
+    pub fn any_peer(&mut self, env: &Env) -> Option<ValidatorIndex> {
+        if let Some(upstreams) = &self.upstreams {
+            return self.rng.choice(upstreams).copied();
+        }
+        let staked = env.cluster.epoch_at(env.now).staked();
+        let draw = self.rng.usize(..staked.len());
+        let mut candidates =
+            [draw, (draw + 1) % staked.len()].map(|at| staked[at].index).into_iter();
+        candidates.find(|&peer| Some(peer) != env.me)
+    }
+
+    /// Draws another member of the running epoch by stake, so that cheap keys cannot sway the draw.
+    pub fn peer_by_stake(&mut self, env: &Env) -> Option<ValidatorIndex> {
+        let peer = env.cluster.epoch_at(env.now).by_stake(self.rng.u128(..));
+        if Some(peer) == env.me || self.is_following() { self.any_peer(env) } else { Some(peer) }
+    }
+
+    pub fn guests(&self) -> &Guests {
+        &self.auth.guests
+    }
+
+    pub fn authenticator(&self) -> &Authenticator {
+        &self.auth
+    }
+
+    /// Takes new pair keys for these indices, which come in rising order.
+    pub fn set_pair_keys(&mut self, peers: &[ValidatorIndex], keys: &[PairKey]) {
+        self.auth.set_keys(peers, keys);
+    }
+
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.auth.forget_peer(peer);
+        self.peers.forget_peer(peer);
+        self.clocks.forget_peer(peer);
+        self.transmits.retain(|transmit| transmit.to != peer);
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    pub fn next_transmit(&mut self) -> Option<Transmit> {
+        self.transmits.pop_front()
+    }
+
+    pub fn next_greeting(&mut self) -> Option<(SocketAddr, Greeting)> {
+        self.greetings.pop_front()
+    }
+}

@@ -1,0 +1,64 @@
+//! The one rate limiter: for links, for pacing, and for each peer's budgets.
+
+use std::time::Duration;
+
+use crate::time::Time;
+
+/// Work is charged as the time that it takes at the allowed rate, and the backlog drains as time
+/// passes. Limiting the backlog limits the burst.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RateLimiter {
+    idle_at: Time,
+}
+
+impl RateLimiter {
+    pub fn backlog(&self, now: Time) -> Duration {
+        self.idle_at - now
+    }
+
+    pub fn charge(&mut self, now: Time, cost: Duration) {
+        self.idle_at = self.idle_at.max(now) + cost;
+    }
+
+    /// Takes back a charge, or a part of one.
+    pub fn refund(&mut self, cost: Duration) {
+        self.idle_at = self.idle_at - cost;
+    }
+
+    /// Charges `cost`, unless the backlog is over `burst`.
+    pub fn admit(&mut self, now: Time, cost: Duration, burst: Duration) -> bool {
+        let admitted = self.backlog(now) <= burst;
+        if admitted {
+            self.charge(now, cost);
+        }
+        admitted
+    }
+
+    /// When the backlog will have fallen to `level`.
+    pub fn drains_to(&self, level: Duration) -> Time {
+        self.idle_at - level
+    }
+}
+
+/// A speed, in bits a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rate(pub u64);
+
+impl Rate {
+    pub const fn mbit(mbit: u64) -> Self {
+        Self(mbit * 1_000_000)
+    }
+
+    /// The speed at which `bytes` take `time`.
+    pub fn of(bytes: u64, time: Duration) -> Self {
+        Self((8.0 * bytes as f64 / time.as_secs_f64()) as u64)
+    }
+
+    pub fn times(self, factor: f64) -> Self {
+        Self((self.0 as f64 * factor) as u64)
+    }
+
+    pub fn time_for(self, bytes: usize) -> Duration {
+        Duration::from_nanos(bytes as u64 * 8_000_000_000 / self.0.max(1))
+    }
+}

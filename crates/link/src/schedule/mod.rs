@@ -1,0 +1,239 @@
+//! The schedule: when each slot starts and ends at this node, and whether it is live.
+//!
+//! There are two policies. By default the wall clock opens a slot every `slot_ms`
+//! ([`SlotClock`]). With `schedule = "consensus"` the client opens each slot and names its leader
+//! ([`openings`]). The rest of the protocol asks a [`Schedule`], and gets answers in monotonic time
+//! under either policy. What has not happened yet happens at [`Time::NEVER`], and what happened too
+//! long ago to matter happened at time zero.
+
+pub mod openings;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_shred::{PublicKey, Slot};
+use serde::{Deserialize, Serialize};
+
+use self::openings::Openings;
+use crate::time::{LIVE_AFTER_END, SlotClock, Time};
+
+/// What opens the slots of a cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[non_exhaustive]
+pub enum ScheduleKind {
+    /// The wall clock opens a slot every `slot_ms`, and the epoch says who leads it.
+    #[default]
+    Clock,
+    /// Each node's client opens the slots and names their leaders, at its engine's own pace.
+    ///
+    /// Under Simplex four nodes finalized about 100 blocks a second with this, against 2.5 on the
+    /// clock, and went on after a halt. It is off because no slot opens until an engine opens it,
+    /// and because leaders that are not known ahead cost more: a median wait of 110 ms, against 46,
+    /// and 2.72 bytes for each byte, against 1.90. Choose it if the engine's rounds are not tied to
+    /// the clock. See `journal/consensus-slots.md`.
+    Consensus,
+}
+
+impl ScheduleKind {
+    /// Whether this is [`Self::Clock`].
+    pub fn is_clock(&self) -> bool {
+        *self == Self::Clock
+    }
+}
+
+/// Says when each slot is at this node. It is cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    /// Under consensus only its `slot_len` matters, as the time that a block may take to send.
+    clock: SlotClock,
+    /// `None` if the wall clock opens the slots.
+    openings: Option<Arc<Openings>>,
+}
+
+impl Schedule {
+    pub(crate) fn new(kind: ScheduleKind, clock: SlotClock) -> Self {
+        Self { clock, openings: (kind == ScheduleKind::Consensus).then(Arc::default) }
+    }
+
+    /// What opens the slots.
+    pub fn kind(&self) -> ScheduleKind {
+        if self.openings.is_some() { ScheduleKind::Consensus } else { ScheduleKind::Clock }
+    }
+
+    pub fn clock(&self) -> &SlotClock {
+        &self.clock
+    }
+
+    /// The same schedule, under another reading of the wall clock.
+    pub fn with_clock(&self, clock: SlotClock) -> Self {
+        Self { clock, openings: self.openings.clone() }
+    }
+
+    /// The table of openings, to change; `None` if the wall clock opens the slots.
+    pub(crate) fn openings_mut(&mut self) -> Option<&mut Openings> {
+        self.openings.as_mut().map(Arc::make_mut)
+    }
+
+    /// The leader that the client has named for `slot`.
+    pub fn named_leader(&self, slot: Slot) -> Option<&PublicKey> {
+        self.openings.as_ref()?.leader(slot)
+    }
+
+    /// The time before which the cluster cannot have any block.
+    pub fn genesis(&self) -> Time {
+        if self.openings.is_some() { Time(0) } else { self.clock.start(Slot(0)) }
+    }
+
+    /// When `slot` starts.
+    pub fn start(&self, slot: Slot) -> Time {
+        match &self.openings {
+            None => self.clock.start(slot),
+            Some(openings) => openings.times(slot).start,
+        }
+    }
+
+    /// When `slot` ends. Its first wave should have left the leader by then.
+    pub fn end(&self, slot: Slot) -> Time {
+        match &self.openings {
+            None => self.clock.end(slot),
+            Some(openings) => openings.times(slot).end(self.clock.slot_len),
+        }
+    }
+
+    /// When a node takes and relays the shreds of `slot` without having asked for them, provided
+    /// that it knows the slot's leader.
+    pub fn live(&self, slot: Slot) -> Range<Time> {
+        match &self.openings {
+            None => self.clock.live(slot),
+            Some(openings) => openings.live(slot),
+        }
+    }
+
+    /// When a node that has not completed `slot` reports it missing (T1).
+    pub fn missing_at(&self, slot: Slot) -> Time {
+        // A shred may be late by any amount, so the report does not count from the first one.
+        match &self.openings {
+            None => self.clock.missing_at(slot),
+            Some(openings) => openings.times(slot).opened + self.clock.missing_after(),
+        }
+    }
+
+    /// The slot that is running `now`; `None` before the first has started.
+    pub fn running(&self, now: Time) -> Option<Slot> {
+        match &self.openings {
+            None => self.clock.slot_at(now),
+            Some(openings) => openings.latest(),
+        }
+    }
+
+    /// The latest slot of which an honest node can have a block by `now`. Only a clock limits that.
+    pub fn latest_possible(&self, now: Time) -> Option<Slot> {
+        match &self.openings {
+            None => self.clock.latest_live(now),
+            Some(_) => Some(Slot(u64::MAX)),
+        }
+    }
+
+    /// The slots that have started and are live at `now`, the latest first.
+    pub fn live_slots(&self, now: Time) -> Vec<Slot> {
+        let is_live = |&slot: &Slot| now < self.live(slot).end;
+        match &self.openings {
+            None => (0..self.clock.next_after(now).0).rev().map(Slot).take_while(is_live).collect(),
+            Some(openings) => openings.recent().rev().filter(is_live).collect(),
+        }
+    }
+
+    /// About how far apart the slots are. Consensus may open them faster than the clock would.
+    pub fn pace(&self) -> Duration {
+        let recent = self.openings.as_ref().map_or(0, |openings| openings.recent().count());
+        let measured = LIVE_AFTER_END.checked_div(recent as u32);
+        measured.map_or(self.clock.slot_len, |measured| measured.min(self.clock.slot_len))
+    }
+
+    /// The running slot, and those that may start within `notice`.
+    pub fn upcoming(&self, now: Time, notice: Duration) -> Range<Slot> {
+        match &self.openings {
+            None => {
+                self.clock.slot_at(now).unwrap_or_default()..self.clock.next_after(now + notice)
+            }
+            Some(openings) => openings.upcoming(),
+        }
+    }
+
+    /// The slots from `first` on that get a verdict, in order: on the clock every slot, and otherwise
+    /// those that the client has opened.
+    pub fn judged_from(&self, first: Slot) -> Box<dyn Iterator<Item = Slot> + '_> {
+        match &self.openings {
+            None => Box::new((first.0..u64::MAX).map(Slot)),
+            Some(openings) => Box::new(openings.opened_from(first)),
+        }
+    }
+
+    /// Whether the packets of `slot` cannot be used at `now`, but may be once the client opens it.
+    pub(crate) fn awaits_opening(
+        &self,
+        slot: Slot,
+        now: Time,
+        knows_leader: impl FnOnce() -> bool,
+    ) -> bool {
+        self.openings.as_ref().is_some_and(|it| {
+            // A slot that is open has no known leader if an epoch has since removed the one named.
+            let has_come =
+                || it.leader(slot).is_some() || it.is_rooted(slot) || it.live(slot).contains(&now);
+            it.may_yet_open(slot) && !(knows_leader() && has_come())
+        })
+    }
+
+    /// Whether `slot` may be a mere gap in the numbering, since it has not been opened. The clock leaves
+    /// no gaps.
+    pub fn may_be_gap(&self, slot: Slot) -> bool {
+        self.openings.as_ref().is_some_and(|it| it.leader(slot).is_none())
+    }
+
+    /// Whether the client has opened a later slot than `slot`, and none near it.
+    pub fn is_jumped(&self, slot: Slot) -> bool {
+        self.openings.as_ref().is_some_and(|it| it.is_jumped(slot))
+    }
+
+    /// The earliest slot that may still be running when a block of `slot` is rooted.
+    pub fn earliest_overlapping(&self, slot: Slot) -> Slot {
+        match &self.openings {
+            None => self.clock.slot_at(self.clock.live(slot).start).unwrap_or_default().min(slot),
+            Some(_) => slot,
+        }
+    }
+
+    /// Whether no honest node can have a block of `slot` yet. Only a clock can rule that out.
+    pub fn is_premature(&self, slot: Slot, now: Time) -> bool {
+        self.openings.is_none() && now < self.clock.live(slot).start
+    }
+
+    /// Whether the clock shows that `slot` had started by `time`. When the client opened a slot
+    /// here says nothing of when it opened the slot for an earlier process.
+    pub fn had_started_by(&self, slot: Slot, time: Time) -> bool {
+        self.openings.is_none() && self.clock.start(slot) <= time
+    }
+
+    /// Whether the client opens the slots, and names the leaders that their epoch does not list.
+    pub fn is_opened_by_client(&self) -> bool {
+        self.openings.is_some()
+    }
+
+    /// Whether a leader knows ahead when its slot will start.
+    pub fn gives_notice(&self) -> bool {
+        self.openings.is_none()
+    }
+
+    /// Whether slots come at a fixed rate, so that a budget for each slot also bounds the traffic
+    /// of a second.
+    pub fn has_fixed_rate(&self) -> bool {
+        self.openings.is_none()
+    }
+
+    /// Whether a peer's wall clock can be expected to agree with this node's.
+    pub fn clocks_agree(&self) -> bool {
+        self.openings.is_none()
+    }
+}

@@ -1,0 +1,183 @@
+//! The slots that the client has opened, in a cluster whose slots follow consensus (S1).
+//!
+//! An engine may number its slots with gaps of any size, and may open them in any order. So only
+//! the opened slots are stored, and nothing here ever counts through a gap.
+//!
+//! Opening a slot *passes* the open slots below it. A slot that has not been passed stays live
+//! however long it lasts, since its leader may open it much later than this node did, or may wait
+//! out a halt in it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use kestrel_shred::{PublicKey, Slot};
+
+use crate::time::{LIVE_AFTER_END, Time};
+
+/// If their leaders are known ahead, the slots within this distance of an opened slot or of the
+/// root are live without being opened.
+const NEARBY_SLOTS: u64 = 16;
+/// The most slots that are remembered: over two minutes' worth at 100 slots a second.
+const REMEMBERED_SLOTS: usize = 16_384;
+
+/// When one slot was at this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct SlotTimes {
+    pub(super) opened: Time,
+    /// When the slot was opened, or when its block began to arrive if that was later.
+    pub(super) start: Time,
+    /// When a later slot was opened or rooted.
+    passed: Time,
+}
+
+impl SlotTimes {
+    const LONG_PAST: Self = Self::skipped_at(Time(0));
+    const UNOPENED: Self = Self::skipped_at(Time::NEVER);
+
+    const fn skipped_at(time: Time) -> Self {
+        Self { opened: time, start: time, passed: time }
+    }
+
+    pub(super) fn end(self, slot_len: Duration) -> Time {
+        self.passed.min(self.start + slot_len)
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Opened {
+    times: SlotTimes,
+    leader: PublicKey,
+    has_block_begun: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Openings {
+    /// At most [`REMEMBERED_SLOTS`].
+    slots: BTreeMap<Slot, Opened>,
+    /// Those of them that were still live when a slot was last passed.
+    recent: BTreeSet<Slot>,
+    /// The slot of the durable root.
+    root: Option<Slot>,
+    /// The slot of the latest root that the client has named and that is not durable yet.
+    named_root: Option<Slot>,
+}
+
+impl Openings {
+    /// Opens `slot`, unless it is open already. Returns whether it did. A slot that
+    /// the root has reached is passed at once, and is live only so that this node can still relay
+    /// the shreds that it has kept.
+    pub fn open(&mut self, now: Time, slot: Slot, leader: PublicKey) -> bool {
+        if self.slots.contains_key(&slot) {
+            return false;
+        }
+        let passed = if self.is_rooted(slot) { now } else { Time::NEVER };
+        let times = SlotTimes { opened: now, start: now, passed };
+        self.pass(now, slot);
+        // Room is made first, so that even the lowest slot is remembered while its opening takes effect.
+        if self.slots.len() == REMEMBERED_SLOTS
+            && let Some((lowest, _)) = self.slots.pop_first()
+        {
+            self.recent.remove(&lowest);
+        }
+        self.recent.insert(slot);
+        self.slots.insert(slot, Opened { times, leader, has_block_begun: false });
+        true
+    }
+
+    /// Notes the slots of the durable root, and of the latest root that is still awaited.
+    pub fn follow_roots(&mut self, now: Time, root: Option<Slot>, named: Option<Slot>) {
+        (self.root, self.named_root) = (root, named);
+        self.pass(now, root.unwrap_or_default());
+    }
+
+    /// Passes the open slots below `slot`.
+    fn pass(&mut self, now: Time, slot: Slot) {
+        self.recent.retain(|recent| {
+            let times = &mut self.slots.get_mut(recent).expect("a recent slot is remembered").times;
+            if *recent < slot {
+                times.passed = times.passed.min(now);
+            }
+            now < times.passed + LIVE_AFTER_END
+        });
+    }
+
+    /// Starts the timers of `slot` again if it has not been passed, because its block has only now
+    /// begun. Peers can cause that once in each slot. Returns whether it did.
+    pub fn note_block_begun(&mut self, now: Time, slot: Slot, is_own: bool) -> bool {
+        let open = self.slots.get_mut(&slot).filter(|it| it.times.passed == Time::NEVER);
+        let Some(open) = open.filter(|it| is_own || !it.has_block_begun) else { return false };
+        (open.times.start, open.has_block_begun) = (now, true);
+        true
+    }
+
+    /// The latest slot that the client has opened, or has named a root in.
+    pub(super) fn latest(&self) -> Option<Slot> {
+        self.slots.keys().next_back().copied().max(self.root).max(self.named_root)
+    }
+
+    /// The latest slot that has been opened or rooted, and the nearby slots after it.
+    pub(super) fn upcoming(&self) -> Range<Slot> {
+        let reached = self.slots.keys().next_back().copied().max(self.root).unwrap_or_default();
+        reached..Slot(reached.0.saturating_add(NEARBY_SLOTS + 1))
+    }
+
+    /// The opened slots that are live or have lately been, in order.
+    pub(super) fn recent(&self) -> impl DoubleEndedIterator<Item = Slot> {
+        self.recent.iter().copied()
+    }
+
+    /// The opened slots from `first` on, in order.
+    pub(super) fn opened_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
+        self.slots.range(first..).map(|(&slot, _)| slot)
+    }
+
+    pub(super) fn leader(&self, slot: Slot) -> Option<&PublicKey> {
+        Some(&self.slots.get(&slot)?.leader)
+    }
+
+    /// Whether `slot` is recent enough for the client to open it. An engine's call to open a slot may
+    /// come just after its call to root it.
+    pub(super) fn may_yet_open(&self, slot: Slot) -> bool {
+        slot.0.saturating_add(NEARBY_SLOTS) >= self.root.unwrap_or_default().0
+    }
+
+    pub(super) fn is_rooted(&self, slot: Slot) -> bool {
+        Some(slot) <= self.root
+    }
+
+    /// A slot that was skipped starts and ends when the next one was opened.
+    pub(super) fn times(&self, slot: Slot) -> SlotTimes {
+        match self.slots.range(slot..).next() {
+            Some((&next, opened)) if next == slot => opened.times,
+            Some((_, next)) if Some(slot) > self.root || self.is_nearby(slot) => {
+                SlotTimes::skipped_at(next.times.opened)
+            }
+            _ if Some(slot) > self.root => SlotTimes::UNOPENED,
+            _ => SlotTimes::LONG_PAST,
+        }
+    }
+
+    pub(super) fn live(&self, slot: Slot) -> Range<Time> {
+        match self.times(slot).passed {
+            passed if self.is_nearby(slot) => Time(0)..passed + LIVE_AFTER_END,
+            Time::NEVER => Time::NEVER..Time::NEVER,
+            _ => Time(0)..Time(0),
+        }
+    }
+
+    pub(super) fn is_jumped(&self, slot: Slot) -> bool {
+        let (first, last) = nearby(slot).into_inner();
+        self.opened_from(first).next().is_some_and(|opened| opened > last)
+    }
+
+    fn is_nearby(&self, slot: Slot) -> bool {
+        let nearby = nearby(slot);
+        nearby.contains(&self.root.unwrap_or_default()) || self.slots.range(nearby).next().is_some()
+    }
+}
+
+/// The slots that are live once `slot` has been opened or rooted.
+pub fn nearby(slot: Slot) -> RangeInclusive<Slot> {
+    Slot(slot.0.saturating_sub(NEARBY_SLOTS))..=Slot(slot.0.saturating_add(NEARBY_SLOTS))
+}

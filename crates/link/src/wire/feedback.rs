@@ -1,0 +1,282 @@
+//! What validators tell a leader: a [`Report`] before its slot, and an [`Ack`] during it.
+//!
+//! Both are claims. A leader weighs reports against each other, and an acknowledgement can only
+//! stop shreds from being sent to the node that gave it.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+
+use crate::rate_limiter::Rate;
+use crate::wire::packet::Route;
+
+/// How many validators serve as landmarks, from which all others measure their distance.
+pub const LANDMARKS: usize = 32;
+
+/// Where a node is: its round trip to each of the epoch's landmarks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Position(pub [u8; LANDMARKS]);
+
+impl Position {
+    /// The position of a node that has measured nothing.
+    pub const UNKNOWN: Self = Self([Self::NOT_MEASURED; LANDMARKS]);
+
+    const NOT_MEASURED: u8 = u8::MAX;
+    const UNIT_MS: u32 = 2;
+
+    /// Round trips to this many common landmarks are enough to compare two positions.
+    const ENOUGH_IN_COMMON: u32 = 4;
+    /// With this limit, a tenth of the landmarks cannot put two neighbours as far apart as a zone is wide.
+    const LARGEST_DIFFERENCE: u8 = (40 / Self::UNIT_MS) as u8;
+
+    /// The position with these round trips, in the order of the landmarks.
+    pub fn new(round_trips: impl IntoIterator<Item = Option<Duration>>) -> Self {
+        let units = |trip: Duration| (trip.as_millis() / u128::from(Self::UNIT_MS)).min(254) as u8;
+        let mut position = Self::UNKNOWN;
+        for (entry, round_trip) in position.0.iter_mut().zip(round_trips) {
+            *entry = round_trip.map_or(Self::NOT_MEASURED, units);
+        }
+        position
+    }
+
+    /// The root mean square of the differences between two nodes' round trips, in ms. Nodes in one
+    /// city are a few ms apart by this measure. It is `None` if too little has been measured.
+    ///
+    /// A hostile landmark can answer each node as late as it likes. So no difference counts for more than 40 ms.
+    /// And the two must share most of the landmarks that either has, or one that left out all but the hostile
+    /// landmarks could be near to everyone.
+    pub fn distance_ms(&self, other: &Self) -> Option<u32> {
+        let (mut squares, mut common, mut in_either) = (0, 0, 0);
+        for (&own, &others) in self.0.iter().zip(&other.0) {
+            let is_common = u32::from(own.max(others) != Self::NOT_MEASURED);
+            squares +=
+                is_common * u32::from(own.abs_diff(others).min(Self::LARGEST_DIFFERENCE)).pow(2);
+            common += is_common;
+            in_either += u32::from(own.min(others) != Self::NOT_MEASURED);
+        }
+        (common >= Self::ENOUGH_IN_COMMON && 2 * common > in_either)
+            .then(|| (squares * Self::UNIT_MS.pow(2) / common).isqrt())
+    }
+}
+
+/// A set of small numbers, as a bitmap of bounded length.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Bitmap(Vec<u8>);
+
+impl Bitmap {
+    /// Numbers from this one up are left out, so that any bitmap fits a datagram.
+    pub const LIMIT: usize = 8 * 1280;
+
+    /// Whether `number` is in the set.
+    pub fn contains(&self, number: usize) -> bool {
+        self.0.get(number / 8).is_some_and(|byte| byte & (1 << (number % 8)) != 0)
+    }
+
+    /// The numbers in the set, rising.
+    pub fn iter(&self) -> impl Iterator<Item = usize> {
+        let bytes = self.0.iter().enumerate().filter(|(_, byte)| **byte != 0);
+        bytes.flat_map(|(at, _)| 8 * at..8 * at + 8).filter(|&number| self.contains(number))
+    }
+
+    fn read(bytes: &[u8]) -> Option<Self> {
+        (bytes.len() <= Self::LIMIT / 8).then(|| Self(bytes.into()))
+    }
+}
+
+impl FromIterator<usize> for Bitmap {
+    fn from_iter<I: IntoIterator<Item = usize>>(numbers: I) -> Self {
+        let mut bytes = Vec::new();
+        for number in numbers.into_iter().filter(|&number| number < Self::LIMIT) {
+            bytes.resize(bytes.len().max(number / 8 + 1), 0);
+            bytes[number / 8] |= 1 << (number % 8);
+        }
+        Self(bytes)
+    }
+}
+
+/// A rate in one byte, to within an eighth: `(8 + code % 8) × 2^(code / 8)` times 125 kbit/s. Code 0 is no rate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RateCode(pub u8);
+
+impl RateCode {
+    /// Nothing has been measured.
+    pub const NONE: Self = Self(0);
+
+    /// The code that is nearest to `mbit` Mbit/s.
+    pub fn of_mbit(mbit: u32) -> Self {
+        Self::of(Rate::mbit(mbit.into()))
+    }
+
+    pub fn of(rate: Rate) -> Self {
+        let octave = (rate.0 / Rate::mbit(1).0).max(1).ilog2().min(30) as u8;
+        let codes = ((8 * octave).max(1)..=8 * octave + 8).map(Self);
+        codes.min_by_key(|code| code.rate().map(|it| it.0.abs_diff(rate.0))).unwrap_or_default()
+    }
+
+    pub fn rate(self) -> Option<Rate> {
+        (self != Self::NONE).then(|| Rate((125_000 * u64::from(8 + self.0 % 8)) << (self.0 / 8)))
+    }
+
+    /// The rate in whole Mbit/s, rounded down.
+    pub fn mbit(self) -> Option<u32> {
+        self.rate().map(|rate| (rate.0 / Rate::mbit(1).0) as u32)
+    }
+
+    /// The lower of this rate and a `declared` one in Mbit/s, where `None` is no limit.
+    pub fn limit(self, declared: Option<u32>) -> Option<u32> {
+        self.mbit().into_iter().chain(declared).min()
+    }
+}
+
+/// What a node has observed, for a coming leader to plan its first wave by.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Where the node is.
+    pub position: Position,
+    /// The share of recent first waves' shreds that reached it, in percent, if it has seen enough.
+    pub delivery_percent: Option<u8>,
+    /// What it has measured that it carries each way, if that is less than it declares.
+    pub carries: RateCode,
+    /// Whether that measurement is fresh.
+    pub is_full: bool,
+    /// Whether its own buffers have lately dropped packets, which they may do without showing any delay.
+    pub has_overflowed: bool,
+    /// The ranks of the relays that have lately failed to deliver what they owed it.
+    pub suspects: Bitmap,
+}
+
+impl Default for Report {
+    /// The report of a node that has observed nothing.
+    fn default() -> Self {
+        let (carries, is_full, has_overflowed, suspects) = Default::default();
+        Self {
+            position: Position::UNKNOWN,
+            delivery_percent: None,
+            carries,
+            is_full,
+            has_overflowed,
+            suspects,
+        }
+    }
+}
+
+impl Report {
+    const NO_DELIVERY: u8 = u8::MAX;
+
+    pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
+        out.put_slice(&self.position.0);
+        out.put_u8(self.delivery_percent.unwrap_or(Self::NO_DELIVERY));
+        out.put_slice(&[
+            self.carries.0,
+            u8::from(self.is_full) | u8::from(self.has_overflowed) << 1,
+        ]);
+        out.put_slice(&self.suspects.0);
+    }
+
+    pub(crate) fn read(bytes: &[u8]) -> Option<Self> {
+        let (&position, mut rest) = bytes.split_first_chunk()?;
+        let delivery_percent = match rest.try_get_u8().ok()? {
+            Self::NO_DELIVERY => None,
+            percent @ ..=100 => Some(percent),
+            _ => return None,
+        };
+        let carries = RateCode(rest.try_get_u8().ok()?);
+        let flags = rest.try_get_u8().ok().filter(|&flags| flags < 4)?;
+        let (is_full, has_overflowed) = (flags & 1 != 0, flags & 2 != 0);
+        let suspects = Bitmap::read(rest)?;
+        Some(Self {
+            position: Position(position),
+            delivery_percent,
+            carries,
+            is_full,
+            has_overflowed,
+            suspects,
+        })
+    }
+}
+
+/// The sets of one slot that a node has rebuilt. A later one repeats all that an earlier one said.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ack {
+    /// If the node lacks an ancestor of the block: how many slots earlier the latest such one is. It
+    /// is from 1 to [`Route::OLDEST_ANCESTOR`].
+    pub lacking_ancestor: Option<u8>,
+    /// How many more shreds the node needs for the first set that it lacks. It can only make a later wave
+    /// smaller than silence would.
+    pub shortfall: u8,
+    /// The node has every set below this number.
+    first_lacking: u16,
+    /// The others that it has, counted from `first_lacking`.
+    beyond: Bitmap,
+}
+
+impl Ack {
+    /// Acknowledges the sets with these numbers, given in rising order.
+    pub fn new(numbers: impl IntoIterator<Item = u16>) -> Self {
+        let (mut numbers, mut first_lacking) = (numbers.into_iter().peekable(), 0);
+        while first_lacking < u16::MAX && numbers.next_if_eq(&first_lacking).is_some() {
+            first_lacking += 1;
+        }
+        let beyond = numbers.filter_map(|number| number.checked_sub(first_lacking));
+        Self {
+            lacking_ancestor: None,
+            shortfall: 0,
+            first_lacking,
+            beyond: beyond.map(usize::from).collect(),
+        }
+    }
+
+    /// Whether the set with this number is acknowledged.
+    pub fn has(&self, number: usize) -> bool {
+        let beyond = number.checked_sub(self.first_lacking.into());
+        beyond.is_none_or(|offset| self.beyond.contains(offset))
+    }
+
+    /// The number of the first set that is not acknowledged.
+    pub fn first_lacking(&self) -> u16 {
+        self.first_lacking
+    }
+
+    /// Whether the first `sets` sets are all acknowledged.
+    pub fn has_all(&self, sets: usize) -> bool {
+        usize::from(self.first_lacking) >= sets
+    }
+
+    /// How many sets are acknowledged.
+    pub fn count(&self) -> usize {
+        let beyond: u32 = self.beyond.0.iter().map(|byte| byte.count_ones()).sum();
+        usize::from(self.first_lacking) + beyond as usize
+    }
+
+    /// Whether every set that `earlier` acknowledges is acknowledged here too. It compares eight at a time,
+    /// since a hostile member can name ten thousand in each datagram.
+    pub fn covers(&self, earlier: &Self) -> bool {
+        let numbers = (usize::from(earlier.first_lacking)..).step_by(8);
+        let mut theirs = earlier.beyond.0.iter().zip(numbers);
+        self.first_lacking >= earlier.first_lacking
+            && theirs.all(|(&bits, number)| bits & !self.eight_from(number) == 0)
+    }
+
+    /// A bit for each of the eight sets from `number` on, which is 1 if the set is acknowledged.
+    fn eight_from(&self, number: usize) -> u8 {
+        // The bitmap is read as if a byte of ones came before it.
+        let Some(bit) = (number + 8).checked_sub(self.first_lacking.into()) else { return u8::MAX };
+        let stored = |at: usize| self.beyond.0.get(at).copied().unwrap_or(0);
+        let low = (bit / 8).checked_sub(1).map_or(u8::MAX, stored);
+        (u16::from_le_bytes([low, stored(bit / 8)]) >> (bit % 8)) as u8
+    }
+
+    pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
+        out.put_u8(self.lacking_ancestor.unwrap_or(0));
+        out.put_u8(self.shortfall);
+        out.put_u16_le(self.first_lacking);
+        out.put_slice(&self.beyond.0);
+    }
+
+    pub(crate) fn read(mut bytes: &[u8]) -> Option<Self> {
+        let age = bytes.try_get_u8().ok().filter(|&age| age <= Route::OLDEST_ANCESTOR)?;
+        let (lacking_ancestor, shortfall) = ((age > 0).then_some(age), bytes.try_get_u8().ok()?);
+        let first_lacking = bytes.try_get_u16_le().ok()?;
+        Some(Self { lacking_ancestor, shortfall, first_lacking, beyond: Bitmap::read(bytes)? })
+    }
+}

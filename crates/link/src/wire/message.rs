@@ -1,0 +1,430 @@
+//! Everything that travels besides shreds. Each message fits one datagram.
+
+use std::mem::take;
+
+use bytes::{Buf, BufMut};
+use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
+
+use crate::wire::feedback::{Ack, Report};
+use crate::wire::lease::{Follow, Offer};
+use crate::wire::nonce::Nonce;
+use crate::wire::packet::{Body, Route};
+use crate::wire::path_probe::PathProbe;
+use crate::wire::relay_map::{RelayMapId, RelayMapPart};
+use crate::wire::shown::Shown;
+use crate::wire::shred_bitmap::ShredBitmap;
+use crate::wire::status::Status;
+use crate::wire::trust::{AskEpoch, Decided, EpochPart};
+
+/// The most headers in one [`Message::Headers`].
+pub const HEADERS_PER_MESSAGE: usize = 11;
+
+/// The most slots in one [`Request::Status`].
+pub const PROOF_SLOTS_PER_MESSAGE: usize = 128;
+
+/// A message between two validators.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// A coming leader, or a node that is finding its position, asks whether the receiver is there.
+    Probe(Nonce, Probe),
+    /// The answer to a probe: its challenge, and a report if it asked for one.
+    Alive(Nonce, u64, Option<Report>),
+    /// A part of a leader's relay map for one of its waves.
+    RelayMap(RelayMapPart),
+    /// The sets of a slot that the sender has rebuilt. It goes to the slot's leader.
+    Ack(Slot, Ack),
+    /// What the sender lacks of the blocks under way. It goes to its partners, and as an echo to leaders.
+    Status(Status),
+    /// A request.
+    Request(Nonce, Request),
+    /// I do not have that, or am too busy. Ask someone else.
+    Nothing(Nonce),
+    /// Part of the answer to [`Request::Headers`]. They need no signatures: their hashes are known.
+    Headers(Nonce, Vec<Header>),
+    /// The answer to [`Request::Status`]: my latest connected block, and how I am set up.
+    Tip(Nonce, Option<BlockRef>, Digests),
+    /// A follower keeps its place at an upstream, and may ask for a feed.
+    Follow(Nonce, Follow),
+    /// The upstream's answer.
+    Offer(Nonce, Offer),
+    /// A follower asks an upstream that it trusts for its root and the names of its epochs.
+    AskDecided(Nonce),
+    /// The upstream's answer.
+    Decided(Nonce, Decided),
+    /// That follower asks for parts of one of those epochs.
+    AskEpoch(Nonce, AskEpoch),
+    /// One of the upstream's answers.
+    EpochPart(Nonce, EpochPart),
+    /// I cannot tell that the first nonce is fresh. Ask again by my clock, which now shows the second.
+    Clock(Nonce, Nonce),
+    /// Signed headers, to be compared or as part of a proof.
+    Shown(Shown),
+    /// Send this back, so that I know that datagrams of its length pass both ways.
+    PathProbe(Nonce, PathProbe),
+    /// The answer.
+    PathEcho(Nonce, PathProbe),
+}
+
+/// Short digests of what nodes must agree on. [`Cluster::digests`](crate::cluster::Cluster::digests) gives them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Digests {
+    /// The digest of the validator file's settings.
+    pub settings: u64,
+    /// The first slot and the digest of the epoch that governs the tip's slot. It is sent only with a tip.
+    pub epoch: Option<(Slot, u64)>,
+}
+
+/// What a probe asks for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Probe {
+    /// A number for the answer to repeat, which shows that the probe was received.
+    pub challenge: u64,
+    /// If this is set, the answer should have a report for the epoch that governs this slot.
+    pub report_for: Option<Slot>,
+}
+
+/// What a request asks for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Some shreds of one set.
+    Shreds {
+        /// The set's slot.
+        slot: Slot,
+        /// The set.
+        set: SetId,
+        /// The shreds that the asker has.
+        held: ShredBitmap,
+        /// How many others it wants.
+        count: u8,
+    },
+    /// A set's header and those before it, on into earlier blocks.
+    Headers {
+        /// The set's slot.
+        slot: Slot,
+        /// The set.
+        set: SetId,
+        /// The oldest slot of interest.
+        oldest: Slot,
+    },
+    /// One shred from the last set of a completed block of this slot, which gives the block's id.
+    Tail(Slot),
+    /// The peer's tip, and proofs of equivocation that the asker lacks.
+    Status {
+        /// Where `proofs` starts.
+        from: Slot,
+        /// The slots for which the asker has a proof, in order. A full list stops short.
+        proofs: Vec<Slot>,
+    },
+    /// A relay map that a shred has named.
+    RelayMap(Slot, RelayMapId),
+}
+
+const PROBE: u8 = 1;
+const ALIVE: u8 = 2;
+const RELAY_MAP: u8 = 3;
+const ASK_SHREDS: u8 = 4;
+const ASK_HEADERS: u8 = 5;
+const ASK_TAIL: u8 = 6;
+const ASK_STATUS: u8 = 7;
+const NOTHING: u8 = 8;
+const HEADERS: u8 = 9;
+const TIP: u8 = 10;
+const ASK_RELAY_MAP: u8 = 11;
+const ACK: u8 = 12;
+const CLOCK: u8 = 13;
+const SHOWN: u8 = 14;
+const FOLLOW: u8 = 20;
+const OFFER: u8 = 21;
+const ASK_DECIDED: u8 = 22;
+const DECIDED: u8 = 23;
+const ASK_EPOCH: u8 = 24;
+const EPOCH_PART: u8 = 25;
+const STATUS: u8 = 30;
+const PATH_PROBE: u8 = 40;
+const PATH_ECHO: u8 = 41;
+
+/// Every message starts with its type and one 64-bit word.
+fn start(kind: u8, word: u64) -> Vec<u8> {
+    [[kind].as_slice(), &word.to_le_bytes()].concat()
+}
+
+/// Between whom a packet may travel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Flow {
+    /// Waves, and everything that steers them.
+    AmongMembers,
+    /// From a member, or from a follower to its upstream.
+    Request,
+    /// The other way.
+    Answer,
+    /// Either way.
+    Evidence,
+    /// From an upstream to its follower.
+    Feed,
+}
+
+impl Body {
+    pub fn flow(&self) -> Flow {
+        match self {
+            Self::Shred(Route::Tree(_) | Route::Ancestor(_) | Route::Push, _) | Self::Bare(..) => {
+                Flow::AmongMembers
+            }
+            Self::Shred(Route::Repair, _) => Flow::Answer,
+            Self::Shred(Route::Evidence, _) => Flow::Evidence,
+            Self::Shred(Route::Feed, _) => Flow::Feed,
+            Self::Message(bytes) => Message::flow(bytes),
+        }
+    }
+}
+
+impl Message {
+    /// The message as the body of a packet.
+    pub fn encode(&self) -> Body {
+        let bytes = match self {
+            Self::Probe(nonce, Probe { challenge, report_for }) => {
+                let mut out = start(PROBE, nonce.0);
+                out.put_u64_le(*challenge);
+                report_for.iter().for_each(|slot| out.put_u64_le(slot.0));
+                out
+            }
+            Self::Alive(nonce, challenge, report) => {
+                let mut out = start(ALIVE, nonce.0);
+                out.put_u64_le(*challenge);
+                report.iter().for_each(|report| report.write_to(&mut out));
+                out
+            }
+            Self::Ack(slot, ack) => {
+                let mut out = start(ACK, slot.0);
+                ack.write_to(&mut out);
+                out
+            }
+            Self::Status(status) => {
+                let mut out = vec![STATUS];
+                status.write_to(&mut out);
+                out
+            }
+            Self::Follow(nonce, follow) => {
+                let mut out = start(FOLLOW, nonce.0);
+                follow.write_to(&mut out);
+                out
+            }
+            Self::Offer(nonce, offer) => {
+                let mut out = start(OFFER, nonce.0);
+                offer.write_to(&mut out);
+                out
+            }
+            Self::AskDecided(nonce) => start(ASK_DECIDED, nonce.0),
+            Self::Decided(nonce, decided) => {
+                let mut out = start(DECIDED, nonce.0);
+                decided.write_to(&mut out);
+                out
+            }
+            Self::AskEpoch(nonce, ask) => {
+                let mut out = start(ASK_EPOCH, nonce.0);
+                ask.write_to(&mut out);
+                out
+            }
+            Self::EpochPart(nonce, part) => {
+                let mut out = start(EPOCH_PART, nonce.0);
+                part.write_to(&mut out);
+                out
+            }
+            Self::Clock(nonce, reading) => {
+                let mut out = start(CLOCK, nonce.0);
+                out.put_u64_le(reading.0);
+                out
+            }
+            Self::Shown(shown) => {
+                let mut out = start(SHOWN, shown.word());
+                shown.write_to(&mut out);
+                out
+            }
+            Self::PathProbe(nonce, probe) => {
+                let mut out = start(PATH_PROBE, nonce.0);
+                probe.write_to(&mut out);
+                out
+            }
+            Self::PathEcho(nonce, echo) => {
+                let mut out = start(PATH_ECHO, nonce.0);
+                echo.write_to(&mut out);
+                out
+            }
+            Self::Nothing(nonce) => start(NOTHING, nonce.0),
+            Self::Request(nonce, request) => request.encode(*nonce),
+            Self::RelayMap(part) => {
+                let mut out = start(RELAY_MAP, part.slot.0);
+                part.write_to(&mut out);
+                out
+            }
+            Self::Headers(nonce, headers) => {
+                let headers = headers.iter().flat_map(Header::to_bytes);
+                start(HEADERS, nonce.0).into_iter().chain(headers).collect()
+            }
+            Self::Tip(nonce, tip, digests) => {
+                let mut out = start(TIP, nonce.0);
+                out.put_u64_le(digests.settings);
+                if let Some(tip) = tip {
+                    out.put_u64_le(tip.slot.0);
+                    out.put_slice(&tip.id.0);
+                    let epoch = digests.epoch.iter().flat_map(|&(first, digest)| [first.0, digest]);
+                    epoch.for_each(|word| out.put_u64_le(word));
+                }
+                out
+            }
+        };
+        Body::Message(bytes.into())
+    }
+
+    /// The slot of an encoded message that is a part of a relay map.
+    pub fn relay_map_slot(bytes: &[u8]) -> Option<Slot> {
+        slot(&mut bytes.strip_prefix(&[RELAY_MAP])?)
+    }
+
+    /// The nonce of an encoded probe, request or `Follow`.
+    pub(crate) fn asking_nonce(bytes: &[u8]) -> Option<Nonce> {
+        let (&kind, mut rest) = bytes.split_first()?;
+        let asks = matches!(kind, PROBE | ASK_RELAY_MAP) || Self::flow(bytes) == Flow::Request;
+        rest.try_get_u64_le().ok().filter(|_| asks).map(Nonce)
+    }
+
+    /// A copy of an encoded message that has an [`asking_nonce`](Self::asking_nonce), with `nonce` in its place.
+    pub(crate) fn with_nonce(bytes: &[u8], nonce: Nonce) -> Body {
+        let mut out = start(bytes[0], nonce.0);
+        out.put_slice(&bytes[out.len()..]);
+        Body::Message(out.into())
+    }
+
+    /// Between whom an encoded message may travel.
+    fn flow(bytes: &[u8]) -> Flow {
+        match bytes.first().copied() {
+            Some(
+                ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_STATUS | FOLLOW | ASK_DECIDED | ASK_EPOCH,
+            ) => Flow::Request,
+            Some(NOTHING | HEADERS | TIP | OFFER | DECIDED | EPOCH_PART | CLOCK) => Flow::Answer,
+            Some(SHOWN) => Flow::Evidence,
+            Some(PATH_PROBE) => Flow::Request,
+            Some(PATH_ECHO) => Flow::Answer,
+            _ => Flow::AmongMembers,
+        }
+    }
+
+    /// Reads a message, which must take up all of `bytes`.
+    pub fn parse(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        Self::read(&mut bytes).filter(|_| bytes.is_empty()).ok_or(Malformed)
+    }
+
+    fn read(rest: &mut &[u8]) -> Option<Self> {
+        let (kind, word) = (rest.try_get_u8().ok()?, rest.try_get_u64_le().ok()?);
+        let nonce = Nonce(word);
+        Some(match kind {
+            PROBE => {
+                let challenge = rest.try_get_u64_le().ok()?;
+                let report_for = if rest.is_empty() { None } else { Some(slot(rest)?) };
+                Self::Probe(nonce, Probe { challenge, report_for })
+            }
+            ALIVE => {
+                let challenge = rest.try_get_u64_le().ok()?;
+                let report = if rest.is_empty() { None } else { Some(Report::read(take(rest))?) };
+                Self::Alive(nonce, challenge, report)
+            }
+            ACK => Self::Ack(Slot(word), Ack::read(take(rest))?),
+            STATUS => Self::Status(Status::read(Slot(word), rest)?),
+            SHOWN => Self::Shown(Shown::read(word, take(rest))?),
+            NOTHING => Self::Nothing(nonce),
+            CLOCK => Self::Clock(nonce, Nonce(rest.try_get_u64_le().ok()?)),
+            FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
+            OFFER => Self::Offer(nonce, Offer::read(rest)?),
+            ASK_DECIDED => Self::AskDecided(nonce),
+            DECIDED => Self::Decided(nonce, Decided::read(rest)?),
+            ASK_EPOCH => Self::AskEpoch(nonce, AskEpoch::read(rest)?),
+            EPOCH_PART => Self::EpochPart(nonce, EpochPart::read(rest)?),
+            RELAY_MAP => Self::RelayMap(RelayMapPart::read(Slot(word), take(rest))?),
+            PATH_PROBE => Self::PathProbe(nonce, PathProbe::read(take(rest))?),
+            PATH_ECHO => Self::PathEcho(nonce, PathProbe::read(take(rest))?),
+            HEADERS => {
+                let headers = list(rest, HEADERS_PER_MESSAGE)?.iter().map(Header::from_bytes);
+                Self::Headers(nonce, headers.collect::<Result<_, _>>().ok()?)
+            }
+            TIP => {
+                let settings = rest.try_get_u64_le().ok()?;
+                let tip = match rest {
+                    [] => None,
+                    _ => Some(BlockRef { slot: slot(rest)?, id: BlockId(array(rest)?) }),
+                };
+                let epoch = match rest {
+                    [] => None,
+                    _ => Some((slot(rest)?, rest.try_get_u64_le().ok()?)),
+                };
+                Self::Tip(nonce, tip, Digests { settings, epoch })
+            }
+            _ => Self::Request(nonce, Request::read(kind, rest)?),
+        })
+    }
+}
+
+impl Request {
+    fn encode(&self, nonce: Nonce) -> Vec<u8> {
+        let (kind, slot) = match *self {
+            Self::Shreds { slot, .. } => (ASK_SHREDS, slot),
+            Self::Headers { slot, .. } => (ASK_HEADERS, slot),
+            Self::Tail(slot) => (ASK_TAIL, slot),
+            Self::Status { from, .. } => (ASK_STATUS, from),
+            Self::RelayMap(slot, _) => (ASK_RELAY_MAP, slot),
+        };
+        let mut out = start(kind, nonce.0);
+        out.put_u64_le(slot.0);
+        match self {
+            Self::Shreds { set, held, count, .. } => {
+                out.put_slice(&set.0);
+                out.put_slice(&held.0);
+                out.put_u8(*count);
+            }
+            Self::Headers { set, oldest, .. } => {
+                out.put_slice(&set.0);
+                out.put_u64_le(oldest.0);
+            }
+            Self::Tail(_) => {}
+            Self::RelayMap(_, number) => out.put_u8(number.get() as u8),
+            Self::Status { proofs, .. } => proofs.iter().for_each(|slot| out.put_u64_le(slot.0)),
+        }
+        out
+    }
+
+    fn read(kind: u8, rest: &mut &[u8]) -> Option<Self> {
+        let first = slot(rest)?;
+        Some(match kind {
+            ASK_SHREDS => Self::Shreds {
+                slot: first,
+                set: SetId(array(rest)?),
+                held: ShredBitmap(array(rest)?),
+                count: rest.try_get_u8().ok()?,
+            },
+            ASK_HEADERS => {
+                Self::Headers { slot: first, set: SetId(array(rest)?), oldest: slot(rest)? }
+            }
+            ASK_TAIL => Self::Tail(first),
+            ASK_RELAY_MAP => Self::RelayMap(first, RelayMapId::new(rest.try_get_u8().ok()?)?),
+            ASK_STATUS => {
+                let slots = list(rest, PROOF_SLOTS_PER_MESSAGE)?.iter();
+                let proofs = slots.map(|&slot| Slot(u64::from_le_bytes(slot))).collect();
+                Self::Status { from: first, proofs }
+            }
+            _ => return None,
+        })
+    }
+}
+
+pub(super) fn array<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
+    rest.split_off(..N)?.try_into().ok()
+}
+
+pub(super) fn slot(rest: &mut &[u8]) -> Option<Slot> {
+    array(rest).map(u64::from_le_bytes).map(Slot)
+}
+
+/// As many whole items as there are, unless that is more than `most`.
+fn list<'a, const N: usize>(rest: &mut &'a [u8], most: usize) -> Option<&'a [[u8; N]]> {
+    let items;
+    (items, *rest) = rest.as_chunks();
+    (items.len() <= most).then_some(items)
+}

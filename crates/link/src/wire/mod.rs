@@ -1,0 +1,16 @@
+//! The formats of what travels between validators, and nothing about what a node does with it.
+
+pub mod feedback;
+pub mod freshness;
+pub mod greeting;
+pub mod lease;
+pub mod message;
+pub mod nonce;
+pub mod packet;
+pub mod path_probe;
+pub mod peer_clocks;
+pub mod relay_map;
+pub mod shown;
+pub mod shred_bitmap;
+pub mod status;
+pub mod trust;

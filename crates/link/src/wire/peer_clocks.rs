@@ -1,0 +1,121 @@
+//! How this node's own nonces cross the wire (T4).
+//!
+//! The parts of the protocol make nonces from monotonic time, and time their round trips by them. A
+//! peer judges a nonce by its own clock, so it is converted as it leaves and returns: to the clock that
+//! the peer has told, or else to wall time. A message that draws a `Clock` is sent once more.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::env::Env;
+use crate::time::{Time, WallOffset, ms};
+use crate::wire::message::Message;
+use crate::wire::nonce::{Nonce, ProcessClock};
+use crate::wire::packet::Body;
+
+/// A `Clock` is taken for this long after the message that drew it, and for so many of the latest messages.
+const LONGEST_ROUND_TRIP: Duration = ms(5000);
+const MAX_UNANSWERED: usize = 8192;
+
+#[derive(Default)]
+pub struct PeerClocks {
+    /// At most one entry for each validator and guest.
+    clocks: FxHashMap<ValidatorIndex, ProcessClock>,
+    /// The messages that may yet draw a `Clock`, as they were made, by their nonces on the wire.
+    unanswered: BTreeMap<(ValidatorIndex, Nonce), Bytes>,
+    /// When each of those, and of some that have been answered, was sent; the oldest first.
+    sent: VecDeque<(Time, (ValidatorIndex, Nonce))>,
+}
+
+impl PeerClocks {
+    /// Converts the nonce of a probe, a request or a `Follow`. Any other body stays as it is.
+    #[inline]
+    pub(crate) fn leave(&mut self, env: &Env, to: ValidatorIndex, body: Body) -> Body {
+        let Body::Message(bytes) = &body else { return body };
+        let Some(own) = Message::asking_nonce(bytes) else { return body };
+        let nonce = self.convert(env, to, own);
+        self.unanswered.insert((to, nonce), bytes.clone());
+        self.sent.push_back((env.now, (to, nonce)));
+        self.sweep(env.now);
+        if nonce == own { body } else { Message::with_nonce(bytes, nonce) }
+    }
+
+    fn convert(&self, env: &Env, to: ValidatorIndex, own: Nonce) -> Nonce {
+        let wall_time = || Nonce::at(dithered(env.cluster.clock().wall).to_wall(own.time()));
+        self.clocks.get(&to).map_or_else(wall_time, |clock| clock.nonce(own.time()))
+    }
+
+    /// Puts the nonce that a reply repeats back into monotonic time. A reply to a request that was sent
+    /// before a step of either clock then matches no request, and counts as lost.
+    pub fn come_back(&mut self, env: &Env, from: ValidatorIndex, message: &mut Message) {
+        let (Message::Alive(nonce, ..)
+        | Message::Nothing(nonce)
+        | Message::Headers(nonce, ..)
+        | Message::Offer(nonce, _)
+        | Message::PathEcho(nonce, _)
+        | Message::Decided(nonce, _)
+        | Message::EpochPart(nonce, _)
+        | Message::Tip(nonce, ..)) = message
+        else {
+            return;
+        };
+        self.unanswered.remove(&(from, *nonce));
+        if nonce.is_wall_time() {
+            *nonce = Nonce::at(dithered(env.cluster.clock().wall).to_monotonic(nonce.time()));
+        } else if let Some(time) = self.clocks.get(&from).and_then(|clock| clock.time(*nonce)) {
+            *nonce = Nonce::at(time);
+        }
+    }
+
+    /// Takes a `Clock`, and returns the message to send again, ready for the wire; `None` if it answers nothing.
+    pub(crate) fn told(
+        &mut self,
+        env: &Env,
+        from: ValidatorIndex,
+        refused: Nonce,
+        reading: Nonce,
+    ) -> Option<Body> {
+        let bytes = self.unanswered.remove(&(from, refused))?;
+        let own = Message::asking_nonce(&bytes)?;
+        // Several messages may have been refused. Only the first answer sets the clock, since the replies to
+        // those that have been sent again depend on it.
+        if self.convert(env, from, own) == refused {
+            match reading.is_wall_time() {
+                true => self.clocks.remove(&from),
+                false => self.clocks.insert(from, ProcessClock::showing(env.now, reading)),
+            };
+        }
+        Some(Message::with_nonce(&bytes, self.convert(env, from, own)))
+    }
+
+    /// Goes back to wall times, after a step of the wall clock. Peers refuse those if it is far out.
+    pub fn forget_clocks(&mut self) {
+        self.clocks.clear();
+    }
+
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.clocks.remove(&peer);
+        self.unanswered.extract_if((peer, Nonce(0))..=(peer, Nonce(u64::MAX)), |_, _| true).count();
+    }
+
+    pub fn sweep(&mut self, now: Time) {
+        while let Some(&(at, message)) = self.sent.front()
+            && (now > at + LONGEST_ROUND_TRIP || self.sent.len() > MAX_UNANSWERED)
+        {
+            self.sent.pop_front();
+            self.unanswered.remove(&message);
+        }
+    }
+}
+
+/// Adds less than a millisecond to an offset. After a step back the same wall times come round
+/// again, and a node with a coarse clock and periodic timers would otherwise repeat its nonces
+/// exactly.
+fn dithered(wall: WallOffset) -> WallOffset {
+    const PRIME_NANOS: i64 = 999_983;
+    WallOffset(wall.0.saturating_add(wall.0.rem_euclid(PRIME_NANOS)))
+}
