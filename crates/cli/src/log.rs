@@ -40,7 +40,7 @@ impl Default for Log {
 impl Log {
     /// Makes this the process's log, runs `node`, and waits for its last lines to be written.
     pub fn around(&self, node: impl FnOnce() -> Outcome) -> Outcome {
-        let queue = self.install()?;
+        let queue = self.install();
         let outcome = node();
         if !queue.drain() && outcome.is_err() {
             // Printing the error would block for as long as standard error does.
@@ -49,10 +49,9 @@ impl Log {
         outcome
     }
 
-    fn install(&self) -> io::Result<LogQueue> {
-        let queue = LogQueue::start(io::stderr())?;
-        let writer = queue.clone();
-        let lines = tracing_subscriber::fmt::layer().with_writer(move || writer.clone());
+    fn install(&self) -> LogQueue {
+        let queue = LogQueue::start(io::stderr());
+        let lines = tracing_subscriber::fmt::layer().with_writer(queue.lines.clone());
         let lines = match self.format {
             Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
             Format::Json => lines.json().flatten_event(true).boxed(),
@@ -71,6 +70,6 @@ impl Log {
                 queue.drain();
             }));
         }
-        Ok(queue)
+        queue
     }
 }

@@ -4,12 +4,13 @@
 //! if its version is never finished. So the stream also follows the blocks that complete. It gives what
 //! it has not given of each, and ends with an error at the first that it cannot read.
 
-use std::collections::VecDeque;
+use std::num::NonZeroUsize;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Event, Time};
 use kestrel_shred::{BlockRef, Header, Set, SetId, Slot};
 use kestrel_store::BlockSets;
+use lru::LruCache;
 
 use crate::client::subscribers::Feed;
 use crate::disk::reads::Reads;
@@ -18,7 +19,7 @@ use crate::reply::Reply;
 
 /// How many returned pieces a stream remembers. It returns a piece only if it has returned the one
 /// before, so that a client never gets a version without its beginning.
-const REMEMBERED_PIECES: usize = 4096;
+const REMEMBERED_PIECES: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
 /// The bytes of one set of one version of a slot, as its leader signed them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,7 +51,7 @@ pub struct ByteStream {
     set_bytes: usize,
     /// The read that is under way, and the time of the event that it is for.
     reading: Option<(Time, Reply<Read>)>,
-    given: VecDeque<SetId>,
+    given: LruCache<SetId, ()>,
     left_out: Option<BlockRef>,
 }
 
@@ -85,7 +86,8 @@ impl Read {
 
 impl ByteStream {
     pub(crate) fn new(feed: Feed, reads: Reads, set_bytes: usize) -> Self {
-        Self { feed, reads, set_bytes, reading: None, given: VecDeque::new(), left_out: None }
+        let given = LruCache::sparse(REMEMBERED_PIECES);
+        Self { feed, reads, set_bytes, reading: None, given, left_out: None }
     }
 
     /// The next piece. It is either the first of a version, or follows a piece that was returned
@@ -166,10 +168,7 @@ impl ByteStream {
         let (Header { slot, number, previous, last, .. }, data) =
             (**set.header(), set.data().clone());
         let (set, offset) = (set.header().id(), u32::from(number) * self.set_bytes as u32);
-        if self.given.len() == REMEMBERED_PIECES {
-            self.given.pop_back();
-        }
-        self.given.push_front(set);
+        self.given.put(set, ());
         Piece { at, slot, number, set, previous, offset, last, data }
     }
 }

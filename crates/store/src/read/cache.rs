@@ -1,36 +1,45 @@
-//! A cache of what never changes, which forgets the oldest first.
+//! A cache of what never changes, which is bounded in bytes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::hash::Hash;
 
-/// Holds about `BYTES` at most.
+use lru::LruCache;
+
+/// Forgets first what was used longest ago.
 #[derive(Debug)]
-pub struct Cache<K, V, const BYTES: usize> {
-    values: BTreeMap<K, V>,
-    /// Each key and the size of its value, oldest first.
-    order: VecDeque<(K, usize)>,
+pub struct Cache<K: Hash + Eq, V> {
+    /// Each value, and its size.
+    values: LruCache<K, (V, usize)>,
     bytes: usize,
+    limit: usize,
 }
 
-impl<K, V, const BYTES: usize> Default for Cache<K, V, BYTES> {
-    fn default() -> Self {
-        Self { values: BTreeMap::new(), order: VecDeque::new(), bytes: 0 }
+impl<K: Hash + Eq, V: Clone> Cache<K, V> {
+    /// Holds `limit` bytes at most, or else only the latest value.
+    pub fn new(limit: usize) -> Self {
+        Self { values: LruCache::unbounded(), bytes: 0, limit }
     }
-}
 
-impl<K: Copy + Ord, V: Clone, const BYTES: usize> Cache<K, V, BYTES> {
-    pub fn get(&self, key: K) -> Option<V> {
-        self.values.get(&key).cloned()
+    pub fn get(&mut self, key: K) -> Option<V> {
+        self.values.get(&key).map(|(value, _)| value.clone())
+    }
+
+    /// Like [`Self::get`], but this does not count as a use.
+    pub fn peek(&self, key: K) -> Option<V> {
+        self.values.peek(&key).map(|(value, _)| value.clone())
     }
 
     pub fn insert(&mut self, key: K, value: V, bytes: usize) {
-        if self.values.insert(key, value).is_some() {
-            return;
-        }
+        self.bytes -= self.values.pop(&key).map_or(0, |(_, bytes)| bytes);
+        while self.bytes + bytes > self.limit && self.forget_oldest_if(|_| true) {}
         self.bytes += bytes;
-        while let Some((oldest, bytes)) = self.order.pop_front_if(|_| self.bytes > BYTES) {
-            self.values.remove(&oldest);
-            self.bytes -= bytes;
-        }
-        self.order.push_back((key, bytes));
+        self.values.put(key, (value, bytes));
+    }
+
+    /// Returns whether it has forgotten one.
+    pub fn forget_oldest_if(&mut self, is_unwanted: impl Fn(&V) -> bool) -> bool {
+        let oldest = self.values.peek_lru().filter(|(_, (value, _))| is_unwanted(value));
+        let Some((_, &(_, bytes))) = oldest else { return false };
+        self.bytes -= bytes;
+        self.values.pop_lru().is_some()
     }
 }

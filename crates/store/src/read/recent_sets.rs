@@ -3,10 +3,11 @@
 //! Writes bypass the page cache, and a client reads nearly every block as soon as it is complete.
 //! Without this cache, every block would be read back from the disk just after it was written.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use kestrel_shred::{Set, SetId};
+
+use crate::read::cache::Cache;
 
 /// How long a set stays in the cache. After that it is read from the disk, so that the cache cannot
 /// hide damage there.
@@ -14,27 +15,25 @@ const LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub struct RecentSets {
-    /// The most bytes of data to keep.
-    pub limit: usize,
-    bytes: usize,
-    /// The sets, oldest first, each with the time at which it expires.
-    sets: VecDeque<(Instant, Set)>,
+    /// The sets, each with the time at which it expires. `None` if the cache is off.
+    sets: Option<Cache<SetId, (Instant, Set)>>,
 }
 
 impl RecentSets {
+    /// Keeps about `limit` bytes of data, and nothing if that is 0.
+    pub fn new(limit: usize) -> Self {
+        Self { sets: (limit > 0).then(|| Cache::new(limit)) }
+    }
+
     pub fn keep(&mut self, now: Instant, set: &Set) {
-        self.bytes += set.data().len();
-        self.sets.push_back((now + LIFETIME, set.clone()));
-        while let Some((_, old)) =
-            self.sets.pop_front_if(|(stale_at, _)| *stale_at <= now || self.bytes >= self.limit)
-        {
-            self.bytes -= old.data().len();
-        }
+        let Some(sets) = &mut self.sets else { return };
+        while sets.forget_oldest_if(|(stale_at, _)| *stale_at <= now) {}
+        sets.insert(set.header().id(), (now + LIFETIME, set.clone()), set.data().len());
     }
 
     pub fn get(&self, now: Instant, id: SetId) -> Option<Set> {
-        let found = self.sets.iter().rfind(|(_, set)| set.header().id() == id);
-        found.filter(|(stale_at, _)| now < *stale_at).map(|(_, set)| set.clone())
+        let (stale_at, set) = self.sets.as_ref()?.peek(id)?;
+        (now < stale_at).then_some(set)
     }
 }
 
@@ -51,8 +50,7 @@ mod tests {
             let rule = CodingRule::default();
             Shredder::new(cluster, key.clone(), rule, Slot(slot), None).next_set(&[0; 100]).set()
         });
-        let (now, mut recent_sets) =
-            (Instant::now(), RecentSets { limit: 250, ..RecentSets::default() });
+        let (now, mut recent_sets) = (Instant::now(), RecentSets::new(250));
         sets.iter().for_each(|set| recent_sets.keep(now, set));
         let held = |at| sets.each_ref().map(|set| recent_sets.get(at, set.header().id()).is_some());
         assert_eq!(held(now), [false, true, true]);

@@ -19,8 +19,8 @@ use crate::state::State;
 /// The most reports of each kind of damage that wait to be taken. Later reads find the rest again.
 const MAX_DAMAGED: usize = 4096;
 
-type Manifests = Cache<(Position, BlockRef), Arc<Manifest>, { 2 << 20 }>;
-type RunPages = Cache<(u64, u32), Arc<[Entry]>, { 1 << 20 }>;
+type Manifests = Cache<(Position, BlockRef), Arc<Manifest>>;
+type RunPages = Cache<(u64, u32), Arc<[Entry]>>;
 
 #[derive(Debug)]
 pub struct Shared {
@@ -62,8 +62,8 @@ impl Shared {
             head: head.into(),
             loose: Mutex::default(),
             recent_sets: Mutex::default(),
-            manifests: Mutex::default(),
-            run_pages: Mutex::default(),
+            manifests: Cache::new(2 << 20).into(),
+            run_pages: Cache::new(1 << 20).into(),
             archive: OnceLock::new(),
             punched: Mutex::default(),
             damaged: Reports(Mutex::default()),

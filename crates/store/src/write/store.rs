@@ -13,6 +13,7 @@ use crate::format::head::Head;
 use crate::format::record::Record;
 use crate::io::disk::{Access, Disk, OsDisk};
 use crate::read::reader::Reader;
+use crate::read::recent_sets::RecentSets;
 use crate::read::replay::Replayed;
 use crate::write::commit::Log;
 use crate::write::keeper::Keeper;
@@ -109,7 +110,7 @@ impl Store {
 
     /// Sets the size of the cache that serves the sets written in the last second. The default is 0.
     pub fn set_cache_bytes(&mut self, bytes: usize) {
-        self.reader.shared.recent_sets.lock().limit = bytes;
+        *self.reader.shared.recent_sets.lock() = RecentSets::new(bytes);
     }
 
     /// Sets the size at which a segment is sealed. The default is 64 MiB.

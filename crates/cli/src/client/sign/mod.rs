@@ -53,7 +53,7 @@ struct Life {
 
 impl Life {
     fn log(&mut self, line: String) {
-        let _ = self.log.write_all((line + "\n").as_bytes());
+        let _ = self.log.lines.write_all((line + "\n").as_bytes());
     }
 }
 
@@ -62,7 +62,7 @@ pub async fn run(args: Args) -> Outcome {
     let record = args.record.clone().unwrap_or(default_record(&args.key_file));
     let records = Records::open(&args.key_file, key.public(), &record, args.cluster)?;
     let mut guard = Guard::new(records, args.cluster, key.public());
-    let (started, log) = (SystemTime::now(), LogQueue::start(io::stderr())?);
+    let (started, log) = (SystemTime::now(), LogQueue::start(io::stderr()));
     let mut life = Life { started, has_connected: false, complaint: String::new(), log };
     loop {
         let Err(error) = serve(&args, &key, &mut guard, &mut life).await;
