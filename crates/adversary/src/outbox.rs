@@ -39,6 +39,14 @@ impl Datagram {
         }
     }
 
+    /// What it carries, if it is a packet.
+    pub fn body(&self) -> Option<&Body> {
+        match self {
+            Self::Packet(packet) => Some(&packet.body),
+            Self::Raw(_) => None,
+        }
+    }
+
     /// The UDP payload.
     pub fn to_bytes(&self) -> Vec<u8> {
         match self {

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use kestrel_scenario::record::{Mode, RecordEvent};
 use kestrel_scenario::script::Script;
-use kestrel_scenario::time::{self, SECOND};
-use kestrel_shred::BlockRef;
+use kestrel_scenario::time::{self, NEVER, SECOND};
+use kestrel_shred::{BlockRef, Lane, PerLane};
 
 use crate::findings::Findings;
 use crate::history::{History, Run};
@@ -52,14 +52,18 @@ fn check_readiness_against_named_roots(
     history: &History,
     findings: &mut Findings,
 ) {
-    let (mut named, mut is_ready) = (BTreeSet::new(), false);
+    let as_of =
+        |at| PerLane::new(script.lanes(), |lane| BTreeSet::from_iter(script.root_at(at, lane)));
+    let (mut named, mut is_ready) = (as_of(-NEVER), false);
     for &(at, event) in &history.entries {
         match *event {
-            RecordEvent::Up => named = script.root_at(at).into_iter().collect(),
-            RecordEvent::SetRoot { root } => _ = named.insert(root),
-            RecordEvent::RootRefused { root } => _ = named.remove(&root),
+            RecordEvent::Up => named = as_of(at),
+            RecordEvent::SetRoot { root } => _ = named[root.slot].insert(root),
+            RecordEvent::RootRefused { root } => _ = named[root.slot].remove(&root),
             RecordEvent::Status { ready, .. } => is_ready = ready,
-            RecordEvent::Lacks { block, .. } if is_ready && Some(&block) <= named.last() => {
+            RecordEvent::Lacks { block, .. }
+                if is_ready && Some(&block) <= named[block.slot].last() =>
+            {
                 let why = format!(
                     "said at {:.0} ms that it was ready, but lacked this block, which its client \
                      had told it was rooted",
@@ -101,8 +105,8 @@ fn check_currency_against_the_cluster(
 ) {
     let slot_of = |block: Option<BlockRef>| block.map(|block| block.slot);
     for &(at, event) in &history.entries {
-        let RecordEvent::Status { current: true, tip, .. } = *event else { continue };
-        let Some(root) = script.root_at(at - script.max_root_age()) else { continue };
+        let RecordEvent::Status { current: true, lane, tip, .. } = *event else { continue };
+        let Some(root) = script.root_at(at - script.max_root_age(), lane) else { continue };
         // Consensus cannot name a root to a node that lacks the root's epoch.
         if slot_of(tip) < Some(root.slot) && history.knows_epoch_of(script, root.slot, at) {
             let why = format!(
@@ -127,7 +131,7 @@ fn check_that_a_recent_root_makes_current(
     let mut recent = None;
     for &(at, event) in &history.entries {
         match *event {
-            RecordEvent::Rooted { root } => recent = Some(root.slot),
+            RecordEvent::Rooted { root } => recent = recent.max(Some(root.slot)),
             RecordEvent::Status { ready: true, current: false, .. }
                 if recent.is_some_and(|slot| at < script.span_of(slot).from + lasts) =>
             {
@@ -144,11 +148,13 @@ fn check_that_a_recent_root_makes_current(
 
 fn check_readiness_at_the_end(run: &Run, findings: &mut Findings) {
     for node in run.script.must_end_ready() {
-        match last_status(&run.nodes[node]) {
+        let last = |lane| last_status(&run.nodes[node], lane);
+        let is_behind = |lane| last(lane).is_some_and(|it| it.1 < run.script.root_at(NEVER, lane));
+        match last(Lane(0)) {
             Some((true, _)) => {}
             // This node is right not to be ready, and the durability check reports that it has not
             // caught up.
-            Some((false, tip)) if tip < run.script.chain.last().copied() => {}
+            Some((false, _)) if run.script.lanes().iter().any(is_behind) => {}
             Some((false, _)) => {
                 let why = "was not ready at the end, though it had caught up";
                 findings.add(Answers, node, None, why);
@@ -158,10 +164,10 @@ fn check_readiness_at_the_end(run: &Run, findings: &mut Findings) {
     }
 }
 
-/// Whether the node last said that it was ready, and its tip then.
-fn last_status(history: &History) -> Option<(bool, Option<BlockRef>)> {
+/// Whether the node last said that it was ready, and its tip of `lane` then.
+fn last_status(history: &History, lane: Lane) -> Option<(bool, Option<BlockRef>)> {
     history.entries.iter().rev().find_map(|(_, event)| match **event {
-        RecordEvent::Status { ready, tip, .. } => Some((ready, tip)),
+        RecordEvent::Status { ready, lane: asked, tip, .. } if asked == lane => Some((ready, tip)),
         _ => None,
     })
 }

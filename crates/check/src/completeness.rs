@@ -26,7 +26,8 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) {
                     findings.add(Note, node, *slot, format!("could not publish: {error}"));
                 }
                 RecordEvent::EpochRefused { first_slot, error } => {
-                    findings.add(Note, node, *first_slot, format!("refused the epoch: {error}"));
+                    let place = run.script.lanes().first_place(*first_slot);
+                    findings.add(Note, node, place, format!("refused the epoch: {error}"));
                 }
                 RecordEvent::RootRefused { root } => {
                     findings.add(Note, node, root.slot, "refused the root")
@@ -126,7 +127,8 @@ fn had_no_audience(run: &Run, slot: &ScriptedSlot) -> bool {
     let knows_leader = |node: usize| {
         (script.epochs.iter())
             .filter(|epoch| epoch.members().any(|member| member == slot.leader))
-            .any(|epoch| run.nodes[node].knows_epoch_of(script, epoch.first_slot, sent))
+            .map(|epoch| script.lanes().first_place(epoch.first_slot))
+            .any(|place| run.nodes[node].knows_epoch_of(script, place, sent))
     };
     let members = script.epochs[script.epoch_number(slot.slot)].members();
     slot.equivocation().is_some() && !members.filter(|&node| node != slot.leader).any(knows_leader)

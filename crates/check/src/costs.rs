@@ -6,7 +6,7 @@ use kestrel_scenario::script::{Cheat, ScriptedSlot};
 use kestrel_scenario::time::{NEVER, SECOND, Span};
 
 use crate::history::Run;
-use crate::report::{Costs, MeanAndMax};
+use crate::report::{ControlRate, Costs, MeanAndMax};
 
 pub(crate) fn measure(run: &Run) -> Costs {
     let block_bytes = block_bytes(run);
@@ -14,38 +14,43 @@ pub(crate) fn measure(run: &Run) -> Costs {
     // A live node is one that no fault ever touched. If faults touched every node, every node
     // counts.
     let any_untouched = run.nodes.iter().any(|history| history.touches.is_empty());
-    let (mut all, mut live, mut live_count) = (Counters::default(), Counters::default(), 0.0);
-    let (mut most_sent, mut most_control) = (0, 0);
-    for history in &run.nodes {
-        all += history.counters;
-        if history.touches.is_empty() || !any_untouched {
-            live += history.counters;
-            live_count += 1.0;
-            most_control = most_control.max(history.counters.control_packets);
-        }
-        if !history.touched_by(Span::new(-NEVER, NEVER), FaultKind::is_dishonest) {
-            most_sent = most_sent.max(history.counters.bytes_sent);
-        }
-    }
+    let live_nodes = run.nodes.iter().filter(|it| it.touches.is_empty() || !any_untouched);
+    let live_nodes = Vec::from_iter(live_nodes.map(|history| &history.counters));
+    let (mut all, mut live) = (Counters::default(), Counters::default());
+    run.nodes.iter().for_each(|history| all += &history.counters);
+    live_nodes.iter().for_each(|counters| live += counters);
+    let live_count = live_nodes.len() as f64;
+    let always = Span::new(-NEVER, NEVER);
+    let honest = run.nodes.iter().filter(|it| !it.touched_by(always, FaultKind::is_dishonest));
+    let most_sent = honest.map(|history| history.counters.bytes_sent).fold(0, u64::max);
     let ratio = |part: u64, whole: f64| (whole > 0.0).then(|| part as f64 / whole);
     let real = run.record.mode == Mode::Cluster;
     let live_mb = live_count * block_bytes / 1e6;
-    let slots = run.script.slots_span();
-    let seconds = (slots.until - slots.from) as f64 / SECOND as f64;
     Costs {
         measured_loss: ratio(all.link_losses, all.link_packets as f64)
             .filter(|_| !run.script.scenario.network.external),
         wire_bytes_per_block_byte: ratio(live.bytes_addressed, live_count * block_bytes),
         dead_node_bytes_per_block_byte: ratio(all.bytes_to_dead, block_bytes_while_dead(run)),
         max_egress_per_block_byte: ratio(most_sent, block_bytes),
-        control_packets_per_second: MeanAndMax {
-            mean: live.control_packets as f64 / live_count / seconds,
-            max: most_control as f64 / seconds,
-        },
+        control_packets_per_second: control_rate(run, &live_nodes, &live),
         cpu_ms_per_node_per_mb: ratio(live.cpu_us, 1e3 * live_mb).filter(|_| real),
         max_rss_mb: real.then_some(all.max_rss_bytes as f64 / 1e6),
         uninjected_drops: real.then_some(all.uninjected_drops),
     }
+}
+
+/// The control packets a second of the `nodes`, whose counters add up to `sum`.
+fn control_rate(run: &Run, nodes: &[&Counters], sum: &Counters) -> ControlRate {
+    let slots = run.script.slots_span();
+    let seconds = (slots.until - slots.from) as f64 / SECOND as f64;
+    let rate = |count: &dyn Fn(&Counters) -> u64| MeanAndMax {
+        mean: count(sum) as f64 / nodes.len() as f64 / seconds,
+        max: nodes.iter().copied().map(count).fold(0, u64::max) as f64 / seconds,
+    };
+    let of_kind = |kind| rate(&|it| it.control_by_kind.get(kind).copied().unwrap_or(0));
+    let MeanAndMax { mean, max } = rate(&|it| it.control_packets);
+    let by_kind = sum.control_by_kind.keys().map(|kind| (kind.clone(), of_kind(kind))).collect();
+    ControlRate { mean, max, by_kind }
 }
 
 /// The bytes of block that the network had to carry. Every cost is divided by this.

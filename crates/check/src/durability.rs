@@ -8,13 +8,13 @@ use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{Micros, NEVER, Span};
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockRef, PerLane};
 
 use crate::findings::Findings;
 use crate::history::{History, Run};
 use crate::report::Concern::{self, Durability};
 
-/// Whether `block` can never be rooted once `root` is the root.
+/// Whether `block` can never be rooted once `root` is the root of its lane.
 pub(crate) fn has_lost(script: &Script, block: BlockRef, root: Option<BlockRef>) -> bool {
     let Some(root) = root else { return false };
     let mut ancestry = successors(Some(block), |block| script.slot(block.slot)?.parent);
@@ -97,16 +97,16 @@ fn lost_at_restart(
 pub(crate) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
     let mut count = 0;
     for (node, history) in run.histories() {
-        let (mut told, mut rooted) = (None, None);
+        let [mut told, mut rooted] = [(); 2].map(|()| PerLane::new(run.script.lanes(), |_| None));
         for &(at, event) in &history.entries {
             // A node that was crashed or paused may have moved its root without having had the
             // chance to report it.
             let stopped = || history.touched_by(Span::new(-NEVER, at), FaultKind::stops_node);
-            let root = || if stopped() { told } else { rooted };
+            let root = |it: BlockRef| if stopped() { told[it.slot] } else { rooted[it.slot] };
             match *event {
-                RecordEvent::SetRoot { root } => told = told.max(Some(root)),
+                RecordEvent::SetRoot { root } => told[root.slot] = told[root.slot].max(Some(root)),
                 RecordEvent::Pruned { block } if run.script.is_usurped(block) => {}
-                RecordEvent::Pruned { block } if !has_lost(run.script, block, root()) => {
+                RecordEvent::Pruned { block } if !has_lost(run.script, block, root(block)) => {
                     count += 1;
                     let why = match run.script.on_chain(block) {
                         true => "pruned a block of the rooted chain",
@@ -114,7 +114,9 @@ pub(crate) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
                     };
                     findings.add(Durability, node, block.slot, why);
                 }
-                RecordEvent::Rooted { root } if !run.script.on_chain(root) || Some(root) > told => {
+                RecordEvent::Rooted { root }
+                    if !run.script.on_chain(root) || Some(root) > told[root.slot] =>
+                {
                     findings.add(
                         Durability,
                         node,
@@ -122,7 +124,9 @@ pub(crate) fn unsafe_prunes(run: &Run, findings: &mut Findings) -> usize {
                         "rooted a block that consensus had not finalized",
                     );
                 }
-                RecordEvent::Rooted { root } => rooted = rooted.max(Some(root)),
+                RecordEvent::Rooted { root } => {
+                    rooted[root.slot] = rooted[root.slot].max(Some(root))
+                }
                 _ => {}
             }
         }
@@ -139,17 +143,18 @@ pub(crate) struct CatchUp {
     pub nodes_behind: usize,
     /// Those of them that lack a block which they had completed, on a disk that they kept.
     pub nodes_that_lost_blocks: usize,
-    /// Those of them that lost nothing, and hold the chain up to its first unsent block.
+    /// Those of them that lost nothing, and hold each lane's chain up to its first unsent block.
     pub nodes_stalled_by_leaders: usize,
 }
 
 pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
     let script = run.script;
-    let (mut outcome, mut first_unsent) = (CatchUp::default(), None);
+    let (mut outcome, mut first_unsent) =
+        (CatchUp::default(), PerLane::new(script.lanes(), |_| None));
     for slot in script.chain.iter().filter_map(|block| script.slot(block.slot)) {
         if !run.was_sent(slot) {
             outcome.unsent_blocks += 1;
-            first_unsent.get_or_insert(slot.slot);
+            first_unsent[slot.slot].get_or_insert(slot.slot);
             let why =
                 "consensus relied on this leader's block, but the leader never finished sending it";
             findings.add(Durability, slot.leader, slot.slot, why);
@@ -167,11 +172,13 @@ pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
         let lost_one = lacking
             .clone()
             .any(|&block| was_right.contains_key(&block) && completed_on_last_disk(history, block));
+        let is_stalled =
+            lacking.clone().all(|it| first_unsent[it.slot].is_some_and(|unsent| unsent <= it.slot));
         if let Some(first) = lacking.next() {
             outcome.nodes_behind += 1;
             if lost_one {
                 outcome.nodes_that_lost_blocks += 1;
-            } else if first_unsent.is_some_and(|unsent| unsent <= first.slot) {
+            } else if is_stalled {
                 outcome.nodes_stalled_by_leaders += 1;
             }
             let what = if was_right.contains_key(first) { "lacked" } else { "gave no answer for" };

@@ -3,32 +3,38 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{Lanes, Slot};
 
 use crate::report::{Concern, Finding, Promises};
 
 /// How many findings of each concern a report keeps. The rest are only counted.
 const KEPT_FINDINGS: usize = 100;
 
-#[derive(Default)]
 pub(crate) struct Findings {
+    lanes: Lanes,
     pub kept: Vec<Finding>,
     pub counts: BTreeMap<Concern, usize>,
 }
 
 impl Findings {
+    pub fn new(lanes: Lanes) -> Self {
+        Self { lanes, kept: Vec::new(), counts: BTreeMap::new() }
+    }
+
     pub fn add(
         &mut self,
         concern: Concern,
         node: impl Into<Option<usize>>,
-        slot: impl Into<Option<Slot>>,
+        place: impl Into<Option<Slot>>,
         why: impl Display,
     ) {
         let count = self.counts.entry(concern).or_default();
         *count += 1;
         if *count <= KEPT_FINDINGS {
-            let (node, slot, why) = (node.into(), slot.into(), why.to_string());
-            self.kept.push(Finding { concern, node, slot, why });
+            let (node, place, why) = (node.into(), place.into(), why.to_string());
+            let slot = place.map(|it| self.lanes.slot_of(it));
+            let lane = place.filter(|_| !self.lanes.is_one()).map(|it| self.lanes.lane_of(it));
+            self.kept.push(Finding { concern, node, slot, lane, why });
         }
     }
 

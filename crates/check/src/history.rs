@@ -6,13 +6,15 @@ use kestrel_scenario::record::{Counters, Record, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{RESTART_TIME, Script, ScriptedFault, ScriptedSlot};
 use kestrel_scenario::time::{Micros, NEVER, Span};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, PublicKey, Slot};
 
 /// A record that has been indexed by node and by slot.
 pub(crate) struct Run<'a> {
     pub record: &'a Record,
     pub script: &'a Script,
     pub nodes: Vec<History<'a>>,
+    /// Each node's public key.
+    pub keys: Vec<PublicKey>,
 }
 
 /// All that happened to one node.
@@ -79,7 +81,8 @@ impl<'a> Run<'a> {
                 .collect();
             history.index(script);
         }
-        Self { record, script, nodes }
+        let keys = (0..nodes.len()).map(|node| script.test_key(node).public()).collect();
+        Self { record, script, nodes, keys }
     }
 
     /// Whether the leader of `slot` finished sending everything that the script had it send.
@@ -133,7 +136,7 @@ impl History<'_> {
                     self.slots.entry(block.slot).or_default().connections.push((at, block));
                     continue;
                 }
-                RecordEvent::Counters(counters) => {
+                RecordEvent::Counters(ref counters) => {
                     self.counters += counters;
                     continue;
                 }
@@ -167,7 +170,9 @@ impl History<'_> {
             let given =
                 script.epoch_to_give(node, fault.span.until).filter(|_| kind.disables_node());
             let first_slot = given.map(|epoch| script.epochs[epoch].first_slot);
-            match first_slot.filter(|&slot| !self.knows_epoch_of(script, slot, at)) {
+            let is_unknown =
+                |&slot: &Slot| !self.knows_epoch_of(script, script.lanes().first_place(slot), at);
+            match first_slot.filter(is_unknown) {
                 Some(first_slot) => self.first(at, &RecordEvent::EpochAdded { first_slot }),
                 None => Some(at),
             }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use kestrel_scenario::record::Record;
 use kestrel_scenario::script::ScriptedSlot;
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lane, Slot};
 use serde::Serialize;
 
 use crate::history::Run;
@@ -52,9 +52,9 @@ struct Node<'a> {
     stake_share: f64,
     city: &'a str,
     bytes_sent: u64,
-    /// Each fault's kind, and the first and last slot that it touches.
+    /// Each fault's kind, and the first and last cell that it touches.
     faults: Vec<(&'static str, usize, usize)>,
-    /// One cell for each slot.
+    /// One cell for each lane of each slot.
     cells: Vec<Cell>,
 }
 
@@ -80,6 +80,7 @@ enum Cell {
 #[derive(Serialize)]
 struct Block {
     slot: Slot,
+    lane: Lane,
     id: String,
     /// The index of the block's parent in the list of blocks.
     parent: Option<usize>,
@@ -125,9 +126,10 @@ fn curve(mut waits: Vec<Micros>) -> Vec<(f64, f64)> {
 fn nodes<'a>(run: &Run<'a>, measured: &[Measured]) -> Vec<Node<'a>> {
     let (script, world) = (run.script, &run.script.world);
     let total_stake = world.total_stake() as f64;
-    let column = |slot| script.scenario.height_of(slot) as usize;
+    let column = |place| script.index_of(place);
     let slot_of = |at: Micros| column(script.slot_at(at)).min(script.slots.len());
-    let slots = |span: Span| (slot_of(span.from), slot_of(span.until - 1));
+    let slots =
+        |span: Span| (slot_of(span.from), slot_of(span.until - 1) + script.lanes().count() - 1);
     let mut nodes: Vec<Node> = (world.nodes.iter().zip(&run.nodes))
         .map(|(node, history)| Node {
             stake_share: node.stake as f64 / total_stake,
@@ -175,7 +177,8 @@ fn blocks(run: &Run) -> Vec<Block> {
         for block in slot.versions.iter().map(|version| version.block) {
             places.insert(block, blocks.len());
             blocks.push(Block {
-                slot: slot.slot,
+                slot: run.script.lanes().slot_of(slot.slot),
+                lane: run.script.lane_of(slot.slot),
                 id: format!("{:.8}", block.id),
                 parent: slot.parent.and_then(|parent| places.get(&parent).copied()),
                 leader: slot.leader,

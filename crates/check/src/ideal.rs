@@ -107,9 +107,11 @@ impl Actor<'_> {
                     self.note(at, RecordEvent::EpochAdded { first_slot: epoch.first_slot });
                 }
             }
-            Cue::SetRoot(root) => {
-                self.note(at, RecordEvent::SetRoot { root });
-                self.note(at + MILLI, RecordEvent::Rooted { root });
+            Cue::SetRoot(as_of) => {
+                for root in self.script.cut_at(as_of).into_iter().flatten() {
+                    self.note(at, RecordEvent::SetRoot { root });
+                    self.note(at + MILLI, RecordEvent::Rooted { root });
+                }
             }
             Cue::Publish(slot) => {
                 let cheats = self.script.slot(slot).unwrap().cheat.is_some();
@@ -133,14 +135,10 @@ impl Actor<'_> {
         for &block in &self.script.chain {
             self.read(end, block, ReadReason::Final);
         }
-        self.note(
-            end,
-            RecordEvent::Status {
-                ready: true,
-                current: true,
-                tip: self.script.chain.last().copied(),
-            },
-        );
+        for lane in self.script.lanes().iter() {
+            let tip = self.script.root_at(end, lane);
+            self.note(end, RecordEvent::Status { ready: true, current: true, lane, tip });
+        }
         let verified = self.script.chain.len() as u64;
         self.note(end, RecordEvent::Signatures { verified, forged: Vec::new() });
         let bytes: u64 = self.script.slots.iter().map(|slot| slot.len as u64).sum();

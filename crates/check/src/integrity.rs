@@ -8,7 +8,7 @@ use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{Micros, NEVER, Span};
-use kestrel_shred::{BlockRef, PublicKey};
+use kestrel_shred::{BlockRef, PerLane, PublicKey};
 
 use crate::durability::has_lost;
 use crate::findings::Findings;
@@ -18,7 +18,7 @@ use crate::report::Concern;
 /// Returns the number of wrong blocks. A block counts once for each node at which it is wrong.
 pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
     let wrong_at = |(node, history)| {
-        check_node(run.script, node, history, findings)
+        check_node(run, node, history, findings)
             + check_signatures(run.script, node, history, findings)
     };
     run.histories().map(wrong_at).sum()
@@ -50,14 +50,15 @@ fn check_signatures(
     all_forged.len()
 }
 
-fn check_node(script: &Script, node: usize, history: &History, findings: &mut Findings) -> usize {
+fn check_node(run: &Run, node: usize, history: &History, findings: &mut Findings) -> usize {
+    let script = run.script;
     let mut unread: BTreeMap<BlockRef, Micros> = BTreeMap::new();
     let (mut right, mut wrong) = (BTreeSet::new(), BTreeSet::new());
-    let mut root = None;
+    let mut roots = PerLane::new(script.lanes(), |_| None);
     for &(at, event) in &history.entries {
         let (block, flaw) = match *event {
             RecordEvent::SetRoot { root: told } => {
-                root = root.max(Some(told));
+                roots[told.slot] = roots[told.slot].max(Some(told));
                 continue;
             }
             // The `usurpation` module judges blocks that a former leader signed.
@@ -73,7 +74,7 @@ fn check_node(script: &Script, node: usize, history: &History, findings: &mut Fi
                 (
                     block,
                     flaw_in_claim(script, block, parent, len)
-                        .or_else(|| flaw_in_signer(script, block, signer)),
+                        .or_else(|| flaw_in_signer(run, block, signer)),
                 )
             }
             RecordEvent::Read { block, hash: Some(hash), .. } => {
@@ -85,7 +86,7 @@ fn check_node(script: &Script, node: usize, history: &History, findings: &mut Fi
             RecordEvent::Read { block, hash: None, occasion: ReadReason::Completed } => {
                 let completed = unread.remove(&block).unwrap_or(at);
                 let gone = history.touched_by(Span::new(completed, at + 1), FaultKind::loses_data)
-                    || has_lost(script, block, root);
+                    || has_lost(script, block, roots[block.slot]);
                 (block, (!gone).then_some("reported the block complete, but does not have it"))
             }
             _ => continue,
@@ -103,7 +104,7 @@ fn check_node(script: &Script, node: usize, history: &History, findings: &mut Fi
     // pruned first.
     for (block, at) in unread {
         let stopped = history.touched_by(Span::new(at, NEVER), FaultKind::stops_node);
-        if !stopped && !has_lost(script, block, root) && !wrong.contains(&block) {
+        if !stopped && !has_lost(script, block, roots[block.slot]) && !wrong.contains(&block) {
             findings.add(Concern::Run, node, block.slot, "the completed block was never read back");
         }
     }
@@ -133,7 +134,7 @@ fn flaw_in_bytes(script: &Script, block: BlockRef, hash: Digest) -> Option<&'sta
     (!signed).then_some("returned bytes that the leader did not sign")
 }
 
-fn flaw_in_signer(script: &Script, block: BlockRef, signer: PublicKey) -> Option<&'static str> {
-    let leader = script.test_key(script.slot(block.slot)?.leader).public();
+fn flaw_in_signer(run: &Run, block: BlockRef, signer: PublicKey) -> Option<&'static str> {
+    let leader = run.keys[run.script.slot(block.slot)?.leader];
     (signer != leader).then_some("reported the block with a signer who did not sign it")
 }

@@ -10,6 +10,7 @@ mod costs;
 mod durability;
 mod equivocation;
 mod findings;
+mod groups;
 mod history;
 pub mod html;
 #[cfg(test)]
@@ -33,17 +34,19 @@ use crate::durability::CatchUp;
 use crate::findings::Findings;
 use crate::history::Run;
 use crate::pairs::percentiles;
-use crate::report::{Concern, Report, Verdict};
+use crate::report::{Concern, Group, Report, Verdict};
 
 /// Judges a run.
 pub fn check(record: &Record) -> Report {
     let run = Run::new(record);
-    let mut findings = Findings::default();
+    let mut findings = Findings::new(run.script.lanes());
     let blocks = pairs::measure(&run);
     let pairs = || blocks.iter().flat_map(|block| &block.pairs);
     let next_leaders = || blocks.iter().filter_map(|block| block.next_leader_pair(run.script));
     let within_1s = pairs().filter(|pair| pair.is_complete_within_1s()).count();
     let per_block: Vec<_> = blocks.iter().map(|block| block.report(&run)).collect();
+    let [per_lane, per_region] = [groups::per_lane, groups::per_region].map(|it| it(&run, &blocks));
+    let slowest = |groups: &[Group]| Group::worst(groups, |it| it.after_last_byte_ms).cloned();
 
     completeness::check(&run, &mut findings);
     let wrong_blocks =
@@ -63,7 +66,8 @@ pub fn check(record: &Record) -> Report {
         seed: run.script.scenario.seed,
         mode: record.mode,
         nodes: run.nodes.len(),
-        slots: run.script.slots.len(),
+        slots: run.script.scenario.slots as usize,
+        lanes: run.script.lanes().count(),
         blocks: blocks.len(),
         judged_blocks,
         pairs: pairs().count(),
@@ -97,6 +101,10 @@ pub fn check(record: &Record) -> Report {
         costs: costs::measure(&run),
         slowed_nodes: overload::slowed_nodes(&run),
         capacity_bytes_per_second: overload::capacity(&run),
+        worst_lane: slowest(&per_lane),
+        worst_region: slowest(&per_region),
+        per_lane,
+        per_region,
         per_block,
         promises: findings.promises(),
         verdicts: verdicts(&findings, judged_blocks, &catch_up),

@@ -5,6 +5,7 @@ use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, Script, ScriptedSlot};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
+use kestrel_shred::PerLane;
 
 use crate::durability::has_lost;
 use crate::history::{Completion, History, Run};
@@ -69,7 +70,7 @@ pub(crate) fn measure<'a>(run: &Run<'a>) -> Vec<Measured<'a>> {
 
 fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> {
     let (script, leader) = (run.script, &run.nodes[slot.leader]);
-    let span = script.span_of(slot.slot);
+    let (span, lane) = (script.span_of(slot.slot), script.lane_of(slot.slot));
     let last_shred = leader.in_slot(slot.slot).sent;
     let until = |wait| Span::new(span.from, last_shred.unwrap_or(span.until) + wait);
     if !leader.untouched(until(ON_TIME)) || !is_caught_up(run, leader, slot) {
@@ -78,7 +79,7 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
     let live = run.histories().filter(|(node, history)| {
         let deadline = history.timed_from(slot.slot, until(0).until) + ANSWER_TIME;
         // A node that opens the slot only after its block has lost to the root has no use for it.
-        let root = history.in_slot(slot.slot).opened.and_then(|at| script.root_at(at));
+        let root = history.in_slot(slot.slot).opened.and_then(|at| script.root_at(at, lane));
         let has_lost = root.is_some_and(|it| it.slot > slot.slot) && !script.on_chain(slot.block());
         *node != slot.leader && !has_lost && history.untouched(Span::new(span.from, deadline))
     });
@@ -151,8 +152,8 @@ fn is_caught_up(run: &Run, leader: &History, slot: &ScriptedSlot) -> bool {
     {
         return true;
     }
-    let root = run.script.root_at(start);
-    let mut rooted = run.script.chain.iter().take_while(|&&block| Some(block) <= root);
+    let roots = PerLane::new(run.script.lanes(), |lane| run.script.root_at(start, lane));
+    let mut rooted = run.script.chain.iter().filter(|&&block| Some(block) <= roots[block.slot]);
     let holds_root = rooted.all(|&block| leader.completion(block).is_some_and(|it| it.at <= start));
     leader.touches.iter().filter(|touch| touch.span.from < start).all(|touch| match touch.kind {
         FaultKind::Crash { .. } => touch.restarted.is_some_and(|restarted| {
@@ -197,7 +198,7 @@ fn is_within_bounds(run: &Run, span: Span) -> bool {
     };
     // The share of faulty nodes rises only when a fault or an epoch begins, so only those instants
     // need checking.
-    let epochs = run.script.epochs.iter().map(|epoch| run.script.span_of(epoch.first_slot).from);
+    let epochs = run.script.epochs.iter().map(|epoch| run.script.start_of(epoch));
     let beginnings = run.script.faults.iter().map(|fault| fault.reach().from).chain(epochs);
     let mut instants = beginnings.filter(|&at| span.contains(at)).chain([span.from]);
     run.script.worst_loss(span) <= MOST_LOSS + 1e-9
@@ -209,9 +210,9 @@ impl Measured<'_> {
         self.pairs.iter().filter(|pair| !pair.on_time())
     }
 
-    /// The pair of the next slot's leader, if that is another node and is live.
+    /// The pair of the lane's next leader, if that is another node and is live.
     pub fn next_leader_pair(&self, script: &Script) -> Option<&Pair> {
-        let next = script.slots.get(script.scenario.height_of(self.slot.slot) as usize + 1)?;
+        let next = script.slot(script.scenario.slot_after(self.slot.slot))?;
         self.pairs.iter().find(|pair| pair.node == next.leader)
     }
 
@@ -228,7 +229,8 @@ impl Measured<'_> {
         let pairs = self.pairs.len();
         let waits = percentiles(self.pairs.iter().map(|pair| pair.after_last_byte));
         BlockReport {
-            slot: self.slot.slot,
+            slot: run.script.lanes().slot_of(self.slot.slot),
+            lane: run.script.lane_of(self.slot.slot),
             height: run.script.scenario.height_of(self.slot.slot),
             leader: self.slot.leader,
             size: self.slot.len,

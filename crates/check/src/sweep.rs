@@ -42,6 +42,12 @@ pub struct Row {
     pub p99_over_floor: Option<f64>,
     /// The mean of the 99th percentile of each run's slowest block.
     pub mean_worst_block_p99_ms: Option<f64>,
+    /// The same for each run's slowest lane.
+    pub mean_worst_lane_p99_ms: Option<f64>,
+    /// The same for each run's slowest region.
+    pub mean_worst_region_p99_ms: Option<f64>,
+    /// The mean of the control packets that a live node sent in a second.
+    pub control_packets_per_second: Option<f64>,
     /// The mean of the bytes sent to a live node for each byte of block.
     pub wire_bytes_per_block_byte: Option<f64>,
     /// The share of all pairs that the first wave alone did not complete.
@@ -77,6 +83,13 @@ impl Row {
             p99_over_direct: ratio(mean_p99_ms, mean(&|run| run.direct_ms.p99)),
             p99_over_floor: ratio(mean_p99_ms, mean(&|run| run.floor_ms.p99)),
             mean_worst_block_p99_ms: mean(&worst_block),
+            mean_worst_lane_p99_ms: mean(&|run| run.worst_lane.as_ref()?.after_last_byte_ms.p99),
+            mean_worst_region_p99_ms: mean(&|run| {
+                run.worst_region.as_ref()?.after_last_byte_ms.p99
+            }),
+            control_packets_per_second: mean(&|run| {
+                Some(run.costs.control_packets_per_second.mean)
+            }),
             wire_bytes_per_block_byte: mean(&|run| run.costs.wire_bytes_per_block_byte),
             later_wave_share: ratio(
                 Some(total(|run| run.later_wave_pairs) as f64),
@@ -93,7 +106,7 @@ impl Row {
     }
 
     /// The row's cells, each with the heading of its column.
-    fn cells(&self) -> [(&'static str, String); 13] {
+    fn cells(&self) -> [(&'static str, String); 16] {
         let show = |figure: Option<f64>, decimals: usize| {
             figure.map_or("-".into(), |value| format!("{value:.decimals$}"))
         };
@@ -108,7 +121,10 @@ impl Row {
             ("/direct", show(self.p99_over_direct, 2)),
             ("/floor", show(self.p99_over_floor, 2)),
             ("worst block", show(self.mean_worst_block_p99_ms, 0)),
+            ("worst lane", show(self.mean_worst_lane_p99_ms, 0)),
+            ("worst region", show(self.mean_worst_region_p99_ms, 0)),
             ("wire", show(self.wire_bytes_per_block_byte, 2)),
+            ("control", show(self.control_packets_per_second, 0)),
             ("later %", show(self.later_wave_share.map(|share| share * 100.0), 1)),
             ("repaired", self.repaired.to_string()),
         ]
@@ -120,7 +136,9 @@ impl Row {
         let late = Vec::from_iter(blocks_from(run, self.from_slot).filter(|it| it.is_late()));
         if !late.is_empty() {
             write!(f, "\n{name}, seed {seed}: late in slots")?;
-            late.iter().take(LISTED_SLOTS).try_for_each(|it| write!(f, " {}", it.slot))?;
+        }
+        for BlockReport { slot, lane, .. } in late.iter().take(LISTED_SLOTS) {
+            if run.lanes > 1 { write!(f, " {slot}.{lane}") } else { write!(f, " {slot}") }?;
         }
         if late.len() > LISTED_SLOTS {
             write!(f, " and {} more", late.len() - LISTED_SLOTS)?;

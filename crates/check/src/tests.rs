@@ -3,7 +3,7 @@
 use kestrel_scenario::digest::Digest;
 use kestrel_scenario::record::{Entry, Mode, ReadReason, RecordEvent, Recorder};
 use kestrel_scenario::time::{MILLI, Micros, SECOND};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lane, Slot};
 
 use super::ideal::{self, SENDING};
 use super::*;
@@ -652,7 +652,11 @@ mod answers {
             (5 * SECOND, true, Some(root), false),
         ] {
             let mut record = bystander_suffers("kind = 'cut', until_slot = 25");
-            add(&mut record, rooted_at + after, RecordEvent::Status { ready: false, current, tip });
+            add(
+                &mut record,
+                rooted_at + after,
+                RecordEvent::Status { ready: false, current, lane: Lane(0), tip },
+            );
             expect(&record, &[Concern::Answers][..usize::from(wrong)]);
         }
     }
@@ -665,7 +669,11 @@ mod answers {
             {
                 let mut record = ideal::record(&format!("{QUIET}{schedule}"));
                 let (at, block) = (record.script.roots[3].0, block(&record, lacked));
-                add(&mut record, at, RecordEvent::Status { ready, current: ready, tip: None });
+                add(
+                    &mut record,
+                    at,
+                    RecordEvent::Status { ready, current: ready, lane: Lane(0), tip: None },
+                );
                 add(&mut record, at, RecordEvent::Lacks { block, denied: false });
                 expect(&record, &[Concern::Answers][..usize::from(wrong)]);
             }
@@ -677,7 +685,11 @@ mod answers {
         for current in [true, false] {
             let mut record = quiet();
             let (at, root) = record.script.roots[3];
-            add(&mut record, at, RecordEvent::Status { ready: true, current, tip: Some(root) });
+            add(
+                &mut record,
+                at,
+                RecordEvent::Status { ready: true, current, lane: Lane(0), tip: Some(root) },
+            );
             expect(&record, &[Concern::Answers][..usize::from(!current)]);
         }
     }
@@ -697,7 +709,7 @@ mod answers {
             expect(&record, &[]);
             let tip = record.script.chain.last().copied();
             entry(&mut record, is_status).event =
-                RecordEvent::Status { ready: false, current: false, tip };
+                RecordEvent::Status { ready: false, current: false, lane: Lane(0), tip };
             expect(&record, &[Concern::Answers]);
         }
     }
@@ -775,7 +787,7 @@ mod epochs {
                 later_wave: false,
             },
             RecordEvent::Read { block, hash, occasion: ReadReason::Usurped },
-            RecordEvent::Status { ready: false, current: false, tip: Some(block) },
+            RecordEvent::Status { ready: false, current: false, lane: Lane(0), tip: Some(block) },
         ] {
             for at in [BEFORE_THE_EPOCH_CAME, AFTER_THE_EPOCH_CAME] {
                 let mut record = record.clone();

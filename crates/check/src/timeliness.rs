@@ -80,11 +80,12 @@ fn owes_late_answer(run: &Run, node: usize, slot: Slot, waiting: Span) -> bool {
     let history = &run.nodes[node];
     let step = history.touches.iter().find(|it| it.kind.steps_clock() && it.span.overlaps(waiting));
     let since = step.map_or(waiting.from, |step| step.span.from.min(waiting.from));
-    run.script.must_catch_up(node)
-        && !history.touched_by(Span::new(since, NEVER), FaultKind::is_crash)
+    let last_root = || run.script.root_at(NEVER, run.script.lane_of(slot));
+    !history.touched_by(Span::new(since, NEVER), FaultKind::is_crash)
+        && run.script.must_catch_up(node)
         // A report that a fast clock made before the slot began is not timely, but it is an answer.
         && history.first(-NEVER, &RecordEvent::Missing { slot }).is_none()
-        && (step.is_none() || run.script.chain.last().is_some_and(|root| slot <= root.slot))
+        && (step.is_none() || last_root().is_some_and(|root| slot <= root.slot))
 }
 
 /// By how much the clock that the node goes by may be slow while it is `waiting`. After a slow clock has been
@@ -119,7 +120,8 @@ fn clock_lag(run: &Run, node: usize, waiting: Span) -> Micros {
 fn due_at(run: &Run, node: usize, slot: Slot, mut waiting: Span) -> Micros {
     let (history, deadline) = (&run.nodes[node], waiting.until);
     let passed_at = || {
-        let passes = |event| matches!(event, &RecordEvent::Rooted { root } if root.slot > slot);
+        let is_later = |it: Slot| it > slot && run.script.lane_of(it) == run.script.lane_of(slot);
+        let passes = |event| matches!(event, &RecordEvent::Rooted { root } if is_later(root.slot));
         history.entries.iter().find(|it| passes(it.1)).map_or(NEVER, |it| it.0)
     };
     let steps = history.touches.iter().map(|touch| match touch.kind {

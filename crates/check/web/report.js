@@ -14,6 +14,10 @@ const ms = (wait) => (wait === null ? "never" : `${Math.round(wait)} ms`);
 // Rounds down, so that only a share of exactly 1 reads as 100%.
 const percent = (share) => `${Math.floor(share * 1e4 + 1e-9) / 100}%`;
 const lines = (...texts) => texts.filter(Boolean).map(echarts.format.encodeHTML).join("<br>");
+// The charts have a column for each lane of each slot.
+const columnName = (column) =>
+  (report.lanes > 1 ? `${Math.floor(column / report.lanes)}.${column % report.lanes}` : `${column}`);
+const COLUMNS = report.lanes > 1 ? "slot.lane" : "slot";
 const axis = (name, nameGap, more) => ({ name, nameGap, nameLocation: "middle", ...more });
 
 function add(parent, tag, text, className = "") {
@@ -42,7 +46,7 @@ function drawSummary() {
   byId("outcome").className = data.passed ? "held" : "broken";
   byId("about").textContent =
     `${count(report.nodes)} ${report.mode === "sim" ? "simulated nodes" : "node processes"}, ` +
-    `${count(report.slots)} slots, seed ${report.seed}. ` +
+    `${count(report.slots)} slots${report.lanes > 1 ? ` of ${report.lanes} lanes` : ""}, seed ${report.seed}. ` +
     `Measured: ${count(report.blocks)} blocks, ${count(report.pairs)} pairs (a pair is one block at one live node). ` +
     `${count(report.judged_blocks)} of the blocks were within the bounds of the timeliness promise.`;
   byId("scenario").textContent = data.scenario;
@@ -65,6 +69,11 @@ function drawSummary() {
   const ratio = (value) => (value === null ? "unknown" : `${value.toFixed(2)}×`);
   if (report.pairs > 0) {
     tile("figures", "Wait, p99", ms(waits.p99), `one direct packet takes ${ms(limit.p99)}`);
+    for (const kind of ["lane", "region"].filter((kind) => report[`per_${kind}`].length > 1)) {
+      const { name, after_last_byte_ms, direct_ms } = report[`worst_${kind}`];
+      tile("figures", `Worst ${kind}, p99`, ms(after_last_byte_ms.p99),
+        `${kind} ${name}, where one direct packet takes ${ms(direct_ms.p99)}`);
+    }
     tile("figures", "Wait, median", ms(waits.p50), `one direct packet takes ${ms(limit.p50)}`);
     tile("figures", "Until connected, p99", ms(report.connected_ms.p99), `median: ${ms(report.connected_ms.p50)}`);
     tile("figures", "Two thirds of stake", ms(quorum.p50), `slowest block: ${ms(quorum.max)}`);
@@ -80,8 +89,9 @@ function drawSummary() {
   }
 
   byId("findings").hidden = report.findings.length === 0;
-  for (const { concern, node, slot, why } of report.findings) {
-    const where = [concern, node !== null && `node ${node}`, slot !== null && `slot ${slot}`];
+  for (const { concern, node, slot, lane, why } of report.findings) {
+    const where = [concern, node !== null && `node ${node}`, slot !== null && `slot ${slot}`,
+      lane !== undefined && `lane ${lane}`];
     add(byId("findings").querySelector("ul"), "li", `${where.filter(Boolean).join(", ")}: ${why}`);
   }
 }
@@ -118,10 +128,10 @@ function drawEgress() {
   });
 }
 
-// The report's entry for each slot. A slot in which nothing was measured has none.
+// The report's entry for each column. One in which nothing was measured has none.
 function blockBySlot() {
-  const bySlot = Array.from({ length: report.slots });
-  for (const block of report.per_block) bySlot[block.height] = block;
+  const bySlot = Array.from({ length: report.slots * report.lanes });
+  for (const block of report.per_block) bySlot[block.height * report.lanes + block.lane] = block;
   return bySlot;
 }
 
@@ -133,12 +143,12 @@ function drawRates() {
     legend: { top: 0 },
     tooltip: { trigger: "axis", formatter: ([{ dataIndex: slot }]) => {
       const block = bySlot[slot];
-      if (!block) return lines(`slot ${slot}: not measured`);
-      return lines(`slot ${slot}, led by node ${block.leader}`,
+      if (!block) return lines(`slot ${columnName(slot)}: not measured`);
+      return lines(`slot ${columnName(slot)}, led by node ${block.leader}`,
         block.rate && `${block.shreds_per_set} shreds of each set: ${digits(block.rate)}×`,
         `${count(block.later_wave_pairs)} of ${count(block.pairs)} nodes needed a later wave`);
     } },
-    xAxis: axis("slot", 28, { type: "category", data: [...bySlot.keys()] }),
+    xAxis: axis(COLUMNS, 28, { type: "category", data: [...bySlot.keys()].map(columnName) }),
     yAxis: [
       axis("shreds per data shred", 40, { min: 1 }),
       axis("share of nodes", 44, { min: 0, max: 1, splitLine: { show: false }, axisLabel: { formatter: percent } }),
@@ -157,8 +167,8 @@ function drawZones() {
   const shades = [BLUE, "#7fb0de", "#4a88c7", "#b5d2ee"];
   chart("zones", {
     tooltip: { trigger: "axis", formatter: ([{ dataIndex: slot }]) =>
-      lines(`slot ${slot}`, sizes[slot].length ? `zones of ${sizes[slot].join(", ")}` : "not measured") },
-    xAxis: axis("slot", 28, { type: "category", data: [...sizes.keys()] }),
+      lines(`slot ${columnName(slot)}`, sizes[slot].length ? `zones of ${sizes[slot].join(", ")}` : "not measured") },
+    xAxis: axis(COLUMNS, 28, { type: "category", data: [...sizes.keys()].map(columnName) }),
     yAxis: axis("nodes", 44, { minInterval: 1 }),
     series: Array.from({ length: most }, (_, place) => ({
       type: "bar", stack: "zones", color: shades[place % shades.length], progressive: 0,
@@ -251,7 +261,7 @@ function drawHeat() {
     grid: { left: 170, right: 24, top: 36, bottom: 44 },
     visualMap: { type: "piecewise", pieces: heatLegend(), dimension: 2, orient: "horizontal", top: 0, left: "center",
       itemWidth: 12, itemHeight: 12, textGap: 4, hoverLink: false },
-    xAxis: axis("slot", 28, { type: "category" }),
+    xAxis: axis(COLUMNS, 28, { type: "category" }),
     yAxis: { type: "category", inverse: true },
     series: [{ type: "heatmap", progressive: 0 }],
   }, Math.min(640, 140 + 10 * nodes.length));
@@ -265,9 +275,9 @@ function drawHeat() {
     heat.setOption({
       tooltip: { formatter: ({ value: [x, y] }) => {
         const { index, slot, says, wait } = worst[y][x], cells = rows[y].indices.length * columns[x].length;
-        return lines(cells > 1 && `the worst of ${cells}:`, describe(index), `slot ${slot}: ${says ?? ms(wait)}`);
+        return lines(cells > 1 && `the worst of ${cells}:`, describe(index), `slot ${columnName(slot)}: ${says ?? ms(wait)}`);
       } },
-      xAxis: { data: columns.map((column) => column[0]) },
+      xAxis: { data: columns.map((column) => columnName(column[0])) },
       yAxis: { data: rows.map((row) => row.label), axisLabel: { interval: labelled, width: 160, overflow: "truncate" } },
       series: [{ data: worst.flatMap((row, y) => row.map((cell, x) => [x, y, cell.rank])) }],
     });
@@ -285,33 +295,35 @@ function drawHeat() {
   show(allNodes, allSlots);
 }
 
-// The rooted chain takes lane 0. Each other branch takes the lowest lane that is free for its length.
-function lanes() {
+// The row of each block, and the first row of each lane. A lane's rooted chain takes its first row. Each
+// other branch takes the lowest of the lane's rows that is free for its length.
+function forkRows() {
   const branches = [], branchOf = [];
   blocks.forEach((block, index) => {
     if (block.fate === "rooted") return;
     let branch = branchOf[block.parent];
     if (!branch || branch.last !== block.parent) {
-      branch = { from: blocks[block.parent]?.slot ?? -1 };
+      branch = { lane: block.lane, from: blocks[block.parent]?.slot ?? -1 };
       branches.push(branch);
     }
     branchOf[index] = Object.assign(branch, { last: index, until: block.slot });
   });
-  const busyUntil = [Infinity];
+  const lanes = Array.from({ length: report.lanes }, () => [Infinity]);
   for (const branch of branches) {
-    const free = busyUntil.findIndex((until) => until <= branch.from);
-    branch.lane = free < 0 ? busyUntil.length : free;
-    busyUntil[branch.lane] = branch.until;
+    const busyUntil = lanes[branch.lane], free = busyUntil.findIndex((until) => until <= branch.from);
+    branch.row = free < 0 ? busyUntil.length : free;
+    busyUntil[branch.row] = branch.until;
   }
-  return blocks.map((_, index) => branchOf[index]?.lane ?? 0);
+  const firstRows = lanes.map((_, lane) => lanes.slice(0, lane).flat().length);
+  return { firstRows, rows: blocks.map(({ lane }, index) => firstRows[lane] + (branchOf[index]?.row ?? 0)) };
 }
 
 function drawForks() {
-  const lane = lanes(), depth = lane.reduce((a, b) => Math.max(a, b), 1);
-  const place = (index) => (index === null ? [-1, 0] : [blocks[index].slot, lane[index]]);
+  const { rows, firstRows } = forkRows(), depth = rows.reduce((a, b) => Math.max(a, b), 1);
+  const place = (index) => [blocks[index].slot, rows[index]];
   const fates = { rooted: BLUE, lost: AMBER, broken: RED, "not sent": GREY };
   const edge = (block, index) => {
-    const from = place(block.parent), to = place(index);
+    const from = block.parent === null ? [-1, firstRows[block.lane]] : place(block.parent), to = place(index);
     return { coords: [from, [from[0] + 0.6, to[1]], to] };
   };
   const dots = ([fate, color]) => ({
@@ -328,8 +340,8 @@ function drawForks() {
     legend: { top: 0, data: Object.keys(fates) },
     dataZoom: long ? [{ startValue: -1, endValue: MOST_COLUMNS, filterMode: "none" }] : [],
     tooltip: { formatter: ({ value: [, , index] }) => {
-      const { slot, id, leader, len, fate, completed_by } = blocks[index];
-      return lines(`slot ${slot}, ${id}: ${fate}`, `${count(len)} bytes from node ${leader}`,
+      const { slot, lane, id, leader, len, fate, completed_by } = blocks[index];
+      return lines(`slot ${columnName(slot * report.lanes + lane)}, ${id}: ${fate}`, `${count(len)} bytes from node ${leader}`,
         `completed by ${count(completed_by)} nodes`);
     } },
     xAxis: axis("slot", 28, { min: -1, max: report.slots, minInterval: 1, splitLine: { show: false },

@@ -27,13 +27,16 @@ pub(crate) enum RecordItem {
     Equivocation(EquivocationProof),
 }
 
+/// The root of each lane.
+type Cut = Vec<Option<BlockRef>>;
+
 enum Call {
     /// Gives the node this one of the script's epochs, unless it has it by then.
     AddEpoch(usize),
     /// Opens the slots that are due, as far as the node has their epochs.
     OpenSlots,
     AllowSigningFrom(Slot),
-    SetRoot(BlockRef),
+    SetRoot(Cut),
     NothingIsFinal,
     Begin(Slot, Option<BlockRef>),
     Append(Slot, Bytes),
@@ -48,12 +51,12 @@ pub(crate) struct Client {
     /// The numbers of the latest epoch that this process has, and of the latest that it is to have.
     epoch_held: usize,
     epoch_due: usize,
-    /// The heights of the slots that are due to be opened, and that this process has not opened.
-    unopened: Range<u64>,
+    /// The indices in the script of the places that are due to be opened, and that this process has not opened.
+    unopened: Range<usize>,
     /// When the verdict on the slot that was opened last is due.
     verdicts_due: Micros,
     /// A root that is kept back until the node has the root's epoch.
-    waiting_root: Option<BlockRef>,
+    waiting_root: Option<Cut>,
     /// The usurped slots whose blocks or proofs this client has already found in the store.
     found_usurped: BTreeSet<Slot>,
     /// How many sets the node has written, and the slots of those whose signatures were forged.
@@ -89,13 +92,10 @@ impl Client {
         self.note(now, RecordEvent::Up);
         (self.epoch_held, self.epoch_due) = (epoch_held, epoch_held);
         self.unopened = 0..0;
-        if self.shared.script.root_at(now).is_none() {
+        if self.shared.script.cut_at(now).iter().all(Option::is_none) {
             self.schedule(now, Call::NothingIsFinal);
         }
-        let script = &self.shared.script;
-        // An earlier process can have been asked to sign only the slots that have truly begun.
-        let lowest = if now < 0 { Slot(0) } else { script.slot_at(now).next() };
-        self.schedule(now, Call::AllowSigningFrom(lowest));
+        self.schedule(now, Call::AllowSigningFrom(self.shared.script.signing_floor(now)));
         for epoch in 1..=epoch_held {
             self.note(
                 now,
@@ -120,7 +120,8 @@ impl Client {
     }
 
     fn epoch_added(&mut self, at: Micros, first_slot: Slot) {
-        let epoch = self.shared.script.epoch_number(first_slot);
+        let script = &self.shared.script;
+        let epoch = script.epoch_number(script.lanes().first_place(first_slot));
         if epoch > self.epoch_held {
             self.note(at, RecordEvent::EpochAdded { first_slot });
             self.epoch_held = epoch;
@@ -136,17 +137,17 @@ impl Client {
 
     /// Opens every slot up to `last`. A new process is told the leaders of all the earlier slots.
     pub fn open_slots(&mut self, now: Micros, last: Slot) {
-        let height = self.shared.script.scenario.height_of(last);
-        self.unopened.end = self.unopened.end.max(height + 1);
+        let script = &self.shared.script;
+        self.unopened.end = self.unopened.end.max(script.index_of(last) + script.lanes().count());
         self.schedule(now, Call::OpenSlots);
     }
 
     fn open_due_slots(&mut self, now: Micros, clock: Time, protocol: &mut Protocol) {
         let script = self.shared.script.clone();
-        let slot_of = |height| script.scenario.slot_of(height);
-        while script.epoch_number(slot_of(self.unopened.start)) <= self.epoch_held
-            && let Some(slot) = self.unopened.next().map(slot_of)
+        while let Some(&ScriptedSlot { slot, .. }) = script.slots[self.unopened.clone()].first()
+            && script.epoch_number(slot) <= self.epoch_held
         {
+            self.unopened.start += 1;
             let leader = self.shared.cluster.leader(slot);
             let opened = protocol.open_slot(clock, slot, *self.shared.cluster.key(leader));
             opened.expect("the slot's epoch is held, and has this leader");
@@ -161,8 +162,9 @@ impl Client {
         now >= self.verdicts_due
     }
 
-    pub fn set_root(&mut self, now: Micros, root: BlockRef) {
-        if self.shared.script.epoch_number(root.slot) > self.epoch_held {
+    pub fn set_root(&mut self, now: Micros, root: Cut) {
+        let script = &self.shared.script;
+        if root.iter().flatten().any(|tip| script.epoch_number(tip.slot) > self.epoch_held) {
             self.waiting_root = Some(root);
             return;
         }
@@ -217,11 +219,8 @@ impl Client {
                     protocol.allow_signing_from(lowest);
                     continue;
                 }
-                Call::SetRoot(root) => {
-                    self.note(now, RecordEvent::SetRoot { root });
-                    if protocol.set_root(clock, root).is_err() {
-                        self.note(now, RecordEvent::RootRefused { root });
-                    }
+                Call::SetRoot(cut) => {
+                    self.name_root(now, clock, protocol, &cut);
                     continue;
                 }
                 Call::NothingIsFinal => {
@@ -246,6 +245,15 @@ impl Client {
         handed
     }
 
+    fn name_root(&mut self, now: Micros, clock: Time, protocol: &mut Protocol, cut: &Cut) {
+        for &root in cut.iter().flatten() {
+            self.note(now, RecordEvent::SetRoot { root });
+            if protocol.set_root(clock, root).is_err() {
+                self.note(now, RecordEvent::RootRefused { root });
+            }
+        }
+    }
+
     fn give_epoch(&mut self, now: Micros, clock: Time, protocol: &mut Protocol, epoch: usize) {
         let spec = self.shared.script.offline_epoch(epoch);
         let first_slot = spec.first_slot;
@@ -260,7 +268,7 @@ impl Client {
     /// blocks, which it should never have taken.
     pub fn probe(&mut self, now: Micros, clock: Time, protocol: &Protocol, store: &mut ModelStore) {
         let script = self.shared.script.clone();
-        probe::ask(&script, now, clock, protocol, store)
+        probe::ask(&self.shared, now, clock, protocol, store)
             .into_iter()
             .for_each(|event| self.note(now, event));
         for usurped in &script.usurped {

@@ -7,6 +7,7 @@ use kestrel_scenario::link::Network;
 use kestrel_scenario::scenario::ScenarioError;
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{self, MILLI, Micros, SECOND};
+use kestrel_shred::{BlockRef, PerLane};
 
 use crate::memo::Memo;
 
@@ -28,6 +29,8 @@ pub(crate) struct Shared {
     pub cluster: Arc<Cluster>,
     pub network: Arc<Network>,
     pub memo: Arc<Memo>,
+    /// The blocks that end up rooted, oldest first.
+    pub chains: PerLane<Vec<BlockRef>>,
     pub must_end_ready: Vec<usize>,
     pub start: Micros,
     pub earliest_end: Micros,
@@ -40,6 +43,7 @@ impl Shared {
         let skew_ms = if is_on_clock { script.scenario.network.clock_skew_ms } else { 0.0 };
         Ok(Self {
             first_cluster: Arc::new(script.offline_cluster_with_epochs(GENESIS_UNIX_MS, 1)?),
+            chains: PerLane::new(script.lanes(), |lane| script.chain_of(lane).collect()),
             must_end_ready: script.must_end_ready(),
             cluster: Arc::new(script.offline_cluster(GENESIS_UNIX_MS)?),
             network: Network::new(script.clone()),

@@ -152,7 +152,7 @@ impl Machine {
         match cue {
             Cue::AddEpochs(last) => self.peripherals.client.add_epochs(now, last),
             Cue::OpenSlots(last) => self.peripherals.client.open_slots(now, last),
-            Cue::SetRoot(root) => self.peripherals.client.set_root(now, root),
+            Cue::SetRoot(as_of) => self.peripherals.client.set_root(now, script.cut_at(as_of)),
             Cue::Publish(slot) => {
                 if let Some(scripted) = script.slot(slot).filter(|scripted| scripted.is_published())
                 {
@@ -267,7 +267,7 @@ impl Machine {
         lacking == 0
             && (is_ready
                 || self.shared.must_end_ready.binary_search(&self.peripherals.node).is_err())
-            && store.root() == chain.last().copied()
+            && self.shared.chains.values().flat_map(|it| it.last()).all(|&tip| store.is_rooted(tip))
             && equivocated.all(|slot| store.proof(slot.slot).is_some())
     }
 

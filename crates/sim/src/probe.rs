@@ -5,31 +5,32 @@
 
 use kestrel_protocol::{Protocol, Time};
 use kestrel_scenario::record::RecordEvent;
-use kestrel_scenario::script::Script;
 use kestrel_scenario::time::Micros;
 use kestrel_testkit::ModelStore;
 
+use crate::context::Shared;
+
 /// The node's answers at `now`, which its own clock calls `clock`. Of the rooted blocks
-/// that it lacks, it is asked for the oldest and the newest.
+/// that it lacks in each lane, it is asked for the oldest and the newest.
 pub(crate) fn ask(
-    script: &Script,
+    shared: &Shared,
     now: Micros,
     clock: Time,
     protocol: &Protocol,
     store: &ModelStore,
 ) -> Vec<RecordEvent> {
-    let root = script.root_at(now);
-    let rooted = &script.chain[..script.chain.partition_point(|&block| Some(block) <= root)];
-    let mut lacking = rooted.iter().copied().filter(|&block| !store.holds(block));
-    let asked = [lacking.next(), lacking.next_back()].into_iter().flatten();
-    let status = RecordEvent::Status {
-        ready: protocol.readiness(clock).is_ok(),
-        current: protocol.currency(clock).is_ok(),
-        tip: protocol.tip(),
-    };
-    let lacks = asked.map(|block| {
-        // Asked by its slot alone, a block is denied no more often than by its id.
-        RecordEvent::Lacks { block, denied: protocol.can_deny(clock, block.slot, Some(block.id)) }
-    });
-    [status].into_iter().chain(lacks).collect()
+    let (ready, current) = (protocol.readiness(clock).is_ok(), protocol.currency(clock).is_ok());
+    let mut answers = Vec::new();
+    for lane in shared.script.lanes().iter() {
+        let (root, chain) = (shared.script.root_at(now, lane), &shared.chains[lane]);
+        let rooted = &chain[..chain.partition_point(|&block| Some(block) <= root)];
+        let mut lacking = rooted.iter().copied().filter(|&block| !store.holds(block));
+        answers.push(RecordEvent::Status { ready, current, lane, tip: protocol.tip() });
+        for block in [lacking.next(), lacking.next_back()].into_iter().flatten() {
+            // Asked by its slot alone, a block is denied no more often than by its id.
+            let denied = protocol.can_deny(clock, block.slot, Some(block.id));
+            answers.push(RecordEvent::Lacks { block, denied });
+        }
+    }
+    answers
 }

@@ -291,7 +291,7 @@ impl Process {
         let len = datagram.wire_len();
         out.bytes_addressed[to] += len as u64;
         if datagram.is_control() {
-            with.link.count_control_packet(left.div_euclid(MICRO));
+            with.link.count_control_packet(left.div_euclid(MICRO), datagram.body());
         }
         let arrivals = with.link.send(left.div_euclid(MICRO), to, len);
         for (mut datagram, arrival) in std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals) {

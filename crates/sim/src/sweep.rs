@@ -42,7 +42,7 @@ fn memory_needed(scenario: &Scenario) -> u64 {
     let sizes = &scenario.blocks.size.0;
     let mean_size = sizes.iter().map(|size| size.0).sum::<u64>() / sizes.len() as u64;
     BYTES_FOR_A_NODE * scenario.node_count() as u64
-        + BYTES_FOR_A_BLOCK_BYTE * mean_size * scenario.slots
+        + BYTES_FOR_A_BLOCK_BYTE * mean_size * scenario.slots * u64::from(scenario.lanes.count)
 }
 
 /// Simulates and checks each scenario. `finished` is given each report as it comes, with the index

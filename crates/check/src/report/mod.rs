@@ -4,15 +4,19 @@
 //! it. `docs/scenarios.md` defines every figure. A figure is `None`, and `null` in JSON, if there
 //! was nothing to measure, or if a percentile falls on a pair that never completed.
 
+mod group;
 mod summary;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
 use kestrel_scenario::record::Mode;
-use kestrel_shred::Slot;
+use kestrel_shred::{Lane, Slot};
 use serde::Serialize;
+
+pub use self::group::Group;
 
 /// What a run showed. Its `Display` is the summary for the terminal.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -27,7 +31,9 @@ pub struct Report {
     pub nodes: usize,
     /// How many slots there were.
     pub slots: usize,
-    /// How many slots had a block with at least one pair.
+    /// How many lanes each slot had.
+    pub lanes: usize,
+    /// How many blocks had at least one pair.
     pub blocks: usize,
     /// How many of those blocks were within the bounds of the timeliness promise.
     pub judged_blocks: usize,
@@ -94,6 +100,14 @@ pub struct Report {
     pub slowed_nodes: Vec<SlowedNode>,
     /// How many bytes of blocks a second the leaders' clients were told that the network carries.
     pub capacity_bytes_per_second: Option<CapacityRange>,
+    /// The entry of `per_lane` with the highest p99 after the last byte.
+    pub worst_lane: Option<Group>,
+    /// The same of `per_region`.
+    pub worst_region: Option<Group>,
+    /// The figures of each lane in which a block was measured.
+    pub per_lane: Vec<Group>,
+    /// The figures at the nodes of each region.
+    pub per_region: Vec<Group>,
     /// Each measured block.
     pub per_block: Vec<BlockReport>,
     /// Which promises were shown to hold. All are `false` unless `whole` is `true`.
@@ -150,7 +164,7 @@ pub struct Equivocations {
 }
 
 /// Traffic, processor time and memory.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Costs {
     /// The share of packets that the links lost at random.
     pub measured_loss: Option<f64>,
@@ -164,13 +178,24 @@ pub struct Costs {
     pub max_egress_per_block_byte: Option<f64>,
     /// The packets that a live node sent in a second of the slots, other than shreds for a node
     /// that may lack them.
-    pub control_packets_per_second: MeanAndMax,
+    pub control_packets_per_second: ControlRate,
     /// Real processes only: the mean of the live nodes' user and system time.
     pub cpu_ms_per_node_per_mb: Option<f64>,
     /// Real processes only: the most memory that any node had resident.
     pub max_rss_mb: Option<f64>,
     /// Real processes only: packets dropped by overflowing sockets and queues.
     pub uninjected_drops: Option<u64>,
+}
+
+/// The control packets that live nodes sent in a second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct ControlRate {
+    /// The mean over the nodes.
+    pub mean: f64,
+    /// The busiest node's.
+    pub max: f64,
+    /// The same two for each kind of packet. Different kinds may have different busiest nodes.
+    pub by_kind: BTreeMap<String, MeanAndMax>,
 }
 
 /// A figure that each live node has.
@@ -210,7 +235,9 @@ pub struct CapacityRange {
 pub struct BlockReport {
     /// The block's slot.
     pub slot: Slot,
-    /// The slot's place in the run, which is its number unless the numbering is sparse.
+    /// The block's lane.
+    pub lane: Lane,
+    /// The slot's position in the run, which is its number unless the numbering is sparse.
     pub height: u64,
     /// The block's leader.
     pub leader: usize,
@@ -287,6 +314,9 @@ pub struct Finding {
     pub node: Option<usize>,
     /// The slot, if the finding is about one.
     pub slot: Option<Slot>,
+    /// The lane of that slot, if there are several.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lane: Option<Lane>,
     /// What happened.
     pub why: String,
 }

@@ -5,8 +5,7 @@ use std::fmt::{Display, Formatter, Result};
 use kestrel_scenario::record::Mode;
 
 use super::{
-    Concern, Costs, Equivocations, Finding, Followers, MeanAndMax, Percentiles, Report, SlowedNode,
-    Verdict,
+    Concern, ControlRate, Costs, Equivocations, Finding, Followers, Report, SlowedNode, Verdict,
 };
 
 /// How many findings of each concern the summary lists. The JSON report has more.
@@ -16,7 +15,9 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         let Self { name, seed, nodes, slots, blocks, judged_blocks, pairs, .. } = self;
         let kind = if self.mode == Mode::Sim { "simulated nodes" } else { "node processes" };
-        writeln!(f, "{name} (seed {seed}): {nodes} {kind}, {slots} slots")?;
+        let lanes =
+            if self.lanes > 1 { format!(" of {} lanes", self.lanes) } else { String::new() };
+        writeln!(f, "{name} (seed {seed}): {nodes} {kind}, {slots} slots{lanes}")?;
         writeln!(
             f,
             "measured {blocks} blocks and {pairs} pairs (a pair is one block at one live node)"
@@ -52,32 +53,7 @@ impl Display for Report {
 
 impl Report {
     fn write_waits(&self, f: &mut Formatter<'_>) -> Result {
-        writeln!(
-            f,
-            "{:<44}{:>8}{:>8}{:>8}{:>8}",
-            "wait for a whole block, in ms", "p50", "p99", "p99.9", "max"
-        )?;
-        let followers =
-            self.followers.map(|it| ("at followers, after the last byte", it.after_last_byte_ms));
-        let next_leaders = (self.next_leader_direct_ms.max)
-            .map(|_| ("at the next leader, after the last byte", self.next_leader_ms));
-        let members = [
-            ("after the leader got the last byte", self.after_last_byte_ms),
-            ("after the leader sent the last shred", self.after_last_shred_ms),
-            ("after the last byte, until connected", self.connected_ms),
-            ("after the last byte, for 2/3 of stake", self.two_thirds_stake_ms),
-            ("for comparison: one packet sent direct", self.direct_ms),
-            ("the floor: that, and the leader's link", self.floor_ms),
-        ];
-        for (label, Percentiles { p50, p99, p999, max }) in
-            members.into_iter().chain(next_leaders).chain(followers)
-        {
-            write!(f, "  {label:<42}")?;
-            for wait in [p50, p99, p999, max] {
-                write!(f, "{:>8}", wait.map_or("never".into(), |ms| format!("{ms:.0}")))?;
-            }
-            writeln!(f)?;
-        }
+        self.write_table_of_waits(f)?;
         writeln!(
             f,
             "\non time       {} of pairs for the worst block, {} for the worst node",
@@ -135,7 +111,11 @@ impl Report {
                 .map(|bytes| format!("{bytes:.2} to a dead node")),
             egress.map(|bytes| format!("{bytes:.2} from the busiest")),
         ];
-        let MeanAndMax { mean, max } = self.costs.control_packets_per_second;
+        let ControlRate { mean, max, by_kind } = &self.costs.control_packets_per_second;
+        let mut kinds = Vec::from_iter(by_kind.iter().filter(|(_, rate)| rate.max >= 1.0));
+        kinds.sort_by(|(_, a), (_, b)| b.mean.total_cmp(&a.mean));
+        let kinds = kinds.iter().map(|(kind, it)| format!("{kind} {:.0} ({:.0})", it.mean, it.max));
+        let kinds = Vec::from_iter(kinds.map(Some));
         let control = [Some(format!(
             "{mean:.0} packets a second from a live node, {max:.0} from the busiest"
         ))];
@@ -158,6 +138,7 @@ impl Report {
             ("cheating", &cheats[..]),
             ("traffic", &traffic),
             ("control", &control),
+            ("  by kind", &kinds),
             ("loss", &loss),
             ("processes", &processes),
             ("clocks", &clocks),
@@ -234,10 +215,11 @@ impl Report {
 
 impl Display for Finding {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let lane = self.lane.map(|lane| format!(", lane {lane}")).unwrap_or_default();
         match (self.node, self.slot) {
-            (Some(node), Some(slot)) => write!(f, "node {node}, slot {slot}: ")?,
+            (Some(node), Some(slot)) => write!(f, "node {node}, slot {slot}{lane}: ")?,
             (Some(node), None) => write!(f, "node {node}: ")?,
-            (None, Some(slot)) => write!(f, "slot {slot}: ")?,
+            (None, Some(slot)) => write!(f, "slot {slot}{lane}: ")?,
             (None, None) => {}
         }
         f.write_str(&self.why)

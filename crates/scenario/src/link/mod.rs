@@ -6,12 +6,16 @@
 //! [`Arrival`] as it reaches the other end. Whether two nodes can reach each other is decided when
 //! a packet is sent.
 
+mod control;
 mod queue;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
+use kestrel_protocol::Body;
+
+use self::control::ControlTally;
 pub use self::queue::OVERHEAD_BYTES;
 use self::queue::{Capacity, Queue};
 use crate::record::Counters;
@@ -187,6 +191,7 @@ pub struct Link {
     egress: Queue,
     ingress: Queue,
     counters: Counters,
+    control: ControlTally,
 }
 
 impl Link {
@@ -204,6 +209,7 @@ impl Link {
             egress,
             ingress,
             counters: Counters::default(),
+            control: ControlTally::default(),
         }
     }
 
@@ -237,8 +243,12 @@ impl Link {
     }
 
     /// Counts a datagram that is sent `now` and brings nobody a block, if the slots are running.
-    pub fn count_control_packet(&mut self, now: Micros) {
-        self.counters.control_packets += u64::from(self.network.slots_span.contains(now));
+    /// `body` is `None` if the datagram is no packet.
+    pub fn count_control_packet(&mut self, now: Micros, body: Option<&Body>) {
+        if self.network.slots_span.contains(now) {
+            self.counters.control_packets += 1;
+            self.control.count(body);
+        }
     }
 
     /// Queues a datagram that arrived at `at`, and returns when the node gets it, or `None` if the
@@ -250,7 +260,7 @@ impl Link {
     /// What this link has sent and lost. `bytes_addressed` is left at 0, because only the runner
     /// sees what all the links send to one node.
     pub fn counters(&self) -> Counters {
-        self.counters
+        Counters { control_by_kind: self.control.by_name(), ..self.counters }
     }
 
     /// When the datagram arrives, before jitter, or `None` if it is dropped or lost.

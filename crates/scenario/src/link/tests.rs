@@ -72,9 +72,22 @@ fn a_packet_takes_the_time_of_the_tighter_of_a_links_two_limits_each_way() {
 }
 
 #[test]
+fn control_packets_are_named_after_their_messages() {
+    use kestrel_protocol::{Message, Nonce, Request};
+    let link = &mut links("")[0];
+    let nothing = Message::Nothing(Nonce(0)).encode();
+    let ask = Message::Request(Nonce(0), Request::Tail(kestrel_shred::Slot(0))).encode();
+    for body in [Some(&nothing), Some(&ask), Some(&nothing), None] {
+        link.count_control_packet(0, body);
+    }
+    let expected = [("ask_tail".into(), 1), ("nothing".into(), 2), ("other".into(), 1)];
+    assert_eq!(link.counters().control_by_kind, expected.into());
+}
+
+#[test]
 fn control_packets_count_only_while_the_slots_run() {
     let link = &mut links("")[0];
-    [-1, 0, SECOND - 1, SECOND].into_iter().for_each(|at| link.count_control_packet(at));
+    [-1, 0, SECOND - 1, SECOND].into_iter().for_each(|at| link.count_control_packet(at, None));
     assert_eq!(link.counters().control_packets, 2);
 }
 

@@ -5,6 +5,9 @@
 //! record carries the whole [`Script`], and a runner passes no verdicts: it only records what it
 //! did and saw. The documentation of each [`RecordEvent`] says when the checker expects it. To the
 //! checker, what is not recorded did not happen.
+//!
+//! With several lanes, a `slot` in the record is [a place](kestrel_shred::Lanes), and a call or an event that
+//! covers every lane has an entry for each.
 
 mod file;
 mod node_event;
@@ -12,7 +15,7 @@ mod node_event;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_shred::{BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockRef, Lane, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 pub use self::file::{RecordError, Recorder};
@@ -90,12 +93,14 @@ pub enum RecordEvent {
     AddEpoch { first_slot: Slot },
     /// The node refused that epoch.
     EpochRefused { first_slot: Slot, error: String },
-    /// Call: the node was asked whether it is ready and current, and for its latest connected block. The
+    /// Call: the node was asked whether it is ready and current, and for a lane's latest connected block. The
     /// simulator asks twice a second, as soon as a node is restarted or woken, and at the end.
     Status {
         ready: bool,
         #[serde(default)]
         current: bool,
+        #[serde(default)]
+        lane: Lane,
         tip: Option<BlockRef>,
     },
     /// Call: with each status, the node was asked for a rooted block that it does not hold. It
@@ -184,7 +189,7 @@ pub enum ReadReason {
 }
 
 /// What was counted at one node. Bytes are UDP payload.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Counters {
     /// Bytes that the node sent.
@@ -196,6 +201,8 @@ pub struct Counters {
     /// Packets that the node sent during [`Script::slots_span`], other than shreds for a node that
     /// may lack them.
     pub control_packets: u64,
+    /// The same packets, by the name of their kind.
+    pub control_by_kind: BTreeMap<String, u64>,
     /// Packets that were exposed to the links' random loss.
     pub link_packets: u64,
     /// How many of those packets were lost. Packets dropped by a cut, a partition or a full queue
@@ -209,12 +216,15 @@ pub struct Counters {
     pub max_rss_bytes: u64,
 }
 
-impl std::ops::AddAssign for Counters {
-    fn add_assign(&mut self, other: Self) {
+impl std::ops::AddAssign<&Self> for Counters {
+    fn add_assign(&mut self, other: &Self) {
         self.bytes_sent += other.bytes_sent;
         self.bytes_addressed += other.bytes_addressed;
         self.bytes_to_dead += other.bytes_to_dead;
         self.control_packets += other.control_packets;
+        for (kind, count) in &other.control_by_kind {
+            *self.control_by_kind.entry(kind.clone()).or_default() += count;
+        }
         self.link_packets += other.link_packets;
         self.link_losses += other.link_losses;
         self.uninjected_drops += other.uninjected_drops;

@@ -1,6 +1,6 @@
 //! The `[consensus]` table, which has each node's client open the slots in place of the clock.
 
-use kestrel_shred::Slot;
+use kestrel_shred::{Lane, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::{Scenario, within};
@@ -44,22 +44,27 @@ impl ConsensusSlots {
     }
 }
 
-/// A slot's *height* is its place among the run's slots, from 0. That is also its number, unless the
-/// numbering is [sparse](ConsensusSlots::sparse).
+/// A slot's *height* is its position among the run's slots, from 0. That is also its number, unless the
+/// numbering is [sparse](ConsensusSlots::sparse). A *place* is [one lane of a slot](kestrel_shred::Lanes).
 impl Scenario {
     /// The slot with this height.
     pub fn slot_of(&self, height: u64) -> Slot {
         Slot(height << self.round_bits())
     }
 
-    /// The height of `slot`, or of the last slot before it if it falls into a gap.
-    pub fn height_of(&self, slot: Slot) -> u64 {
-        slot.0 >> self.round_bits()
+    /// The place of `lane` in the slot with this height.
+    pub fn place_of(&self, height: u64, lane: Lane) -> Slot {
+        self.lanes.count.place(self.slot_of(height), lane)
     }
 
-    /// The slot that follows `slot`.
-    pub fn slot_after(&self, slot: Slot) -> Slot {
-        self.slot_of(self.height_of(slot) + 1)
+    /// The height of the slot that `place` is in, or of the last one before it if it falls into a gap.
+    pub fn height_of(&self, place: Slot) -> u64 {
+        self.lanes.count.slot_of(place).0 >> self.round_bits()
+    }
+
+    /// The place that follows `place` in its lane.
+    pub fn slot_after(&self, place: Slot) -> Slot {
+        self.place_of(self.height_of(place) + 1, self.lanes.count.lane_of(place))
     }
 
     fn round_bits(&self) -> u32 {

@@ -3,6 +3,7 @@
 //! A table mixes the keys that all faults have with those of its own kind. A key that belongs to
 //! another kind is an error, like an unknown key.
 
+use kestrel_shred::Lane;
 use serde::{Deserialize, Serialize};
 
 use super::{Pick, within};
@@ -23,6 +24,8 @@ pub struct Fault {
     /// How many of those nodes it picks. `None` means a tenth of the nodes for the picks `random`
     /// and `top-stake`, and all matching nodes for the other picks.
     pub amount: Option<Amount>,
+    /// The lanes to which a fault of leaders is limited; `None` for all.
+    pub lanes: Option<Vec<Lane>>,
     /// Set if somebody else applies the fault, within this many milliseconds of the stated times.
     pub external_margin_ms: Option<f64>,
 }
@@ -466,6 +469,7 @@ struct Written {
     share: Option<f64>,
     count: Option<usize>,
     stake: Option<f64>,
+    lanes: Option<Vec<Lane>>,
     external: Option<bool>,
     margin_ms: Option<f64>,
 }
@@ -491,6 +495,12 @@ impl TryFrom<Written> for Fault {
         if !kind.picks_nodes() && (has_pick || amount.is_some()) {
             return Err(format!("`{name}` takes no `pick`, `share`, `count` or `stake`"));
         }
+        if written.lanes.is_some() && !kind.acts_on_leaders() {
+            return Err(format!("`{name}` is no fault of leaders, and so takes no `lanes`"));
+        }
+        if written.lanes.as_ref().is_some_and(Vec::is_empty) {
+            return Err("`lanes` is an empty list; leave it out to mean every lane".into());
+        }
         let external = written.external.unwrap_or(false);
         if external && (kind.acts_on_leaders() || kind.is_dishonest()) {
             return Err(format!("`{name}` cannot be `external`"));
@@ -504,6 +514,7 @@ impl TryFrom<Written> for Fault {
             until_slot: written.until_slot,
             pick: written.pick.unwrap_or_default(),
             amount,
+            lanes: written.lanes,
             external_margin_ms: external.then(|| written.margin_ms.unwrap_or(DEFAULT_MARGIN_MS)),
         })
     }
@@ -526,6 +537,7 @@ impl From<Fault> for Written {
             share,
             count,
             stake,
+            lanes: fault.lanes,
             external: fault.external_margin_ms.map(|_| true),
             margin_ms: fault.external_margin_ms,
         }

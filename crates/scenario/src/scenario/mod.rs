@@ -8,6 +8,7 @@ mod consensus_slots;
 mod epoch;
 mod fault;
 mod followers;
+mod lanes;
 mod set;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 
 use kestrel_protocol::{MAX_BLOCK_BYTES, Settings};
+use kestrel_shred::Lane;
 use serde::{Deserialize, Serialize};
 
 pub use self::consensus_slots::ConsensusSlots;
@@ -26,6 +28,7 @@ pub use self::fault::{
     Amount, Disk, Equivocation, EquivocationStyle, Fault, FaultKind, Finalize, Jam,
 };
 pub use self::followers::Followers;
+pub use self::lanes::LanePlan;
 pub use self::values::{Latency, Pick, Region, Size, Sizes, Stake};
 
 /// Without `blocks.max`, a cluster allows blocks of this size even if the scenario makes none so large.
@@ -75,6 +78,9 @@ pub struct Scenario {
     /// The nodes that no epoch lists, if there are any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub followers: Option<Followers>,
+    /// How many validators lead each slot.
+    #[serde(skip_serializing_if = "LanePlan::is_default")]
+    pub lanes: LanePlan,
     /// What the leaders send.
     pub blocks: Blocks,
     /// What the links do to packets.
@@ -100,6 +106,7 @@ impl Default for Scenario {
             consensus: None,
             validators: Validators::default(),
             followers: None,
+            lanes: LanePlan::default(),
             blocks: Blocks::default(),
             network: Network::default(),
             protocol: toml::Table::new(),
@@ -322,10 +329,10 @@ impl Scenario {
         self.validators.count + self.followers.as_ref().map_or(0, |followers| followers.count)
     }
 
-    /// The largest block that the cluster allows: `blocks.max`, or else the largest of
-    /// `blocks.size` and 8 MB.
+    /// The largest block that the cluster allows: `blocks.max`, or else the largest block of
+    /// the busiest lane, and at least 8 MB.
     pub fn max_block_len(&self) -> u64 {
-        let sizes = self.blocks.size.0.iter().map(|size| size.0);
+        let sizes = self.blocks.size.0.iter().map(|&size| self.lanes.scale(size, Lane(0)));
         self.blocks.max.map_or_else(|| sizes.fold(LEAST_BLOCK_LIMIT, u64::max), |max| max.0)
     }
 
@@ -352,12 +359,6 @@ impl Scenario {
         if self.blocks.size.0.is_empty() {
             return Err("`blocks.size` is an empty list".into());
         }
-        for size in &self.blocks.size.0 {
-            within("blocks.size", size.0, 0..=MAX_BLOCK_BYTES as u64)?;
-            if let Some(max) = self.blocks.max {
-                within("blocks.max", max.0, size.0.max(1)..=MAX_BLOCK_BYTES as u64)?;
-            }
-        }
         let network = &self.network;
         within("network.jitter_ms", network.jitter_ms, 0.0..=60_000.0)?;
         within("network.loss", network.loss, 0.0..=1.0)?;
@@ -379,7 +380,17 @@ impl Scenario {
         if sybils == 0 && self.faults.iter().any(|fault| fault.kind.is_limited_by(&fault.pick)) {
             return Err("`pick` needs `validators.sybils`".into());
         }
-        self.check_epochs()
+        self.check_epochs()?;
+        self.check_lanes()?;
+        self.blocks.size.0.iter().try_for_each(|&size| self.check_block_size(size))
+    }
+
+    fn check_block_size(&self, size: Size) -> Result<(), String> {
+        let (most, scaled) = (MAX_BLOCK_BYTES as u64, self.lanes.scale(size, Lane(0)));
+        within("blocks.size", size.0, 0..=most)?;
+        within("blocks.size", scaled, 0..=most)
+            .map_err(|cause| format!("once `lanes.skew` has scaled it for lane 0, {cause}"))?;
+        self.blocks.max.iter().try_for_each(|max| within("blocks.max", max.0, scaled.max(1)..=most))
     }
 }
 

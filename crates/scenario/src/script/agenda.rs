@@ -1,6 +1,6 @@
 //! What a runner does to one node, and when.
 
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::Slot;
 
 use super::Script;
 use crate::time::{Micros, NEVER};
@@ -18,9 +18,9 @@ pub enum Cue {
     AddEpochs(usize),
     /// Open, in order, whichever slots the node has not opened, up to and including this one.
     OpenSlots(Slot),
-    /// Tell the node the root. If the node cannot be reached, tell it [`Script::root_at`] once it
-    /// can be.
-    SetRoot(BlockRef),
+    /// Tell the node [the root as of this time](Script::cut_at). If the node cannot be reached, tell it
+    /// the latest once it can be.
+    SetRoot(Micros),
     /// Publish this slot, or act out its [`Cheat`](super::Cheat).
     Publish(Slot),
 }
@@ -30,14 +30,15 @@ impl Script {
     /// or paused, and the node is told the current epochs and root when it is back.
     pub fn agenda(&self, node: usize) -> Vec<(Micros, Cue)> {
         let mut cues = Vec::new();
-        let mut calls: Vec<_> =
-            self.roots.iter().map(|&(at, root)| (at, Cue::SetRoot(root))).collect();
+        let mut calls: Vec<_> = self.roots.iter().map(|&(at, _)| (at, Cue::SetRoot(at))).collect();
+        calls.dedup();
         let led = self.slots.iter().filter(|slot| slot.leader == node);
         calls.extend(led.map(|slot| (self.publish_at(slot), Cue::Publish(slot.slot))));
         let give_epochs = |at| self.epoch_to_give(node, at).map(|last| (at, Cue::AddEpochs(last)));
         calls.extend(self.announcements().filter_map(give_epochs));
         let opening = |slot| Some((self.opens_at(node, slot)?, Cue::OpenSlots(slot.slot)));
-        let openings = Vec::from_iter(self.slots.iter().filter_map(opening));
+        let openings =
+            Vec::from_iter(self.slots.iter().step_by(self.lanes().count()).filter_map(opening));
         calls.extend(&openings);
         let mut stops = Vec::new();
         for (index, fault) in self.faults_of(node) {
@@ -50,7 +51,8 @@ impl Script {
             // This covers a full disk too, since that could not store the root either.
             if ends && fault.kind.disables_node() {
                 let back = fault.span.until + fault.external_margin.unwrap_or(0);
-                calls.extend(self.root_at(back).map(|root| (back, Cue::SetRoot(root))));
+                let has_root = self.roots.first().is_some_and(|&(first, _)| first <= back);
+                calls.extend(has_root.then_some((back, Cue::SetRoot(back))));
                 calls.extend(give_epochs(back));
                 calls.extend(openings.iter().rfind(|(at, _)| *at <= back).map(|it| (back, it.1)));
             }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kestrel_shred::{BlockRef, Shredder, Slot};
+use kestrel_shred::{BlockRef, Lane, Shredder, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::{ANSWER_TIME, LATE_VERSION, Script};
@@ -21,10 +21,10 @@ const MARK_BYTES: usize = 8;
 /// How many full sets a leader has to begin, if it means to finish none.
 const BEGUN_SETS: usize = 8;
 
-/// One slot's block.
+/// The block of one lane in one slot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScriptedSlot {
-    /// The slot.
+    /// The place.
     pub slot: Slot,
     /// The slot's leader, which tries to publish whenever its process is running.
     pub leader: usize,
@@ -80,7 +80,7 @@ pub enum Cheat {
     Mislabel,
     /// The leader gives the block to one node, and serves it to no other.
     Hoard {
-        /// The leader of the next slot.
+        /// The lane's leader in the next slot.
         heir: usize,
     },
     /// The leader sends a block of the largest size during the next slot, so as to spoil that one.
@@ -154,7 +154,7 @@ impl Script {
 
     /// From the start of the first slot to the end of the last.
     pub fn slots_span(&self) -> Span {
-        let span_at = |height| self.span_of(self.scenario.slot_of(height));
+        let span_at = |height| self.span_of(self.scenario.place_of(height, Lane(0)));
         Span::new(span_at(0).from, span_at(self.scenario.slots - 1).until)
     }
 
@@ -223,7 +223,7 @@ impl Script {
             Some(_) => MARK_BYTES,
             None => 0,
         };
-        least.max(drawn.0 as usize)
+        least.max(self.scenario.lanes.scale(drawn, self.lane_of(slot)) as usize)
     }
 
     /// Whether every shred of a short version could be lost or go to faulty nodes, given that each

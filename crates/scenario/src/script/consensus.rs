@@ -4,11 +4,12 @@
 //! Real consensus learns from votes which blocks the nodes have. The stand-in predicts that from
 //! the faults, and errs on the safe side: it builds only on a block that honest nodes are sure to
 //! be able to obtain. Every other block is still published and measured, and ends as a losing fork.
+//! Each lane has its own chain, forks and root.
 
 use std::cmp::Reverse;
 use std::iter::successors;
 
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lane, PerLane, Slot};
 
 use super::{ANSWER_TIME, Cheat, ON_TIME, Script, ScriptedFault, ScriptedSlot};
 use crate::rng;
@@ -26,37 +27,60 @@ const SEARCH_TIME: Micros = SECOND;
 /// The link of a leader that jams, unless it has a larger one.
 const JAMMER_LINK_MBIT: u32 = 10_000;
 
-/// Fills in the script's slots, chain and roots.
-pub(super) fn play(script: &mut Script, leaders: &[usize]) {
-    let mut tip = None;
-    // The competing tips, while a `fork` fault lasts.
-    let mut forks: Vec<Option<BlockRef>> = Vec::new();
-    let mut turn = 0;
-    for (height, &leader) in (0..script.scenario.slots).zip(leaders) {
-        let slot = script.scenario.slot_of(height);
-        match fork_count(script, slot) {
-            Some(count) if forks.is_empty() => (forks, turn) = (vec![tip; count], 0),
-            Some(_) => turn = (turn + 1) % forks.len(),
-            None => forks.clear(),
-        }
-        let parent = forks.get(turn).copied().unwrap_or(tip);
-        let scripted = script_slot(script, slot, leaders, parent);
-        let link_mbit = &mut script.world.nodes[leader].link_mbit;
-        if matches!(scripted.cheat, Some(Cheat::Jam(_))) && *link_mbit > 0 {
-            *link_mbit = JAMMER_LINK_MBIT.max(*link_mbit);
-        }
-        // The fork with the latest block wins.
-        if is_obtainable(script, &scripted) && is_inherited(script, &scripted, leaders) {
-            tip = Some(scripted.block());
-            if let Some(fork) = forks.get_mut(turn) {
-                *fork = tip;
+/// What the leaders of one lane build on.
+#[derive(Default)]
+struct Tips {
+    /// The latest block that is sure to be obtainable. Its fork wins.
+    latest: Option<BlockRef>,
+    /// The competing tips, while a `fork` fault lasts, and the one whose turn it is.
+    forks: Vec<Option<BlockRef>>,
+    turn: usize,
+}
+
+impl Tips {
+    /// Moves on to the next slot, in which so many tips compete, and returns its block's parent.
+    fn next_parent(&mut self, fork_count: Option<usize>) -> Option<BlockRef> {
+        match fork_count {
+            Some(count) if self.forks.is_empty() => {
+                (self.forks, self.turn) = (vec![self.latest; count], 0);
             }
+            Some(_) => self.turn = (self.turn + 1) % self.forks.len(),
+            None => self.forks.clear(),
         }
-        script.slots.push(scripted);
+        self.forks.get(self.turn).copied().unwrap_or(self.latest)
     }
-    script.chain = ancestry(script, tip).collect();
-    script.chain.reverse();
-    script.roots = roots(script);
+
+    fn extend(&mut self, block: BlockRef) {
+        self.latest = Some(block);
+        if let Some(fork) = self.forks.get_mut(self.turn) {
+            *fork = self.latest;
+        }
+    }
+}
+
+/// Fills in the script's slots, chain and roots. `leaders` is in the order of [`Script::slots`].
+pub(super) fn play(script: &mut Script, leaders: &[usize]) {
+    let lanes = script.lanes();
+    let mut tips = PerLane::new(lanes, |_| Tips::default());
+    for height in 0..script.scenario.slots {
+        for lane in lanes.iter() {
+            let slot = script.scenario.place_of(height, lane);
+            let parent = tips[lane].next_parent(fork_count(script, slot));
+            let scripted = script_slot(script, slot, leaders, parent);
+            let link_mbit = &mut script.world.nodes[scripted.leader].link_mbit;
+            if matches!(scripted.cheat, Some(Cheat::Jam(_))) && *link_mbit > 0 {
+                *link_mbit = JAMMER_LINK_MBIT.max(*link_mbit);
+            }
+            if is_obtainable(script, &scripted) && is_inherited(script, &scripted, leaders) {
+                tips[lane].extend(scripted.block());
+            }
+            script.slots.push(scripted);
+        }
+    }
+    script.chain = tips.values().flat_map(|tips| ancestry(script, tips.latest)).collect();
+    script.chain.sort_unstable();
+    script.roots = lanes.iter().flat_map(|lane| roots(script, lane)).collect();
+    script.roots.sort_unstable();
 }
 
 /// The faults that may act on the leader of `slot`.
@@ -66,6 +90,7 @@ fn leader_faults(script: &Script, slot: Slot) -> impl Iterator<Item = &Fault> {
     (script.scenario.faults.iter())
         .filter(move |fault| slots(fault.from_slot, fault.until_slot).contains(&height))
         .filter(|fault| fault.kind.acts_on_leaders())
+        .filter(move |fault| fault.lanes.iter().all(|it| it.contains(&script.lane_of(slot))))
 }
 
 fn fork_count(script: &Script, slot: Slot) -> Option<usize> {
@@ -82,7 +107,8 @@ fn script_slot(
     parent: Option<BlockRef>,
 ) -> ScriptedSlot {
     let height = script.scenario.height_of(slot);
-    let [leader, next_leader] = [height, height + 1].map(|height| leaders[height as usize]);
+    let [leader, next_leader] =
+        [slot, script.scenario.slot_after(slot)].map(|it| leaders[script.index_of(it)]);
     // If a slot has several cheats, the first one in the file is used.
     let is_sybil = script.scenario.validators.sybil_nodes().contains(&leader);
     let kind = leader_faults(script, slot)
@@ -105,7 +131,9 @@ fn script_slot(
         _ => (None, 1, 0),
     };
     let parent = match cheat {
-        Some(Cheat::Mislabel) => Some(BlockRef::made_up(script.scenario.slot_of(height - 1), 0)),
+        Some(Cheat::Mislabel) => {
+            Some(BlockRef::made_up(script.scenario.place_of(height - 1, script.lane_of(slot)), 0))
+        }
         _ => parent,
     };
     let len = script.draw_len(slot, kind);
@@ -215,8 +243,13 @@ fn recovery_time(script: &Script, slot: &ScriptedSlot, fault: &ScriptedFault) ->
     let missed = |block: &BlockRef| {
         fault.kind.loses_data() || script.span_of(block.slot).until + ANSWER_TIME > reach.from
     };
-    let backlog = ancestry(script, slot.parent).take_while(missed);
-    let backlog = Vec::from_iter(backlog.filter_map(|block| script.slot(block.slot)));
+    let own_lane = ancestry(script, slot.parent).take_while(missed);
+    // Which blocks of the other lanes will be rooted is not known yet, so all of them count.
+    let earlier = script.slots.iter().take(script.index_of(slot.slot)).rev();
+    let other_lanes = (earlier.take_while(|it| missed(&it.block())))
+        .filter(|it| script.lane_of(it.slot) != script.lane_of(slot.slot));
+    let backlog =
+        Vec::from_iter(own_lane.filter_map(|block| script.slot(block.slot)).chain(other_lanes));
     let bytes: usize = backlog.iter().map(|missed| missed.len).sum();
     let link_mbit = match script.world.nodes[slot.leader].link_mbit {
         0 => CATCH_UP_MBIT,
@@ -291,23 +324,25 @@ fn ancestry(script: &Script, tip: Option<BlockRef>) -> impl Iterator<Item = Bloc
     successors(tip, |block| script.slot(block.slot)?.parent)
 }
 
-/// Works out when the root moves. As each slot ends, the root moves to the chain's newest block
+/// Works out when the root of `lane` moves. As each slot ends, the root moves to the chain's newest block
 /// that is at least `finalize_after` slots older.
 ///
 /// There are two exceptions. The root stands still from the first slot of a `fork` fault until
 /// `finalize_after` slots after its last, so that the losing forks have as long to complete as any
 /// other block. And the root does not pass a block that consensus skipped until that block has had
 /// time to arrive, because nodes rightly drop whatever the root has passed.
-fn roots(script: &Script) -> Vec<(Micros, BlockRef)> {
+fn roots(script: &Script, lane: Lane) -> Vec<(Micros, BlockRef)> {
     let trail = script.scenario.blocks.finalize_after;
     let is_skipped = |slot: &&ScriptedSlot| slot.cheat.is_none() && !script.on_chain(slot.block());
-    let mut skipped = script.slots.iter().filter(is_skipped).peekable();
+    let in_lane = script.slots.iter().skip(lane.0.into()).step_by(script.lanes().count());
+    let mut skipped = in_lane.filter(is_skipped).peekable();
+    let chain = Vec::from_iter(script.chain_of(lane));
     let (mut roots, mut rooted, mut still_until) = (Vec::new(), 0, 0);
     for ended in 0.. {
-        if rooted == script.chain.len() {
+        if rooted == chain.len() {
             break;
         }
-        let ended_slot = script.scenario.slot_of(ended);
+        let ended_slot = script.scenario.place_of(ended, lane);
         if ended < script.scenario.slots && fork_count(script, ended_slot).is_some() {
             still_until = ended + trail.max(1);
         }
@@ -317,10 +352,10 @@ fn roots(script: &Script) -> Vec<(Micros, BlockRef)> {
         let is_ripe = |block: &BlockRef| {
             script.scenario.height_of(block.slot) + trail <= ended && block.slot.0 < arriving
         };
-        let ripe = script.chain.partition_point(is_ripe);
+        let ripe = chain.partition_point(is_ripe);
         if ripe > rooted && ended >= still_until {
             rooted = ripe;
-            roots.push((now, script.chain[ripe - 1]));
+            roots.push((now, chain[ripe - 1]));
         }
     }
     roots

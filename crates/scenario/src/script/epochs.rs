@@ -79,7 +79,7 @@ pub(super) fn validator_sets(scenario: &Scenario, world: &World) -> Vec<Scripted
 pub(super) fn absences(script: &Script) -> Vec<ScriptedFault> {
     let mut absences = Vec::new();
     for [before, after] in script.epochs.array_windows() {
-        let change = script.span_of(after.first_slot).from;
+        let change = script.start_of(after);
         for (member_of, not_of, span) in
             [(after, before, Span::new(0, change)), (before, after, Span::new(change, NEVER))]
         {
@@ -117,9 +117,15 @@ pub(super) fn usurped_slots(script: &Script) -> Result<Vec<ScriptedSlot>, Scenar
 }
 
 impl Script {
-    /// The index in [`epochs`](Self::epochs) of the epoch that governs `slot`.
-    pub fn epoch_number(&self, slot: Slot) -> usize {
+    /// The index in [`epochs`](Self::epochs) of the epoch that governs `place`.
+    pub fn epoch_number(&self, place: Slot) -> usize {
+        let slot = self.lanes().slot_of(place);
         self.epochs.partition_point(|epoch| epoch.first_slot <= slot) - 1
+    }
+
+    /// When the first slot of `epoch` starts.
+    pub fn start_of(&self, epoch: &ScriptedEpoch) -> Micros {
+        self.span_of(self.lanes().first_place(epoch.first_slot)).from
     }
 
     /// The epoch that governs the slot which is running at `at`.
@@ -129,7 +135,7 @@ impl Script {
 
     /// When consensus announces each epoch after the first.
     pub(super) fn announcements(&self) -> impl Iterator<Item = Micros> {
-        let starts = self.epochs[1..].iter().map(|epoch| self.span_of(epoch.first_slot).from);
+        let starts = self.epochs[1..].iter().map(|epoch| self.start_of(epoch));
         starts.map(|start| (start - EPOCH_NOTICE).max(FIRST_ANNOUNCEMENT))
     }
 

@@ -5,6 +5,9 @@
 //! follow its [agenda](Script::agenda). Nothing in a script reacts to the run. If a leader that the
 //! script relies on fails to publish, the run still ends by its [deadline](Script::deadline), and
 //! the checker reports the nodes that lack a rooted block.
+//!
+//! As in the protocol, a [`Slot`] here holds a block's *place*, which is [one lane of a slot](Lanes). Only the
+//! bounds of epochs and the signing floor are whole slots.
 
 mod agenda;
 mod block;
@@ -17,7 +20,7 @@ mod validators;
 mod weather;
 
 use kestrel_protocol::Settings;
-use kestrel_shred::{BlockRef, ClusterId, SecretKey, Slot};
+use kestrel_shred::{BlockRef, ClusterId, Lane, Lanes, SecretKey, Slot};
 use serde::{Deserialize, Serialize};
 
 pub use self::agenda::Cue;
@@ -57,14 +60,14 @@ pub struct Script {
     /// The faults of nodes and of the network, earliest first. Those that act on leaders are in
     /// `slots`.
     pub faults: Vec<ScriptedFault>,
-    /// Each slot's block, by [height](Scenario::height_of).
+    /// Each place's block, by [height](Scenario::height_of) and then by lane.
     pub slots: Vec<ScriptedSlot>,
     /// The blocks that former leaders sign for slots that are no longer theirs, in order.
     pub usurped: Vec<ScriptedSlot>,
-    /// The blocks that end up rooted, oldest first.
+    /// The blocks that end up rooted, of all lanes, in order of place.
     pub chain: Vec<BlockRef>,
-    /// Each time at which consensus moves the root, and the new root. The last root is the chain's
-    /// tip.
+    /// Each time at which consensus moves a lane's root, and the new root. A lane's last root is the
+    /// tip of its chain.
     pub roots: Vec<(Micros, BlockRef)>,
 }
 
@@ -75,6 +78,9 @@ impl Script {
     /// the run.
     pub fn new(scenario: Scenario, hosts: usize) -> Result<Self, ScenarioError> {
         scenario.validate()?;
+        if !scenario.lanes.count.is_one() || scenario.lanes.slots_per_leader != 1 {
+            return Err(ScenarioError::Invalid("the leader schedule has no `[lanes]` yet".into()));
+        }
         let world = World::new(&scenario, hosts)?;
         let mut script = Self {
             epochs: epochs::validator_sets(&scenario, &world),
@@ -89,12 +95,14 @@ impl Script {
             scenario,
         };
         let leaders = script.leaders()?;
-        script.faults = faults::pick(&script, &leaders[..leaders.len() - 1])?;
+        let of_lane_0 = Vec::from_iter(leaders.iter().copied().step_by(script.lanes().count()));
+        script.faults = faults::pick(&script, &of_lane_0[..of_lane_0.len() - 1])?;
         script.faults.extend(epochs::absences(&script));
         script.faults.sort_by_key(|fault| fault.span.from);
         consensus::play(&mut script, &leaders);
         let max = script.scenario.max_block_len() as usize;
         if let Some(ScriptedSlot { slot, len, .. }) = script.slots.iter().find(|it| it.len > max) {
+            let slot = script.lanes().show(*slot);
             return Err(ScenarioError::Invalid(format!(
                 "`blocks.max` is {max}, but the cheat in slot {slot} needs a block of {len} bytes"
             )));
@@ -114,9 +122,24 @@ impl Script {
         SecretKey::from_seed(rng::derive(self.scenario.seed, "key", node as u64))
     }
 
+    /// The cluster's lanes.
+    pub fn lanes(&self) -> Lanes {
+        self.scenario.lanes.count
+    }
+
+    /// The lane that `place` is in.
+    pub fn lane_of(&self, place: Slot) -> Lane {
+        self.lanes().lane_of(place)
+    }
+
+    /// Where the block of `place` is in [`slots`](Self::slots), if the run has one.
+    pub fn index_of(&self, place: Slot) -> usize {
+        self.lanes().place(Slot(self.scenario.height_of(place)), self.lane_of(place)).0 as usize
+    }
+
     /// The scripted block of `slot`, or `None` if the run has no such slot.
     pub fn slot(&self, slot: Slot) -> Option<&ScriptedSlot> {
-        self.slots.get(self.scenario.height_of(slot) as usize).filter(|it| it.slot == slot)
+        self.slots.get(self.index_of(slot)).filter(|it| it.slot == slot)
     }
 
     /// The scripted version that `block` names, if any.
@@ -129,6 +152,11 @@ impl Script {
         self.chain.binary_search(&block).is_ok()
     }
 
+    /// The blocks of `lane` that end up rooted, oldest first.
+    pub fn chain_of(&self, lane: Lane) -> impl DoubleEndedIterator<Item = BlockRef> + Clone {
+        self.chain.iter().copied().filter(move |block| self.lane_of(block.slot) == lane)
+    }
+
     /// The time of a scenario's `from_slot` or `until_slot`.
     pub fn time_of(&self, slot: f64) -> Micros {
         let halt = self.scenario.consensus.as_ref().filter(|it| slot >= it.halt_before_slot as f64);
@@ -137,8 +165,18 @@ impl Script {
         )
     }
 
-    /// The slot that is running at `at`, or slot 0 before that has started.
+    /// The place of lane 0 in the slot that is running at `at`, or in slot 0 before that has started.
     pub fn slot_at(&self, at: Micros) -> Slot {
+        self.lanes().first_place(self.running_at(at))
+    }
+
+    /// The lowest slot that a process which starts at `at` may sign. An earlier process can have been
+    /// asked to sign only the slots that have truly begun.
+    pub fn signing_floor(&self, at: Micros) -> Slot {
+        if at < 0 { Slot(0) } else { self.running_at(at).next() }
+    }
+
+    fn running_at(&self, at: Micros) -> Slot {
         let unhalted = |at: Micros| (at.max(0) / self.time_of(1.0)) as u64;
         self.scenario.slot_of(match self.scenario.consensus.as_ref().filter(|it| it.halt_s > 0.0) {
             Some(it) if unhalted(at) >= it.halt_before_slot => {
@@ -151,7 +189,7 @@ impl Script {
     /// When the client of `node` opens `slot`; `None` if the clock opens the slots.
     pub fn opens_at(&self, node: usize, slot: &ScriptedSlot) -> Option<Micros> {
         let spread = time::from_ms(self.scenario.consensus.as_ref()?.open_spread_ms);
-        let pair = slot.slot.0 * self.world.nodes.len() as u64 + node as u64;
+        let pair = self.lanes().slot_of(slot.slot).0 * self.world.nodes.len() as u64 + node as u64;
         let lag = rng::stream(self.scenario.seed, "opening", pair).i64(0..=spread);
         Some(self.span_of(slot.slot).from + if node == slot.leader { 0 } else { lag })
     }
@@ -163,10 +201,15 @@ impl Script {
         Span::new(start, start + length)
     }
 
-    /// The root of the stand-in consensus at time `at`.
-    pub fn root_at(&self, at: Micros) -> Option<BlockRef> {
+    /// The root that the stand-in consensus has for `lane` at time `at`.
+    pub fn root_at(&self, at: Micros, lane: Lane) -> Option<BlockRef> {
         let moves = self.roots.partition_point(|&(moved, _)| moved <= at);
-        self.roots[..moves].last().map(|&(_, root)| root)
+        self.roots[..moves].iter().map(|&(_, root)| root).rfind(|it| self.lane_of(it.slot) == lane)
+    }
+
+    /// The root of each lane at time `at`.
+    pub fn cut_at(&self, at: Micros) -> Vec<Option<BlockRef>> {
+        self.lanes().iter().map(|lane| self.root_at(at, lane)).collect()
     }
 
     /// The earliest time at which the run may end. By then the nodes have had time to answer every

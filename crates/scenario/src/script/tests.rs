@@ -58,9 +58,9 @@ fn the_nearest_nodes_stand_with_most_of_the_stake_and_sybils_may_be_listed_with_
 fn without_faults_every_block_is_rooted_a_few_slots_after_its_own() {
     let script = script("");
     assert_eq!(chain_slots(&script), Vec::from_iter(0..40));
-    assert_eq!(script.root_at(script.time_of(4.9)), None);
-    assert_eq!(script.root_at(script.time_of(5.0)), Some(script.chain[0]));
-    assert_eq!(script.root_at(script.earliest_end()), Some(script.chain[39]));
+    assert_eq!(script.root_at(script.time_of(4.9), Lane(0)), None);
+    assert_eq!(script.root_at(script.time_of(5.0), Lane(0)), Some(script.chain[0]));
+    assert_eq!(script.root_at(script.earliest_end(), Lane(0)), Some(script.chain[39]));
 }
 
 #[test]
@@ -155,14 +155,17 @@ fn forks_compete_while_the_root_stands_still() {
     let parents: Vec<_> = script.slots[10..18].iter().map(|s| s.parent.unwrap().slot.0).collect();
     assert_eq!(parents, [9, 9, 9, 9, 9, 10, 11, 16]);
     assert_eq!(chain_slots(&script)[9..13], [9, 11, 16, 17]);
-    assert_eq!(script.root_at(script.time_of(20.9)), script.root_at(script.time_of(10.0)));
+    assert_eq!(
+        script.root_at(script.time_of(20.9), Lane(0)),
+        script.root_at(script.time_of(10.0), Lane(0))
+    );
 }
 
 #[test]
 fn the_root_reaches_the_tip_even_if_forks_last_to_the_end() {
     for trail in [0, 1, 4] {
         let script = script(&format!("blocks.finalize_after = {trail}\n[[fault]]\nkind = 'fork'"));
-        assert_eq!(script.root_at(script.earliest_end()), Some(script.slots[39].block()));
+        assert_eq!(script.root_at(script.earliest_end(), Lane(0)), Some(script.slots[39].block()));
     }
 }
 
@@ -173,7 +176,7 @@ fn a_paused_node_gets_no_calls_and_is_told_the_root_when_it_wakes() {
     let (from, until) = (script.time_of(8.0), script.time_of(20.5));
     let mut cues = script.agenda(0);
     cues.retain(|(at, _)| (from..=until).contains(at));
-    let root = Cue::SetRoot(script.root_at(until).unwrap());
+    let root = Cue::SetRoot(until);
     assert_eq!(cues, [(from, Cue::BeginFault(0)), (until, Cue::EndFault(0)), (until, root)]);
 }
 
@@ -203,10 +206,10 @@ fn the_root_passes_a_skipped_block_only_once_it_has_had_time_to_arrive() {
     let skipped = Vec::from_iter(script.slots.iter().filter(|slot| !script.on_chain(slot.block())));
     assert!(!skipped.is_empty());
     for slot in skipped {
-        let root = script.root_at(script.last_byte_at(slot) + ON_TIME - 1);
+        let root = script.root_at(script.last_byte_at(slot) + ON_TIME - 1, Lane(0));
         assert!(root.is_none_or(|root| root.slot < slot.slot));
     }
-    assert_eq!(script.root_at(script.earliest_end()), script.chain.last().copied());
+    assert_eq!(script.root_at(script.earliest_end(), Lane(0)), script.chain.last().copied());
 }
 
 #[test]

@@ -83,17 +83,18 @@ impl Script {
             .map_err(|error| ScenarioError::Invalid(error.to_string()))
     }
 
-    /// The leader of each slot, and of the one after the last. The schedule depends on neither
+    /// The leader of each place, up to the slot after the last. The schedule depends on neither
     /// addresses nor the genesis time.
     pub(super) fn leaders(&self) -> Result<Vec<usize>, ScenarioError> {
-        let cluster = self.offline_cluster(0)?;
+        let (cluster, lanes) = (self.offline_cluster(0)?, self.lanes());
         let run = self.scenario.consensus.as_ref().map_or(1, |it| it.slots_per_leader.max(1));
         // A run of slots ends with its epoch, since the next may not list its leader.
-        let slots = (0..=self.scenario.slots).map(|height| {
-            let epoch = cluster.epoch(self.scenario.slot_of(height));
-            self.scenario.slot_of(height - height % run).max(epoch.spec().first_slot)
+        let places = (0..=self.scenario.slots).flat_map(|height| {
+            let epoch = cluster.epoch(lanes.first_place(self.scenario.slot_of(height)));
+            let slot = self.scenario.slot_of(height - height % run).max(epoch.spec().first_slot);
+            lanes.iter().map(move |lane| lanes.place(slot, lane))
         });
-        Ok(slots.map(|slot| cluster.leader(slot).get()).collect())
+        Ok(places.map(|place| cluster.leader(place).get()).collect())
     }
 }
 

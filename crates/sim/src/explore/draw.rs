@@ -13,7 +13,7 @@
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::{
     Amount, Blocks, ConsensusSlots, Disk, Equivocation, EquivocationStyle, Fault, FaultKind, Feed,
-    Finalize, Latency, Network, Pick, Region, Scenario, Size, Sizes, Stake, Validators,
+    Finalize, LanePlan, Latency, Network, Pick, Region, Scenario, Size, Sizes, Stake, Validators,
 };
 use kestrel_scenario::time::MILLI;
 
@@ -40,6 +40,7 @@ pub fn draw(seed: u64) -> Scenario {
             ..Validators::default()
         },
         followers: None,
+        lanes: LanePlan::default(),
         blocks: blocks(rng),
         network: network(rng),
         protocol: protocol(rng),
@@ -141,7 +142,15 @@ fn fault(rng: &mut Rng, slots: u64, nodes: usize) -> Fault {
         let longest = if matches!(kind, FaultKind::Fork { .. }) { 12 } else { 3 };
         let until_slot = Some(from_slot + f64::from(rng.u8(1..=longest)));
         let pick = Pick::default();
-        return Fault { kind, from_slot, until_slot, pick, amount: None, external_margin_ms: None };
+        return Fault {
+            kind,
+            from_slot,
+            until_slot,
+            pick,
+            amount: None,
+            lanes: None,
+            external_margin_ms: None,
+        };
     }
     from_slot += one_of(rng, &[0.0, 0.25, 0.5, 0.875]);
     let length = one_of(rng, &[0.125, 0.5, 1.0, 2.5, 6.0, 12.0, 20.0]);
@@ -154,6 +163,7 @@ fn fault(rng: &mut Rng, slots: u64, nodes: usize) -> Fault {
             .then_some(from_slot + length),
         pick: one_of(rng, &[Pick::Random, Pick::Random, Pick::TopStake, Pick::Leader, region]),
         amount: Some(one_of(rng, &[few, few, Amount::Share(0.1), Amount::Stake(0.3), many])),
+        lanes: None,
         external_margin_ms: None,
     }
 }

@@ -34,7 +34,7 @@ pub(super) fn add(scenario: &mut Scenario) {
 
 fn fault(kind: FaultKind, from_slot: f64, slots: f64, pick: Pick, count: usize) -> Fault {
     let (until_slot, amount) = (Some(from_slot + slots), Some(Amount::Count(count)));
-    Fault { kind, from_slot, until_slot, pick, amount, external_margin_ms: None }
+    Fault { kind, from_slot, until_slot, pick, amount, lanes: None, external_margin_ms: None }
 }
 
 /// One to three epochs. Half of them reach some nodes late, and former leaders may exploit that.

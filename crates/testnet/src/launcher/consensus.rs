@@ -129,10 +129,9 @@ impl Consensus {
         Ok(Self { run: run.clone(), node, calls, reads })
     }
 
-    /// Gives the process its floor. An earlier one was asked to sign only the slots that have truly begun.
+    /// Gives the process its floor.
     pub async fn give_floor(self) {
-        let now = self.run.clock.now();
-        let lowest = if now < 0 { Slot(0) } else { self.run.script.slot_at(now).next() };
+        let lowest = self.run.script.signing_floor(self.run.clock.now());
         // A floor that cannot be stored is in force all the same.
         _ = self.calls.allow_signing_from(lowest).await;
     }
@@ -167,15 +166,24 @@ impl Consensus {
         }
     }
 
-    /// Tells the node the root.
-    pub fn set_root(self, root: BlockRef) -> impl Future<Output = ()> {
-        self.run.note(self.node, RecordEvent::SetRoot { root });
+    /// Tells the node the root that consensus has `as_of` that time.
+    pub fn set_root(self, as_of: Micros) -> impl Future<Output = ()> {
+        let cut = self.run.script.cut_at(as_of);
+        for &root in cut.iter().flatten() {
+            self.run.note(self.node, RecordEvent::SetRoot { root });
+        }
         async move {
             // Other failures are not recorded: the next root makes up for them, or the node shows
             // as lagging.
-            if self.calls.set_root(root).await.is_err_and(|e| e.code() == Code::FailedPrecondition)
-            {
-                self.run.note(self.node, RecordEvent::RootRefused { root });
+            for root in cut.into_iter().flatten() {
+                if self
+                    .calls
+                    .set_root(root)
+                    .await
+                    .is_err_and(|e| e.code() == Code::FailedPrecondition)
+                {
+                    self.run.note(self.node, RecordEvent::RootRefused { root });
+                }
             }
         }
     }

@@ -180,7 +180,7 @@ impl NodeProcess {
         let usage = self.process.usage().unwrap_or_default();
         let cpu_us = self.cpu_us.unwrap_or(usage.cpu_us);
         let counters =
-            Counters { cpu_us, max_rss_bytes: usage.max_rss_bytes, ..self.tally.counters };
+            Counters { cpu_us, max_rss_bytes: usage.max_rss_bytes, ..self.tally.counters.clone() };
         self.run.note(self.node, RecordEvent::Counters(counters));
         self.run.record_sender.add_addressed(std::mem::take(&mut self.tally.addressed));
     }

@@ -82,11 +82,13 @@ impl NodeSupervisor {
         }
         self.idle(self.run.clock.sleep_until(script.earliest_end())).await;
         let must_catch_up = script.must_catch_up(self.node);
-        if let (true, Some(&tip), Some(_)) = (must_catch_up, script.chain.last(), &self.process) {
+        if must_catch_up && self.process.is_some() {
+            let tips = script.cut_at(NEVER);
+            let has_all = |seen: &SeenEvents| tips.iter().flatten().all(|&it| seen.has_rooted(it));
             let (clock, mut seen_events) = (self.run.clock, self.seen_events.subscribe());
             let caught_up = async {
                 tokio::select! {
-                    _ = seen_events.wait_for(|seen_events| seen_events.has_rooted(tip)) => {}
+                    _ = seen_events.wait_for(has_all) => {}
                     () = clock.sleep_until(script.deadline()) => {}
                 }
             };
@@ -192,7 +194,7 @@ impl NodeSupervisor {
             Step::Cue(Cue::EndFault(fault)) => self.end(fault)?,
             Step::Cue(Cue::AddEpochs(_)) => unreachable!("`launch` refuses a plan with epochs"),
             Step::Cue(Cue::OpenSlots(_)) => unreachable!("`launch` refuses a `[consensus]` table"),
-            Step::Cue(Cue::SetRoot(root)) => self.call(|consensus| consensus.set_root(root)),
+            Step::Cue(Cue::SetRoot(as_of)) => self.call(|consensus| consensus.set_root(as_of)),
             Step::Cue(Cue::Publish(slot)) => {
                 // The node's adversary sends a broken block by itself.
                 if self.run.script.slot(slot).is_some_and(|slot| slot.is_published()) {
@@ -318,8 +320,8 @@ impl NodeSupervisor {
         process.call(|consensus| consensus.read_each(held, ReadReason::Restarted));
         process.call(|consensus| consensus.follow(self.seen_events.clone()));
         let now = self.run.clock.now();
-        if let Some(root) = script.root_at(now) {
-            process.call(|consensus| consensus.set_root(root));
+        if script.cut_at(now).iter().any(Option::is_some) {
+            process.call(|consensus| consensus.set_root(now));
         } else if let Some(consensus) = process.consensus() {
             // The agenda waits, since this call would take back a root that overtook it.
             consensus.say_nothing_is_final().await;

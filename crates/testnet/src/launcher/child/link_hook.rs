@@ -88,7 +88,7 @@ impl LinkHook {
     fn send(&mut self, wire: &mut Wire, to: usize, datagram: Datagram) {
         let (now, len, peer) = (self.now(wire), datagram.wire_len(), ValidatorIndex(to as u32));
         if datagram.is_control() {
-            self.link.count_control_packet(now);
+            self.link.count_control_packet(now, datagram.body());
         }
         let arrivals = self.link.send(now, to, len);
         let copies = std::iter::repeat_n(datagram, arrivals.len());
