@@ -63,7 +63,7 @@ fn read_cluster(file: &Path, reader: &Reader) -> anyhow::Result<Cluster> {
     let cluster = kestrel_node::read_validator_file(file)?;
     let (given, found) = (cluster.id(), reader.cluster());
     ensure!(given == found, "the validator file is for cluster {given}, the folder for {found}");
-    let (given, found) = (Lanes::ONE, reader.lanes());
+    let (given, found) = (cluster.lanes(), reader.lanes());
     ensure!(given == found, "the validator file has {given} lanes, and the folder {found}");
     let epochs = reader.epochs();
     let cluster = cluster.with_stored_epochs(&epochs)?;

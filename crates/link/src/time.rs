@@ -105,7 +105,7 @@ const MISSING_AFTER_END: Duration = ms(800);
 const LIVE_BEFORE_START: Duration = ms(1500);
 pub(crate) const LIVE_AFTER_END: Duration = ms(4000);
 
-/// Says when each slot is. Its methods take and give monotonic time.
+/// Says when each slot is. Its methods take and give monotonic time, and true slots rather than places.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SlotClock {
     /// When slot 0 starts, in wall time. `start(Slot(0))` gives it in monotonic time.

@@ -28,6 +28,10 @@ pub enum StartError {
         "max_root_age must be longer than a slot, which is {0:?}, or the node could not stay current"
     )]
     MaxRootAge(std::time::Duration),
+    #[error(
+        "a node cannot keep a ledger of several lanes yet; take `lanes` out of the validator file"
+    )]
+    Lanes,
     #[error("cannot listen on UDP {0}: {1}")]
     Bind(SocketAddr, io::Error),
     #[error("cannot start the node's threads: {0}")]

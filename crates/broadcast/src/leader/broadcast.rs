@@ -215,7 +215,7 @@ impl Broadcast {
     /// Sends what is left of the first wave of a fully signed block, since there is no more time to pace it.
     pub(super) fn finish_at_once(mut self, env: &Env, out: &mut Outputs) -> Option<Notice> {
         self.first_wave.flush(env, out);
-        (self.slot >= env.cluster.kept_from()).then(|| self.first_wave.report())
+        (!env.cluster.has_forgotten(self.slot)).then(|| self.first_wave.report())
     }
 
     /// Sends what is due of the other waves, and adds what that produces to `led`. Returns when to go on.

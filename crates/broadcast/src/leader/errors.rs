@@ -39,7 +39,9 @@ pub enum PublishError {
         "slot {slot} may have been signed already; the lowest that is safe to sign is {lowest}"
     )]
     BelowSigningFloor { slot: Slot, lowest: Slot },
-    #[error("the parent must be of an earlier slot, the one in its id, and not below the root")]
+    #[error(
+        "the parent must be of an earlier slot, the one in its id, in the same lane, and not below the root"
+    )]
     BadParent,
     #[error(
         "this node has yet to send or store the blocks of earlier slots; its link, its signer or its disk is too slow"

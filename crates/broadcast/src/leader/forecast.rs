@@ -114,7 +114,7 @@ impl Forecast {
     /// What the leader of `slot` would send, if its link were that of an ordinary validator.
     pub fn new(cluster: &Arc<Cluster>, slot: Slot, situation: Situation) -> Self {
         let (leader, settings) = (*cluster.key(cluster.leader(slot)), cluster.settings());
-        let start = cluster.clock().start(slot);
+        let start = cluster.clock().start(cluster.lanes().slot_of(slot));
         let mut env = Env::new(start, cluster.clone(), leader, Arc::new(Uncached));
         env.link_rate = cluster
             .epoch(slot)

@@ -22,7 +22,8 @@ pub(super) fn of_settings(file: &ValidatorFile) -> u64 {
         settings.link_cap_percent.into(),
         settings.sets_per_tree.into(),
     ];
-    digest("kestrel turbine v4 settings digest", values.map(u64::to_le_bytes).as_flattened())
+    let bytes = [values.map(u64::to_le_bytes).concat(), file.rota().digest_bytes()].concat();
+    digest("kestrel turbine v4 settings digest", &bytes)
 }
 
 /// The digest of an epoch whose members have these keys, stakes and links, by rank. It leaves out the
@@ -55,6 +56,10 @@ pub(super) fn of_leaders(file: &ValidatorFile) -> u64 {
         bytes.extend(key.0);
         // If slots follow consensus, any key with stake may lead.
         bytes.extend(if file.schedule.is_clock() { stake } else { 1 }.to_le_bytes());
+    }
+    bytes.extend(file.rota().digest_bytes());
+    if file.slots_per_leader == 0 {
+        bytes.extend(file.validators.iter().filter(|it| it.stake > 0).flat_map(|it| it.key.0));
     }
     digest("kestrel turbine v4 leaders digest", &bytes)
 }

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
-use kestrel_shred::{ClusterId, PublicKey, Slot};
+use kestrel_shred::{ClusterId, Lane, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::digests;
+use crate::cluster::leaders::{Draw, Rota};
 use crate::wire::feedback::LANDMARKS;
 
 /// What a validator that declares no link is taken to be able to send, in Mbit/s. It paces itself to
@@ -80,12 +81,13 @@ pub struct EpochSpec {
     /// until it is given their epoch, or this one again with a later end. An end never moves back.
     #[serde(default = "EpochSpec::no_end")]
     pub last_slot: Slot,
-    /// Its members. Their order matters only [if a key is repeated](BadEntry::RepeatedKey). A file
+    /// Its members. Their order matters only [if a key is repeated](BadEntry::RepeatedKey), or if
+    /// they keep their lanes. A file
     /// may list them as the validator file does.
     #[serde(alias = "validator")]
     pub validators: Vec<Validator>,
-    /// The leaders of the slots from `first_slot` on, as a list that repeats. If it is empty,
-    /// leaders are drawn by stake.
+    /// The leaders of the slots from `first_slot` on, as a list that repeats. A slot takes one for each
+    /// lane. If the list is empty, leaders are drawn by stake.
     #[serde(default)]
     pub leaders: Vec<PublicKey>,
     /// The largest block of its slots, up to [`MAX_BLOCK_BYTES`](crate::cluster::MAX_BLOCK_BYTES). Without
@@ -240,7 +242,10 @@ pub struct Epoch {
     ranks: Vec<Option<u32>>,
     /// By rank: the stake of this member and all before it.
     stake_so_far: Vec<u128>,
+    rota: Rota,
+    /// The leaders in their order, if they are listed.
     leaders: Vec<ValidatorIndex>,
+    draw: Draw,
     landmarks: Vec<ValidatorIndex>,
     /// In Mbit/s, with `u32::MAX` for a link that is not limited.
     common_link: u32,
@@ -250,16 +255,18 @@ pub struct Epoch {
 impl Epoch {
     /// `spec` must have been checked, and `index_of` must know all its keys. `usual_block_bytes` is the
     /// validator file's largest block.
-    pub(crate) fn new(
+    pub(super) fn new(
         spec: EpochSpec,
         usual_block_bytes: usize,
+        rota: Rota,
         index_of: impl Fn(&PublicKey) -> ValidatorIndex,
     ) -> Self {
         let mut ranked = Vec::from_iter(spec.entries());
         ranked.sort_by_key(|validator| (std::cmp::Reverse(validator.stake), validator.key));
         let max_block_bytes = spec.max_block_bytes.unwrap_or(usual_block_bytes);
         let entries = ranked.iter().map(|it| (it.key, it.stake, it.link_mbit));
-        let short_digest = digests::of_epoch(max_block_bytes, entries, &spec.leaders);
+        let leaders = rota.list(&spec);
+        let short_digest = digests::of_epoch(max_block_bytes, entries, &leaders);
         let listed = ranked.iter().enumerate();
         let transport_keys =
             listed.filter_map(|(rank, it)| Some((rank, it.transport_key?))).collect();
@@ -279,16 +286,19 @@ impl Epoch {
             *sum += u128::from(member.stake);
             Some(*sum)
         });
-        let stake_so_far = stake_so_far.collect();
+        let stake_so_far = Vec::from_iter(stake_so_far);
+        let staked_count = members.partition_point(|member| member.stake > 0);
         assert!(members.first().is_some_and(|member| member.stake > 0), "the epoch has no stake");
-        let leaders = spec.leaders.iter().map(index_of).collect();
+        let leaders = leaders.iter().map(index_of).collect();
         let (common_link, fastest_credible_link) = typical_links(&members);
         let landmarks = Vec::new();
         let epoch = Self {
             max_block_bytes,
             short_digest,
             spec,
-            staked_count: members.partition_point(|member| member.stake > 0),
+            staked_count,
+            rota,
+            draw: Draw::new(rota, &stake_so_far[..staked_count]),
             members,
             transport_keys,
             ranks,
@@ -416,11 +426,24 @@ impl Epoch {
         self.members[self.stake_so_far.partition_point(|&sum| sum <= point)].index
     }
 
-    pub(crate) fn leader(&self, cluster: ClusterId, slot: Slot) -> ValidatorIndex {
-        match self.leaders.len() as u64 {
-            0 => self.by_stake(seed("kestrel turbine v1 leader", cluster, slot)),
-            len => self.leaders[(slot.0.saturating_sub(self.spec.first_slot.0) % len) as usize],
+    /// Whether its leaders come from a list, and are neither drawn nor named.
+    pub(super) fn has_list(&self) -> bool {
+        !self.leaders.is_empty()
+    }
+
+    /// The leader of `lane` in `slot`; `None` if the epoch has too few leaders for that lane.
+    pub(super) fn leader(
+        &self,
+        cluster: ClusterId,
+        slot: Slot,
+        lane: Lane,
+    ) -> Option<ValidatorIndex> {
+        if self.has_list() {
+            let slots = slot.0.saturating_sub(self.spec.first_slot.0);
+            return Some(self.leaders[self.rota.listed(self.leaders.len(), slots, lane)?]);
         }
+        let stakes = &self.stake_so_far[..self.staked_count];
+        Some(self.members[self.draw.leader(stakes, cluster, slot, lane)?].index)
     }
 }
 

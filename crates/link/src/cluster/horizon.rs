@@ -28,10 +28,10 @@ impl Cluster {
         if self.is_fixed() {
             return None;
         }
-        let running = self.schedule().running(now).unwrap_or_default();
-        let mut last = self.epoch(running).spec();
-        while self.governs(last.last_slot.next()) {
-            last = self.epoch(last.last_slot.next()).spec();
+        let running = self.schedule().running_slot(now).unwrap_or_default();
+        let mut last = self.epoch_of_slot(running).spec();
+        while self.governs_slot(last.last_slot.next()) {
+            last = self.epoch_of_slot(last.last_slot.next()).spec();
         }
         let notice = NOTICE.div_duration_f64(self.clock().slot_len) as u64;
         let notice = notice.min((last.last_slot.0 - last.first_slot.0 + 1) / PARTS_OF_EPOCH);

@@ -6,6 +6,7 @@ mod directory;
 pub mod epoch;
 pub mod guests;
 pub mod horizon;
+mod leaders;
 pub mod settings;
 
 use std::collections::BTreeSet;
@@ -13,11 +14,12 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use kestrel_shred::{BlockInfo, BlockRef, ClusterId, PublicKey, Slot};
+use kestrel_shred::{BlockInfo, BlockRef, ClusterId, Header, Lane, Lanes, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::directory::Directory;
 use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Validator, ValidatorIndex};
+use crate::cluster::leaders::Rota;
 use crate::cluster::settings::{BadSettings, Settings};
 use crate::schedule::{Schedule, ScheduleKind};
 use crate::time::{SlotClock, Time, WallOffset, ms};
@@ -59,6 +61,16 @@ pub struct ValidatorFile {
     /// largest block may take to send, and slots may be far shorter or longer.
     #[serde(default = "ValidatorFile::default_slot_ms")]
     pub slot_ms: u32,
+    /// How many validators lead each slot at once, from 1 to 256. Each lane has a chain of its own.
+    ///
+    /// The default is one, which is what a ledger with a single chain needs. Set it if several validators
+    /// propose at once, as in a DAG. It cannot change once the cluster has started. See `journal/lanes.md`.
+    #[serde(default, skip_serializing_if = "Lanes::is_one")]
+    pub lanes: Lanes,
+    /// How many slots in a row a leader keeps its lane. With 0, the validators with stake take the lanes in the
+    /// order in which they are listed, and keep them for the whole epoch.
+    #[serde(default = "ValidatorFile::default_slots_per_leader", skip_serializing_if = "is_one")]
+    pub slots_per_leader: u64,
     /// The largest block, up to [`MAX_BLOCK_BYTES`], in every epoch that names none of its own.
     #[serde(default = "ValidatorFile::default_max_block_bytes")]
     pub max_block_bytes: usize,
@@ -66,7 +78,8 @@ pub struct ValidatorFile {
     /// *fixed*: it governs every slot, and the cluster takes no epochs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_slot: Option<Slot>,
-    /// The leaders of the slots from 0 on, as a list that repeats. If it is empty, leaders are
+    /// The leaders of the slots from 0 on, as a list that repeats. A slot takes one for each lane.
+    /// If the list is empty, leaders are
     /// drawn by stake; or, if slots follow consensus, they are not known until the client names them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub leaders: Vec<PublicKey>,
@@ -86,6 +99,8 @@ impl ValidatorFile {
             schedule: ScheduleKind::Clock,
             genesis_unix_ms,
             slot_ms: Self::default_slot_ms(),
+            lanes: Lanes::ONE,
+            slots_per_leader: Self::default_slots_per_leader(),
             max_block_bytes: Self::default_max_block_bytes(),
             last_slot: None,
             leaders: Vec::new(),
@@ -99,6 +114,14 @@ impl ValidatorFile {
         Self { schedule: ScheduleKind::Consensus, ..Self::new(cluster, 0, validators) }
     }
 
+    fn rota(&self) -> Rota {
+        Rota { lanes: self.lanes, slots_per_leader: self.slots_per_leader }
+    }
+
+    fn default_slots_per_leader() -> u64 {
+        1
+    }
+
     fn default_slot_ms() -> u32 {
         400
     }
@@ -106,6 +129,10 @@ impl ValidatorFile {
     fn default_max_block_bytes() -> usize {
         8_000_000
     }
+}
+
+fn is_one(number: &u64) -> bool {
+    *number == 1
 }
 
 /// Why a validator file or an epoch cannot be used.
@@ -132,6 +159,8 @@ pub enum BadCluster {
     Entry(#[from] BadEntry),
     #[error("the leader {0} is not a validator with stake")]
     UnknownLeader(PublicKey),
+    #[error("`leaders` would give {0} two lanes of one slot; a validator may lead only one")]
+    TwoLanes(PublicKey),
     #[error("another epoch starts at slot {0}, and only the end of an epoch can be changed")]
     EpochTaken(Slot),
     #[error("the epoch rules out the block of slot {0}, which this node has already finalized")]
@@ -165,6 +194,8 @@ pub enum BadCluster {
 }
 
 /// A checked validator file with its epochs and its schedule. A shared copy never changes.
+///
+/// Its look-ups take a block's [place](Lanes::place), which with one lane is the slot. Epochs count true slots.
 #[derive(Clone, Debug)]
 pub struct Cluster {
     id: ClusterId,
@@ -172,6 +203,7 @@ pub struct Cluster {
     /// The validator file's largest block, and the largest that any kept epoch allows.
     usual_block_bytes: usize,
     largest_block_bytes: usize,
+    rota: Rota,
     settings: Settings,
     settings_digest: u64,
     /// The digest of what decides which blocks the validator file allows.
@@ -202,7 +234,8 @@ impl Cluster {
         let clock = SlotClock { genesis, slot_len: ms(file.slot_ms.into()), wall: WallOffset(0) };
         let empty = Self {
             id: file.cluster,
-            schedule: Schedule::new(file.schedule, clock),
+            schedule: Schedule::new(file.schedule, clock, file.lanes),
+            rota: file.rota(),
             usual_block_bytes: file.max_block_bytes,
             largest_block_bytes: 0,
             settings_digest: digests::of_settings(&file),
@@ -284,6 +317,9 @@ impl Cluster {
 
     fn with_new_epoch(&self, place: usize, spec: EpochSpec) -> Result<Self, BadCluster> {
         check(&spec)?;
+        if let Some(key) = self.rota.repeated_leader(&spec.leaders) {
+            return Err(BadCluster::TwoLanes(key));
+        }
         self.check_vacant(spec.slots())?;
         let mut next = self.clone();
         let lost = next.lost.extract_if(.., |lost| lost.first_slot == spec.first_slot).next();
@@ -298,7 +334,7 @@ impl Cluster {
             spec.entries().for_each(|it| _ = directory.enrol(it));
         }
         let index_of = |key: &_| directory.index_of(key).expect("it was enrolled");
-        let epoch = Epoch::new(spec, self.usual_block_bytes, index_of);
+        let epoch = Epoch::new(spec, self.usual_block_bytes, self.rota, index_of);
         next.largest_block_bytes = self.largest_block_bytes.max(epoch.max_block_bytes());
         next.epochs.insert(place, Arc::new(epoch));
         Ok(next)
@@ -307,7 +343,7 @@ impl Cluster {
     /// This cluster without the epochs of the slots before `slot`. Nobody is known to lead those slots.
     pub fn keeping_epochs_from(&self, slot: Slot) -> Self {
         let mut next = Self { kept_from: self.kept_from.max(slot), ..self.clone() };
-        next.epochs.drain(..self.place_of(slot));
+        next.epochs.drain(..self.position_of(slot));
         next.lost.retain(|lost| lost.first_slot >= slot);
         let sizes = next.epochs.iter().map(|epoch| epoch.max_block_bytes());
         next.largest_block_bytes = sizes.max().expect("an epoch is kept");
@@ -322,8 +358,13 @@ impl Cluster {
 
     /// The first slot of the oldest epoch that a node with this `root` still needs (D9).
     pub fn needed_from(&self, root: Slot, now: Time) -> Slot {
-        let oldest_live = self.schedule.live_slots(now).pop().unwrap_or(root);
-        let place = self.place_of(root).saturating_sub(KEPT_EPOCHS).min(self.place_of(oldest_live));
+        // Another lane may have stopped in a slot that stays live for ever.
+        let lanes = self.schedule.lanes();
+        let mut live = self.schedule.live_slots(now).into_iter();
+        let oldest_live = live.rfind(|&it| lanes.lane_of(it) == lanes.lane_of(root));
+        let [root, oldest_live] = [root, oldest_live.unwrap_or(root)].map(|it| lanes.slot_of(it));
+        let place =
+            self.position_of(root).saturating_sub(KEPT_EPOCHS).min(self.position_of(oldest_live));
         self.epochs[place].spec().first_slot
     }
 
@@ -359,7 +400,7 @@ impl Cluster {
 
     /// This cluster, with a note that the `lost` epochs exist, so that no other can take their place.
     pub fn with_lost_epochs(&self, lost: &[EpochDigest]) -> Result<Self, BadCluster> {
-        let is_held = |first| self.epoch(first).spec().first_slot == first;
+        let is_held = |first| self.epoch_of_slot(first).spec().first_slot == first;
         let lost = Vec::from_iter(lost.iter().copied().filter(|lost| !is_held(lost.first_slot)));
         if self.is_fixed() && !lost.is_empty() {
             return Err(BadCluster::FixedSet);
@@ -385,6 +426,16 @@ impl Cluster {
     /// The cluster's id.
     pub fn id(&self) -> ClusterId {
         self.id
+    }
+
+    /// How many lanes each slot has.
+    pub fn lanes(&self) -> Lanes {
+        self.rota.lanes
+    }
+
+    /// How many slots in a row a leader keeps its lane; 0 if that is for a whole epoch.
+    pub fn slots_per_leader(&self) -> u64 {
+        self.rota.slots_per_leader
     }
 
     /// The slot clock. It says when the slots are only if they do not follow consensus.
@@ -428,10 +479,15 @@ impl Cluster {
     /// its end, its members are still the node's peers, but [`signer`](Self::signer) returns
     /// `None`. The oldest epoch that is kept stands in for the forgotten ones in the same way.
     pub fn epoch(&self, slot: Slot) -> &Arc<Epoch> {
-        &self.epochs[self.place_of(slot)]
+        self.epoch_of_slot(self.schedule.lanes().slot_of(slot))
     }
 
-    fn place_of(&self, slot: Slot) -> usize {
+    /// The same for a true slot, such as an epoch's first.
+    pub fn epoch_of_slot(&self, slot: Slot) -> &Arc<Epoch> {
+        &self.epochs[self.position_of(slot)]
+    }
+
+    fn position_of(&self, slot: Slot) -> usize {
         self.epochs.partition_point(|epoch| epoch.spec().first_slot <= slot).saturating_sub(1)
     }
 
@@ -442,7 +498,17 @@ impl Cluster {
 
     /// Whether a known epoch governs `slot`.
     pub fn governs(&self, slot: Slot) -> bool {
-        slot >= self.kept_from && self.epoch(slot).spec().slots().contains(&slot)
+        self.governs_slot(self.schedule.lanes().slot_of(slot))
+    }
+
+    /// The same for a true slot.
+    pub fn governs_slot(&self, slot: Slot) -> bool {
+        slot >= self.kept_from && self.epoch_of_slot(slot).spec().slots().contains(&slot)
+    }
+
+    /// Whether the epoch of `slot` has been forgotten.
+    pub fn has_forgotten(&self, slot: Slot) -> bool {
+        self.schedule.lanes().slot_of(slot) < self.kept_from
     }
 
     /// Whether the validator file names no last slot, so that its set governs every slot.
@@ -451,18 +517,37 @@ impl Cluster {
     }
 
     /// The key that must have signed anything of `slot`; `None` if no known epoch governs the slot,
-    /// or if the client has yet to name its leader. It is never a guess, and no later epoch changes it.
+    /// if the client has yet to name its leader, or if the epoch has too few leaders for its lane.
+    /// It is never a guess, and no later epoch changes it.
     pub fn signer(&self, slot: Slot) -> Option<&PublicKey> {
-        (self.governs(slot) && self.knows_leader(slot)).then(|| self.key(self.leader(slot)))
+        let leader = match self.lists_leaders(self.epoch(slot)) {
+            _ if !self.governs(slot) => None,
+            true => self.epoch_leader(slot),
+            false => self.named_leader(slot),
+        };
+        Some(self.key(leader?))
     }
 
     /// Whether a known epoch governs `slot`, and does not let `key` lead it. This leaves out the leader
     /// that the client has named, which a root outweighs and a restart forgets.
     pub fn epoch_bars(&self, slot: Slot, key: &PublicKey) -> bool {
         match self.lists_leaders(self.epoch(slot)) {
-            true => self.signer(slot).is_some_and(|leader| leader != key),
+            true => self.governs(slot) && self.signer(slot) != Some(key),
             false => self.governs(slot) && self.staked_index(slot, key).is_none(),
         }
+    }
+
+    /// Whether a header keeps the coding rule for blocks of at most `limit` bytes, and names a parent in its own lane.
+    pub fn allows(&self, header: &Header, limit: usize) -> bool {
+        self.settings.coding.allows(header, limit)
+            && self.lanes().allows_parent(header.slot, header.parent_slot)
+    }
+
+    /// The other lane of the same slot that the client has opened under `key`, if there is one.
+    pub fn other_lane_of(&self, slot: Slot, key: &PublicKey) -> Option<Lane> {
+        let (lanes, own) = (self.lanes(), self.lanes().lane_of(slot));
+        let named = |lane| self.schedule.named_leader(lanes.place(lanes.slot_of(slot), lane));
+        lanes.iter().find(|&lane| lane != own && named(lane) == Some(key))
     }
 
     /// The longest that a block of `slot` can be, as far as is known.
@@ -485,32 +570,29 @@ impl Cluster {
     /// Whether a known epoch governs `slot` and allows `key` to lead it. Until the client names the
     /// leader, that is any key with stake.
     pub fn may_lead(&self, slot: Slot, key: &PublicKey) -> bool {
-        let has_stake = || self.governs(slot) && self.staked_index(slot, key).is_some();
+        let has_stake = || self.governs(slot) && !self.epoch_bars(slot, key);
         self.signer(slot).map_or_else(has_stake, |leader| leader == key)
     }
 
     /// Whether the leader of `slot` follows from its epoch, or has been named by the client.
     pub fn knows_leader(&self, slot: Slot) -> bool {
-        !self.schedule.is_opened_by_client()
-            || self.listed_leader(slot).is_some()
-            || self.named_leader(slot).is_some()
+        self.lists_leaders(self.epoch(slot)) || self.named_leader(slot).is_some()
     }
 
     /// Whether the leaders of `epoch` are known before their slots are opened.
     pub fn lists_leaders(&self, epoch: &Epoch) -> bool {
-        self.schedule.kind().is_clock() || !epoch.spec().leaders.is_empty()
+        self.schedule.kind().is_clock() || epoch.has_list()
     }
 
-    /// The leader of `slot`, if its epoch has a list of leaders.
-    pub(crate) fn listed_leader(&self, slot: Slot) -> Option<&PublicKey> {
-        let epoch = self.epoch(slot);
-        (!epoch.spec().leaders.is_empty()).then(|| self.key(epoch.leader(self.id, slot)))
+    fn epoch_leader(&self, place: Slot) -> Option<ValidatorIndex> {
+        let lanes = self.schedule.lanes();
+        self.epoch(place).leader(self.id, lanes.slot_of(place), lanes.lane_of(place))
     }
 
     /// The leader that the client named, if the slot's epoch lists none.
     pub(crate) fn named_leader(&self, slot: Slot) -> Option<ValidatorIndex> {
         let named = self.schedule.named_leader(slot)?;
-        self.staked_index(slot, named).filter(|_| self.listed_leader(slot).is_none())
+        self.staked_index(slot, named).filter(|_| !self.epoch(slot).has_list())
     }
 
     /// The index of the validator with `key`, if it has stake in the epoch of `slot`.
@@ -521,7 +603,8 @@ impl Cluster {
 
     /// The leader of `slot`, if the slot has a [`signer`](Self::signer).
     pub fn leader(&self, slot: Slot) -> ValidatorIndex {
-        self.named_leader(slot).unwrap_or_else(|| self.epoch(slot).leader(self.id, slot))
+        let leader = self.named_leader(slot).or_else(|| self.epoch_leader(slot));
+        leader.unwrap_or_else(|| self.epoch(slot).members()[0].index)
     }
 
     /// The key of the latest holder of each validator index.
@@ -607,6 +690,7 @@ impl Cluster {
     /// left.
     pub fn hears(&self, validator: ValidatorIndex, now: Time) -> bool {
         let left_at = self.directory.holder(validator).left_at;
+        let left_at = left_at.map(|slot| self.schedule.lanes().first_place(slot));
         left_at.is_none_or(|slot| now < self.schedule.start(slot) + REMOVED_VALIDATOR_GRACE)
     }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::{BlockInfo, PublicKey, Slot};
+use kestrel_shred::{BlockInfo, Lane, Lanes, PublicKey, Slot};
 
 use crate::cluster::Cluster;
 use crate::cluster::epoch::{UNDECLARED_LINK_MBIT, ValidatorIndex};
@@ -85,12 +85,35 @@ impl Env {
         self.cluster.schedule()
     }
 
-    /// Changes the table of openings; `None` if the wall clock opens the slots.
-    pub fn change_openings<T>(&mut self, edit: impl FnOnce(&mut Openings) -> T) -> Option<T> {
+    /// How places are numbered.
+    pub fn lanes(&self) -> Lanes {
+        self.schedule().lanes()
+    }
+
+    /// Changes the openings of `lane`; `None` if the wall clock opens the slots.
+    pub fn change_openings<T>(
+        &mut self,
+        lane: Lane,
+        edit: impl FnOnce(&mut Openings) -> T,
+    ) -> Option<T> {
         if !self.schedule().is_opened_by_client() {
             return None;
         }
-        Arc::make_mut(&mut self.cluster).schedule_mut().openings_mut().map(edit)
+        Arc::make_mut(&mut self.cluster).schedule_mut().change_openings(lane, edit)
+    }
+
+    /// Opens `slot` under `leader`. Returns whether it was not open yet.
+    pub fn open(&mut self, slot: Slot, leader: PublicKey) -> bool {
+        let (now, lanes) = (self.now, self.lanes());
+        let open = |it: &mut Openings| it.open(now, lanes.slot_of(slot), leader);
+        self.change_openings(lanes.lane_of(slot), open) == Some(true)
+    }
+
+    /// Times an open `slot` from now, if its block has only now begun. Returns whether it did.
+    pub fn note_block_begun(&mut self, slot: Slot, is_own: bool) -> bool {
+        let (now, lanes) = (self.now, self.lanes());
+        let note = |it: &mut Openings| it.note_block_begun(now, lanes.slot_of(slot), is_own);
+        self.change_openings(lanes.lane_of(slot), note) == Some(true)
     }
 
     /// Whether the packets of `slot` cannot be used now, but may be once the client opens it.

@@ -5,14 +5,16 @@
 //! ([`openings`]). The rest of the protocol asks a [`Schedule`], and gets answers in monotonic time
 //! under either policy. What has not happened yet happens at [`Time::NEVER`], and what happened too
 //! long ago to matter happened at time zero.
+//!
+//! A schedule takes and gives [places](Lanes::place), while the clock and the openings count true slots.
 
 pub mod openings;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::{PublicKey, Slot};
+use kestrel_shred::{Lane, Lanes, PerLane, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use self::openings::Openings;
@@ -49,12 +51,31 @@ pub struct Schedule {
     /// Under consensus only its `slot_len` matters, as the time that a block may take to send.
     clock: SlotClock,
     /// `None` if the wall clock opens the slots.
-    openings: Option<Arc<Openings>>,
+    openings: Option<Arc<PerLane<Arc<Openings>>>>,
+    /// The latest slot that the client has opened, or has named a root in, in any lane.
+    latest: Option<Slot>,
+    lanes: Lanes,
 }
 
 impl Schedule {
-    pub(crate) fn new(kind: ScheduleKind, clock: SlotClock) -> Self {
-        Self { clock, openings: (kind == ScheduleKind::Consensus).then(Arc::default) }
+    pub(crate) fn new(kind: ScheduleKind, clock: SlotClock, lanes: Lanes) -> Self {
+        let openings = || Arc::new(PerLane::new(lanes, |_| Arc::new(Openings::new(lanes))));
+        Self {
+            clock,
+            openings: (kind == ScheduleKind::Consensus).then(openings),
+            latest: None,
+            lanes,
+        }
+    }
+
+    /// How its places are numbered.
+    pub fn lanes(&self) -> Lanes {
+        self.lanes
+    }
+
+    /// The openings of the lane that `place` is in, and its slot.
+    fn locate(&self, place: Slot) -> (Option<&Openings>, Slot) {
+        (self.openings.as_ref().map(|it| &*it[place]), self.lanes.slot_of(place))
     }
 
     /// What opens the slots.
@@ -68,17 +89,30 @@ impl Schedule {
 
     /// The same schedule, under another reading of the wall clock.
     pub fn with_clock(&self, clock: SlotClock) -> Self {
-        Self { clock, openings: self.openings.clone() }
+        Self { clock, ..self.clone() }
     }
 
-    /// The table of openings, to change; `None` if the wall clock opens the slots.
-    pub(crate) fn openings_mut(&mut self) -> Option<&mut Openings> {
-        self.openings.as_mut().map(Arc::make_mut)
+    /// Changes the openings of `lane`; `None` if the wall clock opens the slots.
+    pub(crate) fn change_openings<T>(
+        &mut self,
+        lane: Lane,
+        edit: impl FnOnce(&mut Openings) -> T,
+    ) -> Option<T> {
+        let all = Arc::make_mut(self.openings.as_mut()?);
+        let before = all[lane].latest();
+        let result = edit(Arc::make_mut(&mut all[lane]));
+        self.latest = match all[lane].latest() {
+            // A named root has been given up.
+            after if after < before => all.values().filter_map(|it| it.latest()).max(),
+            after => after.max(self.latest),
+        };
+        Some(result)
     }
 
     /// The leader that the client has named for `slot`.
     pub fn named_leader(&self, slot: Slot) -> Option<&PublicKey> {
-        self.openings.as_ref()?.leader(slot)
+        let (openings, slot) = self.locate(slot);
+        openings?.leader(slot)
     }
 
     /// The time before which the cluster cannot have any block.
@@ -88,50 +122,55 @@ impl Schedule {
 
     /// When `slot` starts.
     pub fn start(&self, slot: Slot) -> Time {
-        match &self.openings {
-            None => self.clock.start(slot),
-            Some(openings) => openings.times(slot).start,
+        match self.locate(slot) {
+            (None, slot) => self.clock.start(slot),
+            (Some(openings), slot) => openings.times(slot).start,
         }
     }
 
     /// When `slot` ends. Its first wave should have left the leader by then.
     pub fn end(&self, slot: Slot) -> Time {
-        match &self.openings {
-            None => self.clock.end(slot),
-            Some(openings) => openings.times(slot).end(self.clock.slot_len),
+        match self.locate(slot) {
+            (None, slot) => self.clock.end(slot),
+            (Some(openings), slot) => openings.times(slot).end(self.clock.slot_len),
         }
     }
 
     /// When a node takes and relays the shreds of `slot` without having asked for them, provided
     /// that it knows the slot's leader.
     pub fn live(&self, slot: Slot) -> Range<Time> {
-        match &self.openings {
-            None => self.clock.live(slot),
-            Some(openings) => openings.live(slot),
+        match self.locate(slot) {
+            (None, slot) => self.clock.live(slot),
+            (Some(openings), slot) => openings.live(slot),
         }
     }
 
     /// When a node that has not completed `slot` reports it missing (T1).
     pub fn missing_at(&self, slot: Slot) -> Time {
         // A shred may be late by any amount, so the report does not count from the first one.
-        match &self.openings {
-            None => self.clock.missing_at(slot),
-            Some(openings) => openings.times(slot).opened + self.clock.missing_after(),
+        match self.locate(slot) {
+            (None, slot) => self.clock.missing_at(slot),
+            (Some(openings), slot) => openings.times(slot).opened + self.clock.missing_after(),
         }
     }
 
-    /// The slot that is running `now`; `None` before the first has started.
+    /// The last place of the slot that is running `now`; `None` before the first has started.
     pub fn running(&self, now: Time) -> Option<Slot> {
+        Some(self.lanes.last_place(self.running_slot(now)?))
+    }
+
+    /// That slot itself.
+    pub fn running_slot(&self, now: Time) -> Option<Slot> {
         match &self.openings {
             None => self.clock.slot_at(now),
-            Some(openings) => openings.latest(),
+            Some(_) => self.latest,
         }
     }
 
     /// The latest slot of which an honest node can have a block by `now`. Only a clock limits that.
     pub fn latest_possible(&self, now: Time) -> Option<Slot> {
         match &self.openings {
-            None => self.clock.latest_live(now),
+            None => Some(self.lanes.last_place(self.clock.latest_live(now)?)),
             Some(_) => Some(Slot(u64::MAX)),
         }
     }
@@ -139,35 +178,46 @@ impl Schedule {
     /// The slots that have started and are live at `now`, the latest first.
     pub fn live_slots(&self, now: Time) -> Vec<Slot> {
         let is_live = |&slot: &Slot| now < self.live(slot).end;
-        match &self.openings {
-            None => (0..self.clock.next_after(now).0).rev().map(Slot).take_while(is_live).collect(),
-            Some(openings) => openings.recent().rev().filter(is_live).collect(),
-        }
+        let Some(openings) = &self.openings else {
+            let end = self.lanes.first_place(self.clock.next_after(now));
+            return (0..end.0).rev().map(Slot).take_while(is_live).collect();
+        };
+        let recent = |lane: Lane| openings[lane].recent().map(move |it| self.lanes.place(it, lane));
+        let mut live = Vec::from_iter(self.lanes.iter().flat_map(recent).filter(is_live));
+        live.sort_unstable_by(|a, b| b.cmp(a));
+        live
     }
 
     /// About how far apart the slots are. Consensus may open them faster than the clock would.
     pub fn pace(&self) -> Duration {
-        let recent = self.openings.as_ref().map_or(0, |openings| openings.recent().count());
+        let lanes = self.openings.iter().flat_map(|all| all.values());
+        let recent = lanes.map(|openings| openings.recent().len()).max().unwrap_or(0);
         let measured = LIVE_AFTER_END.checked_div(recent as u32);
         measured.map_or(self.clock.slot_len, |measured| measured.min(self.clock.slot_len))
     }
 
     /// The running slot, and those that may start within `notice`.
     pub fn upcoming(&self, now: Time, notice: Duration) -> Range<Slot> {
-        match &self.openings {
-            None => {
-                self.clock.slot_at(now).unwrap_or_default()..self.clock.next_after(now + notice)
-            }
-            Some(openings) => openings.upcoming(),
-        }
+        let lanes = self.openings.iter().flat_map(|all| all.values());
+        let opened = lanes.map(|openings| openings.upcoming()).max_by_key(|slots| slots.start);
+        let slots = opened.unwrap_or_else(|| {
+            self.clock.slot_at(now).unwrap_or_default()..self.clock.next_after(now + notice)
+        });
+        self.lanes.first_place(slots.start)..self.lanes.first_place(slots.end)
     }
 
-    /// The slots from `first` on that get a verdict, in order: on the clock every slot, and otherwise
+    /// The places, in all lanes, of the slots that are live once `slot` has been opened or rooted.
+    pub fn nearby(&self, slot: Slot) -> RangeInclusive<Slot> {
+        self.lanes.places(openings::nearby(self.lanes.slot_of(slot)))
+    }
+
+    /// The slots from `first` on in its lane that get a verdict, in order: on the clock every slot, and otherwise
     /// those that the client has opened.
     pub fn judged_from(&self, first: Slot) -> Box<dyn Iterator<Item = Slot> + '_> {
-        match &self.openings {
-            None => Box::new((first.0..u64::MAX).map(Slot)),
-            Some(openings) => Box::new(openings.opened_from(first)),
+        let place = move |slot| self.lanes.place(slot, self.lanes.lane_of(first));
+        match self.locate(first) {
+            (None, _) => Box::new((first.0..u64::MAX).step_by(self.lanes.count()).map(Slot)),
+            (Some(openings), first) => Box::new(openings.opened_from(first).map(place)),
         }
     }
 
@@ -178,7 +228,8 @@ impl Schedule {
         now: Time,
         knows_leader: impl FnOnce() -> bool,
     ) -> bool {
-        self.openings.as_ref().is_some_and(|it| {
+        let (openings, slot) = self.locate(slot);
+        openings.is_some_and(|it| {
             // A slot that is open has no known leader if an epoch has since removed the one named.
             let has_come =
                 || it.leader(slot).is_some() || it.is_rooted(slot) || it.live(slot).contains(&now);
@@ -189,31 +240,34 @@ impl Schedule {
     /// Whether `slot` may be a mere gap in the numbering, since it has not been opened. The clock leaves
     /// no gaps.
     pub fn may_be_gap(&self, slot: Slot) -> bool {
-        self.openings.as_ref().is_some_and(|it| it.leader(slot).is_none())
+        let (openings, slot) = self.locate(slot);
+        openings.is_some_and(|it| it.leader(slot).is_none())
     }
 
     /// Whether the client has opened a later slot than `slot`, and none near it.
     pub fn is_jumped(&self, slot: Slot) -> bool {
-        self.openings.as_ref().is_some_and(|it| it.is_jumped(slot))
+        let (openings, slot) = self.locate(slot);
+        openings.is_some_and(|it| it.is_jumped(slot))
     }
 
-    /// The earliest slot that may still be running when a block of `slot` is rooted.
+    /// The earliest slot of its lane that may still be running when a block of `slot` is rooted.
     pub fn earliest_overlapping(&self, slot: Slot) -> Slot {
+        let earliest = || self.clock.slot_at(self.live(slot).start).unwrap_or_default();
         match &self.openings {
-            None => self.clock.slot_at(self.clock.live(slot).start).unwrap_or_default().min(slot),
+            None => self.lanes.place(earliest(), self.lanes.lane_of(slot)).min(slot),
             Some(_) => slot,
         }
     }
 
     /// Whether no honest node can have a block of `slot` yet. Only a clock can rule that out.
     pub fn is_premature(&self, slot: Slot, now: Time) -> bool {
-        self.openings.is_none() && now < self.clock.live(slot).start
+        self.openings.is_none() && now < self.live(slot).start
     }
 
     /// Whether the clock shows that `slot` had started by `time`. When the client opened a slot
     /// here says nothing of when it opened the slot for an earlier process.
     pub fn had_started_by(&self, slot: Slot, time: Time) -> bool {
-        self.openings.is_none() && self.clock.start(slot) <= time
+        self.openings.is_none() && self.start(slot) <= time
     }
 
     /// Whether the client opens the slots, and names the leaders that their epoch does not list.

@@ -1,5 +1,7 @@
 //! The slots that the client has opened, in a cluster whose slots follow consensus (S1).
 //!
+//! Each lane has a table of its own, which counts true slots. So opening a slot in one lane ends none in another.
+//!
 //! An engine may number its slots with gaps of any size, and may open them in any order. So only
 //! the opened slots are stored, and nothing here ever counts through a gap.
 //!
@@ -11,15 +13,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use kestrel_shred::{PublicKey, Slot};
+use kestrel_shred::{Lanes, PublicKey, Slot};
 
 use crate::time::{LIVE_AFTER_END, Time};
 
 /// If their leaders are known ahead, the slots within this distance of an opened slot or of the
 /// root are live without being opened.
 const NEARBY_SLOTS: u64 = 16;
-/// The most slots that are remembered: over two minutes' worth at 100 slots a second.
+/// The most slots that are remembered: over two minutes' worth at 100 slots a second. Lanes share them, but
+/// each has at least one part in `MOST_SHARES`.
 const REMEMBERED_SLOTS: usize = 16_384;
+const MOST_SHARES: usize = 16;
 
 /// When one slot was at this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +57,8 @@ struct Opened {
 
 #[derive(Clone, Debug, Default)]
 pub struct Openings {
-    /// At most [`REMEMBERED_SLOTS`].
+    capacity: usize,
+    /// At most `capacity`.
     slots: BTreeMap<Slot, Opened>,
     /// Those of them that were still live when a slot was last passed.
     recent: BTreeSet<Slot>,
@@ -64,6 +69,10 @@ pub struct Openings {
 }
 
 impl Openings {
+    pub(super) fn new(lanes: Lanes) -> Self {
+        Self { capacity: REMEMBERED_SLOTS / lanes.count().min(MOST_SHARES), ..Self::default() }
+    }
+
     /// Opens `slot`, unless it is open already. Returns whether it did. A slot that
     /// the root has reached is passed at once, and is live only so that this node can still relay
     /// the shreds that it has kept.
@@ -75,7 +84,7 @@ impl Openings {
         let times = SlotTimes { opened: now, start: now, passed };
         self.pass(now, slot);
         // Room is made first, so that even the lowest slot is remembered while its opening takes effect.
-        if self.slots.len() == REMEMBERED_SLOTS
+        if self.slots.len() == self.capacity
             && let Some((lowest, _)) = self.slots.pop_first()
         {
             self.recent.remove(&lowest);
@@ -123,7 +132,7 @@ impl Openings {
     }
 
     /// The opened slots that are live or have lately been, in order.
-    pub(super) fn recent(&self) -> impl DoubleEndedIterator<Item = Slot> {
+    pub(super) fn recent(&self) -> impl ExactSizeIterator<Item = Slot> {
         self.recent.iter().copied()
     }
 
@@ -178,6 +187,6 @@ impl Openings {
 }
 
 /// The slots that are live once `slot` has been opened or rooted.
-pub fn nearby(slot: Slot) -> RangeInclusive<Slot> {
+pub(super) fn nearby(slot: Slot) -> RangeInclusive<Slot> {
     Slot(slot.0.saturating_sub(NEARBY_SLOTS))..=Slot(slot.0.saturating_add(NEARBY_SLOTS))
 }

@@ -111,7 +111,7 @@ impl<H: Host> Core<H> {
                 let first = spec.first_slot;
                 match self.protocol.add_old_epoch(now, spec, stored) {
                     Ok(()) => {
-                        let last = self.protocol.cluster().epoch(first).spec().last_slot;
+                        let last = self.protocol.cluster().epoch_of_slot(first).spec().last_slot;
                         self.waiters.add(Awaited::EpochSaved(first, last), reply)
                     }
                     Err(refusal) => answer(reply, Err(refusal.into())),

@@ -1,7 +1,7 @@
 //! Why the protocol refuses a client's call, cannot start, or is not ready or current.
 
 use kestrel_link::cluster::BadCluster;
-use kestrel_shred::{BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockRef, Lane, PublicKey, Slot};
 
 /// Why the protocol cannot start.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,7 +18,7 @@ pub enum StartError {
     FileEndsLate,
     /// The folder's blocks were checked against another validator file.
     #[error(
-        "the validator file's leaders, stakes or largest block have changed since this folder took its \
+        "the validator file's lanes, leaders, stakes or largest block have changed since this folder took its \
          blocks; put the former file back, or if that was the wrong one, run `kestrel recover`"
     )]
     OtherLeaders,
@@ -52,6 +52,8 @@ pub enum OpenError {
     OtherLeader { slot: Slot, leader: PublicKey },
     #[error("the rooted block of slot {slot} was signed by another key, {signer}")]
     OtherSigner { slot: Slot, signer: PublicKey },
+    #[error("{leader} already leads lane {lane} of this slot, and a validator may lead only one")]
+    TwoLanes { leader: PublicKey, lane: Lane },
 }
 
 /// How far a new root has got.
@@ -114,7 +116,7 @@ pub enum NotReady {
     )]
     NoEpoch,
     #[error(
-        "the node's validator file differs from its peers'; compare schedule, genesis_unix_ms, slot_ms, \
+        "the node's validator file differs from its peers'; compare schedule, genesis_unix_ms, slot_ms, lanes, slots_per_leader, \
          max_block_bytes, coding, fanout, duty_cap_percent, link_cap_percent and sets_per_tree, correct the file and restart"
     )]
     OtherSettings,

@@ -288,6 +288,7 @@ impl Protocol {
             Err(PublishError::NotReady)
         } else if !(root_slot..Some(slot)).contains(&parent_slot)
             || parent.is_some_and(|it| !it.is_consistent())
+            || !self.env.lanes().allows_parent(slot, parent_slot)
         {
             Err(PublishError::BadParent)
         } else if self.led.contains(slot) {

@@ -47,8 +47,9 @@ impl Protocol {
     /// only if the chain shows that the cluster has really reached it.
     pub(super) fn may_precede_start(&self, slot: Slot) -> bool {
         let (started, clock) = (self.env.started, self.env.cluster.clock());
+        let true_slot = self.env.lanes().slot_of(slot);
         let has_come_round =
-            (self.clock_at_start.start(slot)..clock.start(slot)).contains(&started);
+            (self.clock_at_start.start(true_slot)..clock.start(true_slot)).contains(&started);
         let is_step_small = clock.wall.distance(self.clock_at_start.wall) <= LONGEST_WAIT;
         has_come_round && (is_step_small || self.forks.tip().is_some_and(|tip| tip.slot >= slot))
     }

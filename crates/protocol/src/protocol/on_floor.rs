@@ -21,7 +21,7 @@ impl Protocol {
         if lowest > stored.unwrap_or_default() {
             *stored = Some(lowest);
         }
-        self.leader.raise_floor(lowest);
+        self.leader.raise_floor(self.env.lanes().first_place(lowest));
         self.pass_on_notices();
         self.records.write_next(&mut self.out);
     }
@@ -33,11 +33,15 @@ impl Protocol {
 
     pub(super) fn check_signing_floor(&self, slot: Slot) -> Result<(), PublishError> {
         let floor = self.signing_floor().ok_or(PublishError::NoSigningFloor)?;
+        // A key has at most one lane in a slot, so the floor counts true slots.
+        let lanes = self.env.lanes();
+
         let lowest = match (self.env.schedule().kind(), self.led.ranges().last()) {
             // Views only rise, whereas a clock that was ahead may be corrected.
-            (ScheduleKind::Consensus, Some(led)) => floor.max(led.end().next()),
+            (ScheduleKind::Consensus, Some(led)) => floor.max(lanes.slot_of(*led.end()).next()),
             _ => floor,
         };
+        let lowest = lanes.first_place(lowest);
         if slot < lowest { Err(PublishError::BelowSigningFloor { slot, lowest }) } else { Ok(()) }
     }
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use kestrel_link::cluster::epoch::EpochSpec;
 use kestrel_link::cluster::{BadCluster, Cluster};
-use kestrel_link::schedule::openings::nearby;
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, PublicKey, Slot};
 
@@ -45,18 +44,19 @@ impl Protocol {
         }
         let cluster = self.env.cluster.with_epoch(spec.clone())?;
         // The call may be a repeat from before an extension.
-        let spec = cluster.epoch(spec.first_slot).spec().clone();
+        let spec = cluster.epoch_of_slot(spec.first_slot).spec().clone();
         if !self.records.has_room_for(&spec) {
             return Err(BadCluster::TooManyWaiting);
         }
-        let known = self.env.cluster.epoch(spec.first_slot).spec();
+        let known = self.env.cluster.epoch_of_slot(spec.first_slot).spec();
         let is_extended = known.first_slot == spec.first_slot;
         let first = if is_extended { known.last_slot.next() } else { spec.first_slot };
         let gained = first..=spec.last_slot;
         if gained.is_empty() {
             self.records.add_epoch(spec);
         } else {
-            self.check_final_blocks(&cluster, first, stored)?;
+            let gained = self.env.lanes().places(gained);
+            self.check_final_blocks(&cluster, *gained.start(), stored)?;
             self.adopt_cluster(Arc::new(cluster));
             self.enter_epoch(spec, gained);
         }
@@ -80,11 +80,12 @@ impl Protocol {
         if stored.is_none() && self.forks.is_long_final(first) {
             return Err(BadCluster::EpochUnchecked(first));
         }
-        let last = cluster.epoch(first).spec().last_slot;
+        let lanes = cluster.lanes();
+        let last = lanes.last_place(cluster.epoch(first).spec().last_slot);
         let blocks = stored.into_iter().chain(self.final_blocks_from(first));
         let wrong =
             blocks.take_while(|it| it.block.slot <= last).find(|it| cluster.epoch_rules_out(it));
-        wrong.map_or(Ok(()), |info| Err(BadCluster::EpochTooLate(info.block.slot)))
+        wrong.map_or(Ok(()), |info| Err(BadCluster::EpochTooLate(lanes.slot_of(info.block.slot))))
     }
 
     /// The remembered blocks from `slot` on that are rooted or about to be, oldest first.
@@ -114,8 +115,9 @@ impl Protocol {
         let needed_from = self.env.cluster.needed_from(root.slot, now);
         if needed_from > self.env.cluster.kept_from() {
             self.env.set_cluster(Arc::new(self.env.cluster.keeping_epochs_from(needed_from)));
-            self.forget_waves(|slot| slot < needed_from);
-            self.leader.forget_before(&self.env, &mut self.out, needed_from);
+            let first_place = self.env.lanes().first_place(needed_from);
+            self.forget_waves(|slot| slot < first_place);
+            self.leader.forget_before(&self.env, &mut self.out, first_place);
             self.pass_on_notices();
             self.records.forget_epochs_before(needed_from);
         }
@@ -132,7 +134,7 @@ impl Protocol {
     /// Whether an opening of `slot` needs the store, because the protocol remembers only the end of the rooted chain.
     pub fn is_old_slot(&self, slot: Slot) -> bool {
         self.env.schedule().is_opened_by_client()
-            && slot >= self.env.cluster.kept_from()
+            && !self.env.cluster.has_forgotten(slot)
             && self.forks.is_long_final(slot)
     }
 
@@ -153,7 +155,7 @@ impl Protocol {
             .filter(|it| it.block.slot == slot);
         if !self.env.schedule().is_opened_by_client() {
             return Err(OpenError::FixedClock);
-        } else if slot < cluster.kept_from() {
+        } else if cluster.has_forgotten(slot) {
             return Ok(());
         } else if slot == Slot(u64::MAX) || !cluster.governs(slot) {
             return Err(OpenError::NoEpoch(slot));
@@ -161,10 +163,12 @@ impl Protocol {
             return Err(OpenError::NotValidator { slot, leader });
         } else if let Some(leader) = known.filter(|&known| known != leader) {
             return Err(OpenError::OtherLeader { slot, leader });
+        } else if let Some(lane) = cluster.other_lane_of(slot, &leader) {
+            return Err(OpenError::TwoLanes { leader, lane });
         } else if let Some(info) = rooted.filter(|info| info.signer != leader) {
             return Err(OpenError::OtherSigner { slot, signer: info.signer });
         }
-        let is_new = self.env.change_openings(|it| it.open(now, slot, leader)) == Some(true);
+        let is_new = self.env.open(slot, leader);
         self.follow_running_epoch();
         if known.is_none() {
             self.void_usurpers(slot..=slot);
@@ -178,7 +182,7 @@ impl Protocol {
         self.feedback.probing.note_slot(&self.env, slot);
         self.leader.wake(now);
         self.update_readiness();
-        self.release_unopened(nearby(slot));
+        self.release_unopened(self.env.schedule().nearby(slot));
         Ok(())
     }
 
@@ -187,7 +191,7 @@ impl Protocol {
         let now = self.env.now;
         let came_at = self.readiness.roots.time_of_call(now);
         self.readiness.roots.note_broadcast(slot, came_at);
-        if self.env.change_openings(|it| it.note_block_begun(now, slot, is_own)) == Some(true) {
+        if self.env.note_block_begun(slot, is_own) {
             self.repair.schedule_round(now);
         }
     }

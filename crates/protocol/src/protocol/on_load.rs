@@ -30,20 +30,20 @@ impl Protocol {
     }
 
     fn links(&self, now: Time) -> Links {
-        let slot = self.env.cluster.epoch_at(now).spec().first_slot;
+        let slot = self.env.lanes().first_place(self.env.cluster.epoch_at(now).spec().first_slot);
         Links::new(&self.env, &self.out, now, slot)
     }
 
     /// Sends the gauge's next probe, and has it judge the earlier ones.
     pub(super) fn tick_gauge(&mut self) {
         let (env, out) = (&self.env, &mut self.out);
-        let slot = env.cluster.epoch_at(env.now).spec().first_slot;
+        let slot = env.lanes().first_place(env.cluster.epoch_at(env.now).spec().first_slot);
         let seat = out.gauge.next_seat(env.now);
         if let Some(peer) = seat.and_then(|seat| out.panel_member(env, seat)) {
             let nonce = out.nonce(env);
             let probe = Probe {
                 challenge: out.peers.gauge_challenge(peer, nonce),
-                report_for: env.is_new().then_some(slot),
+                report_for: env.is_new().then_some(env.lanes().slot_of(slot)),
             };
             out.send_message(env, peer, &Message::Probe(nonce, probe));
             out.gauge.note_probe(nonce);

@@ -32,7 +32,8 @@ impl Protocol {
             Message::Probe(nonce, Probe { challenge, report_for }) => {
                 self.server.admit_probe(env, from)?;
                 self.following.upstreams.note_asked(env, from);
-                let report = report_for.map(|slot| self.feedback.report(env, out, slot));
+                let report = report_for
+                    .map(|slot| self.feedback.report(env, out, env.lanes().first_place(slot)));
                 out.answer_probe(env, from, nonce, challenge, report);
             }
             // The table of peers would take such an answer for one to its own probes, and go without a report.

@@ -2,7 +2,7 @@
 //! Filling in the blocks before the start is here too (D7).
 
 use kestrel_link::time::Time;
-use kestrel_shred::{BlockInfo, BlockRef, Slot};
+use kestrel_shred::{BlockInfo, BlockRef, Lane, Slot};
 
 use crate::io::action::Event;
 use crate::io::errors::{RootError, RootStatus};
@@ -165,7 +165,9 @@ impl Protocol {
     pub(super) fn follow_roots(&mut self) {
         let (now, root) = (self.env.now, self.forks.root().map(|root| root.slot));
         let named = self.finality.latest_waiting();
-        self.env.change_openings(|openings| openings.follow_roots(now, root, named));
+        let lanes = self.env.lanes();
+        let [root, named] = [root, named].map(|it| Some(lanes.slot_of(it?)));
+        self.env.change_openings(Lane(0), |openings| openings.follow_roots(now, root, named));
         self.note_first_known_slot();
     }
 
@@ -175,7 +177,8 @@ impl Protocol {
     }
 
     pub(super) fn note_first_known_slot(&mut self) {
-        self.env.first_known_slot = self.joined_at().max(self.env.cluster.kept_from());
+        let kept_from = self.env.lanes().first_place(self.env.cluster.kept_from());
+        self.env.first_known_slot = self.joined_at().max(kept_from);
         self.follow_running_epoch();
     }
 

@@ -42,6 +42,7 @@ impl Protocol {
     ) -> Result<(), DropReason> {
         self.admit_follower(to)?;
         let (now, from) = (self.env.now, self.root().map_or(Slot(0), |root| root.slot));
+        let from = self.env.lanes().slot_of(from);
         let root = match self.root() {
             _ if !self.readiness.stands_by_root(now) => UpstreamRoot::Unknown,
             None => UpstreamRoot::Genesis,
@@ -63,7 +64,7 @@ impl Protocol {
         nonce: Nonce,
         ask: AskEpoch,
     ) -> Result<(), DropReason> {
-        let epoch = self.env.cluster.epoch(ask.first_slot).clone();
+        let epoch = self.env.cluster.epoch_of_slot(ask.first_slot).clone();
         let numbers = ask.parts().filter(|_| epoch.spec().first_slot == ask.first_slot);
         for (sent, number) in numbers.enumerate() {
             if sent % PARTS_PER_PROBE == 0 {
@@ -104,7 +105,7 @@ impl Protocol {
         if let Some(spec) = self.following.trust.add_part(self.env.now, from, part)? {
             // The upstream may have lost its disk between two parts, and been given its list in another order.
             let trial = self.env.cluster.with_epoch(spec.clone());
-            if trial.is_ok_and(|it| it.epoch(spec.first_slot).short_digest() != digest) {
+            if trial.is_ok_and(|it| it.epoch_of_slot(spec.first_slot).short_digest() != digest) {
                 return Err(DropReason::Malformed);
             }
             self.take_epoch(spec);
@@ -127,10 +128,10 @@ impl Protocol {
     fn take_next_epoch(&mut self, from: ValidatorIndex, names: &[EpochName]) {
         let cluster = self.env.cluster.clone();
         let is_news = |name: &&EpochName| {
-            name.first_slot >= cluster.kept_from() && !cluster.governs(name.last_slot)
+            name.first_slot >= cluster.kept_from() && !cluster.governs_slot(name.last_slot)
         };
         let Some(&name) = names.iter().find(is_news) else { return };
-        let own = cluster.epoch(name.first_slot);
+        let own = cluster.epoch_of_slot(name.first_slot);
         if (own.spec().first_slot, own.short_digest()) == (name.first_slot, name.digest) {
             self.take_epoch(EpochSpec { last_slot: name.last_slot, ..own.spec().clone() });
         } else {

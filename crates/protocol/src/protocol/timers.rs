@@ -8,7 +8,6 @@ use kestrel_broadcast::leader::notice::Notice;
 use kestrel_broadcast::partners::Partners;
 use kestrel_broadcast::tree::summary::FirstWaveSummary;
 use kestrel_link::cluster::guests::Precedence;
-use kestrel_link::schedule::openings::nearby;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_shred::{BlockRef, PAYLOAD_BYTES, Slot};
@@ -306,7 +305,7 @@ impl Protocol {
         let schedule = self.env.schedule().clone();
         self.forget_waves(move |slot| !schedule.live(slot).contains(&now));
         let root = self.root().map_or(Slot(0), |root| root.slot);
-        self.release_unopened(Slot(0)..=*nearby(root).end());
+        self.release_unopened(Slot(0)..=*self.env.schedule().nearby(root).end());
         self.deadlines.sweep(&self.env);
         self.forget_old_epochs();
         self.free_released_indices();

@@ -69,7 +69,7 @@ impl Agreement {
 /// ahead of it or far behind.
 fn compare(cluster: &Cluster, theirs: Digests) -> Result<(), NotReady> {
     let is_other = |(first_slot, digest)| {
-        let own = cluster.epoch(first_slot);
+        let own = cluster.epoch_of_slot(first_slot);
         own.spec().first_slot == first_slot && own.short_digest() != digest
     };
     if theirs.settings != cluster.digests(None).settings {

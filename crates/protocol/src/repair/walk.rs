@@ -99,7 +99,7 @@ impl Cover {
             Some(_) => env.cluster.length_limit(header.slot),
             None => env.cluster.max_block_bytes(header.slot),
         };
-        env.cluster.settings().coding.allows(header, limit)
+        env.cluster.allows(header, limit)
     }
 }
 
