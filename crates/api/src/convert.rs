@@ -3,6 +3,7 @@
 //! A message that does not convert gives `INVALID_ARGUMENT`, and names the field at fault.
 
 use bytes::Bytes;
+use kestrel_node::Vote;
 use kestrel_protocol::{
     BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady,
     PathReport, Validator,
@@ -64,6 +65,20 @@ impl TryFrom<proto::BlockRef> for BlockRef {
                 named.slot
             ))),
         }
+    }
+}
+
+impl From<Vote> for proto::Vote {
+    fn from(Vote { from, bytes, missed }: Vote) -> Self {
+        Self { sender: name_bytes(from.0), data: bytes, missed }
+    }
+}
+
+impl TryFrom<proto::Vote> for Vote {
+    type Error = Status;
+
+    fn try_from(proto::Vote { sender, data, missed }: proto::Vote) -> Result<Self, Status> {
+        Ok(Self { from: PublicKey(name("sender", &sender)?), bytes: data, missed })
     }
 }
 

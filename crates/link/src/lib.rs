@@ -13,4 +13,5 @@ pub mod rate_limiter;
 pub mod schedule;
 pub mod signature_budget;
 pub mod time;
+pub mod votes;
 pub mod wire;

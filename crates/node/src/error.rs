@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use kestrel_protocol::{BadCluster, OpenError, PublishError, RootError};
+use kestrel_protocol::{BadCluster, OpenError, PublishError, RootError, VoteError};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 /// Why a node did not start.
@@ -56,6 +56,8 @@ pub enum Error {
     Root(#[from] RootError),
     #[error(transparent)]
     Open(#[from] OpenError),
+    #[error(transparent)]
+    Vote(#[from] VoteError),
     #[error("block {0} cannot exist, because its id is that of a block of another slot")]
     WrongSlot(BlockRef),
     #[error("block {0} does not descend from the root")]

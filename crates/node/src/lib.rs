@@ -96,6 +96,7 @@ pub use client::publisher::Publisher;
 pub use client::rooted_chain::RootedChain;
 pub use client::subscribers::TimedEvent;
 pub use client::subscription::Subscription;
+pub use client::votes::{Vote, Votes};
 pub use clock::ClockOffset;
 pub use config::{Config, History, Start};
 pub use error::{Error, StartError};
@@ -106,8 +107,8 @@ pub use files::{
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{
     self as protocol, BlockInfo, Cluster, EpochSpec, Event, FeedPolicy, FeedStatus, HeldProof,
-    NotCurrent, NotReady, PathReport, PeerTable, ScheduleKind, SignerFault, Time, Validator,
-    ValidatorFile,
+    MAX_VOTE_BYTES, NotCurrent, NotReady, PathReport, PeerTable, ScheduleKind, SignerFault, Time,
+    Topic, Validator, ValidatorFile, VoteError,
 };
 pub use kestrel_shred::{
     self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, SecretKey, SetId,

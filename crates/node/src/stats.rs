@@ -29,6 +29,8 @@ pub struct Stats {
     pub subscribers: usize,
     /// The subscriptions and byte streams that were cut off for falling behind.
     pub subscribers_cut_off: u64,
+    /// The votes that were dropped because their reader was slow, or their topic had none.
+    pub votes_unread: u64,
     /// The time from the start or opening of a block's slot until the block was complete.
     pub completion_delay: Histogram,
     /// How long each turn of the packet thread took. Arriving packets wait during a turn.

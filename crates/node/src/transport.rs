@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{BadCluster, BlockInfo, Cluster, EpochSpec, PeerTable, SignerFault};
+use kestrel_protocol::{BadCluster, BlockInfo, Cluster, EpochSpec, PeerTable, SignerFault, Topic};
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 use tokio::sync::watch;
 
@@ -12,6 +12,7 @@ use crate::client::command::Command;
 use crate::client::mailbox::{Mailer, StopOnDrop};
 use crate::client::publisher::Publisher;
 use crate::client::subscription::Subscription;
+use crate::client::votes::Votes;
 use crate::disk::reads::Reads;
 use crate::error::Error;
 use crate::node::Node;
@@ -120,6 +121,43 @@ impl Transport {
         parent: Option<BlockRef>,
     ) -> Result<Publisher, Error> {
         Publisher::begin(self.mailer(), slot, parent).await
+    }
+
+    /// Sends a vote to one validator, which may be this one. A *vote* is any message of up to
+    /// [`MAX_VOTE_BYTES`](crate::MAX_VOTE_BYTES). It leaves ahead of all shreds, as one datagram.
+    ///
+    /// It may be lost or overtaken, so send it again if it matters. It cannot be forged, and is
+    /// delivered at most once. It is not encrypted.
+    ///
+    /// # Errors
+    /// [`Error::Vote`] if it is too long, if either end is not a member, or if this node has spent its share for `to`.
+    pub async fn send_vote(
+        &self,
+        to: PublicKey,
+        topic: Topic,
+        bytes: impl Into<Bytes>,
+    ) -> Result<(), Error> {
+        let bytes = bytes.into();
+        self.mailer().call(|reply| Command::SendVote(Some(to), topic, bytes, reply)).await
+    }
+
+    /// Like [`Self::send_vote`], to every other member of the running epoch. These votes have a share of
+    /// their own, so those for single members never hold them up.
+    pub async fn send_vote_to_all(
+        &self,
+        topic: Topic,
+        bytes: impl Into<Bytes>,
+    ) -> Result<(), Error> {
+        let bytes = bytes.into();
+        self.mailer().call(|reply| Command::SendVote(None, topic, bytes, reply)).await
+    }
+
+    /// Reads the votes of `topic` that arrive from now on. Each of up to 64 readers gets all of its topic.
+    ///
+    /// A reader keeps 16,384 unread votes, in equal parts for the members. Beyond its part a sender's
+    /// oldest votes are dropped, and [`Vote::missed`](crate::Vote::missed) counts them.
+    pub async fn votes(&self, topic: Topic) -> Result<Votes, Error> {
+        self.mailer().call(|reply| Command::ReadVotes(topic, reply)).await
     }
 
     /// Subscribes to the node's events. The events about single sets are left out;

@@ -22,6 +22,7 @@
 mod answers;
 mod connection;
 mod streams;
+mod votes;
 
 use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
@@ -38,6 +39,7 @@ use tonic::{Request, Status};
 pub use self::answers::{Event, Forks, NodeStatus, Piece, TimedEvent};
 use self::connection::Connection;
 pub use self::streams::{BlockReader, ByteStream, Publisher, SignRequests, Subscription};
+pub use self::votes::Votes;
 use crate::convert::{keys, name_bytes};
 use crate::proto;
 use crate::proto::turbine_client::TurbineClient;

@@ -158,7 +158,7 @@ impl SignRequests {
     }
 }
 
-fn ended() -> Status {
+pub(super) fn ended() -> Status {
     Status::unavailable("the node ended the stream")
 }
 

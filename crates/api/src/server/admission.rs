@@ -71,7 +71,10 @@ pub(super) struct MayNotWait;
 
 /// Whether a call stays open until something happens, however promptly its client reads.
 fn waits(path: &str) -> bool {
-    matches!(path.rsplit('/').next(), Some("AwaitBlock" | "Subscribe" | "StreamBytes" | "Watch"))
+    matches!(
+        path.rsplit('/').next(),
+        Some("AwaitBlock" | "Subscribe" | "StreamBytes" | "StreamVotes" | "Watch")
+    )
 }
 
 /// Puts the middleware in front of `routes`.

@@ -37,6 +37,7 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
         ("archive_damaged_blocks", "Archived blocks found absent or damaged.", archive.damaged),
         ("clock_steps", "Times that the wall clock has jumped.", stats.clock_steps),
         ("subscribers_cut_off", "Subscribers dropped for being slow.", stats.subscribers_cut_off),
+        ("votes_unread", "Votes dropped for a slow or absent reader.", stats.votes_unread),
     ])
 }
 

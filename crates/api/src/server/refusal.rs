@@ -1,7 +1,7 @@
 //! The gRPC status code for each of the node's errors, as the .proto lists them.
 
-use kestrel_node::Error;
 use kestrel_node::protocol::RootError;
+use kestrel_node::{Error, VoteError};
 use kestrel_protocol::{BadCluster, PublishError};
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
@@ -41,6 +41,9 @@ fn code(error: &Error) -> Code {
         Error::Epoch(_) => Code::InvalidArgument,
         Error::Open(_) | Error::NoLedger => Code::FailedPrecondition,
 
+        Error::Vote(VoteError::TooLong(_)) => Code::InvalidArgument,
+        Error::Vote(VoteError::OverShare(_)) => Code::ResourceExhausted,
+        Error::Vote(_) => Code::FailedPrecondition,
         Error::NotFound(_) => Code::NotFound,
         Error::BeforeStart { .. } => Code::OutOfRange,
         Error::Damaged(_) | Error::DamagedProof(_) => Code::DataLoss,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use kestrel_node::{Error, Node, Publisher, RootOutcome, SignerFault};
+use kestrel_node::{Error, Node, Publisher, RootOutcome, SignerFault, Topic};
 use kestrel_protocol::PublishError;
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use tokio::sync::Semaphore;
@@ -77,6 +77,7 @@ impl Turbine for Service {
     type SubscribeStream = Items<proto::Event>;
     type StreamBytesStream = Items<proto::VerifiedBytes>;
     type GetBlockStream = Items<proto::GetBlockResponse>;
+    type StreamVotesStream = Items<proto::Vote>;
     type SignStream = Items<proto::SignRequest>;
     type ListProofsStream = Items<proto::EquivocationProof>;
 
@@ -261,6 +262,25 @@ impl Turbine for Service {
         let epoch = self.change(request)?;
         self.node.add_epoch(epoch.try_into()?).await.map_err(refusal)?;
         Ok(Response::new(proto::AddEpochResponse {}))
+    }
+
+    async fn send_vote(&self, request: Request<proto::SendVoteRequest>) -> Answer<proto::Nothing> {
+        let proto::SendVoteRequest { to, topic, data } = self.change(request)?;
+        let sent = match to {
+            Some(to) => self.node.send_vote(PublicKey(name("to", &to)?), Topic(topic), data).await,
+            None => self.node.send_vote_to_all(Topic(topic), data).await,
+        };
+        sent.map(|()| Response::new(proto::Nothing {})).map_err(refusal)
+    }
+
+    async fn stream_votes(
+        &self,
+        request: Request<proto::StreamVotesRequest>,
+    ) -> Answer<Self::StreamVotesStream> {
+        let votes = self.node.votes(Topic(self.change(request)?.topic)).await.map_err(refusal)?;
+        items(stream::try_unfold(votes, async |mut votes| {
+            Ok(Some((votes.next().await?.into(), votes)))
+        }))
     }
 
     async fn get_status(&self, _: Request<proto::GetStatusRequest>) -> Answer<proto::NodeStatus> {

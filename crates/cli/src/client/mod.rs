@@ -14,11 +14,13 @@ mod set_root;
 pub mod sign;
 mod status;
 mod top;
+mod votes;
 mod watch;
 
 use std::ffi::OsStr;
+use std::io::{self, Read};
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 use std::{env, fmt};
@@ -45,6 +47,8 @@ pub enum Command {
     Fill(fill::Args),
     AddEpoch(add_epoch::Args),
     Proofs(proofs::Args),
+    SendVote(votes::SendArgs),
+    Votes(votes::ReadArgs),
     Sign(sign::Args),
 }
 
@@ -62,6 +66,8 @@ pub async fn run(command: Command) -> Outcome {
         Command::Fill(args) => fill::run(args).await,
         Command::AddEpoch(args) => add_epoch::run(args).await,
         Command::Proofs(args) => proofs::run(args).await,
+        Command::SendVote(args) => votes::send(args).await,
+        Command::Votes(args) => votes::read(args).await,
         Command::Sign(args) => sign::run(args).await,
     }
 }
@@ -215,6 +221,16 @@ impl BlockName {
         let block = Some(client.block(*slot, None).await?.info.block).filter(fits);
         block.ok_or_else(|| Status::not_found(format!("the node holds no block {slot}/{id}")))
     }
+}
+
+/// Reads a file, or standard input for `-`.
+fn read_input(file: &Path) -> Result<Vec<u8>> {
+    if file != "-" {
+        return read(file);
+    }
+    let mut bytes = Vec::new();
+    io::stdin().read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// Formats a block with its whole id, in the form that every subcommand accepts.

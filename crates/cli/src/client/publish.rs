@@ -1,6 +1,5 @@
 //! `kestrel publish`.
 
-use std::io::{self, Read};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -12,7 +11,7 @@ use kestrel_node::Bytes;
 use kestrel_shred::{BlockRef, Slot};
 use tokio::time::sleep;
 
-use super::{BlockName, Connection, in_full, or_genesis};
+use super::{BlockName, Connection, in_full, or_genesis, read_input};
 use crate::Outcome;
 
 /// Broadcast a file as a block, in the node's next slot, and print the block as SLOT/ID.
@@ -41,7 +40,7 @@ const TRIES: usize = 3;
 const POLL: Duration = Duration::from_millis(100);
 
 pub async fn run(args: Args) -> Outcome {
-    let bytes = Bytes::from(args.read()?);
+    let bytes = Bytes::from(read_input(&args.file)?);
     let client = args.node.open().await?;
     let (len, limit) = (bytes.len(), client.status().await?.max_block_bytes);
     // Check the size here, because the node would find out only after it had signed part of the
@@ -61,15 +60,6 @@ pub async fn run(args: Args) -> Outcome {
 }
 
 impl Args {
-    fn read(&self) -> Result<Vec<u8>> {
-        if self.file.as_os_str() != "-" {
-            return crate::config::read(&self.file);
-        }
-        let mut bytes = Vec::new();
-        io::stdin().read_to_end(&mut bytes)?;
-        Ok(bytes)
-    }
-
     /// Tries one slot. After the inner error there is no block. After the outer one there may be, so the
     /// bytes must not be published again.
     async fn publish(&self, client: &Client, bytes: Bytes) -> Result<Result<BlockRef, Status>> {

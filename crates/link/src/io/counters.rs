@@ -66,6 +66,12 @@ pub enum Counter {
     SentPackets,
     /// The UDP payload bytes of all datagrams sent.
     SentBytes,
+    /// Votes sent, once for each receiver.
+    VotesSent,
+    /// Votes that the client was refused, because it had spent its share.
+    VotesOverShare,
+    /// Votes received.
+    VotesReceived,
     /// Shreds that were relayed as they arrived.
     RelayedShreds,
     /// Shreds that this node owed, never got, and relayed once it had rebuilt them.

@@ -46,6 +46,8 @@ pub struct Transmit {
 /// The kinds of traffic that wait for this node's link, the most urgent first (R6).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
+    /// The client's small messages.
+    Vote,
     OwnBlock,
     /// Relaying the first wave of the running slot.
     RunningSlot,
@@ -62,6 +64,7 @@ impl Priority {
     /// passes a policer, which drops what would have to wait for more than about 2 ms.
     fn burst(self) -> Duration {
         Duration::from_micros(match self {
+            Self::Vote => 1900,
             Self::OwnBlock => 1700,
             Self::RunningSlot => 1500,
             Self::NeighbouringSlot => 1300,
@@ -104,6 +107,8 @@ pub struct Outputs {
     measured_link: RateLimiter,
     /// When the last of the traffic that has found the link busy goes on.
     link_wanted_until: Time,
+    /// The same for votes. Until then all other traffic finds the link busy.
+    votes_wait_until: Time,
     last_nonce: Time,
 }
 
@@ -124,6 +129,7 @@ impl Outputs {
             measured_link: RateLimiter::default(),
             gauge: Gauge::default(),
             link_wanted_until: now,
+            votes_wait_until: now,
             last_nonce: now,
         }
     }
@@ -294,9 +300,15 @@ impl Outputs {
         {
             return Some(go_on);
         }
+        if priority != Priority::Vote && env.now < self.votes_wait_until {
+            return Some(self.votes_wait_until);
+        }
         let is_busy = self.link.backlog(env.now) > priority.burst() + env.lateness;
         let go_on = is_busy.then(|| self.link.drains_to(priority.burst() - DRAIN_STEP))?;
         self.link_wanted_until = self.link_wanted_until.max(go_on);
+        if priority == Priority::Vote {
+            self.votes_wait_until = go_on;
+        }
         Some(go_on)
     }
 

@@ -1,11 +1,11 @@
-//! Judging the nonces of peers, so that no probe or request is answered twice (T4).
+//! Judging the nonces of peers, so that no probe or request is answered twice (T4), and no vote delivered twice (V2).
 //!
 //! A process remembers the recent nonces, and refuses old ones. It knows nothing of those that an
 //! earlier process answered, and neither its wall clock nor a peer's can rule them out. So nonces are
 //! times on a [`ProcessClock`], which starts at random. A peer that does not know it is told, and asks again.
 //!
 //! Where slots follow the clock, the first process on a disk also takes wall times, until its wall
-//! clock steps. That saves each pair of nodes a round trip.
+//! clock steps. That saves each pair of nodes a round trip. A vote is never taken by wall time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +27,10 @@ const FRESHNESS: Duration = ms(30_000);
 
 /// A peer whose nonce is further ahead than this is told the time.
 const FURTHEST_AHEAD: Duration = ms(1000);
+
+/// An older vote is not delivered. Until it is no longer fresh its copies draw no `Clock`, and by then its sender
+/// would not send it again.
+const OLDEST_VOTE: Duration = ms(10_000);
 
 /// A smaller change of the wall clock's offset may be an error in reading it, and is ignored.
 const LEAST_STEP: Duration = ms(100);
@@ -50,12 +54,13 @@ struct Used {
     key: PublicKey,
     probes: SeenNonces<0>,
     requests: SeenNonces<NONCES_PER_PEER>,
+    votes: SeenNonces<NONCES_PER_PEER>,
     told: RateLimiter,
 }
 
 impl Used {
     fn latest(&self) -> Time {
-        self.probes.latest().max(self.requests.latest())
+        self.probes.latest().max(self.requests.latest()).max(self.votes.latest())
     }
 }
 
@@ -86,7 +91,7 @@ impl Freshness {
         self.takes_wall_times = false;
     }
 
-    /// Lets any message pass but a probe, a request or a `Follow` that may have been answered before.
+    /// Lets any message pass but a probe, a request, a vote or a `Follow` that may have been taken before.
     pub fn admit(
         &mut self,
         env: &Env,
@@ -94,24 +99,33 @@ impl Freshness {
         peer: ValidatorIndex,
         message: &Message,
     ) -> Result<(), DropReason> {
-        let (nonce, is_request) = match *message {
-            Message::Request(nonce, _) => (nonce, true),
-            Message::Probe(nonce, _)
-            | Message::Follow(nonce, _)
-            | Message::AskDecided(nonce)
-            | Message::AskEpoch(nonce, _) => (nonce, false),
-            Message::PathProbe(nonce, _) => (nonce, false),
-            _ => return Ok(()),
+        let (Message::Request(nonce, _)
+        | Message::Vote(nonce, _)
+        | Message::Probe(nonce, _)
+        | Message::Follow(nonce, _)
+        | Message::AskDecided(nonce)
+        | Message::AskEpoch(nonce, _)
+        | Message::PathProbe(nonce, _)) = *message
+        else {
+            return Ok(());
         };
-        if let Some(time) = self.time_of(env, nonce)? {
+        let (time, earliest) = match message {
+            // A vote keeps its time when it is sent again. If that is before this process began, another may have had it.
+            Message::Vote(..) => {
+                (self.process_time(env, nonce), env.started.max(env.now - OLDEST_VOTE))
+            }
+            _ => (self.time_of(env, nonce)?, Time(0)),
+        };
+        if let Some(time) = time {
             let used = self.used(env, out, peer);
-            let is_new = match is_request {
-                true => used.requests.admit(env.now, time),
-                false => used.probes.admit(env.now, time),
+            let is_new = match message {
+                Message::Request(..) => used.requests.admit(env.now, time),
+                Message::Vote(..) => used.votes.admit(env.now, time),
+                _ => used.probes.admit(env.now, time),
             };
             if !is_new {
                 return Err(DropReason::Replayed);
-            } else if time <= env.now + FURTHEST_AHEAD {
+            } else if (earliest..=env.now + FURTHEST_AHEAD).contains(&time) {
                 return Ok(());
             }
         }
@@ -127,16 +141,15 @@ impl Freshness {
 
     /// The fresh monotonic time that `nonce` stands for; `None` if its sender must be told the time.
     fn time_of(&mut self, env: &Env, nonce: Nonce) -> Result<Option<Time>, DropReason> {
-        let is_fresh = |time: &Time| (env.now - FRESHNESS..=env.now + FRESHNESS).contains(time);
         if !nonce.is_wall_time() || !env.schedule().clocks_agree() {
-            return Ok(self.clock.time(nonce).filter(is_fresh));
+            return Ok(self.process_time(env, nonce));
         }
         let offset = env.cluster.clock().wall;
         let first = *self.first_offset.get_or_insert(offset);
         self.takes_wall_times &= first.distance(offset) < LEAST_STEP;
         // Under another offset a nonce that has been seen would stand for another time.
         let time = if self.takes_wall_times { first } else { offset }.to_monotonic(nonce.time());
-        if !is_fresh(&time) || time < env.started {
+        if !is_fresh(env, time) || time < env.started {
             return Err(DropReason::Replayed);
         }
         // A process whose disk is lost may have answered nonces that were ahead of this one's start.
@@ -145,13 +158,18 @@ impl Freshness {
         Ok((self.takes_wall_times && is_after_others).then_some(time))
     }
 
+    fn process_time(&self, env: &Env, nonce: Nonce) -> Option<Time> {
+        self.clock.time(nonce).filter(|&time| is_fresh(env, time))
+    }
+
     fn used(&mut self, env: &Env, out: &Outputs, peer: ValidatorIndex) -> &mut Used {
         self.peers.entry(peer).or_insert_with(|| {
             let guest = out.guests().get(peer);
             let key = guest.map_or_else(|| *env.cluster.transport_key(peer), |guest| guest.key);
             let floor = self.departed.get(&key).copied().unwrap_or_default();
             let (probes, requests) = (SeenNonces::above(floor), SeenNonces::above(floor));
-            Used { key, probes, requests, told: RateLimiter::default() }
+            let votes = SeenNonces::above(floor);
+            Used { key, probes, requests, votes, told: RateLimiter::default() }
         })
     }
 
@@ -169,6 +187,10 @@ impl Freshness {
             now <= used.latest() + FRESHNESS || !used.told.backlog(now).is_zero()
         });
     }
+}
+
+fn is_fresh(env: &Env, time: Time) -> bool {
+    (env.now - FRESHNESS..=env.now + FRESHNESS).contains(&time)
 }
 
 /// The nonces that one peer has used. They may arrive out of order by up to `WINDOW` places.

@@ -15,6 +15,7 @@ use crate::wire::shown::Shown;
 use crate::wire::shred_bitmap::ShredBitmap;
 use crate::wire::status::Status;
 use crate::wire::trust::{AskEpoch, Decided, EpochPart};
+use crate::wire::vote::VoteBody;
 
 /// The most headers in one [`Message::Headers`].
 pub const HEADERS_PER_MESSAGE: usize = 11;
@@ -63,6 +64,8 @@ pub enum Message {
     PathProbe(Nonce, PathProbe),
     /// The answer.
     PathEcho(Nonce, PathProbe),
+    /// A small message from the sender's client to the receiver's.
+    Vote(Nonce, VoteBody),
 }
 
 /// Short digests of what nodes must agree on. [`Cluster::digests`](crate::cluster::Cluster::digests) gives them.
@@ -142,6 +145,7 @@ const EPOCH_PART: u8 = 25;
 const STATUS: u8 = 30;
 const PATH_PROBE: u8 = 40;
 const PATH_ECHO: u8 = 41;
+const VOTE: u8 = 50;
 
 /// Every message starts with its type and one 64-bit word.
 fn start(kind: u8, word: u64) -> Vec<u8> {
@@ -249,6 +253,11 @@ impl Message {
                 echo.write_to(&mut out);
                 out
             }
+            Self::Vote(nonce, vote) => {
+                let mut out = start(VOTE, nonce.0);
+                vote.write_to(&mut out);
+                out
+            }
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
             Self::Request(nonce, request) => request.encode(*nonce),
             Self::RelayMap(part) => {
@@ -280,10 +289,16 @@ impl Message {
         slot(&mut bytes.strip_prefix(&[RELAY_MAP])?)
     }
 
-    /// The nonce of an encoded probe, request or `Follow`.
+    /// Whether an encoded message is a vote.
+    pub(crate) fn is_vote(bytes: &[u8]) -> bool {
+        bytes.starts_with(&[VOTE])
+    }
+
+    /// The nonce of an encoded probe, request, vote or `Follow`.
     pub(crate) fn asking_nonce(bytes: &[u8]) -> Option<Nonce> {
         let (&kind, mut rest) = bytes.split_first()?;
-        let asks = matches!(kind, PROBE | ASK_RELAY_MAP) || Self::flow(bytes) == Flow::Request;
+        let asks =
+            matches!(kind, PROBE | ASK_RELAY_MAP | VOTE) || Self::flow(bytes) == Flow::Request;
         rest.try_get_u64_le().ok().filter(|_| asks).map(Nonce)
     }
 
@@ -341,6 +356,7 @@ impl Message {
             RELAY_MAP => Self::RelayMap(RelayMapPart::read(Slot(word), take(rest))?),
             PATH_PROBE => Self::PathProbe(nonce, PathProbe::read(take(rest))?),
             PATH_ECHO => Self::PathEcho(nonce, PathProbe::read(take(rest))?),
+            VOTE => Self::Vote(nonce, VoteBody::read(take(rest))?),
             HEADERS => {
                 let headers = list(rest, HEADERS_PER_MESSAGE)?.iter().map(Header::from_bytes);
                 Self::Headers(nonce, headers.collect::<Result<_, _>>().ok()?)

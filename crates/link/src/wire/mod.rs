@@ -14,3 +14,4 @@ pub mod shown;
 pub mod shred_bitmap;
 pub mod status;
 pub mod trust;
+pub mod vote;

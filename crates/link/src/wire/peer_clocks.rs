@@ -27,19 +27,22 @@ pub struct PeerClocks {
     clocks: FxHashMap<ValidatorIndex, ProcessClock>,
     /// The messages that may yet draw a `Clock`, as they were made, by their nonces on the wire.
     unanswered: BTreeMap<(ValidatorIndex, Nonce), Bytes>,
-    /// When each of those, and of some that have been answered, was sent; the oldest first.
-    sent: VecDeque<(Time, (ValidatorIndex, Nonce))>,
+    /// When each of those, and of some that have been answered, was sent; the oldest first. Votes have the
+    /// second queue, since they can be so many that they would push the others out.
+    sent: [VecDeque<(Time, (ValidatorIndex, Nonce))>; 2],
+    /// When the latest vote was sent that has been pushed out.
+    votes_lost_until: Time,
 }
 
 impl PeerClocks {
-    /// Converts the nonce of a probe, a request or a `Follow`. Any other body stays as it is.
+    /// Converts the nonce of a probe, a request, a vote or a `Follow`. Any other body stays as it is.
     #[inline]
     pub(crate) fn leave(&mut self, env: &Env, to: ValidatorIndex, body: Body) -> Body {
         let Body::Message(bytes) = &body else { return body };
         let Some(own) = Message::asking_nonce(bytes) else { return body };
         let nonce = self.convert(env, to, own);
         self.unanswered.insert((to, nonce), bytes.clone());
-        self.sent.push_back((env.now, (to, nonce)));
+        self.sent[usize::from(Message::is_vote(bytes))].push_back((env.now, (to, nonce)));
         self.sweep(env.now);
         if nonce == own { body } else { Message::with_nonce(bytes, nonce) }
     }
@@ -64,10 +67,13 @@ impl PeerClocks {
             return;
         };
         self.unanswered.remove(&(from, *nonce));
-        if nonce.is_wall_time() {
-            *nonce = Nonce::at(dithered(env.cluster.clock().wall).to_monotonic(nonce.time()));
-        } else if let Some(time) = self.clocks.get(&from).and_then(|clock| clock.time(*nonce)) {
-            *nonce = Nonce::at(time);
+        *nonce = self.own_nonce(env, from, *nonce).unwrap_or(*nonce);
+    }
+
+    fn own_nonce(&self, env: &Env, peer: ValidatorIndex, nonce: Nonce) -> Option<Nonce> {
+        match nonce.is_wall_time() {
+            true => Some(Nonce::at(dithered(env.cluster.clock().wall).to_monotonic(nonce.time()))),
+            false => self.clocks.get(&peer)?.time(nonce).map(Nonce::at),
         }
     }
 
@@ -79,8 +85,25 @@ impl PeerClocks {
         refused: Nonce,
         reading: Nonce,
     ) -> Option<Body> {
-        let bytes = self.unanswered.remove(&(from, refused))?;
+        let Some(bytes) = self.unanswered.remove(&(from, refused)) else {
+            // A vote that was pushed out cannot be sent again, but the next ones must get through.
+            let lost = env.now - LONGEST_ROUND_TRIP..=self.votes_lost_until;
+            let own = self.own_nonce(env, from, refused).filter(|it| lost.contains(&it.time()))?;
+            self.set_clock(env, from, (own, refused), reading);
+            return None;
+        };
         let own = Message::asking_nonce(&bytes)?;
+        self.set_clock(env, from, (own, refused), reading);
+        Some(Message::with_nonce(&bytes, self.convert(env, from, own)))
+    }
+
+    fn set_clock(
+        &mut self,
+        env: &Env,
+        from: ValidatorIndex,
+        (own, refused): (Nonce, Nonce),
+        reading: Nonce,
+    ) {
         // Several messages may have been refused. Only the first answer sets the clock, since the replies to
         // those that have been sent again depend on it.
         if self.convert(env, from, own) == refused {
@@ -89,7 +112,6 @@ impl PeerClocks {
                 false => self.clocks.insert(from, ProcessClock::showing(env.now, reading)),
             };
         }
-        Some(Message::with_nonce(&bytes, self.convert(env, from, own)))
     }
 
     /// Goes back to wall times, after a step of the wall clock. Peers refuse those if it is far out.
@@ -103,11 +125,16 @@ impl PeerClocks {
     }
 
     pub fn sweep(&mut self, now: Time) {
-        while let Some(&(at, message)) = self.sent.front()
-            && (now > at + LONGEST_ROUND_TRIP || self.sent.len() > MAX_UNANSWERED)
-        {
-            self.sent.pop_front();
-            self.unanswered.remove(&message);
+        if let Some(&(at, _)) = self.sent[1].iter().nth_back(MAX_UNANSWERED) {
+            self.votes_lost_until = at;
+        }
+        for sent in &mut self.sent {
+            while let Some(&(at, message)) = sent.front()
+                && (now > at + LONGEST_ROUND_TRIP || sent.len() > MAX_UNANSWERED)
+            {
+                sent.pop_front();
+                self.unanswered.remove(&message);
+            }
         }
     }
 }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, Cluster, EpochSpec, PeerTable, RootStatus};
+use kestrel_protocol::{BlockInfo, Cluster, EpochSpec, PeerTable, RootStatus, Topic};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
 use crate::client::subscription::Subscription;
+use crate::client::votes::Votes;
 use crate::client::waiters::Attempt;
 use crate::reply::Replier;
 use crate::stats::Stats;
@@ -72,6 +73,9 @@ pub(crate) enum Command {
         stored: Option<BlockInfo>,
         reply: Replier<()>,
     },
+    /// Without a key, the vote is for every other member.
+    SendVote(Option<PublicKey>, Topic, Bytes, Replier<()>),
+    ReadVotes(Topic, Replier<Votes>),
     GetCluster(Replier<Arc<Cluster>>),
     GetForks(Replier<Forks>),
     /// The status comes without its leader slots, which the caller works out from the cluster.

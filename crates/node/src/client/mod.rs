@@ -14,4 +14,5 @@ pub(crate) mod replay;
 pub(crate) mod rooted_chain;
 pub(crate) mod subscribers;
 pub(crate) mod subscription;
+pub(crate) mod votes;
 pub(crate) mod waiters;

@@ -14,6 +14,7 @@ use super::log::EventLog;
 use crate::client::mailbox::Mail;
 
 use crate::client::subscribers::{Subscribers, TimedEvent};
+use crate::client::votes::VoteReaders;
 use crate::client::waiters::Waiters;
 use crate::disk::history::LargestBlock;
 use crate::disk::reads::Reads;
@@ -49,6 +50,7 @@ pub(crate) struct Core<H> {
     wall: WallOffset,
     signing: Signing,
     pub(super) subscribers: Subscribers,
+    pub(super) vote_readers: VoteReaders,
     pub(super) waiters: Waiters,
     log: EventLog,
     /// The block bytes that have been stored since a new root last woke the archiver.
@@ -68,6 +70,7 @@ impl<H: Host> Core<H> {
             wall: WallOffset(0),
             signing,
             subscribers: Subscribers::default(),
+            vote_readers: VoteReaders::default(),
             waiters: Waiters::default(),
             log: EventLog::default(),
             stored_bytes: 0,
@@ -118,6 +121,9 @@ impl<H: Host> Core<H> {
                 None => break,
             }
         }
+        while let Some(vote) = self.protocol.poll_vote() {
+            self.vote_readers.deliver(&vote, self.protocol.cluster().keys().len());
+        }
         self.signing.withdraw_unwanted(&self.protocol);
         self.log.note_unserved(self.now, self.protocol.unserved_slot(self.now));
         self.log.note_paths(self.now, self.protocol.paths());
@@ -155,6 +161,7 @@ impl<H: Host> Core<H> {
         stats.protocol = self.protocol.counters().clone();
         stats.first_wave = self.protocol.latest_first_wave().cloned();
         (stats.subscribers, stats.subscribers_cut_off) = self.subscribers.counts();
+        stats.votes_unread = self.vote_readers.unread;
         self.host.add_stats(&mut stats);
         stats
     }

@@ -117,6 +117,10 @@ impl<H: Host> Core<H> {
                     Err(refusal) => answer(reply, Err(refusal.into())),
                 }
             }
+            Command::SendVote(to, topic, bytes, reply) => {
+                answer(reply, self.protocol.send_vote(now, to, topic, bytes).map_err(Error::from))
+            }
+            Command::ReadVotes(topic, reply) => answer(reply, self.vote_readers.add(topic)),
             Command::GetCluster(reply) => answer(reply, Ok(self.protocol.cluster().clone())),
             Command::GetForks(reply) => answer(reply, Ok(Forks::of(&self.protocol))),
             Command::GetStatus(key, reply) => {

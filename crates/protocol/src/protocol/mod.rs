@@ -24,6 +24,7 @@ mod on_proof;
 mod on_readiness;
 mod on_root;
 mod on_trust;
+mod on_vote;
 mod on_write;
 mod timers;
 mod view;
@@ -52,6 +53,7 @@ use kestrel_link::paths::Paths;
 use kestrel_link::peers::Peers;
 use kestrel_link::signature_budget::SignatureBudget;
 use kestrel_link::time::{SlotClock, Time};
+use kestrel_link::votes::Votes;
 use kestrel_link::wire::freshness::Freshness;
 use kestrel_shred::{
     BlockId, BlockInfo, BlockRef, PublicKey, Secret, SecretKey, SignRequest, Slot, VerifiedHeader,
@@ -138,6 +140,7 @@ pub struct Protocol {
     freshness: Freshness,
     status_poller: StatusPoller,
     paths: Paths,
+    votes: Votes,
     readiness: Readiness,
     sweep_at: Time,
     /// The first slot of the epoch whose addresses and transport keys are in force.
@@ -207,6 +210,7 @@ impl Protocol {
             repair: Repair::default(),
             status_poller: StatusPoller::new(&env, &mut out),
             paths: Paths::default(),
+            votes: Votes::default(),
             readiness: Readiness::new(&env),
             sweep_at: now,
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,

@@ -113,6 +113,7 @@ impl Protocol {
                 }
             }
             Message::PathEcho(_, echo) => self.paths.note_echo(from, echo),
+            Message::Vote(_, vote) => self.votes.receive(env, out, from, vote)?,
             Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {
                 self.repair.got_headers(env, out, from, nonce, headers)?

@@ -91,6 +91,7 @@ impl Protocol {
         self.freshness.forget_peer(self.env.now, peer);
         self.status_poller.forget_peer(peer);
         self.paths.forget_peer(peer);
+        self.votes.forget_peer(peer);
         self.readiness.forget_peer(peer);
         self.following.trust.forget_peer(peer);
     }

@@ -31,6 +31,7 @@ const STARVED_BYTES: usize = 48_000_000;
 /// The timers, in the order in which one tick runs them.
 #[derive(Clone, Copy, VariantArray)]
 enum Timer {
+    Votes,
     Probing,
     Leader,
     Relay,
@@ -99,6 +100,7 @@ impl Protocol {
 
     fn due_at(&self, timer: Timer) -> Time {
         match timer {
+            Timer::Votes => self.votes.wake_at(),
             Timer::Leader => self.leader.wake_at(),
             Timer::Relay => self.relay.wake_at(),
             Timer::Acks => self.feedback.acks.wake_at(),
@@ -128,6 +130,7 @@ impl Protocol {
     fn run(&mut self, timer: Timer) {
         let (env, out) = (&self.env, &mut self.out);
         match timer {
+            Timer::Votes => self.votes.tick(env, out),
             Timer::Leader => self.lead(),
             Timer::Relay => self.relay.tick(env, out, &mut self.relay_maps),
             Timer::Acks => {

@@ -8,8 +8,8 @@ use kestrel_protocol::{
     ENVELOPE_BYTES, EpochName, EpochPart, EpochSpec, FeedPlace, Follow, Greeting,
     MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, Need, NodeKeys, Nonce, Offer, Packet, PathKeys,
     PathProbe, Position, Probe, RateCode, RelayMap, RelayMapId, RelayMapPart, Report, Request,
-    Route, Settings, Shown, ShredBitmap, Status, Time, UpstreamRoot, Validator, ValidatorFile,
-    ValidatorIndex, WaveShape, WaveTrees, default_map, guest_pair_key,
+    Route, Settings, Shown, ShredBitmap, Status, Time, Topic, UpstreamRoot, Validator,
+    ValidatorFile, ValidatorIndex, VoteBody, WaveShape, WaveTrees, default_map, guest_pair_key,
 };
 use kestrel_shred::{
     BareShred, BlockRef, CodedSet, EquivocationProof, Half, PAYLOAD_BYTES, PublicKey, SecretKey,
@@ -175,6 +175,10 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ),
         ("path_probe_of_40_bytes", Message::PathProbe(NONCE, PathProbe::new(7, 40))),
         ("path_echo_of_40_bytes", Message::PathEcho(NONCE, PathProbe::new(7, 40))),
+        (
+            "vote_of_topic_7",
+            Message::Vote(NONCE, VoteBody { topic: Topic(7), bytes: "yes".into() }),
+        ),
         ("ask_decided", Message::AskDecided(NONCE)),
         ("decided_700_ms_ago", Message::Decided(NONCE, decided)),
         (

@@ -1,0 +1,146 @@
+//! Handing votes to their readers.
+//!
+//! Each reader has a bounded queue for each sender. So a reader that falls behind loses the oldest votes of
+//! the senders that have sent the most, and no sender can push out another's.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use kestrel_protocol::{ReceivedVote, Topic};
+use kestrel_shred::PublicKey;
+use tokio::sync::mpsc;
+
+use crate::error::Error;
+
+/// The members share this many places in each reader's queue equally.
+const PLACES: usize = 16_384;
+
+/// The most readers that may be open.
+const MAX_READERS: usize = 64;
+
+/// A small message from a member.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Vote {
+    /// The validator that sent it. Only this node can check that, so sign a vote that others must believe.
+    pub from: PublicKey,
+    /// What it sent.
+    pub bytes: Bytes,
+    /// How many of that validator's votes were dropped just before this one, because the reader was too slow.
+    /// Votes that never reached the node are not counted.
+    pub missed: u64,
+}
+
+/// One sender's votes that a reader has yet to take. It is never empty.
+#[derive(Default)]
+struct Unread {
+    votes: VecDeque<Bytes>,
+    missed: u64,
+}
+
+#[derive(Clone, Default)]
+struct BySender(Arc<Mutex<HashMap<PublicKey, Unread>>>);
+
+impl BySender {
+    fn lock(&self) -> MutexGuard<'_, HashMap<PublicKey, Unread>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The votes of one topic. See [`Transport::votes`](crate::Transport::votes).
+pub struct Votes {
+    /// The sender of each unread vote, in the order of arrival.
+    senders: mpsc::UnboundedReceiver<PublicKey>,
+    unread: BySender,
+}
+
+impl Votes {
+    /// The next vote. If the call is cancelled, no vote is lost. It fails only once the node has stopped.
+    pub async fn next(&mut self) -> Result<Vote, Error> {
+        const QUEUED: &str = "a sender is listed once for each of its unread votes";
+        let from = self.senders.recv().await.ok_or(Error::Stopped)?;
+        let mut by_sender = self.unread.lock();
+        let unread = by_sender.get_mut(&from).expect(QUEUED);
+        let bytes = unread.votes.pop_front().expect(QUEUED);
+        let missed = std::mem::take(&mut unread.missed);
+        if unread.votes.is_empty() {
+            by_sender.remove(&from);
+        }
+        Ok(Vote { from, bytes, missed })
+    }
+}
+
+/// The packet thread's end of a [`Votes`].
+struct Reader {
+    topic: Topic,
+    senders: mpsc::UnboundedSender<PublicKey>,
+    unread: BySender,
+}
+
+#[derive(Default)]
+pub(crate) struct VoteReaders {
+    readers: Vec<Reader>,
+    /// How many votes were dropped because a reader was slow, or because their topic had none.
+    pub(crate) unread: u64,
+}
+
+impl VoteReaders {
+    pub(crate) fn add(&mut self, topic: Topic) -> Result<Votes, Error> {
+        self.readers.retain(|reader| !reader.senders.is_closed());
+        if self.readers.len() == MAX_READERS {
+            return Err(Error::TooManySubscribers);
+        }
+        let ((senders, receiver), unread) = (mpsc::unbounded_channel(), BySender::default());
+        self.readers.push(Reader { topic, senders, unread: unread.clone() });
+        Ok(Votes { senders: receiver, unread })
+    }
+
+    /// Queues `vote` for each reader of its topic. It is from one of `members` possible senders.
+    pub(crate) fn deliver(&mut self, vote: &ReceivedVote, members: usize) {
+        self.readers.retain(|reader| !reader.senders.is_closed());
+        let mut readers = self.readers.iter().filter(|it| it.topic == vote.topic).peekable();
+        self.unread += u64::from(readers.peek().is_none());
+        for reader in readers {
+            let mut by_sender = reader.unread.lock();
+            let unread = by_sender.entry(vote.from).or_default();
+            unread.votes.push_back(vote.bytes.clone());
+            if unread.votes.len() > PLACES.div_ceil(members) {
+                unread.votes.pop_front();
+                unread.missed += 1;
+                self.unread += 1;
+            } else {
+                let _ = reader.senders.send(vote.from);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::block_on;
+
+    fn vote(sender: u8, number: usize) -> ReceivedVote {
+        let (from, bytes) = (PublicKey([sender; 32]), number.to_string().into());
+        ReceivedVote { from, topic: Topic(1), bytes }
+    }
+
+    #[test]
+    fn a_slow_reader_loses_only_the_oldest_votes_of_a_flood_and_is_told_how_many() {
+        let (mut readers, members, share) = (VoteReaders::default(), PLACES / 8, 8);
+        let mut slow = readers.add(Topic(1)).unwrap();
+        readers.deliver(&vote(1, 0), members);
+        (0..100_000).for_each(|number| readers.deliver(&vote(2, number), members));
+        readers.deliver(&vote(1, 1), members);
+        assert_eq!(readers.unread, 100_000 - share as u64);
+        drop(readers);
+
+        let read = Vec::from_iter(std::iter::from_fn(|| block_on(slow.next()).ok()));
+        let told = |it: ReceivedVote, missed| Vote { from: it.from, bytes: it.bytes, missed };
+        let mut expected = vec![told(vote(1, 0), 0), told(vote(2, 99_992), 99_992)];
+        expected.extend((99_993..100_000).map(|number| told(vote(2, number), 0)));
+        expected.push(told(vote(1, 1), 0));
+        assert_eq!(read, expected);
+        assert!(slow.unread.lock().is_empty());
+    }
+}

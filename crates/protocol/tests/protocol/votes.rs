@@ -1,0 +1,211 @@
+//! Votes: who gets them, how soon, how many, and that none comes twice.
+
+use kestrel_protocol::{
+    Body, Counter, MAX_VOTE_BYTES, Message, ReceivedVote, ScheduleKind, Topic, ValidatorFile,
+    ValidatorIndex, VoteBody, VoteError,
+};
+
+use crate::net::{Disk, Net, Sent, bytes, file, key, ms, with_links};
+use crate::traffic::message;
+
+const TOPIC: Topic = Topic(7);
+
+fn send(net: &mut Net, from: usize, to: Option<usize>, vote: &[u8]) -> Result<(), VoteError> {
+    let (to, vote) = (to.map(|node| key(node).public()), vote.to_vec().into());
+    net.with(from, |protocol, now| protocol.send_vote(now, to, TOPIC, vote))
+}
+
+fn received(net: &mut Net, node: usize) -> Vec<ReceivedVote> {
+    std::iter::from_fn(|| net.nodes[node].protocol.poll_vote()).collect()
+}
+
+fn vote_of(node: usize, vote: &[u8]) -> ReceivedVote {
+    ReceivedVote { from: key(node).public(), topic: TOPIC, bytes: vote.to_vec().into() }
+}
+
+fn is_vote(sent: &Sent) -> bool {
+    matches!(message(&sent.body), Some(Message::Vote(..)))
+}
+
+/// Sends a vote from node 1 to node 0, which must get it. Returns each datagram that carried it.
+fn recorded_vote(net: &mut Net, vote: &[u8]) -> Vec<Body> {
+    net.record();
+    send(net, 1, Some(0), vote).unwrap();
+    net.run(100);
+    assert_eq!(received(net, 0), [vote_of(1, vote)]);
+    net.recorded().into_iter().filter(is_vote).map(|sent| sent.body).collect()
+}
+
+fn running(file: ValidatorFile) -> Net {
+    let mut net = Net::new(file);
+    net.run(3000);
+    net
+}
+
+#[test]
+fn a_vote_reaches_one_member_or_all_the_others_on_either_schedule() {
+    for schedule in [ScheduleKind::Clock, ScheduleKind::Consensus] {
+        let mut net = running(ValidatorFile { schedule, ..file([1, 1, 1, 0]) });
+        let longest = bytes(MAX_VOTE_BYTES, 1);
+        send(&mut net, 0, None, &longest).unwrap();
+        net.run(100);
+        send(&mut net, 3, Some(2), b"").unwrap();
+        send(&mut net, 0, Some(0), b"own").unwrap();
+        net.run(100);
+        let (to_all, empty) = (vote_of(0, &longest), vote_of(3, b""));
+        let own = vec![vote_of(0, b"own")];
+        let expected = [own, vec![to_all.clone()], vec![to_all.clone(), empty], vec![to_all]];
+        assert_eq!([0, 1, 2, 3].map(|node| received(&mut net, node)), expected);
+    }
+}
+
+#[test]
+fn a_vote_is_refused_if_it_is_too_long_or_either_end_is_no_member() {
+    let mut net = running(file([1, 1]));
+    net.add_node();
+    let stranger = Err(VoteError::NotMember(key(2).public()));
+    assert_eq!(send(&mut net, 0, Some(2), b"yes"), stranger);
+    assert_eq!(send(&mut net, 2, None, b"yes"), stranger);
+    let too_long = bytes(MAX_VOTE_BYTES + 1, 1);
+    assert_eq!(send(&mut net, 0, None, &too_long), Err(VoteError::TooLong(too_long.len())));
+    net.run(100);
+    assert!((0..3).all(|node| received(&mut net, node).is_empty()));
+}
+
+#[test]
+fn a_vote_that_is_altered_or_passed_to_another_member_is_not_delivered() {
+    let mut net = running(file([1, 1, 1]));
+    recorded_vote(&mut net, b"first");
+    net.nodes[1].linked = false;
+    net.record();
+    send(&mut net, 1, Some(0), b"yes").unwrap();
+    let body = net.recorded().into_iter().find(is_vote).unwrap().body;
+    let datagram = net.authenticator(1).seal(ValidatorIndex(0), body).to_bytes();
+    let mut deliver = |node, datagram: &[u8]| {
+        net.with(node, |protocol, now| protocol.receive_datagrams(now, &[datagram]));
+        received(&mut net, node)
+    };
+    for at in 0..datagram.len() {
+        let mut altered = datagram.clone();
+        altered[at] ^= 1;
+        assert_eq!(deliver(0, &altered), []);
+    }
+    assert_eq!([deliver(1, &datagram), deliver(2, &datagram)], [[], []]);
+    assert_eq!(deliver(0, &datagram), [vote_of(1, b"yes")]);
+}
+
+#[test]
+fn a_replayed_vote_is_not_delivered_again_however_much_later() {
+    let mut net = running(file([1, 1]));
+    let tape = [recorded_vote(&mut net, b"one"), recorded_vote(&mut net, b"two")].concat();
+    for _ in 0..150 {
+        tape.iter().for_each(|body| net.inject(1, 0, body.clone()));
+        net.run(500);
+    }
+    assert_eq!(received(&mut net, 0), []);
+    recorded_vote(&mut net, b"one");
+}
+
+#[test]
+fn a_restarted_node_gets_new_votes_at_once_and_none_that_its_last_process_had() {
+    let mut net = running(file([1, 1]));
+    let tape = [recorded_vote(&mut net, b"one"), recorded_vote(&mut net, b"two")].concat();
+    net.restart(0, Disk::default());
+    // Each copy draws a `Clock`, at which the sender sends the vote again by the new process's time.
+    tape.iter().for_each(|body| net.inject(1, 0, body.clone()));
+    net.run(100);
+    assert_eq!(received(&mut net, 0), []);
+    recorded_vote(&mut net, b"three");
+
+    net.restart(0, Disk::default());
+    net.run(30);
+    recorded_vote(&mut net, b"four");
+    net.restart(1, Disk::default());
+    recorded_vote(&mut net, b"five");
+}
+
+#[test]
+fn a_sender_that_has_spent_its_share_for_one_member_can_still_reach_the_others() {
+    let mut net = running(file([1, 1, 1]));
+    let sent = (0..10_000).take_while(|_| send(&mut net, 0, Some(1), b"answer").is_ok()).count();
+    assert_eq!(sent, 1001, "a quarter of a second at 4,000 a second, and one more");
+    let Err(VoteError::OverShare(wait)) = send(&mut net, 0, Some(1), b"answer") else { panic!() };
+    send(&mut net, 0, Some(2), b"answer").unwrap();
+    send(&mut net, 0, None, b"yes").unwrap();
+    net.run_until(net.now + wait);
+    send(&mut net, 0, Some(1), b"answer").unwrap();
+    net.run(100);
+    assert_eq!(received(&mut net, 2).len(), 2);
+}
+
+#[test]
+fn a_receiver_takes_every_vote_of_a_sender_that_uses_both_its_shares_in_full() {
+    let mut net = running(with_links(4, 20));
+    recorded_vote(&mut net, b"first");
+    let mut sent = 0;
+    for _ in 0..50 {
+        for to in [None, Some(0)] {
+            sent += (0..).take_while(|_| send(&mut net, 1, to, &[0; 1000]).is_ok()).count();
+        }
+        net.run(100);
+    }
+    net.run(500);
+    assert!(sent > 1500, "{sent}");
+    assert_eq!(received(&mut net, 0).len(), sent);
+}
+
+#[test]
+fn a_member_that_floods_is_held_to_its_shares_and_costs_no_other_a_vote() {
+    let mut net = running(file([1, 1, 1]));
+    let last = recorded_vote(&mut net, b"first").pop().unwrap();
+    let Some(Message::Vote(mut nonce, _)) = message(&last) else { panic!() };
+    for _ in 0..20_000 {
+        nonce.0 += 1;
+        let vote = VoteBody { topic: TOPIC, bytes: "flood".into() };
+        net.inject(1, 0, Message::Vote(nonce, vote).encode());
+    }
+    assert_eq!(received(&mut net, 0).len(), 8001, "a second of two shares, and one more");
+    assert_eq!(net.nodes[0].count(Counter::PacketOverBudget), 20_000 - 8001);
+    send(&mut net, 2, Some(0), b"yes").unwrap();
+    net.run(100);
+    assert_eq!(received(&mut net, 0), [vote_of(2, b"yes")]);
+}
+
+#[test]
+fn votes_pass_the_shreds_that_wait_for_a_full_link_and_are_paced_to_it() {
+    let mut net = running(with_links(30, 100));
+    send(&mut net, 0, None, b"first").unwrap();
+    let block = net.publish(5, None, &bytes(2_000_000, 1));
+    net.run(50);
+    net.record();
+    let asked_at = net.now;
+    (0..4).for_each(|_| send(&mut net, 0, None, &[0; 1191]).unwrap());
+    net.run(100);
+    let own = net.recorded().into_iter().filter(|sent| sent.from == 0);
+    let (votes, others): (Vec<_>, Vec<_>) = own.partition(is_vote);
+    // Each of the 116 datagrams takes 100 µs of the link.
+    let took = votes.last().unwrap().at - asked_at;
+    assert!(votes.len() == 116 && (ms(9)..ms(13)).contains(&took), "{} in {took:?}", votes.len());
+    let shreds = Vec::from_iter(others.iter().filter(|sent| message(&sent.body).is_none()));
+    assert!(shreds.len() > 100 && shreds[0].at >= asked_at + took);
+    net.run(3000);
+    assert!(net.nodes.iter().all(|node| node.completed(block).is_some()));
+}
+
+#[test]
+fn a_sender_of_more_votes_than_it_remembers_still_learns_a_restarted_members_clock() {
+    let mut net = running(file([1; 13]));
+    net.distance = |_, _| 150;
+    // Only votes and their answers pass, so that no probe teaches the clock.
+    net.meddler = Box::new(|from, to, body| {
+        let is_needed = matches!(message(&body), Some(Message::Vote(..) | Message::Clock(..)));
+        (is_needed || from.max(to) > 1).then_some(body)
+    });
+    net.run(400);
+    net.restart(1, Disk::default());
+    for _ in 0..60 {
+        (0..40).for_each(|_| send(&mut net, 0, None, b"yes").unwrap());
+        net.run(10);
+    }
+    assert!(received(&mut net, 1).len() > 400);
+}
