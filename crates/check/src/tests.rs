@@ -1,5 +1,7 @@
 //! Each test damages an ideal record in one way, and expects exactly the right promises to break.
 
+mod lanes;
+
 use kestrel_scenario::digest::Digest;
 use kestrel_scenario::record::{Entry, Mode, ReadReason, RecordEvent, Recorder};
 use kestrel_scenario::time::{MILLI, Micros, SECOND};

@@ -8,13 +8,12 @@ use std::collections::VecDeque;
 
 use kestrel_protocol::{Answer, Dropped, Query, Write, WriteFailed};
 use kestrel_scenario::rng::Rng;
-use kestrel_shred::SignedHeader;
+use kestrel_shred::{Lanes, SignedHeader};
 use kestrel_testkit::ModelStore;
 
 use crate::memo::Meter;
 use crate::rates::{self, Nanos};
 
-#[derive(Default)]
 pub(crate) struct SimDisk {
     pub store: ModelStore,
     /// How many `disk-full` faults are in force.
@@ -29,6 +28,11 @@ fn transfer(bytes: usize) -> Nanos {
 }
 
 impl SimDisk {
+    pub fn new(lanes: Lanes) -> Self {
+        let store = ModelStore::with_lanes(lanes);
+        Self { store, full: 0, writes: VecDeque::new(), answers: VecDeque::new() }
+    }
+
     /// Queues a write behind those that are waiting.
     pub fn write(&mut self, now: Nanos, write: Write) {
         let busy_until = self.writes.back().map_or(now, |&(_, end, _)| end.max(now));

@@ -64,14 +64,14 @@ impl Machine {
         let client = Client::new(shared.clone());
         Self {
             process: None,
-            peripherals: Peripherals { node, link, disk: SimDisk::default(), client },
+            peripherals: Peripherals { node, link, disk: SimDisk::new(script.lanes()), client },
             agenda: script.agenda(node).into(),
             rng: rng::stream(script.scenario.seed, "machine", node as u64),
             crashes: 0,
             pauses: 0,
             start_at: shared.start,
             starting: (-NEVER, 0),
-            backup: (NEVER, ModelStore::default()),
+            backup: (NEVER, ModelStore::with_lanes(script.lanes())),
             poll_at: if script.must_catch_up(node) { shared.earliest_end } else { NEVER },
             probe_at: NEVER,
             shared,
@@ -224,10 +224,11 @@ impl Machine {
         self.start_at = NEVER;
         self.kill();
         let store = &mut self.peripherals.disk.store;
+        let empty = ModelStore::with_lanes(self.shared.script.lanes());
         match disk {
             Disk::Kept => return,
-            Disk::Empty => *store = ModelStore::default(),
-            Disk::Old => *store = std::mem::take(&mut self.backup.1),
+            Disk::Empty => *store = empty,
+            Disk::Old => *store = std::mem::replace(&mut self.backup.1, empty),
             Disk::Corrupt => disk::corrupt(store, &mut self.rng),
         }
         self.peripherals.client.forget_completed();
@@ -267,7 +268,7 @@ impl Machine {
         lacking == 0
             && (is_ready
                 || self.shared.must_end_ready.binary_search(&self.peripherals.node).is_err())
-            && self.shared.chains.values().flat_map(|it| it.last()).all(|&tip| store.is_rooted(tip))
+            && script.cut_at(NEVER).into_iter().flatten().all(|tip| store.is_rooted(tip))
             && equivocated.all(|slot| store.proof(slot.slot).is_some())
     }
 

@@ -78,9 +78,6 @@ impl Script {
     /// the run.
     pub fn new(scenario: Scenario, hosts: usize) -> Result<Self, ScenarioError> {
         scenario.validate()?;
-        if !scenario.lanes.count.is_one() || scenario.lanes.slots_per_leader != 1 {
-            return Err(ScenarioError::Invalid("the leader schedule has no `[lanes]` yet".into()));
-        }
         let world = World::new(&scenario, hosts)?;
         let mut script = Self {
             epochs: epochs::validator_sets(&scenario, &world),

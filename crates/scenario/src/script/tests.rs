@@ -440,3 +440,54 @@ fn a_cheat_that_needs_a_block_beyond_the_limit_is_refused() {
     let error = Script::new(Scenario::parse(text).unwrap(), 1).unwrap_err();
     assert!(error.to_string().contains("`blocks.max`"), "{error}");
 }
+
+#[test]
+fn each_lane_has_its_own_leader_chain_and_root() {
+    let script = script(
+        "lanes = { count = 4, slots_per_leader = 8 }
+         fault = [{ kind = 'truncate', lanes = [1], from_slot = 10 }]",
+    );
+    for slot in script.slots.chunks(4) {
+        assert_eq!(std::collections::BTreeSet::from_iter(slot.iter().map(|it| it.leader)).len(), 4);
+    }
+    assert!(script.slots[2..32].iter().step_by(4).all(|it| it.leader == script.slots[2].leader));
+    assert_eq!(script.slots[4 * 20 + 2].parent, Some(script.slots[4 * 19 + 2].block()));
+    assert_eq!(script.slots[4 * 20 + 1].parent, Some(script.slots[4 * 9 + 1].block()));
+    let tips = script.cut_at(script.time_of(30.0)).into_iter().map(|it| it.unwrap().slot.0);
+    assert_eq!(Vec::from_iter(tips), [4 * 25, 4 * 9 + 1, 4 * 25 + 2, 4 * 25 + 3]);
+}
+
+#[test]
+fn skew_makes_the_lanes_uneven_and_keeps_the_mean() {
+    let script = script("lanes = { count = 3, skew = 1.0 }");
+    assert_eq!(Vec::from_iter(script.slots[..3].iter().map(|it| it.len)), [3273, 1636, 1091]);
+}
+
+#[test]
+fn where_every_node_leads_a_fault_in_mid_slot_spares_only_the_leader_of_lane_0() {
+    let script = script(
+        "lanes = { count = 20, slots_per_leader = 0 }
+         fault = [{ from_slot = 4.5, share = 1.0 }, { from_slot = 9, pick = 'leader' }]",
+    );
+    assert!(script.slots.iter().all(|it| it.leader as u64 == it.slot.0 % 20));
+    assert_eq!(script.faults[0].nodes, Vec::from_iter(1..20));
+    assert_eq!(script.faults[1].nodes, [0]);
+}
+
+#[test]
+fn lanes_that_cannot_be_run_are_refused_by_name() {
+    for (text, named) in [
+        ("lanes.count = 0", "1 to 256 lanes"),
+        ("lanes.count = 21", "`lanes.count` is 21, but must be from 1 to 20"),
+        ("lanes.count = 20\nepoch = [{ first_slot = 5, leave = 1 }]", "`lanes.count`"),
+        ("lanes.skew = -1", "`lanes.skew`"),
+        ("lanes = { count = 4, skew = 1 }\nblocks.max = '1MB'", "`blocks.max`"),
+        ("lanes = { count = 4, skew = 1 }\nblocks.size = '30MB'", "`lanes.skew`"),
+        ("lanes.count = 4\nfault = [{ kind = 'jam', lanes = [4] }]", "`lanes` is 4"),
+        ("fault = [{ kind = 'jam', lanes = [] }]", "`lanes` is an empty list"),
+        ("fault = [{ kind = 'crash', lanes = [0] }]", "takes no `lanes`"),
+    ] {
+        let error = Scenario::parse(text).unwrap_err().to_string();
+        assert!(error.contains(named), "{error}");
+    }
+}

@@ -28,6 +28,8 @@ impl Script {
             leaders: self.listed_leaders(0),
             last_slot: self.epochs[0].last_slot,
             slot_ms,
+            lanes: self.lanes(),
+            slots_per_leader: self.scenario.lanes.slots_per_leader,
             max_block_bytes: self.scenario.max_block_len() as usize,
             protocol: self.settings.clone(),
             ..ValidatorFile::new(self.cluster, genesis_unix_ms, validators)
@@ -90,7 +92,7 @@ impl Script {
         let run = self.scenario.consensus.as_ref().map_or(1, |it| it.slots_per_leader.max(1));
         // A run of slots ends with its epoch, since the next may not list its leader.
         let places = (0..=self.scenario.slots).flat_map(|height| {
-            let epoch = cluster.epoch(lanes.first_place(self.scenario.slot_of(height)));
+            let epoch = cluster.epoch_of_slot(self.scenario.slot_of(height));
             let slot = self.scenario.slot_of(height - height % run).max(epoch.spec().first_slot);
             lanes.iter().map(move |lane| lanes.place(slot, lane))
         });
