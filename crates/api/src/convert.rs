@@ -9,7 +9,8 @@ use kestrel_protocol::{
     PathReport, Validator,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, ClusterId, EquivocationProof, Header, PublicKey, SignRequest, Slot,
+    BlockId, BlockRef, ClusterId, EquivocationProof, Header, Lane, Lanes, PublicKey, SignRequest,
+    Slot,
 };
 use tonic::Status;
 
@@ -57,14 +58,30 @@ impl TryFrom<proto::BlockRef> for BlockRef {
     type Error = Status;
 
     fn try_from(block: proto::BlockRef) -> Result<Self, Status> {
-        let named = Self::from(BlockId(name("a block's id", &block.id)?));
-        match block.slot.filter(|&slot| slot != named.slot.0) {
-            None => Ok(named),
-            Some(slot) => Err(Status::invalid_argument(format!(
-                "slot {slot} was given with the id of a block of slot {}",
-                named.slot
-            ))),
+        let id = BlockId(name("a block's id", &block.id)?);
+        // Only the node knows the lanes, and so whether the slot fits the id.
+        Ok(block.slot.map_or(id.into(), |slot| Self { slot: Slot(slot), id }))
+    }
+}
+
+pub(crate) fn lane(number: u32) -> Result<Lane, Status> {
+    let too_high = |_| Status::invalid_argument(format!("no cluster has a lane {number}"));
+    number.try_into().map(Lane).map_err(too_high)
+}
+
+impl From<&[Option<BlockId>]> for proto::Cut {
+    fn from(cut: &[Option<BlockId>]) -> Self {
+        Self {
+            tips: cut.iter().map(|id| id.map(|id| name_bytes(id.0)).unwrap_or_default()).collect(),
         }
+    }
+}
+
+impl proto::Cut {
+    pub(crate) fn ids(&self) -> Result<Vec<Option<BlockId>>, Status> {
+        let id =
+            |tip: &Bytes| (!tip.is_empty()).then(|| name("a tip", tip).map(BlockId)).transpose();
+        self.tips.iter().map(id).collect()
     }
 }
 
@@ -181,6 +198,8 @@ impl From<HeldProof> for proto::EquivocationProof {
     fn from(HeldProof { proof, leader_confirmed }: HeldProof) -> Self {
         Self {
             slot: proof.slot().0,
+            lane: proof.lane().0.into(),
+            lanes: proof.lanes().count() as u32,
             encoded: proof.to_bytes().into(),
             conflict: proof.conflict().to_string(),
             signer: name_bytes(proof.signer().0),
@@ -194,8 +213,9 @@ impl TryFrom<proto::EquivocationProof> for HeldProof {
     type Error = Status;
 
     fn try_from(proof: proto::EquivocationProof) -> Result<Self, Status> {
+        let lanes = Lanes::new(proof.lanes.into()).unwrap_or_default();
         EquivocationProof::from_bytes(&proof.encoded)
-            .map(|it| Self { proof: it, leader_confirmed: proof.leader_confirmed })
+            .map(|it| Self { proof: it.in_lanes(lanes), leader_confirmed: proof.leader_confirmed })
             .map_err(|why| Status::invalid_argument(why.to_string()))
     }
 }
@@ -311,13 +331,15 @@ pub(crate) fn not_ready(number: i32) -> NotReady {
     }
 }
 
-impl From<SignRequest> for proto::SignRequest {
-    fn from(request: SignRequest) -> Self {
+impl proto::SignRequest {
+    /// The request as a signer is shown it, in a cluster that has so many lanes.
+    pub fn new(request: SignRequest, lanes: Lanes) -> Self {
         let SignRequest { cluster, header } = request;
         Self {
             cluster: name_bytes(cluster.0),
             header: header.to_bytes().to_vec().into(),
-            slot: header.slot.0,
+            slot: lanes.slot_of(header.slot).0,
+            lane: lanes.lane_of(header.slot).0.into(),
             number: header.number.into(),
             set_id: name_bytes(header.id().0),
             message: request.message().to_vec().into(),

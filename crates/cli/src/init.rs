@@ -38,6 +38,13 @@ pub struct Args {
     /// The length of a slot, in milliseconds.
     #[arg(long, default_value_t = 400)]
     slot_ms: u32,
+    // `ValidatorFile::lanes` says when to use several. See journal/lanes.md.
+    /// How many validators lead each slot at once, each with a chain of its own.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=256))]
+    lanes: u64,
+    /// How many slots in a row a leader keeps its lane. With 0, node N always has lane N.
+    #[arg(long, default_value_t = 1, value_name = "SLOTS")]
+    slots_per_leader: u64,
     // `ScheduleKind::Consensus` has the gain, and why it is off. See journal/consensus-slots.md.
     /// Let each node's consensus engine open the slots, in place of the clock.
     #[arg(long)]
@@ -141,6 +148,7 @@ impl Args {
         let mut file =
             ValidatorFile::new(ClusterId(generate_key().public().0), genesis, validators.collect());
         file.slot_ms = self.slot_ms;
+        (file.lanes, file.slots_per_leader) = (self.lanes.try_into()?, self.slots_per_leader);
         file.last_slot = self.last_slot.map(kestrel_shred::Slot);
         if self.consensus_slots {
             file.schedule = kestrel_node::ScheduleKind::Consensus;

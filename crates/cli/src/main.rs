@@ -110,7 +110,10 @@ fn main() -> ExitCode {
 
 fn complain(error: anyhow::Error) -> ExitCode {
     if let Some(status) = error.downcast_ref::<kestrel_api::Status>() {
-        if error.is::<client::NotConnected>() {
+        let source = std::error::Error::source(status);
+        if error.is::<client::NotConnected>()
+            || source.is_some_and(|it| it.is::<client::OtherSlot>())
+        {
             say!("error: {}", status.message());
             return ExitCode::from(2);
         }

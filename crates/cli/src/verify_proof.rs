@@ -40,11 +40,14 @@ pub fn run(args: Args) -> Outcome {
 }
 
 fn check(cluster: &Cluster, bytes: &[u8]) -> Result<String> {
-    let proof = EquivocationProof::from_bytes(bytes)?;
+    let proof = EquivocationProof::from_bytes(bytes)?.in_lanes(cluster.lanes());
+    let cluster = cluster.lane(proof.lane()).expect("every place is in a lane");
+    let lane = crate::client::in_lane(proof.lanes(), Some(proof.lane()));
     let (slot, signer) = (proof.slot(), proof.signer());
     ensure!(cluster.governs(slot), "no epoch that was given governs slot {slot}");
     let epoch = cluster.epoch(slot).spec().first_slot;
-    let finding = format!("{signer} signed two versions of slot {slot}: {}", proof.conflict());
+    let finding =
+        format!("{signer} signed two versions of slot {slot}{lane}: {}", proof.conflict());
     let Some(leader) = cluster.signer(slot) else {
         ensure!(
             cluster.may_lead(slot, &signer),
@@ -56,7 +59,7 @@ fn check(cluster: &Cluster, bytes: &[u8]) -> Result<String> {
         ));
     };
     proof.verify(cluster.id(), leader).with_context(|| {
-        format!("by the epoch that starts at slot {epoch}, {leader} leads slot {slot}")
+        format!("by the epoch that starts at slot {epoch}, {leader} leads slot {slot}{lane}")
     })?;
     Ok(finding)
 }

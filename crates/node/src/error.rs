@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use kestrel_protocol::{BadCluster, OpenError, PublishError, RootError, VoteError};
-use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +32,10 @@ pub enum StartError {
         "a node cannot keep a ledger of several lanes yet; take `lanes` out of the validator file"
     )]
     Lanes,
+    #[error(
+        "the validator file has {file} lanes, and the data folder was made for {folder}; a cluster's lanes cannot change, so correct the file or make a new folder (`kestrel format`)"
+    )]
+    OtherLanes { file: Lanes, folder: Lanes },
     #[error("cannot listen on UDP {0}: {1}")]
     Bind(SocketAddr, io::Error),
     #[error("cannot start the node's threads: {0}")]
@@ -60,6 +64,16 @@ pub enum Error {
     Vote(#[from] VoteError),
     #[error("block {0} cannot exist, because its id is that of a block of another slot")]
     WrongSlot(BlockRef),
+    #[error(
+        "the cluster has {0} lanes, so this call must name one (Node::lane, `lane` in gRPC, or --lane)"
+    )]
+    NoLane(Lanes),
+    #[error("there is no lane {lane}: the cluster has {lanes}, and they count from 0")]
+    NoSuchLane { lane: Lane, lanes: Lanes },
+    #[error("there is no slot {slot}: with this many lanes the last is {last}")]
+    NoSuchSlot { slot: Slot, last: Slot },
+    #[error("block {block} is in lane {lane}, and the call names another")]
+    WrongLane { block: BlockRef, lane: Lane },
     #[error("block {0} does not descend from the root")]
     RootRefused(BlockRef),
     #[error(transparent)]

@@ -111,8 +111,8 @@ pub use kestrel_protocol::{
     Topic, Validator, ValidatorFile, VoteError,
 };
 pub use kestrel_shred::{
-    self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, PublicKey, SecretKey, SetId,
-    SignRequest, Signature, Slot,
+    self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, Lane, Lanes, PublicKey,
+    SecretKey, SetId, SignRequest, Signature, Slot,
 };
 pub use kestrel_store as store;
 pub use net::listener::default_bind;
@@ -121,7 +121,7 @@ pub use node::{Node, RootOutcome};
 pub use pollster::block_on;
 pub use signer::{PendingSignature, Signer};
 pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, OutcomeStats, Stats};
-pub use status::{Fork, Forks, Status, UNSERVED_ADVICE};
+pub use status::{Fork, Forks, LaneStatus, Status, UNSERVED_ADVICE};
 pub use transport::Transport;
 
 /// Compiles and runs the README's example with the documentation tests.

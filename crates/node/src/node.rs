@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 
 use kestrel_protocol::{HeldProof, RootError, RootStatus, Uncached};
-use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 use kestrel_store::{Recovery, RecoveryReport, Store};
 use tokio::sync::watch;
 
@@ -15,6 +15,7 @@ use crate::client::block::BlockReader;
 use crate::client::byte_stream::ByteStream;
 use crate::client::command::{Command, RootKind};
 use crate::client::mailbox::{self, Mail, Mailer, StopOnDrop};
+use crate::client::numbering::{InSlots, View, blocks_of};
 use crate::client::rooted_chain::RootedChain;
 use crate::clock::Clock;
 use crate::config::Config;
@@ -32,7 +33,6 @@ use crate::net::listener::{Listener, SocketOptions, default_bind, every_interfac
 use crate::net::outbox::Outbox;
 use crate::net::resolver::Resolver;
 use crate::open::{Opened, open};
-use crate::reply::Reply;
 use crate::signer::{Signer, Signing};
 use crate::status::Forks;
 use crate::transport::Transport;
@@ -81,7 +81,8 @@ impl Node {
     /// Call it when a disk is set up, and never as a part of starting. A folder that is absent at a start
     /// may be on a disk that is not mounted yet, and the mount would hide what a new one had stored.
     pub fn format(config: &Config) -> Result<(), StartError> {
-        Ok(Store::format(config.disk(), &config.data_dir, config.cluster.id())?)
+        let (id, lanes) = (config.cluster.id(), config.cluster.lanes());
+        Ok(Store::format_with_lanes(config.disk(), &config.data_dir, id, lanes)?)
     }
 
     /// Rebuilds the config's data folder from its segments and its archive, and drops its signing floor.
@@ -166,11 +167,12 @@ impl Node {
             drop(alive);
         };
         packet_thread.spawn(run).map_err(StartError::Threads)?;
-        Ok(Self::new(key, config.signer, address, mailer, reads, running))
+        Ok(Self::new(key, config.cluster.lanes(), config.signer, address, mailer, reads, running))
     }
 
     pub(crate) fn new(
         key: PublicKey,
+        lanes: Lanes,
         signer: Option<Arc<dyn Signer>>,
         address: watch::Receiver<SocketAddr>,
         mailer: Mailer,
@@ -178,9 +180,22 @@ impl Node {
         running: watch::Receiver<()>,
     ) -> Self {
         let stop_on_drop = Arc::new(StopOnDrop(mailer));
-        let transport =
-            Transport { key, signer, address, stop_on_drop, reads: Some(reads.clone()), running };
+        let transport = Transport {
+            key,
+            view: View::of_all(lanes),
+            signer,
+            address,
+            stop_on_drop,
+            reads: Some(reads.clone()),
+            running,
+        };
         Self { transport, reads }
+    }
+
+    /// A handle for one lane of the same node, as [`Transport::lane`] gives. Its blocks, forks, rooted chain and
+    /// proofs are those of its lane too. A root is always [a cut](Self::set_cut) through all lanes.
+    pub fn lane(&self, lane: Lane) -> Result<Self, Error> {
+        self.transport.lane(lane)?.ledger()
     }
 
     /// Waits until the node is ready: it has been given the root since it started, holds every root that it was
@@ -203,9 +218,10 @@ impl Node {
     /// Follows the rooted chain from the slot `from` on, or from the node's [start](Self::start_from) if
     /// that is later: first the blocks that are rooted already, and then each as it is.
     ///
-    /// Unlike a subscription, this repeats nothing, and may be read as slowly as the caller likes.
+    /// Unlike a subscription, this repeats nothing, and may be read as slowly as the caller likes. The blocks of
+    /// different lanes come in no fixed order.
     pub fn rooted_chain(&self, from: Slot) -> RootedChain {
-        RootedChain::new(self.mailer().clone(), from)
+        RootedChain::new(self.mailer().clone(), self.view, from)
     }
 
     /// Follows the bytes of every block that starts to arrive from now on, so that executing it
@@ -216,7 +232,7 @@ impl Node {
     /// you commit any result. If a block completes that the stream could not give whole, because it was
     /// pruned or unreadable first, the stream ends with [`Error::LeftOut`].
     pub async fn follow_bytes(&self) -> Result<ByteStream, Error> {
-        self.mailer().call(Command::FollowBytes).await
+        self.mailer().call(|reply| Command::FollowBytes(self.view, reply)).await
     }
 
     /// Opens a completed block for reading. Without an `id`, this opens the slot's rooted block, or
@@ -229,12 +245,13 @@ impl Node {
     /// and may be readable later. [`Error::BeforeStart`] means that the node joined late, and has not
     /// filled in that slot. [`Error::WrongSlot`] means that `id` is not of `slot`.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Error> {
-        if let Some(id) = id {
-            consistent(BlockRef { slot, id })?;
-        }
+        let slot = match id {
+            Some(id) => self.view.checked(BlockRef { slot, id })?.slot,
+            None => self.view.place(slot)?,
+        };
         // This is asked first: a block that was absent before the root moved may be rooted after.
         let standing = self.mailer().call(|reply| Command::GetStanding(slot, id, reply)).await?;
-        BlockReader::open(&self.reads, slot, id, standing).await
+        BlockReader::open(&self.reads, self.lanes(), slot, id, standing).await
     }
 
     /// Like [`Self::block`], for a caller that has only the block's id. An id includes its slot.
@@ -251,7 +268,8 @@ impl Node {
     /// check the slot, the parent and the signer in [`BlockReader::info`] before voting. Check the length
     /// too, unless the node has the slot's epoch.
     pub async fn await_block(&self, id: BlockId) -> Result<BlockReader, Error> {
-        self.mailer().call(|reply| Command::AwaitBlock(id.into(), reply)).await?;
+        let block = self.view.by_id(id)?;
+        self.mailer().call(|reply| Command::AwaitBlock(block, reply)).await?;
         self.block_by_id(id).await
     }
 
@@ -269,13 +287,14 @@ impl Node {
     ) -> Result<Option<BlockReader>, Error> {
         self.open_slot(slot, leader).await?;
         let wait = |reply| Command::AwaitProposal(id.into(), reply);
-        if id.slot() != slot || !self.mailer().call(wait).await? {
+        if id.slot() != self.view.place(slot)? || !self.mailer().call(wait).await? {
             return Ok(None);
         }
         let block = self.block_by_id(id).await?;
         let (info, cluster) = (block.info(), self.cluster().await?);
         // The limit of a forgotten epoch is not known, but its slots are long final.
         let fits = slot < cluster.kept_from() || info.len as usize <= cluster.max_block_bytes(slot);
+        let parent = parent.map(|it| self.view.placed(it).in_slots(self.lanes()));
         Ok((info.parent == parent && info.signer == leader && fits).then_some(block))
     }
 
@@ -289,7 +308,26 @@ impl Node {
     /// The node is not ready until it holds the block and its ancestors. Naming a block that is on the
     /// rooted chain already succeeds, and changes nothing.
     pub async fn set_root(&self, block: BlockRef) -> Result<RootOutcome, Error> {
-        self.root(block, RootKind::Plain).await
+        self.root(vec![Some(block)], RootKind::Plain).await
+    }
+
+    /// Makes a *cut* final: one tip for each lane, in order, or `None` for a lane that has no final block yet.
+    ///
+    /// If any tip is refused, nothing changes. The tips that the node holds are saved at once, so that a crash
+    /// leaves all of them or none. A lane whose tip must be fetched follows later, and the node is not ready
+    /// until then.
+    pub async fn set_cut(&self, cut: &[Option<BlockId>]) -> Result<RootOutcome, Error> {
+        self.root(blocks_of(cut), RootKind::Plain).await
+    }
+
+    /// Like [`Self::set_last_root`], for a cut.
+    pub async fn set_last_cut(&self, cut: &[Option<BlockId>]) -> Result<RootOutcome, Error> {
+        self.root(blocks_of(cut), RootKind::Last).await
+    }
+
+    /// Like [`Self::start_from`], for a cut. A lane without a tip begins at genesis.
+    pub async fn start_from_cut(&self, cut: &[Option<BlockId>]) -> Result<RootOutcome, Error> {
+        self.root(blocks_of(cut), RootKind::Start).await
     }
 
     /// Like [`Self::set_root`], and says too that no later block is known to be final. That takes back the
@@ -298,10 +336,8 @@ impl Node {
     /// `None` says that no block is final yet, which a node waits to hear while it is
     /// [`Unconfirmed`](crate::NotReady::Unconfirmed). It changes nothing at a node that has a root.
     pub async fn set_last_root(&self, block: Option<BlockRef>) -> Result<RootOutcome, Error> {
-        match block {
-            Some(block) => self.root(block, RootKind::Last).await,
-            None => self.mailer().call(Command::NothingIsFinal).await.map(|()| RootOutcome::Rooted),
-        }
+        let lanes = if block.is_some() { 1 } else { self.lanes().count() };
+        self.root(vec![block; lanes], RootKind::Last).await
     }
 
     /// Joins late: makes `block` this node's first root, without fetching the blocks before it.
@@ -312,7 +348,7 @@ impl Node {
     /// a root, this is the same as [`Self::set_root`]. Until the start is held, it survives a restart,
     /// and another call replaces it.
     pub async fn start_from(&self, block: BlockRef) -> Result<RootOutcome, Error> {
-        self.root(block, RootKind::Start).await
+        self.root(vec![Some(block)], RootKind::Start).await
     }
 
     /// Makes a node that joined late fetch the rooted blocks from `slot` on that are before its
@@ -324,37 +360,48 @@ impl Node {
         self.mailer().call(|reply| Command::FillFrom(slot, reply)).await
     }
 
-    async fn root(&self, block: BlockRef, kind: RootKind) -> Result<RootOutcome, Error> {
-        let (written, durable) = Reply::new();
-        let call = |status| Command::SetRoot { block, kind, status, written };
-        match self.mailer().call(call).await {
-            Ok(RootStatus::Rooted | RootStatus::Writing) => {
-                durable.await.map(|()| RootOutcome::Rooted)
+    async fn root(&self, cut: Vec<Option<BlockRef>>, kind: RootKind) -> Result<RootOutcome, Error> {
+        let cut = cut.into_iter().map(|tip| Some(self.view.placed(tip?))).collect();
+        self.root_places(cut, kind).await.map_err(|it| it.in_slots(self.lanes()))
+    }
+
+    async fn root_places(
+        &self,
+        mut cut: Vec<Option<BlockRef>>,
+        kind: RootKind,
+    ) -> Result<RootOutcome, Error> {
+        let (status, writes) = loop {
+            match self.mailer().call(|reply| Command::SetRoot(cut.clone(), kind, reply)).await {
+                // The protocol remembers only the end of each chain, and the store has the rest.
+                Err(refusal @ Error::Root(RootError::Backwards { asked, .. })) => {
+                    let rooted = self.reads.start(move |it| Ok(it.rooted(asked.slot)?)).await?;
+                    rooted.filter(|info| info.block == asked).ok_or(refusal)?;
+                    cut[usize::from(self.lanes().lane_of(asked.slot).0)] = None;
+                }
+                answer => break answer?,
             }
-            Ok(RootStatus::Fetching) => durable.await.map(|()| RootOutcome::Fetching),
-            // The protocol remembers only the end of the chain, and the store has the rest.
-            Err(refusal @ Error::Root(RootError::Backwards { .. })) => {
-                let rooted = self.reads.start(move |reader| Ok(reader.rooted(block.slot)?)).await?;
-                rooted
-                    .filter(|info| info.block == block)
-                    .map(|_| RootOutcome::Rooted)
-                    .ok_or(refusal)
-            }
-            Err(error) => Err(error),
+        };
+        for write in writes {
+            write.await?;
         }
+        Ok(if status == RootStatus::Fetching { RootOutcome::Fetching } else { RootOutcome::Rooted })
     }
 
     /// Makes the node fetch this version of a slot from its peers, without rooting it. This returns
     /// at once, and [`Event::Complete`](crate::Event::Complete) follows if the block is found.
     /// A restart forgets the request.
     pub async fn fetch(&self, block: BlockRef) -> Result<(), Error> {
-        consistent(block)?;
+        let block = self.view.checked(block)?;
         self.mailer().call(|reply| Command::Fetch(block, reply)).await
     }
 
     /// The root, and the completed blocks above it.
     pub async fn forks(&self) -> Result<Forks, Error> {
-        self.mailer().call(Command::GetForks).await
+        let lane = self.view.lane()?;
+        let mut forks = self.mailer().call(|reply| Command::GetForks(lane, reply)).await?;
+        forks.root.renumber(self.lanes());
+        forks.blocks.iter_mut().for_each(|fork| fork.info.renumber(self.lanes()));
+        Ok(forks)
     }
 
     /// The proofs of equivocation for up to `limit` slots, from the slot `from` on, in order. A slot has more
@@ -371,26 +418,28 @@ impl Node {
         from: Slot,
         limit: usize,
     ) -> Result<(Vec<HeldProof>, Option<Slot>), Error> {
-        let cluster = self.cluster().await?;
+        let (cluster, view, lanes) =
+            (self.mailer().call(Command::GetCluster).await?, self.view, self.lanes());
         let read = self.reads.start(move |reader| {
             let (mut held, mut damaged) = (reader.proofs(), None);
-            held.retain(|proof| proof.0 >= from);
-            let mut read = |&(slot, signer): &_| {
-                let proof = reader.read_proof(slot, signer).transpose();
-                damaged = damaged.or(proof.is_none().then_some(slot));
-                Some(proof?.map(|it| HeldProof::new(it, &cluster, &mut reader.clone())))
-            };
+            held.retain(|proof| {
+                lanes.slot_of(proof.0) >= from && view.shows(lanes.lane_of(proof.0))
+            });
+            let mut read =
+                |&(slot, signer): &_| {
+                    let proof = reader.read_proof(slot, signer).transpose();
+                    damaged = damaged.or(proof.is_none().then_some(slot));
+                    Some(proof?.map(|it| {
+                        HeldProof::new(it, &cluster, &mut reader.clone()).in_slots(lanes)
+                    }))
+                };
             let slots = held
-                .chunk_by(|a, b| a.0 == b.0)
+                .chunk_by(|a, b| lanes.slot_of(a.0) == lanes.slot_of(b.0))
                 .map(|it| Vec::from_iter(it.iter().filter_map(&mut read)));
             let proofs = slots.filter(|it| !it.is_empty()).take(limit).flatten();
             let proofs = proofs.collect::<Result<_, _>>()?;
-            Ok((proofs, damaged))
+            Ok((proofs, damaged.in_slots(lanes)))
         });
         read.await
     }
-}
-
-fn consistent(block: BlockRef) -> Result<(), Error> {
-    if block.is_consistent() { Ok(()) } else { Err(Error::WrongSlot(block)) }
 }

@@ -43,9 +43,13 @@ pub(crate) fn open(
         })?;
     }
     let (mut store, recovered) = Store::open_on(config.disk(), data_dir, config.cluster.id())?;
+    let (file, folder) = (config.cluster.schedule().lanes(), store.reader().lanes());
+    if file != folder {
+        return Err(StartError::OtherLanes { file, folder });
+    }
     store.set_cache_bytes(config.cache_bytes);
     if let (Some(before), None) = (store.reader().needs_archive_before(), &config.history) {
-        return Err(StartError::NoArchive(before));
+        return Err(StartError::NoArchive(file.slot_of(before)));
     }
 
     kestrel_shred::warm_up();

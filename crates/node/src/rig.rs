@@ -151,8 +151,15 @@ impl SteppedNode {
         let (alive, running) = watch::channel(());
         let address = watch::channel(NO_ADDRESS).1;
         let (signing, signer_queue) = Signing::new(config.signer(), mailer.for_signer());
-        let node =
-            Node::new(key, config.signer, address, mailer.clone(), client_reads.clone(), running);
+        let node = Node::new(
+            key,
+            config.cluster.lanes(),
+            config.signer,
+            address,
+            mailer.clone(),
+            client_reads.clone(),
+            running,
+        );
         let largest_block = LargestBlock::of(protocol.cluster());
         let mover =
             config.history.map(|history| Mover::new(&mut store, history, largest_block.clone()));

@@ -7,10 +7,14 @@ use kestrel_protocol::{
     BlockInfo, Cluster, FeedStatus, Horizon, NotCurrent, NotReady, PathReport, Protocol,
     ScheduleKind, SignerFault, SlotClock, Time, WallOffset,
 };
-use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
+use kestrel_shred::{BlockRef, ClusterId, Lane, PublicKey, Slot};
+
+use crate::client::numbering::{InSlots, View};
 
 /// How many slots ahead a status searches for those that the node leads.
 const LEADER_SLOT_HORIZON: usize = 4096;
+/// With more than four lanes it searches fewer slots, so that the call stays cheap.
+const MOST_LEADERS_LOOKED_UP: usize = 4 * LEADER_SLOT_HORIZON;
 /// The most leader slots that a status lists.
 const MAX_LISTED_LEADER_SLOTS: usize = 16;
 
@@ -18,7 +22,8 @@ const MAX_LISTED_LEADER_SLOTS: usize = 16;
 pub const UNSERVED_ADVICE: &str = "check the block's id and the network, and give the node an upstream \
                                    that has the block, or the present epoch";
 
-/// A node's state at one instant.
+/// A node's state at one instant. With several lanes, its root, start, tip and leader slots are those of
+/// the handle's [lane](crate::Node::lane). If that has none, they are the latest or the next of any lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Status {
@@ -80,14 +85,31 @@ pub struct Status {
     pub paths: PathReport,
     /// Whose feed it has if it is a follower, and whom it feeds.
     pub feed: FeedStatus,
-    /// The slots that it leads and that have not started: up to 16, among the next 4,096.
+    /// The slots that it leads and that have not started: up to 16, among the next 4,096. Over all of many
+    /// lanes, the search ends after 16,384 leaders.
     pub next_leader_slots: Vec<Slot>,
+    /// The lane that it leads in each of those slots.
+    pub next_leader_lanes: Vec<Lane>,
+    /// The chain of each lane, in order.
+    pub lanes: Vec<LaneStatus>,
+}
+
+/// The ends of one lane's chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LaneStatus {
+    /// The end of its rooted chain.
+    pub root: Option<BlockRef>,
+    /// Its first rooted block, if the node joined late and lacks the blocks before that.
+    pub start: Option<BlockRef>,
+    /// Its latest connected block.
+    pub tip: Option<BlockRef>,
 }
 
 impl Status {
     /// The status without its leader slots, which take too long to find on the packet thread.
     pub(crate) fn of(
         protocol: &Protocol,
+        view: View,
         key: PublicKey,
         address: SocketAddr,
         now: Time,
@@ -95,6 +117,14 @@ impl Status {
     ) -> Self {
         let cluster = protocol.cluster();
         let epoch = cluster.epoch_at(now);
+        let lanes = Vec::from_iter(view.lanes.iter().map(|lane| LaneStatus {
+            root: protocol.root_of(lane).in_slots(view.lanes),
+            start: protocol.start_of(lane).map(|start| start.block).in_slots(view.lanes),
+            tip: protocol.tip_of(lane).in_slots(view.lanes),
+        }));
+        let latest = |end: fn(LaneStatus) -> Option<BlockRef>| {
+            view.shown().filter_map(|lane| end(lanes[usize::from(lane.0)])).max()
+        };
         Self {
             key,
             address,
@@ -102,7 +132,7 @@ impl Status {
             now: wall_time,
             clock: SlotClock { wall: WallOffset(0), ..*cluster.clock() },
             schedule: cluster.schedule().kind(),
-            slot: cluster.schedule().running(now),
+            slot: cluster.schedule().running_slot(now),
             readiness: protocol.readiness(now),
             currency: protocol.currency(now),
             root_age: protocol.root_age(now),
@@ -110,10 +140,10 @@ impl Status {
             disk_fault: protocol.has_disk_fault(),
             signer_fault: protocol.signer_fault().cloned(),
             signing_floor: protocol.signing_floor(),
-            unserved_slot: protocol.unserved_slot(now),
-            root: protocol.root(),
-            start: protocol.start().map(|start| start.block),
-            tip: protocol.tip(),
+            unserved_slot: protocol.unserved_slot(now).in_slots(view.lanes),
+            root: latest(|it| it.root),
+            start: latest(|it| it.start),
+            tip: latest(|it| it.tip),
             stake: protocol.me().and_then(|me| epoch.member(me)).map_or(0, |me| me.stake),
             validators: epoch.members().len(),
             horizon: cluster.horizon(now),
@@ -124,15 +154,23 @@ impl Status {
             paths: protocol.paths().clone(),
             feed: protocol.feed_status(),
             next_leader_slots: Vec::new(),
+            next_leader_lanes: Vec::new(),
+            lanes,
         }
     }
 
-    pub(crate) fn with_leader_slots(self, cluster: &Cluster) -> Self {
+    pub(crate) fn with_leader_slots(self, cluster: &Cluster, view: View) -> Self {
         let coming = (self.slot.map_or(0, |slot| slot.next().0)..=u64::MAX)
             .take(LEADER_SLOT_HORIZON)
             .map(Slot);
-        let led = coming.filter(|&slot| cluster.signer(slot) == Some(&self.key));
-        Self { next_leader_slots: led.take(MAX_LISTED_LEADER_SLOTS).collect(), ..self }
+        let places = coming
+            .flat_map(|slot| view.shown().map(move |lane| (slot, lane)))
+            .take(MOST_LEADERS_LOOKED_UP);
+        let led = places.filter(|&(slot, lane)| {
+            cluster.signer(view.lanes.place(slot, lane)) == Some(&self.key)
+        });
+        let (next_leader_slots, next_leader_lanes) = led.take(MAX_LISTED_LEADER_SLOTS).unzip();
+        Self { next_leader_slots, next_leader_lanes, ..self }
     }
 }
 
@@ -155,10 +193,10 @@ pub struct Fork {
 }
 
 impl Forks {
-    pub(crate) fn of(protocol: &Protocol) -> Self {
-        let blocks = protocol.forks().map(|(info, connected)| Fork { info, connected });
+    pub(crate) fn of(protocol: &Protocol, lane: Lane) -> Self {
+        let blocks = protocol.forks_of(lane).map(|(info, connected)| Fork { info, connected });
         let mut blocks = Vec::from_iter(blocks);
         blocks.sort_by_key(|fork| fork.info.block);
-        Self { root: protocol.root(), blocks }
+        Self { root: protocol.root_of(lane), blocks }
     }
 }

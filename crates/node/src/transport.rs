@@ -4,12 +4,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{BadCluster, BlockInfo, Cluster, EpochSpec, PeerTable, SignerFault, Topic};
-use kestrel_shred::{BlockRef, PublicKey, Slot};
+use kestrel_protocol::{
+    BadCluster, BlockInfo, Cluster, EpochSpec, PeerTable, RootError, SignerFault, Topic,
+};
+use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 use tokio::sync::watch;
 
 use crate::client::command::Command;
 use crate::client::mailbox::{Mailer, StopOnDrop};
+use crate::client::numbering::{InSlots, View, blocks_of};
 use crate::client::publisher::Publisher;
 use crate::client::subscription::Subscription;
 use crate::client::votes::Votes;
@@ -28,6 +31,7 @@ use crate::status::Status;
 #[derive(Clone)]
 pub struct Transport {
     pub(crate) key: PublicKey,
+    pub(crate) view: View,
     pub(crate) signer: Option<Arc<dyn Signer>>,
     pub(crate) address: watch::Receiver<SocketAddr>,
     pub(crate) stop_on_drop: Arc<StopOnDrop>,
@@ -42,6 +46,17 @@ impl Transport {
     pub fn ledger(&self) -> Result<Node, Error> {
         let reads = self.reads.clone().ok_or(Error::NoLedger)?;
         Ok(Node { transport: self.clone(), reads })
+    }
+
+    /// How many lanes the cluster has.
+    pub fn lanes(&self) -> Lanes {
+        self.view.lanes
+    }
+
+    /// A handle for one lane of the same node. With several lanes, each call that names a slot needs one.
+    /// Its events, status and cluster are those of its lane.
+    pub fn lane(&self, lane: Lane) -> Result<Self, Error> {
+        Ok(Self { view: self.view.of_lane(lane)?, ..self.clone() })
     }
 
     /// Stops the node. When this returns its writes are done, and its folder and port are free.
@@ -77,13 +92,20 @@ impl Transport {
     /// forgets what was opened. A slot that the root has passed may be looked up on disk, so that
     /// can fail with [`Error::Damaged`] or [`Error::ArchiveDown`]: call again later.
     pub async fn open_slot(&self, slot: Slot, leader: PublicKey) -> Result<(), Error> {
+        self.open_place(self.view.place(slot)?, leader)
+            .await
+            .map_err(|it| it.in_slots(self.lanes()))
+    }
+
+    async fn open_place(&self, slot: Slot, leader: PublicKey) -> Result<(), Error> {
         let open = |stored| {
             self.mailer().call(move |reply| Command::OpenSlot(slot, leader, stored, reply))
         };
         if open(None).await? {
             return Ok(());
         }
-        let stored = self.first_rooted_from(slot).await?;
+        let stored =
+            self.ledger()?.reads.start(move |it| Ok(it.lane_chain(slot, 1)?.pop())).await?;
         open(Some(stored.ok_or(Error::NotYetKnown(slot))?)).await.map(drop)
     }
 
@@ -120,7 +142,8 @@ impl Transport {
         slot: Slot,
         parent: Option<BlockRef>,
     ) -> Result<Publisher, Error> {
-        Publisher::begin(self.mailer(), slot, parent).await
+        let parent = parent.map(|parent| self.view.placed(parent));
+        Publisher::begin(self.mailer(), self.lanes(), self.view.place(slot)?, parent).await
     }
 
     /// Sends a vote to one validator, which may be this one. A *vote* is any message of up to
@@ -177,7 +200,20 @@ impl Transport {
     ///
     /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
-        self.mailer().call(|reply| Command::Subscribe(from, reply)).await
+        let from = from.map_or(Vec::new(), |slot| self.view.places(slot));
+        self.mailer().call(|reply| Command::Subscribe(self.view, from, reply)).await
+    }
+
+    /// Like [`Self::subscribe`], but replays each lane from its own tip in `cut`. Resume with the last root that
+    /// you saw in each lane, and `None` for a lane in which you saw none.
+    pub async fn subscribe_from_cut(&self, cut: &[Option<BlockId>]) -> Result<Subscription, Error> {
+        let cut = blocks_of(cut);
+        RootError::check_cut(self.lanes(), &cut).map_err(|it| it.in_slots(self.lanes()))?;
+        let first = |lane: Lane| {
+            cut[usize::from(lane.0)].map_or(self.lanes().place(Slot(0), lane), |tip| tip.slot)
+        };
+        let from = self.view.shown().map(first).collect();
+        self.mailer().call(|reply| Command::Subscribe(self.view, from, reply)).await
     }
 
     /// Subscribes only to the changes of readiness, of currency and of the disk's health, from now on. A burst of
@@ -209,30 +245,33 @@ impl Transport {
         }
     }
 
-    /// The cluster, with the epochs added so far. It says who leads each slot, and when.
+    /// The cluster, with the epochs added so far. It says who leads each slot, and when. With several lanes,
+    /// this is the handle's [lane](Cluster::lane), or else lane 0.
     pub async fn cluster(&self) -> Result<Arc<Cluster>, Error> {
-        self.mailer().call(Command::GetCluster).await
+        let cluster = self.mailer().call(Command::GetCluster).await?;
+        let lane = || cluster.lane(self.view.only.unwrap_or_default()).expect("the lane exists");
+        Ok(if self.lanes().is_one() { cluster } else { Arc::new(lane()) })
     }
 
     /// A snapshot of the node's readiness, root, tip and coming leader slots.
     pub async fn status(&self) -> Result<Status, Error> {
         let (mut status, cluster) =
-            self.mailer().call(|reply| Command::GetStatus(self.key, reply)).await?;
+            self.mailer().call(|reply| Command::GetStatus(self.key, self.view, reply)).await?;
         if self.signer.as_ref().is_some_and(|signer| signer.is_down()) {
             status.signer_fault = Some(SignerFault::Down);
         }
-        Ok(status.with_leader_slots(&cluster))
+        Ok(status.with_leader_slots(&cluster, self.view))
     }
 
     /// What the node knows of its peers, and of its own standing as a relay. The call sends no packet. The
     /// packet thread makes the table, with a row for each member, so ask no more than a few times a second.
     pub async fn peers(&self) -> Result<PeerTable, Error> {
-        self.mailer().call(Command::GetPeers).await
+        self.mailer().call(Command::GetPeers).await.in_slots(self.lanes())
     }
 
     /// A snapshot of the node's counters and histograms, for metrics.
     pub async fn stats(&self) -> Result<Stats, Error> {
-        self.mailer().call(Command::GetStats).await
+        self.mailer().call(Command::GetStats).await.in_slots(self.lanes())
     }
 
     async fn first_rooted_from(&self, slot: Slot) -> Result<Option<BlockInfo>, Error> {

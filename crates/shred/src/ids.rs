@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::hash::Hash;
 
 /// One leader's turn. Slots count from 0 at the cluster's genesis time.
+///
+/// Headers and ids use this type for a [place](crate::Lanes::place), which with one lane is the slot.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -115,7 +117,8 @@ impl SetId {
 }
 
 impl BlockId {
-    /// The block's slot.
+    /// The block's slot, in a cluster of one lane. With several this is the block's place, and
+    /// [`Lanes::block`](crate::Lanes::block) gives its slot.
     pub fn slot(self) -> Slot {
         SetId::from(self).slot()
     }

@@ -9,7 +9,7 @@ use std::ops::{Index, IndexMut, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{BlockRef, Slot};
+use crate::ids::{BlockId, BlockRef, Slot};
 
 /// One leader's share of every slot. Each lane has a chain of its own. Lanes count from 0.
 #[derive(
@@ -92,6 +92,16 @@ impl Lanes {
     /// The lane that `place` is in.
     pub fn lane_of(self, place: Slot) -> Lane {
         Lane((place.0 % u64::from(self)) as u8)
+    }
+
+    /// The block with this id as a node's client knows it: by its true slot.
+    pub fn block(self, id: BlockId) -> BlockRef {
+        BlockRef { slot: self.slot_of(id.slot()), id }
+    }
+
+    /// The lane of the block with this id.
+    pub fn lane_of_block(self, id: BlockId) -> Lane {
+        self.lane_of(id.slot())
     }
 
     /// The place of the first lane in `slot`.

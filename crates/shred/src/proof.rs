@@ -4,6 +4,7 @@
 use crate::header::{Conflict, SignedHeader};
 use crate::ids::{ClusterId, PublicKey, Slot};
 use crate::keys::BadSignature;
+use crate::lanes::{Lane, Lanes};
 use crate::malformed::Malformed;
 use crate::shred::Shred;
 
@@ -59,6 +60,8 @@ pub struct EquivocationProof {
     headers: [Option<Box<SignedHeader>>; 2],
     shreds: [Shred; 2],
     conflict: Conflict,
+    /// The encoding leaves this out.
+    lanes: Lanes,
 }
 
 /// Why some bytes are not an equivocation proof.
@@ -94,12 +97,28 @@ impl EquivocationProof {
             headers: [first.header, second.header],
             shreds: [first.shred, second.shred],
             conflict,
+            lanes: Lanes::ONE,
         })
     }
 
     /// The slot that was signed twice.
     pub fn slot(&self) -> Slot {
-        self.shreds[0].signed_header().slot
+        self.lanes.slot_of(self.shreds[0].signed_header().slot)
+    }
+
+    /// The lane in which that slot was signed twice.
+    pub fn lane(&self) -> Lane {
+        self.lanes.lane_of(self.shreds[0].signed_header().slot)
+    }
+
+    /// How many lanes its cluster is taken to have. A proof that has been read from bytes assumes one.
+    pub fn lanes(&self) -> Lanes {
+        self.lanes
+    }
+
+    /// The same proof, for a cluster that has so many lanes.
+    pub fn in_lanes(self, lanes: Lanes) -> Self {
+        Self { lanes, ..self }
     }
 
     /// Who signed it twice, by the shreds' own account.

@@ -8,10 +8,10 @@ use kestrel_protocol::{
     BlockInfo, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady, PathReport,
     SlotClock, Time,
 };
-use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, PublicKey, SetId, Slot};
+use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Lane, Lanes, PublicKey, SetId, Slot};
 use tonic::Status;
 
-use crate::convert::{name, not_current, not_ready, optional, required};
+use crate::convert::{lane, name, not_current, not_ready, optional, required};
 use crate::proto::{self, event::Kind};
 
 /// An event, and when it happened.
@@ -22,6 +22,8 @@ pub struct TimedEvent {
     pub at: Time,
     /// Whether the event happened before the subscription began.
     pub replayed: bool,
+    /// The lane that it happened in; `None` if it is about the whole node.
+    pub lane: Option<Lane>,
     /// What happened.
     pub event: Event,
 }
@@ -90,7 +92,12 @@ impl TryFrom<proto::Event> for TimedEvent {
     type Error = Status;
 
     fn try_from(event: proto::Event) -> Result<Self, Status> {
-        Ok(Self { at: Time(event.unix_nanos), replayed: event.replayed, event: event.try_into()? })
+        Ok(Self {
+            at: Time(event.unix_nanos),
+            replayed: event.replayed,
+            lane: event.lane.map(lane).transpose()?,
+            event: event.try_into()?,
+        })
     }
 }
 
@@ -100,6 +107,7 @@ impl TryFrom<proto::Event> for TimedEvent {
 pub struct Piece {
     pub at: Time,
     pub slot: Slot,
+    pub lane: Lane,
     pub number: u32,
     pub set: SetId,
     pub previous: SetId,
@@ -115,6 +123,7 @@ impl TryFrom<proto::VerifiedBytes> for Piece {
         Ok(Self {
             at: Time(piece.unix_nanos),
             slot: Slot(piece.slot),
+            lane: lane(piece.lane)?,
             number: piece.number,
             set: SetId(name("set_id", &piece.set_id)?),
             previous: SetId(name("previous", &piece.previous)?),
@@ -186,10 +195,40 @@ pub struct NodeStatus {
     pub epochs_ending: bool,
     pub lost_epochs: Vec<Slot>,
     pub next_leader_slots: Vec<Slot>,
+    pub next_leader_lanes: Vec<Lane>,
+    pub lanes: Vec<LaneStatus>,
     pub first_wave: Option<FirstWaveSummary>,
     pub feed: FeedStatus,
     pub paths: PathReport,
     pub counters: BTreeMap<String, u64>,
+}
+
+impl NodeStatus {
+    /// How many lanes the cluster has.
+    pub fn lane_count(&self) -> Lanes {
+        Lanes::new(self.lanes.len() as u64).unwrap_or_default()
+    }
+}
+
+/// The ends of one lane's chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are those of the .proto's `LaneStatus`")]
+pub struct LaneStatus {
+    pub root: Option<BlockRef>,
+    pub tip: Option<BlockRef>,
+    pub start: Option<BlockRef>,
+}
+
+impl TryFrom<proto::LaneStatus> for LaneStatus {
+    type Error = Status;
+
+    fn try_from(lane: proto::LaneStatus) -> Result<Self, Status> {
+        Ok(Self {
+            root: optional(lane.root)?,
+            tip: optional(lane.tip)?,
+            start: optional(lane.start)?,
+        })
+    }
 }
 
 impl TryFrom<proto::NodeStatus> for NodeStatus {
@@ -238,6 +277,12 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             epochs_ending: status.epochs_ending,
             lost_epochs: status.lost_epochs.into_iter().map(Slot).collect(),
             next_leader_slots: status.next_leader_slots.into_iter().map(Slot).collect(),
+            next_leader_lanes: status
+                .next_leader_lanes
+                .into_iter()
+                .map(lane)
+                .collect::<Result<_, _>>()?,
+            lanes: status.lanes.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
             first_wave: status.first_wave.map(Into::into),
             feed: optional(status.feed)?.unwrap_or_default(),
             paths: optional(status.paths)?.unwrap_or_default(),

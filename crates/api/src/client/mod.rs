@@ -29,14 +29,14 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, EpochSpec, HeldProof, PeerTable};
-use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 use tokio::net::lookup_host;
 use tokio_stream::StreamExt;
 use tonic::codegen::http::uri::Authority;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 
-pub use self::answers::{Event, Forks, NodeStatus, Piece, TimedEvent};
+pub use self::answers::{Event, Forks, LaneStatus, NodeStatus, Piece, TimedEvent};
 use self::connection::Connection;
 pub use self::streams::{BlockReader, ByteStream, Publisher, SignRequests, Subscription};
 pub use self::votes::Votes;
@@ -135,6 +135,7 @@ impl Target {
 pub struct Client {
     channel: Channel,
     token: Option<Token>,
+    lane: Option<u32>,
 }
 
 impl Client {
@@ -149,11 +150,19 @@ impl Client {
         let mut failure = Status::unavailable(format!("{} has no address", target.address));
         for address in target.addresses().await? {
             match target.connect(address).await {
-                Ok(channel) => return Ok(Self { channel, token: target.token.clone() }),
+                Ok(channel) => {
+                    return Ok(Self { channel, token: target.token.clone(), lane: None });
+                }
                 Err(why) => failure = target.unreachable(&why),
             }
         }
         Err(failure)
+    }
+
+    /// A client for one lane, on the same connection. With several lanes, each call that names a slot needs
+    /// one. Its events, bytes, forks, proofs, leaders and status are those of its lane.
+    pub fn lane(&self, lane: Lane) -> Self {
+        Self { lane: Some(lane.0.into()), ..self.clone() }
     }
 
     /// The connection itself, for the health and reflection services or the generated stubs.
@@ -177,18 +186,35 @@ impl Client {
     /// Starts to publish a block whose bytes are still to come, up to 1.5 s before its slot. If the
     /// node refuses the block, one of the publisher's later calls returns the error.
     pub fn begin_block(&self, slot: Slot, parent: Option<BlockRef>) -> Publisher {
-        Publisher::begin(self.stub(), self.token.as_ref(), slot, parent)
+        Publisher::begin(self.stub(), self.token.as_ref(), slot, self.lane, parent)
     }
 
     /// Follows the node's events, after a replay from the slot `from`, if one is given.
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Status> {
-        let request = self.request(proto::SubscribeRequest { from_slot: from.map(|slot| slot.0) });
+        self.replay(from.map(|slot| slot.0), None).await
+    }
+
+    /// The same, after a replay of each lane from its own tip in `cut`.
+    pub async fn subscribe_from_cut(
+        &self,
+        cut: &[Option<BlockId>],
+    ) -> Result<Subscription, Status> {
+        self.replay(None, Some(cut.into())).await
+    }
+
+    async fn replay(
+        &self,
+        from_slot: Option<u64>,
+        from_cut: Option<proto::Cut>,
+    ) -> Result<Subscription, Status> {
+        let request =
+            self.request(proto::SubscribeRequest { from_slot, from_cut, lane: self.lane });
         Ok(Subscription(self.stub().subscribe(request).await?.into_inner()))
     }
 
     /// Follows the verified bytes of blocks as they arrive.
     pub async fn follow_bytes(&self) -> Result<ByteStream, Status> {
-        let request = self.request(proto::StreamBytesRequest {});
+        let request = self.request(proto::StreamBytesRequest { lane: self.lane });
         Ok(ByteStream(self.stub().stream_bytes(request).await?.into_inner()))
     }
 
@@ -196,29 +222,60 @@ impl Client {
     /// else its only completed version.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Status> {
         let id = id.map(|id| name_bytes(id.0)).unwrap_or_default();
-        let request = self.request(proto::GetBlockRequest { slot: Some(slot.0), id });
+        let request =
+            self.request(proto::GetBlockRequest { lane: self.lane, slot: Some(slot.0), id });
         BlockReader::open(self.stub().get_block(request).await?.into_inner()).await
     }
 
     /// Finalizes a block. True if it is durably rooted; false if it must be fetched first. An id alone
     /// names a block too: `id.into()`.
     pub async fn set_root(&self, block: BlockRef) -> Result<bool, Status> {
-        let request =
-            self.request(proto::SetRootRequest { block: Some(block.into()), last: false });
+        let request = self.request(proto::SetRootRequest {
+            cut: None,
+            block: Some(block.into()),
+            last: false,
+        });
         Ok(self.stub().set_root(request).await?.into_inner().rooted)
     }
 
     /// Like `set_root`, and takes back the later roots that the node is still fetching. `None` says that
     /// no block is final yet.
     pub async fn set_last_root(&self, block: Option<BlockRef>) -> Result<bool, Status> {
-        let request =
-            self.request(proto::SetRootRequest { block: block.map(Into::into), last: true });
+        let request = self.request(proto::SetRootRequest {
+            cut: None,
+            block: block.map(Into::into),
+            last: true,
+        });
         Ok(self.stub().set_root(request).await?.into_inner().rooted)
     }
 
     /// Makes a block the first root of a node that joins late. The result is as for `set_root`.
     pub async fn start_from(&self, block: BlockRef) -> Result<bool, Status> {
-        let request = self.request(proto::StartFromRequest { block: Some(block.into()) });
+        let request =
+            self.request(proto::StartFromRequest { cut: None, block: Some(block.into()) });
+        Ok(self.stub().start_from(request).await?.into_inner().rooted)
+    }
+
+    /// Finalizes one tip for each lane. `None` stands for a lane that has no final block yet. The result is as
+    /// for `set_root`.
+    pub async fn set_cut(&self, cut: &[Option<BlockId>]) -> Result<bool, Status> {
+        self.name_cut(cut, false).await
+    }
+
+    /// Like `set_last_root`, for a cut.
+    pub async fn set_last_cut(&self, cut: &[Option<BlockId>]) -> Result<bool, Status> {
+        self.name_cut(cut, true).await
+    }
+
+    async fn name_cut(&self, cut: &[Option<BlockId>], last: bool) -> Result<bool, Status> {
+        let request =
+            self.request(proto::SetRootRequest { block: None, cut: Some(cut.into()), last });
+        Ok(self.stub().set_root(request).await?.into_inner().rooted)
+    }
+
+    /// Like `start_from`, for a cut.
+    pub async fn start_from_cut(&self, cut: &[Option<BlockId>]) -> Result<bool, Status> {
+        let request = self.request(proto::StartFromRequest { block: None, cut: Some(cut.into()) });
         Ok(self.stub().start_from(request).await?.into_inner().rooted)
     }
 
@@ -241,13 +298,14 @@ impl Client {
 
     /// Opens the completed block with this id for reading.
     pub async fn block_by_id(&self, id: BlockId) -> Result<BlockReader, Status> {
-        let message = proto::GetBlockRequest { slot: None, id: name_bytes(id.0) };
+        let message = proto::GetBlockRequest { lane: self.lane, slot: None, id: name_bytes(id.0) };
         BlockReader::open(self.stub().get_block(self.request(message)).await?.into_inner()).await
     }
 
     /// Starts `slot` at the node and names its leader, in a cluster whose slots follow consensus.
     pub async fn open_slot(&self, slot: Slot, leader: PublicKey) -> Result<(), Status> {
-        let message = proto::OpenSlotRequest { slot: slot.0, leader: name_bytes(leader.0) };
+        let message =
+            proto::OpenSlotRequest { lane: self.lane, slot: slot.0, leader: name_bytes(leader.0) };
         self.stub().open_slot(self.request(message)).await.map(drop)
     }
 
@@ -277,7 +335,7 @@ impl Client {
 
     /// The completed blocks above the root.
     pub async fn forks(&self) -> Result<Forks, Status> {
-        let request = self.request(proto::ListForksRequest {});
+        let request = self.request(proto::ListForksRequest { lane: self.lane });
         self.stub().list_forks(request).await?.into_inner().try_into()
     }
 
@@ -289,7 +347,7 @@ impl Client {
 
     /// The same, but it appends them to `proofs`, which after `DATA_LOSS` has all that are sound.
     pub async fn read_proofs(&self, from: Slot, proofs: &mut Vec<HeldProof>) -> Result<(), Status> {
-        let request = self.request(proto::ListProofsRequest { from_slot: from.0 });
+        let request = self.request(proto::ListProofsRequest { lane: self.lane, from_slot: from.0 });
         let mut listed = self.stub().list_proofs(request).await?.into_inner();
         while let Some(proof) = listed.next().await {
             proofs.push(proof?.try_into()?);
@@ -304,7 +362,7 @@ impl Client {
 
     /// A snapshot of the node's state.
     pub async fn status(&self) -> Result<NodeStatus, Status> {
-        let request = self.request(proto::GetStatusRequest {});
+        let request = self.request(proto::GetStatusRequest { lane: self.lane });
         self.stub().get_status(request).await?.into_inner().try_into()
     }
 
@@ -316,7 +374,8 @@ impl Client {
 
     /// The leaders of `count` slots from `first` on, or of as many as the node has epochs for.
     pub async fn leaders(&self, first: Slot, count: u32) -> Result<Vec<PublicKey>, Status> {
-        let request = self.request(proto::GetLeadersRequest { first_slot: first.0, count });
+        let request =
+            self.request(proto::GetLeadersRequest { lane: self.lane, first_slot: first.0, count });
         keys("a leader's key", &self.stub().get_leaders(request).await?.into_inner().leaders)
     }
 

@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockRef, PublicKey, SignRequest, Signature, Slot};
+use kestrel_shred::{BlockRef, Lane, PublicKey, SignRequest, Signature, Slot};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_stream::wrappers::ReceiverStream;
@@ -13,7 +13,7 @@ use tonic::{Request, Status, Streaming};
 
 use crate::client::answers::{Piece, TimedEvent};
 use crate::client::connection::Connection;
-use crate::convert::{name_bytes, required};
+use crate::convert::{self, name_bytes, required};
 use crate::proto::publish_request::{Begin, Part};
 use crate::proto::signer_message::{self, answer::Outcome};
 use crate::proto::turbine_client::TurbineClient;
@@ -40,10 +40,11 @@ impl Publisher {
         mut stub: TurbineClient<Connection>,
         token: Option<&Token>,
         slot: Slot,
+        lane: Option<u32>,
         parent: Option<BlockRef>,
     ) -> Self {
         let (parts, rest) = mpsc::channel(WAITING_MESSAGES);
-        let begin = Part::Begin(Begin { slot: slot.0, parent: parent.map(Into::into) });
+        let begin = Part::Begin(Begin { slot: slot.0, lane, parent: parent.map(Into::into) });
         let all = tokio_stream::once(begin).chain(ReceiverStream::new(rest));
         let mut request = Request::new(all.map(|part| PublishRequest { part: Some(part) }));
         if let Some(token) = token {
@@ -169,6 +170,8 @@ pub struct BlockReader {
     pub info: BlockInfo,
     /// Whether it is on the rooted chain.
     pub rooted: bool,
+    /// Its lane.
+    pub lane: Lane,
     first: Option<Bytes>,
     rest: Streaming<proto::GetBlockResponse>,
     given: usize,
@@ -176,10 +179,17 @@ pub struct BlockReader {
 
 impl BlockReader {
     pub(super) async fn open(mut rest: Streaming<proto::GetBlockResponse>) -> Result<Self, Status> {
-        let proto::GetBlockResponse { info, data, rooted } =
+        let proto::GetBlockResponse { info, data, rooted, lane } =
             rest.message().await?.ok_or_else(ended)?;
         let first = (!data.is_empty()).then_some(data);
-        Ok(Self { info: required("info", info)?, rooted, first, rest, given: 0 })
+        Ok(Self {
+            info: required("info", info)?,
+            rooted,
+            lane: convert::lane(lane)?,
+            first,
+            rest,
+            given: 0,
+        })
     }
 
     /// The next bytes; `None` once the whole block has been given.

@@ -1,6 +1,6 @@
 //! Converts a node's events to the .proto's messages.
 
-use kestrel_node::{HeldProof, Piece, TimedEvent};
+use kestrel_node::{HeldProof, LaneStatus, Piece, TimedEvent};
 use kestrel_protocol::Event;
 
 use crate::convert::name_bytes;
@@ -44,12 +44,14 @@ pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
         Event::DiskRecovered => Kind::DiskRecovered(Nothing {}),
         _ => return None,
     };
-    Some(proto::Event { unix_nanos: timed.at.0, replayed: timed.replayed, kind: Some(kind) })
+    let lane = timed.lane.map(|lane| lane.0.into());
+    Some(proto::Event { unix_nanos: timed.at.0, lane, replayed: timed.replayed, kind: Some(kind) })
 }
 
 pub(super) fn verified_bytes(piece: Piece) -> proto::VerifiedBytes {
     proto::VerifiedBytes {
         slot: piece.slot.0,
+        lane: piece.lane.0.into(),
         number: piece.number.into(),
         set_id: name_bytes(piece.set.0),
         previous: name_bytes(piece.previous.0),
@@ -58,4 +60,9 @@ pub(super) fn verified_bytes(piece: Piece) -> proto::VerifiedBytes {
         offset: piece.offset,
         unix_nanos: piece.at.0,
     }
+}
+
+pub(super) fn lane_status(lane: &LaneStatus) -> proto::LaneStatus {
+    let [root, tip, start] = [lane.root, lane.tip, lane.start].map(|it| it.map(Into::into));
+    proto::LaneStatus { root, tip, start }
 }

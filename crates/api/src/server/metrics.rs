@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_node::{FeedStatus, Histogram, HistoryStats, OutcomeStats, Stats, Status};
+use kestrel_node::{FeedStatus, Histogram, HistoryStats, LaneStatus, OutcomeStats, Stats, Status};
 use kestrel_protocol::{FirstWaveSummary, MemberRow, PeerTable};
 use kestrel_shred::BlockRef;
 use prometheus::TextEncoder;
@@ -76,6 +76,20 @@ pub(super) fn page(status: &Status, stats: &Stats, peers: &PeerTable) -> String 
         "node_info",
         "Always 1; the labels give the node's key and version.",
         [identity],
+    ));
+    let by_lane = |end: fn(&LaneStatus) -> Option<BlockRef>| {
+        let slots = status.lanes.iter().map(move |it| end(it).map_or(-1.0, |it| it.slot.0 as f64));
+        slots.enumerate().map(|(lane, slot)| labelled(gauge(slot), "lane", &lane.to_string()))
+    };
+    families.push(family(
+        "lane_root_slot",
+        "The slot of each lane's root, or -1.",
+        by_lane(|it| it.root),
+    ));
+    families.push(family(
+        "lane_tip_slot",
+        "The slot of each lane's tip, or -1.",
+        by_lane(|it| it.tip),
     ));
     let first_wave = stats.first_wave.iter().flat_map(first_wave_gauges);
     let others = first_wave.chain(feed_gauges(&status.feed)).chain(archive_gauges(&stats.history));

@@ -29,7 +29,16 @@ fn code(error: &Error) -> Code {
         Error::Stopped | Error::DiskFault | Error::NotYetKnown(_) | Error::ArchiveDown(_) => {
             Code::Unavailable
         }
-        Error::WrongSlot(_) | Error::Root(RootError::WrongSlot(_)) => Code::InvalidArgument,
+        Error::WrongSlot(_)
+        | Error::NoLane(_)
+        | Error::NoSuchLane { .. }
+        | Error::NoSuchSlot { .. }
+        | Error::WrongLane { .. }
+        | Error::Root(
+            RootError::WrongSlot(_)
+            | RootError::CutLength { .. }
+            | RootError::TipInWrongLane { .. },
+        ) => Code::InvalidArgument,
         Error::Root(_) | Error::RootRefused(_) | Error::Ambiguous(..) => Code::FailedPrecondition,
         Error::Epoch(
             BadCluster::EpochTaken(_)

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::stream::{self, Stream};
 use kestrel_node::{PendingSignature, Signer};
-use kestrel_shred::{PublicKey, SetId};
+use kestrel_shred::{Lanes, PublicKey, SetId, SignRequest};
 use tokio::sync::mpsc::{self, error::TrySendError};
 use tonic::{Status, Streaming};
 
@@ -114,19 +114,20 @@ impl Call {
     /// The requests to send. Answers are taken for as long as this is polled, until `stopped`.
     pub(super) fn into_requests(
         self,
+        lanes: Lanes,
         stopped: impl Future<Output = ()>,
     ) -> impl Stream<Item = Result<proto::SignRequest, Status>> {
-        stream::try_unfold((self, Box::pin(stopped)), async |(mut call, mut stopped)| {
+        stream::try_unfold((self, Box::pin(stopped)), move |(mut call, mut stopped)| async move {
             let request = tokio::select! {
                 request = call.next_request() => request?,
                 () = &mut stopped => return Err(Status::unavailable("the node has stopped")),
             };
-            Ok(request.map(|request| (request, (call, stopped))))
+            Ok(request.map(|request| (proto::SignRequest::new(request, lanes), (call, stopped))))
         })
     }
 
     /// Takes answers until there is a request to send; `None` if the client has ended its stream.
-    async fn next_request(&mut self) -> Result<Option<proto::SignRequest>, Status> {
+    async fn next_request(&mut self) -> Result<Option<SignRequest>, Status> {
         loop {
             tokio::select! {
                 message = self.messages.message() => match message?.map(|it| it.part) {
@@ -140,7 +141,7 @@ impl Call {
                     if pending.is_wanted() {
                         let request = *pending.request();
                         self.unanswered.insert(request.header.id(), pending);
-                        return Ok(Some(request.into()));
+                        return Ok(Some(request));
                     }
                 }
             }

@@ -16,7 +16,7 @@ use super::options::Access;
 use super::refusal::{no_block, refusal};
 use super::remote_signer::RemoteSigner;
 use super::{events, metrics};
-use crate::convert::{name, name_bytes, optional, required};
+use crate::convert::{self, name, name_bytes, required};
 use crate::proto::publish_request::Part;
 use crate::proto::turbine_server::Turbine;
 use crate::proto::{self, list_forks_response};
@@ -47,6 +47,28 @@ impl Service {
         self.access.check_change(request.metadata()).map(|()| request.into_inner())
     }
 
+    /// The handle for a request's `lane`.
+    fn lane(&self, lane: Option<u32>) -> Result<Node, Status> {
+        let Some(lane) = lane else { return Ok(self.node.clone()) };
+        self.node.lane(convert::lane(lane)?).map_err(refusal)
+    }
+
+    /// Reads a block's name, whose slot must fit its id.
+    fn block(&self, block: Option<proto::BlockRef>) -> Result<BlockRef, Status> {
+        let given: BlockRef = required("block", block)?;
+        let named = self.node.lanes().block(given.id);
+        if given == named || given.is_consistent() {
+            return Ok(named);
+        }
+        let why =
+            format!("slot {} was given with the id of a block of slot {}", given.slot, named.slot);
+        Err(Status::invalid_argument(why))
+    }
+
+    fn optional_block(&self, block: Option<proto::BlockRef>) -> Result<Option<BlockRef>, Status> {
+        block.map(|block| self.block(Some(block))).transpose()
+    }
+
     /// Gives the node all of a `Publish` but its `finish`, without which no last set is signed.
     async fn publish_until_finish(
         &self,
@@ -56,7 +78,8 @@ impl Service {
         let Part::Begin(begin) = next_part(&mut parts).await? else {
             return Err(Status::invalid_argument("the first message must be `begin`"));
         };
-        let publisher = self.node.begin_block(Slot(begin.slot), optional(begin.parent)?);
+        let node = self.lane(begin.lane)?;
+        let publisher = node.begin_block(Slot(begin.slot), self.optional_block(begin.parent)?);
         let mut publisher = publisher.await.map_err(refusal)?;
         loop {
             let part = tokio::select! {
@@ -98,8 +121,13 @@ impl Turbine for Service {
         &self,
         request: Request<proto::SubscribeRequest>,
     ) -> Answer<Self::SubscribeStream> {
-        let notices = self.node.subscribe(request.get_ref().from_slot.map(Slot));
-        let notices = notices.await.map_err(refusal)?;
+        let proto::SubscribeRequest { from_slot, from_cut, lane } = request.get_ref();
+        let node = self.lane(*lane)?;
+        let notices = match cut_instead_of("from_slot", from_slot, from_cut)? {
+            Some(cut) => node.subscribe_from_cut(&cut).await,
+            None => node.subscribe(from_slot.map(Slot)).await,
+        };
+        let notices = notices.map_err(refusal)?;
         let without_token = request.extensions().get::<Arc<Held>>();
         let replay = without_token.map(|call| call.hold_unsent(notices.replay_bytes()));
         items(stream::try_unfold((notices, replay), async |(mut notices, mut replay)| {
@@ -115,9 +143,9 @@ impl Turbine for Service {
 
     async fn stream_bytes(
         &self,
-        _: Request<proto::StreamBytesRequest>,
+        request: Request<proto::StreamBytesRequest>,
     ) -> Answer<Self::StreamBytesStream> {
-        let pieces = self.node.follow_bytes().await.map_err(refusal)?;
+        let pieces = self.lane(request.get_ref().lane)?.follow_bytes().await.map_err(refusal)?;
         items(stream::try_unfold(pieces, async |mut pieces| {
             Ok(Some((events::verified_bytes(pieces.next().await?), pieces)))
         }))
@@ -131,15 +159,24 @@ impl Turbine for Service {
             Some(_without_token) => Arc::new(Semaphore::new(1)),
             None => self.reading_ahead.clone(),
         };
-        let proto::GetBlockRequest { slot, id } = request.into_inner();
+        let proto::GetBlockRequest { slot, id, lane } = request.into_inner();
+        let node = self.lane(lane)?;
         let reader = match slot {
-            Some(slot) if id.is_empty() => self.node.block(Slot(slot), None).await,
+            Some(slot) if id.is_empty() => node.block(Slot(slot), None).await,
             None if id.is_empty() => return Err(Status::invalid_argument("give `slot` or `id`")),
-            _ => self.node.block_by_id(BlockRef::try_from(proto::BlockRef { slot, id })?.id).await,
+            _ => {
+                let block = self.block(Some(proto::BlockRef { slot, id }))?;
+                node.block(block.slot, Some(block.id)).await
+            }
         };
         let reader = reader.map_err(refusal)?;
         let (info, rooted) = (Some(reader.info().into()), reader.is_rooted());
-        let first = proto::GetBlockResponse { info, rooted, data: Bytes::new() };
+        let first = proto::GetBlockResponse {
+            info,
+            rooted,
+            lane: reader.lane().0.into(),
+            data: Bytes::new(),
+        };
         let rest =
             stream::try_unfold((reader, places, None), async |(mut reader, places, place)| {
                 let place = place.or_else(|| places.clone().try_acquire_owned().ok());
@@ -157,10 +194,12 @@ impl Turbine for Service {
         &self,
         request: Request<proto::SetRootRequest>,
     ) -> Answer<proto::SetRootResponse> {
-        let proto::SetRootRequest { block, last } = self.change(request)?;
-        let outcome = match last {
-            true => self.node.set_last_root(block.map(BlockRef::try_from).transpose()?).await,
-            false => self.node.set_root(required("block", block)?).await,
+        let proto::SetRootRequest { block, last, cut } = self.change(request)?;
+        let outcome = match (cut_instead_of("block", &block, &cut)?, last) {
+            (Some(cut), true) => self.node.set_last_cut(&cut).await,
+            (Some(cut), false) => self.node.set_cut(&cut).await,
+            (None, true) => self.node.set_last_root(self.optional_block(block)?).await,
+            (None, false) => self.node.set_root(self.block(block)?).await,
         };
         let outcome = outcome.map_err(refusal)?;
         Ok(Response::new(proto::SetRootResponse { rooted: outcome == RootOutcome::Rooted }))
@@ -170,8 +209,12 @@ impl Turbine for Service {
         &self,
         request: Request<proto::StartFromRequest>,
     ) -> Answer<proto::SetRootResponse> {
-        let block = required("block", self.change(request)?.block)?;
-        let outcome = self.node.start_from(block).await.map_err(refusal)?;
+        let proto::StartFromRequest { block, cut } = self.change(request)?;
+        let outcome = match cut_instead_of("block", &block, &cut)? {
+            Some(cut) => self.node.start_from_cut(&cut).await,
+            None => self.node.start_from(self.block(block)?).await,
+        };
+        let outcome = outcome.map_err(refusal)?;
         Ok(Response::new(proto::SetRootResponse { rooted: outcome == RootOutcome::Rooted }))
     }
 
@@ -184,7 +227,7 @@ impl Turbine for Service {
     }
 
     async fn fetch(&self, request: Request<proto::FetchRequest>) -> Answer<proto::FetchResponse> {
-        let block = required("block", self.change(request)?.block)?;
+        let block = self.block(self.change(request)?.block)?;
         self.node.fetch(block).await.map_err(refusal)?;
         Ok(Response::new(proto::FetchResponse {}))
     }
@@ -202,9 +245,9 @@ impl Turbine for Service {
     }
 
     async fn open_slot(&self, request: Request<proto::OpenSlotRequest>) -> Answer<proto::Nothing> {
-        let proto::OpenSlotRequest { slot, leader } = self.change(request)?;
+        let proto::OpenSlotRequest { slot, leader, lane } = self.change(request)?;
         let leader = PublicKey(name("leader", &leader)?);
-        self.node.open_slot(Slot(slot), leader).await.map_err(refusal)?;
+        self.lane(lane)?.open_slot(Slot(slot), leader).await.map_err(refusal)?;
         Ok(Response::new(proto::Nothing {}))
     }
 
@@ -224,14 +267,16 @@ impl Turbine for Service {
         let is_local = || Status::failed_precondition("this node holds its own signing key");
         let call = self.signer.as_ref().ok_or_else(is_local)?.connect(messages).await?;
         let node = self.node.clone();
-        Ok(Response::new(call.into_requests(async move { node.stopped().await }).boxed()))
+        Ok(Response::new(
+            call.into_requests(node.lanes(), async move { node.stopped().await }).boxed(),
+        ))
     }
 
     async fn list_forks(
         &self,
-        _: Request<proto::ListForksRequest>,
+        request: Request<proto::ListForksRequest>,
     ) -> Answer<proto::ListForksResponse> {
-        let forks = self.node.forks().await.map_err(refusal)?;
+        let forks = self.lane(request.get_ref().lane)?.forks().await.map_err(refusal)?;
         let blocks = forks.blocks.into_iter().map(|fork| list_forks_response::Entry {
             info: Some(fork.info.into()),
             connected: fork.connected,
@@ -244,7 +289,8 @@ impl Turbine for Service {
         &self,
         request: Request<proto::ListProofsRequest>,
     ) -> Answer<Self::ListProofsStream> {
-        let start = (self.node.clone(), Slot(request.into_inner().from_slot), None);
+        let start =
+            (self.lane(request.get_ref().lane)?, Slot(request.into_inner().from_slot), None);
         let pages = stream::try_unfold(start, async |(node, from, earlier)| {
             let (page, damaged) = node.sound_proofs(from, PROOFS_PER_READ).await?;
             let damaged: Option<Slot> = Option::or(earlier, damaged);
@@ -283,8 +329,11 @@ impl Turbine for Service {
         }))
     }
 
-    async fn get_status(&self, _: Request<proto::GetStatusRequest>) -> Answer<proto::NodeStatus> {
-        let node = &self.node;
+    async fn get_status(
+        &self,
+        request: Request<proto::GetStatusRequest>,
+    ) -> Answer<proto::NodeStatus> {
+        let node = self.lane(request.get_ref().lane)?;
         let (status, stats, cluster) =
             tokio::try_join!(node.status(), node.stats(), node.cluster()).map_err(refusal)?;
         Ok(Response::new(proto::NodeStatus {
@@ -334,6 +383,8 @@ impl Turbine for Service {
                 .collect(),
             version: env!("CARGO_PKG_VERSION").into(),
             next_leader_slots: status.next_leader_slots.iter().map(|slot| slot.0).collect(),
+            next_leader_lanes: status.next_leader_lanes.iter().map(|lane| lane.0.into()).collect(),
+            lanes: status.lanes.iter().map(events::lane_status).collect(),
             address: status.address.to_string(),
             feed: Some(status.feed.into()),
             first_wave: stats.first_wave.map(Into::into),
@@ -348,16 +399,31 @@ impl Turbine for Service {
         &self,
         request: Request<proto::GetLeadersRequest>,
     ) -> Answer<proto::GetLeadersResponse> {
-        let proto::GetLeadersRequest { first_slot, count } = request.into_inner();
+        let proto::GetLeadersRequest { first_slot, count, lane } = request.into_inner();
+        if lane.is_none() && !self.node.lanes().is_one() {
+            return Err(refusal(Error::NoLane(self.node.lanes())));
+        }
         if count > MAX_LEADERS {
             let why = format!("count is {count}, and may be at most {MAX_LEADERS}");
             return Err(Status::invalid_argument(why));
         }
-        let cluster = self.node.cluster().await.map_err(refusal)?;
+        let cluster = self.lane(lane)?.cluster().await.map_err(refusal)?;
         let slots = (first_slot..=u64::MAX).take(count as usize).map(Slot);
         let leaders = slots.map_while(|slot| Some(name_bytes(cluster.signer(slot)?.0))).collect();
         Ok(Response::new(proto::GetLeadersResponse { leaders }))
     }
+}
+
+/// Reads a cut, which stands in for the `other` field with this name.
+fn cut_instead_of<T>(
+    name: &str,
+    other: &Option<T>,
+    cut: &Option<proto::Cut>,
+) -> Result<Option<Vec<Option<BlockId>>>, Status> {
+    if other.is_some() && cut.is_some() {
+        return Err(Status::invalid_argument(format!("give `{name}` or a cut, and not both")));
+    }
+    cut.as_ref().map(proto::Cut::ids).transpose()
 }
 
 /// The next message of a `Publish` call. To a gRPC server, a cancelled stream looks like one that

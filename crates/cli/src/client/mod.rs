@@ -27,7 +27,7 @@ use std::{env, fmt};
 
 use anyhow::{Context, Result};
 use kestrel_api::{Address, Client, Status, Target};
-use kestrel_shred::{BlockId, BlockRef, Slot};
+use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, Slot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Outcome;
@@ -90,6 +90,9 @@ struct Connection {
     /// Use TLS, and trust this PEM certificate [env: KESTREL_CA_FILE].
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
+    /// The lane, if the cluster has several. A block that is named by its slot needs one.
+    #[arg(long, value_name = "LANE")]
+    lane: Option<u8>,
 }
 
 impl Connection {
@@ -112,7 +115,8 @@ impl Connection {
         if let Some(file) = self.setting(&self.ca_file, "KESTREL_CA_FILE") {
             target.authority = Some(read(&file)?);
         }
-        Client::connect(&target).await.context(NotConnected)
+        let client = Client::connect(&target).await.context(NotConnected)?;
+        Ok(self.lane.map_or(client.clone(), |lane| client.lane(Lane(lane))))
     }
 }
 
@@ -154,6 +158,18 @@ impl fmt::Display for NotConnected {
     }
 }
 
+/// The source of a [`Status`] for a name whose id is of this other slot. Only the node's lanes show that.
+#[derive(Debug)]
+pub struct OtherSlot(Slot);
+
+impl fmt::Display for OtherSlot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the id is of another slot, {}", self.0)
+    }
+}
+
+impl std::error::Error for OtherSlot {}
+
 /// How to reach the node that `file` configures, from its own machine.
 pub fn target(file: &NodeFile) -> Result<Target> {
     let api = &file.api;
@@ -177,7 +193,9 @@ pub fn target(file: &NodeFile) -> Result<Target> {
 enum BlockName {
     /// `latest`, which is the node's tip.
     Latest,
-    /// `SLOT`, a whole `ID`, or `SLOT/ID` with enough of the id to tell the slot's versions apart.
+    /// A whole `ID`.
+    Id(BlockId),
+    /// `SLOT`, or `SLOT/ID` with enough of the id to tell the slot's versions apart.
     InSlot { slot: Slot, id: String },
 }
 
@@ -189,15 +207,13 @@ impl FromStr for BlockName {
             return Ok(Self::Latest);
         }
         if let Ok(id) = text.parse::<BlockId>() {
-            return Ok(Self::InSlot { slot: id.slot(), id: id.to_string() });
+            return Ok(Self::Id(id));
         }
         let (slot, id) = text.split_once('/').unwrap_or((text, ""));
         let is_id = id.len() <= 64 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
         let slot =
             slot.parse().ok().filter(|_| is_id).ok_or("expected SLOT, ID, SLOT/ID or latest")?;
-        if let Some(id) = id.parse::<BlockId>().ok().filter(|id| id.slot() != Slot(slot)) {
-            return Err(format!("the id is of another slot, {}", id.slot()));
-        }
+
         Ok(Self::InSlot { slot: Slot(slot), id: id.to_ascii_lowercase() })
     }
 }
@@ -206,12 +222,18 @@ impl BlockName {
     /// Finds the block that this name refers to. Unless the whole id was given, the node must hold
     /// the block.
     async fn find(&self, client: &Client) -> Result<BlockRef, Status> {
-        let Self::InSlot { slot, id } = self else {
-            let tip = client.status().await?.tip;
-            return tip.ok_or_else(|| Status::not_found("the node holds no block yet"));
+        let (slot, id) = match self {
+            Self::InSlot { slot, id } => (slot, id),
+            Self::Id(id) => return Ok(client.status().await?.lane_count().block(*id)),
+            Self::Latest => {
+                let status = client.status().await?;
+                return status.tip.ok_or_else(|| Status::not_found("the node holds no block yet"));
+            }
         };
         if let Ok(id) = id.parse() {
-            return Ok(BlockRef { slot: *slot, id });
+            let block = client.status().await?.lane_count().block(id);
+            let why = || Status::from_error(OtherSlot(block.slot).into());
+            return Some(block).filter(|block| block.slot == *slot).ok_or_else(why);
         }
         let fits = |block: &BlockRef| block.slot == *slot && block.id.to_string().starts_with(id);
         let forks = client.forks().await?.blocks.into_iter().map(|(info, _)| info.block);
@@ -240,4 +262,9 @@ fn in_full(block: BlockRef) -> String {
 
 fn or_genesis(block: Option<BlockRef>) -> String {
     block.map_or("genesis".into(), |block| block.to_string())
+}
+
+/// Words to follow a slot or a block, which name its lane if there are several.
+pub fn in_lane(lanes: Lanes, lane: Option<Lane>) -> String {
+    lane.filter(|_| !lanes.is_one()).map_or(String::new(), |lane| format!(" in lane {lane}"))
 }

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use kestrel_shred::{EquivocationProof, Slot};
 
-use super::Connection;
+use super::{Connection, in_lane};
 use crate::Outcome;
 use crate::verdict::Output;
 
@@ -19,6 +19,7 @@ pub struct Args {
     #[arg(long, value_name = "SLOT", default_value_t = 0)]
     from: u64,
     /// Save each proof in this folder, as SLOT.proof, or as SLOT-SIGNER.proof if its slot has several.
+    /// With several lanes, SLOT.LANE stands for SLOT.
     #[arg(short, long, value_name = "DIR")]
     out: Option<PathBuf>,
     #[command(flatten)]
@@ -35,11 +36,18 @@ pub async fn run(args: Args) -> Outcome {
     for (proof, is_alone) in slots.flat_map(|all| all.iter().map(|it| (it, all.len() == 1))) {
         if let Some(dir) = &args.out {
             let signer = if is_alone { String::new() } else { format!("-{}", proof.signer()) };
-            let path = dir.join(format!("{}{signer}.proof", proof.slot()));
+            let slot = proof.lanes().show(proof.lanes().place(proof.slot(), proof.lane()));
+            let path = dir.join(format!("{slot}{signer}.proof"));
             let saved = fs::create_dir_all(dir).and_then(|()| fs::write(&path, proof.to_bytes()));
             saved.with_context(|| path.display().to_string())?;
         }
-        writeln!(Output, "slot {}: {}", proof.slot(), finding(proof, proof.leader_confirmed))?;
+        let lane = in_lane(proof.lanes(), Some(proof.lane()));
+        writeln!(
+            Output,
+            "slot {}{lane}: {}",
+            proof.slot(),
+            finding(proof, proof.leader_confirmed)
+        )?;
     }
     listed?;
     Ok(ExitCode::SUCCESS)

@@ -19,7 +19,7 @@ use crate::Outcome;
 pub struct Args {
     /// The file with the block's bytes, or `-` for standard input.
     file: PathBuf,
-    /// Use this slot, which the node must lead.
+    /// Use this slot, which the node must lead. Its lane is the one that the node leads, unless you name one.
     #[arg(long)]
     slot: Option<u64>,
     /// Build on this block instead of the node's tip.
@@ -63,7 +63,7 @@ impl Args {
     /// Tries one slot. After the inner error there is no block. After the outer one there may be, so the
     /// bytes must not be published again.
     async fn publish(&self, client: &Client, bytes: Bytes) -> Result<Result<BlockRef, Status>> {
-        let (slot, parent) = match self.choose_place(client).await {
+        let (client, slot, parent) = match self.choose_place(client).await {
             Ok(place) => place,
             Err(refusal) => return Ok(Err(refusal)),
         };
@@ -81,11 +81,14 @@ impl Args {
         }
     }
 
-    /// Waits for the slot, and returns it with the parent.
-    async fn choose_place(&self, client: &Client) -> Result<(Slot, Option<BlockRef>), Status> {
-        let slot = self.wait_for_slot(client).await?;
+    /// Waits for the slot, and returns a client for its lane, the slot and the parent.
+    async fn choose_place(
+        &self,
+        client: &Client,
+    ) -> Result<(Client, Slot, Option<BlockRef>), Status> {
+        let (client, slot) = self.wait_for_slot(client).await?;
         let parent = match &self.parent {
-            Some(parent) => Some(parent.find(client).await?),
+            Some(parent) => Some(parent.find(&client).await?),
             None if self.genesis => None,
             None => match client.status().await?.tip {
                 Some(tip) if tip.slot >= slot => {
@@ -95,11 +98,11 @@ impl Args {
                 tip => tip,
             },
         };
-        Ok((slot, parent))
+        Ok((client, slot, parent))
     }
 
     /// Waits until the node is ready and its slot starts, which is when its tip is most up to date.
-    async fn wait_for_slot(&self, client: &Client) -> Result<Slot, Status> {
+    async fn wait_for_slot(&self, client: &Client) -> Result<(Client, Slot), Status> {
         let mut status = client.status().await?;
         if let Some(why) = status.not_ready {
             say!("waiting, because {why}");
@@ -109,7 +112,7 @@ impl Args {
             status = client.status().await?;
         }
         if status.slots_follow_consensus {
-            let open = self.slot.map(Slot).or(status.slot);
+            let open = self.slot.map(Slot).or(status.slot).map(|slot| (client.clone(), slot));
             return open.ok_or_else(|| Status::failed_precondition("no slot has been opened"));
         }
         let slot = self.slot.map(Slot).or(status.next_leader_slots.first().copied());
@@ -117,6 +120,8 @@ impl Args {
             let why = format!("this node leads no slot soon: its stake is {}", status.stake);
             Status::failed_precondition(why)
         })?;
+        let mut led = status.next_leader_slots.iter().zip(&status.next_leader_lanes);
+        let client = led.find(|it| *it.0 == slot).map_or(client.clone(), |it| client.lane(*it.1));
         let wait = status.clock.start(slot) - status.now;
         // Do not wait for another validator's slot, or at a node without a floor. The node will refuse
         // at once, and say why.
@@ -127,6 +132,6 @@ impl Args {
             say!("waiting {:.1} s for slot {slot}", wait.as_secs_f64());
             sleep(wait).await;
         }
-        Ok(slot)
+        Ok((client, slot))
     }
 }

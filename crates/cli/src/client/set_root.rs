@@ -1,27 +1,29 @@
 //! `kestrel set-root`.
 
 use std::process::ExitCode;
+use std::str::FromStr;
 use std::time::Duration;
 
 use kestrel_api::client::{Event, Subscription};
 use kestrel_api::{Client, Code, Status};
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockId, Lane};
 use tokio::time::timeout;
 
-use super::{BlockName, Connection, Deadline};
+use super::{BlockName, Connection, Deadline, or_genesis};
 use crate::Outcome;
 
 /// Finalize a block at one node, which then drops the forks that do not descend from it.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The block. If you give its whole id, a node that lacks the block fetches it.
-    #[arg(value_name = "SLOT[/ID]|ID|latest", required_unless_present = "none")]
-    block: Option<BlockName>,
+    /// The block. If you give its whole id, a node that lacks the block fetches it. With several lanes,
+    /// give one for each in order, or `none` for a lane that has no final block.
+    #[arg(value_name = "SLOT[/ID]|ID|latest", required_unless_present = "none", conflicts_with = "lane", num_args = 1..=256)]
+    tips: Vec<Tip>,
     /// Say too that no later block is final. That takes back a mistyped root.
     #[arg(long, conflicts_with = "start")]
     last: bool,
     /// Say that no block is final yet.
-    #[arg(long, conflicts_with_all = ["block", "start"])]
+    #[arg(long, conflicts_with_all = ["tips", "start"])]
     none: bool,
     /// Join late: if the node has no root yet, begin its chain here, without the earlier blocks.
     #[arg(long)]
@@ -36,59 +38,91 @@ pub struct Args {
     node: Connection,
 }
 
+/// The tip of one lane.
+#[derive(Clone)]
+struct Tip(Option<BlockName>);
+
+impl FromStr for Tip {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        (text != "none").then(|| text.parse()).transpose().map(Self)
+    }
+}
+
 pub async fn run(args: Args) -> Outcome {
     let deadline = Deadline::after(Some(args.wait));
     let client = deadline.call(args.node.open()).await?;
-    let Some(name) = args.block else {
+    if args.none {
         deadline.call(client.set_last_root(None)).await?;
         return Ok(ExitCode::SUCCESS);
-    };
-    let block = deadline.call(name.find(&client)).await?;
+    }
+    let mut tips = Vec::new();
+    for (lane, Tip(name)) in (0..=u8::MAX).map(Lane).zip(&args.tips) {
+        tips.push(match name {
+            Some(name) => Some(deadline.call(name.find(&client.lane(lane))).await?),
+            None => None,
+        });
+    }
+    let cut = Vec::from_iter(tips.iter().map(|tip| tip.map(|tip| tip.id)));
+    let root = Vec::from_iter(tips.iter().copied().map(or_genesis)).join(" ");
     // The subscription comes first, so that it cannot miss the outcome.
     let events = deadline.call(client.subscribe(None)).await?;
     let is_rooted = match (args.start, args.last) {
-        (true, _) => deadline.call(client.start_from(block)).await?,
-        (_, true) => deadline.call(client.set_last_root(Some(block))).await?,
-        _ => deadline.call(client.set_root(block)).await?,
+        (true, _) => deadline.call(client.start_from_cut(&cut)).await?,
+        (_, true) => deadline.call(client.set_last_cut(&cut)).await?,
+        _ => deadline.call(client.set_cut(&cut)).await?,
     };
     if !is_rooted {
-        say!("the node lacks {block} or an ancestor, and is asking its peers");
+        say!("the node lacks {root} or an ancestor, and is asking its peers");
         if args.no_wait {
             return Ok(ExitCode::SUCCESS);
         }
         let outcome =
-            timeout(Duration::from_secs(args.wait.into()), rooted(&client, events, block)).await;
-        outcome.map_err(|_| still_asking(block, args.wait))??;
+            timeout(Duration::from_secs(args.wait.into()), rooted(&client, events, &cut)).await;
+        outcome.map_err(|_| still_asking(&root, args.wait))??;
     }
-    confirm!("rooted {block}");
+    confirm!("rooted {root}");
     Ok(ExitCode::SUCCESS)
 }
 
-async fn rooted(client: &Client, mut events: Subscription, block: BlockRef) -> Result<(), Status> {
-    loop {
+async fn rooted(
+    client: &Client,
+    mut events: Subscription,
+    cut: &[Option<BlockId>],
+) -> Result<(), Status> {
+    // No event follows for a tip that was rooted before the call.
+    let mut awaited = Vec::new();
+    for &id in cut.iter().flatten() {
+        if !client.block_by_id(id).await.is_ok_and(|block| block.rooted) {
+            awaited.push(id);
+        }
+    }
+    while !awaited.is_empty() {
         let event = match events.next().await {
             // A long chain that connects at once cuts off even the fastest subscriber.
             Err(cut_off) if cut_off.code() == Code::ResourceExhausted => {
-                events = client.subscribe(Some(block.slot)).await?;
+                events = client.subscribe_from_cut(cut).await?;
                 continue;
             }
             next => next?.event,
         };
         match event {
-            Event::Rooted(root) if root == block => return Ok(()),
-            Event::RootRefused(root) if root == block => {
+            Event::Rooted(root) => awaited.retain(|&id| id != root.id),
+            Event::RootRefused(root) if awaited.contains(&root.id) => {
                 let why =
-                    format!("{block} does not descend from the root, or another root replaced it");
+                    format!("{root} does not descend from the root, or another root replaced it");
                 return Err(Status::failed_precondition(why));
             }
             _ => {}
         }
     }
+    Ok(())
 }
 
-fn still_asking(block: BlockRef, seconds: u32) -> Status {
+fn still_asking(root: &str, seconds: u32) -> Status {
     Status::deadline_exceeded(format!(
-        "{block} is not rooted after {seconds} s. The node goes on asking for it, and is not ready \
+        "{root} is not rooted after {seconds} s. The node goes on asking for it, and is not ready \
          meanwhile. If the id is wrong, give this command the right one, with --last"
     ))
 }

@@ -148,7 +148,11 @@ fn as_text(status: &NodeStatus) -> String {
         ("disk", disk_as_text(status)),
         ("version", status.version.clone()),
     ];
-    rows.map(|(label, value)| format!("{label:8} {value}\n")).concat()
+    let lanes = status.lanes.iter().enumerate().filter(|_| status.lanes.len() > 1);
+    let lanes = lanes.map(|(lane, it)| {
+        format!("lane {lane:<3} root {}, tip {}\n", or_genesis(it.root), or_genesis(it.tip))
+    });
+    rows.iter().map(|(label, value)| format!("{label:8} {value}\n")).chain(lanes).collect()
 }
 
 fn feed_as_text(feed: &FeedStatus) -> String {
@@ -199,6 +203,10 @@ fn paths_as_json(paths: &PathReport) -> serde_json::Value {
 }
 
 fn as_json(status: &NodeStatus) -> serde_json::Value {
+    let lanes = status.lanes.iter().map(|it| {
+        let [root, tip, start] = [it.root, it.tip, it.start].map(|it| it.map(in_full));
+        json!({ "root": root, "tip": tip, "start": start })
+    });
     json!({
         "ready": status.ready,
         "not_ready": status.not_ready.map(|why| why.to_string()),
@@ -234,6 +242,8 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "root": status.root.map(in_full),
         "start": status.start.map(in_full),
         "next_leader_slots": status.next_leader_slots,
+        "next_leader_lanes": status.next_leader_lanes,
+        "lanes": Vec::from_iter(lanes),
         "first_wave": status.first_wave.as_ref().map(first_wave::as_json),
         "feed": {
             "depth": status.feed.depth,

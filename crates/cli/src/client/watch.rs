@@ -5,10 +5,10 @@ use std::process::ExitCode;
 
 use kestrel_api::client::{Event, TimedEvent};
 use kestrel_protocol::{SlotClock, Time};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lanes, Slot};
 use serde_json::json;
 
-use super::{Connection, first_wave, in_full, or_genesis};
+use super::{Connection, first_wave, in_full, in_lane, or_genesis};
 use crate::Outcome;
 
 /// Print a node's events as they happen.
@@ -43,7 +43,11 @@ pub async fn run(args: Args) -> Outcome {
             Event::Complete { .. } => completed += 1,
             _ => {}
         }
-        let line = if args.json { as_json(&timed).to_string() } else { as_text(&timed, clock) };
+        let line = if args.json {
+            as_json(&timed).to_string()
+        } else {
+            as_text(&timed, status.lane_count(), clock)
+        };
         writeln!(io::stdout(), "{line}")?;
     }
     Ok(ExitCode::SUCCESS)
@@ -79,7 +83,7 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
     }
 }
 
-fn as_text(timed: &TimedEvent, clock: Option<SlotClock>) -> String {
+fn as_text(timed: &TimedEvent, lanes: Lanes, clock: Option<SlotClock>) -> String {
     let (name, slot, block) = subject(&timed.event);
     let about = block.map(|block| block.to_string()).or(slot.map(|slot| slot.to_string()));
     let detail = match &timed.event {
@@ -103,7 +107,8 @@ fn as_text(timed: &TimedEvent, clock: Option<SlotClock>) -> String {
         Event::NotCurrent(why) => why.to_string(),
         _ => String::new(),
     };
-    format!("{name:14} {}{detail}", about.unwrap_or_default()).trim_end().into()
+    let about = about.unwrap_or_default() + &in_lane(lanes, timed.lane);
+    format!("{name:14} {about}{detail}").trim_end().into()
 }
 
 fn as_json(timed: &TimedEvent) -> serde_json::Value {
@@ -131,6 +136,7 @@ fn as_json(timed: &TimedEvent) -> serde_json::Value {
     };
     object["event"] = json!(name);
     object["slot"] = json!(slot);
+    object["lane"] = json!(timed.lane);
     object["block"] = json!(block.map(in_full));
     object["unix_nanos"] = json!(timed.at.0);
     object["replayed"] = json!(timed.replayed);
@@ -152,9 +158,9 @@ mod tests {
         });
         let event = Event::UnconfirmedProof(EquivocationProof::new(one, other).unwrap());
         let signer = key.public();
-        let timed = TimedEvent { event, at: Time(0), replayed: false };
+        let timed = TimedEvent { event, lane: None, at: Time(0), replayed: false };
         assert_eq!(as_json(&timed)["signer"], json!(signer));
         assert_eq!(as_json(&timed)["leader_confirmed"], json!(false));
-        assert!(as_text(&timed, None).contains(&signer.to_string()));
+        assert!(as_text(&timed, Lanes::ONE, None).contains(&signer.to_string()));
     }
 }

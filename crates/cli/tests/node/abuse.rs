@@ -99,7 +99,7 @@ async fn unread_streams_without_the_token_do_not_keep_consensus_from_subscribing
 async fn a_large_request_without_the_token_is_not_buffered() {
     let (net, _) = Devnet::init(1, 0).launch().await;
     let mut stub = TurbineClient::new(anonymous_client(&net).await.channel());
-    let request = proto::GetBlockRequest { slot: Some(0), id: vec![0; 1 << 20].into() };
+    let request = proto::GetBlockRequest { lane: None, slot: Some(0), id: vec![0; 1 << 20].into() };
     let refusal = stub.get_block(request).await.unwrap_err();
     // Had the node read the whole message, it would have complained of the id.
     assert_ne!(refusal.code(), Code::InvalidArgument, "{refusal}");

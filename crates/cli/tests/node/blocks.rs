@@ -151,7 +151,10 @@ async fn a_stream_that_stops_short_of_finish_makes_no_block() {
     let (net, clients) = Devnet::init(1, 0).launch().await;
     let client = &clients[0];
     let stop_short = async |slot: Slot| {
-        let parts = [Part::Begin(Begin { slot: slot.0, parent: None }), Part::Data("half".into())];
+        let parts = [
+            Part::Begin(Begin { lane: None, slot: slot.0, parent: None }),
+            Part::Data("half".into()),
+        ];
         let parts = parts.map(|part| PublishRequest { part: Some(part) });
         let mut request = tonic::Request::new(tokio_stream::iter(parts));
         net.target(0).token.unwrap().attach_to(request.metadata_mut());

@@ -433,6 +433,14 @@ impl Cluster {
         self.rota.lanes
     }
 
+    /// One lane of this cluster, whose look-ups take true slots; `None` if there is no such lane. It is for
+    /// reading, and no node can be started on it.
+    pub fn lane(&self, lane: Lane) -> Option<Self> {
+        self.lanes()
+            .has(lane)
+            .then(|| Self { schedule: self.schedule.of_lane(lane), ..self.clone() })
+    }
+
     /// How many slots in a row a leader keeps its lane; 0 if that is for a whole epoch.
     pub fn slots_per_leader(&self) -> u64 {
         self.rota.slots_per_leader
@@ -586,7 +594,7 @@ impl Cluster {
 
     fn epoch_leader(&self, place: Slot) -> Option<ValidatorIndex> {
         let lanes = self.schedule.lanes();
-        self.epoch(place).leader(self.id, lanes.slot_of(place), lanes.lane_of(place))
+        self.epoch(place).leader(self.id, lanes.slot_of(place), self.schedule.lane_of(place))
     }
 
     /// The leader that the client named, if the slot's epoch lists none.

@@ -55,6 +55,8 @@ pub struct Schedule {
     /// The latest slot that the client has opened, or has named a root in, in any lane.
     latest: Option<Slot>,
     lanes: Lanes,
+    /// If this is set, the schedule is that of one lane, and its places are true slots.
+    only: Option<Lane>,
 }
 
 impl Schedule {
@@ -64,6 +66,7 @@ impl Schedule {
             clock,
             openings: (kind == ScheduleKind::Consensus).then(openings),
             latest: None,
+            only: None,
             lanes,
         }
     }
@@ -73,9 +76,17 @@ impl Schedule {
         self.lanes
     }
 
+    pub(crate) fn of_lane(&self, lane: Lane) -> Self {
+        Self { lanes: Lanes::ONE, only: Some(lane), ..self.clone() }
+    }
+
+    pub(crate) fn lane_of(&self, place: Slot) -> Lane {
+        self.only.unwrap_or(self.lanes.lane_of(place))
+    }
+
     /// The openings of the lane that `place` is in, and its slot.
     fn locate(&self, place: Slot) -> (Option<&Openings>, Slot) {
-        (self.openings.as_ref().map(|it| &*it[place]), self.lanes.slot_of(place))
+        (self.openings.as_ref().map(|it| &*it[self.lane_of(place)]), self.lanes.slot_of(place))
     }
 
     /// What opens the slots.
@@ -182,7 +193,9 @@ impl Schedule {
             let end = self.lanes.first_place(self.clock.next_after(now));
             return (0..end.0).rev().map(Slot).take_while(is_live).collect();
         };
-        let recent = |lane: Lane| openings[lane].recent().map(move |it| self.lanes.place(it, lane));
+        let recent = |lane: Lane| {
+            openings[self.only.unwrap_or(lane)].recent().map(move |it| self.lanes.place(it, lane))
+        };
         let mut live = Vec::from_iter(self.lanes.iter().flat_map(recent).filter(is_live));
         live.sort_unstable_by(|a, b| b.cmp(a));
         live

@@ -3,9 +3,10 @@
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Protocol, Time};
-use kestrel_shred::{BlockId, BlockRef, PublicKey, Set, Slot};
+use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Set, Slot};
 use kestrel_store::{BlockSets, Error as StoreError, Reader};
 
+use crate::client::numbering::InSlots;
 use crate::disk::reads::Reads;
 use crate::error::Error;
 use crate::reply::Reply;
@@ -30,6 +31,7 @@ impl Standing {
 
 /// The bytes of a completed block. See [`Node::block`](crate::Node::block).
 pub struct BlockReader {
+    lanes: Lanes,
     info: BlockInfo,
     rooted: bool,
     /// Whether the node knew, before the block was looked for, that an absent one does not exist.
@@ -63,27 +65,36 @@ enum Ahead {
 impl BlockReader {
     pub(crate) async fn open(
         reads: &Reads,
+        lanes: Lanes,
         slot: Slot,
         id: Option<BlockId>,
         standing: Standing,
     ) -> Result<Self, Error> {
         let can_deny = standing.can_deny;
         let found = reads.start(move |reader| find(reader, slot, id, &standing)).await;
-        let (info, sets, rooted) = found.map_err(|error| claim(error, can_deny))?;
+        let (info, sets, rooted) = found.map_err(|error| claim(error, can_deny).in_slots(lanes))?;
         let (ahead, run) = match sets {
             Some(sets) => (Ahead::Idle(Some(sets)), Vec::new()),
             None => {
-                let run = reads.start_archived(info.block, 0, 1).await?;
+                let run = reads
+                    .start_archived(info.block, 0, 1)
+                    .await
+                    .map_err(|it| it.in_slots(lanes))?;
                 (after_archived(&run), run)
             }
         };
         let (run, reads) = (run.into_iter(), reads.clone());
-        Ok(Self { info, rooted, can_deny, reads, run, returned: 0, ahead })
+        Ok(Self { lanes, info, rooted, can_deny, reads, run, returned: 0, ahead })
     }
 
     /// The block's name, its parent and its length.
     pub fn info(&self) -> BlockInfo {
-        self.info
+        self.info.in_slots(self.lanes)
+    }
+
+    /// The block's lane.
+    pub fn lane(&self) -> Lane {
+        self.lanes.lane_of(self.info.block.slot)
     }
 
     /// Whether the block was on the rooted chain when it was opened.
@@ -128,7 +139,7 @@ impl BlockReader {
                 }),
                 Ahead::Archived(reply) => reply.await.map(|run| (after_archived(&run), run)),
                 Ahead::Finished => return Ok(None),
-                Ahead::Failed(error) => return Err(error.clone()),
+                Ahead::Failed(error) => return Err(error.clone().in_slots(self.lanes)),
             };
             let failed = |error| (Ahead::Failed(claim(error, self.can_deny)), Vec::new());
             let (ahead, run) = read.unwrap_or_else(failed);

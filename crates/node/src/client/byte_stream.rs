@@ -8,10 +8,11 @@ use std::num::NonZeroUsize;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Event, Time};
-use kestrel_shred::{BlockRef, Header, Set, SetId, Slot};
+use kestrel_shred::{BlockRef, Header, Lane, Lanes, Set, SetId, Slot};
 use kestrel_store::BlockSets;
 use lru::LruCache;
 
+use crate::client::numbering::InSlots;
 use crate::client::subscribers::Feed;
 use crate::disk::reads::Reads;
 use crate::error::Error;
@@ -28,6 +29,8 @@ pub struct Piece {
     pub at: Time,
     /// The slot.
     pub slot: Slot,
+    /// The lane.
+    pub lane: Lane,
     /// The set's number within its block, from 0.
     pub number: u16,
     /// The set's id, which commits to this piece and all before it. The last piece's is also the
@@ -47,6 +50,7 @@ pub struct Piece {
 /// Pieces of blocks as they arrive. See [`Node::follow_bytes`](crate::Node::follow_bytes).
 pub struct ByteStream {
     feed: Feed,
+    lanes: Lanes,
     reads: Reads,
     set_bytes: usize,
     /// The read that is under way, and the time of the event that it is for.
@@ -85,9 +89,9 @@ impl Read {
 }
 
 impl ByteStream {
-    pub(crate) fn new(feed: Feed, reads: Reads, set_bytes: usize) -> Self {
+    pub(crate) fn new(feed: Feed, lanes: Lanes, reads: Reads, set_bytes: usize) -> Self {
         let given = LruCache::sparse(REMEMBERED_PIECES);
-        Self { feed, reads, set_bytes, reading: None, given, left_out: None }
+        Self { feed, lanes, reads, set_bytes, reading: None, given, left_out: None }
     }
 
     /// The next piece. It is either the first of a version, or follows a piece that was returned
@@ -99,7 +103,7 @@ impl ByteStream {
     pub async fn next(&mut self) -> Result<Piece, Error> {
         loop {
             if let Some(block) = self.left_out {
-                return Err(Error::LeftOut(block));
+                return Err(Error::LeftOut(block.in_slots(self.lanes)));
             }
             let Some((at, reading)) = &mut self.reading else {
                 let timed = self.feed.next().await?;
@@ -169,6 +173,7 @@ impl ByteStream {
             (**set.header(), set.data().clone());
         let (set, offset) = (set.header().id(), u32::from(number) * self.set_bytes as u32);
         self.given.put(set, ());
-        Piece { at, slot, number, set, previous, offset, last, data }
+        let (slot, lane) = (self.lanes.slot_of(slot), self.lanes.lane_of(slot));
+        Piece { at, slot, lane, number, set, previous, offset, last, data }
     }
 }

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Cluster, EpochSpec, PeerTable, RootStatus, Topic};
-use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 
 use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
+use crate::client::numbering::View;
 use crate::client::subscription::Subscription;
 use crate::client::votes::Votes;
 use crate::client::waiters::Attempt;
-use crate::reply::Replier;
+use crate::reply::{Replier, Reply};
 use crate::stats::Stats;
 use crate::status::{Forks, Status};
 
@@ -42,20 +43,15 @@ pub(crate) enum Command {
     AppendBlock(Attempt, Bytes),
     FinishBlock(Attempt),
     AbandonBlock(Attempt),
-    Subscribe(Option<Slot>, Replier<Subscription>),
+    /// The lane of each of these places is replayed from there on.
+    Subscribe(View, Vec<Slot>, Replier<Subscription>),
     SubscribeToHealth(Replier<Subscription>),
-    FollowBytes(Replier<ByteStream>),
+    FollowBytes(View, Replier<ByteStream>),
     /// Asks how to interpret what the store has for a slot, or for one version of it.
     GetStanding(Slot, Option<BlockId>, Replier<Standing>),
-    /// `status` is answered at once. If that is [`RootStatus::Writing`], `written` is answered when
-    /// the root is durable. For a start that must be fetched, it is answered when the request is.
-    SetRoot {
-        block: BlockRef,
-        kind: RootKind,
-        status: Replier<RootStatus>,
-        written: Replier<()>,
-    },
-    NothingIsFinal(Replier<()>),
+    /// This is answered at once, with one reply for each tip that is being written. For a start that must be
+    /// fetched, there is one for the request itself.
+    SetRoot(Vec<Option<BlockRef>>, RootKind, Replier<(RootStatus, Vec<Reply<()>>)>),
     Fetch(BlockRef, Replier<()>),
     /// The block is the first rooted one from the slot on. The answer is `false` if that must first be read from the store.
     OpenSlot(Slot, PublicKey, Option<BlockInfo>, Replier<bool>),
@@ -77,9 +73,9 @@ pub(crate) enum Command {
     SendVote(Option<PublicKey>, Topic, Bytes, Replier<()>),
     ReadVotes(Topic, Replier<Votes>),
     GetCluster(Replier<Arc<Cluster>>),
-    GetForks(Replier<Forks>),
+    GetForks(Lane, Replier<Forks>),
     /// The status comes without its leader slots, which the caller works out from the cluster.
-    GetStatus(PublicKey, Replier<(Status, Arc<Cluster>)>),
+    GetStatus(PublicKey, View, Replier<(Status, Arc<Cluster>)>),
     GetPeers(Replier<PeerTable>),
     GetStats(Replier<Stats>),
     Stop,
@@ -88,6 +84,7 @@ pub(crate) enum Command {
 impl Command {
     /// Whether it has the packet thread copy a table: the remembered events, the forks or the peers.
     pub(crate) fn is_costly(&self) -> bool {
-        matches!(self, Self::Subscribe(Some(_), ..) | Self::GetForks(_) | Self::GetPeers(_))
+        matches!(self, Self::Subscribe(_, from, _) if !from.is_empty())
+            || matches!(self, Self::GetForks(..) | Self::GetPeers(_))
     }
 }

@@ -9,6 +9,7 @@ pub(crate) mod block;
 pub(crate) mod byte_stream;
 pub(crate) mod command;
 pub(crate) mod mailbox;
+pub(crate) mod numbering;
 pub(crate) mod publisher;
 pub(crate) mod replay;
 pub(crate) mod rooted_chain;

@@ -3,10 +3,11 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::client::command::Command;
 use crate::client::mailbox::Mailer;
+use crate::client::numbering::InSlots;
 use crate::client::waiters::Attempt;
 use crate::error::Error;
 use crate::reply::Reply;
@@ -18,6 +19,7 @@ use crate::reply::Reply;
 /// may be begun again. Otherwise the block stays unfinished, because a node never signs a slot twice.
 pub struct Publisher {
     mailer: Mailer,
+    lanes: Lanes,
     attempt: Attempt,
     outcome: Reply<BlockRef>,
     /// The error from `outcome`, once it has been received, for every later call to return.
@@ -27,6 +29,7 @@ pub struct Publisher {
 impl Publisher {
     pub(crate) async fn begin(
         mailer: &Mailer,
+        lanes: Lanes,
         slot: Slot,
         parent: Option<BlockRef>,
     ) -> Result<Self, Error> {
@@ -35,10 +38,11 @@ impl Publisher {
         let (replier, outcome) = Reply::new();
         // The publisher is made first, so that dropping it abandons the block even if this call is
         // cancelled.
-        let publisher = Self { mailer: mailer.clone(), attempt, outcome, failure: None };
+        let publisher = Self { mailer: mailer.clone(), lanes, attempt, outcome, failure: None };
         mailer
             .call(|begun| Command::BeginBlock { attempt, parent, begun, outcome: replier })
-            .await?;
+            .await
+            .map_err(|it| it.in_slots(lanes))?;
         Ok(publisher)
     }
 
@@ -55,7 +59,10 @@ impl Publisher {
     pub async fn failed(&mut self) -> Error {
         let failure = match self.failure.take() {
             Some(failure) => failure,
-            None => (&mut self.outcome).await.expect_err("only `finish` completes a block"),
+            None => (&mut self.outcome)
+                .await
+                .in_slots(self.lanes)
+                .expect_err("only `finish` completes a block"),
         };
         self.failure.insert(failure).clone()
     }
@@ -69,7 +76,7 @@ impl Publisher {
     /// A disk that hangs is given 10 s more.
     pub async fn finish(mut self) -> Result<BlockRef, Error> {
         self.send(Command::FinishBlock(self.attempt)).await?;
-        (&mut self.outcome).await
+        (&mut self.outcome).await.in_slots(self.lanes)
     }
 
     /// Sends a command about the block, unless the block is known to have failed.

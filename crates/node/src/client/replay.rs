@@ -9,6 +9,8 @@
 //! happened since: a proof can come at any time, a slot that had not ended when that root was set is
 //! reported missing only later, and blocks are pruned and voided. The replay includes them all.
 //!
+//! Each lane has a replay of its own, and they follow one another.
+//!
 //! Slots may be numbered with gaps of any size, so a page is made of the blocks, proofs and judged
 //! slots that exist, and never by counting through slots.
 
@@ -18,9 +20,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, Cluster, Dropped, Event, HeldProof, Protocol, Schedule, Time};
-use kestrel_shred::{BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockRef, Lane, PublicKey, Slot};
 use kestrel_store::Reader;
 
+use crate::client::numbering::place_of;
 use crate::client::subscribers::TimedEvent;
 use crate::disk::reads::Reads;
 use crate::error::Error;
@@ -41,6 +44,7 @@ struct Page {
 
 /// The node's state at the instant that a subscription began.
 pub(crate) struct Snapshot {
+    lane: Lane,
     /// The slot that the subscriber asked for.
     from: Slot,
     forks: Forks,
@@ -49,7 +53,7 @@ pub(crate) struct Snapshot {
     judged: Range<Slot>,
     /// The slots that had begun or were about to, and whose verdicts were still to come. Those
     /// reach the subscriber as live events.
-    undecided: BTreeSet<Slot>,
+    undecided: Arc<BTreeSet<Slot>>,
     /// What the remembered events report. The replay does not reconstruct these from the store as
     /// well.
     remembered: HashSet<Fact>,
@@ -88,37 +92,23 @@ fn facts(event: &Event) -> Vec<Fact> {
     }
 }
 
-/// The slot that an event is about, unless every subscriber is to hear of it.
-fn slot_of(event: &Event) -> Option<Slot> {
-    match *event {
-        Event::SetAvailable { slot, .. }
-        | Event::Missing(slot)
-        | Event::Invalid(slot)
-        | Event::PublishFailed(slot, _) => Some(slot),
-        Event::Complete { info: BlockInfo { block, .. }, .. }
-        | Event::Connected(block)
-        | Event::Rooted(block)
-        | Event::RootRefused(block)
-        | Event::Pruned(block)
-        | Event::Voided(block)
-        | Event::Sent(block) => Some(block.slot),
-        Event::FirstWave(ref wave) => Some(wave.slot),
-        Event::Equivocation(_) | Event::UnconfirmedProof(_) => None,
-        // The rest are about the node, not about a slot.
-        _ => None,
-    }
-}
-
 impl Snapshot {
+    fn is_in_lane(&self, slot: Slot) -> bool {
+        self.cluster.lanes().lane_of(slot) == self.lane
+    }
+
     /// Reconstructs the events of some slots from `first` on, leaving out those that are remembered.
     fn page(&self, reader: &Reader, first: Slot) -> Result<Page, Error> {
         let root = self.forks.root.map(|root| root.slot);
-        let mut chain = reader.chain(first.max(self.from).., PAGE + 1)?;
+        let mut chain = reader.lane_chain(first.max(self.from), PAGE + 1)?;
         chain.retain(|info| Some(info.block.slot) <= root);
         // A slot just before `from` is not missing if it has a rooted block, though that is not replayed.
-        let earlier =
-            reader.chain(self.judged.start..self.from.max(self.judged.start), usize::MAX)?;
-        let proofs = reader.proofs();
+        let before =
+            self.cluster.lanes().slot_of(Slot(self.from.0.saturating_sub(self.judged.start.0)));
+        let mut earlier = reader.lane_chain(self.judged.start, before.0 as usize)?;
+        earlier.retain(|info| info.block.slot < self.from);
+        let mut proofs = reader.proofs();
+        proofs.retain(|&(slot, _)| self.is_in_lane(slot));
         let proven = proofs.chunk_by(|a, b| a.0 == b.0).map(|proofs| proofs[0].0);
         let proven = Vec::from_iter(proven.filter(|&slot| slot >= first).take(PAGE + 1));
         let judged = self.schedule.judged_from(first.max(self.judged.start));
@@ -174,6 +164,7 @@ impl Snapshot {
         let was_held =
             |block| self.forks.blocks.binary_search_by_key(&block, |it| it.info.block).is_ok();
         let dropped = reader.dropped_since(self.from).into_iter();
+        let dropped = dropped.filter(|it| it.block().is_none_or(|it| self.is_in_lane(it.slot)));
         self.unremembered(
             dropped.filter(|it| !it.block().is_some_and(was_held)).map(Event::from).collect(),
         )
@@ -195,27 +186,27 @@ impl Snapshot {
             let is_passed = matches!(*event, Event::Missing(slot) if Some(slot) < last_root);
             !self.remembered.contains(fact) || whole.contains(fact) || is_passed
         });
-        events.into_iter().map(|event| TimedEvent { at: Time(0), event, replayed: true }).collect()
+        events
+            .into_iter()
+            .map(|event| TimedEvent { at: Time(0), lane: Some(self.lane), event, replayed: true })
+            .collect()
     }
 }
 
 /// The remembered events that a subscriber from the slot `from` is to have.
-fn remembered_since(
-    recent: &VecDeque<TimedEvent>,
-    from: Slot,
-    start: Slot,
-) -> VecDeque<TimedEvent> {
+fn remembered_since(recent: &[&TimedEvent], from: Slot, start: Slot) -> VecDeque<TimedEvent> {
     // A slot that is opened late is reported missing however far the root has passed it. A wrong root is
     // often refused just because the root has passed it.
     let is_seen_root =
         |timed: &TimedEvent| matches!(timed.event, Event::Rooted(it) if it.slot <= from);
-    let first_unseen = recent.iter().rposition(is_seen_root).map_or(0, |index| index + 1);
+    let first_unseen = recent.iter().copied().rposition(is_seen_root).map_or(0, |index| index + 1);
     let is_wanted = |(index, timed): &(usize, &TimedEvent)| match timed.event {
         Event::Missing(slot) => slot >= start && (slot >= from || *index >= first_unseen),
         Event::RootRefused(block) => block.slot >= from || *index >= first_unseen,
-        ref event => slot_of(event).is_none_or(|slot| slot >= from),
+        Event::Equivocation(_) | Event::UnconfirmedProof(_) | Event::EvidenceUnsaved(_) => true,
+        ref event => place_of(event).is_none_or(|slot| slot >= from),
     };
-    recent.iter().enumerate().filter(is_wanted).map(|(_, timed)| timed.clone()).collect()
+    recent.iter().copied().enumerate().filter(is_wanted).map(|(_, timed)| timed.clone()).collect()
 }
 
 /// Finds each remembered `Connected` that would come without its block's `Complete` or its parent's
@@ -278,31 +269,53 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    /// A replay from the slot `from` on. `recent` holds the remembered events, and `protocol` must
-    /// have no event left to report.
-    pub(crate) fn new(
+    /// A replay for the lane of each of these places, from there on. `recent` holds the remembered events, and
+    /// `protocol` must have no event left to report. The last replay has those about the whole node.
+    pub(crate) fn of_lanes(
         protocol: &Protocol,
         now: Time,
         recent: &VecDeque<TimedEvent>,
+        reads: &Reads,
+        places: &[Slot],
+    ) -> VecDeque<Self> {
+        let Some(last) = places.last() else { return VecDeque::new() };
+        let undecided = Arc::new(BTreeSet::from_iter(protocol.undecided_slots(now)));
+        let replay = |from: &Slot| {
+            let lane = protocol.cluster().lanes().lane_of(*from);
+            let recent = Vec::from_iter(
+                recent.iter().filter(|it| it.lane.map_or(from == last, |it| it == lane)),
+            );
+            Self::new(protocol, now, &recent, undecided.clone(), reads.clone(), *from)
+        };
+        places.iter().map(replay).collect()
+    }
+
+    fn new(
+        protocol: &Protocol,
+        now: Time,
+        recent: &[&TimedEvent],
+        undecided: Arc<BTreeSet<Slot>>,
         reads: Reads,
         from: Slot,
     ) -> Self {
+        let lane = protocol.cluster().lanes().lane_of(from);
         // A node that joined late knows nothing of the slots before its start. A start that is still
         // awaited may be replaced by an earlier one, so the blocks before it are replayed.
-        let from = protocol.start().map_or(from, |start| from.max(start.block.slot));
-        let recent = remembered_since(recent, from, protocol.start_slot());
+        let from = protocol.start_of(lane).map_or(from, |start| from.max(start.block.slot));
+        let recent = remembered_since(recent, from, protocol.start_slot_of(lane));
         let schedule = protocol.reporting_schedule();
-        let forks = Forks::of(protocol);
+        let forks = Forks::of(protocol, lane);
         // A wrong clock can put years between the running slot and the root, or the latest block.
         // So the slots are walked only as far as the root, or as the node takes shreds.
         let after_root = forks.root.map_or(Slot(0), |root| root.slot.next());
         let end = schedule.latest_possible(now).map_or(Slot(0), Slot::next).max(after_root);
         let snapshot = Arc::new(Snapshot {
+            lane,
             from,
             forks,
-            judged: schedule.earliest_overlapping(from).max(protocol.start_slot())..end,
+            judged: schedule.earliest_overlapping(from).max(protocol.start_slot_of(lane))..end,
             schedule,
-            undecided: protocol.undecided_slots(now).collect(),
+            undecided,
             remembered: recent.iter().flat_map(|timed| facts(&timed.event)).collect(),
             cluster: protocol.cluster().clone(),
         });
@@ -370,8 +383,13 @@ mod tests {
     fn a_refusal_that_follows_the_subscribers_root_is_replayed_although_its_slot_is_earlier() {
         let [heard, unheard, root] = [4, 5, 7].map(|slot| BlockRef::made_up(Slot(slot), 0));
         let events = [Event::RootRefused(heard), Event::Rooted(root), Event::RootRefused(unheard)];
-        let recent = events.clone().map(|event| TimedEvent { at: Time(1), event, replayed: true });
-        let replayed = remembered_since(&recent.into(), root.slot, Slot(0));
+        let recent = events.clone().map(|event| TimedEvent {
+            at: Time(1),
+            lane: None,
+            event,
+            replayed: true,
+        });
+        let replayed = remembered_since(&recent.each_ref(), root.slot, Slot(0));
         assert_eq!(Vec::from_iter(replayed.into_iter().map(|it| it.event)), events[1..]);
     }
 
@@ -386,11 +404,12 @@ mod tests {
         }));
         let forks = blocks.iter().map(|&info| Fork { info, connected: false }).collect();
         let snapshot = Snapshot {
+            lane: Lane(0),
             from: Slot(0),
             forks: Forks { root: None, blocks: forks },
             schedule: cluster.schedule().clone(),
             judged: Slot(0)..Slot(0),
-            undecided: BTreeSet::new(),
+            undecided: Arc::default(),
             remembered: HashSet::new(),
             cluster: Arc::new(cluster),
         };

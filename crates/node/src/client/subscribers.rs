@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use kestrel_protocol::{Event, Time};
+use kestrel_shred::Lane;
 use tokio::sync::mpsc;
 
 use crate::error::Error;
@@ -23,6 +24,8 @@ pub struct TimedEvent {
     /// When the event happened, by the node's wall clock. It is `Time(0)` if a replay reconstructed
     /// the event from the store.
     pub at: Time,
+    /// The lane that it happened in; `None` if it is about the whole node.
+    pub lane: Option<Lane>,
     /// What happened.
     pub event: Event,
     /// Whether the event happened before the subscription began.
@@ -42,36 +45,40 @@ impl Feed {
     }
 }
 
+type Queue = mpsc::Sender<Result<TimedEvent, Error>>;
+
 /// Whether a queue takes an event.
 type Filter = fn(&Event) -> bool;
 
 /// The node's ends of the queues of all subscriptions, or of all byte streams.
 #[derive(Default)]
 pub(crate) struct Queues {
-    queues: Vec<(mpsc::Sender<Result<TimedEvent, Error>>, Filter)>,
+    /// Each with the only lane that it takes, if it does not take all.
+    queues: Vec<(Queue, Option<Lane>, Filter)>,
     cut_off: u64,
 }
 
 impl Queues {
-    pub(crate) fn add(&mut self) -> Result<Feed, Error> {
-        self.add_for(|_| true)
+    pub(crate) fn add(&mut self, only: Option<Lane>) -> Result<Feed, Error> {
+        self.add_for(only, |_| true)
     }
 
-    pub(crate) fn add_for(&mut self, takes: Filter) -> Result<Feed, Error> {
-        self.queues.retain(|(queue, _)| !queue.is_closed());
+    pub(crate) fn add_for(&mut self, only: Option<Lane>, takes: Filter) -> Result<Feed, Error> {
+        self.queues.retain(|(queue, ..)| !queue.is_closed());
         if self.queues.len() == MAX_QUEUES {
             return Err(Error::TooManySubscribers);
         }
         // The extra place is for the `Lagged` error, which is sent when the queue is otherwise
         // full.
         let (sender, queue) = mpsc::channel(MAX_BACKLOG + 1);
-        self.queues.push((sender, takes));
+        self.queues.push((sender, only, takes));
         Ok(Feed { queue, end: Error::Stopped })
     }
 
     fn deliver(&mut self, timed: &TimedEvent) {
-        self.queues.retain(|(queue, takes)| {
-            if !takes(&timed.event) {
+        self.queues.retain(|(queue, only, takes)| {
+            if !takes(&timed.event) || only.zip(timed.lane).is_some_and(|(only, lane)| only != lane)
+            {
                 return true;
             }
             let has_room = queue.capacity() > 1;
@@ -114,7 +121,8 @@ impl Subscribers {
     /// slow.
     pub(crate) fn counts(&self) -> (usize, u64) {
         let all = [&self.events, &self.byte_streams];
-        let open = all.iter().flat_map(|kind| &kind.queues).filter(|(queue, _)| !queue.is_closed());
+        let open =
+            all.iter().flat_map(|kind| &kind.queues).filter(|(queue, ..)| !queue.is_closed());
         (open.count(), all.iter().map(|kind| kind.cut_off).sum())
     }
 }
@@ -127,13 +135,18 @@ mod tests {
     use crate::block_on;
 
     fn missing(slot: usize) -> TimedEvent {
-        TimedEvent { at: Time(1), event: Event::Missing(Slot(slot as u64)), replayed: false }
+        TimedEvent {
+            at: Time(1),
+            lane: None,
+            event: Event::Missing(Slot(slot as u64)),
+            replayed: false,
+        }
     }
 
     #[test]
     fn a_slow_subscriber_gets_an_unbroken_run_and_then_the_reason_while_others_go_on() {
         let mut subscribers = Subscribers::default();
-        let [mut slow, mut quick] = [(); 2].map(|()| subscribers.events.add().unwrap());
+        let [mut slow, mut quick] = [(); 2].map(|()| subscribers.events.add(None).unwrap());
         for slot in 0..2 * MAX_BACKLOG {
             subscribers.deliver(missing(slot));
             assert_eq!(block_on(quick.next()), Ok(missing(slot)));
@@ -146,9 +159,9 @@ mod tests {
     #[test]
     fn a_subscriber_that_leaves_makes_room_for_another() {
         let mut queues = Queues::default();
-        let mut feeds = Vec::from_iter((0..MAX_QUEUES).map(|_| queues.add().unwrap()));
-        assert_eq!(queues.add().err(), Some(Error::TooManySubscribers));
+        let mut feeds = Vec::from_iter((0..MAX_QUEUES).map(|_| queues.add(None).unwrap()));
+        assert_eq!(queues.add(None).err(), Some(Error::TooManySubscribers));
         feeds.pop();
-        assert!(queues.add().is_ok());
+        assert!(queues.add(None).is_ok());
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_protocol::{Event, Protocol, PublishError, Time};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::error::Error;
 use crate::reply::Replier;
@@ -78,14 +78,15 @@ impl Waiters {
     }
 
     /// Answers the calls that were waiting for `event`.
-    pub(crate) fn observe(&mut self, event: &Event) {
+    pub(crate) fn observe(&mut self, lanes: Lanes, event: &Event) {
         match *event {
             Event::Ready => self.answer(|call| call == Awaited::Ready, Ok(())),
             Event::Current => self.answer(|call| call == Awaited::Current, Ok(())),
             Event::Rooted(block) => {
                 self.answer(|call| call == Awaited::Rooted(block), Ok(()));
-                for slot in Vec::from_iter(self.blocks.range(..=block.slot).map(|(&slot, _)| slot))
-                {
+                let reached = self.blocks.range(..=block.slot).map(|(&slot, _)| slot);
+                let lane = lanes.lane_of(block.slot);
+                for slot in Vec::from_iter(reached.filter(|&it| lanes.lane_of(it) == lane)) {
                     self.advance(slot, |own| own.overtaken = true);
                 }
             }

@@ -13,6 +13,7 @@ use kestrel_shred::SignRequest;
 use super::log::EventLog;
 use crate::client::mailbox::Mail;
 
+use crate::client::numbering::place_of;
 use crate::client::subscribers::{Subscribers, TimedEvent};
 use crate::client::votes::VoteReaders;
 use crate::client::waiters::Waiters;
@@ -125,7 +126,11 @@ impl<H: Host> Core<H> {
             self.vote_readers.deliver(&vote, self.protocol.cluster().keys().len());
         }
         self.signing.withdraw_unwanted(&self.protocol);
-        self.log.note_unserved(self.now, self.protocol.unserved_slot(self.now));
+        self.log.note_unserved(
+            self.now,
+            self.protocol.cluster().lanes(),
+            self.protocol.unserved_slot(self.now),
+        );
         self.log.note_paths(self.now, self.protocol.paths());
         self.log.note_readiness(self.now, self.protocol.readiness(self.now));
         self.waiters.poll(&mut self.protocol, self.now);
@@ -141,19 +146,26 @@ impl<H: Host> Core<H> {
     }
 
     fn handle_event(&mut self, event: Event) {
+        let lanes = self.protocol.cluster().lanes();
+        let lane = place_of(&event).map(|place| lanes.lane_of(place));
         if let Event::ProofMended(_) = event {
             // It is for the subscriptions whose replays lack the proof, and is news to nobody else.
-            return self.subscribers.deliver(TimedEvent { at: Time(0), event, replayed: true });
+            return self.subscribers.deliver(TimedEvent {
+                at: Time(0),
+                lane,
+                event,
+                replayed: true,
+            });
         }
         if let Event::Complete { info, .. } = event {
             let (schedule, slot) = (self.protocol.cluster().schedule(), info.block.slot);
             self.stats.time_completion(self.now, schedule.start(slot)..schedule.end(slot));
         }
         self.stats.outcomes.count(&event);
-        self.log.note(self.now, &event);
+        self.log.note(self.now, lanes, &event);
         self.host.observe(self.now, &mut self.protocol, &event);
-        self.waiters.observe(&event);
-        self.subscribers.deliver(TimedEvent { at: self.wall_time(), event, replayed: false });
+        self.waiters.observe(lanes, &event);
+        self.subscribers.deliver(TimedEvent { at: self.wall_time(), lane, event, replayed: false });
     }
 
     pub(super) fn snapshot_stats(&self) -> Stats {

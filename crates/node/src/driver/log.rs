@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use kestrel_protocol::{Event, NotReady, PathReport, Time};
-use kestrel_shred::Slot;
+use kestrel_shred::{Lanes, Slot};
 
+use crate::client::numbering::{InSlots, place_of};
 use crate::status::UNSERVED_ADVICE;
 
 /// A root that comes a moment before its block ends readiness for that moment, which may happen in
@@ -25,9 +26,10 @@ pub(super) struct EventLog {
 }
 
 impl EventLog {
-    pub(super) fn note_unserved(&mut self, now: Time, slot: Option<Slot>) {
+    pub(super) fn note_unserved(&mut self, now: Time, lanes: Lanes, slot: Option<Slot>) {
         if let Some(slot) = slot.filter(|_| now >= self.next_unserved) {
             self.next_unserved = now + WAITING_LOG_PERIOD;
+            let slot = lanes.show(slot);
             tracing::warn!("no peer sends the block of slot {slot}; {UNSERVED_ADVICE}");
         }
     }
@@ -51,7 +53,7 @@ impl EventLog {
         }
     }
 
-    pub(super) fn note(&mut self, now: Time, event: &Event) {
+    pub(super) fn note(&mut self, now: Time, lanes: Lanes, event: &Event) {
         let is_muted = match event {
             Event::NotReady(NotReady::Behind) if now < self.next_behind => {
                 self.is_muted = true;
@@ -64,39 +66,42 @@ impl EventLog {
             Event::Ready => self.is_muted,
             _ => false,
         };
-        if is_muted { tracing::debug!(?event) } else { log(event) }
+        if is_muted { tracing::debug!(?event) } else { log(lanes, event) }
     }
 }
 
 /// Logs an event. Only rare events are logged above `debug`, because an embedder's logger may
 /// block, and that would hold up the packet thread.
-fn log(event: &Event) {
+fn log(lanes: Lanes, event: &Event) {
+    let lane = place_of(event).filter(|_| !lanes.is_one()).map(|place| lanes.lane_of(place).0);
+    let event = &event.clone().in_slots(lanes);
     match event {
         Event::SetAvailable { .. } => {}
         Event::Equivocation(proof) => {
-            tracing::warn!(slot = proof.slot().0, conflict = %proof.conflict(), "equivocation");
+            tracing::warn!(lane, slot = proof.slot().0, conflict = %proof.conflict(), "equivocation");
         }
         Event::EvidenceUnsaved(slot) => tracing::warn!(
+            lane,
             slot = slot.0,
             "the disk has not taken the evidence of a slot; give it room"
         ),
-        Event::Invalid(slot) => tracing::warn!(slot = slot.0, "a badly coded block"),
+        Event::Invalid(slot) => tracing::warn!(lane, slot = slot.0, "a badly coded block"),
         Event::PublishFailed(slot, error) => {
-            tracing::warn!(slot = slot.0, %error, "publishing failed");
+            tracing::warn!(lane, slot = slot.0, %error, "publishing failed");
         }
         Event::Ready => tracing::info!("ready: it holds the named root"),
         Event::Current => tracing::info!("current: its root is recent"),
         Event::NotCurrent(why) => tracing::warn!("not current: {why}"),
         Event::NotReady(why) => tracing::warn!("not ready: {why}"),
         Event::Voided(block) => {
-            tracing::warn!(%block, "a block is void: its slot has another leader")
+            tracing::warn!(lane, %block, "a block is void: its slot has another leader")
         }
         Event::UnconfirmedProof(proof) => {
             let (slot, signer) = (proof.slot().0, proof.signer());
-            tracing::warn!(slot, %signer, "a key that is not known to have led a slot signed it twice");
+            tracing::warn!(lane, slot, %signer, "a key that is not known to have led a slot signed it twice");
         }
         Event::EpochAdded(slot) => tracing::info!(first_slot = slot.0, "epoch added"),
         Event::DiskRecovered => tracing::info!("the disk works again"),
-        _ => tracing::debug!(?event),
+        _ => tracing::debug!(lane, ?event),
     }
 }

@@ -10,12 +10,13 @@ use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
 use crate::client::command::{Command, RootKind};
 use crate::client::mailbox::Mail;
+use crate::client::numbering::View;
 use crate::client::replay::Replay;
 use crate::client::subscription::Subscription;
 use crate::client::waiters::{Attempt, Awaited};
 use crate::disk::reporter::DiskResult;
 use crate::error::Error;
-use crate::reply::Replier;
+use crate::reply::{Replier, Reply};
 use crate::status::{Forks, Status};
 
 /// Answers a call. Its caller may have stopped waiting, which is no error.
@@ -60,32 +61,13 @@ impl<H: Host> Core<H> {
                 self.continue_block(attempt, |it| it.protocol.finish_block(now, attempt.slot));
             }
             Command::AbandonBlock(attempt) => self.abandon_block(attempt, Error::Stopped),
-            Command::Subscribe(from, reply) => answer(reply, self.subscribe(from)),
+            Command::Subscribe(view, from, reply) => answer(reply, self.subscribe(view, &from)),
             Command::SubscribeToHealth(reply) => answer(reply, self.subscribe_to_health()),
-            Command::FollowBytes(reply) => answer(reply, self.follow_bytes()),
+            Command::FollowBytes(view, reply) => answer(reply, self.follow_bytes(view)),
             Command::GetStanding(slot, id, reply) => {
                 answer(reply, Ok(Standing::of(&self.protocol, now, slot, id)))
             }
-            Command::SetRoot { block, kind, status, written } => {
-                // An event that answers an earlier call must not be taken for this one's.
-                self.drain();
-                let result = match kind {
-                    RootKind::Plain => self.protocol.set_root(now, block),
-                    RootKind::Start => self.protocol.start_from(now, block),
-                    RootKind::Last => self.protocol.set_last_root(now, Some(block)),
-                };
-                match result {
-                    Ok(RootStatus::Writing) => self.waiters.add(Awaited::Rooted(block), written),
-                    Ok(RootStatus::Fetching) if kind == RootKind::Start => {
-                        self.waiters.add(Awaited::InstructionsSaved, written)
-                    }
-                    _ => answer(written, Ok(())),
-                }
-                answer(status, result.map_err(Error::from));
-            }
-            Command::NothingIsFinal(reply) => {
-                answer(reply, self.protocol.set_last_root(now, None).map(drop).map_err(Error::from))
-            }
+            Command::SetRoot(cut, kind, reply) => answer(reply, self.set_root(&cut, kind)),
             Command::Fetch(block, reply) => {
                 self.protocol.fetch(now, block);
                 answer(reply, Ok(()));
@@ -122,16 +104,43 @@ impl<H: Host> Core<H> {
             }
             Command::ReadVotes(topic, reply) => answer(reply, self.vote_readers.add(topic)),
             Command::GetCluster(reply) => answer(reply, Ok(self.protocol.cluster().clone())),
-            Command::GetForks(reply) => answer(reply, Ok(Forks::of(&self.protocol))),
-            Command::GetStatus(key, reply) => {
+            Command::GetForks(lane, reply) => answer(reply, Ok(Forks::of(&self.protocol, lane))),
+            Command::GetStatus(key, view, reply) => {
                 let address = self.host.address();
-                let status = Status::of(&self.protocol, key, address, now, self.wall_time());
+                let status = Status::of(&self.protocol, view, key, address, now, self.wall_time());
                 answer(reply, Ok((status, self.protocol.cluster().clone())));
             }
             Command::GetPeers(reply) => answer(reply, Ok(self.protocol.peer_table(now))),
             Command::GetStats(reply) => answer(reply, Ok(self.snapshot_stats())),
             Command::Stop => self.running = false,
         }
+    }
+
+    fn set_root(
+        &mut self,
+        cut: &[Option<BlockRef>],
+        kind: RootKind,
+    ) -> Result<(RootStatus, Vec<Reply<()>>), Error> {
+        // An event that answers an earlier call must not be taken for this one's.
+        self.drain();
+        let status = match kind {
+            RootKind::Plain => self.protocol.set_cut(self.now, cut)?,
+            RootKind::Start => self.protocol.start_from_cut(self.now, cut)?,
+            RootKind::Last => self.protocol.set_last_cut(self.now, cut)?,
+        };
+        let roots = self.protocol.cluster().lanes().iter().map(|lane| self.protocol.root_of(lane));
+        let unwritten = cut.iter().zip(roots).filter_map(|(&tip, root)| tip.filter(|_| tip > root));
+        let awaited = match status {
+            RootStatus::Writing => unwritten.map(Awaited::Rooted).collect(),
+            RootStatus::Fetching if kind == RootKind::Start => vec![Awaited::InstructionsSaved],
+            _ => Vec::new(),
+        };
+        let wait = |awaited| {
+            let (replier, reply) = Reply::new();
+            self.waiters.add(awaited, replier);
+            reply
+        };
+        Ok((status, awaited.into_iter().map(wait).collect()))
     }
 
     fn begin_block(
@@ -169,19 +178,18 @@ impl<H: Host> Core<H> {
         }
     }
 
-    fn subscribe(&mut self, from: Option<Slot>) -> Result<Subscription, Error> {
+    fn subscribe(&mut self, view: View, from: &[Slot]) -> Result<Subscription, Error> {
         // The replay is made from the protocol's state, so the events that led to that state must
         // go out first. Otherwise the new subscriber would get them twice.
         self.drain();
-        let live = self.subscribers.events.add()?;
+        let live = self.subscribers.events.add(view.only)?;
         let recent = &self.subscribers.recent;
-        let replay =
-            from.map(|from| Replay::new(&self.protocol, self.now, recent, self.host.reads(), from));
-        Ok(Subscription { live, replay, owed: Default::default() })
+        let replays = Replay::of_lanes(&self.protocol, self.now, recent, &self.host.reads(), from);
+        Ok(Subscription { lanes: view.lanes, live, replays, owed: Default::default() })
     }
 
     fn subscribe_to_health(&mut self) -> Result<Subscription, Error> {
-        let live = self.subscribers.events.add_for(|event| {
+        let live = self.subscribers.events.add_for(None, |event| {
             matches!(
                 event,
                 Event::Ready
@@ -192,14 +200,20 @@ impl<H: Host> Core<H> {
                     | Event::DiskRecovered
             )
         })?;
-        Ok(Subscription { live, replay: None, owed: Default::default() })
+        let lanes = self.protocol.cluster().lanes();
+        Ok(Subscription { lanes, live, replays: Default::default(), owed: Default::default() })
     }
 
-    fn follow_bytes(&mut self) -> Result<ByteStream, Error> {
+    fn follow_bytes(&mut self, view: View) -> Result<ByteStream, Error> {
         let set_bytes = self.protocol.cluster().settings().coding.set_bytes();
         // The events that are still queued are about what came before the stream.
         self.drain();
-        Ok(ByteStream::new(self.subscribers.byte_streams.add()?, self.host.reads(), set_bytes))
+        Ok(ByteStream::new(
+            self.subscribers.byte_streams.add(view.only)?,
+            view.lanes,
+            self.host.reads(),
+            set_bytes,
+        ))
     }
 
     fn handle_disk_result(&mut self, result: DiskResult) {

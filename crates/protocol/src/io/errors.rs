@@ -1,7 +1,7 @@
 //! Why the protocol refuses a client's call, cannot start, or is not ready or current.
 
 use kestrel_link::cluster::BadCluster;
-use kestrel_shred::{BlockRef, Lane, PublicKey, Slot};
+use kestrel_shred::{BlockRef, Lane, Lanes, PublicKey, Slot};
 
 /// Why the protocol cannot start.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -88,6 +88,27 @@ pub enum RootError {
     Future(Slot),
     #[error("{0} cannot exist, because its id is that of a block of another slot")]
     WrongSlot(BlockRef),
+    #[error(
+        "a root must have one entry for each of the {lanes} lanes, and this has {given}; give them all at once (Node::set_cut, `cut` in SetRoot, or `kestrel set-root` with one block or `none` for each)"
+    )]
+    CutLength { given: usize, lanes: Lanes },
+    #[error("{tip} is given as the tip of lane {given}, but is a block of lane {lane}")]
+    TipInWrongLane { tip: BlockRef, given: Lane, lane: Lane },
+}
+
+impl RootError {
+    /// Fails unless `cut` has one entry for each lane, and each block in it is a well-formed name in its own lane.
+    pub fn check_cut(lanes: Lanes, cut: &[Option<BlockRef>]) -> Result<(), Self> {
+        if cut.len() != lanes.count() {
+            return Err(Self::CutLength { given: cut.len(), lanes });
+        }
+        let mut tips = lanes.iter().zip(cut).filter_map(|(given, tip)| Some((given, (*tip)?)));
+        tips.try_for_each(|(given, tip)| match lanes.lane_of(tip.slot) {
+            _ if !tip.is_consistent() => Err(Self::WrongSlot(tip)),
+            lane if lane != given => Err(Self::TipInWrongLane { tip, given, lane }),
+            _ => Ok(()),
+        })
+    }
 }
 
 /// Why a node is not ready.

@@ -11,6 +11,7 @@
 //! [`view`] gathers what an operator is told of the peers.
 
 mod on_clock;
+mod on_cut;
 mod on_evidence;
 mod on_floor;
 mod on_follow;

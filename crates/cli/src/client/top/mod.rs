@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use kestrel_api::{Client, Status};
-use kestrel_shred::Slot;
+use kestrel_shred::{Lane, Slot};
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, KeyCode, KeyModifiers};
 use tokio::time::{sleep, timeout};
@@ -22,6 +22,8 @@ use super::Connection;
 use crate::Outcome;
 
 /// Show a node's slots, waits, loss, traffic and peers as they change. Press q to leave.
+///
+/// With several lanes, the slots are those of lane 0, or of --lane.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -35,7 +37,7 @@ const DRAW_EVERY: Duration = Duration::from_millis(100);
 pub async fn run(args: Args) -> Outcome {
     let advice = "for a script, use `status`, `peers` or `watch`, with --json";
     ensure!(io::stdout().is_terminal(), "this needs a terminal; {advice}");
-    let client = args.node.open().await?;
+    let client = args.node.open().await?.lane(Lane(args.node.lane.unwrap_or(0)));
     let first = ask(&client).await?;
     let (sender, news) = mpsc::channel();
     let from = first.status.slot.map(|slot| Slot(slot.0.saturating_sub(model::KEPT as u64)));

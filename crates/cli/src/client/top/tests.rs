@@ -38,7 +38,13 @@ fn snapshot(second: u64, received_bytes: u64) -> Snapshot {
 
 fn event(at_ms: u64, event: Event) -> News {
     News::Event(
-        TimedEvent { at: Time(0) + Duration::from_millis(at_ms), replayed: false, event }.into(),
+        TimedEvent {
+            lane: None,
+            at: Time(0) + Duration::from_millis(at_ms),
+            replayed: false,
+            event,
+        }
+        .into(),
     )
 }
 
