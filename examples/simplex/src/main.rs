@@ -1,11 +1,12 @@
 //! A ledger of four processes, in which Commonware's simplex votes on ids and Kestrel Turbine
-//! carries the blocks. Read [`glue`] first.
+//! carries the blocks and the votes. Read [`glue`] first.
 
 mod bare;
 mod epoch;
 mod glue;
 mod launcher;
 mod validator;
+mod votes;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -28,10 +29,10 @@ struct Settings {
     /// The size of each block, up to 8,000,000.
     #[arg(long, default_value_t = 100_000)]
     block_bytes: usize,
-    /// The share of Kestrel's packets to drop, such as 0.15.
+    /// The share of all packets to drop, such as 0.15.
     #[arg(long, default_value_t = 0.0)]
     loss: f64,
-    /// Finalize bare digests, without Kestrel, for comparison.
+    /// Finalize bare digests, with no blocks, for comparison.
     #[arg(long)]
     bare: bool,
     /// How many seconds to measure for.
@@ -45,7 +46,7 @@ struct Settings {
     /// lead again, and make up the quorum.
     #[arg(long, conflicts_with_all = ["bare", "faults"])]
     changes: bool,
-    /// The first of five ports, for both TCP and UDP.
+    /// The first of five UDP ports.
     #[arg(long, default_value_t = 7600)]
     port: u16,
     /// The launcher gives the rest to each validator's process.

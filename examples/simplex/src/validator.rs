@@ -1,4 +1,4 @@
-//! One validator's process: a Kestrel node, and a simplex engine with its own network for votes.
+//! One validator's process: a Kestrel node, and a simplex engine that has no other network.
 //! It prints a line with the slot and the id of each block that it has finalized.
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -10,30 +10,25 @@ use commonware_consensus::simplex::types::{Activity, Context};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, Plan, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{self, ViewDelta};
 use commonware_consensus::{CertifiableAutomaton, Relay, Reporter};
-use commonware_cryptography::{ChaCha20Poly1305, Signer, ed25519, sha256::Digest};
-use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{Address, AddressableManager};
+use commonware_cryptography::{Signer, ed25519, sha256::Digest};
 use commonware_runtime::buffer::paged::CacheRef;
-use commonware_runtime::{Handle, Quota, Runner, Supervisor, tokio as runtime};
-use commonware_stream::cups::{self, Cups};
-use commonware_stream::sake::{self, Sake};
-use commonware_utils::ordered::Map;
-use commonware_utils::{NZDuration, NZU16, NZU32, NZUsize};
+use commonware_runtime::{Handle, Runner, Supervisor, tokio as runtime};
+use commonware_utils::{NZDuration, NZU16, NZUsize};
 use kestrel_node::protocol::Transmit;
 use kestrel_node::{
     BlockRef, Cluster, ClusterId, Config, Hook, Node, RootedChain, SecretKey, Slot, Start,
     Validator, ValidatorFile, Wire,
 };
 
+use crate::Settings;
 use crate::bare::BareDigests;
 use crate::epoch::{self, Epoch};
 use crate::glue::Glue;
-use crate::{Settings, VALIDATORS};
+use crate::votes::Network;
 
 pub type Scheme = simplex::scheme::ed25519::Scheme;
 
 type Key = ed25519::PublicKey;
-type Channel = (lookup::Sender<Key, runtime::Context>, lookup::Receiver<Key>);
 
 pub const NAMESPACE: &[u8] = b"kestrel-simplex-example";
 
@@ -46,7 +41,6 @@ pub fn kestrel_key(index: u16) -> SecretKey {
     SecretKey::from_seed([index as u8; 32])
 }
 
-/// Votes go over TCP and shreds over UDP, so both can have the same port.
 fn address(settings: &Settings, index: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, settings.port + index).into()
 }
@@ -89,23 +83,23 @@ fn start_kestrel(settings: &Settings, index: u16, folder: &Path) -> Result<Node>
 pub fn run(settings: &Settings, index: u16, folder: &Path) -> Result<()> {
     let config = runtime::Config::new().with_storage_directory(folder.join("votes"));
     runtime::Runner::new(config).start(async |context| {
-        let mut voter = Voter::new(context, settings, index);
+        let node = start_kestrel(settings, index, folder)?;
+        let voter = Voter { context, index, node: node.clone() };
         let mut epoch = match settings.briefing.handover {
             None => Epoch::first(settings),
             Some(last) => Epoch::second(Digest(last.0)),
         };
         if settings.bare {
-            let _engine = voter.start_engine(&epoch, BareDigests);
+            let _engine = voter.start_engine(&epoch, BareDigests).await?;
             return std::future::pending().await;
         }
-        let node = start_kestrel(settings, index, folder)?;
         if let Some(floor) = settings.briefing.floor {
             node.allow_signing_from(Slot(floor)).await?;
         }
         let mut chain = node.rooted_chain(Slot(0));
         loop {
             let glue = Glue::new(node.clone(), epoch.clone(), settings).await?;
-            let engine = voter.start_engine(&epoch, glue);
+            let engine = voter.start_engine(&epoch, glue).await?;
             let last = print_epoch(&mut chain, &epoch).await?;
             engine.inspect(Handle::abort);
             epoch = Epoch::second(Digest(last.id.0));
@@ -124,50 +118,32 @@ async fn print_epoch(chain: &mut RootedChain, epoch: &Epoch) -> Result<BlockRef>
     }
 }
 
-/// The network for votes, on which each epoch's engine is started.
+/// What each epoch's engine is started on.
 struct Voter {
     context: runtime::Context,
     index: u16,
-    oracle: lookup::Oracle<Key>,
-    /// Each epoch has channels of its own, since an engine blocks a peer for a vote of another epoch.
-    channels: [Option<[Channel; 3]>; 2],
+    node: Node,
 }
 
 impl Voter {
-    fn new(context: runtime::Context, settings: &Settings, index: u16) -> Self {
-        let handshake = Sake {
-            signer: voting_key(index),
-            synchrony_bound: Duration::from_secs(5),
-            max_handshake_age: Duration::from_secs(10),
-            version: sake::Version::V1,
-        };
-        let handshake = Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
-        let (listen, peers) = (address(settings, index), NZUsize!(usize::from(VALIDATORS) + 1));
-        let config =
-            lookup::Config::local(handshake, NAMESPACE, listen, peers, 1 << 20, NZUsize!(1024));
-        let (mut network, mut oracle) = lookup::Network::new(context.child("network"), config);
-        let peer =
-            |index| (voting_key(index).public_key(), Address::from(address(settings, index)));
-        oracle.track(0, Map::from_iter_dedup((0..=VALIDATORS).map(peer)));
-        let mut register = |channel| network.register(channel, Quota::per_second(NZU32!(10_000)));
-        let channels = [[0, 1, 2], [3, 4, 5]].map(|of_epoch| Some(of_epoch.map(&mut register)));
-        network.start();
-        Self { context, index, oracle, channels }
-    }
-
     /// Starts the epoch's engine, if this validator is a member.
-    fn start_engine<A>(&mut self, epoch: &Epoch, application: A) -> Option<Handle<()>>
+    async fn start_engine<A>(&self, epoch: &Epoch, application: A) -> Result<Option<Handle<()>>>
     where
         A: CertifiableAutomaton<Context = Context<Digest, Key>, Digest = Digest>
             + Relay<Digest = Digest, PublicKey = Key, Plan = Plan<Key>>
             + Reporter<Activity = Activity<Scheme, Digest>>,
     {
-        let [votes, certificates, resolver] = self.channels[epoch.number as usize].take()?;
         let (participants, seconds) = (epoch::participants(epoch.number), Duration::from_secs);
+        let Some(scheme) = Scheme::signer(NAMESPACE, participants, voting_key(self.index)) else {
+            return Ok(None);
+        };
+        let me = voting_key(self.index).public_key();
+        let network = Network::new(self.node.clone(), me, epoch.number);
+        let [votes, certificates, resolver] = network.channels().await?;
         let config = simplex::Config {
-            scheme: Scheme::signer(NAMESPACE, participants, voting_key(self.index))?,
+            scheme,
             elector: epoch::elector(),
-            blocker: self.oracle.clone(),
+            blocker: network,
             automaton: application.clone(),
             relay: application.clone(),
             reporter: application,
@@ -190,6 +166,6 @@ impl Voter {
             track_historical_votes: false,
         };
         let context = self.context.child("engine").with_attribute("epoch", epoch.number);
-        Some(simplex::Engine::new(context, config).start(votes, certificates, resolver))
+        Ok(Some(simplex::Engine::new(context, config).start(votes, certificates, resolver)))
     }
 }
