@@ -333,6 +333,9 @@ impl Node {
     /// Like [`Self::set_root`], and says too that no later block is known to be final. That takes back the
     /// later roots that the node is still fetching, and so cures a mistyped one.
     ///
+    /// If slots follow consensus, only this call makes the node current. Use it for each new decision, in
+    /// order, and [`Self::set_root`] for those that your engine replays.
+    ///
     /// `None` says that no block is final yet, which a node waits to hear while it is
     /// [`Unconfirmed`](crate::NotReady::Unconfirmed). It changes nothing at a node that has a root.
     pub async fn set_last_root(&self, block: Option<BlockRef>) -> Result<RootOutcome, Error> {

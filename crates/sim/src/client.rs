@@ -248,7 +248,11 @@ impl Client {
     fn name_root(&mut self, now: Micros, clock: Time, protocol: &mut Protocol, cut: &Cut) {
         for &root in cut.iter().flatten() {
             self.note(now, RecordEvent::SetRoot { root });
-            if protocol.set_root(clock, root).is_err() {
+            let named = match protocol.cluster().schedule().is_opened_by_client() {
+                true => protocol.set_last_root(clock, Some(root)),
+                false => protocol.set_root(clock, root),
+            };
+            if named.is_err() {
                 self.note(now, RecordEvent::RootRefused { root });
             }
         }

@@ -11,7 +11,6 @@ use std::ops::RangeInclusive;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
-use kestrel_link::time::Time;
 use kestrel_link::wire::packet::{Body, Packet};
 use kestrel_shred::{PAYLOAD_BYTES, SetId, Slot};
 use rustc_hash::FxHashMap;
@@ -24,14 +23,13 @@ const FEWEST_PLACES: usize = 4096;
 /// A packet's slot, sender and MAC, which all its copies share.
 type Identity = (Slot, ValidatorIndex, u64);
 
-/// A packet that has waited, with its sender and the time at which it came.
-pub type Kept = (ValidatorIndex, Time, Packet);
+/// A packet that has waited, and its sender.
+pub type Kept = (ValidatorIndex, Packet);
 
 #[derive(Clone)]
 struct Waiting {
     /// How many packets had come before it.
     arrival: u64,
-    at: Time,
     packet: Packet,
 }
 
@@ -52,7 +50,7 @@ impl Unopened {
         let Entry::Vacant(place) = self.packets.entry((slot, from, tag)) else {
             return true;
         };
-        place.insert(Waiting { arrival, at: env.now, packet });
+        place.insert(Waiting { arrival, packet });
         self.arrivals += 1;
         self.change_queue(from, |queue| _ = queue.insert(arrival, (slot, tag)));
 
@@ -138,5 +136,5 @@ fn in_order(mut packets: Vec<(Identity, Waiting)>) -> Vec<Kept> {
         Body::Shred(_, shred) => (Some((*slot, shred.signed_header().number, false)), *arrival),
         Body::Bare(_, shred) => (Some((*slot, shred.place().number, true)), *arrival),
     });
-    packets.into_iter().map(|((_, sender, _), it)| (sender, it.at, it.packet)).collect()
+    packets.into_iter().map(|((_, sender, _), it)| (sender, it.packet)).collect()
 }

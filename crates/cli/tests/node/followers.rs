@@ -176,7 +176,10 @@ async fn followers_take_roots_and_epochs_from_trusted_upstreams(by_consensus: bo
             } else {
                 publish(&leader, tip, b"a block").await
             };
-            leader.set_root(block).await.unwrap();
+            match by_consensus {
+                true => leader.set_last_root(Some(block)).await.unwrap(),
+                false => leader.set_root(block).await.unwrap(),
+            };
             let status = last.status().await.unwrap();
             assert!(!status.ready || status.tip >= missed, "it is ready without {missed:?}");
             (status.current && status.epochs.contains(&Slot(10_000))).then_some(())

@@ -141,7 +141,12 @@ pub async fn await_proposal(client: &Client, block: BlockRef) {
 pub async fn finalize(client: &Client, block: BlockRef) {
     lag(client, 0.05).await;
     if !is_joining(client) && !client.world.mishap(0.15) {
-        client.set_root(block, client.world.chance(0.4)).await;
+        let by_id = client.world.chance(0.4);
+        let is_last = client.ledger().tip() == Some(block);
+        match is_last && !client.world.plan.is_clock() && (!by_id || client.world.is_calm.get()) {
+            true => client.name_last_root().await,
+            false => client.set_root(block, by_id).await,
+        }
         if client.world.chance(0.2) {
             client.status().await;
         }

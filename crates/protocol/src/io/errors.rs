@@ -165,13 +165,13 @@ pub enum NotCurrent {
     NotReady,
     #[error(
         "the node has rooted no new block since it started; name each block that becomes final (SetRoot, or \
-         `kestrel set-root`), and if slots follow consensus, either open its slot in time or name it with `last`"
+         `kestrel set-root`), and if slots follow consensus, name the latest one with `last` (set_last_root)"
     )]
     NoNewRoot,
     #[error(
         "the node's root is older than max_root_age, so the chain has halted or has left the node behind; name a \
-         newer root (SetRoot, or `kestrel set-root`) here or at its trusted upstream, or raise \
-         max_root_age_ms if finality is always this slow"
+         newer root (SetRoot, or `kestrel set-root`) here or at its trusted upstream, with `last` if slots \
+         follow consensus, or raise max_root_age_ms if finality is always this slow"
     )]
     OldRoot,
     #[error("by the node's wall clock, the slot of its root has not begun; set the clock")]

@@ -186,11 +186,9 @@ impl Protocol {
         Ok(())
     }
 
-    /// Dates a slot by its broadcast, and times an open one from now, if its block has only now begun.
+    /// Times an open slot from now, if its block has only now begun.
     pub(super) fn note_block_begun(&mut self, slot: Slot, is_own: bool) {
         let now = self.env.now;
-        let came_at = self.readiness.roots.time_of_call(now);
-        self.readiness.roots.note_broadcast(slot, came_at);
         if self.env.note_block_begun(slot, is_own) {
             self.repair.schedule_round(now);
         }

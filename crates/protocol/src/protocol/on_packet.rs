@@ -148,13 +148,9 @@ impl Protocol {
     }
 
     fn handle_kept(&mut self, packets: Vec<Kept>) {
-        for (from, came_at, packet) in packets {
-            let slot = broadcast_slot(&packet.body);
-            let outcome = self
-                .handle_unhashed(&UnhashedPacket::of(&packet))
-                .unwrap_or_else(|| self.handle_authentic(from, packet));
-            if let (Some(slot), Ok(Accepted::ShredNew)) = (slot, outcome) {
-                self.readiness.roots.note_broadcast(slot, came_at);
+        for (from, packet) in packets {
+            if self.handle_unhashed(&UnhashedPacket::of(&packet)).is_none() {
+                _ = self.handle_authentic(from, packet);
             }
             self.handle_packets_again();
         }

@@ -8,7 +8,6 @@ use crate::io::action::Event;
 use crate::io::errors::{RootError, RootStatus};
 use crate::io::storage::Write;
 use crate::protocol::Protocol;
-use crate::readiness::named_roots::Dated;
 use crate::repair::wants::Reason;
 
 /// What is known of a block that is named as a root.
@@ -32,6 +31,7 @@ impl Protocol {
 
     /// Like [`set_root`](Self::set_root), and says too that no later block is known to be final. That takes
     /// back the later roots that are still being fetched (T3). `None` says that no block is final yet (D4).
+    /// If slots follow consensus, only a root that is named in this way makes the node current.
     pub fn set_last_root(
         &mut self,
         now: Time,
@@ -59,9 +59,9 @@ impl Protocol {
         if status.is_ok() && naming != Naming::Recalled && block >= self.forks.root() {
             let at = self.readiness.roots.time_of_call(now);
             let dated = match naming {
-                Naming::Relayed(dated) => Dated::Latest(dated),
-                Naming::Root if self.env.schedule().is_opened_by_client() => Dated::ByBroadcast,
-                _ => Dated::Latest(Some(at)),
+                Naming::Relayed(dated) => dated,
+                Naming::Root if self.env.schedule().is_opened_by_client() => None,
+                _ => Some(at),
             };
             self.readiness.roots.note(&self.forks, block, at, dated);
             if naming == Naming::LastRoot {
@@ -193,7 +193,7 @@ impl Protocol {
         self.follow_roots();
         path.iter().for_each(|block| self.judge_versions(block.slot..=block.slot));
         self.feedback.probing.note_slot(&self.env, root);
-        self.readiness.roots.note_rooted(path, self.tip());
+        self.readiness.roots.note_rooted(path);
         self.update_readiness();
         self.fill_next();
     }

@@ -4,8 +4,8 @@
 //! On the clock it counts from the start of its slot, if that is earlier. Each covers for the other: the slot for a
 //! client that names old roots, and the naming for a wall clock that is slow.
 //!
-//! If slots follow consensus, no clock dates a slot, and its broadcast stands in for that. A block whose slot
-//! the node did not hear may be of any age, so an engine that replays old decisions does not make its node current.
+//! If slots follow consensus, no clock dates a slot, and a peer can send an old block as if it were new. Only the
+//! client can tell a new decision from one that it replays. So a root has an age only if it was named as the last.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,34 +21,23 @@ use crate::io::errors::NotCurrent;
 /// The protocol runs at least twice a second, so a gap this long means that it was suspended.
 const PAUSE: Duration = ms(2000);
 
-/// The most roots, and the most broadcasts, that are remembered until they are rooted. Beyond this, the first is forgotten.
+/// The most roots that are remembered until they are rooted. Beyond this, the first is forgotten.
 const MAX_PENDING: usize = 1024;
-
-/// What the naming of a root shows of its age.
-#[derive(Clone, Copy)]
-pub(crate) enum Dated {
-    /// No later block was known to be final at this time, if there is one.
-    Latest(Option<Time>),
-    /// Later blocks may be final too, so the root is no younger than the latest broadcast on its chain.
-    ByBroadcast,
-}
 
 #[derive(Clone, Copy)]
 struct Naming {
     at: Time,
-    dated: Dated,
+    /// When no later block was known to be final, if whoever named the root has said so.
+    dated: Option<Time>,
 }
 
 #[derive(Default)]
 pub(crate) struct NamedRoots {
     pending: BTreeMap<BlockRef, Naming>,
-    /// When the broadcasts of the slots above the root began here, and when the latest on the root's chain did.
-    broadcasts: BTreeMap<Slot, Time>,
-    rooted_broadcast: Option<Time>,
     has_any: bool,
     has_held_one: bool,
     has_rooted_one: bool,
-    /// The date of the latest named root that this process has rooted.
+    /// The date of the latest root that this process has rooted, among those that have one.
     rooted_date: Option<Time>,
     ran_at: Time,
     /// When the latest pause began, and when it ended.
@@ -77,10 +66,19 @@ impl NamedRoots {
     }
 
     /// Notes that the node's root or a later block was named `at` that time. `None` says that no block is final.
-    pub(crate) fn note(&mut self, forks: &Forks, block: Option<BlockRef>, at: Time, dated: Dated) {
+    pub(crate) fn note(
+        &mut self,
+        forks: &Forks,
+        block: Option<BlockRef>,
+        at: Time,
+        dated: Option<Time>,
+    ) {
         self.has_any = true;
         match block.filter(|_| block != forks.root()) {
-            Some(block) => _ = self.pending.entry(block).or_insert(Naming { at, dated }),
+            Some(block) => {
+                let first = self.pending.entry(block).or_insert(Naming { at, dated });
+                first.dated = first.dated.or(dated.min(Some(first.at)));
+            }
             None => self.has_rooted_one = true,
         }
         if self.pending.len() > MAX_PENDING
@@ -90,32 +88,14 @@ impl NamedRoots {
         }
     }
 
-    /// Notes that a true shred of `slot` came unasked `at` that time, or that this node then began its block.
-    pub(crate) fn note_broadcast(&mut self, slot: Slot, at: Time) {
-        self.broadcasts.entry(slot).and_modify(|first| *first = at.min(*first)).or_insert(at);
-        if self.broadcasts.len() > MAX_PENDING {
-            self.broadcasts.pop_first();
-        }
-    }
-
-    /// Notes that the root has moved along `path`. The `tip` descends from it, so its broadcast counts too: failed
-    /// views can hold finality seconds behind that.
-    pub(crate) fn note_rooted(&mut self, path: &[BlockRef], tip: Option<BlockRef>) {
-        let broadcasts =
-            path.iter().chain(&tip).filter_map(|block| self.broadcasts.get(&block.slot));
-        self.rooted_broadcast = broadcasts.copied().chain(self.rooted_broadcast).max();
-        if let Some(naming) = path.iter().rev().find_map(|block| self.pending.get(block)) {
+    /// Notes that the root has moved along `path`.
+    pub(crate) fn note_rooted(&mut self, path: &[BlockRef]) {
+        for naming in path.iter().filter_map(|block| self.pending.get(block)) {
             self.has_rooted_one = true;
-            self.rooted_date = match naming.dated {
-                Dated::Latest(at) => at,
-                Dated::ByBroadcast => {
-                    self.rooted_broadcast.min(Some(naming.at)).max(self.rooted_date)
-                }
-            };
+            self.rooted_date = naming.dated.or(self.rooted_date);
         }
         let root = path.last().map(|root| root.slot);
         self.pending.retain(|block, _| Some(block.slot) > root);
-        self.broadcasts.retain(|&slot, _| Some(slot) > root);
     }
 
     pub(super) fn update(&mut self, now: Time, forks: &Forks) {

@@ -125,7 +125,11 @@ fn a_root_that_does_not_come_ends_currency_after_a_second_however_many_others_do
         let (mut net, mut chain) = with_a_chain(schedule);
         let absent = BlockRef::made_up(Slot(chain[9].slot.0 + 4), 1);
         net.set_root(3, absent);
-        finalize(&mut net, &mut chain, 2, VALIDATORS, 150);
+        for _ in 0..2 {
+            // Naming one as the last would take the absent root back.
+            finalize(&mut net, &mut chain, 1, 3, 150);
+            net.set_root(3, chain[chain.len() - 1]);
+        }
         net.set_root(3, absent);
         net.run(199);
         assert_eq!(net.currency_changes(3), [Ok(())]);
@@ -250,9 +254,7 @@ fn an_engine_that_replays_old_decisions_does_not_make_a_node_current_that_lacks_
             }
         }
         assert_eq!(net.nodes[3].protocol.root(), Some(chain[29]));
-        // Only an engine that has opened the latest slot lets its node hear that broadcast.
-        let has_heard = fault < 2 && !schedule.is_clock();
-        assert!(has_heard || !net.nodes[3].saw(&Event::Current), "{schedule:?}, fault {fault}");
+        assert!(!net.nodes[3].saw(&Event::Current), "{schedule:?}, fault {fault}");
         finalize(&mut net, &mut chain, 10, VALIDATORS, 150);
         assert!(net.is_current(3));
     }
@@ -277,7 +279,7 @@ fn a_node_that_has_to_fetch_every_block_is_current_if_each_root_is_named_as_the_
 }
 
 #[test]
-fn a_root_that_needed_repair_makes_a_node_current_if_it_heard_part_of_the_broadcast() {
+fn a_root_that_needed_repair_makes_a_node_current_once_it_is_named_as_the_last() {
     let (mut net, mut chain) = with_a_chain(ScheduleKind::Consensus);
     net.run(15_000);
     let mut has_one = false;
@@ -291,13 +293,12 @@ fn a_root_that_needed_repair_makes_a_node_current_if_it_heard_part_of_the_broadc
     let root = publish(&mut net, 0, slot, chain.pop(), 100_000);
     net.run(2500);
     assert_eq!((net.nodes[3].completed(root), net.is_current(3)), (Some(true), false));
-    net.set_root(3, root);
+    net.set_last_root(3, Some(root));
     assert!(net.is_current(3));
 }
 
 // Bug 362.
 #[test]
-#[should_panic(expected = "an old block passes for a broadcast")]
 fn a_peer_that_sends_an_old_block_again_does_not_make_a_replaying_node_current() {
     let (mut net, mut chain) = with_a_chain(ScheduleKind::Consensus);
     net.nodes[3].linked = false;
@@ -310,6 +311,37 @@ fn a_peer_that_sends_an_old_block_again_does_not_make_a_replaying_node_current()
     net.set_root(3, chain[10]);
     assert_eq!(net.nodes[3].protocol.root(), Some(chain[10]));
     assert!(!net.is_current(3), "an old block passes for a broadcast");
+}
+
+#[test]
+fn a_leader_that_builds_on_a_replayed_root_does_not_make_the_node_current() {
+    let (mut net, mut chain) = with_a_chain(ScheduleKind::Consensus);
+    finalize(&mut net, &mut chain, 1, 3, 150);
+    net.nodes[3].linked = false;
+    finalize(&mut net, &mut chain, 60, 3, 150);
+    let slot = net.cluster.clock().next_after(net.now).0;
+    open_at(&mut net, 3, slot, 0);
+    let sets = sign(&net, 0, slot, Some(chain[10]), &bytes(1000, slot));
+    sets[0].shreds().for_each(|it| net.inject(0, 3, Body::Shred(Route::LATER_WAVE, it.into())));
+    net.set_root(3, chain[10]);
+    assert_eq!(net.nodes[3].protocol.tip().map(|tip| tip.slot), Some(Slot(slot)));
+    assert_eq!((net.readiness(3), net.currency(3)), (Ok(()), Err(NotCurrent::OldRoot)));
+}
+
+#[test]
+fn a_root_that_is_named_again_as_the_last_is_as_old_as_its_first_naming() {
+    for (wait_ms, currency) in [(100, Ok(())), (5000, Err(NotCurrent::OldRoot))] {
+        let (mut net, mut chain) = with_a_chain(ScheduleKind::Consensus);
+        net.run(6000);
+        net.nodes[3].linked = false;
+        finalize(&mut net, &mut chain, 1, 3, 150);
+        net.set_root(3, chain[10]);
+        net.run(wait_ms);
+        net.set_last_root(3, Some(chain[10]));
+        net.nodes[3].linked = true;
+        net.run(3000);
+        assert_eq!((net.nodes[3].protocol.root(), net.currency(3)), (Some(chain[10]), currency));
+    }
 }
 
 #[test]

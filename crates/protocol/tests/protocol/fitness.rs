@@ -43,9 +43,12 @@ impl Net {
         changes.skip_while(Result::is_err).collect()
     }
 
-    /// Has the clients of these nodes name `block` as the root.
+    /// Has the clients of these nodes name `block` as the root, as they would a new decision.
     pub fn finalize(&mut self, nodes: Range<usize>, block: BlockRef) {
-        nodes.for_each(|node| self.set_root(node, block));
+        match self.cluster.schedule().kind().is_clock() {
+            true => nodes.for_each(|node| self.set_root(node, block)),
+            false => nodes.for_each(|node| self.set_last_root(node, Some(block))),
+        }
     }
 
     /// Runs for this long, with a block in each slot. Returns the last of them, which has had 100 ms to arrive.

@@ -178,7 +178,7 @@ impl Consensus {
             for root in cut.into_iter().flatten() {
                 if self
                     .calls
-                    .set_root(root)
+                    .set_last_root(Some(root))
                     .await
                     .is_err_and(|e| e.code() == Code::FailedPrecondition)
                 {
