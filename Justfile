@@ -51,7 +51,7 @@ test-docs:
 
 # Test the default coder and hasher, which embedders get, against the same golden vectors.
 test-library *args:
-    cargo nextest run --package kestrel-shred --package kestrel-link --package kestrel-broadcast --package kestrel-protocol --locked "$@"
+    cargo nextest run --package kestrel-shred --package kestrel-link --package kestrel-broadcast --package kestrel-ledger --package kestrel-follow --package kestrel-protocol --locked "$@"
 
 # Check that `kestrel-node` needs fewer than 90 packages, and that no version is pinned.
 weight:

@@ -4,6 +4,7 @@
 #![allow(rustdoc::private_intra_doc_links, reason = "each folder lists its private modules too")]
 
 pub mod feedback;
+pub mod fetch;
 pub mod ingest;
 pub mod leader;
 pub mod partners;

@@ -3,42 +3,15 @@
 //! [`Protocol`] is one validator with no sockets, threads, disk or clock, so the real node and the
 //! simulator drive the very same code. `docs/protocol.md` specifies what it does.
 //!
-//! It is built on `kestrel-link` and `kestrel-broadcast`. Each module imports only from those, and from
-//! the modules above it in this table.
-//!
-//! | module | what it holds |
-//! | --- | --- |
-//! | `led_slots` | the record of the slots that this node may have signed |
-//! | `io` | actions, events and errors, and the store's contract |
-//! | `chain` | completed blocks: forks, the root, pruning, and reports of missing slots |
-//! | `equivocation` | keeping and spreading proofs that a leader signed two versions of a slot |
-//! | `follow` | following through upstreams, and feeding followers |
-//! | `repair` | asking peers for what the trees did not bring, and answering their requests |
-//! | `readiness` | whether the node holds the named roots, and whether they are recent |
-//! | `protocol` | [`Protocol`], which hands each packet, write result and timer to those parts |
+//! It joins four layers: `kestrel-link`, `kestrel-broadcast`, and above those `kestrel-ledger` and
+//! `kestrel-follow`, which do not know each other.
 //!
 //! To follow a shred from the socket to the disk, start at `protocol/on_packet.rs`, and go on to
 //! `protocol/on_write.rs`.
 
-mod chain;
-mod equivocation;
-mod follow;
-mod io;
-mod led_slots;
 mod protocol;
-mod readiness;
 mod repair;
 
-pub use equivocation::leaders::HeldProof;
-pub use follow::upstreams::UPSTREAM_PATHS;
-pub use follow::{FeedPolicy, FeedStatus};
-pub use io::action::{Action, Event};
-pub use io::errors::{NotCurrent, NotReady, OpenError, RootError, RootStatus, StartError};
-pub use io::query::{Answer, Query};
-pub use io::storage::{
-    Dropped, Instructions, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader, Unreadable, Write,
-    WriteFailed,
-};
 pub use kestrel_broadcast::leader::errors::{PublishError, SignerFault};
 pub use kestrel_broadcast::leader::forecast;
 pub use kestrel_broadcast::policy::WATCH_BEFORE_SLOT;
@@ -47,6 +20,20 @@ pub use kestrel_broadcast::tree::compute::TreeCompute;
 pub use kestrel_broadcast::tree::duty;
 pub use kestrel_broadcast::tree::summary::FirstWaveSummary;
 pub use kestrel_broadcast::tree::{Child, Tree, WaveTrees, default_map};
+pub use kestrel_follow::upstreams::UPSTREAM_PATHS;
+pub use kestrel_follow::{FeedPolicy, FeedStatus};
+pub use kestrel_ledger::equivocation::leaders::HeldProof;
+pub use kestrel_ledger::io::action::{Action, Event};
+pub use kestrel_ledger::io::errors::{
+    NotCurrent, NotReady, OpenError, RootError, RootStatus, StartError,
+};
+pub use kestrel_ledger::io::query::{Answer, Query};
+pub use kestrel_ledger::io::storage::{
+    Dropped, Instructions, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader, Unreadable, Write,
+    WriteFailed,
+};
+pub use kestrel_ledger::led_slots::LedSlots;
+pub use kestrel_ledger::readiness::default_max_root_age;
 pub use kestrel_link::cluster::auth::{Authenticator, NodeKeys, PathKeys};
 pub use kestrel_link::cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
@@ -85,6 +72,4 @@ pub use kestrel_link::wire::status::{BlockStatus, Need, Status};
 pub use kestrel_link::wire::trust::{AskEpoch, Decided, EpochName, EpochPart, UpstreamRoot};
 pub use kestrel_link::wire::vote::{MAX_VOTE_BYTES, Topic, VoteBody};
 pub use kestrel_shred::BlockInfo;
-pub use led_slots::LedSlots;
 pub use protocol::{Identity, Protocol};
-pub use readiness::default_max_root_age;

@@ -60,26 +60,26 @@ use kestrel_shred::{
     BlockId, BlockInfo, BlockRef, PublicKey, Secret, SecretKey, SignRequest, Slot, VerifiedHeader,
 };
 
-use crate::chain::deadlines::Deadlines;
-use crate::chain::finality::Finality;
-use crate::chain::forks::{Forks, Trace};
-use crate::chain::records::Records;
-use crate::chain::write_queue::WriteQueue;
-use crate::equivocation::Equivocations;
-use crate::equivocation::halves::Halves;
-use crate::equivocation::versions::Versions;
-use crate::equivocation::witnesses::WitnessLog;
-use crate::follow::{Following, Secrets};
-use crate::io::action::Action;
-use crate::io::actions::Outputs;
-use crate::io::errors::StartError;
-use crate::io::storage::{Dropped, Recovered, Write};
-use crate::led_slots::LedSlots;
-use crate::readiness::Readiness;
 use crate::repair::Repair;
 use crate::repair::server::Server;
-use crate::repair::status::StatusPoller;
-use crate::repair::wants::Reason;
+use kestrel_follow::{Following, Secrets};
+use kestrel_ledger::chain::deadlines::Deadlines;
+use kestrel_ledger::chain::finality::Finality;
+use kestrel_ledger::chain::forks::{Forks, Trace};
+use kestrel_ledger::chain::records::Records;
+use kestrel_ledger::chain::write_queue::WriteQueue;
+use kestrel_ledger::equivocation::Equivocations;
+use kestrel_ledger::equivocation::halves::Halves;
+use kestrel_ledger::equivocation::versions::Versions;
+use kestrel_ledger::equivocation::witnesses::WitnessLog;
+use kestrel_ledger::io::action::Action;
+use kestrel_ledger::io::actions::Outputs;
+use kestrel_ledger::io::errors::StartError;
+use kestrel_ledger::io::storage::{Dropped, Recovered, Write};
+use kestrel_ledger::led_slots::LedSlots;
+use kestrel_ledger::readiness::Readiness;
+use kestrel_ledger::sync::status::StatusPoller;
+use kestrel_ledger::sync::wants::Reason;
 
 /// A node's keys, and the seed of its random choices.
 #[derive(Clone, Debug)]

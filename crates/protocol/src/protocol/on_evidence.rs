@@ -10,12 +10,12 @@ use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::wire::shown::Shown;
 use kestrel_shred::{BlockRef, EquivocationProof, Half, SetId, Shred, SignedHeader, Slot, Witness};
 
-use crate::equivocation::Source;
-use crate::equivocation::comparison::Comparison;
-use crate::equivocation::leaders::StoredLeader;
-use crate::equivocation::versions::{SHOWN_TO, show, show_headers};
-use crate::io::query::{Lookup, Query};
 use crate::protocol::Protocol;
+use kestrel_ledger::equivocation::Source;
+use kestrel_ledger::equivocation::comparison::Comparison;
+use kestrel_ledger::equivocation::leaders::StoredLeader;
+use kestrel_ledger::equivocation::versions::{SHOWN_TO, show, show_headers};
+use kestrel_ledger::io::query::{Lookup, Query};
 
 /// Comparing what peers send.
 impl Protocol {

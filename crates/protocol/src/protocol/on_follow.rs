@@ -13,8 +13,8 @@ use kestrel_link::wire::message::{Message, Request};
 use kestrel_link::wire::packet::{Body, Route};
 use kestrel_shred::{CodedSet, PublicKey, Shred, Slot};
 
-use crate::follow::{FeedPolicy, FeedStatus};
 use crate::protocol::Protocol;
+use kestrel_follow::{FeedPolicy, FeedStatus};
 
 impl Protocol {
     /// Names an upstream, through which the node follows whenever no running epoch lists it, or it hears from

@@ -13,10 +13,10 @@ use kestrel_link::cluster::{BadCluster, Cluster};
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, PublicKey, Slot};
 
-use crate::io::errors::OpenError;
-use crate::io::storage::Dropped;
 use crate::protocol::Protocol;
 use crate::repair::walk::Cover;
+use kestrel_ledger::io::errors::OpenError;
+use kestrel_ledger::io::storage::Dropped;
 
 impl Protocol {
     /// Puts a validator set in force or extends a known one, unless the rooted chain contradicts it.

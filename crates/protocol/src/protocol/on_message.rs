@@ -9,11 +9,11 @@ use kestrel_link::wire::message::{Digests, Message, Probe, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::BlockRef;
 
-use crate::equivocation::Source;
-use crate::io::query::{Answer, Found};
 use crate::protocol::Protocol;
 use crate::repair::server::Servable;
-use crate::repair::wants::Reason;
+use kestrel_ledger::equivocation::Source;
+use kestrel_ledger::io::query::{Answer, Found};
+use kestrel_ledger::sync::wants::Reason;
 
 /// How long repair tries to fetch a block that only a peer's tip has named.
 const HINT_LIFETIME: std::time::Duration = ms(5000);

@@ -22,10 +22,10 @@ use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::{Batch, Body, Packet, Route, UnhashedBarePacket, UnhashedPacket};
 use kestrel_shred::{BlockRef, CodedSet, Shred, SignedHeader, Slot, Unhashed, VerifiedShred};
 
-use crate::io::action::Event;
 use crate::protocol::Protocol;
 use crate::repair::walk::{Cover, MAX_VERSIONS};
-use crate::repair::wants::Reason;
+use kestrel_ledger::io::action::Event;
+use kestrel_ledger::sync::wants::Reason;
 
 type Outcome = Result<Accepted, DropReason>;
 

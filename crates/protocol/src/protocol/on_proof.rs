@@ -7,11 +7,11 @@ use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::Time;
 use kestrel_shred::{EquivocationProof, PublicKey, Slot};
 
-use crate::equivocation::leaders::{HeldProof, StoredLeader};
-use crate::equivocation::{Accusation, OLD_AFTER, Source};
-use crate::io::query::{Lookup, Query};
-use crate::io::storage::Unreadable;
 use crate::protocol::Protocol;
+use kestrel_ledger::equivocation::leaders::{HeldProof, StoredLeader};
+use kestrel_ledger::equivocation::{Accusation, OLD_AFTER, Source};
+use kestrel_ledger::io::query::{Lookup, Query};
+use kestrel_ledger::io::storage::Unreadable;
 
 /// A start asks the store about this many slots at a time, so that other queries can come between.
 const LEADERS_PER_QUERY: usize = 256;

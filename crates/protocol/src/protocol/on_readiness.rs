@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kestrel_link::time::Time;
 
-use crate::io::errors::{NotCurrent, NotReady};
 use crate::protocol::Protocol;
+use kestrel_ledger::io::errors::{NotCurrent, NotReady};
 
 impl Protocol {
     /// Whether the node is ready, or else why not. It is ready once its client has named the root since it started,

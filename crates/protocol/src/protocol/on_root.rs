@@ -4,11 +4,11 @@
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, BlockRef, Lane, Slot};
 
-use crate::io::action::Event;
-use crate::io::errors::{RootError, RootStatus};
-use crate::io::storage::Write;
 use crate::protocol::Protocol;
-use crate::repair::wants::Reason;
+use kestrel_ledger::io::action::Event;
+use kestrel_ledger::io::errors::{RootError, RootStatus};
+use kestrel_ledger::io::storage::Write;
+use kestrel_ledger::sync::wants::Reason;
 
 /// What is known of a block that is named as a root.
 #[derive(Clone, Copy, PartialEq, Eq)]

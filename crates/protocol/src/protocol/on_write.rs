@@ -7,13 +7,13 @@ use kestrel_link::io::counters::Counter;
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, BlockRef, CodedSet, Header, Set, Slot};
 
-use crate::chain::bulk_queue::BulkRule;
-use crate::chain::forks::Trace;
-use crate::equivocation::versions::SHOWN_TO;
-use crate::io::action::Event;
-use crate::io::storage::{Dropped, Write, WriteFailed};
 use crate::protocol::Protocol;
-use crate::repair::wants::Reason;
+use kestrel_ledger::chain::bulk_queue::BulkRule;
+use kestrel_ledger::chain::forks::Trace;
+use kestrel_ledger::equivocation::versions::SHOWN_TO;
+use kestrel_ledger::io::action::Event;
+use kestrel_ledger::io::storage::{Dropped, Write, WriteFailed};
+use kestrel_ledger::sync::wants::Reason;
 
 impl Protocol {
     /// Stores a whole set, followed at once by any block that the set completes.

@@ -13,11 +13,11 @@ use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_shred::{BlockRef, PAYLOAD_BYTES, Slot};
 use strum::VariantArray;
 
-use crate::chain::forks::Trace;
-use crate::io::action::Event;
-use crate::io::query::{Lookup, Query};
 use crate::protocol::Protocol;
 use crate::repair::walk::Holdings;
+use kestrel_ledger::chain::forks::Trace;
+use kestrel_ledger::io::action::Event;
+use kestrel_ledger::io::query::{Lookup, Query};
 
 /// How often old state is dropped, and failed writes are tried again.
 const SWEEP_PERIOD: Duration = ms(500);

@@ -7,14 +7,8 @@
 //! [`status`] polls peers for their tips, which is how a node
 //! learns of blocks that it missed altogether.
 
-mod mending;
-mod peers;
-mod requests;
-pub(crate) mod search;
 pub(crate) mod server;
-pub(crate) mod status;
 pub(crate) mod walk;
-pub(crate) mod wants;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -27,13 +21,13 @@ use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::{BlockRef, Header, SetId, SignedHeader, Slot};
 
-use crate::chain::forks::{Forks, Trace};
-use crate::chain::trail::Trail;
-use crate::io::actions::Outputs;
-use crate::repair::requests::{Need, RequestKey, Requests};
-use crate::repair::search::Search;
 use crate::repair::walk::{Cover, Holdings, Round, steps_per_round};
-use crate::repair::wants::{Reason, Wants};
+use kestrel_broadcast::fetch::requests::{Need, RequestKey, Requests};
+use kestrel_broadcast::fetch::search::Search;
+use kestrel_ledger::chain::forks::{Forks, Trace};
+use kestrel_ledger::chain::trail::Trail;
+use kestrel_ledger::io::actions::Outputs;
+use kestrel_ledger::sync::wants::{Reason, Wants};
 
 /// Answers come in bursts, so after one packet the next round waits this long for the rest.
 const ROUND_DELAY: Duration = ms(3);

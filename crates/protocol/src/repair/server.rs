@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use kestrel_broadcast::fetch::HEADERS_PER_ANSWER;
 use kestrel_broadcast::ingest::assembly::Assembly;
 use kestrel_broadcast::relay::maps::RelayMaps;
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -22,11 +23,11 @@ use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 use kestrel_shred::{BlockRef, EquivocationProof, Header, Shred, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
-use crate::chain::forks::Forks;
-use crate::equivocation::{Accusation, Equivocations};
-use crate::io::actions::Outputs;
-use crate::io::query::{Answer, HEADERS_PER_ANSWER, Lookup, Query};
-use crate::repair::wants::Wants;
+use kestrel_ledger::chain::forks::Forks;
+use kestrel_ledger::equivocation::{Accusation, Equivocations};
+use kestrel_ledger::io::actions::Outputs;
+use kestrel_ledger::io::query::{Answer, Lookup, Query};
+use kestrel_ledger::sync::wants::Wants;
 
 /// All peers together are served at this rate at most, or at `LINK_SHARE` of this node's link.
 const MAX_RATE: Rate = Rate::mbit(800);

@@ -13,6 +13,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub(crate) use kestrel_broadcast::fetch::MAX_VERSIONS;
 use kestrel_broadcast::ingest::assembly::{Assembly, Stage};
 use kestrel_broadcast::policy::SEND_BY;
 use kestrel_broadcast::tree::pace::time_for_a_batch;
@@ -23,17 +24,17 @@ use kestrel_link::wire::message::Request;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{BlockRef, Header, SetId, Slot};
 
-use crate::chain::bulk_queue::{Age, BulkRule};
-use crate::chain::deadlines::Deadlines;
-use crate::chain::forks::Forks;
-use crate::chain::lineage::Traced;
-use crate::chain::trail::{Frontier, Trail};
-use crate::equivocation::Equivocations;
-use crate::follow::reception::Reception;
-use crate::io::actions::Outputs;
-use crate::repair::mending::{Progress, TURN};
-use crate::repair::requests::{Need, RequestKey, Requests};
-use crate::repair::wants::{Reason, Wants};
+use kestrel_broadcast::fetch::requests::{Need, RequestKey, Requests};
+use kestrel_follow::reception::Reception;
+use kestrel_ledger::chain::bulk_queue::{Age, BulkRule};
+use kestrel_ledger::chain::deadlines::Deadlines;
+use kestrel_ledger::chain::forks::Forks;
+use kestrel_ledger::chain::lineage::Traced;
+use kestrel_ledger::chain::trail::{Frontier, Trail};
+use kestrel_ledger::equivocation::Equivocations;
+use kestrel_ledger::io::actions::Outputs;
+use kestrel_ledger::sync::mending::{Progress, TURN};
+use kestrel_ledger::sync::wants::{Reason, Wants};
 
 /// The most sets that may be requested at once: enough to fill a link across the world.
 const WINDOW: usize = 192;
@@ -51,10 +52,6 @@ fn steps_per_walk(env: &Env) -> usize {
 pub(super) fn steps_per_round(env: &Env) -> usize {
     8 * steps_per_walk(env)
 }
-
-/// The most versions of a slot that are fetched without consensus having asked for them. The parent of a
-/// held block is fetched besides if the client has awaited that, or the slot's leader could keep it out with others.
-pub(crate) const MAX_VERSIONS: usize = 4;
 
 /// A slot of which no shred was seen counts as skipped once this many peers have nothing of it
 /// either. Not so while a follower's feed is behind, since its upstreams may be waiting for the block too.
@@ -637,7 +634,8 @@ impl<'a> Round<'a> {
     }
 
     fn pursue(&mut self, key: RequestKey, request: Request) {
-        let again = self.requests.pursue(self.env, self.out, key, self.need(key.slot()), request);
+        let need = self.need(key.slot());
+        let again = self.requests.pursue(self.env, self.out, key, need, request);
         self.wake_at = self.wake_at.min(again);
     }
 }

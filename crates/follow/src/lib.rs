@@ -1,0 +1,220 @@
+//! Followers: nodes that no running epoch lists, and that get their blocks from *upstreams* (F1 to F8).
+//!
+//! ```text
+//!   follower                                upstream
+//!      │ ── Hello {key, path, challenge} ─────► │  keeps nothing
+//!      │ ◄─ Cookie {key, challenge, cookie} ─── │
+//!      │ ── Join {key, cookie, MAC} ──────────► │  admits it as a guest, on that path, at that address
+//!      │ ── Follow {wants a feed?, echo} ─────► │  ten times a second
+//!      │ ◄─ Offer {depth, place, challenge} ─── │
+//!      │ ◄═ shreds of each verified set ═══════ │  until 1 s after the last fresh echo
+//! ```
+//!
+//! Any node can be an upstream, a follower included, so the feeds form trees that hang from the members.
+//!
+//! | module | end | what it decides |
+//! | --- | --- | --- |
+//! | `admission` | upstream | which greetings make a guest |
+//! | [`leases`] | upstream | who stays a guest, and who is fed |
+//! | `feed` | upstream | how many shreds of each set a follower is sent, and when |
+//! | [`greeter`] | follower | which cookies make a guest |
+//! | [`upstreams`] | follower | whom to greet, and whose feed to take |
+//! | [`reception`] | follower | how much of the feed arrives, and what it has missed |
+//! | [`trust`] | follower | which roots and epochs of a trusted upstream count |
+//! | `stand_ins` | any node | whom else to greet, when repair has stalled |
+
+#![allow(missing_docs, reason = "most items are public only for the layers above")]
+
+mod admission;
+mod feed;
+pub mod greeter;
+pub mod leases;
+pub mod reception;
+mod stand_ins;
+pub mod trust;
+pub mod upstreams;
+
+use std::hash::{Hash, Hasher};
+use std::net::SocketAddr;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::wire::greeting::{Greeting, GreetingStep};
+use kestrel_link::wire::lease::{Follow, MAX_DEPTH};
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::packet::PairKey;
+use kestrel_shred::{PublicKey, Secret, SecretKey};
+use siphasher::sip::SipHasher24;
+
+use self::admission::Admission;
+use self::greeter::Greeter;
+use self::leases::Leases;
+use self::stand_ins::StandIns;
+use self::trust::Trust;
+use self::upstreams::Upstreams;
+use kestrel_broadcast::fetch::search::Sought;
+use kestrel_link::io::outputs::Outputs;
+
+/// Whom a node feeds. The default is nobody.
+///
+/// Followers are named by their transport keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FeedPolicy {
+    /// The followers that are always fed. They displace others if need be.
+    ///
+    /// Feeds bring blocks to nodes that no epoch lists: 300 followers had 99.7% or more of their
+    /// blocks within 1 s. Nobody is fed by default because each feed of full blocks takes 260
+    /// Mbit/s. List the followers that you trust and have the link for. See `journal/followers.md`.
+    pub keys: Vec<PublicKey>,
+    /// Any other follower is fed while the node has fewer feeds than this in all.
+    ///
+    /// This lets followers join without being listed; its gain over a list was not measured. It is
+    /// 0 because keys are free, so one attacker can take every open place. Raise it on a follower
+    /// that serves the public, rather than on a validator. See `journal/followers.md`.
+    pub anyone_up_to: usize,
+}
+
+/// A node's place among the followers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FeedStatus {
+    /// How many feeds lie between the members and this node. It is 0 for a member, and `None` for a
+    /// follower that has no live feed.
+    pub depth: Option<u8>,
+    /// The key and address of the upstream that feeds this node.
+    pub fed_by: Option<(PublicKey, SocketAddr)>,
+    /// How many of its upstreams answer.
+    pub upstreams_answering: usize,
+    /// The followers that it feeds.
+    pub feeding: Vec<PublicKey>,
+    /// How many followers it serves, whether it feeds them or they only poll and repair.
+    pub followers: usize,
+    /// Why it refuses a root or an epoch of an upstream that it trusts.
+    pub refusal: Option<String>,
+}
+
+/// What both ends need for a greeting.
+pub struct Secrets {
+    /// The transport key.
+    pub key: SecretKey,
+    /// Known to this process alone. Cookies and challenges are MACs under it.
+    pub mac_key: Secret<16>,
+}
+
+impl Secrets {
+    fn mac(&self, value: impl Hash) -> u64 {
+        let mut mac = SipHasher24::new_with_key(self.mac_key.expose());
+        value.hash(&mut mac);
+        mac.finish()
+    }
+
+    fn pair_key(&self, env: &Env, peer: PublicKey) -> PairKey {
+        env.compute.guest_pair_key(env.cluster.id(), &self.key, &peer)
+    }
+}
+
+/// Both ends: this node as an upstream, and as a follower.
+pub struct Following {
+    secrets: Secrets,
+    admission: Admission,
+    pub leases: Leases,
+    pub upstreams: Upstreams,
+    pub greeter: Greeter,
+    pub trust: Trust,
+    stand_ins: StandIns,
+}
+
+impl Following {
+    pub fn new(secrets: Secrets) -> Self {
+        let (admission, leases, upstreams, greeter, trust, stand_ins) = Default::default();
+        Self { secrets, admission, leases, upstreams, greeter, trust, stand_ins }
+    }
+
+    pub fn set_policy(&mut self, env: &Env, policy: FeedPolicy) {
+        self.admission.expect(env, &self.secrets, &policy.keys);
+        self.leases.set_policy(policy);
+    }
+
+    pub fn handle_greeting(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: SocketAddr,
+        greeting: Greeting,
+    ) -> Result<(), DropReason> {
+        let Self { secrets, admission, leases, upstreams, greeter, stand_ins, .. } = self;
+        match greeting.step {
+            _ if greeting.key == secrets.key.public() => Err(DropReason::Unsolicited),
+            GreetingStep::Hello => admission.hello(env, out, secrets, leases, from, greeting),
+            GreetingStep::Cookie => {
+                if let Some(peer) = greeter.join(env, out, secrets, greeting)? {
+                    upstreams.note_joined(env, out, peer);
+                    out.guests().get(peer).inspect(|guest| stand_ins.note_answer(guest.address));
+                }
+                Ok(())
+            }
+            GreetingStep::Join => admission.join(env, out, secrets, leases, from, greeting),
+        }
+    }
+
+    pub fn note_caller(&mut self, env: &Env, out: &Outputs, address: SocketAddr) {
+        self.stand_ins.note_caller(env.now, out, (&self.secrets, &self.greeter), address);
+    }
+
+    pub fn handle_follow(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        (nonce, follow): (Nonce, Follow),
+    ) -> Result<(), DropReason> {
+        // A member that follows is as far from the validators as any follower.
+        let fed = if out.is_following() { self.upstreams.depth(env.now) } else { self.depth(env) };
+        let by_repair = self.upstreams.depth_by_repair(env.now);
+        // On the clock, a node without the running epoch takes no new block, and so has none to pass on.
+        let is_source = env.schedule().is_opened_by_client() || !env.lacks_epoch_at(env.now);
+        let depth = fed.or(by_repair).filter(|&depth| is_source && depth < MAX_DEPTH);
+        let may_feed = by_repair.is_none();
+        let offer = self.leases.renew(env, &self.secrets, from, follow, (depth, may_feed));
+        out.offer(env, from, nonce, offer.ok_or(DropReason::Unsolicited)?);
+        out.fed = self.leases.fed().map(|(peer, _)| peer).collect();
+        Ok(())
+    }
+
+    fn depth(&self, env: &Env) -> Option<u8> {
+        self.upstreams.depth(env.now).or(env.is_member().then_some(0))
+    }
+
+    pub fn ask_upstreams(&mut self, env: &Env, out: &mut Outputs) {
+        let is_fed = |key: &PublicKey| self.leases.fed().any(|(_, fed)| fed == key);
+        self.upstreams.tick(env, out, (&self.secrets, &mut self.greeter), is_fed);
+    }
+
+    /// Greets the stand-ins that are `sought`, drops the followers that have gone silent, and returns the
+    /// guests that are no longer needed.
+    pub fn sweep(&mut self, env: &Env, out: &mut Outputs, sought: Sought) -> Vec<ValidatorIndex> {
+        self.greeter.sweep(env.now, out);
+        self.stand_ins.greet(env, out, &self.secrets, (&mut self.greeter, &self.upstreams), sought);
+        self.admission.sweep(env);
+        self.leases.sweep(env.now);
+        out.fed = self.leases.fed().map(|(peer, _)| peer).collect();
+        out.guests().dismiss(|guest| {
+            self.leases.has(guest) || self.upstreams.has(guest) || self.greeter.has(guest)
+        })
+    }
+
+    pub fn status(&self, env: &Env, out: &Outputs) -> FeedStatus {
+        let feeder = self.upstreams.feeder().and_then(|peer| out.guests().get(peer));
+        let depth = self.depth(env);
+        FeedStatus {
+            depth,
+            // A follower with nowhere to move goes on asking its last feeder, which does not feed it.
+            fed_by: depth.and(feeder).map(|guest| (guest.key, guest.address)),
+            upstreams_answering: self.upstreams.answering(env.now).count(),
+            feeding: self.leases.fed().map(|(_, &key)| key).collect(),
+            followers: self.leases.len(),
+            refusal: self.trust.refusal(env.now),
+        }
+    }
+}

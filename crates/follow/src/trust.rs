@@ -1,0 +1,159 @@
+//! Asking the upstreams that the operator trusts for their roots and epochs (F8).
+//!
+//! An answer counts only if it repeats the nonce of a request that is still open, and it counts as of that request.
+//! So an answer that is replayed counts for nothing, and one that is held up makes its root no younger.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::{EpochSpec, ValidatorIndex};
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::trust::{AskEpoch, EpochName, EpochPart};
+use kestrel_shred::BlockRef;
+
+use kestrel_link::io::outputs::Outputs;
+
+/// How often each trusted upstream is asked. Each tier of followers hears of a root up to this much later.
+const PERIOD: Duration = ms(100);
+
+/// The most requests to one upstream whose answers are still accepted.
+const MAX_OPEN: usize = 32;
+
+/// An epoch that this node has refused is not fetched again for this long.
+const REFUSAL_LIFETIME: Duration = ms(5000);
+
+#[derive(Default)]
+pub struct Trust {
+    /// One entry for each trusted upstream that is a guest.
+    sources: BTreeMap<ValidatorIndex, Source>,
+    /// The latest root that the node has taken.
+    pub taken: Option<BlockRef>,
+    /// Why it last refused a root or an epoch, and when.
+    refusal: Option<(Time, String)>,
+    ask_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Source {
+    open: VecDeque<Nonce>,
+    fetch: Option<Fetch>,
+    /// The digest of the last epoch that came whole from it, and when that came.
+    fetched: Option<(u64, Time)>,
+}
+
+/// An epoch on its way from one upstream, whose word on its size is trusted too.
+struct Fetch {
+    name: EpochName,
+    count: Option<u32>,
+    parts: BTreeMap<u32, EpochSpec>,
+    /// Requests go round the parts from here, so that those which are on their way are not asked for again at once.
+    next_part: u32,
+}
+
+impl Trust {
+    /// Notes that the node trusts an upstream.
+    pub fn begin(&mut self, now: Time) {
+        self.ask_at = Some(now);
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.ask_at.unwrap_or(Time::NEVER)
+    }
+
+    pub fn ask(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        trusted: impl Iterator<Item = ValidatorIndex>,
+    ) {
+        self.ask_at = Some(env.now + PERIOD);
+        for peer in trusted {
+            let (open, nonce) = (&mut self.sources.entry(peer).or_default().open, out.nonce(env));
+            open.truncate(MAX_OPEN - 1);
+            open.push_front(nonce);
+            out.send_message(env, peer, &Message::AskDecided(nonce));
+        }
+    }
+
+    /// Closes the request that has this nonce, and the earlier ones, whose answers would be out of date.
+    pub fn answered(&mut self, from: ValidatorIndex, nonce: Nonce) -> Result<(), DropReason> {
+        let open = &mut self.sources.get_mut(&from).ok_or(DropReason::Unsolicited)?.open;
+        open.truncate(open.iter().position(|&it| it == nonce).ok_or(DropReason::Unsolicited)?);
+        Ok(())
+    }
+
+    /// Asks for the next parts of an epoch that `from` has named, in place of any other.
+    pub fn fetch(&mut self, env: &Env, out: &mut Outputs, from: ValidatorIndex, name: EpochName) {
+        let Some(source) = self.sources.get_mut(&from) else { return };
+        if source
+            .fetched
+            .is_some_and(|(digest, at)| digest == name.digest && env.now < at + REFUSAL_LIFETIME)
+        {
+            return;
+        }
+        source
+            .fetch
+            .take_if(|it| (it.name.first_slot, it.name.digest) != (name.first_slot, name.digest));
+        let fetch = source.fetch.get_or_insert(Fetch {
+            name,
+            count: None,
+            parts: BTreeMap::new(),
+            next_part: 0,
+        });
+        let count = fetch.count.unwrap_or(u32::BITS);
+        let lacks = |number: &u32| *number < count && !fetch.parts.contains_key(number);
+        let Some(first_part) = (fetch.next_part..count).chain(0..count).find(lacks) else { return };
+        let bits = (0..u32::BITS).filter(|&bit| lacks(&first_part.saturating_add(bit)));
+        let ask = AskEpoch {
+            first_slot: name.first_slot,
+            first_part,
+            wanted: bits.map(|bit| 1 << bit).sum(),
+        };
+        fetch.next_part = first_part.saturating_add(u32::BITS);
+        let ask = Message::AskEpoch(out.nonce(env), ask);
+        out.send_message(env, from, &ask);
+    }
+
+    /// Keeps a part of the epoch that is being fetched, and returns the epoch if that was the last.
+    pub fn add_part(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        part: EpochPart,
+    ) -> Result<Option<EpochSpec>, DropReason> {
+        let source = self.sources.get_mut(&from).ok_or(DropReason::Unsolicited)?;
+        let is_awaited = |it: &&mut Fetch| {
+            (it.name.first_slot, it.name.digest) == (part.spec.first_slot, part.digest)
+                && it.count.is_none_or(|count| count == part.count)
+        };
+        let fetch = source.fetch.as_mut().filter(is_awaited).ok_or(DropReason::Unsolicited)?;
+        fetch.count = Some(part.count);
+        fetch.parts.insert(part.number, part.spec);
+        let Some(fetch) = source.fetch.take_if(|it| it.parts.len() == part.count as usize) else {
+            return Ok(None);
+        };
+        source.fetched = Some((part.digest, now));
+        Ok(fetch.parts.into_values().reduce(|mut whole, part| {
+            whole.validators.extend(part.validators);
+            whole.leaders.extend(part.leaders);
+            whole
+        }))
+    }
+
+    pub fn note_refusal(&mut self, now: Time, why: impl ToString) {
+        self.refusal = Some((now, why.to_string()));
+    }
+
+    /// Why the node goes on refusing a root or an epoch. Each is tried again well within this time.
+    pub(crate) fn refusal(&self, now: Time) -> Option<String> {
+        self.refusal.clone().filter(|(at, _)| now < *at + 2 * REFUSAL_LIFETIME).map(|(_, why)| why)
+    }
+
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.sources.remove(&peer);
+    }
+}

@@ -1,0 +1,181 @@
+//! The sets that were fetched long after their slots, on their way to the store (D8).
+//!
+//! The store may put them off, and they then wait here. Repair asks for no more of them while many wait, so
+//! catching up goes at whatever pace the store takes them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_broadcast::ingest::assembly::Assembly;
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
+use kestrel_shred::{Set, SetId, Slot};
+
+use crate::chain::forks::Forks;
+use crate::io::actions::Outputs;
+use crate::io::storage::Write;
+use crate::sync::wants::Wants;
+
+/// The most bytes of one [`Age`] that may wait. Repair stops at half of this, and the rest is for what it has asked for
+/// already. The store gets a quarter at a time, which is all that a live block can be queued behind.
+const MAX_BYTES: usize = 16 << 20;
+
+/// A smaller set counts as this large, which bounds their number.
+const LEAST_BYTES: usize = 16 << 10;
+
+/// Sets that were put off are offered again after this long.
+const RETRY: Duration = ms(25);
+
+/// Where a set's slot is. A store may put off history for as long as its archive is down, so each kind has its own
+/// bound.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Age {
+    AfterRoot,
+    History,
+}
+
+impl Age {
+    pub const ALL: [Self; 2] = [Self::AfterRoot, Self::History];
+
+    /// The slots that are nearest to the root go first.
+    fn place(self, slot: Slot) -> u64 {
+        if self == Self::History { !slot.0 } else { slot.0 }
+    }
+
+    pub fn of(forks: &Forks, slot: Slot) -> Self {
+        if forks.root().is_some_and(|root| slot < root.slot) {
+            Self::History
+        } else {
+            Self::AfterRoot
+        }
+    }
+}
+
+/// What decides which slots' sets are bulk, if repair brings them.
+#[derive(Clone, Copy)]
+pub struct BulkRule {
+    /// The slot of the latest root that the node is catching up to.
+    pub named: Option<Slot>,
+    pub is_stuck: bool,
+}
+
+impl BulkRule {
+    /// The age of a slot whose sets can wait for room. Those of a live slot cannot, nor those that mend the root
+    /// or a later block. An awaited block waits for a slow archive, but not for one that fails.
+    pub fn age(
+        self,
+        env: &Env,
+        assembly: &Assembly,
+        forks: &Forks,
+        wants: &Wants,
+        slot: Slot,
+    ) -> Option<Age> {
+        let (schedule, age) = (env.schedule(), Age::of(forks, slot));
+        let is_running =
+            schedule.start(slot) != Time::NEVER && schedule.live(slot).contains(&env.now);
+        let is_urgent = (is_running && Some(slot) > self.named)
+            || env.now < assembly.fed_by_tree(slot) + env.cluster.clock().missing_after()
+            || wants.is_refetching(slot)
+            || (self.is_stuck && wants.is_awaited(slot));
+        (age == Age::History || !is_urgent).then_some(age)
+    }
+}
+
+#[derive(Default)]
+pub struct BulkQueue {
+    /// A set that the store has is `None`.
+    sets: BTreeMap<(Age, u64, SetId), Option<Set>>,
+    /// Their bytes, by age.
+    bytes: [usize; 2],
+    /// How many of those bytes the store has.
+    handed_bytes: usize,
+    retry_at: Option<Time>,
+    /// Whether the store has last put off a set because its archive fails.
+    pub is_stuck: bool,
+}
+
+impl BulkQueue {
+    pub fn bytes(&self) -> usize {
+        self.bytes.iter().sum()
+    }
+
+    /// Whether repair should fetch more, by age.
+    pub fn has_room(&self) -> [bool; 2] {
+        self.bytes.map(|bytes| bytes < MAX_BYTES / 2)
+    }
+
+    /// Whether the store has yet to take a set of `slot`.
+    pub fn has(&self, slot: Slot) -> bool {
+        let keys = |age: Age| {
+            (age, age.place(slot), SetId([0; 32]))..=(age, age.place(slot), SetId([u8::MAX; 32]))
+        };
+        Age::ALL.into_iter().any(|age| self.sets.range(keys(age)).next().is_some())
+    }
+
+    /// Takes a set, unless too many wait. Returns whether it did.
+    pub fn offer(&mut self, out: &mut Outputs, forks: &Forks, set: Set) -> bool {
+        let age = Age::of(forks, set.header().slot);
+        let is_taken = self.bytes[age as usize] < MAX_BYTES;
+        if is_taken && self.age_of(&set).is_none() {
+            self.insert(age, set);
+            self.hand_over(out);
+        }
+        is_taken
+    }
+
+    /// Notes that the store has written a set, or has failed to.
+    pub fn finish(&mut self, out: &mut Outputs, set: &Set) {
+        self.take_back(set);
+        self.hand_over(out);
+    }
+
+    pub fn put_off(&mut self, now: Time, forks: &Forks, set: Set) {
+        self.take_back(&set);
+        self.insert(Age::of(forks, set.header().slot), set);
+        self.retry_at.get_or_insert(now + RETRY);
+    }
+
+    fn age_of(&self, set: &Set) -> Option<Age> {
+        Age::ALL.into_iter().find(|&age| self.sets.contains_key(&key(age, set)))
+    }
+
+    fn insert(&mut self, age: Age, set: Set) {
+        self.bytes[age as usize] += weight(&set);
+        self.sets.insert(key(age, &set), Some(set));
+    }
+
+    fn take_back(&mut self, set: &Set) {
+        let age = self.age_of(set).expect("the store has answered a write that it was not given");
+        self.sets.remove(&key(age, set));
+        self.bytes[age as usize] -= weight(set);
+        self.handed_bytes -= weight(set);
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.retry_at.unwrap_or(Time::NEVER)
+    }
+
+    pub fn tick(&mut self, out: &mut Outputs) {
+        self.retry_at = None;
+        self.hand_over(out);
+    }
+
+    fn hand_over(&mut self, out: &mut Outputs) {
+        let mut waiting = self.sets.values_mut().filter_map(Option::take);
+        while self.retry_at.is_none()
+            && self.handed_bytes < MAX_BYTES / 4
+            && let Some(set) = waiting.next()
+        {
+            self.handed_bytes += weight(&set);
+            out.write(Write::BulkSet(set));
+        }
+    }
+}
+
+fn key(age: Age, set: &Set) -> (Age, u64, SetId) {
+    (age, age.place(set.header().slot), set.header().id())
+}
+
+fn weight(set: &Set) -> usize {
+    set.data().len().max(LEAST_BYTES)
+}

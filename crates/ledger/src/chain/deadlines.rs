@@ -1,0 +1,326 @@
+//! Reports a slot as missing if it is not *settled* (complete or invalid) by its deadline (T1).
+//! Reports go by the schedule alone, so they also cover a node that hears nothing. On the clock every
+//! slot has a deadline. If slots follow consensus, only those that the client has opened have one.
+//!
+//! A report cannot be taken back, so a step of the wall clock is not believed at once. A clock is
+//! *confirmed* by a broadcast block that arrives when that clock says it should. The new clock is
+//! adopted as soon as the latest block confirms it, or else when it has not stepped again for some
+//! time. Until then, reports go by the old clock if recent blocks confirmed that clock, and otherwise
+//! they wait.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use kestrel_link::io::env::Env;
+use kestrel_link::schedule::Schedule;
+use kestrel_link::time::{CLOCK_TOLERANCE, SlotClock, Time, ms};
+use kestrel_shred::{BlockInfo, Slot};
+
+use crate::chain::forks::Forks;
+use crate::io::action::Event;
+use crate::io::actions::Outputs;
+use crate::io::storage::Recovered;
+
+/// After a long pause, the overdue slots are reported this many at a time.
+const REPORTS_PER_TICK: usize = 1024;
+
+/// A block confirms a clock if it completes no later than this after its slot's end.
+const BLOCK_DELAY: Duration = ms(1000);
+
+/// How long a confirmed clock is preferred to a newer clock that no block has confirmed.
+const CONFIRMATION_LIFETIME: Duration = ms(60_000);
+
+/// How long a new clock must go without another step to be adopted, if the old clock is not
+/// confirmed either.
+const SETTLING_TIME: Duration = ms(2500);
+
+/// A forward step skips slots. They are still reported if they fell due within this time, which is
+/// longer if a block has confirmed the new clock.
+const CONFIRMED_LOOKBACK: Duration = ms(60_000);
+const UNCONFIRMED_LOOKBACK: Duration = SETTLING_TIME;
+
+pub struct Deadlines {
+    /// The clock that the reports go by.
+    clock: SlotClock,
+    /// The slot of the last block that confirmed `clock`, and when it came.
+    confirmed_by: Option<(Slot, Time)>,
+    /// The same for the latest broadcast block, which may confirm only a clock that is still to come.
+    latest_broadcast: Option<(Slot, Time)>,
+    /// While the wall clock disagrees with `clock`: from when they were last seen to agree, to when
+    /// the latest step was noticed. A paused node notices a step long after it happened.
+    stepped: Option<Range<Time>>,
+    /// When the latest step was noticed, if it has left the wall clock ahead of `clock`. Whatever was due
+    /// by then is due by both.
+    ahead_at: Option<Time>,
+    /// The first slot whose deadline on the clock has not passed; the last of all slots if they follow
+    /// consensus.
+    next: Slot,
+    /// The slots that the client has opened and whose deadlines have not passed, with those deadlines.
+    opened: VecDeque<(Time, Slot)>,
+    /// The slots that forward steps jumped over without a report. The clock may have been wrong, so
+    /// they are reported only when the root shows that they have passed.
+    jumped: Range<Slot>,
+    /// The slots that are complete or invalid, among the live ones and those above the root that
+    /// were jumped over.
+    settled: BTreeSet<Slot>,
+}
+
+impl Deadlines {
+    /// Starts with the first slot whose deadline is still to come.
+    pub fn new(env: &Env, recovered: &Recovered) -> Self {
+        let forks = recovered.blocks.iter().map(|info| info.block.slot);
+        let rooted = recovered.recently_rooted.iter().map(|info| info.block.slot);
+        let settled = forks.chain(rooted).collect();
+        let (clock, schedule) = (*env.cluster.clock(), env.schedule());
+        // A root from the future shows that the clock is slow, and that its slots have been judged.
+        let future_root = recovered.root.filter(|root| schedule.is_premature(root.slot, env.now));
+        let next = future_root.map_or(clock.first_undue(env.now), |root| root.slot.next());
+        // Damage may have kept the store from reading the chain as far back as those deadlines.
+        let unread = recovered.recently_rooted.first().and_then(|earliest| earliest.parent);
+        let next = unread.map_or(next, |block| next.max(block.slot.next()));
+        let next = if schedule.kind().is_clock() { next } else { Slot(u64::MAX) };
+        Self {
+            clock,
+            confirmed_by: None,
+            latest_broadcast: None,
+            stepped: None,
+            ahead_at: None,
+            next,
+            opened: VecDeque::new(),
+            jumped: next..next,
+            settled,
+        }
+    }
+
+    /// Marks `slot` as complete or invalid. Returns whether it was unsettled until now.
+    pub fn settle(&mut self, slot: Slot) -> bool {
+        self.settled.insert(slot)
+    }
+
+    /// Takes back the verdict on `slot`, whose block has been voided.
+    pub fn unsettle(&mut self, slot: Slot) {
+        self.settled.remove(&slot);
+    }
+
+    /// Reports `slot` missing if its deadline has passed, now that its only block has been voided.
+    pub fn note_voided(&self, env: &Env, out: &mut Outputs, forks: &Forks, slot: Slot) {
+        let is_overdue = if env.schedule().is_opened_by_client() {
+            let is_waiting = self.opened.iter().any(|&(_, opened)| opened == slot);
+            // If an epoch has removed the leader that was named, the slot is still to be opened.
+            let is_open =
+                env.schedule().named_leader(slot).is_some() && env.cluster.knows_leader(slot);
+            is_open && !is_waiting
+        } else {
+            slot < self.next && !self.jumped.contains(&slot)
+        };
+        if is_overdue && forks.versions(slot) == 0 && !forks.is_final(slot) {
+            self.report(out, forks, slot);
+        }
+    }
+
+    /// Sets the deadline of a slot that the client has just opened. If the root has already passed the
+    /// slot, the rooted chain gives the verdict.
+    pub fn note_opened(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        forks: &Forks,
+        slot: Slot,
+        stored: Option<BlockInfo>,
+    ) {
+        if !forks.is_final(slot) {
+            self.opened.retain(|&(_, opened)| opened != slot);
+            self.opened.push_back((env.schedule().missing_at(slot), slot));
+            self.settled.extend((forks.versions(slot) > 0).then_some(slot));
+        } else if forks.first_rooted_from(slot).or(stored).is_some_and(|it| it.block.slot != slot) {
+            self.report(out, forks, slot);
+        }
+    }
+
+    /// Reports `slot` missing, unless it is settled, or is before the start of a node that joins late.
+    fn report(&self, out: &mut Outputs, forks: &Forks, slot: Slot) {
+        if !self.is_settled(slot) && slot >= forks.start_slot() {
+            out.emit(Event::Missing(slot));
+        }
+    }
+
+    /// Reports the unsettled slots below a new `root` at once, since none of them can complete any
+    /// more. A leader may have signed the root early; slots that have not ended still wait.
+    pub fn pass_root(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, root: Slot) {
+        // A step back cannot wait to be confirmed any longer, or the root would pass the slots
+        // since the step while the reports are still far ahead of them.
+        if self.is_in_doubt() && env.cluster.clock().wall < self.clock.wall {
+            self.adopt_wall_clock(env, out, forks, UNCONFIRMED_LOOKBACK);
+        }
+        let end = env.schedule().running(env.now).unwrap_or_default().min(root);
+        self.report_jumped(out, forks, root);
+        let passed = self.opened.iter().filter(|&&(_, slot)| slot < root);
+        passed.for_each(|&(_, slot)| self.report(out, forks, slot));
+        self.opened.retain(|&(_, slot)| slot > root);
+        // Only a wrong clock leaves the reports further behind a root than this.
+        let first = self.next.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
+        (first..end.0).for_each(|slot| self.report(out, forks, Slot(slot)));
+        self.next = self.next.max(end);
+    }
+
+    /// Reports the slots before `root` that a step jumped over; the latest, if they are very many.
+    fn report_jumped(&mut self, out: &mut Outputs, forks: &Forks, root: Slot) {
+        let end = self.jumped.end.min(root);
+        let first = self.jumped.start.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
+        (first..end.0).for_each(|slot| self.report(out, forks, Slot(slot)));
+        self.jumped.start = self.jumped.start.max(root);
+    }
+
+    /// The slots up to `last` that may yet be reported missing, apart from any that are overdue at `now`.
+    pub fn pending(&self, now: Time, last: Slot) -> impl Iterator<Item = Slot> {
+        let on_the_clock = (self.clock.first_undue(now).max(self.next).0..last.next().0).map(Slot);
+        let opened = self.opened.iter().map(|&(_, slot)| slot);
+        on_the_clock.chain(opened).filter(|&slot| !self.is_settled(slot))
+    }
+
+    pub fn is_settled(&self, slot: Slot) -> bool {
+        self.settled.contains(&slot)
+    }
+
+    pub fn schedule(&self, env: &Env) -> Schedule {
+        env.schedule().with_clock(self.clock)
+    }
+
+    /// Notes that the wall clock has stepped since the node `last_ran`. A small step, or one that
+    /// undoes the last, is adopted at once.
+    pub fn follow_clock(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, last_ran: Time) {
+        if env.cluster.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
+            (self.clock, self.stepped) = (*env.cluster.clock(), None);
+            return;
+        }
+        self.stepped = Some(self.stepped.take().map_or(last_ran, |it| it.start)..env.now);
+        self.ahead_at = (env.cluster.clock().wall > self.clock.wall).then_some(env.now);
+        // A block that is on time by both clocks is no reason to keep the old one.
+        let mut blocks = self.latest_broadcast.into_iter().chain(self.confirmed_by);
+        if let Some(block) = blocks.find(|&(slot, at)| is_on_time(env, slot, at)) {
+            self.adopt_wall_clock(env, out, forks, CONFIRMED_LOOKBACK);
+            self.confirmed_by = Some(block);
+        }
+    }
+
+    /// Notes that another leader's block of `slot` has just been completed without repair, which
+    /// may confirm the wall clock.
+    pub fn note_broadcast(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, slot: Slot) {
+        self.latest_broadcast = Some((slot, env.now));
+        if env.schedule().kind().is_clock() && is_on_time(env, slot, env.now) {
+            self.adopt_wall_clock(env, out, forks, CONFIRMED_LOOKBACK);
+            self.confirmed_by = Some((slot, env.now));
+        }
+    }
+
+    /// Goes by the wall clock from now on, if that has stepped.
+    fn adopt_wall_clock(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        forks: &Forks,
+        lookback: Duration,
+    ) {
+        let Some(stepped) = self.stepped.take() else { return };
+        // The slots that passed while the reports waited, as they do in a pause, were not skipped. But a
+        // long forward step may have come at the end of that pause, and then skips them after all.
+        let mut waiting_since = self.clock.missing_at(self.next).min(self.sure_until(&stepped));
+        let step = env.cluster.clock().wall.distance(self.clock.wall);
+        if self.ahead_at.is_some() && step > CONFIRMED_LOOKBACK {
+            waiting_since = waiting_since.max(env.now - CONFIRMED_LOOKBACK);
+        }
+        let before = std::mem::replace(&mut self.clock, *env.cluster.clock());
+        if self.clock.wall < before.wall {
+            // The slots that ended after the step are reported again, even if the fast clock had
+            // them reported early.
+            let after_root = forks.root().map_or(Slot(0), |root| root.slot.next());
+            let after_step = self.clock.slot_at(stepped.start).unwrap_or_default();
+            self.next = self.next.min(after_step.max(after_root));
+            self.jumped.end = self.jumped.end.min(self.next);
+        }
+        let since = (env.now - lookback).min(waiting_since);
+        let resume_at = self.clock.first_undue(env.started.max(since));
+        if resume_at > self.next {
+            let first = if self.jumped.is_empty() { self.next } else { self.jumped.start };
+            (self.jumped, self.next) = (first..resume_at, resume_at);
+        }
+        self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
+        // The root may have passed some of those slots while a slow clock kept them from ending.
+        if let Some(root) = forks.root() {
+            self.report_jumped(out, forks, root.slot);
+        }
+    }
+
+    /// When the last block's confirmation of the reports' clock expires.
+    fn confirmed_until(&self) -> Time {
+        self.confirmed_by.map_or(Time(0), |(_, at)| at + CONFIRMATION_LIFETIME)
+    }
+
+    /// Until when there is no doubt of the reports' clock, although the wall clock has `stepped`.
+    fn sure_until(&self, stepped: &Range<Time>) -> Time {
+        stepped.start.max(self.confirmed_until())
+    }
+
+    /// When the wall clock is adopted even without evidence.
+    fn adopt_at(&self) -> Time {
+        let settled_at = self.stepped.as_ref().map_or(Time::NEVER, |it| it.end + SETTLING_TIME);
+        settled_at.max(self.confirmed_until())
+    }
+
+    /// Whether the wall clock has stepped, and no block confirms either the old clock or the new.
+    fn is_in_doubt(&self) -> bool {
+        self.stepped.as_ref().is_some_and(|it| it.end >= self.confirmed_until())
+    }
+
+    /// When the next slot on the clock is to be reported. After a step, the old clock counts for as
+    /// long as it is confirmed.
+    fn report_at(&self) -> Time {
+        let due = self.clock.missing_at(self.next);
+        let is_trusted = self
+            .stepped
+            .as_ref()
+            .is_none_or(|it| due <= self.sure_until(it) || Some(due) <= self.ahead_at);
+        if is_trusted { due } else { Time::NEVER }
+    }
+
+    pub fn wake_at(&self) -> Time {
+        let opened = self.opened.front().map_or(Time::NEVER, |&(due, _)| due);
+        self.report_at().min(self.adopt_at()).min(opened)
+    }
+
+    pub fn tick(&mut self, env: &Env, out: &mut Outputs, forks: &Forks) {
+        let now = env.now;
+        if now >= self.adopt_at() && now < self.report_at() {
+            // A node that was paused at that time still owes the reports that have fallen due since.
+            self.adopt_wall_clock(env, out, forks, UNCONFIRMED_LOOKBACK + (now - self.adopt_at()));
+        }
+        for _ in 0..REPORTS_PER_TICK {
+            if now < self.report_at() {
+                break;
+            }
+            self.report(out, forks, self.next);
+            self.next = self.next.next();
+        }
+        while let Some((_, slot)) = self.opened.pop_front_if(|(due, _)| *due <= now) {
+            self.report(out, forks, slot);
+        }
+    }
+
+    /// Forgets the verdicts that can no longer matter.
+    pub fn sweep(&mut self, env: &Env) {
+        let (now, schedule) = (env.now, self.schedule(env));
+        let opened = BTreeSet::from_iter(self.opened.iter().map(|&(_, slot)| slot));
+        self.settled.retain(|&slot| {
+            let is_pending =
+                slot >= self.next || self.jumped.contains(&slot) || opened.contains(&slot);
+            is_pending || now < schedule.live(slot).end
+        });
+    }
+}
+
+/// Whether a block of `slot` that was completed `at` that time confirms the wall clock.
+fn is_on_time(env: &Env, slot: Slot, at: Time) -> bool {
+    let schedule = env.schedule();
+    (schedule.start(slot) - CLOCK_TOLERANCE..schedule.end(slot) + BLOCK_DELAY).contains(&at)
+}

@@ -1,0 +1,336 @@
+//! Moving the root. A new root must descend from the current one (D1). It is made durable first,
+//! and only then are the losing forks pruned (D2).
+//!
+//! A named root is given up only if hashes prove that it is not final, or the client takes it back (T3).
+//! What peers lack proves nothing: they may be busy, have lost their disks, or have left the validators.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_link::io::env::Env;
+use kestrel_link::time::Time;
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::chain::forks::{Forks, Trace};
+use crate::chain::pruning::Pruning;
+use crate::chain::trail::{NamedRoot, Trail};
+use crate::io::action::Event;
+use crate::io::actions::Outputs;
+use crate::io::errors::{RootError, RootStatus};
+use crate::io::storage::{Write, WriteFailed};
+
+/// The most roots that may wait for their blocks or for the disk. Beyond this the oldest is
+/// displaced, since writing a later root makes its ancestors durable too.
+const MAX_WAITING: usize = 256;
+/// The most displaced roots that are remembered: nearly two hours' worth. Beyond this the oldest is forgotten.
+const MAX_DISPLACED: usize = 16_384;
+
+/// When the client named a root.
+#[derive(Clone, Copy)]
+struct Naming {
+    first_at: Time,
+    /// The number of the latest call that named it.
+    call: u64,
+}
+
+#[derive(Default)]
+pub struct Finality {
+    /// The roots that the client has named and that are not durable yet.
+    waiting: BTreeMap<BlockRef, Naming>,
+    /// The roots that later ones have pushed out of `waiting`.
+    displaced: BTreeMap<BlockRef, Naming>,
+    calls: u64,
+    /// The root that is fetched. It is kept apart from the others, so that no number of them can push it out.
+    target: Option<NamedRoot>,
+    /// The blocks that this node has signed while a later root was waiting, and when. At most [`MAX_WAITING`].
+    signed: BTreeMap<BlockRef, Time>,
+    pub trail: Trail,
+    /// The root that the store is writing. Only one is written at a time.
+    writing: Option<BlockRef>,
+    /// The most blocks that one write may root, if a root has lately failed. A long path takes more
+    /// space, which on a full disk only the pruning after a short one can make.
+    longest_path: Option<usize>,
+    /// The slot of a root that was refused because the clock says that it has not started. Either
+    /// the clock is slow or the client erred, and the next root that is accepted settles which.
+    premature: Option<Slot>,
+    pruning: Pruning,
+}
+
+impl Finality {
+    /// Whether a root at or above `slot` is on its way to the disk.
+    pub fn is_closing(&self, slot: Slot) -> bool {
+        self.writing.is_some_and(|root| slot <= root.slot)
+    }
+
+    /// The slots of the roots that the client has named and that are not connected.
+    pub fn lacking_roots(&self, forks: &Forks) -> impl Iterator<Item = Slot> {
+        let named = self.waiting.keys().copied().filter(|&root| !forks.is_connected(Some(root)));
+        let premature = self.premature.filter(|&slot| Some(slot) > forks.tip().map(|tip| tip.slot));
+        named.chain(forks.awaited_start()).map(|root| root.slot).chain(premature)
+    }
+
+    /// The slot of the latest root that the client has named and that is not durable yet.
+    pub fn latest_waiting(&self) -> Option<Slot> {
+        self.waiting.keys().next_back().map(|root| root.slot)
+    }
+
+    /// The named roots, and the blocks that are known to be their ancestors.
+    pub fn covered(&self, forks: &Forks) -> BTreeSet<BlockRef> {
+        let mut covered = BTreeSet::new();
+        let named = self.waiting.keys().chain(&self.writing).copied();
+        for block in self.trail.blocks().chain(named) {
+            // Where one ancestry joins another, the rest of it has been counted.
+            _ = forks.ancestry(block).all(|ancestor| covered.insert(ancestor));
+            covered.insert(block);
+        }
+        covered
+    }
+
+    /// The blocks that are known to be final and are connected, oldest first. The root waits for a start.
+    fn rootable(&self, forks: &Forks) -> BTreeSet<BlockRef> {
+        let named = self.waiting.keys().chain(self.displaced.keys().take(MAX_WAITING)).copied();
+        let known = named.chain(self.target.map(|it| it.block)).chain(self.trail.window());
+        let connected =
+            known.filter(|&block| forks.holds(block) && forks.is_connected(Some(block)));
+        connected.filter(|_| forks.awaited_start().is_none()).collect()
+    }
+
+    /// The latest block that is certain to become the root, though it is not durable yet.
+    pub fn promised(&self, forks: &Forks) -> Option<BlockRef> {
+        self.rootable(forks).last().copied().max(self.writing)
+    }
+
+    /// Accepts `asked` as the next root, unless it conflicts with the root or with a pending one.
+    pub fn set_root(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        forks: &Forks,
+        asked: BlockRef,
+    ) -> Result<RootStatus, RootError> {
+        let promised = self.promised(forks);
+        let descends = |block, ancestor| forks.ancestry(block).any(|it| it == ancestor);
+        let is_rooted = forks.root() == Some(asked)
+            || forks.first_rooted_from(asked.slot).is_some_and(|it| it.block == asked);
+        let status = match promised.or(forks.awaited_start()).or(forks.root()) {
+            _ if is_rooted => return Ok(RootStatus::Rooted),
+            Some(start) if forks.awaited_start() == Some(asked) && start == asked => {
+                if forks.holds(start) { RootStatus::Writing } else { RootStatus::Fetching }
+            }
+            // It waits like any other root, so that it is refused if `root` loses to a rival.
+            Some(root) if forks.awaited_start().is_none() && descends(root, asked) => {
+                RootStatus::Writing
+            }
+            Some(start)
+                if promised.is_none()
+                    && forks.awaited_start() == Some(start)
+                    && start.slot >= asked.slot =>
+            {
+                return Err(RootError::BeforeAwaitedStart { start, asked });
+            }
+            Some(root) if root.slot > asked.slot => {
+                return Err(RootError::Backwards { root, asked });
+            }
+            Some(root) if root.slot == asked.slot => return Err(RootError::OffChain(asked)),
+            _ if forks.awaited_start().is_some() => RootStatus::Fetching,
+            _ => match forks.trace(asked) {
+                Trace::Lacks(_) => RootStatus::Fetching,
+                Trace::Connected if promised.is_none_or(|it| descends(asked, it)) => {
+                    RootStatus::Writing
+                }
+                _ => return Err(RootError::OffChain(asked)),
+            },
+        };
+        if env.schedule().is_premature(asked.slot, env.now) {
+            self.premature = Some(asked.slot);
+            return Err(RootError::Future(asked.slot));
+        }
+        self.premature = None;
+        let earlier = self.waiting.remove(&asked).or(self.displaced.remove(&asked));
+        let named = NamedRoot { block: asked, at: earlier.map_or(env.now, |it| it.first_at) };
+        self.calls += 1;
+        self.waiting.insert(asked, Naming { first_at: named.at, call: self.calls });
+        match forks.awaited_start() == Some(asked) {
+            true => self.trail.start_at(named),
+            false => self.target = Some(named),
+        }
+        if self.trail.blocks().next().is_none() {
+            // An idle trail takes the root at once. A busy one looks at the latest call in its next round.
+            self.aim_trail(env.now, forks);
+        }
+        if self.waiting.len() > MAX_WAITING {
+            self.displaced.extend(self.waiting.pop_first());
+        }
+        if self.displaced.len() > MAX_DISPLACED {
+            self.displaced.pop_first();
+        }
+        self.write_next(out, forks);
+        Ok(status)
+    }
+
+    /// Points the trail at the root that was named last, of those that lack a block.
+    pub fn aim_trail(&mut self, now: Time, forks: &Forks) {
+        let is_open = |root: BlockRef| match forks.awaited_start() {
+            Some(start) => root.slot > start.slot,
+            None => forks.may_be_rooted(root) && !forks.is_connected(Some(root)),
+        };
+        if !self.target.is_some_and(|it| is_open(it.block)) {
+            let open = self.waiting.iter().chain(&self.displaced).filter(|it| is_open(*it.0));
+            let latest = open.max_by_key(|(_, naming)| naming.call);
+            self.target = latest.map(|(&block, naming)| NamedRoot { block, at: naming.first_at });
+        }
+        self.trail.aim_at(now, self.target);
+    }
+
+    /// Starts writing the next root whose blocks are all held.
+    pub fn write_next(&mut self, out: &mut Outputs, forks: &Forks) {
+        if self.writing.is_some() {
+            return;
+        }
+        if let Some(start) = forks.awaited_start() {
+            if forks.holds(start) {
+                self.writing = Some(start);
+                out.write(Write::Start(vec![start]));
+            }
+            return;
+        }
+        // The earliest pending root decides which fork wins. Write the latest that descends from
+        // it.
+        let rootable = self.rootable(forks);
+        let Some(earliest) = rootable.first() else { return };
+        let mut paths = rootable.iter().rev().map(|&root| forks.path_to(root));
+        if let Some(mut path) = paths.find(|path| path.contains(earliest)) {
+            let longest = self.longest_path.filter(|&longest| longest < path.len());
+            path.truncate(longest.unwrap_or(path.len()));
+            self.longest_path = longest.map(|longest| 2 * longest);
+            self.writing = path.last().copied();
+            out.write(Write::Root(path));
+        }
+    }
+
+    /// Moves the root along `path`, which the store has made durable, and starts pruning the
+    /// losers.
+    pub fn rooted(&mut self, env: &Env, out: &mut Outputs, forks: &mut Forks, path: &[BlockRef]) {
+        assert_eq!(self.writing.take(), path.last().copied(), "the store confirmed another root");
+        for block in path {
+            self.waiting.remove(block);
+            self.displaced.remove(block);
+            self.target.take_if(|target| target.block == *block);
+            out.emit(Event::Rooted(*block));
+        }
+        self.pruning.add(env, out, forks.advance(path));
+        if let Some(root) = path.last() {
+            self.trail.forget_before(root.slot.next());
+        }
+        self.refuse_premade(out, forks, path);
+        self.refuse_lost(out, forks);
+        self.write_next(out, forks);
+    }
+
+    /// Gives up on the waiting roots that have turned out not to descend from the root.
+    pub fn refuse_lost(&mut self, out: &mut Outputs, forks: &Forks) {
+        let has_lost = |root: &BlockRef| forks.trace(*root) == Trace::Lost;
+        let passed = self.displaced.keys().take_while(|root| forks.is_final(root.slot));
+        let named = passed.chain(self.waiting.keys()).copied();
+        let lost = Vec::from_iter(named.chain(self.target.map(|it| it.block)).filter(has_lost));
+        lost.into_iter().for_each(|root| self.refuse(out, root));
+    }
+
+    /// The same for the roots whose headers have shown that. Returns whether there were any.
+    pub fn refuse_traced_as_lost(&mut self, out: &mut Outputs) -> bool {
+        let lost = self.trail.take_lost();
+        lost.iter().for_each(|&root| self.refuse(out, root));
+        !lost.is_empty()
+    }
+
+    /// Notes that this node has just signed the last set of `block`.
+    pub fn note_signed(&mut self, now: Time, block: BlockRef) {
+        if self.latest_waiting() > Some(block.slot) && self.signed.len() < MAX_WAITING {
+            self.signed.insert(block, now);
+        }
+    }
+
+    /// Gives up on the roots that were named before this node signed one of the newly rooted blocks. A
+    /// later final block descends from that one, and so cannot have been made before it.
+    fn refuse_premade(&mut self, out: &mut Outputs, forks: &Forks, path: &[BlockRef]) {
+        let signed_at = path.iter().filter_map(|block| self.signed.get(block)).max().copied();
+        self.signed.retain(|&block, _| forks.may_be_rooted(block));
+        self.refuse_unconnected(out, forks, |_, named_at| Some(named_at) < signed_at);
+    }
+
+    /// Gives up on the roots that cannot be final if `last` is the latest block that is. `None` stands for genesis.
+    pub fn take_back_after(&mut self, out: &mut Outputs, forks: &Forks, last: Option<BlockRef>) {
+        self.premature = None;
+        let slot = last.map(|last| last.slot);
+        self.refuse_unconnected(out, forks, |root, _| {
+            Some(root) != last && Some(root.slot) >= slot
+        });
+    }
+
+    /// Gives up on the roots that `is_wrong` picks, among those that are being fetched. Only another start
+    /// replaces a start.
+    fn refuse_unconnected(
+        &mut self,
+        out: &mut Outputs,
+        forks: &Forks,
+        is_wrong: impl Fn(BlockRef, Time) -> bool,
+    ) {
+        let is_fetched =
+            |root| !forks.is_connected(Some(root)) && forks.awaited_start() != Some(root);
+        let named = self.displaced.iter().chain(&self.waiting);
+        let named =
+            named.map(|(&block, it)| NamedRoot { block, at: it.first_at }).chain(self.target);
+        let wrong = named.filter(|it| is_wrong(it.block, it.at) && is_fetched(it.block));
+        Vec::from_iter(wrong.map(|it| it.block))
+            .into_iter()
+            .for_each(|root| self.refuse(out, root));
+    }
+
+    /// Gives up on a root that the client has named.
+    pub fn refuse(&mut self, out: &mut Outputs, root: BlockRef) {
+        let was_target = self.target.take_if(|it| it.block == root).is_some();
+        if self.waiting.remove(&root).or(self.displaced.remove(&root)).is_some() || was_target {
+            out.emit(Event::RootRefused(root));
+            self.trail.keep_named(|block| {
+                self.waiting.contains_key(&block)
+                    || self.displaced.contains_key(&block)
+                    || self.target.is_some_and(|it| it.block == block)
+            });
+        }
+    }
+
+    /// Notes that the store failed to write the root. The next sweep tries again.
+    pub fn root_failed(&mut self) {
+        (self.writing, self.longest_path) = (None, Some(1));
+    }
+
+    /// Whether nothing that is held can be rooted, and no rival is left on the rooted chain. Only the
+    /// next block can then free more of the disk, and all that it takes can later move to an archive.
+    pub fn waits_only_for_blocks(&self, forks: &Forks) -> bool {
+        self.promised(forks).is_none() && self.pruning.has_passed(forks.root().map(|it| it.slot))
+    }
+
+    /// When the next batch of losers is due to be pruned.
+    pub fn wake_at(&self) -> Time {
+        self.pruning.wake_at()
+    }
+
+    pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        self.pruning.tick(env, out);
+    }
+
+    /// Prunes blocks that have been found to be losers after the root had passed them.
+    pub fn prune(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, losers: Vec<BlockRef>) {
+        assert!(losers.iter().all(|&it| !forks.keeps(it)), "D2: only losers may be pruned");
+        self.pruning.add(env, out, losers);
+    }
+
+    pub fn handle_prune_result(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        batch: &[BlockRef],
+        result: Result<(), WriteFailed>,
+    ) {
+        self.pruning.handle_write_result(env, out, batch, result);
+    }
+}

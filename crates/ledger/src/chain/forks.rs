@@ -1,0 +1,368 @@
+//! The tree of completed blocks above the root. Their bytes are on disk, not here.
+//!
+//! A block is *connected* if all its ancestors back to the root are held. It is a *loser* if the
+//! root has moved to a chain that does not include it.
+//!
+//! The chain of a node that joined late begins at its *start* (D7). The node cannot tell whether an
+//! earlier block is an ancestor or a loser until the chain has been filled in that far, so it keeps
+//! the earlier blocks that it holds.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+
+use kestrel_shred::{BlockId, BlockInfo, BlockRef, Slot};
+
+use crate::io::storage::{Dropped, Recovered};
+
+/// How many losers are remembered after the root has passed their slots. A read or write that was
+/// under way may still name one, and it must not be mistaken for a rooted block.
+const REMEMBERED_LOSERS: usize = 1024;
+
+/// How many of the latest rooted blocks are remembered.
+const REMEMBERED_ROOTS: usize = 4096;
+
+/// Where following a block's parents leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trace {
+    /// The parents lead to the root.
+    Connected,
+    /// The parents lead to this block, which is not held.
+    Lacks(BlockRef),
+    /// The parents lead past the root, so the block can never be rooted.
+    Lost,
+}
+
+struct Entry {
+    info: BlockInfo,
+    connected: bool,
+}
+
+/// Repair limits the versions of each slot, so the size is bounded as long as the root moves.
+pub struct Forks {
+    root: Option<BlockRef>,
+    /// In slot order, so every parent comes before its children.
+    blocks: BTreeMap<BlockRef, Entry>,
+    /// Every loser whose slot is above the root, and the latest [`REMEMBERED_LOSERS`] of the rest.
+    losers: BTreeSet<BlockRef>,
+    /// The end of the rooted chain, oldest first: at most [`REMEMBERED_ROOTS`] blocks.
+    rooted: VecDeque<BlockInfo>,
+    /// The first block of the rooted chain, unless its parent is genesis.
+    start: Option<BlockInfo>,
+    /// The held blocks that are too early to be judged. None is added once there is a root.
+    before_start: BTreeMap<BlockRef, BlockInfo>,
+    /// The block that consensus has named as this node's first root, until it is durably rooted.
+    /// Nothing before that block is wanted.
+    awaited_start: Option<BlockRef>,
+}
+
+impl Forks {
+    pub fn new(recovered: &Recovered) -> Self {
+        let entry = |&info: &BlockInfo| (info.block, Entry { info, connected: false });
+        let loser = |dropped: &Dropped| match *dropped {
+            Dropped::Pruned(block) => Some(block),
+            _ => None,
+        };
+        let mut forks = Self {
+            root: recovered.root,
+            blocks: recovered.blocks.iter().map(entry).collect(),
+            losers: recovered.dropped.iter().filter_map(loser).collect(),
+            rooted: recovered.recently_rooted.iter().copied().collect(),
+            start: recovered.start,
+            before_start: BTreeMap::new(),
+            awaited_start: None,
+        };
+        forks.connect_from(Slot(0));
+        forks
+    }
+
+    pub fn root(&self) -> Option<BlockRef> {
+        self.root
+    }
+
+    pub fn awaited_start(&self) -> Option<BlockRef> {
+        self.awaited_start
+    }
+
+    /// Sets the block at which the rooted chain is to start, and returns the one that was set before.
+    pub fn await_start(&mut self, start: Option<BlockRef>) -> Option<BlockRef> {
+        std::mem::replace(&mut self.awaited_start, start)
+    }
+
+    pub fn start(&self) -> Option<BlockInfo> {
+        self.start
+    }
+
+    /// The latest ancestor of the root that is not on this node's rooted chain.
+    pub fn parent_of_start(&self) -> Option<BlockRef> {
+        self.start?.parent
+    }
+
+    /// The first slot of which this node can tell whether it has a block.
+    pub fn first_slot(&self) -> Slot {
+        let after_parent = self.parent_of_start().map(|parent| parent.slot.next());
+        self.awaited_start.map(|start| start.slot).or(after_parent).unwrap_or_default()
+    }
+
+    /// The slot of the start, whether that is awaited or rooted. It is 0 unless the node joins late.
+    pub fn start_slot(&self) -> Slot {
+        self.awaited_start.or(self.start().map(|start| start.block)).map_or(Slot(0), |it| it.slot)
+    }
+
+    /// Treats the parent of the held block `first` as the root, so that the root can advance from
+    /// there. Returns the blocks that have become connected.
+    pub fn start_at(&mut self, first: BlockRef) -> Vec<BlockRef> {
+        let first = self.blocks[&first].info;
+        (self.root, self.awaited_start) = (first.parent, None);
+        self.start = first.parent.map(|_| first);
+        let mut connected = self.connect_from(first.block.slot);
+        // The parent's other descendants have lost, and the node never held that parent.
+        connected.retain(|&block| self.ancestry(block).any(|it| it == first.block));
+        connected
+    }
+
+    /// The block before the start with this name, if it is held.
+    pub fn held_before_start(&self, block: BlockRef) -> Option<BlockInfo> {
+        self.before_start.get(&block).copied()
+    }
+
+    /// Begins the rooted chain with the start's parent. Removes and returns the earlier blocks which
+    /// that shows to be losers.
+    pub fn extend_backwards(&mut self, parent: BlockInfo) -> Vec<BlockRef> {
+        assert_eq!(self.parent_of_start(), Some(parent.block), "D7: a chain has no gaps");
+        self.before_start.remove(&parent.block);
+        self.start = parent.parent.map(|_| parent);
+        if self.rooted.len() < REMEMBERED_ROOTS {
+            self.rooted.push_front(parent);
+        }
+        let losers =
+            Vec::from_iter(self.before_start.split_off(&first_of(self.first_slot())).into_keys());
+        self.losers.extend(&losers);
+        losers
+    }
+
+    /// Whether the root has reached `slot`, so that no further block of it can matter.
+    pub fn is_final(&self, slot: Slot) -> bool {
+        self.root.is_some_and(|root| slot <= root.slot)
+    }
+
+    /// The latest connected block.
+    pub fn tip(&self) -> Option<BlockRef> {
+        self.tip_up_to(Some(Slot(u64::MAX)))
+    }
+
+    /// The latest connected block that is not after the slot `last`, or else the root. Tips are
+    /// compared in this way, since a block from a wrong clock's future is later than all true ones.
+    pub fn tip_up_to(&self, last: Option<Slot>) -> Option<BlockRef> {
+        let connected = self.iter().filter(|(_, connected)| *connected).map(|(info, _)| info.block);
+        connected.rev().find(|block| Some(block.slot) <= last).or(self.root)
+    }
+
+    /// Like [`Self::tip_up_to`], among the blocks that are not `damaged` and have no damaged
+    /// ancestor above the root.
+    pub fn undamaged_tip(
+        &self,
+        last: Option<Slot>,
+        damaged: impl Iterator<Item = BlockRef>,
+    ) -> Option<BlockRef> {
+        let mut unusable = BTreeSet::from_iter(damaged.filter(|&block| self.holds(block)));
+        let latest = self.tip_up_to(last);
+        if unusable.is_empty() {
+            return latest;
+        }
+        let mut tip = self.root;
+        for (BlockInfo { block, parent, .. }, connected) in self.iter() {
+            if parent.is_some_and(|parent| unusable.contains(&parent)) {
+                unusable.insert(block);
+            } else if connected && Some(block.slot) <= last && !unusable.contains(&block) {
+                tip = Some(block);
+            }
+        }
+        tip
+    }
+
+    /// Every block, and whether it is connected.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (BlockInfo, bool)> {
+        self.blocks.values().map(|entry| (entry.info, entry.connected))
+    }
+
+    /// The remembered blocks of the rooted chain from `slot` on.
+    pub fn rooted_from(&self, slot: Slot) -> impl Iterator<Item = BlockInfo> {
+        self.rooted.range(self.rooted.partition_point(|it| it.block.slot < slot)..).copied()
+    }
+
+    /// The first block of the rooted chain that is in `slot` or later, if it is remembered that far back.
+    pub fn first_rooted_from(&self, slot: Slot) -> Option<BlockInfo> {
+        let first = self.rooted_from(slot).next()?;
+        (first.parent.map(|parent| parent.slot) < Some(slot)).then_some(first)
+    }
+
+    /// The parent of a held `block`; `None` for genesis.
+    pub fn parent(&self, block: BlockRef) -> Option<BlockRef> {
+        self.blocks[&block].info.parent
+    }
+
+    /// The rooted chain's block in `slot`, if it has one and is remembered that far back.
+    pub fn rooted_at(&self, slot: Slot) -> Option<BlockInfo> {
+        self.first_rooted_from(slot).filter(|info| info.block.slot == slot)
+    }
+
+    /// Whether only the store can tell if the rooted chain has a block in `slot`.
+    pub fn is_long_final(&self, slot: Slot) -> bool {
+        self.is_final(slot) && slot >= self.first_slot() && self.first_rooted_from(slot).is_none()
+    }
+
+    /// Whether `block` is remembered as a fork, as rooted, or as a loser.
+    pub fn has_held(&self, block: BlockRef) -> bool {
+        self.holds(block)
+            || self.losers.contains(&block)
+            || self.rooted_at(block.slot).is_some_and(|info| info.block == block)
+    }
+
+    /// What is known of `block`, if it is held.
+    pub fn info(&self, block: BlockRef) -> Option<BlockInfo> {
+        self.blocks.get(&block).map(|entry| entry.info)
+    }
+
+    pub fn holds(&self, block: BlockRef) -> bool {
+        self.blocks.contains_key(&block)
+    }
+
+    /// Whether the root has neither reached the slot of `block` nor ruled the block out.
+    pub fn may_be_rooted(&self, block: BlockRef) -> bool {
+        !self.is_final(block.slot) && !self.losers.contains(&block)
+    }
+
+    /// Whether `block` is not held, and might yet be rooted.
+    pub fn lacks(&self, block: BlockRef) -> bool {
+        !self.holds(block) && self.may_be_rooted(block)
+    }
+
+    /// Whether the store should go on holding `block`, which it is known to have held lately. Such
+    /// a block at or below the root is on the rooted chain, unless it is a remembered loser.
+    pub fn keeps(&self, block: BlockRef) -> bool {
+        self.holds(block) || (self.is_final(block.slot) && !self.losers.contains(&block))
+    }
+
+    /// How many versions of `slot` are held.
+    pub fn versions(&self, slot: Slot) -> usize {
+        self.in_slots(slot..=slot).count()
+    }
+
+    /// The blocks of these slots.
+    pub fn in_slots(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = BlockInfo> {
+        let from_first = self.blocks.range(first_of(*slots.start())..).map(|(_, entry)| entry.info);
+        from_first.take_while(move |info| info.block.slot <= *slots.end())
+    }
+
+    /// The held `block` and its ancestors, backwards, as far as they are held.
+    pub fn ancestry(&self, block: BlockRef) -> impl Iterator<Item = BlockRef> {
+        let parent = |entry: &&Entry| self.blocks.get(&entry.info.parent?);
+        std::iter::successors(self.blocks.get(&block), parent).map(|entry| entry.info.block)
+    }
+
+    /// Whether `block` is the root or is connected to it. `None` stands for genesis.
+    pub fn is_connected(&self, block: Option<BlockRef>) -> bool {
+        block == self.root || block.and_then(|b| self.blocks.get(&b)).is_some_and(|e| e.connected)
+    }
+
+    /// Follows the parents of `block` as far as they are held.
+    pub fn trace(&self, block: BlockRef) -> Trace {
+        let mut reached = Some(block);
+        while !self.is_connected(reached) {
+            let Some(block) = reached else { return Trace::Lost };
+            match self.blocks.get(&block) {
+                Some(entry) => reached = entry.info.parent,
+                None if self.lacks(block) => return Trace::Lacks(block),
+                None => return Trace::Lost,
+            }
+        }
+        Trace::Connected
+    }
+
+    /// The latest of `block` and its ancestors that is not held, unless `block` is connected or has lost.
+    pub fn first_lacking(&self, block: BlockRef) -> Option<BlockRef> {
+        match self.trace(block) {
+            Trace::Lacks(lacking) => Some(lacking),
+            Trace::Connected | Trace::Lost => None,
+        }
+    }
+
+    /// The ancestor of a held `block` that is in `slot`, if it has one that is held or is the root.
+    pub fn ancestor_in(&self, block: BlockRef, slot: Slot) -> Option<BlockRef> {
+        let mut line = std::iter::successors(Some(block), |it| self.blocks.get(it)?.info.parent);
+        line.find(|it| it.slot == slot).filter(|&it| self.holds(it) || self.root == Some(it))
+    }
+
+    /// Whether no child of `parent` can ever be rooted.
+    pub fn is_dead_end(&self, parent: Option<BlockRef>) -> bool {
+        parent.map_or(self.root.is_some(), |parent| self.trace(parent) == Trace::Lost)
+    }
+
+    /// The blocks from just above the root up to a connected `block`.
+    pub fn path_to(&self, block: BlockRef) -> Vec<BlockRef> {
+        debug_assert!(self.is_connected(Some(block)));
+        let mut path = Vec::from_iter(self.ancestry(block));
+        path.reverse();
+        path
+    }
+
+    /// Adds a block, and returns the blocks that have become connected, parents first.
+    pub fn insert(&mut self, info: BlockInfo) -> Vec<BlockRef> {
+        assert!(self.lacks(info.block), "I6: {} is already held, or is final", info.block);
+        debug_assert!(info.parent.is_none_or(|parent| parent.slot < info.block.slot));
+        self.blocks.insert(info.block, Entry { info, connected: false });
+        if self.is_connected(info.parent) { self.connect_from(info.block.slot) } else { Vec::new() }
+    }
+
+    /// Removes these blocks. Their descendants stay, and are no longer connected.
+    pub fn void(&mut self, voided: &[BlockRef]) {
+        voided.iter().for_each(|block| _ = self.blocks.remove(block));
+        self.blocks.values_mut().for_each(|entry| entry.connected = false);
+        self.connect_from(Slot(0));
+    }
+
+    /// Connects whatever can be connected from `slot` on, and returns those blocks, parents first.
+    fn connect_from(&mut self, slot: Slot) -> Vec<BlockRef> {
+        let entries = self.blocks.range(first_of(slot)..).map(|(_, entry)| entry);
+        let mut loose = Vec::from_iter(entries.filter(|e| !e.connected).map(|entry| entry.info));
+        loose.retain(|info| {
+            let connected = self.is_connected(info.parent);
+            self.blocks.insert(info.block, Entry { info: *info, connected });
+            connected
+        });
+        loose.into_iter().map(|info| info.block).collect()
+    }
+
+    /// Moves the root along `path`, which may be empty, and removes and returns the losers.
+    pub fn advance(&mut self, path: &[BlockRef]) -> Vec<BlockRef> {
+        for block in path {
+            let info = self.blocks.remove(block).expect("a root is held").info;
+            assert_eq!(info.parent, self.root, "D1: {block} is not a child of the root");
+            self.root = Some(*block);
+            self.rooted.push_back(info);
+        }
+        self.rooted.drain(..self.rooted.len().saturating_sub(REMEMBERED_ROOTS));
+        let Some(root) = self.root else { return Vec::new() };
+        let early = self.blocks.extract_if(..first_of(self.first_slot()), |_, _| true);
+        self.before_start.extend(early.map(|(block, entry)| (block, entry.info)));
+        let mut pruned = Vec::new();
+        self.blocks.retain(|&block, entry| {
+            let viable =
+                |parent: BlockRef| parent.slot > root.slot && !self.losers.contains(&parent);
+            let survives = entry.info.parent.is_some_and(|parent| parent == root || viable(parent));
+            if !survives {
+                self.losers.insert(block);
+                pruned.push(block);
+            }
+            survives
+        });
+        let passed = self.losers.range(..first_of(root.slot.next())).count();
+        (REMEMBERED_LOSERS..passed).for_each(|_| _ = self.losers.pop_first());
+        pruned
+    }
+}
+
+/// A key that sorts before every block of `slot`.
+pub fn first_of(slot: Slot) -> BlockRef {
+    BlockRef { slot, id: BlockId::default() }
+}

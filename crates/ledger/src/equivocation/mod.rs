@@ -1,0 +1,416 @@
+//! Proofs of equivocation: keeping one for each slot and signer, and getting it to every node (E1 to E4).
+//!
+//! A node that learns of a proof pushes it to a few peers, who do the same. A node that the pushes
+//! miss, or that was away, gets the proof when it next asks a peer for its status.
+//!
+//! A proof says only that a key signed a slot twice. That stays true, so no proof is ever withdrawn.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | [`witnesses`] | writes down every header that the node takes |
+//! | [`versions`] | sees to it that the versions of a slot meet |
+//! | [`comparison`] | finds the headers that conflict, and a shred for each |
+//! | [`halves`] | sends a proof, and puts it together again |
+//! | [`leaders`] | works out whether the signer led the slot |
+
+pub mod comparison;
+pub mod halves;
+pub mod leaders;
+pub mod versions;
+pub mod witnesses;
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::rate_limiter::RateLimiter;
+use kestrel_link::signature_budget::SignatureBudget;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::PROOF_SLOTS_PER_MESSAGE;
+use kestrel_shred::{EquivocationProof, PublicKey, Slot};
+
+use crate::equivocation::leaders::HeldProof;
+use crate::io::action::Event;
+use crate::io::actions::Outputs;
+use crate::io::query::{Lookup, Query};
+use crate::io::storage::{Write, WriteFailed};
+
+/// A new proof is pushed to this many random peers. With 15% loss and a tenth of the nodes down,
+/// the pushes miss one node in a million.
+const PUSH_TO: usize = 24;
+
+/// It is also pushed to this many peers drawn by stake. Dishonest validators that do not pass
+/// proofs on may be most of the nodes, but cannot hold most of the stake.
+const PUSH_BY_STAKE: usize = 12;
+
+/// It is pushed this many times to each follower that this node feeds, which may have no other source.
+const PUSHES_TO_FOLLOWER: usize = 3;
+
+/// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
+/// all its past slots at once, so old proofs are rationed, as are those of slots that may be gaps in
+/// the numbering or whose leader is unknown. The others need no ration, since each slot has at most one.
+pub const OLD_AFTER: Duration = ms(4000);
+
+/// A node adopts ten old proofs a second, from all its peers together, and 40 in a burst. Any that
+/// it drops are offered again in answer to its status requests.
+const OLD_PROOF_COST: Duration = ms(100);
+const OLD_PROOF_BURST: Duration = ms(4000);
+
+/// A second burst is kept for leaders against whom no old proof was adopted in this time, so that
+/// one leader's flood cannot hide another leader's equivocation.
+const REPEAT_OFFENDER_PERIOD: Duration = ms(10_000);
+
+/// The most proofs that are kept in memory while the disk is slow or failing.
+const MAX_UNSAVED: usize = 256;
+
+/// The most proofs that are sent in answer to one status request.
+const PROOFS_PER_STATUS: usize = 4;
+
+/// How many of the latest proofs that a peer lacks are looked at, to draw some of them.
+const DRAWN_FROM: usize = 128;
+
+/// A slot, and a key that has signed two versions of it.
+pub type Accusation = (Slot, PublicKey);
+
+fn accusation(proof: &EquivocationProof) -> Accusation {
+    (proof.slot(), proof.signer())
+}
+
+/// Where a proof comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    /// This peer sent at least one of the two shreds, and is charged for a bad signature.
+    Peer(ValidatorIndex),
+    /// The node had taken both versions.
+    Own,
+}
+
+/// How far the review of an unconfirmed proof has got.
+#[derive(Default, PartialEq)]
+enum Review {
+    #[default]
+    Idle,
+    /// The store is reading the proof, and who led its slot.
+    Reading,
+    /// Its signer did lead. The store notes that before the client is told, so that no crash undoes it.
+    Noting(EquivocationProof),
+}
+
+#[derive(Default)]
+pub struct Equivocations {
+    /// Every slot that has a proof, and who signed it twice, in order. The proofs themselves are on disk. A
+    /// slot has several only if its leader was unknown.
+    proven: BTreeMap<Slot, Vec<PublicKey>>,
+    /// Those of them that are not on disk yet, so that the client has not been told.
+    untold: BTreeSet<Accusation>,
+    /// Those of them whose leaders the store is to note first, so that a proof which is told as confirmed stays so.
+    pub unnoted: BTreeSet<Accusation>,
+    /// The proofs, damaged or not, whose signers are not known to have led their slots.
+    unconfirmed: BTreeSet<Accusation>,
+    /// Those of them whose signers now seem to have led. The store reads them one at a time.
+    to_review: VecDeque<Accusation>,
+    review: Review,
+    /// The proofs whose files are damaged. They are not in `proven` until they are adopted again.
+    damaged: BTreeSet<Accusation>,
+    /// Old proofs, and those whose write is to be tried again. They go to the store one at a time,
+    /// because blocks wait in the same queue, and each proof costs a sync.
+    waiting: VecDeque<EquivocationProof>,
+    /// The proof from `waiting` that the store has now.
+    writing: Option<Accusation>,
+    /// Proofs whose write failed. The next sweep moves them to `waiting`.
+    failed: Vec<EquivocationProof>,
+    /// The slot whose proof has last been sent unasked.
+    turn: Slot,
+    old_proofs: RateLimiter,
+    /// When an old proof against each leader was last adopted, if that was within
+    /// [`REPEAT_OFFENDER_PERIOD`]. The ration bounds the map.
+    last_convicted: BTreeMap<PublicKey, Time>,
+}
+
+impl Equivocations {
+    /// Whether there is a proof against the leader of `slot`. One against another key must not hide that.
+    pub fn has(&self, slot: Slot) -> bool {
+        self.against_leader(slot).is_some()
+    }
+
+    fn against_leader(&self, slot: Slot) -> Option<Accusation> {
+        self.signers(slot).iter().map(|&key| (slot, key)).find(|it| !self.unconfirmed.contains(it))
+    }
+
+    /// The keys that have a proof against them in `slot`.
+    fn signers(&self, slot: Slot) -> &[PublicKey] {
+        self.proven.get(&slot).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn holds(&self, (slot, signer): Accusation) -> bool {
+        self.signers(slot).binary_search(&signer).is_ok()
+    }
+
+    pub fn is_saved(&self, accusation: Accusation) -> bool {
+        self.holds(accusation) && !self.untold.contains(&accusation)
+    }
+
+    pub fn insert(&mut self, (slot, signer): Accusation, is_confirmed: bool) {
+        self.unconfirmed.extend((!is_confirmed).then_some((slot, signer)));
+        let signers = self.proven.entry(slot).or_insert_with(|| Vec::with_capacity(1));
+        if let Err(at) = signers.binary_search(&signer) {
+            signers.insert(at, signer);
+        }
+    }
+
+    fn remove(&mut self, (slot, signer): Accusation) {
+        let signers = self.proven.entry(slot).or_default();
+        signers.retain(|&it| it != signer);
+        if signers.is_empty() {
+            self.proven.remove(&slot);
+        }
+    }
+
+    /// The proof against the leader of `slot`, or else any of the slot's proofs. It must have one.
+    fn any_of(&self, out: &mut Outputs, slot: Slot) -> Accusation {
+        let signers = self.signers(slot);
+        self.against_leader(slot).unwrap_or_else(|| (slot, signers[out.rng.usize(..signers.len())]))
+    }
+
+    /// The slots from `from` on that have a proof, as many as a status request holds. One of those whose
+    /// leader is unknown may be left out, since the peer may have its proof against another key (E3).
+    /// None is always left out, since a peer asks back only for what is listed.
+    pub fn page(&self, out: &mut Outputs, from: Slot) -> Vec<Slot> {
+        let slots = || self.proven.range(from..).map(|(&slot, _)| slot);
+        let unknown = slots().take(PROOF_SLOTS_PER_MESSAGE).filter(|&slot| !self.has(slot));
+        let left_out = out.rng.choice(Vec::from_iter(unknown)).filter(|_| out.rng.bool());
+        slots().filter(|&slot| Some(slot) != left_out).take(PROOF_SLOTS_PER_MESSAGE).collect()
+    }
+
+    /// A few proofs whose slots are missing from a peer's `page` (E3). A full page says
+    /// nothing about the slots after its end. The latest proofs are the urgent ones, but the peer may be
+    /// unable to check them, so half of the places go to a random draw. The work does not grow with the
+    /// number of proofs.
+    pub fn offer(&self, out: &mut Outputs, from: Slot, mut page: Vec<Slot>) -> Vec<Accusation> {
+        let end =
+            page.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(u64::MAX), |&end| end.max(from));
+        page.sort_unstable();
+        let searched = Cell::new(0);
+        let is_absent = |slot: &Slot| {
+            searched.set(searched.get() + 1);
+            page.binary_search(slot).is_err()
+        };
+        let absent = |slots| self.proven.range(slots).map(|(&slot, _)| slot).filter(is_absent);
+
+        let mut rest = absent(from..=end);
+        let mut offered = Vec::from_iter(rest.by_ref().rev().take(PROOFS_PER_STATUS / 2));
+        let recent = rest.by_ref().rev().take(DRAWN_FROM);
+        offered.extend(out.rng.choose_multiple(recent, PROOFS_PER_STATUS / 2));
+        if let Some((first, last)) = rest.next().map(|it| (it, rest.next_back().unwrap_or(it))) {
+            offered.pop();
+            offered.extend(absent(Slot(out.rng.u64(first.0..=last.0))..=last).next());
+        }
+        out.count_many(Counter::ProofsSearched, searched.get());
+        offered.into_iter().map(|slot| self.any_of(out, slot)).collect()
+    }
+
+    /// The next proof to be sent unasked, going backwards and round again.
+    pub fn next_turn(&mut self, out: &mut Outputs) -> Option<Accusation> {
+        let earlier = self.proven.range(..self.turn).next_back();
+        self.turn = *earlier.or(self.proven.last_key_value())?.0;
+        Some(self.any_of(out, self.turn))
+    }
+
+    /// Whether a new proof may be adopted: the ration has room for it, and its signatures are good (E2).
+    pub fn check(
+        &self,
+        env: &Env,
+        out: &mut Outputs,
+        signatures: &mut SignatureBudget,
+        source: Source,
+        proof: &EquivocationProof,
+        is_rationed: bool,
+    ) -> Result<(), DropReason> {
+        if is_rationed && !self.has_room_for_old_proof(env.now, proof.signer()) {
+            return Err(DropReason::OverBudget);
+        }
+        let Source::Peer(from) = source else { return Ok(()) };
+        for header in proof.signed_headers() {
+            signatures.verify_header(env, out, from, header)?;
+        }
+        Ok(())
+    }
+
+    /// Stores a proof that has passed that check, and pushes it on (E1).
+    pub fn adopt(&mut self, env: &Env, out: &mut Outputs, held: HeldProof, is_rationed: bool) {
+        let HeldProof { proof, leader_confirmed } = held;
+        self.insert(accusation(&proof), leader_confirmed);
+        self.untold.insert(accusation(&proof));
+        push(env, out, &proof);
+        if is_rationed {
+            // Only now is the proof charged for, so that forgeries cannot use up the budget.
+            self.old_proofs.charge(env.now, OLD_PROOF_COST);
+            self.last_convicted.insert(proof.signer(), env.now);
+            self.waiting.push_back(proof);
+            self.write_next(out);
+        } else {
+            self.write(out, proof);
+        }
+    }
+
+    fn has_room_for_old_proof(&self, now: Time, leader: PublicKey) -> bool {
+        let bursts = if self.last_convicted.contains_key(&leader) { 1 } else { 2 };
+        self.old_proofs.backlog(now) <= OLD_PROOF_BURST * bursts
+            && self.unsaved() < MAX_UNSAVED / 2 * bursts as usize
+    }
+
+    fn unsaved(&self) -> usize {
+        self.waiting.len() + self.failed.len()
+    }
+
+    fn write(&mut self, out: &mut Outputs, proof: EquivocationProof) {
+        if self.unnoted.remove(&accusation(&proof)) {
+            out.write(Write::NoteLeader(proof.slot(), proof.signer()));
+        }
+        out.write(Write::Proof(proof));
+    }
+
+    fn write_next(&mut self, out: &mut Outputs) {
+        if self.writing.is_none()
+            && let Some(proof) = self.waiting.pop_front()
+        {
+            self.writing = Some(accusation(&proof));
+            self.write(out, proof);
+        }
+    }
+
+    /// Tells the client of a proof once it is durable. A write that failed is tried again.
+    pub fn handle_write_result(
+        &mut self,
+        out: &mut Outputs,
+        proof: EquivocationProof,
+        result: Result<(), WriteFailed>,
+    ) {
+        let written = accusation(&proof);
+        self.writing.take_if(|it| *it == written);
+        match result {
+            _ if !self.untold.contains(&written) => {}
+            Ok(()) => {
+                self.untold.remove(&written);
+                let held =
+                    HeldProof { proof, leader_confirmed: !self.unconfirmed.contains(&written) };
+                match self.damaged.remove(&written) {
+                    true => out.emit(Event::ProofMended(held)),
+                    false => out.emit(held.into()),
+                }
+            }
+            Err(_) if self.unsaved() < MAX_UNSAVED => self.failed.push(proof),
+            // There is no room to keep the proof. Peers will offer it again.
+            Err(_) => {
+                self.untold.remove(&written);
+                self.remove(written);
+                if !self.damaged.contains(&written) {
+                    self.unconfirmed.remove(&written);
+                }
+            }
+        }
+        self.write_next(out);
+    }
+
+    /// Sets aside a stored proof that the store has found damaged, so that it is adopted again (E3).
+    pub fn note_damaged(&mut self, accusation: Accusation) {
+        if self.holds(accusation) && !self.untold.contains(&accusation) {
+            self.remove(accusation);
+            self.damaged.insert(accusation);
+        }
+    }
+
+    /// The proofs of these slots, damaged or not.
+    pub fn in_slots(&self, slots: RangeInclusive<Slot>) -> Vec<Accusation> {
+        let damaged = self.damaged.iter().copied().filter(|it| slots.contains(&it.0));
+        let proven = self.proven.range(slots.clone());
+        let sound = proven.flat_map(|(&slot, signers)| signers.iter().map(move |&it| (slot, it)));
+        sound.chain(damaged).collect()
+    }
+
+    /// Notes that another key led the slot of a proof, as a root may show although the client named this one.
+    pub fn note_other_leader(&mut self, accusation: Accusation) {
+        self.unconfirmed.insert(accusation);
+    }
+
+    /// Notes that the signer of a proof that a start has found was known before to have led its slot.
+    pub fn recall_confirmed(&mut self, accusation: Accusation) {
+        self.unconfirmed.remove(&accusation);
+    }
+
+    /// Has the store say whether the signer of an unconfirmed proof is now known to have led its slot.
+    pub fn review(&mut self, out: &mut Outputs, accusation: Accusation) {
+        if self.unconfirmed.contains(&accusation) && !self.to_review.contains(&accusation) {
+            self.to_review.push_back(accusation);
+            self.review_next(out);
+        }
+    }
+
+    fn review_next(&mut self, out: &mut Outputs) {
+        if let Some(&(slot, signer)) =
+            self.to_review.front().filter(|_| self.review == Review::Idle)
+        {
+            self.review = Review::Reading;
+            out.query(Query::own(Lookup::Review(slot, signer)));
+        }
+    }
+
+    /// Takes the proof that the store has read for a review. One that the store could not read is tried
+    /// again at a later sweep.
+    pub fn end_review(&mut self, out: &mut Outputs, read: Option<HeldProof>) {
+        self.review = Review::Idle;
+        let told = read.filter(|it| !self.untold.contains(&accusation(it)));
+        let Some(held) = told else { return self.to_review.rotate_left(1) };
+        self.to_review.pop_front();
+        if held.leader_confirmed && self.unconfirmed.remove(&accusation(&held)) {
+            out.write(Write::NoteLeader(held.slot(), held.signer()));
+            self.review = Review::Noting(held.proof);
+        }
+        self.review_next(out);
+    }
+
+    /// Tells the client of a proof that has become confirmed, once the store has answered for its slot's note.
+    pub fn leader_noted(&mut self, out: &mut Outputs, slot: Slot) {
+        if let Review::Noting(proof) = &self.review
+            && proof.slot() == slot
+        {
+            out.emit(Event::Equivocation(proof.clone()));
+            self.review = Review::Idle;
+            self.review_next(out);
+        }
+    }
+
+    /// Tries the failed writes and reads again.
+    pub fn sweep(&mut self, env: &Env, out: &mut Outputs) {
+        debug_assert!(
+            self.unsaved() <= MAX_UNSAVED && self.untold.iter().all(|&it| self.holds(it))
+        );
+        self.waiting.extend(self.failed.drain(..));
+        self.write_next(out);
+        self.review_next(out);
+        self.last_convicted.retain(|_, at| env.now < *at + REPEAT_OFFENDER_PERIOD);
+    }
+}
+
+fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex> {
+    if let Some(upstreams) = out.upstreams.clone() {
+        return out.rng.choose_multiple(upstreams, count);
+    }
+    let members = env.cluster.epoch_at(env.now).members().iter().map(|member| member.index);
+    out.rng.choose_multiple(members.filter(|&peer| Some(peer) != env.me), count)
+}
+
+fn push(env: &Env, out: &mut Outputs, proof: &EquivocationProof) {
+    // In a small cluster, one push to each peer could easily all be lost, so peers get several.
+    let mut peers = Vec::from_iter(some_peers(env, out, PUSH_TO).into_iter().cycle().take(PUSH_TO));
+    peers.extend((0..PUSH_BY_STAKE).filter_map(|_| out.peer_by_stake(env)));
+    peers.extend(out.fed.repeat(PUSHES_TO_FOLLOWER));
+    for peer in peers {
+        halves::proof_packets(proof).into_iter().for_each(|body| out.send(env, peer, body));
+    }
+}

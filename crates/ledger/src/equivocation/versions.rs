@@ -1,0 +1,177 @@
+//! Making the versions of a slot meet, wherever and whenever the leader has sent them (E1, E4).
+//!
+//! Every version that a node has taken has witnesses in the store, or is its rooted block.
+//! They are *compared* whenever one is completed, given up or dropped, and when their leader becomes known. No
+//! peer can ask for such a comparison, so none is refused: they wait their turn, one for each slot.
+//!
+//! Versions that different nodes have meet by being *shown*: a node sends signed headers to a few peers when
+//! it completes a block, when it prunes one, and when it is shown a recent block that it lacks. It also
+//! shows its witnesses in turn, for ever, so no loss or partition is final.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use kestrel_link::io::env::Env;
+use kestrel_link::time::ms;
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::packet::Body;
+use kestrel_link::wire::shown::{SHOWN_PER_MESSAGE, Shown};
+use kestrel_shred::{BlockRef, Shred, SignedHeader, Slot};
+
+use crate::equivocation::some_peers;
+use crate::io::actions::Outputs;
+use crate::io::query::{Lookup, Query};
+use crate::io::storage::KEPT_WITNESSES;
+
+/// How many peers a version is shown to. One that every node shows on reaches 98% of them.
+pub const SHOWN_TO: usize = 4;
+
+/// A block that a peer shows is shown on until its slot has not been live for this long. The trees
+/// cannot complete a block any later.
+const SHOWN_ON_FOR: Duration = ms(15_000);
+
+/// The most slots that wait to be compared. Beyond that the earliest is dropped, and is compared when
+/// it is pruned, or when its witness has its turn.
+const MAX_DUE: usize = 4 * KEPT_WITNESSES;
+
+#[derive(Default)]
+pub struct Versions {
+    /// The latest [`KEPT_WITNESSES`] slots that have a witness in the store, without those in which
+    /// the witnesses are known to agree with a rooted block.
+    witnessed: BTreeSet<Slot>,
+    /// The slot whose witnesses have last had their turn.
+    turn: Slot,
+    /// The store may also have a witness of any slot up to this one.
+    older_until: Option<Slot>,
+    /// Those take turns of their own, and the next is at or before this slot. It is `None` while the store
+    /// looks for that one.
+    older_turn: Option<Slot>,
+    /// A verified last shred that a peer has shown, for each recent slot that is no gap.
+    shown: BTreeMap<Slot, Shred>,
+    /// The slots that wait to be compared, each with the number of peers to show it to afterwards.
+    due: BTreeMap<Slot, usize>,
+    /// That number for the comparison that the store is making.
+    comparing: Option<usize>,
+}
+
+impl Versions {
+    pub fn new(witnessed: Vec<Slot>) -> Self {
+        let first = witnessed.first().filter(|_| witnessed.len() == KEPT_WITNESSES);
+        let older_until = first.and_then(|first| first.0.checked_sub(1)).map(Slot);
+        let (witnessed, older_turn) = (witnessed.into_iter().collect(), Some(Slot(u64::MAX)));
+        Self { witnessed, older_until, older_turn, ..Self::default() }
+    }
+
+    /// Whether the store may have a witness of `slot`.
+    pub fn is_witnessed(&self, slot: Slot) -> bool {
+        self.witnessed.contains(&slot) || Some(slot) <= self.older_until
+    }
+
+    /// The slots of this range that may have a witness. Of the older ones it has only the range's first,
+    /// and leaves the rest to their turns.
+    pub fn witnessed(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = Slot> {
+        let first = Some(*slots.start()).filter(|&first| Some(first) <= self.older_until);
+        first.into_iter().chain(self.witnessed.range(slots).copied())
+    }
+
+    pub fn note_witness(&mut self, slot: Slot) {
+        self.witnessed.insert(slot);
+        if self.witnessed.len() > KEPT_WITNESSES {
+            self.older_until = self.older_until.max(self.witnessed.pop_first());
+        }
+    }
+
+    pub fn retire_witnesses(&mut self, slot: Slot) {
+        self.witnessed.remove(&slot);
+    }
+
+    /// The witnessed slot whose turn it is, going backwards and round again.
+    pub fn next_turn(&mut self, is_proven: impl Fn(Slot) -> bool) -> Option<Slot> {
+        let last_before =
+            |end| self.witnessed.range(..end).copied().rfind(|&slot| !is_proven(slot));
+        self.turn = last_before(self.turn).or_else(|| last_before(Slot(u64::MAX)))?;
+        Some(self.turn)
+    }
+
+    /// Has the store find the older witness whose turn it is, going backwards and round again.
+    pub fn begin_older_turn(&mut self, out: &mut Outputs) {
+        if let Some(until) = self.older_until
+            && let Some(turn) = self.older_turn.take()
+        {
+            out.query(Query::own(Lookup::LastWitnessed(turn.min(until))));
+        }
+    }
+
+    pub fn end_older_turn(&mut self, found: Option<Slot>) {
+        self.older_turn = Some(Slot(found.unwrap_or_default().0.wrapping_sub(1)));
+    }
+
+    pub fn shown(&self, slot: Slot) -> Option<&Shred> {
+        self.shown.get(&slot)
+    }
+
+    /// Whether a block of `slot` that a peer shows now would be kept and shown on.
+    pub fn takes_shown(&self, env: &Env, slot: Slot) -> bool {
+        is_recent(env, slot) && !env.schedule().may_be_gap(slot) && self.shown(slot).is_none()
+    }
+
+    pub fn keep_shown(&mut self, last: Shred) {
+        self.shown.insert(last.signed_header().slot, last);
+    }
+
+    /// Has `slot` compared, and then shown to this many `peers` if that makes no proof.
+    pub fn compare(&mut self, slot: Slot, peers: usize) {
+        let due = self.due.entry(slot).or_default();
+        *due = peers.max(*due);
+        if self.due.len() > MAX_DUE {
+            self.due.pop_first();
+        }
+    }
+
+    /// The latest slot that is due, which the store is now to compare, unless it has one already.
+    pub fn begin_comparison(&mut self) -> Option<Slot> {
+        let (slot, peers) = self.comparing.is_none().then(|| self.due.pop_last())??;
+        self.comparing = Some(peers);
+        Some(slot)
+    }
+
+    /// Ends the comparison that the store was making, and returns how many peers are to be shown the slot.
+    pub fn end_comparison(&mut self) -> usize {
+        self.comparing.take().unwrap_or_default()
+    }
+
+    /// Leaves the shown shreds of slots that are no longer recent to the store, unless it `has_held` their blocks.
+    pub fn sweep(&mut self, env: &Env, has_held: impl Fn(BlockRef) -> bool) {
+        for (slot, last) in
+            Vec::from_iter(self.shown.extract_if(.., |&slot, _| !is_recent(env, slot)))
+        {
+            if !last.signed_header().block().is_some_and(&has_held) {
+                self.note_witness(slot);
+            }
+        }
+    }
+}
+
+fn is_recent(env: &Env, slot: Slot) -> bool {
+    let live = env.schedule().live(slot);
+    (live.start..live.end + SHOWN_ON_FOR).contains(&env.now)
+}
+
+/// Sends `evidence` to this many random peers, to be compared with what they have (E4).
+pub fn show(env: &Env, out: &mut Outputs, evidence: Body, peers: usize) {
+    for peer in some_peers(env, out, peers) {
+        out.send(env, peer, evidence.clone());
+    }
+}
+
+/// Shows headers of one slot. If they do not fit one message, it has the first and some of the others.
+pub fn show_headers(env: &Env, out: &mut Outputs, mut headers: Vec<SignedHeader>, peers: usize) {
+    if peers > 0
+        && let [_, others @ ..] = &mut headers[..]
+    {
+        out.rng.shuffle(others);
+        headers.truncate(SHOWN_PER_MESSAGE);
+        show(env, out, Message::Shown(Shown::Headers(headers)).encode(), peers);
+    }
+}

@@ -1,0 +1,200 @@
+//! The contract between the protocol and the store that keeps its blocks.
+//! `kestrel_testkit::store_contract` checks every implementation against it.
+
+use kestrel_link::cluster::epoch::{EpochDigest, EpochSpec};
+use kestrel_shred::{
+    BlockId, BlockInfo, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot,
+    Witness,
+};
+
+use crate::led_slots::LedSlots;
+
+/// What the client has told the node, and a restart must not undo.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default)]
+pub struct Instructions {
+    /// No earlier slot may be signed. It allows nothing, since each process needs a floor from its client (S3).
+    pub signing_floor: Option<Slot>,
+    /// The block at which the rooted chain is to start.
+    pub start: Option<BlockRef>,
+    /// The slot back to which the rooted chain is to be filled in.
+    pub fill_from: Option<Slot>,
+    /// The digest of the validator file's leaders at the last start, by which the next refuses a changed file (I8).
+    pub file_digest: Option<u64>,
+}
+
+/// Something that is taken out of the store, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Dropped {
+    /// A block that has lost to the root.
+    Pruned(BlockRef),
+    /// A block whose signer does not lead its slot.
+    Voided(BlockRef),
+}
+
+impl Dropped {
+    /// How many of the latest a store remembers.
+    pub const KEPT: usize = 4096;
+
+    /// The block, unless this is a proof.
+    pub fn block(&self) -> Option<BlockRef> {
+        match *self {
+            Self::Pruned(block) | Self::Voided(block) => Some(block),
+        }
+    }
+
+    /// Whether a subscriber that resumes from the root of slot `from` must hear of this, which was
+    /// dropped while the root was at `at`. It may not have heard yet. Or an earlier replay from `from`
+    /// may have told it of the block again, and have been cut off before the drop.
+    ///
+    /// What was dropped before the first root has `at` 0, and is always replayed. A node that fills
+    /// in its chain replays roots that it never reported, so a subscriber's root does not show that
+    /// it has heard.
+    pub fn is_replayed(&self, at: Slot, from: Slot) -> bool {
+        at >= from || at == Slot(0) || self.block().is_none_or(|block| block.slot >= from)
+    }
+}
+
+/// How many of the latest slots with [witnesses](Write::Witness) a node keeps in mind. It asks the store for the others.
+pub const KEPT_WITNESSES: usize = 1024;
+
+/// One change to the store. Every write except a set, `Witness` and `Discard` must be durable
+/// before it is acknowledged. Any write may be repeated, and a write that fails must leave everything
+/// else as it was.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Write {
+    /// Keep a verified set, and make it readable at once. It replaces a damaged copy. Until a block
+    /// claims the set, a restart may drop it.
+    Set(Set),
+    /// The same for a set that is fetched long after its slot, as in catching up. A store that is at its limit
+    /// may put it off, and so sets the pace of catching up.
+    BulkSet(Set),
+    /// The same for a set of the next finalized block during a disk fault. The set and its block may take the
+    /// space that the store has set aside, since rooting that block is what frees a full disk.
+    FinalSet(Set),
+    /// Make a block of these sets, given in order. The write fails if any of the sets is not held.
+    /// If the block is already held, this replaces its damaged sets, and a rooted block stays
+    /// rooted. If it is the parent of the rooted chain's first block, the chain now begins with it.
+    Block(BlockInfo, Vec<SetId>),
+    /// Append these held blocks, oldest first, to the rooted chain. The last is the new root.
+    Root(Vec<BlockRef>),
+    /// The same for a node that joins late: the chain is empty, and the first of these blocks may
+    /// have any parent. Held blocks in its slot or before it stay held.
+    Start(Vec<BlockRef>),
+    /// Begin the rooted chain with this held block, which is the parent of its first block.
+    Extend(BlockRef),
+    /// Remove these blocks, having first recorded each with the slot of the root. What
+    /// is absent is only recorded. If any of the blocks is rooted, the write fails and changes
+    /// nothing. If it fails otherwise, some of them may be gone. No witness is touched.
+    Drop(Vec<Dropped>),
+    /// Drop the slot's sets that no block has claimed.
+    Discard(Slot),
+    /// Keep a witness for ever, and make it readable at once. A shred takes the place of its set's header. The store
+    /// may forget a slot's witnesses once all of them are of its rooted block. A witness is durable once a later
+    /// `Block` or `Sync` has succeeded, if no write but a `Set` has failed in between, and once the store is closed.
+    Witness(Witness),
+    /// Make the earlier witnesses durable.
+    Sync,
+    /// Note who led this slot, in place of any earlier note. It is kept for ever, unless the slot's block is rooted. If the
+    /// write fails, the note can be read all the same, and the store tries it again with the next note or root.
+    NoteLeader(Slot, PublicKey),
+    /// Keep the proof, in place of any other of its slot and signer, for ever.
+    Proof(EquivocationProof),
+    /// Remember that this node may have signed this slot.
+    Lead(Slot),
+    /// Replace the client's instructions. A crash may leave some fields old and others new.
+    Instructions(Instructions),
+    /// Keep a validator set, in place of any with the same first slot.
+    Epoch(EpochSpec),
+    /// Forget the validator sets that begin before this slot, whether they are held or lost. If the
+    /// write fails, they may be forgotten all the same.
+    ForgetEpochs(Slot),
+    /// Change nothing, but fail unless the disk takes writes and has room for this many more bytes.
+    Trial(usize),
+}
+
+impl Write {
+    /// The set that this write keeps, whichever of the three kinds it is.
+    pub fn set(&self) -> Option<&Set> {
+        match self {
+            Self::Set(set) | Self::BulkSet(set) | Self::FinalSet(set) => Some(set),
+            _ => None,
+        }
+    }
+}
+
+/// A write did not take effect. The driver logs why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteFailed;
+
+/// What a store holds when it is opened. The default is an empty disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Recovered {
+    /// The end of the rooted chain.
+    pub root: Option<BlockRef>,
+    /// The first block of the rooted chain, unless its parent is genesis.
+    pub start: Option<BlockInfo>,
+    /// The latest [`RECENTLY_ROOTED`](Self::RECENTLY_ROOTED) blocks of the rooted chain, oldest
+    /// first. Damage can make the list begin later, but it has no gap and ends with the root.
+    pub recently_rooted: Vec<BlockInfo>,
+    /// Every completed block that is not on the rooted chain, whatever its slot.
+    pub blocks: Vec<BlockInfo>,
+    /// The slot and the signer of each proof, in order.
+    pub proofs: Vec<(Slot, PublicKey)>,
+    /// The latest [`KEPT_WITNESSES`] slots that have a witness, in order and each once.
+    pub witnessed: Vec<Slot>,
+    /// The latest [`Dropped::KEPT`] entries given to [`Write::Drop`], oldest first and each once,
+    /// without those that were removed and are held again.
+    pub dropped: Vec<Dropped>,
+    /// The slots given to [`Write::Lead`]. If damage may have taken the latest, this is empty.
+    pub led: LedSlots,
+    /// The latest value given to [`Write::Instructions`]. If damage may have taken the latest, it
+    /// has no signing floor and no signer.
+    pub instructions: Instructions,
+    /// The validator sets given to [`Write::Epoch`] and not forgotten, in order.
+    pub epochs: Vec<EpochSpec>,
+    /// The highest slot given to [`Write::ForgetEpochs`]. If damage has taken it, this is 0.
+    pub epochs_kept_from: Slot,
+    /// The epochs that were given to [`Write::Epoch`], and that the store no longer has.
+    pub lost_epochs: Vec<EpochDigest>,
+}
+
+impl Recovered {
+    /// The most blocks in [`recently_rooted`](Self::recently_rooted).
+    pub const RECENTLY_ROOTED: usize = 4096;
+}
+
+/// The store cannot tell now, which says nothing about the answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unreadable;
+
+/// The signer of the rooted chain's block in a slot; `None` if the chain has no block there.
+pub type RootedSigner = Result<Option<PublicKey>, Unreadable>;
+
+/// The reads that are needed to answer peers. Whatever is damaged or unreadable counts as absent
+/// (D3), except for the rooted chain's index.
+pub trait StoreReader {
+    /// A set, whether or not a block has claimed it.
+    fn set(&mut self, slot: Slot, id: SetId) -> Option<Set>;
+
+    /// A set's header. This is called for hundreds of sets in a row, so it must not read data.
+    fn header(&mut self, slot: Slot, id: SetId) -> Option<SignedHeader>;
+
+    /// The completed blocks of a slot.
+    fn blocks(&mut self, slot: Slot) -> Vec<BlockId>;
+
+    /// The signer of the rooted chain's block in this slot.
+    fn rooted_signer(&mut self, slot: Slot) -> RootedSigner;
+
+    /// The latest [note](Write::NoteLeader) of this slot.
+    fn noted_leader(&mut self, slot: Slot) -> Option<PublicKey>;
+
+    /// The witnesses of a slot.
+    fn witnesses(&mut self, slot: Slot) -> Vec<Witness>;
+
+    /// The latest slot up to `until` that has a witness.
+    fn last_witnessed(&mut self, until: Slot) -> Option<Slot>;
+
+    /// The proof that this key signed two versions of this slot.
+    fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof>;
+}

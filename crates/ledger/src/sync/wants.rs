@@ -1,0 +1,178 @@
+//! The blocks that are wanted by id (T3), apart from those on the way to a named root, which are on
+//! the [trail](crate::chain::trail).
+//!
+//! Most entries are the latest block that is lacking on some chain. When that block arrives, the want
+//! moves on to its first lacking ancestor.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::chain::forks::{Forks, Trace, first_of};
+use crate::sync::mending::Mending;
+
+/// The most blocks that are wanted as hints, and for each other reason that nothing else bounds.
+/// Beyond these limits one is dropped: see [`Wants::least_urgent`].
+const MAX_HINTS: usize = 8;
+const MAX_ALIKE: usize = 1024;
+/// A wait for a block ends unless it is repeated within this time.
+const WAIT_LIFETIME: Duration = ms(5000);
+/// How many of the blocks that the client has awaited are remembered until they connect.
+const MAX_PROPOSALS: usize = 16;
+
+/// Why a block is wanted, from the weakest reason up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reason {
+    /// A peer named the block as its tip. The block may not exist, so it is wanted only until this
+    /// time.
+    Hint(Time),
+    /// A held block descends from the block. There is at most one such want for each held block.
+    Ancestor,
+    /// The client asked for the block, or for a descendant.
+    Asked,
+    /// The block is the parent of the start, and the client asked for the chain to be filled in (D7).
+    Fill,
+    /// The block is held, but the store has found it damaged (D3).
+    Damaged,
+}
+
+#[derive(Default)]
+pub struct Wants {
+    reasons: BTreeMap<BlockRef, Reason>,
+    /// The blocks that the client is waiting for, without their ancestors, and when it last said so.
+    awaited: BTreeMap<BlockRef, Time>,
+    /// The latest blocks that the client has awaited and that are not connected, even if they are held.
+    proposals: VecDeque<BlockRef>,
+    /// For each block that the client has asked for or awaits, the time of the first round since.
+    named_at: BTreeMap<BlockRef, Time>,
+    /// The slot that was running in the latest round.
+    running: Option<Slot>,
+    pub mending: Mending,
+}
+
+impl Wants {
+    /// Wants the first block that is lacking on the way from `block` to the root.
+    pub fn chain(&mut self, forks: &Forks, block: BlockRef, reason: Reason) -> Trace {
+        let trace = forks.trace(block);
+        if let Trace::Lacks(lacking) = trace {
+            self.add(lacking, reason);
+        }
+        trace
+    }
+
+    /// Wants `block` itself. Returns whether it was not already wanted for so strong a reason.
+    pub fn add(&mut self, block: BlockRef, reason: Reason) -> bool {
+        let (alike, most): (fn(&Reason) -> bool, _) = match reason {
+            Reason::Hint(_) => (|reason| matches!(reason, Reason::Hint(_)), MAX_HINTS),
+            Reason::Asked => (|reason| *reason == Reason::Asked, MAX_ALIKE),
+            Reason::Damaged => (|reason| *reason == Reason::Damaged, MAX_ALIKE),
+            Reason::Ancestor | Reason::Fill => (|_| false, usize::MAX),
+        };
+        if self.reasons.get(&block).is_some_and(|known| *known >= reason) {
+            return false;
+        }
+        self.reasons.insert(block, reason);
+        let rivals = || self.iter().filter(|(rival, reason)| alike(reason) && *rival != block);
+        if rivals().count() >= most
+            && let Some(dropped) = self.least_urgent(rivals())
+        {
+            self.reasons.remove(&dropped);
+        }
+        true
+    }
+
+    /// Which of these wants of one kind to drop. A liar must not be able to push out true ids by naming
+    /// later slots. So hints go in the order in which they came. So do the client's wants, but first those
+    /// of slots that have not been reached, which may never be.
+    fn least_urgent(&self, wants: impl Iterator<Item = (BlockRef, Reason)>) -> Option<BlockRef> {
+        let urgency = |&(block, reason): &(BlockRef, Reason)| {
+            let is_reached = Some(block.slot) <= self.running;
+            let asked = || (is_reached, self.named_at(block), Reverse(block));
+            (reason, (reason == Reason::Asked).then(asked), block)
+        };
+        wants.min_by_key(urgency).map(|(block, _)| block)
+    }
+
+    /// Since when the client has asked for `block` or awaited it.
+    pub fn named_at(&self, block: BlockRef) -> Time {
+        self.named_at.get(&block).copied().unwrap_or(Time::NEVER)
+    }
+
+    /// Notes that the client is still waiting for `block`. Returns whether the wait is new.
+    pub fn wait_for(&mut self, now: Time, block: BlockRef) -> bool {
+        let is_new = self.awaited.insert(block, now).is_none();
+        if self.awaited.len() > MAX_ALIKE
+            && let Some((&stalest, _)) = self.awaited.iter().min_by_key(|(_, at)| **at)
+        {
+            self.awaited.remove(&stalest);
+        }
+        is_new
+    }
+
+    /// Notes that the client has awaited `block`, and so may need it connected before it votes.
+    pub fn note_proposal(&mut self, block: BlockRef) {
+        self.proposals.retain(|&it| it != block);
+        self.proposals.push_front(block);
+        self.proposals.truncate(MAX_PROPOSALS);
+    }
+
+    /// What those blocks lack to be connected.
+    pub fn lacking_of_proposals(&self, forks: &Forks) -> impl Iterator<Item = BlockRef> {
+        self.proposals.iter().filter_map(|&block| forks.first_lacking(block))
+    }
+
+    /// The blocks that the client is waiting for, latest first.
+    pub fn awaited(&self) -> impl Iterator<Item = BlockRef> {
+        self.awaited.keys().rev().copied()
+    }
+
+    pub fn is_awaited(&self, slot: Slot) -> bool {
+        self.awaited.range(first_of(slot)..).next().is_some_and(|(block, _)| block.slot == slot)
+    }
+
+    pub fn reason(&self, block: BlockRef) -> Option<Reason> {
+        self.reasons.get(&block).copied()
+    }
+
+    /// The held blocks that are being fetched again.
+    pub fn damaged(&self) -> impl Iterator<Item = BlockRef> {
+        self.iter().filter(|&(_, reason)| reason == Reason::Damaged).map(|(block, _)| block)
+    }
+
+    /// Whether a block of `slot` is being mended or filled in, of which the client is told nothing.
+    pub fn is_refetching(&self, slot: Slot) -> bool {
+        let mut of_slot = self.reasons.range(first_of(slot)..first_of(slot.next()));
+        of_slot.any(|(_, reason)| *reason >= Reason::Fill)
+    }
+
+    pub fn remove(&mut self, block: BlockRef) -> Option<Reason> {
+        self.reasons.remove(&block)
+    }
+
+    /// Drops the hints that have expired, and the wants for blocks that are held or can no longer
+    /// be rooted.
+    pub fn sweep(&mut self, env: &Env, forks: &Forks) {
+        let now = env.now;
+        self.awaited.retain(|&block, at| now < *at + WAIT_LIFETIME && forks.lacks(block));
+        self.proposals.retain(|&block| forks.first_lacking(block).is_some());
+        self.reasons.retain(|&block, reason| match *reason {
+            Reason::Hint(until) if now >= until => false,
+            Reason::Fill => forks.parent_of_start() == Some(block),
+            Reason::Damaged => true,
+            _ => forks.lacks(block),
+        });
+        let asked = self.iter().filter(|&(_, reason)| reason == Reason::Asked);
+        let named = asked.map(|(block, _)| block).chain(self.awaited());
+        self.named_at = named.map(|block| (block, self.named_at(block).min(now))).collect();
+        self.running = env.schedule().running(now);
+    }
+
+    /// The wants, latest first.
+    pub fn iter(&self) -> impl Iterator<Item = (BlockRef, Reason)> {
+        self.reasons.iter().rev().map(|(&block, &reason)| (block, reason))
+    }
+}
