@@ -53,7 +53,8 @@ of all, and a node that is far behind would have to hold its whole backlog as fo
 | **One draw in each equal part of that line** | A validator that lies across two parts needs a rule, so that it is not drawn twice. |
 
 The last is Deville's systematic sampling. A validator's chance of leading is exactly its share of the stake times the lanes, up to 1.
-With one lane it is the old draw. If an epoch has fewer validators than lanes, the last lanes have no leader. Giving a key two lanes
+With one lane it is the old draw. I guessed that its few hashes would need no cache, and they took 44% of a
+simulation of `quiet-lanes`. So the latest draws are remembered after all, but a miss still costs only one lane's draw. If an epoch has fewer validators than lanes, the last lanes have no leader. Giving a key two lanes
 instead would have broken the signers' guard, which allows only rising slots.
 
 ## The store

@@ -5,13 +5,20 @@
 //!
 //! Leaders that are not listed are drawn by stake. A validator with at least one lane's share of the stake
 //! always leads. The stakes of the others are laid end to end, that line is cut into one equal *part* for each
-//! lane that is left, and one validator is drawn from each part. A look-up takes a few hashes, and no state.
+//! lane that is left, and one validator is drawn from each part.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use kestrel_shred::{ClusterId, Lane, Lanes, PublicKey, Slot};
 
 use crate::cluster::epoch::{EpochSpec, seed};
+
+/// The draws of so many terms are remembered, but of no more than `REMEMBERED_DRAWS` lanes in all. A leader is
+/// looked up several times for each shred.
+const REMEMBERED_TERMS: usize = 256;
+const REMEMBERED_DRAWS: usize = 16_384;
 
 /// How a cluster's slots are shared among leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +79,9 @@ pub(super) struct Draw {
     /// How many of the first ranks always lead.
     certain: usize,
     parts: usize,
+    /// A table without locks, since threads share an epoch. A draw's number modulo the table's length gives its
+    /// entry. That has one more than the quotient, and then the rank in 16 bits.
+    remembered: OnceLock<Arc<[AtomicU64]>>,
 }
 
 impl Draw {
@@ -83,7 +93,7 @@ impl Draw {
             (stake_so_far[rank] - before) * (led - rank) as u128 >= total - before
         };
         let certain = (0..led).take_while(has_a_whole_lane).count();
-        Self { rota, certain, parts: led - certain }
+        Self { rota, certain, parts: led - certain, remembered: OnceLock::new() }
     }
 
     /// The rank of the leader of `lane` in `slot`.
@@ -95,12 +105,24 @@ impl Draw {
         lane: Lane,
     ) -> Option<usize> {
         let (term, led) = (Slot(self.rota.term(slot.0)), self.certain + self.parts);
+        if usize::from(lane.0) >= led {
+            return None;
+        }
+        let len = (REMEMBERED_TERMS * self.rota.lanes.count()).min(REMEMBERED_DRAWS) as u64;
+        let table = self.remembered.get_or_init(|| (0..len).map(|_| AtomicU64::new(0)).collect());
+        let number = self.rota.lanes.place(term, lane).0;
+        let (entry, tag) = (&table[(number % len) as usize], number / len + 1);
+        let known = entry.load(Relaxed);
+        if known >> 16 == tag {
+            return Some((known as u16).into());
+        }
         // Without this turn, a large validator that is down would keep the same lane empty for ever.
-        let turn = if led > 1 { seed("kestrel turbine v6 lanes", cluster, term) } else { 0 };
-        let lane = Some(usize::from(lane.0)).filter(|&lane| lane < led)?;
-        let position = ((turn % led as u128) as usize + lane) % led;
+        let turn = (seed("kestrel turbine v6 lanes", cluster, term) % led as u128) as usize;
+        let position = (turn + usize::from(lane.0)) % led;
         let part = position.checked_sub(self.certain);
-        Some(part.map_or(position, |part| self.drawn(stake_so_far, cluster, term, part)))
+        let rank = part.map_or(position, |part| self.drawn(stake_so_far, cluster, term, part));
+        entry.store(tag.checked_mul(1 << 16).map_or(0, |tag| tag | rank as u64), Relaxed);
+        Some(rank)
     }
 
     /// The rank that is drawn from one part. Each unit of stake is `parts` long, so that parts have whole lengths.
@@ -187,6 +209,18 @@ mod tests {
         let (slots, terms) = (leaders(&[1; 50], 5, 8), leaders(&[1; 50], 5, 1));
         assert!(slots.iter().enumerate().all(|(slot, leaders)| *leaders == terms[slot / 8]));
         assert_ne!(terms[0], terms[1]);
+    }
+
+    #[test]
+    fn a_remembered_draw_is_the_one_that_would_be_made_again() {
+        let (rota, stakes) =
+            (Rota { lanes: Lanes::new(2).unwrap(), slots_per_leader: 1 }, Vec::from_iter(1..=1000));
+        let used = Draw::new(rota, &stakes);
+        let leader =
+            |draw: &Draw, slot| draw.leader(&stakes, ClusterId([1; 32]), Slot(slot), Lane(1));
+        for slot in (0..63).flat_map(|bits| [0, 0, 1 << bits, 1 << bits]) {
+            assert_eq!(leader(&used, slot), leader(&Draw::new(rota, &stakes), slot));
+        }
     }
 
     #[test]
