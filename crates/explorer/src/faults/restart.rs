@@ -133,8 +133,9 @@ pub fn damage(world: &World, node: usize) {
     let page = at / 4096 * 4096;
     let is_hit =
         |(file, it): &Place| *file == path && it.start < page as u64 + 4096 && it.end > page as u64;
-    let mut slots =
-        Vec::from_iter(places.iter().filter(|it| it.1.iter().any(is_hit)).map(|it| it.0.slot));
+    // A damaged segment stays, and may have a set of a block whose record has moved.
+    let owners = machine.snapshot().all_places().into_iter().chain(places.clone());
+    let mut slots = Vec::from_iter(owners.filter(|it| it.1.iter().any(is_hit)).map(|it| it.0.slot));
     let (kind, is_down) = (world.draw(0..=3), machine.process.is_none());
     let mut model = world.nodes[node].model.borrow_mut();
     // A second bad sector outside the blocks may take the other copy of a page. That needs an operator, who acts at a start.

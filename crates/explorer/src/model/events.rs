@@ -51,6 +51,11 @@ impl NodeModel {
             Event::RootRefused(block) => {
                 running.wrong_roots.remove(&block);
                 running.roots_named.remove(&block);
+                if running.revived_starts.remove(&block) {
+                    // A named root that does not descend from the start takes its place.
+                    let roots = running.roots_asked.iter().filter(|&&it| ledger.is_final(it));
+                    roots.filter(|it| it.slot >= block.slot).for_each(|&it| stored.ask_start(it));
+                }
             }
             Event::Equivocation(ref proof) => {
                 stored.proofs.insert(proof.slot());

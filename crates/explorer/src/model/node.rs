@@ -77,6 +77,8 @@ pub struct Running {
     pub roots_asked: Vec<BlockRef>,
     /// The blocks that are not final, were accepted as roots, and have not been refused yet.
     pub wrong_roots: BTreeSet<BlockRef>,
+    /// The mistaken starts that the loss of later instructions may have brought back.
+    pub revived_starts: BTreeSet<BlockRef>,
     /// The slots whose verdicts are owed, and by when.
     pub owed: BTreeMap<Slot, Time>,
     pub judged: BTreeSet<Slot>,

@@ -49,7 +49,9 @@ impl NodeModel {
         // Losing the latest instructions brings back the start of those before.
         let awaited = node.start_slot();
         if stored.is_log_ruined && stored.root.is_none() {
-            stored.starts_asked.extend(stored.all_starts.iter().filter(|it| it.slot == awaited));
+            let revived = stored.all_starts.iter().filter(|it| it.slot == awaited);
+            stored.starts_asked.extend(revived.clone());
+            self.running.revived_starts.extend(revived.filter(|&&it| !ledger.is_final(it)));
             let in_doubt = stored.start.take_if(|start| start.slot != awaited);
             stored.starts_asked.splice(..0, in_doubt);
         }

@@ -33,19 +33,32 @@ impl Snapshot {
         Reader::open_on(Arc::new(self.disk.clone()), FOLDER.as_ref())
     }
 
+    fn reader_with_archive(&self) -> Result<Reader, Error> {
+        let reader = self.reader()?;
+        self.archive.iter().for_each(|archive| reader.set_archive(archive.clone()));
+        Ok(reader.with_archive())
+    }
+
     /// Where the bytes of each block are, unless its record has left the disk. A file may have left it too.
     pub fn places(&self) -> BTreeMap<BlockRef, Vec<Place>> {
-        let Ok(reader) = self.reader() else { return BTreeMap::new() };
-        let blocks = reader.walk_chain(Slot(0)).flatten().chain(reader.forks());
-        blocks.filter_map(|info| Some((info.block, reader.locate(info.block).ok()?))).collect()
+        self.reader().map(places).unwrap_or_default()
+    }
+
+    /// The same, and for the blocks whose records are in the archive too.
+    pub fn all_places(&self) -> BTreeMap<BlockRef, Vec<Place>> {
+        self.reader_with_archive().map(places).unwrap_or_default()
+    }
+
+    /// The blocks of a slot that have a set in a file which has left the disk.
+    pub fn partly_moved(&self, slot: Slot) -> Vec<BlockRef> {
+        let (mut places, files) = (self.places(), self.disk.machine().image.files());
+        places.retain(|it, at| it.slot == slot && at.iter().any(|at| !files.contains_key(&at.0)));
+        places.into_keys().collect()
     }
 
     /// Reads blocks from the disk and the archive.
     pub fn blocks(&self) -> impl Fn(BlockRef) -> Result<Vec<Set>, Error> + use<> {
-        let reader = self.reader();
-        if let (Ok(reader), Some(archive)) = (&reader, &self.archive) {
-            reader.set_archive(archive.clone());
-        }
+        let reader = self.reader_with_archive();
         move |block| reader.clone()?.read_archived(block)
     }
 
@@ -54,4 +67,9 @@ impl Snapshot {
         self.archive.iter().try_for_each(|archive| recovery.set_archive(archive.clone()))?;
         recovery.run(|_, _| ())
     }
+}
+
+fn places(reader: Reader) -> BTreeMap<BlockRef, Vec<Place>> {
+    let blocks = reader.walk_chain(Slot(0)).flatten().chain(reader.forks());
+    blocks.filter_map(|info| Some((info.block, reader.locate(info.block).ok()?))).collect()
 }
