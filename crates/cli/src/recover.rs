@@ -24,7 +24,10 @@ pub fn run(args: Args) -> Outcome {
     let config = NodeFile::read(&args.config)?.node()?;
     let report = Node::recover(&config, crate::progress::lines("read", "segments"))?;
     for segment in &report.incomplete {
-        say!("warning: {} was missing or incomplete, and what it had is lost", segment.display());
+        say!(
+            "warning: {} was missing or incomplete, now or at an earlier recovery, and what it had is lost",
+            segment.display()
+        );
     }
     let root = report.root.map_or("genesis".into(), |root| root.to_string());
     confirm!(

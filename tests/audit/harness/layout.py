@@ -172,10 +172,24 @@ def _ranges(stream: io.BytesIO) -> bytes:
     return stream.read(16 * _number(stream.read(4)))
 
 
+def _optional_string(stream: io.BytesIO) -> bytes:
+    return _string(stream) if _number(stream.read(1)) else b""
+
+
+def _fork(stream: io.BytesIO) -> bytes:
+    """Returns the block, and skips the rest of its link, its frame, its extents and its sets."""
+    block = stream.read(40)
+    stream.read(40 * _number(stream.read(1)) + 4 + 32 + 8)
+    for size in (12, 32):
+        stream.read(size * _number(stream.read(4)))
+    return block
+
+
 # The fields of each kind of record that a segment can have: a size, or how to read the field.
 _FIELDS: dict[int, list[int | Callable[[io.BytesIO], Any]]] = {
     1: [12], 2: [_sets], 3: [_sets], 4: [40], 5: [40], 6: [40], 7: [8, 1, 40], 8: [8], 9: [_string],
-    10: [8, 12, 4, 1], 11: [8], 12: [1, 8, 1, 32, _string], 13: [4, _string], 14: [], 17: [_ranges],
+    10: [8, 12, 4, _optional_string], 11: [8], 12: [1, 8, 1, 32, _string], 13: [4, _string], 14: [8],
+    15: [_fork], 17: [_ranges], 18: [40], 19: [4],
 }  # fmt: skip
 
 

@@ -1,6 +1,6 @@
 //! Crashes, and the disks that nodes come back on: kept, old, empty or damaged.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use kestrel_node::{Start, StartError};
@@ -134,8 +134,12 @@ pub fn damage(world: &World, node: usize) {
     let is_hit =
         |(file, it): &Place| *file == path && it.start < page as u64 + 4096 && it.end > page as u64;
     // A damaged segment stays, and may have a set of a block whose record has moved.
-    let owners = machine.snapshot().all_places().into_iter().chain(places.clone());
-    let mut slots = Vec::from_iter(owners.filter(|it| it.1.iter().any(is_hit)).map(|it| it.0.slot));
+    let owners = Vec::from_iter(machine.snapshot().all_places().into_iter().chain(places.clone()));
+    let mut slots =
+        Vec::from_iter(owners.iter().filter(|it| it.1.iter().any(is_hit)).map(|it| it.0.slot));
+    let owned = Vec::from_iter(owners.iter().flat_map(|it| &it.1).filter(|it| is_hit(it)));
+    let has_other_bytes = ((0..).zip(machine.image().read(&path).iter()).skip(page).take(4096))
+        .any(|(at, &byte)| byte != 0 && !owned.iter().any(|it| it.1.contains(&at)));
     let (kind, is_down) = (world.draw(0..=3), machine.process.is_none());
     let mut model = world.nodes[node].model.borrow_mut();
     // A second bad sector outside the blocks may take the other copy of a page. That needs an operator, who acts at a start.
@@ -164,7 +168,7 @@ pub fn damage(world: &World, node: usize) {
             "has a bad sector in"
         }
     };
-    if slots.is_empty() && !is_down && path.starts_with(BLOCKS) {
+    if (slots.is_empty() || has_other_bytes) && !is_down && path.starts_with(BLOCKS) {
         // The sector may have a set whose block has yet to be completed.
         let ledger = world.ledger.borrow();
         slots
@@ -256,13 +260,17 @@ fn recover(world: &World, node: usize) {
             None
         }
         Err(error) => Some(error.to_string()),
-        Ok(report) => {
+        Ok(mut report) => {
             world.note(
                 node,
                 Weight::Fault,
                 format!("is recovered, without {:?}", report.incomplete),
             );
             disk.machine().image = copy.disk.machine().image.clone();
+            // What an earlier recovery has reported excuses no further loss.
+            let is_new =
+                |it: &PathBuf| member.model.borrow_mut().stored.lost_files.insert(it.clone());
+            report.incomplete.retain(is_new);
             let stored = member.model.borrow().stored.clone();
             report.incomplete.iter().for_each(|segment| note_ruin(world, node, segment));
             let now = &mut member.model.borrow_mut().stored;

@@ -53,6 +53,8 @@ pub struct Stored {
     pub damaged_files: BTreeSet<PathBuf>,
     /// Those of them with more damage than one sector, which may have lost both copies of a record.
     pub ruined_files: BTreeSet<PathBuf>,
+    /// The segments that a recovery has called incomplete.
+    pub lost_files: BTreeSet<PathBuf>,
     /// Whether a segment has been ruined since the last start. The next may lack any of its records.
     pub may_lose_records: bool,
     /// Whether a segment has ever been ruined. Only that can lose a signed slot, a start, a witness or a drop.

@@ -32,27 +32,11 @@ fn a_node_that_is_restored_from_an_old_backup_catches_up_within_its_limit() {
     assert!(story.failures.is_empty(), "{}", story.abridged());
 }
 
-// Bug 381.
+// Bugs 381 to 383. The stories of these seeds have changed since, and the store's own tests show those bugs.
 #[test]
-#[should_panic(expected = "loses its root in a restart")]
-fn a_recovery_keeps_the_root_of_a_folder_that_was_twice_restored_from_a_torn_backup() {
-    let story = run(950_000_912);
-    assert!(story.failures.is_empty(), "{}", story.abridged());
-}
-
-// Bug 382.
-#[test]
-#[should_panic(expected = "connects a loose block")]
-fn a_joiner_that_is_recovered_without_the_end_of_its_log_connects_only_blocks_of_its_chain() {
-    let story = run(950_000_382);
-    assert!(story.failures.is_empty(), "{}", story.abridged());
-}
-
-// Bug 383.
-#[test]
-#[should_panic(expected = "these seeds still fail")]
-fn the_untraced_seeds_of_the_last_search_keep_their_promises() {
-    let mut seeds = Vec::from([834, 844, 872, 1468, 1770, 2685, 2920].map(|it| 951_000_000 + it));
-    seeds.retain(|&seed| !run(seed).failures.is_empty());
-    assert!(seeds.is_empty(), "these seeds still fail: {seeds:?}");
+fn seeds_that_once_failed_keep_their_promises() {
+    let later = [834, 844, 872, 1468, 1770, 2685, 2920].map(|it| 951_000_000 + it);
+    for story in [48, 950_000_382, 950_000_912].into_iter().chain(later).map(run) {
+        assert!(story.failures.is_empty(), "{}", story.abridged());
+    }
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::archive::object::{self, Object, ObjectId, Row};
-use crate::error::Result;
-use crate::format::folder::{Folder, Name};
+use crate::error::{Error, Result};
+use crate::format::folder::Name;
 use crate::format::frame::Cursor;
 use crate::format::record::Record;
 use crate::format::segment::Source;
@@ -27,7 +27,7 @@ pub struct Packed {
     pub blocks: usize,
     /// The held blocks that are damaged in it.
     pub damaged: Vec<BlockRef>,
-    /// Whether the object has zeros for pages that could not be read, and so may be worse than the file.
+    /// Whether some pages could not be read, so that the object may be worse than the file.
     pub has_unread_pages: bool,
 }
 
@@ -38,7 +38,7 @@ pub fn pack(reader: &Reader, segment: u32, suspects: &[Slot]) -> Result<(Packed,
     // This comes first, since a block may claim the set at any moment, in a frame that is searched below.
     let loose = Vec::from_iter(shared.loose.lock().values().map(|set| set.stored));
     let loose = loose.iter().filter(|set| set.at.segment == segment).map(|set| set.header.slot);
-    let (bytes, has_unread_pages) = read(&shared.folder, segment)?;
+    let (bytes, has_unread_pages) = read(reader, segment)?;
     let copy = InMemory(bytes.into());
     let (rows, is_whole) = held_manifests(reader, &copy, segment)?;
 
@@ -82,8 +82,10 @@ pub fn pack(reader: &Reader, segment: u32, suspects: &[Slot]) -> Result<(Packed,
     Ok((Packed { object, blocks: rows.len(), damaged, has_unread_pages }, bytes.into()))
 }
 
-/// A segment's bytes, and whether some are zeros for pages that a working drive cannot read.
-fn read(folder: &Folder, segment: u32) -> Result<(Vec<u8>, bool)> {
+/// A segment's bytes, and whether it has pages that a working drive cannot read. Those are taken from its
+/// earlier object, which the new one will replace, or else are zeros.
+fn read(reader: &Reader, segment: u32) -> Result<(Vec<u8>, bool)> {
+    let (folder, tiers) = (&reader.shared.folder, reader.with_archive().source);
     let size = folder.with(Name::Segment(segment), Access::Read, |file| file.size())?;
     let (mut bytes, mut has_unread_pages) = (Vec::with_capacity(size as usize), false);
     for start in (0..size).step_by(HUGE_PAGE) {
@@ -96,7 +98,12 @@ fn read(folder: &Folder, segment: u32) -> Result<(Vec<u8>, bool)> {
             let read = || folder.read_at(segment, start..start + PAGE as u64);
             let page = read().map(Ok).or_else(|_| folder.check_drive().map(|()| read()))?;
             has_unread_pages |= page.is_err();
-            bytes.extend_from_slice(page.as_deref().unwrap_or(&[0; PAGE]));
+            match page.or_else(|_| tiers.read_at(segment, start..start + PAGE as u64)) {
+                Ok(page) => bytes.extend_from_slice(&page),
+                Err(Error::Io { .. }) => {}
+                Err(error) => return Err(error),
+            }
+            bytes.resize(size.min(start + PAGE as u64) as usize, 0);
         }
     }
     Ok((bytes, has_unread_pages))
@@ -115,7 +122,7 @@ fn held_manifests(reader: &Reader, source: &dyn Source, segment: u32) -> Result<
                     let link = reader.link(manifest.info.block)?.filter(|it| it.frame == frame.at);
                     rows.extend(link.map(|_| (frame.at.offset, manifest)));
                 }
-                Record::Seal => return Ok((rows, !has_gap)),
+                Record::Seal(_) => return Ok((rows, !has_gap)),
                 _ => {}
             }
         }

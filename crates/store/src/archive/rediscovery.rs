@@ -1,14 +1,21 @@
 //! Finding a folder's archived segments again, when the index that named them is lost.
+//!
+//! Copies of a folder, such as a restored backup, give the same numbers to other segments. An object is this
+//! folder's if a later record names it, or if its seal has the [tag](Tag) of the folder's next segment.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::archive::link::Visit;
 use crate::archive::object::{Note, Object, ObjectId};
 use crate::error::Result;
-use crate::format::folder::SEGMENTS;
-use crate::format::record::Record;
-use crate::format::segment::{Position, Source};
+use crate::format::codec::Codec;
+use crate::format::folder::{Name, SEGMENTS};
+use crate::format::frame::{self, Pages};
+use crate::format::record::{Archived, Record};
+use crate::format::segment::{Label, Position, Source, Tag};
 use crate::io::archive::Archive;
+use crate::io::buffer::PAGE;
 use crate::read::replay::{Frames, ReadAhead};
 use crate::write::recover::Recovery;
 
@@ -20,7 +27,8 @@ impl Recovery {
         let (folder, visit) = (&shared.folder, link.visit()?);
         let mut local = folder.numbers::<u32>(SEGMENTS)?;
         local.retain(|&number| Frames::new(folder, folder, number).next().is_some());
-        let id = visit.check(self.latest_note(&local))?;
+        let latest = self.latest_move(&local);
+        let id = visit.check(Note::of(&latest))?;
         let note = Note { archive: Some(id), ..Note::latest(&shared) };
         let before = shared.state.lock().archived.before;
         shared.state.lock().archived = note.archived(before);
@@ -28,31 +36,38 @@ impl Recovery {
 
         let mut listed = visit.list()?;
         listed.sort();
-        // While the folder has a segment, any later object is of a copy of the folder that went on without it.
-        if let Some(last) = listed.last().filter(|_| local.is_empty()) {
-            self.segments.end = self.segments.end.max(last.segment + 1);
+        // From this segment on, the records of another copy would be applied on top of the folder's own.
+        let own = match self.segments.start {
+            0 => local.iter().copied().find(|&it| it >= latest.before),
+            checkpointed => Some(checkpointed),
+        };
+        if let Some(last) = listed.last().filter(|_| own.is_none()) {
+            // That segment was sealed, so the log went on in one that is lost.
+            self.segments.end = self.segments.end.max(last.segment + 2);
         }
         listed.retain(|it| {
             it.segment < self.segments.end && local.binary_search(&it.segment).is_err()
         });
-        self.enter(&listed)
+        self.enter(&visit, &listed, own)
     }
 
-    fn latest_note(&self, local: &[u32]) -> Note {
+    fn latest_move(&self, local: &[u32]) -> Archived {
         let shared = &self.reader.shared;
         let mut records = (local.iter().rev()).flat_map(|&it| {
             self.records_of(&shared.folder, it).unwrap_or_default().into_iter().rev()
         });
-        let note = records.find_map(|record| match record {
-            Record::Archived(archived) => Some(Note::of(&archived)),
+        let latest = records.find_map(|record| match record {
+            Record::Archived(archived) => Some(archived),
             _ => None,
         });
-        note.unwrap_or_else(|| Note::latest(shared))
+        latest.unwrap_or_else(|| shared.state.lock().archived.clone())
     }
 
-    /// Enters the objects in the index, until the log's own entries replace them. Where copies of the folder have
-    /// left several with one number, the later segments say which is this folder's.
-    fn enter(&self, listed: &[ObjectId]) -> Result<()> {
+    /// Enters the folder's objects in the index, until the log's own entries replace them.
+    ///
+    /// Nothing vouches for the object before a lost segment, which the recovery reports. Before segment `own`
+    /// it is taken all the same, since any copy's history is better than none, and it vouches for the rest.
+    fn enter(&self, visit: &Visit, listed: &[ObjectId], own: Option<u32>) -> Result<()> {
         let (shared, mut named) = (&self.reader.shared, BTreeMap::new());
         let mut read_from = self.segments.end;
         for rivals in listed.chunk_by(|a, b| a.segment == b.segment).rev() {
@@ -60,19 +75,47 @@ impl Recovery {
             if Object::find(shared, segment)?.is_some() {
                 continue;
             }
-            while rivals.len() > 1 && read_from > segment + 1 {
+            let (next, mut vouched, mut possible) = (self.label_of(segment + 1)?, None, None);
+            for &id in rivals {
+                match next.zip(self.seal_of(visit, id)?) {
+                    Some((next, sealed)) => vouched = vouched.or((next == sealed).then_some(id)),
+                    None => possible = own.is_none_or(|own| segment < own).then_some(id),
+                }
+            }
+            // One segment too can have several objects, if it was damaged when it first moved.
+            while (vouched.is_none() || rivals.len() > 1) && read_from > segment + 1 {
                 read_from -= 1;
                 let records = self.records_of(&*self.reader.source, read_from)?;
                 for object in records.iter().rev().filter_map(Object::from_record) {
                     named.entry(object.id.segment).or_insert(object);
                 }
             }
-            let unnamed =
-                Object { id: rivals[0], tables: Vec::new(), is_sound: false, suspects: Vec::new() };
-            let object = named.remove(&segment).unwrap_or(unnamed);
-            shared.state.lock().apply(Position::default(), object.record());
+            let unnamed = |id| Object { id, tables: vec![], is_sound: false, suspects: vec![] };
+            if let Some(object) = named.remove(&segment).or(vouched.or(possible).map(unnamed)) {
+                shared.state.lock().apply(Position::default(), object.record());
+            }
         }
         Ok(())
+    }
+
+    /// The tag in a segment's label.
+    fn label_of(&self, segment: u32) -> Result<Option<Tag>> {
+        let key = self.reader.shared.folder.key(Name::Segment(segment));
+        let copies = Pages::new(&*self.reader.source, &key, segment).read(0..2 * PAGE as u64)?;
+        Ok(copies.iter().find_map(|page| Label::decode(key.open(page)?)?.tag.if_any()))
+    }
+
+    /// The tag in an object's seal, which ends its last page.
+    fn seal_of(&self, visit: &Visit, id: ObjectId) -> Result<Option<Tag>> {
+        let (shared, end) = (&self.reader.shared, u64::from(id.len));
+        let page =
+            visit.read(Note::latest(shared), id, end.saturating_sub(PAGE as u64)..end.max(1))?;
+        let records = frame::records_in(&shared.folder.key(Name::Segment(id.segment)), &page);
+        let len = Record::Seal(Tag::NONE).encode().len();
+        Ok(match records.and_then(|it| Record::decode(it.rchunks(len).next()?)) {
+            Some(Record::Seal(tag)) => tag.if_any(),
+            _ => None,
+        })
     }
 
     fn records_of(&self, source: &dyn Source, segment: u32) -> Result<Vec<Record>> {

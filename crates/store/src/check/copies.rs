@@ -179,7 +179,7 @@ fn frame_pages(
                 pages.extend(shape.copies());
                 let records = Record::decode_all(&records).unwrap_or_default();
                 epochs.extend(records.iter().filter_map(Record::epoch).cloned());
-                if records.last() == Some(&Record::Seal) {
+                if let Some(Record::Seal(_)) = records.last() {
                     return Ok(None);
                 }
                 shape.end()

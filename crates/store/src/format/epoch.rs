@@ -19,7 +19,7 @@ pub struct StoredEpoch {
     /// All its pages, and then all of them again.
     pub pages: Extent,
     checksum: u32,
-    /// A checkpoint has this. A record of the log lacks it until its pages have been [read](Self::load).
+    /// A checkpoint and a recovery write this. Any other record lacks it until its pages have been [read](Self::load).
     pub spec: Option<Arc<EpochSpec>>,
 }
 fields!(StoredEpoch: first_slot, pages, checksum, spec);
@@ -47,6 +47,9 @@ impl StoredEpoch {
 
     /// Reads the epoch. It stays absent if both copies of a page have been freed, torn or damaged.
     pub fn load(&mut self, source: &dyn Source, segment_key: &PageKey) -> Result<()> {
+        if self.spec.is_some() {
+            return Ok(());
+        }
         let (Extent { start, len }, key) = (self.pages, key(segment_key));
         let mut reader = Pages::new(source, &key, start.segment);
         let pages = reader.read(start.range(len as usize))?;

@@ -112,6 +112,12 @@ impl Folder {
         self.identity.secret.derive("id").0
     }
 
+    pub fn random(&self) -> Result<u64> {
+        let mut bytes = [0; 8];
+        self.disk.fill_random(&mut bytes).at(&self.path)?;
+        Ok(u64::from_le_bytes(bytes))
+    }
+
     pub fn key(&self, name: Name) -> PageKey {
         self.identity.secret.derive(&name.to_string())
     }

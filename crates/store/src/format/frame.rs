@@ -105,6 +105,11 @@ pub fn finish(
     after.past(shape)
 }
 
+/// The part of its frame's records that a sound record page has.
+pub fn records_in<'a>(key: &PageKey, page: &'a [u8]) -> Option<&'a [u8]> {
+    key.open(page)?.get(PAYLOAD - RECORD_BYTES..)
+}
+
 /// The place between two frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cursor {

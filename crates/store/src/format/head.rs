@@ -1,6 +1,6 @@
 //! The head: how far the log is known to be durable.
 //!
-//! It is overwritten after a commit has been synced, and is not synced itself. So it may lag, but is
+//! It is overwritten after a commit has been synced, and is synced itself only after a checkpoint. So it may lag, but is
 //! never ahead: a log that ends before its head has lost something that no crash could have taken.
 //! It lies within one sector, so a power cut leaves each copy either old or new.
 
@@ -17,8 +17,10 @@ pub struct Head {
     pub synced: Position,
     /// A checkpoint that covers the segments before this one is durable.
     pub checkpointed: u32,
+    /// Whether a recovery has begun and has not ended. No node starts meanwhile.
+    pub is_recovering: bool,
 }
-fields!(Head: synced, checkpointed);
+fields!(Head: synced, checkpointed, is_recovering);
 
 impl Head {
     pub fn load(folder: &Folder) -> Result<Self> {
@@ -33,6 +35,12 @@ impl Head {
     pub fn overwrite(&self, folder: &Folder) -> Result<()> {
         let pages = Buffer::copy_of([self.page(folder); 2].as_flattened());
         folder.with(Name::Head, Access::Update, |file| file.write_at(&pages, 0))
+    }
+
+    /// Overwrites the head, and syncs it.
+    pub fn save(&self, folder: &Folder) -> Result<()> {
+        self.overwrite(folder)?;
+        folder.with(Name::Head, Access::Update, |file| file.sync())
     }
 
     fn page(&self, folder: &Folder) -> [u8; PAGE] {

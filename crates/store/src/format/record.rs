@@ -13,7 +13,7 @@ use crate::format::codec::{Codec, fields, via};
 use crate::format::entry::Key;
 use crate::format::epoch::StoredEpoch;
 use crate::format::page::checksum;
-use crate::format::segment::{Extent, Position};
+use crate::format::segment::{Extent, Position, Tag};
 
 macro_rules! records {
     ($($(#[$doc:meta])* $kind:literal $name:ident $(($($field:ident: $type:ty),+))?,)+) => {
@@ -66,14 +66,18 @@ records! {
     /// A piece of evidence, a note or a proof, as the index keeps it.
     12 Entry(key: Key, value: Bytes),
     13 Archived(archived: Archived),
-    /// The log goes on in the next segment, which was durable before this was written.
-    14 Seal,
-    /// Only in a checkpoint: a block that is not rooted.
+    /// The log goes on in the next segment, which has this tag, and was durable before this was written.
+    14 Seal(next: Tag),
+    /// Only in a checkpoint or from a recovery: a block is held, as a fork.
     15 Fork(fork: Fork),
     /// Only in a checkpoint, for each lane that has a root.
     16 Ends(ends: Ends),
-    /// Only in a checkpoint or from a migration: every slot that the node may have signed.
+    /// Only in a checkpoint, or from a recovery or a migration: every slot that the node may have signed.
     17 Led(slots: LedSlots),
+    /// This fork is the first root of its lane, although its parent may not be genesis.
+    18 Start(block: BlockRef),
+    /// A recovery has found that this segment was absent, or had lost records.
+    19 Lost(segment: u32),
 }
 
 impl Record {

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use kestrel_shred::Slot;
 
-use crate::error::{At, Error, Result};
+use crate::error::{Error, Result};
 use crate::format::codec::{Codec, fields};
 use crate::format::entry::{Entry, Key, Table};
 use crate::format::folder::{Folder, Name};
@@ -28,9 +28,7 @@ fields!(Run: number, pages, slots);
 impl Run {
     /// Durably makes a run of these entries. There is at least one.
     pub fn create(folder: &Folder, entries: &BTreeMap<Key, Bytes>) -> Result<Self> {
-        let mut random = [0; 8];
-        folder.disk.fill_random(&mut random).at(&folder.path)?;
-        let number = u64::from_le_bytes(random);
+        let number = folder.random()?;
         let (name, mut pages, mut payload) = (Name::Run(number), Vec::new(), Vec::new());
         let page_key = folder.key(name);
         for (key, value) in entries {

@@ -86,6 +86,25 @@ impl Source for Folder {
     }
 }
 
+/// A random number in a segment's label, which the seal before it repeats. A process seals only towards a
+/// segment that it has made itself, so a tag tells which copy of the folder wrote the segment before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tag(u64);
+fields!(Tag: 0);
+
+impl Tag {
+    /// What a recovery writes. It says nothing of the neighbouring segment.
+    pub const NONE: Self = Self(0);
+
+    pub fn random(folder: &Folder) -> Result<Self> {
+        folder.random().map(Self)
+    }
+
+    pub fn if_any(self) -> Option<Self> {
+        Some(self).filter(|&it| it != Self::NONE)
+    }
+}
+
 /// What a segment says about itself, by which it can be read and checked without its folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
@@ -96,14 +115,15 @@ pub struct Label {
     pub number: u32,
     /// The key of its pages, this one's too. It needs to be secret only until the segment is sealed.
     pub key: PageKey,
+    pub tag: Tag,
 }
-fields!(Label: format, cluster, folder, number, key);
+fields!(Label: format, cluster, folder, number, key, tag);
 
 /// Durably makes a segment that has only its label.
-pub fn create(folder: &Folder, number: u32) -> Result<()> {
+pub fn create(folder: &Folder, number: u32, tag: Tag) -> Result<()> {
     let (name, cluster) = (Name::Segment(number), folder.identity.cluster);
     let label =
-        Label { format: FORMAT, cluster, folder: folder.id(), number, key: folder.key(name) };
+        Label { format: FORMAT, cluster, folder: folder.id(), number, key: folder.key(name), tag };
     folder.create(name, &label.key.seal(&label.encode()))?;
     folder.sync_name(name)
 }

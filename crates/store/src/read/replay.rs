@@ -42,6 +42,9 @@ impl Replayed {
     pub fn read(folder: Folder) -> Result<Self> {
         // A running node changes nothing in a way that these, read in this order, would not allow.
         let mut head = Head::load(&folder)?;
+        if head.is_recovering {
+            return Err(folder.needs_recovery(Name::Head));
+        }
         let checkpoint = Checkpoint::load(&folder)?;
         let (segment, mut state) =
             (checkpoint.segment, State::at(checkpoint, folder.identity.lanes));
@@ -134,7 +137,7 @@ impl Frame {
     }
 
     pub fn seals(&self) -> bool {
-        self.records.last() == Some(&Record::Seal)
+        matches!(self.records.last(), Some(Record::Seal(_)))
     }
 
     fn start(&self) -> Cursor {

@@ -37,6 +37,8 @@ pub struct State {
     /// The pages that no block or epoch claims, and that have not been given back to the disk.
     pub unclaimed: BTreeSet<Extent>,
     pub archived: Archived,
+    /// The segments that any recovery has found absent or incomplete.
+    pub lost: BTreeSet<u32>,
     pub index: Index,
     /// The checkpoint of the latest seal, until it is durable. It lacks its runs.
     pub due: Option<Arc<Checkpoint>>,
@@ -60,7 +62,7 @@ impl State {
             }
             Record::Mended(manifest) => self.mend(frame, &manifest),
             Record::Torn(block) => self.release(block),
-            Record::Root(block) => self.root(block, Ends::append),
+            Record::Root(block) | Record::Start(block) => self.root(block, Ends::append),
             Record::Extend(block) => self.root(block, Ends::prepend),
             Record::Dropped(root, what) => {
                 self.dropped.retain(|&(_, earlier)| earlier != what);
@@ -87,10 +89,11 @@ impl State {
                 self.index.insert(key, value);
             }
             Record::Archived(archived) => self.archived = archived,
-            Record::Seal => self.seal(frame.segment + 1),
+            Record::Seal(_) => self.seal(frame.segment + 1),
             Record::Fork(fork) => self.add_fork(fork),
             Record::Ends(ends) => ends.root.iter().for_each(|root| self.ends[root.slot] = ends),
             Record::Led(slots) => self.led = slots,
+            Record::Lost(segment) => _ = self.lost.insert(segment),
         }
     }
 
@@ -175,6 +178,7 @@ impl State {
         records.extend(self.epochs.values().cloned().map(Record::Epoch));
         records.extend(self.dropped.iter().map(|&(root, what)| Record::Dropped(root, what)));
         records.extend(self.forks.values().cloned().map(Record::Fork));
+        records.extend(self.lost.iter().copied().map(Record::Lost));
         records.extend(self.unclaimed.iter().copied().map(Record::Unclaimed));
         records.extend(self.index.fresh.iter().map(|(&key, it)| Record::Entry(key, it.clone())));
         self.due = Some(Arc::new(Checkpoint { segment, runs: Vec::new(), records }));

@@ -16,7 +16,7 @@ use crate::format::epoch::StoredEpoch;
 use crate::format::folder::Name;
 use crate::format::page::checksum;
 use crate::format::record::{Record, StoredSet};
-use crate::format::segment::Position;
+use crate::format::segment::{Position, Tag};
 use crate::io::buffer::PAGE;
 use crate::io::disk::Access;
 use crate::read::shared::{LooseSet, Shared};
@@ -208,16 +208,16 @@ impl Log {
             self.make_room(Rank::Archiving, 0, 0).inspect_err(|_| self.give_up())?;
         }
         // While no next segment can be made, this one grows on.
-        let next_allocated = self.is_segment_full().then(|| self.prepare_next().ok()).flatten();
-        if next_allocated.is_some() {
-            self.stage_unasked(Record::Seal);
+        let next = self.is_segment_full().then(|| self.prepare_next().ok()).flatten();
+        if let Some((tag, _)) = next {
+            self.stage_unasked(Record::Seal(tag));
         }
         self.write()?;
         self.appender.sync().inspect_err(|_| self.give_up())?;
         if takes_shown {
             self.shown.clear();
         }
-        if let Some(allocated) = next_allocated {
+        if let Some((_, allocated)) = next {
             let Position { segment, offset } = self.appender.end();
             self.limit.iter().for_each(|limit| limit.lock().note_seal(segment, offset.into()));
             let reserve = self.appender.room();
@@ -230,18 +230,18 @@ impl Log {
     }
 
     /// Has the next segment made, with what is left of the reserve. If the disk has no room for that twice,
-    /// most of it follows once the seal has freed it. Returns the segment's size.
-    fn prepare_next(&mut self) -> Result<u64> {
+    /// most of it follows once the seal has freed it. Returns the segment's tag and size.
+    fn prepare_next(&mut self) -> Result<(Tag, u64)> {
         let first = Position::first_of(self.appender.end().segment + 1);
         let [least, most] = [Rank::Freeing, Rank::Ordinary]
             .map(|it| self.reserve.left_by(it, &self.shared.state.lock()));
         let reserve = self.appender.room().clamp(least, most);
-        self.keeper.make_segment(first.segment)?;
+        let tag = self.keeper.make_segment(first.segment)?;
         let name = Name::Segment(first.segment);
         let allocate = |bytes: u64| {
             let space = first.range((bytes as usize).next_multiple_of(PAGE));
             self.shared.folder.with(name, Access::Update, |file| file.allocate(space.clone()))?;
-            Ok(space.end)
+            Ok((tag, space.end))
         };
         allocate(reserve).or_else(|_| allocate(least))
     }

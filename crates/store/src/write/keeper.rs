@@ -13,7 +13,7 @@ use crate::format::folder::{Folder, INDEX, Lock, Name};
 use crate::format::head::Head;
 use crate::format::page::PAYLOAD;
 use crate::format::run::Run;
-use crate::format::segment::{self, Extent};
+use crate::format::segment::{self, Extent, Tag};
 use crate::io::disk::Access;
 use crate::read::shared::Shared;
 use crate::state::index::Entries;
@@ -32,7 +32,10 @@ struct Inner {
     /// What the file `head` says. It is locked for a whole step.
     head: Mutex<Head>,
     /// The latest segment that this process has made. One that it found may not be durable.
-    made: Mutex<u32>,
+    made: Mutex<(u32, Tag)>,
+    /// Only runs of fewer pages are merged. A merge needs room for a second copy, so this begins again at 0
+    /// when a checkpoint fails, and doubles with each that succeeds.
+    merged_pages: Mutex<usize>,
     /// The error of the last checkpoint, if the disk had no space for it.
     starved: Mutex<Option<Error>>,
     _lock: Lock,
@@ -44,7 +47,8 @@ impl Keeper {
         Self(Arc::new(Inner {
             shared,
             head: head.into(),
-            made: last_segment.into(),
+            made: (last_segment, Tag::NONE).into(),
+            merged_pages: FULL_RUN_PAGES.into(),
             starved: None.into(),
             _lock: lock,
         }))
@@ -52,7 +56,7 @@ impl Keeper {
 
     /// Does all the upkeep that is due, and returns the first failure.
     pub fn step(&self) -> Result<()> {
-        self.tidy().and_then(|()| self.make_segment(self.head().synced.segment + 1))
+        self.tidy().and_then(|()| self.make_segment(self.head().synced.segment + 1)).map(drop)
     }
 
     /// The part of a step that the writer would not do by itself when it is needed.
@@ -74,19 +78,24 @@ impl Keeper {
         *self.0.shared.head.lock()
     }
 
-    pub(crate) fn make_segment(&self, number: u32) -> Result<()> {
-        let mut made = self.0.made.lock();
-        if *made < number {
-            segment::create(&self.0.shared.folder, number)?;
-            *made = number;
+    pub(crate) fn make_segment(&self, number: u32) -> Result<Tag> {
+        let (folder, mut made) = (&self.0.shared.folder, self.0.made.lock());
+        if made.0 < number {
+            let tag = Tag::random(folder)?;
+            segment::create(folder, number, tag)?;
+            *made = (number, tag);
         }
-        Ok(())
+        Ok(made.1)
     }
 
     fn write_head(&self, written: &mut Head) -> Result<()> {
-        let head = self.head();
+        let (folder, head) = (&self.0.shared.folder, self.head());
         if head != *written {
-            head.overwrite(&self.0.shared.folder)?;
+            // Without the sync, a start would have to write the checkpoint again before a full disk could be freed.
+            match head.checkpointed == written.checkpointed {
+                true => head.overwrite(folder)?,
+                false => head.save(folder)?,
+            }
             *written = head;
         }
         Ok(())
@@ -97,7 +106,7 @@ impl Keeper {
         let shared = &*self.0.shared;
         let mut state = shared.state.lock();
         let first_local = state.archived.before;
-        state.unclaimed.retain(|pages| pages.start.segment >= first_local);
+        state.unclaimed.retain(|pages| pages.start.segment >= first_local && pages.len > 0);
         let loose =
             BTreeSet::from_iter(shared.loose.lock().values().filter_map(|it| it.stored.extent()));
         let unused = Vec::from_iter(state.unclaimed.difference(&loose).copied());
@@ -122,7 +131,8 @@ impl Keeper {
         for sealed in (self.head().checkpointed..due.segment).map(Name::Segment) {
             _ = folder.with(sealed, Access::Update, |file| file.sync());
         }
-        let runs = add_run(folder, &old_runs, &frozen)?;
+        let merged_pages = std::mem::take(&mut *self.0.merged_pages.lock());
+        let runs = add_run(folder, &old_runs, &frozen, merged_pages)?;
         let checkpoint = Checkpoint { runs, ..Checkpoint::clone(&due) };
         let prepared = checkpoint.prepare(folder);
         prepared.and_then(|()| folder.rename(Name::NewCheckpoint, Name::Checkpoint)).inspect_err(
@@ -140,6 +150,7 @@ impl Keeper {
         state.due.take_if(|latest| latest.segment == due.segment);
         drop(state);
         head.lock().checkpointed = due.segment;
+        *self.0.merged_pages.lock() = (2 * merged_pages).clamp(2, FULL_RUN_PAGES);
         remove_other_runs(folder, &checkpoint.runs)
     }
 }
@@ -161,15 +172,19 @@ fn punch(folder: &Folder, extents: &[Extent], is_sealed: bool) -> Result<()> {
 
 /// The runs of an index that also has these entries. The new run takes in the latest old ones while they
 /// are not much larger than it is, so there are few small runs, and an entry is rewritten only a few times.
-fn add_run(folder: &Folder, runs: &[Run], newer: &[Arc<Entries>]) -> Result<Vec<Run>> {
+fn add_run(
+    folder: &Folder,
+    runs: &[Run],
+    newer: &[Arc<Entries>],
+    merged_pages: usize,
+) -> Result<Vec<Run>> {
     let mut runs = runs.to_vec();
     let newer = newer.iter().flat_map(|entries| entries.iter().map(|(&key, it)| (key, it.clone())));
     let mut parts = VecDeque::from([Vec::from_iter(newer)]);
     let bytes: usize = parts[0].iter().map(|(key, value)| size_of_val(key) + value.len()).sum();
     let mut pages = bytes.div_ceil(PAYLOAD);
     // A run that cannot be read stays as it is.
-    while let Some(run) =
-        runs.last().filter(|it| (it.pages as usize) < FULL_RUN_PAGES.min(2 * pages))
+    while let Some(run) = runs.last().filter(|it| (it.pages as usize) < merged_pages.min(2 * pages))
         && let Ok(older) = run.all_pages(folder).collect::<Result<Vec<_>>>()
     {
         pages += older.len();

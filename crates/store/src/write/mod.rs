@@ -6,6 +6,7 @@ pub mod keeper;
 pub mod limit;
 pub mod opening;
 pub mod recover;
+mod restate;
 pub mod room;
 pub mod stage;
 pub mod store;

@@ -14,7 +14,7 @@ use crate::format::frame::Cursor;
 use crate::format::head::Head;
 use crate::format::identity::Identity;
 use crate::format::page::PageKey;
-use crate::format::segment;
+use crate::format::segment::{self, Tag};
 use crate::io::buffer::{self, Buffer, HUGE_PAGE, PAGE};
 use crate::io::disk::{Access, Disk, DiskFile};
 use crate::read::replay::Frame;
@@ -47,7 +47,7 @@ pub fn format(disk: Arc<dyn Disk>, path: &Path, cluster: ClusterId, lanes: Lanes
     })?;
     folder.sync_name(Name::NewIdentity)?;
     [SEGMENTS, INDEX].iter().try_for_each(|dir| create_dirs(&*folder.disk, &path.join(dir)))?;
-    segment::create(&folder, 0)?;
+    segment::create(&folder, 0, Tag::NONE)?;
     Head::default().create(&folder)?;
     Checkpoint::default().prepare(&folder)?;
     folder.rename(Name::NewCheckpoint, Name::Checkpoint)?;

@@ -19,7 +19,7 @@ use crate::format::folder::{Folder, INDEX, Name, SEGMENTS};
 use crate::format::frame::Cursor;
 use crate::format::head::Head;
 use crate::format::record::Record;
-use crate::format::segment::{self, Position, Source};
+use crate::format::segment::{self, Position, Source, Tag};
 use crate::io::buffer::PAGE;
 use crate::io::disk::{Access, Disk};
 use crate::read::reader::Reader;
@@ -28,6 +28,11 @@ use crate::read::shared::Shared;
 use crate::state::State;
 use crate::write::keeper::Keeper;
 use crate::write::opening;
+use crate::write::restate::restate;
+
+/// A checkpoint lists every fork, and after a gap in the chain every block is one. So a checkpoint is left out
+/// until a segment has been read for each so many forks.
+const FORKS_PER_SEGMENT: usize = 4096;
 
 /// What a folder has once it has been recovered.
 #[derive(Debug, Default)]
@@ -37,7 +42,7 @@ pub struct RecoveryReport {
     pub root: Option<BlockRef>,
     /// How many other blocks are held.
     pub forks: usize,
-    /// The segments that were absent, or had lost records. What they had is gone.
+    /// The segments that this recovery or an earlier one has found absent, or without some of their records.
     pub incomplete: Vec<PathBuf>,
 }
 
@@ -49,7 +54,6 @@ pub struct Recovery {
     pub(crate) segments: Range<u32>,
     /// The head as it was found.
     head: Head,
-    incomplete: Vec<PathBuf>,
     /// The segment of each epoch whose pages are gone. It is lost unless it is replaced or forgotten later.
     absent_epochs: BTreeMap<Slot, u32>,
 }
@@ -72,8 +76,7 @@ impl Recovery {
         let state = State::at(checkpoint, folder.identity.lanes);
         let shared = Shared::new(folder, state, head);
         let (keeper, reader) = (Keeper::new(shared.clone(), last, lock), Reader::new(shared));
-        let (incomplete, absent_epochs) = Default::default();
-        Ok(Self { reader, keeper, segments: first..last + 1, head, incomplete, absent_epochs })
+        Ok(Self { reader, keeper, segments: first..last + 1, head, absent_epochs: BTreeMap::new() })
     }
 
     /// The cluster that the folder belongs to.
@@ -91,25 +94,29 @@ impl Recovery {
         for dir in [SEGMENTS, INDEX] {
             opening::create_dirs(&*folder.disk, &folder.path.join(dir))?;
         }
-        self.set_head(Position { segment: end - 1, offset: u32::MAX }, 0)?;
+        let synced = self.head.synced.max(Position { segment: end - 1, offset: 0 });
+        self.set_head(Head { synced, checkpointed: 0, is_recovering: true })?;
+        let mut allowed_forks = 0;
         for (done, number) in self.segments.clone().enumerate() {
             progress(done, self.segments.len());
             self.replay(number, local.binary_search(&number).is_ok())?;
-            if self.reader.root().is_some() {
+            allowed_forks += FORKS_PER_SEGMENT;
+            if shared.state.lock().forks.len() <= allowed_forks {
+                allowed_forks = 0;
                 self.checkpoint(number + 1)?;
             }
         }
         progress(self.segments.len(), self.segments.len());
-        self.account_for_absent(&local)?;
-        self.keeper.make_segment(end)?;
-        self.checkpoint(end)?;
-        self.set_head(Position::first_of(end), end)?;
         let lost = self.absent_epochs.range(self.reader.epochs_kept_from()..);
-        self.incomplete.extend(lost.map(|(_, &number)| folder.path_of(Name::Segment(number))));
-        self.incomplete.sort();
-        self.incomplete.dedup();
-        let (root, forks) = (self.reader.root(), shared.state.lock().forks.len());
-        Ok(RecoveryReport { root, forks, incomplete: self.incomplete })
+        shared.state.lock().lost.extend(lost.map(|(_, &number)| number));
+        let end = self.account_for_absent(&local)?;
+        segment::create(folder, end, Tag::NONE)?;
+        self.checkpoint(end)?;
+        let synced = Position::first_of(end);
+        self.set_head(Head { synced, checkpointed: end, is_recovering: false })?;
+        let (root, state) = (self.reader.root(), shared.state.lock());
+        let incomplete = state.lost.iter().map(|&it| folder.path_of(Name::Segment(it))).collect();
+        Ok(RecoveryReport { root, forks: state.forks.len(), incomplete })
     }
 
     fn folder(&self) -> &Folder {
@@ -125,8 +132,12 @@ impl Recovery {
         self.keeper.write_checkpoint()
     }
 
-    fn set_head(&self, synced: Position, checkpointed: u32) -> Result<()> {
-        Head { synced, checkpointed }.create(self.folder())?;
+    fn set_head(&self, head: Head) -> Result<()> {
+        // A head that was found stays in place, since it alone may show that the log's end is lost.
+        if self.head != Head::default() {
+            return head.save(self.folder());
+        }
+        head.create(self.folder())?;
         self.folder().sync_name(Name::Head)
     }
 
@@ -151,7 +162,7 @@ impl Recovery {
     /// Applies every whole frame of a segment, and seals it if it is in the folder and has no seal.
     fn replay(&mut self, number: u32, is_local: bool) -> Result<()> {
         let Reader { shared, source } = self.reader.clone();
-        let (folder, path) = (&shared.folder, shared.folder.path_of(Name::Segment(number)));
+        let (folder, mut has_lost) = (&shared.folder, false);
         let ahead = ReadAhead::new(&*source);
         let source = BadSectorsAsZeros { source: &ahead, folder };
         let (mut end, mut tail) = (Cursor::first_of(number), Vec::<Frame>::new());
@@ -160,24 +171,23 @@ impl Recovery {
             frame.load_epochs(folder, &source)?;
             tail.extract_if(.., |it| it.at.offset < frame.shape.synced)
                 .try_for_each(|it| self.apply_all(&it))?;
-            self.incomplete.extend((!frame.follows(end)).then(|| path.clone()));
+            has_lost |= !frame.follows(end);
             end = end.past(frame.shape);
             tail.push(frame);
             if tail.last().is_some_and(Frame::seals) {
                 break;
             }
         }
-        let confirmed =
-            Some(self.head.synced).filter(|it| it.offset != u32::MAX).unwrap_or_default();
+        let confirmed = self.head.synced;
         let ends_log = is_local && number + 1 == self.segments.end;
         if ends_log {
             end = cut_at_torn_epoch(&mut tail, confirmed).unwrap_or(end);
         }
         tail.iter().try_for_each(|frame| self.apply_all(frame))?;
         let is_sealed = tail.last().is_some_and(Frame::seals);
-        if !is_sealed && (end.at < confirmed || number + 1 < self.segments.end) {
-            self.incomplete.push(path);
-        }
+        has_lost |= !is_sealed && (end.at < confirmed || number + 1 < self.segments.end);
+        let lost = has_lost.then_some(number);
+        shared.state.lock().lost.extend(lost);
         if !is_local || is_sealed && !ends_log {
             return Ok(());
         }
@@ -185,7 +195,8 @@ impl Recovery {
         let torn =
             Vec::from_iter(tail.iter().flat_map(|it| it.torn_blocks(folder)).map(Record::Torn));
         torn.iter().for_each(|record| shared.state.lock().apply(end.at, record.clone()));
-        if is_sealed { Ok(()) } else { seal(folder, end, torn) }
+        let records = torn.into_iter().chain(lost.map(Record::Lost));
+        if is_sealed { Ok(()) } else { seal(folder, end, records) }
     }
 
     fn apply_all(&mut self, frame: &Frame) -> Result<()> {
@@ -196,15 +207,24 @@ impl Recovery {
     fn apply(&mut self, frame: Position, record: Record) -> Result<()> {
         let record = match record {
             Record::Mended(it) if self.reader.link(it.info.block)?.is_none() => Record::Block(it),
+            Record::Fork(it) if self.reader.link(it.link.info.block)?.is_some() => return Ok(()),
             record => record,
         };
         let mut state = self.reader.shared.state.lock();
         match record {
             Record::Root(block) => {
-                let path = self.path_to(&state, block).unwrap_or_default();
+                let path = path_to(&state, block).unwrap_or_default();
                 path.into_iter().rev().for_each(|block| state.apply(frame, Record::Root(block)));
             }
-            Record::Extend(block) if !state.ends[block.slot].follows(block) => {}
+            Record::Start(block) if state.ends[block.slot].root.is_some() => {}
+            Record::Extend(first) => {
+                while let Some(parent) = state.ends[first.slot].start.and_then(|it| it.parent)
+                    && parent.slot >= first.slot
+                    && state.forks.contains_key(&parent)
+                {
+                    state.apply(frame, Record::Extend(parent));
+                }
+            }
             Record::Epoch(epoch) if epoch.spec.is_none() => {
                 self.absent_epochs.insert(epoch.first_slot, frame.segment);
             }
@@ -212,56 +232,70 @@ impl Recovery {
                 self.absent_epochs.remove(&epoch.first_slot);
                 state.apply(frame, record);
             }
-            Record::Seal => {}
+            Record::Seal(_) => {}
             record => state.apply(frame, record),
         }
         Ok(())
     }
 
-    /// The forks that lead from `block` back to the root, if all are held. If not, they stay forks, and the
-    /// node roots them again once it has fetched the rest.
-    fn path_to(&self, state: &State, block: BlockRef) -> Option<Vec<BlockRef>> {
-        let may_start = |at| self.incomplete.is_empty() || state.instructions.start == Some(at);
-        let (mut path, mut next) = (Vec::new(), Some(block));
-        while next != state.ends[block.slot].root {
-            let info = state.forks.get(&next?)?.link.info;
-            path.push(info.block);
-            next = info
-                .parent
-                .filter(|_| state.ends[block.slot].root.is_some() || !may_start(info.block));
-        }
-        Some(path)
-    }
-
     /// Counts the first absent segments as moved if the archive has them, and puts an empty segment in the
-    /// place of any other. A rooted block of such a one is found damaged, and is fetched again.
-    fn account_for_absent(&mut self, local: &[u32]) -> Result<()> {
+    /// place of any other. A rooted block of such a one is found damaged, and is fetched again. Returns the
+    /// segment in which the log goes on.
+    fn account_for_absent(&mut self, local: &[u32]) -> Result<u32> {
         let Reader { shared, source } = self.reader.clone();
-        let first = shared.state.lock().archived.before;
-        for number in (first..self.segments.end).filter(|it| local.binary_search(it).is_err()) {
+        let unmoved = shared.state.lock().archived.before..self.segments.end;
+        let absent = Vec::from_iter(unmoved.filter(|it| local.binary_search(it).is_err()));
+        if absent.is_empty() {
+            return Ok(self.segments.end);
+        }
+        let mut lost = Vec::new();
+        for &number in &absent {
             let is_next = number == shared.state.lock().archived.before;
             if is_next && !source.read_at(number, 0..PAGE as u64)?.is_empty() {
                 shared.state.lock().archived.before += 1;
             } else {
-                self.incomplete.push(shared.folder.path_of(Name::Segment(number)));
-                seal(&shared.folder, Cursor::first_of(number), Vec::new())?;
+                lost.push(number);
             }
         }
-        Ok(())
+        shared.state.lock().lost.extend(&lost);
+        // This comes first, since a run that is interrupted is repeated only while the segments are absent.
+        let end = restate(&self.reader, &absent, self.segments.end)?;
+        self.checkpoint(end)?;
+        for number in lost {
+            seal(&shared.folder, Cursor::first_of(number), [Record::Lost(number)])?;
+        }
+        Ok(end)
     }
 }
 
+/// The forks that lead from `block` back to the root, or to the start that the node was told, if all are held.
+/// If not, they stay forks, and the node roots them again once it has fetched the rest.
+fn path_to(state: &State, block: BlockRef) -> Option<Vec<BlockRef>> {
+    let root = state.ends[block.slot].root;
+    let (mut path, mut next) = (Vec::new(), Some(block));
+    while next != root {
+        let info = state.forks.get(&next?)?.link.info;
+        path.push(info.block);
+        next = info.parent.filter(|_| root.is_some() || state.instructions.start != next);
+    }
+    Some(path)
+}
+
 /// Ends a segment at `end` with these records and a seal. One without a frame is made anew.
-fn seal(folder: &Folder, end: Cursor, records: Vec<Record>) -> Result<()> {
+pub(super) fn seal(
+    folder: &Folder,
+    end: Cursor,
+    records: impl IntoIterator<Item = Record>,
+) -> Result<()> {
     let name = Name::Segment(end.at.segment);
     if folder.read(name, end.at.range(PAGE))?.is_empty() && end == Cursor::first_of(end.at.segment)
     {
-        segment::create(folder, end.at.segment)?;
+        segment::create(folder, end.at.segment, Tag::NONE)?;
     }
     let mut appender = opening::appender(folder, end)?;
     records
-        .iter()
-        .chain([&Record::Seal])
+        .into_iter()
+        .chain([Record::Seal(Tag::NONE)])
         .for_each(|record| appender.push_records(&record.encode()));
     appender.allocate(appender.end_with(0, 0))?;
     appender.write()?;

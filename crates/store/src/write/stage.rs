@@ -268,8 +268,12 @@ impl Writer {
             if info.parent != ends.root && !(may_start && ends.root.is_none()) {
                 return Err(Error::OffChain(block));
             }
+            records.push(if ends.root.is_some() {
+                Record::Root(block)
+            } else {
+                Record::Start(block)
+            });
             ends.append(info);
-            records.push(Record::Root(block));
         }
         if records.is_empty() {
             return Ok(Due::Now);

@@ -95,8 +95,7 @@ impl Store {
         // From now on the tail counts as confirmed, so damage to it must not pass for a torn write.
         let is_head_current = found.synced == end.at
             || reader.shared.torn.lock().is_empty()
-                && Head { synced: end.at, ..found }.overwrite(&folder).is_ok()
-                && folder.with(Name::Head, Access::Update, |file| file.sync()).is_ok();
+                && Head { synced: end.at, ..found }.save(&folder).is_ok();
         let is_new = found == Head::default() && tail.is_empty() && is_head_current;
         let writer = Arc::new(Mutex::new(writer));
         Ok((Self { reader, writer, keeper, has_lent_keeper: false, is_new }, recovered))

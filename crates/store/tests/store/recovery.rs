@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::{Instructions, Write};
+use kestrel_protocol::{Instructions, Recovered, Write};
 use kestrel_shred::Slot;
 use kestrel_store::{Error, Recovery, RecoveryReport};
 use kestrel_testkit::{FrailDisk, Image, ModelStore};
@@ -108,6 +108,71 @@ fn without_any_one_segment_a_folder_is_refused_and_then_lacks_only_what_that_one
         apply(&mut recovered.store, &[root(&blocks)]);
         let report = Frail::open(recovered.image()).store.reader().verify(&|_| None);
         assert!(report.blocks == 30 && report.flaws.is_empty(), "{report:?}");
+    }
+}
+
+fn without_caches(mut image: Image) -> Image {
+    caches(&image).iter().for_each(|file| image.lose(file));
+    image
+}
+
+// Bugs 381 and 383.
+#[test]
+fn what_a_recovery_has_kept_of_lost_segments_survives_the_loss_of_the_checkpoint() {
+    for script in [(0, 1), (1, 1), (2, 3), (3, 3)].map(|(seed, n)| Script::with_lanes(seed, 40, n))
+    {
+        let whole = script.run().0.image();
+        let all = segments(&whole);
+        for lost in all.windows(3).chain([&all[..]]) {
+            let mut image = whole.clone();
+            lost.iter().for_each(|segment| image.lose(segment));
+            let (first, reported) = recover(image);
+            let (second, again) = recover(without_caches(first.image()));
+            let [first, second] = [first, second].map(|frail| {
+                let reader = frail.store.reader();
+                let chain = Vec::from_iter(reader.walk_chain(Slot(0)).map(Result::unwrap));
+                let sound = script.blocks.keys().filter(|&&it| reader.read_block(it).is_ok());
+                let recovered = Recovered { witnessed: Vec::new(), ..frail.recovered };
+                (recovered, chain, Vec::from_iter(sound))
+            });
+            assert_eq!(second, first, "without {lost:?}");
+            assert_eq!(again.incomplete, reported.incomplete);
+        }
+    }
+}
+
+// Bug 383.
+#[test]
+fn a_second_recovery_does_not_take_the_first_root_after_a_loss_for_the_start() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..12, None, SET));
+    blocks.chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+    let mut image = without_caches(frail.image());
+    image.lose(&segments(&image)[0]);
+    let (mut frail, _) = recover(image);
+    store_rooted(&mut frail.store, &blocks);
+    let (frail, _) = recover(without_caches(frail.image()));
+    assert_eq!(frail.store.reader().walk_chain(Slot(0)).count(), blocks.len());
+}
+
+#[test]
+fn a_recovery_that_is_cut_short_at_any_step_still_names_every_loss_and_keeps_the_rest() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..13, None, SET));
+    blocks.chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+    let mut image = Frail::open(frail.image().after_power_cut(0)).image();
+    let lost = [0, 12].map(|it| frail.store.reader().locate(blocks[it].info.block).unwrap());
+    let lost = lost.map(|mut places| places.remove(0).0);
+    image.lose(&lost[0]);
+    image.edit(&lost[1], |bytes| bytes.truncate(3 * 4096));
+    let disk = FrailDisk::new(image);
+    disk.machine().history = Some(Vec::new());
+    assert_eq!(try_recover(&disk, |_, _| ()).unwrap().incomplete, lost);
+    let history = disk.machine().history.take().unwrap();
+    for (seed, image) in (0..).zip(history) {
+        for image in [image.after_power_cut(seed), image] {
+            let (frail, report) = recover(image);
+            assert_eq!(report.incomplete, lost, "step {seed}");
+            assert_eq!(recover(without_caches(frail.image())).1.root, Some(blocks[11].info.block));
+        }
     }
 }
 

@@ -126,6 +126,44 @@ fn a_disk_that_fills_long_before_its_limit_or_during_an_outage_can_still_be_empt
     }
 }
 
+// Bug 383.
+#[test]
+fn a_disk_that_is_full_after_a_power_cut_can_still_be_emptied() {
+    let rig = Rig::holding(&history()).restart();
+    let used = rig.frail.image().bytes_under("/data".as_ref());
+    rig.frail.disk.machine().capacity = Some(used);
+    rig.settle();
+    assert!(rig.local_bytes() <= LIMIT);
+}
+
+// Bug 383.
+#[test]
+fn segments_go_on_moving_although_the_disk_has_no_room_to_merge_the_index() {
+    let mut rig = Rig::on(Frail::new(), &FrailArchive::new(1), 100_000);
+    for slot in 0..600 {
+        let index = rig.frail.image().bytes_under("/data/index".as_ref());
+        rig.frail.disk.machine().capacity = Some(index + 600_000);
+        apply(&mut rig.frail.store, &[crate::blocks::prove(slot)]);
+        rig.settle();
+    }
+}
+
+// Bug 383.
+#[test]
+fn a_damaged_segment_that_decays_further_does_not_spoil_what_the_archive_has_of_it() {
+    let blocks = chain(0..100, None, 9000);
+    let rig = Rig::holding(&blocks);
+    let [(file, first), (same, second)] =
+        [0, 1].map(|it| rig.reader.locate(blocks[it].info.block).unwrap().remove(0));
+    assert_eq!(file, same);
+    Decay::Flipped.strike(&mut rig.frail.disk.machine().image, &file, first.start as usize);
+    rig.settle();
+    Decay::Unreadable.strike(&mut rig.frail.disk.machine().image, &file, second.start as usize);
+    rig.wait(2);
+    rig.settle();
+    rig.assert_reads(&blocks[1..]);
+}
+
 #[test]
 fn a_block_that_is_damaged_locally_is_reported_until_it_is_mended_and_holds_up_no_other() {
     for decay in Decay::ALL {

@@ -1,5 +1,6 @@
 //! A recovery finds every archived segment, whatever else the folder has lost.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kestrel_protocol::Write;
@@ -8,14 +9,22 @@ use kestrel_store::{Error, Recovery};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
 use super::{LIMIT, Rig, history};
-use crate::blocks::{SET, apply, chain, epoch};
+use crate::blocks::{Block, SET, apply, chain, epoch};
 use crate::folders::{DATA, Frail};
 
 /// The folder after it has lost every file but its identity and perhaps its segments, and has been recovered.
 fn recover(rig: &Rig, archive: &FrailArchive, keeps_segments: bool) -> Result<Image, Error> {
+    recover_with(rig, archive, |file| keeps_segments && file.starts_with("/data/segments"))
+}
+
+fn recover_with(
+    rig: &Rig,
+    archive: &FrailArchive,
+    keeps: impl Fn(&Path) -> bool,
+) -> Result<Image, Error> {
     let mut image = rig.frail.image();
     for file in image.files().into_keys() {
-        if !(file.ends_with("identity") || keeps_segments && file.starts_with("/data/segments")) {
+        if !(file.ends_with("identity") || keeps(&file)) {
             image.lose(&file);
         }
     }
@@ -83,6 +92,45 @@ fn each_copy_of_a_folder_finds_its_own_among_the_segments_with_one_number() {
     for (rig, own) in copies {
         recovered(&rig).assert_reads(&[past.clone(), own].concat());
     }
+}
+
+/// Copies of one folder that share an archive, each with its whole chain.
+fn diverged_copies() -> [(Rig, Vec<Block>); 3] {
+    let past = history();
+    let original = Rig::having_moved(&past);
+    [1, 2, 3].map(|len| {
+        let (mut rig, own) = (original.restart(), chain(40..70, past.last(), 3 * SET + len));
+        rig.root(&own);
+        rig.settle();
+        (rig, [past.clone(), own].concat())
+    })
+}
+
+// Bug 435.
+#[test]
+fn a_copy_that_has_lost_the_record_of_its_moves_still_finds_its_own_segments() {
+    let copies = diverged_copies();
+    let end_of = |rig: &Rig, it: &Block| rig.reader.locate(it.info.block).unwrap().pop().unwrap().0;
+    for (rig, blocks) in copies {
+        let last: PathBuf = end_of(&rig, &blocks[68]);
+        let keeps = |file: &Path| file.starts_with("/data/segments") && file <= last.as_path();
+        let image = recover_with(&rig, &rig.archive, keeps).unwrap();
+        rig.restart_on(image).assert_reads(&blocks[..69]);
+    }
+}
+
+// Bug 435.
+#[test]
+fn a_folder_that_has_only_its_identity_gets_the_history_of_one_copy_and_no_mixture() {
+    let copies = diverged_copies();
+    let any = &copies[0].0;
+    let found = any.restart_on(recover(any, &any.archive, false).unwrap());
+    let moved = any.reader.archived_before().0 as usize;
+    let holds = |blocks: &[Block]| blocks.iter().filter(|it| found.read(it).is_ok()).count();
+    let mut held = copies.each_ref().map(|(_, blocks)| holds(&blocks[..moved]));
+    held.sort();
+    assert!(moved > 60);
+    assert_eq!(held, [40, 40, moved]);
 }
 
 #[test]
