@@ -1,4 +1,4 @@
-use kestrel_protocol::{Body, Counter, Event, RelayMapId, RootError, RootStatus, Route};
+use kestrel_protocol::{Body, Counter, Event, RelayMapId, RootError, RootStatus, Route, Write};
 use kestrel_shred::{BlockRef, Slot, VerifiedShred};
 
 use crate::net::{Net, bytes, id_of};
@@ -39,19 +39,20 @@ fn losers_are_dropped_only_once_the_new_root_is_durable() {
     assert!(net.nodes[1].saw(&Event::Rooted(base)) && net.nodes[1].saw(&Event::Rooted(even[0])));
 }
 
+// Bug 383.
 #[test]
-fn a_store_that_is_slow_to_drop_one_loser_is_left_alone_before_the_next() {
+fn the_losers_of_a_root_are_pruned_in_one_write_however_slow_the_disk() {
     let (mut net, _, odd, even) = forked();
     net.nodes[1].stalled = Some(Vec::new());
     set_root(&mut net, even[0]).unwrap();
     let root = net.nodes[1].stalled.as_mut().unwrap().remove(0);
     net.with(1, |protocol, now| protocol.handle_write_result(now, root, Ok(())));
     net.run(50);
+    let has_both = |it: &Write| matches!(it, Write::Drop(losers) if losers.len() == 2);
+    assert!(net.nodes[1].stalled.iter().flatten().any(has_both));
     net.unstall(1);
-    let pruned = |net: &Net| odd.map(|block| net.nodes[1].saw(&Event::Pruned(block)));
     net.run(300);
-    assert_eq!(pruned(&net), [true, false]);
-    net.run(200);
+    let pruned = |net: &Net| odd.map(|block| net.nodes[1].saw(&Event::Pruned(block)));
     assert_eq!(pruned(&net), [true, true]);
 }
 
