@@ -208,6 +208,15 @@ impl World {
             );
             model.check_verdicts(now)
         });
+        // A set can move before its block is complete, and no move of that block is seen then.
+        let has_moved_any = process.node.reader().needs_archive_before().is_some();
+        for event in turn.events.iter().filter(|_| has_moved_any) {
+            if let Event::Complete { info, .. } = event
+                && machine.snapshot().has_partly_moved(info.block)
+            {
+                self.nodes[node].model.borrow_mut().stored.moved.insert(info.block);
+            }
+        }
     }
 
     fn archive(&self, node: usize, machine: &mut Machine) {

@@ -202,12 +202,6 @@ impl Client {
         };
         let answer = self.call(format!("read {block} ({naming:?})"), call).await;
         self.world.counts().blocks_read += u64::from(answer.is_ok());
-        if let Err(Error::ArchiveDown(_)) = answer {
-            // A set can move before its block is complete, and no move of that block is seen then.
-            let moved =
-                self.world.nodes[self.me].machine.borrow().snapshot().partly_moved(block.slot);
-            self.world.nodes[self.me].model.borrow_mut().stored.moved.extend(moved);
-        }
         self.check(|model, ledger, now| {
             model.check_read(ledger, now, (block.slot, id), (asked_at, &before), &answer)
         });

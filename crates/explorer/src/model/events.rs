@@ -6,7 +6,7 @@ use kestrel_protocol::{BlockInfo, Event, Time};
 use kestrel_shred::{BlockRef, EquivocationProof, Slot};
 
 use crate::model::ledger::Ledger;
-use crate::model::node::NodeModel;
+use crate::model::node::{NodeModel, Stored};
 use crate::plan::ms;
 use crate::story::{Checked, require};
 
@@ -144,6 +144,11 @@ impl NodeModel {
 
     /// Whether the client has since given another start.
     fn has_taken_back(&self, root: BlockRef) -> bool {
+        let Stored { is_log_ruined, all_starts, starts_asked, .. } = &self.stored;
+        // The config's start replaces one that damage has brought back, before the model can see that one.
+        if *is_log_ruined && all_starts.contains(&root) && self.running.roots_asked.is_empty() {
+            return starts_asked.last().is_some_and(|&latest| latest != root);
+        }
         let is_confirmed = self.stored.start == Some(root);
         let mut later =
             self.stored.starts_asked.iter().skip_while(|&&it| it != root && !is_confirmed);

@@ -49,11 +49,12 @@ impl Snapshot {
         self.reader_with_archive().map(places).unwrap_or_default()
     }
 
-    /// The blocks of a slot that have a set in a file which has left the disk.
-    pub fn partly_moved(&self, slot: Slot) -> Vec<BlockRef> {
-        let (mut places, files) = (self.places(), self.disk.machine().image.files());
-        places.retain(|it, at| it.slot == slot && at.iter().any(|at| !files.contains_key(&at.0)));
-        places.into_keys().collect()
+    /// Whether a block has a set in a file that has left the disk.
+    pub fn has_partly_moved(&self, block: BlockRef) -> bool {
+        let files = self.disk.machine().image.files();
+        let places = self.reader().and_then(|reader| reader.locate(block));
+        matches!(places, Err(Error::Archived(_)))
+            || places.iter().flatten().any(|(file, _)| !files.contains_key(file))
     }
 
     /// Reads blocks from the disk and the archive.
