@@ -252,7 +252,7 @@ impl World {
 /// An event in a few words, unless it is of no interest.
 fn describe(event: &Event) -> Option<String> {
     Some(match event {
-        Event::SetAvailable { .. } | Event::FirstWave(_) => return None,
+        Event::SetAvailable { .. } | Event::Verified(_) | Event::FirstWave(_) => return None,
         Event::Complete { info, .. } => format!("event: complete {}", info.block),
         Event::Connected(block) => format!("event: connected {block}"),
         Event::Rooted(block) => format!("event: rooted {block}"),

@@ -127,6 +127,9 @@ pub struct Config {
     /// The size of the cache of sets that were stored in the last second. It lets a client read a
     /// new block without a disk read. Make it about one and a half times the usual block size.
     pub cache_bytes: usize,
+    /// How many bytes of the latest blocks stay in memory for the readers of
+    /// [deliveries](crate::Transport::deliveries). A full node keeps them only while it has such a reader.
+    pub memory_bytes: usize,
     /// Where a new node begins. By default it fetches the whole chain, from genesis.
     ///
     /// A start spares the node the earlier blocks and their epochs. The time that it saves was not
@@ -172,6 +175,7 @@ impl Config {
             flood_filter_threads: (cores / 2).min(2),
             scrub_bytes_per_second: 2_000_000,
             cache_bytes: 12_000_000,
+            memory_bytes: 256_000_000,
             start: None,
             history: None,
             hook: None,

@@ -100,6 +100,8 @@ pub enum Error {
         "block {0} is complete, but was pruned or could not be read before the stream could give all of it"
     )]
     LeftOut(BlockRef),
+    #[error("these are not the headers and the bytes of one whole block")]
+    BadParts,
     #[error("the node has as many subscribers as it allows")]
     TooManySubscribers,
     #[error("cannot read the store: {0}")]

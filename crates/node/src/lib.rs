@@ -69,6 +69,7 @@
 //! threads, `signer` is the way to the signing key, `client` holds the commands and streams that callers use, `driver` is the packet
 //! thread, and `node` starts them all. `rig` runs the same code with no socket, thread or clock.
 
+mod block;
 mod client;
 mod clock;
 mod config;
@@ -89,9 +90,12 @@ mod stats;
 mod status;
 mod transport;
 
+pub use block::Block;
 pub use bytes::Bytes;
 pub use client::block::BlockReader;
+pub use client::block_range::BlockRange;
 pub use client::byte_stream::{ByteStream, Piece};
+pub use client::deliveries::{Deliveries, Delivery};
 pub use client::publisher::Publisher;
 pub use client::rooted_chain::RootedChain;
 pub use client::subscribers::TimedEvent;

@@ -11,7 +11,7 @@ use kestrel_store::{Recovery, RecoveryReport, Store};
 use tokio::sync::watch;
 
 use crate::client::block::BlockReader;
-
+use crate::client::block_range::BlockRange;
 use crate::client::byte_stream::ByteStream;
 use crate::client::command::{Command, RootKind};
 use crate::client::mailbox::{self, Mail, Mailer, StopOnDrop};
@@ -159,7 +159,7 @@ impl Node {
         let (hook, link_watch) = (config.hook, LinkWatch::default());
         let machine =
             Machine { listener, clock, hook, flood_filter, outbox, link_watch, resolver, disk };
-        let driver = Driver::new(protocol, signing, machine);
+        let driver = Driver::new(protocol, signing, machine, config.memory_bytes);
         let (alive, running) = watch::channel(());
         let packet_thread = thread::Builder::new().name("kestrel-packets".into());
         let run = move || {
@@ -257,6 +257,15 @@ impl Node {
     /// Like [`Self::block`], for a caller that has only the block's id. An id includes its slot.
     pub async fn block_by_id(&self, id: BlockId) -> Result<BlockReader, Error> {
         self.block(id.slot(), Some(id)).await
+    }
+
+    /// Reads the rooted blocks from slot `first` to slot `last`, or to the root if that is `None`.
+    ///
+    /// A range never ends short in silence. If the root has not reached `last`, [`Error::NotYetKnown`] follows the
+    /// blocks that are rooted. If the node joined after `first`, the range begins with [`Error::BeforeStart`].
+    pub fn blocks(&self, first: Slot, last: Option<Slot>) -> Result<BlockRange, Error> {
+        let last = last.map(|slot| self.view.place(slot)).transpose()?;
+        Ok(BlockRange::new(self.reads.clone(), self.lanes(), self.view.place(first)?, last))
     }
 
     /// Waits until the block with this id is complete, and opens it for reading. If the trees do

@@ -171,7 +171,7 @@ impl SteppedNode {
             largest_block,
         };
         let stepped = Self {
-            core: Core::new(protocol, signing, queues, now),
+            core: Core::new(protocol, signing, queues, now, config.memory_bytes),
             mailbox,
             scrub: Scrub::new(store.reader(), config.scrub_bytes_per_second.max(1)),
             store,

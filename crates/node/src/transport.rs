@@ -10,7 +10,9 @@ use kestrel_protocol::{
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 use tokio::sync::watch;
 
+use crate::block::Block;
 use crate::client::command::Command;
+use crate::client::deliveries::Deliveries;
 use crate::client::mailbox::{Mailer, StopOnDrop};
 use crate::client::numbering::{InSlots, View, blocks_of};
 use crate::client::publisher::Publisher;
@@ -134,6 +136,19 @@ impl Transport {
         publisher.finish().await
     }
 
+    /// Like [`Self::publish`], but it returns as soon as the block is [signed](Publisher::sign).
+    pub async fn broadcast(
+        &self,
+        slot: Slot,
+        parent: Option<BlockRef>,
+        bytes: impl Into<Bytes>,
+    ) -> Result<BlockRef, Error> {
+        let bytes = bytes.into();
+        let mut publisher = self.begin_block(slot, parent).await?;
+        publisher.append(bytes).await?;
+        publisher.sign().await
+    }
+
     /// Begins the block of a slot that this node leads, on `parent`, or on genesis if `None`.
     ///
     /// It may be called up to 1.5 s early; nothing is signed before the slot starts.
@@ -144,6 +159,24 @@ impl Transport {
     ) -> Result<Publisher, Error> {
         let parent = parent.map(|parent| self.view.placed(parent));
         Publisher::begin(self.mailer(), self.lanes(), self.view.place(slot)?, parent).await
+    }
+
+    /// Reads each block that is verified from now on, this node's own included. The blocks come from memory, so
+    /// a full node gives them before they are on its disk. They come in any order of slots, and a leader that
+    /// equivocates can have several in one slot.
+    ///
+    /// A reader that falls [`memory_bytes`](crate::Config::memory_bytes) behind is told which blocks it has missed.
+    pub async fn deliveries(&self) -> Result<Deliveries, Error> {
+        self.mailer().call(|reply| Command::ReadDeliveries(self.view, reply)).await
+    }
+
+    /// Waits for the block with this id, and asks the peers for it if it does not come by itself.
+    ///
+    /// Nothing shows that an id was made up, so give the call a deadline. While the slot's leader is unknown, the id
+    /// stands in for it. So check the parent and the signer in [`Block::info`] before voting. A full node also
+    /// stores the block, and fails as [`Node::await_block`] does.
+    pub async fn fetch_block(&self, id: BlockId) -> Result<Block, Error> {
+        self.ledger()?.await_block(id).await?.into_block().await
     }
 
     /// Sends a vote to one validator, which may be this one. A *vote* is any message of up to

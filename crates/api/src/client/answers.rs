@@ -33,6 +33,7 @@ pub struct TimedEvent {
 #[allow(missing_docs, reason = "each is the .proto's kind of the same name")]
 #[non_exhaustive]
 pub enum Event {
+    Verified(BlockInfo),
     Complete { info: BlockInfo, repaired: bool, later_wave: bool },
     Connected(BlockRef),
     Missing(Slot),
@@ -61,6 +62,7 @@ impl TryFrom<proto::Event> for Event {
 
     fn try_from(event: proto::Event) -> Result<Self, Status> {
         Ok(match event.kind.ok_or_else(|| Status::invalid_argument("kind must be set"))? {
+            Kind::Verified(info) => Self::Verified(info.try_into()?),
             Kind::Complete(proto::event::Complete { info, repaired, later_wave }) => {
                 Self::Complete { info: required("info", info)?, repaired, later_wave }
             }

@@ -20,6 +20,7 @@
 //! ```
 
 mod answers;
+mod blocks;
 mod connection;
 mod streams;
 mod votes;
@@ -37,6 +38,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 
 pub use self::answers::{Event, Forks, LaneStatus, NodeStatus, Piece, TimedEvent};
+pub use self::blocks::{BlockRange, Deliveries};
 use self::connection::Connection;
 pub use self::streams::{BlockReader, ByteStream, Publisher, SignRequests, Subscription};
 pub use self::votes::Votes;
@@ -183,10 +185,23 @@ impl Client {
         publisher.finish().await
     }
 
+    /// Like [`Self::publish`], but it returns as soon as the block is signed.
+    pub async fn broadcast(
+        &self,
+        slot: Slot,
+        parent: Option<BlockRef>,
+        bytes: impl Into<Bytes>,
+    ) -> Result<BlockRef, Status> {
+        let mut publisher =
+            Publisher::begin(self.stub(), self.token.as_ref(), slot, self.lane, parent, true);
+        publisher.append(bytes).await?;
+        publisher.finish().await
+    }
+
     /// Starts to publish a block whose bytes are still to come, up to 1.5 s before its slot. If the
     /// node refuses the block, one of the publisher's later calls returns the error.
     pub fn begin_block(&self, slot: Slot, parent: Option<BlockRef>) -> Publisher {
-        Publisher::begin(self.stub(), self.token.as_ref(), slot, self.lane, parent)
+        Publisher::begin(self.stub(), self.token.as_ref(), slot, self.lane, parent, false)
     }
 
     /// Follows the node's events, after a replay from the slot `from`, if one is given.

@@ -42,9 +42,15 @@ impl Publisher {
         slot: Slot,
         lane: Option<u32>,
         parent: Option<BlockRef>,
+        return_when_signed: bool,
     ) -> Self {
         let (parts, rest) = mpsc::channel(WAITING_MESSAGES);
-        let begin = Part::Begin(Begin { slot: slot.0, lane, parent: parent.map(Into::into) });
+        let begin = Part::Begin(Begin {
+            slot: slot.0,
+            lane,
+            parent: parent.map(Into::into),
+            return_when_signed,
+        });
         let all = tokio_stream::once(begin).chain(ReceiverStream::new(rest));
         let mut request = Request::new(all.map(|part| PublishRequest { part: Some(part) }));
         if let Some(token) = token {

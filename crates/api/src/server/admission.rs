@@ -53,7 +53,7 @@ impl Price {
     fn of(path: &str) -> Self {
         let (places, call_ms, byte_ns) = match path.rsplit('/').next() {
             // It reads two runs of 1 MiB ahead.
-            Some("GetBlock") => (5, 5, 5),
+            Some("GetBlock" | "GetBlocks") => (5, 5, 5),
             // These two have a queue of events.
             Some("StreamBytes") => (2, 1, 5),
             Some("Subscribe") => (2, 10, 200),
@@ -73,7 +73,15 @@ pub(super) struct MayNotWait;
 fn waits(path: &str) -> bool {
     matches!(
         path.rsplit('/').next(),
-        Some("AwaitBlock" | "Subscribe" | "StreamBytes" | "StreamVotes" | "Watch")
+        Some(
+            "AwaitBlock"
+                | "Subscribe"
+                | "StreamBytes"
+                | "StreamVotes"
+                | "StreamBlocks"
+                | "FetchBlock"
+                | "Watch"
+        )
     )
 }
 

@@ -1,6 +1,7 @@
 //! Converts a node's events to the .proto's messages.
 
-use kestrel_node::{HeldProof, LaneStatus, Piece, TimedEvent};
+use bytes::Bytes;
+use kestrel_node::{Delivery, HeldProof, LaneStatus, Piece, TimedEvent};
 use kestrel_protocol::Event;
 
 use crate::convert::name_bytes;
@@ -13,6 +14,7 @@ use crate::proto::{self, Nothing};
 pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
     let kind = match timed.event {
         Event::SetAvailable { .. } | Event::ProofMended(_) => return None,
+        Event::Verified(info) => Kind::Verified(info.into()),
         Event::Complete { info, repaired, later_wave } => {
             Kind::Complete(Complete { info: Some(info.into()), repaired, later_wave })
         }
@@ -65,4 +67,25 @@ pub(super) fn verified_bytes(piece: Piece) -> proto::VerifiedBytes {
 pub(super) fn lane_status(lane: &LaneStatus) -> proto::LaneStatus {
     let [root, tip, start] = [lane.root, lane.tip, lane.start].map(|it| it.map(Into::into));
     proto::LaneStatus { root, tip, start }
+}
+
+pub(super) fn block_parts(delivery: Delivery) -> Vec<proto::BlockPart> {
+    let last = proto::BlockPart { last: true, ..Default::default() };
+    let block = match delivery {
+        Delivery::Block(block) => block,
+        Delivery::Missed { info, lane } => {
+            return vec![proto::BlockPart {
+                info: Some(info.into()),
+                lane: lane.0.into(),
+                missed: true,
+                ..last
+            }];
+        }
+    };
+    let part = |data: &Bytes| proto::BlockPart { data: data.clone(), ..Default::default() };
+    let mut parts = Vec::from_iter(block.chunks().map(part));
+    (parts[0].info, parts[0].headers) = (Some(block.info().into()), block.headers().into());
+    parts[0].lane = block.lane().0.into();
+    parts.last_mut().expect("a block has a set").last = true;
+    parts
 }

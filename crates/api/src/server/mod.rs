@@ -1,4 +1,4 @@
-//! Serves one [`Node`]: gRPC with reflection and health, and metrics over HTTP.
+//! Serves one [`Node`](kestrel_node::Node), or a [`Transport`] alone: gRPC with reflection and health, and metrics over HTTP.
 //!
 //! Nothing here runs on the node's packet thread, and an idle server does not poll. A client can
 //! slow only its own calls, because each stream reads from the node no faster than its client reads
@@ -22,7 +22,7 @@ use std::thread;
 use std::time::Duration;
 
 use futures_util::stream;
-use kestrel_node::Node;
+use kestrel_node::Transport;
 use kestrel_protocol::MAX_BLOCK_BYTES;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{Semaphore, oneshot};
@@ -63,7 +63,7 @@ const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// Serves `node` on this thread until SIGTERM or SIGINT, and then stops it cleanly.
-pub fn run(node: Node, options: &Options) -> Result<(), ServeError> {
+pub fn run(node: impl Into<Transport>, options: &Options) -> Result<(), ServeError> {
     Signals::catch()?.serve(node, options)
 }
 
@@ -104,17 +104,18 @@ impl Signals {
     }
 
     /// Like [`run`].
-    pub fn serve(self, node: Node, options: &Options) -> Result<(), ServeError> {
+    pub fn serve(self, node: impl Into<Transport>, options: &Options) -> Result<(), ServeError> {
         self.serve_with(node, options, async {})
     }
 
     /// The same, and runs `task` once the listeners are open. The task must end when the node stops.
     pub fn serve_with(
         self,
-        node: Node,
+        node: impl Into<Transport>,
         options: &Options,
         task: impl Future<Output = ()>,
     ) -> Result<(), ServeError> {
+        let node = node.into();
         let Self { mut terminate, mut interrupt, runtime } = self;
         runtime.block_on(async {
             let server = Server::bind(options).await?;
@@ -202,7 +203,8 @@ impl Server {
     }
 
     /// Answers calls until the node stops.
-    pub async fn serve(self, node: Node) {
+    pub async fn serve(self, node: impl Into<Transport>) {
+        let node = node.into();
         let monitor = Monitor::new(node.clone());
         let standard = reflection().add_service(HealthServer::new(monitor.clone()));
         let (mut tasks, mut threads) = (JoinSet::new(), Vec::new());
@@ -249,7 +251,7 @@ impl GrpcListener {
         Ok(Self { listener, access, signer: options.signer.clone(), transport, thread })
     }
 
-    async fn serve(self, node: Node, standard: Routes) {
+    async fn serve(self, node: Transport, standard: Routes) {
         let Self { listener, access, signer, mut transport, .. } = self;
         let reading_ahead = Arc::new(Semaphore::new(MAX_READING_AHEAD));
         let service = Service { node: node.clone(), access: access.clone(), signer, reading_ahead };

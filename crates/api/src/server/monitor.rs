@@ -14,7 +14,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures_util::stream::{self, BoxStream, StreamExt};
-use kestrel_node::{Error, Node};
+use kestrel_node::{Error, Transport};
 use tokio::sync::watch;
 use tonic::Status;
 use tonic_health::pb::health_check_response::ServingStatus;
@@ -55,13 +55,13 @@ async fn in_turn(State(connections): State<Connections>, request: Request, next:
 /// Answers the health checks and the scrapes of a node.
 #[derive(Clone)]
 pub(super) struct Monitor {
-    node: Node,
+    node: Transport,
     /// Wakes the watchers of the health service, which then ask the node again.
     may_have_changed: watch::Sender<()>,
 }
 
 impl Monitor {
-    pub(super) fn new(node: Node) -> Self {
+    pub(super) fn new(node: Transport) -> Self {
         Self { node, may_have_changed: watch::Sender::default() }
     }
 
@@ -177,7 +177,7 @@ mod tests {
     use std::task::{Context, Wake, Waker};
     use std::time::UNIX_EPOCH;
 
-    use kestrel_node::{Cluster, ClusterId, Config, Validator, ValidatorFile};
+    use kestrel_node::{Cluster, ClusterId, Config, Node, Validator, ValidatorFile};
     use kestrel_protocol::{Event, ScheduleKind};
     use kestrel_shred::Slot;
 
@@ -230,7 +230,7 @@ mod tests {
         node.allow_signing_from(Slot(0)).await.unwrap();
         node.set_last_root(None).await.unwrap();
         node.ready().await.unwrap();
-        let monitor = Monitor::new(node.clone());
+        let monitor = Monitor::new(node.clone().into());
 
         // The monitor subscribes, and then gets no time until the root has passed 5,000 empty slots.
         let mut follow = Box::pin(monitor.clone().follow());
@@ -261,7 +261,7 @@ mod tests {
         node.set_last_root(None).await.unwrap();
         node.ready().await.unwrap();
         let mut events = node.subscribe(None).await.unwrap();
-        let monitor = Monitor::new(node.clone());
+        let monitor = Monitor::new(node.clone().into());
 
         node.allow_signing_from(Slot(0)).await.unwrap();
         // A block completes after a scrape's first question, and before it has seen the answer.

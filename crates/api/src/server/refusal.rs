@@ -47,7 +47,7 @@ fn code(error: &Error) -> Code {
             | BadCluster::FixedSet,
         ) => Code::FailedPrecondition,
         Error::Epoch(BadCluster::TooManyWaiting) => Code::ResourceExhausted,
-        Error::Epoch(_) => Code::InvalidArgument,
+        Error::Epoch(_) | Error::BadParts => Code::InvalidArgument,
         Error::Open(_) | Error::NoLedger => Code::FailedPrecondition,
 
         Error::Vote(VoteError::TooLong(_)) => Code::InvalidArgument,

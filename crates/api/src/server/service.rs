@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use kestrel_node::{Error, Node, Publisher, RootOutcome, SignerFault, Topic};
+use kestrel_node::{
+    BlockReader, Delivery, Error, Node, Publisher, RootOutcome, SignerFault, Topic, Transport,
+};
 use kestrel_protocol::PublishError;
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use tokio::sync::Semaphore;
@@ -12,6 +14,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::admission::MayNotWait;
 use super::connections::{Held, Overloaded};
+use super::events::block_parts;
 use super::options::Access;
 use super::refusal::{no_block, refusal};
 use super::remote_signer::RemoteSigner;
@@ -35,7 +38,7 @@ type Answer<T> = Result<Response<T>, Status>;
 type Items<T> = BoxStream<'static, Result<T, Status>>;
 
 pub(super) struct Service {
-    pub(super) node: Node,
+    pub(super) node: Transport,
     pub(super) access: Access,
     pub(super) signer: Option<RemoteSigner>,
     pub(super) reading_ahead: Arc<Semaphore>,
@@ -48,7 +51,7 @@ impl Service {
     }
 
     /// The handle for a request's `lane`.
-    fn lane(&self, lane: Option<u32>) -> Result<Node, Status> {
+    fn lane(&self, lane: Option<u32>) -> Result<Transport, Status> {
         let Some(lane) = lane else { return Ok(self.node.clone()) };
         self.node.lane(convert::lane(lane)?).map_err(refusal)
     }
@@ -69,11 +72,24 @@ impl Service {
         block.map(|block| self.block(Some(block))).transpose()
     }
 
-    /// Gives the node all of a `Publish` but its `finish`, without which no last set is signed.
+    fn ledger(&self, lane: Option<u32>) -> Result<Node, Status> {
+        self.lane(lane)?.ledger().map_err(refusal)
+    }
+
+    /// The places among which a call's blocks may be read ahead.
+    fn places_to_read_ahead<T>(&self, request: &Request<T>) -> Arc<Semaphore> {
+        match request.extensions().get::<Arc<Held>>() {
+            Some(_without_token) => Arc::new(Semaphore::new(1)),
+            None => self.reading_ahead.clone(),
+        }
+    }
+
+    /// Gives the node all of a `Publish` but its `finish`, without which no last set is signed. Also returns
+    /// whether the call is to return once the block is signed.
     async fn publish_until_finish(
         &self,
         request: Request<Streaming<proto::PublishRequest>>,
-    ) -> Result<Publisher, Status> {
+    ) -> Result<(Publisher, bool), Status> {
         let mut parts = self.change(request)?;
         let Part::Begin(begin) = next_part(&mut parts).await? else {
             return Err(Status::invalid_argument("the first message must be `begin`"));
@@ -88,7 +104,7 @@ impl Service {
             };
             match part {
                 Part::Data(data) => publisher.append(data).await.map_err(refusal)?,
-                Part::Finish(_) => return Ok(publisher),
+                Part::Finish(_) => return Ok((publisher, begin.return_when_signed)),
                 Part::Begin(_) => return Err(Status::invalid_argument("`begin` came twice")),
             }
         }
@@ -100,6 +116,9 @@ impl Turbine for Service {
     type SubscribeStream = Items<proto::Event>;
     type StreamBytesStream = Items<proto::VerifiedBytes>;
     type GetBlockStream = Items<proto::GetBlockResponse>;
+    type GetBlocksStream = Items<proto::GetBlockResponse>;
+    type StreamBlocksStream = Items<proto::BlockPart>;
+    type FetchBlockStream = Items<proto::BlockPart>;
     type StreamVotesStream = Items<proto::Vote>;
     type SignStream = Items<proto::SignRequest>;
     type ListProofsStream = Items<proto::EquivocationProof>;
@@ -108,8 +127,10 @@ impl Turbine for Service {
         &self,
         request: Request<Streaming<proto::PublishRequest>>,
     ) -> Answer<proto::PublishResponse> {
-        let publisher = self.publish_until_finish(request).await.map_err(no_block)?;
-        let block = publisher.finish().await.map_err(|error| match error {
+        let (publisher, when_signed) =
+            self.publish_until_finish(request).await.map_err(no_block)?;
+        let block = if when_signed { publisher.sign().await } else { publisher.finish().await };
+        let block = block.map_err(|error| match error {
             // The node refused bytes that came before `finish`, however late that became known.
             Error::Publish(PublishError::TooLarge(_)) => no_block(refusal(error)),
             _ => refusal(error),
@@ -145,7 +166,7 @@ impl Turbine for Service {
         &self,
         request: Request<proto::StreamBytesRequest>,
     ) -> Answer<Self::StreamBytesStream> {
-        let pieces = self.lane(request.get_ref().lane)?.follow_bytes().await.map_err(refusal)?;
+        let pieces = self.ledger(request.get_ref().lane)?.follow_bytes().await.map_err(refusal)?;
         items(stream::try_unfold(pieces, async |mut pieces| {
             Ok(Some((events::verified_bytes(pieces.next().await?), pieces)))
         }))
@@ -155,12 +176,9 @@ impl Turbine for Service {
         &self,
         request: Request<proto::GetBlockRequest>,
     ) -> Answer<Self::GetBlockStream> {
-        let places = match request.extensions().get::<Arc<Held>>() {
-            Some(_without_token) => Arc::new(Semaphore::new(1)),
-            None => self.reading_ahead.clone(),
-        };
+        let places = self.places_to_read_ahead(&request);
         let proto::GetBlockRequest { slot, id, lane } = request.into_inner();
-        let node = self.lane(lane)?;
+        let node = self.ledger(lane)?;
         let reader = match slot {
             Some(slot) if id.is_empty() => node.block(Slot(slot), None).await,
             None if id.is_empty() => return Err(Status::invalid_argument("give `slot` or `id`")),
@@ -169,25 +187,46 @@ impl Turbine for Service {
                 node.block(block.slot, Some(block.id)).await
             }
         };
-        let reader = reader.map_err(refusal)?;
-        let (info, rooted) = (Some(reader.info().into()), reader.is_rooted());
-        let first = proto::GetBlockResponse {
-            info,
-            rooted,
-            lane: reader.lane().0.into(),
-            data: Bytes::new(),
-        };
-        let rest =
-            stream::try_unfold((reader, places, None), async |(mut reader, places, place)| {
-                let place = place.or_else(|| places.clone().try_acquire_owned().ok());
-                let data = match place {
-                    Some(_) => reader.next().await?,
-                    None => reader.next_without_reading_ahead().await?,
-                };
-                let part = data.map(|data| proto::GetBlockResponse { data, ..Default::default() });
-                Ok(part.map(|part| (part, (reader, places, place))))
-            });
-        items(stream::iter([Ok(first)]).chain(rest))
+        items(block_messages(reader.map_err(refusal)?, places))
+    }
+
+    async fn get_blocks(
+        &self,
+        request: Request<proto::GetBlocksRequest>,
+    ) -> Answer<Self::GetBlocksStream> {
+        let places = self.places_to_read_ahead(&request);
+        let proto::GetBlocksRequest { first_slot, last_slot, lane } = request.into_inner();
+        if last_slot.is_some_and(|last| last < first_slot) {
+            return Err(Status::invalid_argument("the last slot is before the first"));
+        }
+        let range = self.ledger(lane)?.blocks(Slot(first_slot), last_slot.map(Slot));
+        let range = range.map_err(refusal)?;
+        let readers = stream::try_unfold(range, async |mut range| {
+            Ok::<_, Error>(range.next().await?.map(|reader| (reader, range)))
+        });
+        items(readers.map_ok(move |reader| block_messages(reader, places.clone())).try_flatten())
+    }
+
+    async fn stream_blocks(
+        &self,
+        request: Request<proto::StreamBlocksRequest>,
+    ) -> Answer<Self::StreamBlocksStream> {
+        let deliveries =
+            self.lane(self.change(request)?.lane)?.deliveries().await.map_err(refusal)?;
+        let blocks = stream::try_unfold(deliveries, async |mut deliveries| {
+            let parts = block_parts(deliveries.next().await?);
+            Ok::<_, Error>(Some((stream::iter(parts).map(Ok), deliveries)))
+        });
+        items(blocks.try_flatten())
+    }
+
+    async fn fetch_block(
+        &self,
+        request: Request<proto::FetchBlockRequest>,
+    ) -> Answer<Self::FetchBlockStream> {
+        let id = BlockId(name("id", &self.change(request)?.id)?);
+        let block = self.node.fetch_block(id).await.map_err(refusal)?;
+        items(stream::iter(block_parts(Delivery::Block(block))).map(Ok))
     }
 
     async fn set_root(
@@ -196,10 +235,10 @@ impl Turbine for Service {
     ) -> Answer<proto::SetRootResponse> {
         let proto::SetRootRequest { block, last, cut } = self.change(request)?;
         let outcome = match (cut_instead_of("block", &block, &cut)?, last) {
-            (Some(cut), true) => self.node.set_last_cut(&cut).await,
-            (Some(cut), false) => self.node.set_cut(&cut).await,
-            (None, true) => self.node.set_last_root(self.optional_block(block)?).await,
-            (None, false) => self.node.set_root(self.block(block)?).await,
+            (Some(cut), true) => self.ledger(None)?.set_last_cut(&cut).await,
+            (Some(cut), false) => self.ledger(None)?.set_cut(&cut).await,
+            (None, true) => self.ledger(None)?.set_last_root(self.optional_block(block)?).await,
+            (None, false) => self.ledger(None)?.set_root(self.block(block)?).await,
         };
         let outcome = outcome.map_err(refusal)?;
         Ok(Response::new(proto::SetRootResponse { rooted: outcome == RootOutcome::Rooted }))
@@ -211,8 +250,8 @@ impl Turbine for Service {
     ) -> Answer<proto::SetRootResponse> {
         let proto::StartFromRequest { block, cut } = self.change(request)?;
         let outcome = match cut_instead_of("block", &block, &cut)? {
-            Some(cut) => self.node.start_from_cut(&cut).await,
-            None => self.node.start_from(self.block(block)?).await,
+            Some(cut) => self.ledger(None)?.start_from_cut(&cut).await,
+            None => self.ledger(None)?.start_from(self.block(block)?).await,
         };
         let outcome = outcome.map_err(refusal)?;
         Ok(Response::new(proto::SetRootResponse { rooted: outcome == RootOutcome::Rooted }))
@@ -222,13 +261,13 @@ impl Turbine for Service {
         &self,
         request: Request<proto::FillFromRequest>,
     ) -> Answer<proto::FillFromResponse> {
-        self.node.fill_from(Slot(self.change(request)?.slot)).await.map_err(refusal)?;
+        self.ledger(None)?.fill_from(Slot(self.change(request)?.slot)).await.map_err(refusal)?;
         Ok(Response::new(proto::FillFromResponse {}))
     }
 
     async fn fetch(&self, request: Request<proto::FetchRequest>) -> Answer<proto::FetchResponse> {
         let block = self.block(self.change(request)?.block)?;
-        self.node.fetch(block).await.map_err(refusal)?;
+        self.ledger(None)?.fetch(block).await.map_err(refusal)?;
         Ok(Response::new(proto::FetchResponse {}))
     }
 
@@ -238,10 +277,10 @@ impl Turbine for Service {
     ) -> Answer<proto::BlockInfo> {
         let may_wait = request.extensions().get::<MayNotWait>().is_none();
         let id = BlockId(name("id", &self.change(request)?.id)?);
-        if !may_wait && self.node.block_by_id(id).await.is_err() {
+        if !may_wait && self.ledger(None)?.block_by_id(id).await.is_err() {
             return Err(Status::resource_exhausted(Overloaded::WaitingCalls.to_string()));
         }
-        Ok(Response::new(self.node.await_block(id).await.map_err(refusal)?.info().into()))
+        Ok(Response::new(self.ledger(None)?.await_block(id).await.map_err(refusal)?.info().into()))
     }
 
     async fn open_slot(&self, request: Request<proto::OpenSlotRequest>) -> Answer<proto::Nothing> {
@@ -276,7 +315,7 @@ impl Turbine for Service {
         &self,
         request: Request<proto::ListForksRequest>,
     ) -> Answer<proto::ListForksResponse> {
-        let forks = self.lane(request.get_ref().lane)?.forks().await.map_err(refusal)?;
+        let forks = self.ledger(request.get_ref().lane)?.forks().await.map_err(refusal)?;
         let blocks = forks.blocks.into_iter().map(|fork| list_forks_response::Entry {
             info: Some(fork.info.into()),
             connected: fork.connected,
@@ -290,7 +329,7 @@ impl Turbine for Service {
         request: Request<proto::ListProofsRequest>,
     ) -> Answer<Self::ListProofsStream> {
         let start =
-            (self.lane(request.get_ref().lane)?, Slot(request.into_inner().from_slot), None);
+            (self.ledger(request.get_ref().lane)?, Slot(request.into_inner().from_slot), None);
         let pages = stream::try_unfold(start, async |(node, from, earlier)| {
             let (page, damaged) = node.sound_proofs(from, PROOFS_PER_READ).await?;
             let damaged: Option<Slot> = Option::or(earlier, damaged);
@@ -424,6 +463,26 @@ fn cut_instead_of<T>(
         return Err(Status::invalid_argument(format!("give `{name}` or a cut, and not both")));
     }
     cut.as_ref().map(proto::Cut::ids).transpose()
+}
+
+/// The messages that give a stored block. It is read ahead while it has one of the `places`.
+fn block_messages(
+    reader: BlockReader,
+    places: Arc<Semaphore>,
+) -> impl stream::Stream<Item = Result<proto::GetBlockResponse, Error>> {
+    let (info, rooted) = (Some(reader.info().into()), reader.is_rooted());
+    let first =
+        proto::GetBlockResponse { info, rooted, lane: reader.lane().0.into(), data: Bytes::new() };
+    let rest = stream::try_unfold((reader, places, None), async |(mut reader, places, place)| {
+        let place = place.or_else(|| places.clone().try_acquire_owned().ok());
+        let data = match place {
+            Some(_) => reader.next().await?,
+            None => reader.next_without_reading_ahead().await?,
+        };
+        let part = data.map(|data| proto::GetBlockResponse { data, ..Default::default() });
+        Ok(part.map(|part| (part, (reader, places, place))))
+    });
+    stream::iter([Ok(first)]).chain(rest)
 }
 
 /// The next message of a `Publish` call. To a gRPC server, a cancelled stream looks like one that

@@ -3,6 +3,7 @@
 
 mod add_epoch;
 mod allow_signing;
+mod export;
 mod fill;
 mod first_wave;
 mod forks;
@@ -42,6 +43,7 @@ pub enum Command {
     Publish(publish::Args),
     Watch(watch::Args),
     Get(get::Args),
+    Export(export::Args),
     Forks(forks::Args),
     SetRoot(set_root::Args),
     Fill(fill::Args),
@@ -61,6 +63,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Publish(args) => publish::run(args).await,
         Command::Watch(args) => watch::run(args).await,
         Command::Get(args) => get::run(args).await,
+        Command::Export(args) => export::run(args).await,
         Command::Forks(args) => forks::run(args).await,
         Command::SetRoot(args) => set_root::run(args).await,
         Command::Fill(args) => fill::run(args).await,

@@ -58,6 +58,7 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
     let block = |name, block: &BlockRef| (name, Some(block.slot), Some(*block));
     let slot = |name, slot: &Slot| (name, Some(*slot), None);
     match event {
+        Event::Verified(info) => block("verified", &info.block),
         Event::Complete { info, .. } => block("complete", &info.block),
         Event::Connected(it) => block("connected", it),
         Event::Rooted(it) => block("rooted", it),

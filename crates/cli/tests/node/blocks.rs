@@ -151,10 +151,8 @@ async fn a_stream_that_stops_short_of_finish_makes_no_block() {
     let (net, clients) = Devnet::init(1, 0).launch().await;
     let client = &clients[0];
     let stop_short = async |slot: Slot| {
-        let parts = [
-            Part::Begin(Begin { lane: None, slot: slot.0, parent: None }),
-            Part::Data("half".into()),
-        ];
+        let parts =
+            [Part::Begin(Begin { slot: slot.0, ..Begin::default() }), Part::Data("half".into())];
         let parts = parts.map(|part| PublishRequest { part: Some(part) });
         let mut request = tonic::Request::new(tokio_stream::iter(parts));
         net.target(0).token.unwrap().attach_to(request.metadata_mut());
@@ -191,4 +189,31 @@ async fn a_subscriber_that_stops_reading_is_cut_off_with_the_reason_and_slows_no
         }
     };
     assert!(why.code() == Code::ResourceExhausted && why.message().contains("behind"), "{why:?}");
+}
+
+#[tokio::test]
+async fn blocks_are_delivered_whole_and_a_range_of_rooted_ones_is_read_in_one_call() {
+    let (net, clients) = Devnet::init(1, 0).launch().await;
+    let (client, contents) = (&clients[0], [128 << 10, 0, 300_000].map(random_bytes));
+    let mut deliveries = client.deliveries().await.unwrap();
+    let mut chain = Vec::new();
+    for bytes in &contents {
+        let name = publish(client, chain.last().copied(), bytes).await;
+        let block = patiently(client.fetch_block(name.id)).await.unwrap();
+        assert_eq!(block.to_vec(), *bytes);
+        let delivery = patiently(deliveries.next()).await.unwrap();
+        assert_eq!(delivery, kestrel_node::Delivery::Block(block));
+        chain.push(name);
+    }
+    assert!(client.set_root(chain[2]).await.unwrap());
+
+    net.at(0, "export all").says(0, "wrote 3 blocks");
+    for (block, bytes) in chain.iter().zip(contents) {
+        let file = net.path(&format!("all/{}-{}", block.slot, block.id));
+        assert_eq!(std::fs::read(file).unwrap(), bytes);
+    }
+    let one = format!("export one --from {0} --to {0}", chain[1].slot);
+    net.at(0, &one).says(0, "wrote 1 blocks");
+    net.at(0, "export more --to 999999").says(1, "does not know yet");
+    net.at(0, "export none --from 2 --to 1").says(1, "before the first");
 }

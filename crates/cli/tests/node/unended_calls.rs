@@ -24,7 +24,7 @@ use crate::unread_answers::{
 #[tokio::test]
 async fn a_publish_whose_client_stalls_ends_when_its_block_fails() {
     let (net, clients) = Devnet::init(1, 0).launch().await;
-    let begin = Begin { lane: None, slot: own_slot(&clients[0]).await.0, parent: None };
+    let begin = Begin { slot: own_slot(&clients[0]).await.0, ..Begin::default() };
     let parts = [Part::Begin(begin), Part::Data(random_bytes(300_000).into())];
     let parts = tokio_stream::iter(parts).chain(tokio_stream::pending());
     let mut request = tonic::Request::new(parts.map(|part| PublishRequest { part: Some(part) }));
@@ -47,7 +47,7 @@ async fn a_publish_that_is_refused_before_its_finish_says_that_it_has_made_no_bl
     cases.extend(vec![(Code::InvalidArgument, vec![data(1001), finish]); 20]);
     for (slot, (code, mut parts)) in (1..).zip(cases) {
         clients[0].open_slot(Slot(slot), key).await.unwrap();
-        parts.insert(0, Part::Begin(Begin { lane: None, slot, parent: None }));
+        parts.insert(0, Part::Begin(Begin { slot, ..Begin::default() }));
         let parts = parts.into_iter().map(|part| PublishRequest { part: Some(part) });
         let mut request = tonic::Request::new(tokio_stream::iter(parts));
         if code != Code::Unauthenticated {

@@ -7,7 +7,7 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::clients::client::{Client, Naming};
 use crate::clients::{consensus, stray_calls};
-use crate::model::subscriber::Cursor;
+use crate::model::subscriber::{Cursor, next_event};
 use crate::plan::{KEEPER, ms};
 
 /// Starts the engine of a process that has just started.
@@ -164,7 +164,7 @@ async fn subscribe(client: &Client) {
         let Ok(mut events) = client.call(format!("subscribe {from}"), call).await else { continue };
         cursor.begin(&client.model());
         while !world.mishap(0.015) {
-            let timed = events.next().await;
+            let timed = next_event(&mut events).await;
             world.counts().delivered += 1;
             let mut is_sound = false;
             client.check(|model, ledger, now| {

@@ -9,7 +9,7 @@ use kestrel_shred::{BlockRef, Slot};
 use crate::clients::client::{Client, Naming};
 use crate::clients::engine;
 use crate::model::reads::check_piece;
-use crate::model::subscriber::Cursor;
+use crate::model::subscriber::{Cursor, next_event};
 use crate::plan::{KEEPER, ms};
 use crate::story::{Weight, require};
 
@@ -75,7 +75,7 @@ async fn follow_live_events(client: &Client) {
     let Ok(mut events) = call.await else { return };
     cursor.begin(&client.model());
     for _ in 0..client.world.draw(1..=20) {
-        let timed = events.next().await;
+        let timed = next_event(&mut events).await;
         client.world.counts().delivered += 1;
         client.check(|model, ledger, now| {
             require!(

@@ -28,7 +28,7 @@ impl NodeModel {
         let checked = self.check_event(ledger, now, event);
         let (stored, running) = (&mut self.stored, &mut self.running);
         match *event {
-            Event::SetAvailable { .. } => return checked,
+            Event::SetAvailable { .. } | Event::Verified(_) => return checked,
             Event::Complete { info, .. } => {
                 stored.forks.insert(info.block);
                 stored.completed.insert(info.block);
@@ -78,7 +78,7 @@ impl NodeModel {
 
     fn check_event(&self, ledger: &Ledger, now: Time, event: &Event) -> Checked {
         match *event {
-            Event::Complete { info, .. } => check_info(ledger, info)?,
+            Event::Verified(info) | Event::Complete { info, .. } => check_info(ledger, info)?,
             Event::Connected(block) => {
                 require!(self.may_connect(ledger, block), "connects a loose block", "{block}");
             }

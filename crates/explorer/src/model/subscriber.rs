@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use kestrel_node::TimedEvent;
+use kestrel_node::{Error, Subscription, TimedEvent};
 use kestrel_protocol::{Event, Time};
 use kestrel_shred::{BlockRef, Slot};
 
@@ -23,6 +23,16 @@ pub struct Subscriber {
     held: BTreeSet<BlockRef>,
     judged: BTreeSet<Slot>,
     proofs: BTreeSet<Slot>,
+}
+
+/// The next event other than `Verified`, which is checked as it happens and changes nothing that a subscriber knows.
+pub async fn next_event(events: &mut Subscription) -> Result<TimedEvent, Error> {
+    loop {
+        match events.next().await {
+            Ok(TimedEvent { event: Event::Verified(_), .. }) => {}
+            next => return next,
+        }
+    }
 }
 
 /// One subscription's place among the node's events.

@@ -42,6 +42,9 @@ pub enum Event {
         /// The set's id, which identifies the version up to this set.
         set: SetId,
     },
+    /// The node has all the bytes that the leader signed, in memory. A crash can still lose them. If there is a
+    /// ledger, `Complete` follows unless the disk fails or the block is ruled out first. This may come twice.
+    Verified(BlockInfo),
     /// The node holds exactly the bytes that the leader signed, synced to disk.
     Complete {
         /// The block.

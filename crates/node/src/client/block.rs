@@ -6,6 +6,7 @@ use kestrel_protocol::{BlockInfo, Protocol, Time};
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Set, Slot};
 use kestrel_store::{BlockSets, Error as StoreError, Reader};
 
+use crate::block::Block;
 use crate::client::numbering::InSlots;
 use crate::disk::reads::Reads;
 use crate::error::Error;
@@ -22,6 +23,9 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
+    /// The standing of a block on the rooted chain.
+    pub(crate) const ROOTED: Self = Self { can_deny: false, voided: Vec::new(), signer: None };
+
     pub(crate) fn of(protocol: &Protocol, now: Time, slot: Slot, id: Option<BlockId>) -> Self {
         let voided = protocol.voided_blocks(slot);
         let signer = protocol.required_signer(slot, id);
@@ -111,21 +115,25 @@ impl BlockReader {
     /// [`Error::NotFound`] or [`Error::NotYetKnown`] if the block is pruned during the read. After
     /// an error, every later call returns the same error.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
-        let part = self.next_of(Amount::Run).await;
+        Ok(self.next_set().await?.map(|set| set.data().clone()))
+    }
+
+    async fn next_set(&mut self) -> Result<Option<Set>, Error> {
+        let set = self.next_of(Amount::Run).await;
         self.start_read(Amount::Run);
-        part
+        set
     }
 
     /// Like [`Self::next`], which keeps up to 2 MiB that it has read ahead. This is slower, and reads nothing ahead.
     pub async fn next_without_reading_ahead(&mut self) -> Result<Option<Bytes>, Error> {
-        self.next_of(Amount::OneSet).await
+        Ok(self.next_of(Amount::OneSet).await?.map(|set| set.data().clone()))
     }
 
-    async fn next_of(&mut self, amount: Amount) -> Result<Option<Bytes>, Error> {
+    async fn next_of(&mut self, amount: Amount) -> Result<Option<Set>, Error> {
         loop {
             if let Some(set) = self.run.next() {
                 self.returned += 1;
-                return Ok(Some(set.data().clone()));
+                return Ok(Some(set));
             }
             let read = match &mut self.ahead {
                 Ahead::Idle(_) => {
@@ -164,6 +172,15 @@ impl BlockReader {
                 Ahead::Archived(self.reads.start_archived(self.info.block, first, most))
             }
         };
+    }
+
+    /// Reads the whole block. No part of it may have been read yet.
+    pub(crate) async fn into_block(mut self) -> Result<Block, Error> {
+        let mut sets = Vec::new();
+        while let Some(set) = self.next_set().await? {
+            sets.push(set);
+        }
+        Ok(Block { lanes: self.lanes, sets: sets.into() })
     }
 
     /// All the bytes that are left.

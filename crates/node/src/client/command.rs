@@ -8,6 +8,7 @@ use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 
 use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
+use crate::client::deliveries::Deliveries;
 use crate::client::numbering::View;
 use crate::client::subscription::Subscription;
 use crate::client::votes::Votes;
@@ -41,12 +42,14 @@ pub(crate) enum Command {
     },
     /// These three report any failure through the `outcome` of their attempt.
     AppendBlock(Attempt, Bytes),
-    FinishBlock(Attempt),
+    /// The sender is given the block as soon as that is signed.
+    FinishBlock(Attempt, Replier<BlockRef>),
     AbandonBlock(Attempt),
     /// The lane of each of these places is replayed from there on.
     Subscribe(View, Vec<Slot>, Replier<Subscription>),
     SubscribeToHealth(Replier<Subscription>),
     FollowBytes(View, Replier<ByteStream>),
+    ReadDeliveries(View, Replier<Deliveries>),
     /// Asks how to interpret what the store has for a slot, or for one version of it.
     GetStanding(Slot, Option<BlockId>, Replier<Standing>),
     /// This is answered at once, with one reply for each tip that is being written. For a start that must be

@@ -5,9 +5,10 @@
 //! a later event, it waits among the [`waiters`]. Events go out through the [`subscribers`]' queues.
 
 pub(crate) mod block;
-
+pub(crate) mod block_range;
 pub(crate) mod byte_stream;
 pub(crate) mod command;
+pub(crate) mod deliveries;
 pub(crate) mod mailbox;
 pub(crate) mod numbering;
 pub(crate) mod publisher;

@@ -90,6 +90,7 @@ pub(crate) fn place_of(event: &Event) -> Option<Slot> {
         | Event::EvidenceUnsaved(slot)
         | Event::PublishFailed(slot, _) => Some(slot),
         Event::Complete { info: BlockInfo { block, .. }, .. }
+        | Event::Verified(BlockInfo { block, .. })
         | Event::Connected(block)
         | Event::Rooted(block)
         | Event::RootRefused(block)
@@ -190,7 +191,7 @@ impl InSlots for Event {
             | Self::Pruned(block)
             | Self::Voided(block)
             | Self::Sent(block) => block.renumber(lanes),
-            Self::Complete { info, .. } => info.renumber(lanes),
+            Self::Verified(info) | Self::Complete { info, .. } => info.renumber(lanes),
             Self::FirstWave(wave) => wave.renumber(lanes),
             Self::PublishFailed(slot, why) => {
                 slot.renumber(lanes);

@@ -24,6 +24,8 @@ pub struct Publisher {
     outcome: Reply<BlockRef>,
     /// The error from `outcome`, once it has been received, for every later call to return.
     failure: Option<Error>,
+    /// Whether the caller has been given the id, after which the block must not be abandoned.
+    is_signed: bool,
 }
 
 impl Publisher {
@@ -38,7 +40,14 @@ impl Publisher {
         let (replier, outcome) = Reply::new();
         // The publisher is made first, so that dropping it abandons the block even if this call is
         // cancelled.
-        let publisher = Self { mailer: mailer.clone(), lanes, attempt, outcome, failure: None };
+        let publisher = Self {
+            mailer: mailer.clone(),
+            lanes,
+            attempt,
+            outcome,
+            failure: None,
+            is_signed: false,
+        };
         mailer
             .call(|begun| Command::BeginBlock { attempt, parent, begun, outcome: replier })
             .await
@@ -75,8 +84,19 @@ impl Publisher {
     /// after the slot's end, it fails with [`NotStored`](kestrel_protocol::PublishError::NotStored). The peers may have the block all the same.
     /// A disk that hangs is given 10 s more.
     pub async fn finish(mut self) -> Result<BlockRef, Error> {
-        self.send(Command::FinishBlock(self.attempt)).await?;
+        self.send(Command::FinishBlock(self.attempt, Reply::new().0)).await?;
         (&mut self.outcome).await.in_slots(self.lanes)
+    }
+
+    /// Ends the block, and returns its slot and id as soon as it is signed. The node goes on to send it, and
+    /// to store it if there is a ledger. [`Event::Sent`](crate::Event::Sent) or
+    /// [`Event::PublishFailed`](crate::Event::PublishFailed) follows.
+    pub async fn sign(mut self) -> Result<BlockRef, Error> {
+        let (replier, signed) = Reply::new();
+        self.send(Command::FinishBlock(self.attempt, replier)).await?;
+        let Ok(block) = signed.await else { return (&mut self.outcome).await.in_slots(self.lanes) };
+        self.is_signed = true;
+        Ok(block.in_slots(self.lanes))
     }
 
     /// Sends a command about the block, unless the block is known to have failed.
@@ -91,6 +111,8 @@ impl Publisher {
 
 impl Drop for Publisher {
     fn drop(&mut self) {
-        self.mailer.send_now(Command::AbandonBlock(self.attempt));
+        if !self.is_signed {
+            self.mailer.send_now(Command::AbandonBlock(self.attempt));
+        }
     }
 }

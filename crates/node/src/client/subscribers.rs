@@ -33,37 +33,50 @@ pub struct TimedEvent {
 }
 
 /// A client's end of its queue.
-pub(crate) struct Feed {
-    queue: mpsc::Receiver<Result<TimedEvent, Error>>,
+pub(crate) struct Feed<T = TimedEvent> {
+    queue: mpsc::Receiver<Result<T, Error>>,
     end: Error,
 }
 
-impl Feed {
-    pub(crate) async fn next(&mut self) -> Result<TimedEvent, Error> {
+impl<T> Feed<T> {
+    pub(crate) async fn next(&mut self) -> Result<T, Error> {
         let next = self.queue.recv().await.unwrap_or_else(|| Err(self.end.clone()));
         next.inspect_err(|error| self.end = error.clone())
     }
 }
 
-type Queue = mpsc::Sender<Result<TimedEvent, Error>>;
+/// Whether a queue takes an item.
+type Filter<T> = fn(&T) -> bool;
 
-/// Whether a queue takes an event.
-type Filter = fn(&Event) -> bool;
+type Sender<T> = mpsc::Sender<Result<T, Error>>;
 
-/// The node's ends of the queues of all subscriptions, or of all byte streams.
-#[derive(Default)]
-pub(crate) struct Queues {
+/// The node's ends of the queues of all subscriptions, all byte streams or all deliveries.
+pub(crate) struct Queues<T = TimedEvent> {
     /// Each with the only lane that it takes, if it does not take all.
-    queues: Vec<(Queue, Option<Lane>, Filter)>,
+    queues: Vec<(Sender<T>, Option<Lane>, Filter<T>)>,
     cut_off: u64,
 }
 
-impl Queues {
-    pub(crate) fn add(&mut self, only: Option<Lane>) -> Result<Feed, Error> {
+impl<T> Default for Queues<T> {
+    fn default() -> Self {
+        Self { queues: Vec::new(), cut_off: 0 }
+    }
+}
+
+impl<T: Clone> Queues<T> {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub(crate) fn add(&mut self, only: Option<Lane>) -> Result<Feed<T>, Error> {
         self.add_for(only, |_| true)
     }
 
-    pub(crate) fn add_for(&mut self, only: Option<Lane>, takes: Filter) -> Result<Feed, Error> {
+    pub(crate) fn add_for(
+        &mut self,
+        only: Option<Lane>,
+        takes: Filter<T>,
+    ) -> Result<Feed<T>, Error> {
         self.queues.retain(|(queue, ..)| !queue.is_closed());
         if self.queues.len() == MAX_QUEUES {
             return Err(Error::TooManySubscribers);
@@ -75,15 +88,14 @@ impl Queues {
         Ok(Feed { queue, end: Error::Stopped })
     }
 
-    fn deliver(&mut self, timed: &TimedEvent) {
+    pub(crate) fn deliver(&mut self, lane: Option<Lane>, item: &T) {
         self.queues.retain(|(queue, only, takes)| {
-            if !takes(&timed.event) || only.zip(timed.lane).is_some_and(|(only, lane)| only != lane)
-            {
+            if !takes(item) || only.zip(lane).is_some_and(|(only, lane)| only != lane) {
                 return true;
             }
             let has_room = queue.capacity() > 1;
             self.cut_off += u64::from(!has_room);
-            let next = if has_room { Ok(timed.clone()) } else { Err(Error::Lagged) };
+            let next = if has_room { Ok(item.clone()) } else { Err(Error::Lagged) };
             queue.try_send(next).is_ok() && has_room
         });
     }
@@ -100,12 +112,12 @@ pub(crate) struct Subscribers {
 impl Subscribers {
     pub(crate) fn deliver(&mut self, timed: TimedEvent) {
         match timed.event {
-            Event::SetAvailable { .. } => return self.byte_streams.deliver(&timed),
-            Event::ProofMended(_) => return self.events.deliver(&timed),
-            Event::Complete { .. } => self.byte_streams.deliver(&timed),
+            Event::SetAvailable { .. } => return self.byte_streams.deliver(timed.lane, &timed),
+            Event::ProofMended(_) => return self.events.deliver(timed.lane, &timed),
+            Event::Complete { .. } => self.byte_streams.deliver(timed.lane, &timed),
             _ => {}
         }
-        self.events.deliver(&timed);
+        self.events.deliver(timed.lane, &timed);
         if self.recent.len() == REMEMBERED_EVENTS {
             self.recent.pop_front();
         }
@@ -114,7 +126,7 @@ impl Subscribers {
 
     /// Whether any byte stream is open. If so, a client is waiting for each set to be written.
     pub(crate) fn wants_bytes(&self) -> bool {
-        !self.byte_streams.queues.is_empty()
+        !self.byte_streams.is_empty()
     }
 
     /// How many subscriptions and byte streams are open, and how many have been cut off for being
@@ -158,7 +170,7 @@ mod tests {
 
     #[test]
     fn a_subscriber_that_leaves_makes_room_for_another() {
-        let mut queues = Queues::default();
+        let mut queues = Queues::<TimedEvent>::default();
         let mut feeds = Vec::from_iter((0..MAX_QUEUES).map(|_| queues.add(None).unwrap()));
         assert_eq!(queues.add(None).err(), Some(Error::TooManySubscribers));
         feeds.pop();

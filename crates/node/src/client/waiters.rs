@@ -37,6 +37,8 @@ pub(crate) struct Attempt {
 /// One of this node's own blocks. Its publisher is answered once the block is both sent and stored.
 struct Publishing {
     attempt: Attempt,
+    /// Who waits for the block to be signed, once it has been finished.
+    signed: Option<Replier<BlockRef>>,
     sent: Option<BlockRef>,
     stored: Vec<BlockRef>,
     /// Whether the root has reached the block's slot. A block that is not stored by then never will
@@ -63,12 +65,32 @@ impl Waiters {
     }
 
     pub(crate) fn begin_block(&mut self, attempt: Attempt, replier: Replier<BlockRef>) {
-        let own = Publishing { attempt, sent: None, stored: Vec::new(), overtaken: false, replier };
+        let own = Publishing {
+            attempt,
+            signed: None,
+            sent: None,
+            stored: Vec::new(),
+            overtaken: false,
+            replier,
+        };
         self.blocks.insert(attempt.slot, own);
     }
 
     pub(crate) fn is_publishing(&self, attempt: Attempt) -> bool {
         self.blocks.get(&attempt.slot).is_some_and(|block| block.attempt == attempt)
+    }
+
+    pub(crate) fn finish_block(&mut self, attempt: Attempt, signed: Replier<BlockRef>) {
+        if let Some(own) = self.blocks.get_mut(&attempt.slot).filter(|it| it.attempt == attempt) {
+            own.signed = Some(signed);
+        }
+    }
+
+    /// Notes a block that bears this node's signature.
+    pub(crate) fn note_signed(&mut self, block: BlockRef) {
+        if let Some(signed) = self.blocks.get_mut(&block.slot).and_then(|own| own.signed.take()) {
+            let _ = signed.send(Ok(block));
+        }
     }
 
     pub(crate) fn end_block(&mut self, slot: Slot, result: Result<BlockRef, Error>) {

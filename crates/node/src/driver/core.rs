@@ -8,9 +8,12 @@ use std::net::SocketAddr;
 use kestrel_protocol::{
     Action, Event, Greeting, Protocol, Query, Time, Transmit, WallOffset, Write,
 };
-use kestrel_shred::SignRequest;
+use kestrel_shred::{BlockInfo, SignRequest};
 
 use super::log::EventLog;
+use super::unsynced::UnsyncedSets;
+use crate::block::Block;
+use crate::client::deliveries::BlockReaders;
 use crate::client::mailbox::Mail;
 
 use crate::client::numbering::place_of;
@@ -51,6 +54,9 @@ pub(crate) struct Core<H> {
     wall: WallOffset,
     signing: Signing,
     pub(super) subscribers: Subscribers,
+    pub(super) block_readers: BlockReaders,
+    /// It is empty unless blocks have a reader.
+    unsynced: UnsyncedSets,
     pub(super) vote_readers: VoteReaders,
     pub(super) waiters: Waiters,
     log: EventLog,
@@ -64,13 +70,21 @@ pub(crate) struct Core<H> {
 }
 
 impl<H: Host> Core<H> {
-    pub(crate) fn new(protocol: Protocol, signing: Signing, host: H, now: Time) -> Self {
+    pub(crate) fn new(
+        protocol: Protocol,
+        signing: Signing,
+        host: H,
+        now: Time,
+        memory_bytes: usize,
+    ) -> Self {
         Self {
             protocol,
             now,
             wall: WallOffset(0),
             signing,
             subscribers: Subscribers::default(),
+            block_readers: BlockReaders::new(memory_bytes),
+            unsynced: UnsyncedSets::default(),
             vote_readers: VoteReaders::default(),
             waiters: Waiters::default(),
             log: EventLog::default(),
@@ -114,9 +128,7 @@ impl<H: Host> Core<H> {
             }
             match self.protocol.poll_action() {
                 Some(Action::Event(event)) => self.handle_event(event),
-                Some(Action::Write(write)) => {
-                    self.host.write(write, self.subscribers.wants_bytes())
-                }
+                Some(Action::Write(write)) => self.write(write),
                 Some(Action::Query(query)) => self.host.query(query),
                 Some(Action::Sign(request)) => self.sign(request),
                 None => break,
@@ -134,6 +146,14 @@ impl<H: Host> Core<H> {
         self.log.note_paths(self.now, self.protocol.paths());
         self.log.note_readiness(self.now, self.protocol.readiness(self.now));
         self.waiters.poll(&mut self.protocol, self.now);
+    }
+
+    fn write(&mut self, write: Write) {
+        if let Some(set) = write.set() {
+            let BlockReaders { queues, limit_bytes, .. } = &self.block_readers;
+            self.unsynced.keep(set, if queues.is_empty() { 0 } else { *limit_bytes });
+        }
+        self.host.write(write, self.subscribers.wants_bytes())
     }
 
     fn sign(&mut self, request: SignRequest) {
@@ -161,11 +181,26 @@ impl<H: Host> Core<H> {
             let (schedule, slot) = (self.protocol.cluster().schedule(), info.block.slot);
             self.stats.time_completion(self.now, schedule.start(slot)..schedule.end(slot));
         }
+        if let Event::Verified(info) = event {
+            self.handle_verified(info);
+        }
         self.stats.outcomes.count(&event);
         self.log.note(self.now, lanes, &event);
         self.host.observe(self.now, &mut self.protocol, &event);
         self.waiters.observe(lanes, &event);
         self.subscribers.deliver(TimedEvent { at: self.wall_time(), lane, event, replayed: false });
+    }
+
+    fn handle_verified(&mut self, info: BlockInfo) {
+        if self.protocol.me().is_some_and(|me| *self.protocol.cluster().key(me) == info.signer) {
+            self.waiters.note_signed(info.block);
+        }
+        if !self.block_readers.queues.is_empty() {
+            let lanes = self.protocol.cluster().lanes();
+            let block =
+                self.unsynced.sets_of(info.block.id).map(|sets| Block { lanes, sets: sets.into() });
+            self.block_readers.deliver(lanes.lane_of(info.block.slot), info, block);
+        }
     }
 
     pub(super) fn snapshot_stats(&self) -> Stats {

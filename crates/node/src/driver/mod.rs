@@ -9,6 +9,7 @@ pub(crate) mod core;
 mod log;
 pub(crate) mod machine;
 mod on_mail;
+mod unsynced;
 
 use std::net::SocketAddr;
 use std::thread;
@@ -44,10 +45,15 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub(crate) fn new(mut protocol: Protocol, signing: Signing, mut machine: Machine) -> Self {
+    pub(crate) fn new(
+        mut protocol: Protocol,
+        signing: Signing,
+        mut machine: Machine,
+        memory_bytes: usize,
+    ) -> Self {
         let now = machine.clock.now();
         protocol.watch_paths();
-        Self { core: Core::new(protocol, signing, machine, now), addressed_by: None }
+        Self { core: Core::new(protocol, signing, machine, now, memory_bytes), addressed_by: None }
     }
 
     /// Runs turns until the node is stopped. A busy node runs one turn in each `period`.

@@ -57,13 +57,15 @@ impl<H: Host> Core<H> {
                     it.protocol.append_block(now, attempt.slot, bytes)
                 });
             }
-            Command::FinishBlock(attempt) => {
+            Command::FinishBlock(attempt, signed) => {
+                self.waiters.finish_block(attempt, signed);
                 self.continue_block(attempt, |it| it.protocol.finish_block(now, attempt.slot));
             }
             Command::AbandonBlock(attempt) => self.abandon_block(attempt, Error::Stopped),
             Command::Subscribe(view, from, reply) => answer(reply, self.subscribe(view, &from)),
             Command::SubscribeToHealth(reply) => answer(reply, self.subscribe_to_health()),
             Command::FollowBytes(view, reply) => answer(reply, self.follow_bytes(view)),
+            Command::ReadDeliveries(view, reply) => answer(reply, self.block_readers.add(view)),
             Command::GetStanding(slot, id, reply) => {
                 answer(reply, Ok(Standing::of(&self.protocol, now, slot, id)))
             }
@@ -189,9 +191,9 @@ impl<H: Host> Core<H> {
     }
 
     fn subscribe_to_health(&mut self) -> Result<Subscription, Error> {
-        let live = self.subscribers.events.add_for(None, |event| {
+        let live = self.subscribers.events.add_for(None, |timed| {
             matches!(
-                event,
+                timed.event,
                 Event::Ready
                     | Event::NotReady(_)
                     | Event::Current

@@ -145,3 +145,22 @@ fn a_stop_with_an_unfinished_version_ends_although_the_disk_hangs() {
         Ok(())
     });
 }
+
+#[test]
+fn a_leader_whose_disk_hangs_still_gives_its_blocks_id_and_delivers_the_block() {
+    let mut rig = two_validators();
+    rig.file.leaders = vec![rig.keys[1].public()];
+    let (peer, (leader, is_hung)) = (rig.start(0), start_on_a_disk_that_may_hang(&rig));
+    run(async {
+        leader.set_last_root(None).await?;
+        let mut deliveries = leader.deliveries().await?;
+        let publisher = send_two_sets(&leader, &peer).await?;
+        is_hung.store(true, SeqCst);
+        let block = peer.fetch_block(publisher.sign().await?.id).await?;
+        assert_eq!(block.to_vec(), contents(300_000, 1));
+        assert_eq!(deliveries.next().await?, kestrel_node::Delivery::Block(block));
+        assert_eq!(leader.forks().await?.blocks, [], "a block is complete only on disk");
+        is_hung.store(false, SeqCst);
+        Ok(())
+    });
+}

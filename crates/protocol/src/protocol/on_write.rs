@@ -46,7 +46,12 @@ impl Protocol {
                 || self.repair.wants().reason(block) >= Some(Reason::Fill);
             is_needed && !self.records.is_voiding(block)
         });
-        whole.into_iter().for_each(|(info, sets)| self.out.write(Write::Block(info, sets)));
+        for (info, sets) in whole {
+            if self.forks.lacks(info.block) && !self.env.rules_out(&info) {
+                self.out.emit(Event::Verified(info));
+            }
+            self.out.write(Write::Block(info, sets));
+        }
     }
 
     pub(super) fn bulk_rule(&self) -> BulkRule {

@@ -1,0 +1,99 @@
+//! The client's calls that give whole blocks.
+
+use bytes::BytesMut;
+use kestrel_node::{Block, BlockInfo, Delivery};
+use kestrel_shred::{BlockId, Slot};
+use tonic::{Status, Streaming};
+
+use super::Client;
+use super::streams::ended;
+use crate::convert::{lane, name_bytes, required};
+use crate::proto;
+
+impl Client {
+    /// Reads each block that the node verifies from now on, from its memory.
+    pub async fn deliveries(&self) -> Result<Deliveries, Status> {
+        let request = self.request(proto::StreamBlocksRequest { lane: self.lane });
+        Ok(Deliveries::new(self.stub().stream_blocks(request).await?.into_inner()))
+    }
+
+    /// Waits for the block with this id. The node asks its peers for it if need be.
+    pub async fn fetch_block(&self, id: BlockId) -> Result<Block, Status> {
+        let request = self.request(proto::FetchBlockRequest { id: name_bytes(id.0) });
+        match Deliveries::new(self.stub().fetch_block(request).await?.into_inner()).next().await? {
+            Delivery::Block(block) => Ok(block),
+            Delivery::Missed { .. } => Err(ended()),
+        }
+    }
+
+    /// Reads the rooted blocks from slot `first` to slot `last`, or to the root if that is `None`.
+    pub async fn blocks(&self, first: Slot, last: Option<Slot>) -> Result<BlockRange, Status> {
+        let range = proto::GetBlocksRequest {
+            first_slot: first.0,
+            last_slot: last.map(|it| it.0),
+            lane: self.lane,
+        };
+        let messages = self.stub().get_blocks(self.request(range)).await?.into_inner();
+        Ok(BlockRange { messages, begun: None })
+    }
+}
+
+/// The blocks that a node verifies.
+#[derive(Debug)]
+pub struct Deliveries {
+    parts: Streaming<proto::BlockPart>,
+    /// The first part of the block that is being read, and its bytes so far.
+    begun: Option<(proto::BlockPart, BytesMut)>,
+}
+
+impl Deliveries {
+    fn new(parts: Streaming<proto::BlockPart>) -> Self {
+        Self { parts, begun: None }
+    }
+
+    /// The next block. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Delivery, Status> {
+        loop {
+            let part = self.parts.message().await?.ok_or_else(ended)?;
+            let len = part.info.as_ref().map_or(0, |info| info.length as usize);
+            let begin = || (part.clone(), BytesMut::with_capacity(len));
+            self.begun.get_or_insert_with(begin).1.extend_from_slice(&part.data);
+            if let Some((first, bytes)) = self.begun.take_if(|_| part.last) {
+                if first.missed {
+                    let (info, lane) = (required("info", first.info)?, lane(first.lane)?);
+                    return Ok(Delivery::Missed { info, lane });
+                }
+                let block = Block::from_parts(&first.headers, bytes);
+                return block.map(Delivery::Block).map_err(|it| Status::internal(it.to_string()));
+            }
+        }
+    }
+}
+
+/// Rooted blocks, oldest first.
+#[derive(Debug)]
+pub struct BlockRange {
+    messages: Streaming<proto::GetBlockResponse>,
+    begun: Option<(BlockInfo, Vec<u8>)>,
+}
+
+impl BlockRange {
+    /// The next block and its bytes; `None` once the whole range has been given. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Option<(BlockInfo, Vec<u8>)>, Status> {
+        while let Some(proto::GetBlockResponse { info, data, .. }) = self.messages.message().await?
+        {
+            let (info, mut bytes) = match self.begun.take() {
+                Some(begun) => begun,
+                // A block that fills its last set is followed by an empty one.
+                None if info.is_none() && data.is_empty() => continue,
+                None => (required("info", info)?, Vec::new()),
+            };
+            bytes.extend_from_slice(&data);
+            if bytes.len() == info.len as usize {
+                return Ok(Some((info, bytes)));
+            }
+            self.begun = Some((info, bytes));
+        }
+        self.begun.take().map_or(Ok(None), |_| Err(ended()))
+    }
+}

@@ -1,0 +1,74 @@
+//! Reading the rooted blocks of a range of slots, without a call to the packet thread for each.
+
+use kestrel_shred::{BlockInfo, Lanes, Slot};
+use kestrel_store::Reader;
+
+use crate::client::block::{BlockReader, Standing};
+use crate::client::numbering::InSlots;
+use crate::disk::reads::Reads;
+use crate::error::Error;
+
+/// How many blocks are looked up in the index at a time.
+const BLOCKS_PER_LOOKUP: usize = 256;
+
+/// Rooted blocks, oldest first. See [`Node::blocks`](crate::Node::blocks).
+pub struct BlockRange {
+    reads: Reads,
+    lanes: Lanes,
+    /// Where the next look-up begins.
+    from: Slot,
+    last: Option<Slot>,
+    found: std::vec::IntoIter<BlockInfo>,
+}
+
+impl BlockRange {
+    pub(crate) fn new(reads: Reads, lanes: Lanes, first: Slot, last: Option<Slot>) -> Self {
+        Self { reads, lanes, from: first, last, found: Default::default() }
+    }
+
+    /// Opens the next block. `None` means that the range has no other. If the call is cancelled or fails, no
+    /// block is lost.
+    pub async fn next(&mut self) -> Result<Option<BlockReader>, Error> {
+        if self.found.as_slice().is_empty() {
+            let (from, last) = (self.from, self.last);
+            let (found, next) = self
+                .reads
+                .start(move |it| look_up(it, from, last))
+                .await
+                .map_err(|it| it.in_slots(self.lanes))?;
+            (self.found, self.from) = (found.into_iter(), next);
+        }
+        let Some(&BlockInfo { block, .. }) = self.found.as_slice().first() else { return Ok(None) };
+        let reader = BlockReader::open(
+            &self.reads,
+            self.lanes,
+            block.slot,
+            Some(block.id),
+            Standing::ROOTED,
+        );
+        let reader = reader.await?;
+        self.found.next();
+        Ok(Some(reader))
+    }
+}
+
+/// The first rooted blocks from `from` to `last` in the lane of `from`, and where to look next.
+fn look_up(
+    reader: &Reader,
+    from: Slot,
+    last: Option<Slot>,
+) -> Result<(Vec<BlockInfo>, Slot), Error> {
+    let lanes = reader.lanes();
+    let is_later = |start: &BlockInfo| start.parent.is_some_and(|parent| from <= parent.slot);
+    if last.is_some_and(|last| last < from) {
+        return Ok((Vec::new(), from));
+    } else if let Some(start) = reader.start(lanes.lane_of(from)).filter(is_later) {
+        return Err(Error::BeforeStart { slot: from, start: start.block });
+    }
+    let mut found = reader.lane_chain(from, BLOCKS_PER_LOOKUP)?;
+    let Some(end) = found.last().map(|info| info.block.slot) else {
+        return last.map_or(Ok((found, from)), |_| Err(Error::NotYetKnown(from)));
+    };
+    found.retain(|info| last.is_none_or(|last| info.block.slot <= last));
+    Ok((found, lanes.later(end, 1)))
+}
