@@ -11,9 +11,7 @@ tests:
       - { series: 'kestrel_complete_blocks_total{instance="loss"}', values: 0+150x15 }
       - { series: 'kestrel_repaired_blocks_total{instance="loss"}', values: 0+10x15 }
       - { series: 'kestrel_validators{instance="relays"}', values: 100x15 }
-      - { series: 'kestrel_relay_maps_total{instance="relays"}', values: 0+10x15 }
-      - { series: 'kestrel_later_waves_total{instance="relays"}', values: 0+9x15 }
-      - { series: 'kestrel_ancestor_waves_total{instance="relays"}', values: 0x15 }
+      - { series: 'kestrel_relay_maps_total{instance="relays"}', values: 0+1x15 }
       - { series: 'kestrel_validators_without_duty_total{instance="relays"}', values: 0+20x15 }
       - { series: 'kestrel_socket_received_packets_total{instance="socket"}', values: 0+10000x15 }
       - { series: 'kestrel_socket_drops_total{instance="socket"}', values: 0+100x15 }

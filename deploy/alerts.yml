@@ -105,10 +105,9 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Over 1% of blocks need repair: the trees lose more than parity covers." }
       - alert: KestrelRelaysDown
-        # The divisor is the first waves' maps alone, since one slot may have many later waves.
         expr: >
           rate(kestrel_validators_without_duty_total[30m])
-          / (rate(kestrel_relay_maps_total[30m]) - rate(kestrel_later_waves_total[30m]) - rate(kestrel_ancestor_waves_total[30m]))
+          / rate(kestrel_relay_maps_total[30m])
           > 0.1 * kestrel_validators
         for: 5m
         labels: { severity: warning }

@@ -186,7 +186,7 @@ def test_late_and_replayed_shreds_change_nothing(make_cluster):
 
     def replay():
         for node in cluster.nodes:
-            for kind in wire.TREE, wire.ANSWER, wire.HALF_PROOF, wire.LATER_WAVE, wire.ANCESTOR + 1:
+            for kind in wire.TREE, wire.ANSWER, wire.HALF_PROOF, wire.LATER_WAVE, wire.PUSH:
                 rogue.send(node.index, flat(loser.sets + winner.sets), kind)
             rogue.send(node.index, [s.bare for s in flat(loser.sets + winner.sets)], wire.BARE)
             # Also what the nodes said: back at themselves, and at each other.
@@ -241,7 +241,7 @@ def test_a_flooding_leader_grows_neither_memory_nor_disk_and_stops_no_honest_blo
     rogue, chance = cluster.rogue, random.Random(6)
     full = shreds.encode(bytes(SET), 32, 32)
     kinds = [wire.TREE, wire.TREE, wire.ANSWER, wire.HALF_PROOF] * 2
-    kinds += [wire.TREE + 3, wire.LATER_WAVE, wire.BARE, wire.ANCESTOR + 4]
+    kinds += [wire.TREE + 3, wire.LATER_WAVE, wire.BARE, wire.PUSH]
 
     def signed_set(slot, number):
         fields = dict(slot=slot, parent_slot=max(0, slot - 1), number=number, k=32, r=32)
@@ -348,7 +348,7 @@ def test_a_map_that_the_leader_did_not_sign_is_not_taken(make_cluster):
 def test_a_leader_that_signs_nonsense_for_maps_spoils_only_its_own_slots(make_cluster):
     cluster = make_cluster([1000] * 8, rogue=True, leaders=[7], coding="32:32").start()
     rogue, chance = cluster.rogue, random.Random(9)
-    earlier = rogue.lead(None, BODY)
+    rogue.lead(None, BODY)
     for _ in range(8):
         version = rogue.sign(rogue.next_slot(), None, BODY)
         slot = slot_of(version.block)
@@ -366,12 +366,7 @@ def test_a_leader_that_signs_nonsense_for_maps_spoils_only_its_own_slots(make_cl
                     cluster.rules.id, rogue.key
                 )
             rogue.say(node.index, wire.RELAY_MAP, slot, bytes(part))
-            if map_id == maps.ANCESTOR_WAVE:
-                sets, kind = earlier.sets, wire.ANCESTOR + slot - slot_of(earlier.block)
-            else:
-                sets, kind = version.sets, wire.TREE + map_id
-            rogue.send(node.index, chance.sample(flat(sets), 20), kind)
-        earlier = version
+            rogue.send(node.index, chance.sample(flat(version.sets), 20), wire.TREE + map_id)
     cluster.root = rogue.lead(None, BODY).block
 
 

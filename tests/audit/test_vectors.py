@@ -50,13 +50,12 @@ def test_datagrams_match(sets):
         "pair_key": link.pair_key.hex(),
         "probe": link.seal(wire.MESSAGE, wire.message(wire.PROBE, NONCE, CHALLENGE)).hex(),
         "set_0_shred_200_under_map_0": link.seal(wire.TREE, sets[0][200]).hex(),
-        "set_1_shred_8_under_map_30": link.seal(wire.TREE + 30, sets[1][8]).hex(),
+        "set_1_shred_8_under_map_7": link.seal(wire.TREE + 7, sets[1][8]).hex(),
         "set_1_shred_11_bare_under_map_1": link.seal(wire.BARE + 1, sets[1][11].bare).hex(),
         "set_1_shred_20_as_an_answer": link.seal(wire.ANSWER, sets[1][20]).hex(),
         "set_1_shred_21_to_compare": link.seal(wire.HALF_PROOF, sets[1][21]).hex(),
         "set_1_shred_22_in_a_feed": link.seal(wire.FEED, sets[1][22]).hex(),
         "set_1_shred_22_from_a_partner": link.seal(0x25, sets[1][22]).hex(),
-        "set_1_shred_0_as_an_ancestor_of_slot_7": link.seal(wire.ANCESTOR + 2, sets[1][0]).hex(),
     }
 
 
@@ -96,15 +95,14 @@ def test_messages_match():
     report = wire.encode_report(wire.Report([0, 35, None, 900], 83, {2, 17}, 0x47, 1))
     shred = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0]
     header, signed = shred.header, bytes(shred.header) + shred.signature
-    partial_ack = wire.encode_ack(wire.Ack({0, 1, 3, 12}, age=2, shortfall=41))
     settings, epoch = RULES.settings_digest(), wire.u64(0) + RULES.epoch_digest()
     entry = struct.pack("<QIBB", 7, 0, 0, 13) + b"10.0.0.1:9000"
 
     def part(number, *counts):
         return wire.u64(2, 9) + CHALLENGE + struct.pack("<IIIBB", number, 2, 2**32 - 1, *counts)
 
-    needs = bytes([2 * 32 + 1, *[7] * 32, 0, 0xFE, 3])
-    status = struct.pack("<HB", 580, 1) + bytes([1, 2, 0, 0, 3, 3]) + needs
+    needs = bytes([2 * 33 + 1, *[7] * 32, 2, 0])
+    status = struct.pack("<HHBB", 580, 40, 1, 0) + bytes([0, 4 * 1, 4 * 2 + 1, 4 * 3 + 3, 3]) + needs
     made = {
         "probe": (wire.PROBE, NONCE, CHALLENGE),
         "probe_for_a_report": (wire.PROBE, NONCE, CHALLENGE + wire.u64(3)),
@@ -134,8 +132,6 @@ def test_messages_match():
         "ask_epoch_parts_32_and_34": (24, NONCE, wire.u64(2) + struct.pack("<II", 32, 5)),
         "epoch_part_with_a_validator": (25, NONCE, part(0, 1, 0) + b"\5" * 32 + entry),
         "epoch_part_with_a_leader": (25, NONCE, part(1, 0, 1) + b"\5" * 32),
-        "ack_of_sets_0_to_61": (wire.ACK, 3, wire.encode_ack(wire.Ack(range(62)))),
-        "ack_of_sets_0_1_3_12_short_by_41_without_slot_1": (wire.ACK, 3, partial_ack),
         "status_done_with_slots_1_and_2_and_short_of_sets_3_and_5_of_slot_3": (30, 8, status),
     }
     assert {name: wire.message(*it).hex() for name, it in made.items()} == VECTORS["messages"]

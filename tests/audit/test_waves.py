@@ -1,6 +1,5 @@
 """The audit acknowledges, reports or stays silent, and sees which waves it is sent for that."""
 
-import functools
 import socket
 import time
 
@@ -23,10 +22,10 @@ def sets_heard(rogue, slot, **options):
     return {shred.number for shred in bare if shred.slot == slot}
 
 
-def acks_heard(rogue, slot, sender):
+def statuses_heard(rogue, sender):
     bodies = (h.body for h in rogue.heard[:] if h.kind == wire.MESSAGE and h.sender == sender)
     messages = map(wire.split_message, bodies)
-    return [wire.decode_ack(rest) for *start, rest in messages if start == [wire.ACK, slot]]
+    return [wire.decode_status(rest) for kind, _, rest in messages if kind == wire.STATUS]
 
 
 def test_a_node_acknowledges_what_it_has_rebuilt_and_no_more(make_cluster):
@@ -35,39 +34,48 @@ def test_a_node_acknowledges_what_it_has_rebuilt_and_no_more(make_cluster):
     rogue, slot = cluster.rogue, cluster.next_slot(cluster.rogue, after=1.5)
     first, middle, last = rogue.sign(slot, made_up(slot - 2), BODY).sets
     rogue.wait_live(slot)
+    began, before = time.monotonic(), len(statuses_heard(rogue, 0))
+
+    def confirmations():
+        return sum(slot in run for status in statuses_heard(rogue, 0) for run in status.done)
+
     rogue.send(0, first + middle[:31] + last)
-    assert wait_for(lambda: acks_heard(rogue, slot, 0), "an ack")[0].sets <= {0, 2}
-    partial = wire.Ack({0, 2}, age=2, shortfall=1)
-    wait_for(lambda: partial in acks_heard(rogue, slot, 0), "a partial ack")
+    partial = {slot: {1: 1, 2: 0}}
+    wait_for(lambda: partial in [it.lacking for it in statuses_heard(rogue, 0)], "the shortfall")
+    assert not confirmations()
     rogue.send(0, middle)
-    whole = wire.Ack({0, 1, 2}, age=2)
-    wait_for(lambda: acks_heard(rogue, slot, 0).count(whole) > 1, "a repeated ack of the block")
+    wait_for(lambda: confirmations() > 1, "repeated statuses that confirm the block")
     sleep_until(cluster.rules.start_of(slot) + 3)
-    assert len(acks_heard(rogue, slot, 0)) <= 10
+    assert len(statuses_heard(rogue, 0)) - before <= 40 * (time.monotonic() - began)
 
 
 @pytest.mark.parametrize("acknowledged", [set(), {0, 2}, {0, 1, 2}], ids=["none", "some", "all"])
-def test_later_waves_bring_only_the_sets_that_are_not_acknowledged(make_cluster, acknowledged):
+def test_partners_push_only_the_sets_that_are_not_acknowledged(make_cluster, acknowledged):
     """The audit has no stake, since a head that relays nothing would leave the others short."""
     cluster = make_cluster([1000] * 3 + [0], rogue=True, leaders=[0], coding="32:32").start()
     rogue, leader = cluster.rogue, cluster.nodes[0]
+    lacking = {0, 1, 2} - acknowledged
 
-    def publish():
-        slot = cluster.next_slot(leader, after=0.5)
+    def pushed():
+        """A node pushes for only a second, and blindly if the audit is kept from answering."""
+        cluster.root = cluster.publish(leader, cluster.root, BODY)
+        slot = slot_of(cluster.root)
+        status = wire.encode_status(100, slot, [32 * (number in lacking) for number in range(3)])
+        for _ in range(30):
+            for node in cluster.nodes:
+                rogue.say(node.index, wire.STATUS, slot, status)
+            time.sleep(0.05)
+        return sets_heard(rogue, slot, kinds=[wire.PUSH])
 
-        def acknowledge():
-            wait_for(lambda: sets_heard(rogue, slot), "the first wave")
-            if acknowledged:
-                rogue.say(leader.index, wire.ACK, slot, wire.encode_ack(wire.Ack(acknowledged)))
-            return True
+    wait_for(lambda: pushed() == lacking, "a block of which just the lacking sets are pushed")
 
-        return leader.publish(slot, None, BODY, before_finish=acknowledge).block
 
-    cluster.root = wait_for(publish, "the leader to publish")
-    slot, lacking = slot_of(cluster.root), {0, 1, 2} - acknowledged
-    wait_for(lambda: sets_heard(rogue, slot, kinds=LATER) >= lacking, "the later waves")
-    time.sleep(1.5)
-    assert sets_heard(rogue, slot, kinds=LATER) == lacking
+def test_laps_bring_every_set_if_no_status_comes(make_cluster):
+    stakes = [1000] * 3 + [0]
+    cluster = make_cluster(stakes, rogue=True, leaders=[0], coding="32:32", acknowledge=False)
+    cluster.root = cluster.start().publish(cluster.nodes[0], None, BODY)
+    slot = slot_of(cluster.root)
+    wait_for(lambda: sets_heard(cluster.rogue, slot, kinds=LATER) == {0, 1, 2}, "the laps")
 
 
 def test_a_silent_address_is_sent_no_more_than_its_allowance_until_it_answers(make_cluster):
@@ -149,36 +157,22 @@ def test_a_head_relays_nothing_more_once_the_first_waves_map_is_contested(make_c
     cluster.root = block
 
 
-def test_a_hoarded_parent_comes_down_the_next_leaders_ancestor_wave(make_cluster):
+def test_a_hoarded_parent_is_spread_by_partners(make_cluster):
     """Repair is off, so nothing else can bring the parent."""
     cluster = make_cluster([1000] * 6, rogue=True, leaders=[5, 0], coding="32:32", repair=False)
     rogue, successor = cluster.start().rogue, cluster.nodes[0]
-    parent = rogue.sign(rogue.next_slot(), None, BODY)
-    rogue.wait_live(slot_of(parent.block))
-    hoard = [shred for each in parent.sets for shred in each]
-    rogue.send(successor.index, hoard, wire.LATER_WAVE)
-    cluster.wait_complete(parent.block, [successor])
-    sleep_until(cluster.rules.start_of(slot_of(parent.block)))
 
-    def build_on_it():
-        """On a slow machine, the acknowledgements of a child may come too late to start a wave."""
-        child = cluster.publish(successor, parent.block, BODY)
+    def hoard():
+        """On a slow machine, the statuses may come too late for one block."""
+        parent = rogue.sign(rogue.next_slot(), None, BODY)
+        sleep_until(cluster.rules.start_of(slot_of(parent.block)))
+        rogue.send(successor.index, [it for each in parent.sets for it in each], wire.LATER_WAVE)
         time.sleep(1.5)
-        ask = wire.u64(slot_of(child)) + bytes([maps.ANCESTOR_WAVE])
-        rogue.say(successor.index, wire.ASK_RELAY_MAP, rogue.nonce(), ask)
-        return all(parent.block in node.blocks("complete") for node in cluster.nodes) and child
+        return all(parent.block in node.blocks("complete") for node in cluster.nodes) and parent
 
-    cluster.root = wait_for(build_on_it, "the parent to reach every node")
-    for node in cluster.nodes[1:]:
-        assert node.told("complete", slot_of(parent.block))[0].repaired
-    heard = wait_for(lambda: rogue.shreds_heard(wire.ANCESTORS), "the wave to reach the audit")
-    for sender, kind, shred, _ in heard:
-        slot = shred.header.slot + kind - wire.ANCESTOR
-        wave = wait_for(functools.partial(rogue.trees, slot, maps.ANCESTOR_WAVE), "the wave's map")
-        parents = wave.tree(shred.header.number, shred.index).parents
-        assert shred in parent.sets[shred.header.number]
-        assert (kind, shred) == wave.hop(shred, rogue.rank)
-        assert sender == cluster.index_of(parents[rogue.rank])
+    parent = wait_for(hoard, "the parent to reach every node")
+    cluster.root = cluster.publish(successor, parent.block, BODY)
+    cluster.wait_complete(cluster.root)
 
 
 @pytest.mark.long

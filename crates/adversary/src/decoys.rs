@@ -39,8 +39,8 @@ pub(crate) fn trickle(plot: &Plot, start: Micros) -> Sends {
     timed.flat_map(|(at, set)| to_everyone(plot, at, first_shred(set, route))).collect()
 }
 
-/// Sends a block whose made-up parent gives nodes a reason to expect an ancestor wave for the
-/// previous slot. One shred of each of that slot's honest sets then follows under that label.
+/// Sends a block whose made-up parent gives nodes a reason to want a block of the previous slot.
+/// One shred of each of that slot's honest sets then follows, labelled as repair.
 pub(crate) fn mislabel(plot: &Plot, start: Micros) -> Sends {
     let (script, own) = (&plot.script, &plot.scripted);
     let block = plot.sets_of(own);
@@ -50,15 +50,13 @@ pub(crate) fn mislabel(plot: &Plot, start: Micros) -> Sends {
 
     let previous = own.parent.and_then(|parent| script.slot(parent.slot));
     let Some(honest) = previous.filter(|it| it.cheat.is_none()) else { return sends };
-    // No ancestor wave reaches across the gaps of a sparse numbering.
-    let Ok(age) = u8::try_from(own.slot.0 - honest.slot.0) else { return sends };
     let sets = plot.sets_of(honest);
     let (first, last) = (script.publish_at(honest), script.last_byte_at(honest));
     // The cheat cannot have a shred sooner than its leader could have sent one straight to it.
     let distance = script.world.one_way(honest.leader, own.leader);
     for (number, set) in (1..).zip(&sets) {
         let at = first + (last - first) * number / sets.len() as Micros + distance;
-        sends.extend(to_everyone(plot, at, first_shred(set, Route::Ancestor(age))));
+        sends.extend(to_everyone(plot, at, first_shred(set, Route::Repair)));
     }
     sends
 }

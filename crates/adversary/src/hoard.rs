@@ -57,7 +57,7 @@ impl Hoarder {
         let mut unsent = self.unsent.take().unwrap_or_else(|| self.schedule());
         while let Some((_, shred)) = unsent.pop_front_if(|next| next.0 <= now) {
             if self.heir != self.scripted.leader {
-                out.seal(self.heir, Body::Shred(Route::LATER_WAVE, shred));
+                out.seal(self.heir, Body::Shred(Route::Push, shred));
             }
         }
         out.cheated.extend(unsent.is_empty().then_some(self.scripted.slot));

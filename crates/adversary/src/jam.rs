@@ -8,12 +8,14 @@
 //! tests the limit on a relay's share, where the plain jam tests the limit on a head's.
 //!
 //! The jam goes as a first wave, which relays hold back least. If the jammer needs that wave to
-//! [frame](crate::frame) the richest relays, the jam goes as a later wave.
+//! [frame](crate::frame) the richest relays, the jam goes as laps. Their maps are fixed, so it can
+//! only send every shred under each of them.
 
 use std::sync::Arc;
 
 use kestrel_protocol::{
     Assignment, Body, Cluster, MAX_DATAGRAM_BYTES, RelayMap, RelayMapId, Route, WaveShape,
+    WaveTrees, fixed_map,
 };
 use kestrel_scenario::link::OVERHEAD_BYTES;
 use kestrel_scenario::scenario::Jam;
@@ -42,19 +44,24 @@ const VICTIM_PERCENT: usize = 15;
 /// pass the jammer's shreds on too quickly for a queue to build up.
 const SPARED_PERCENT: usize = 10;
 
+enum Way {
+    /// This node has been signed a first wave of which it is the only head.
+    Head(usize),
+    Lap(RelayMapId, Box<WaveTrees>),
+}
+
 pub(crate) struct Jammer {
     script: Arc<Script>,
     cluster: Arc<Cluster>,
     scripted: ScriptedSlot,
     jam: Jam,
-    /// The wave whose maps carry the jam.
-    wave: RelayMapId,
     /// When the shreds are sent.
     span: Span,
     next_tick: Micros,
     /// Every shred of the block. This is empty until the maps have been announced.
     shreds: Vec<Shred>,
-    heads: Vec<usize>,
+    /// Every shred is sent by each of these ways.
+    ways: Vec<Way>,
     /// How many packets have been sent.
     sent: usize,
 }
@@ -70,14 +77,13 @@ impl Jammer {
         let span = Span::new(start, start + script.jam_time(jam));
         Some(Self {
             jam,
-            wave: if jam.frame { RelayMapId::later_wave(0) } else { RelayMapId::FIRST_WAVE },
             script: script.clone(),
             cluster: cluster.clone(),
             scripted: scripted.clone(),
             span,
             next_tick: span.from - ANNOUNCEMENT_LEAD,
             shreds: Vec::new(),
-            heads: Vec::new(),
+            ways: Vec::new(),
             sent: 0,
         })
     }
@@ -100,16 +106,24 @@ impl Jammer {
         }
         let elapsed = (now - self.next_tick + MILLI).min(LONGEST_BURST) as usize;
         let mut due = elapsed * SENDING_MBIT / (8 * (MAX_DATAGRAM_BYTES + OVERHEAD_BYTES));
-        let all = self.heads.len() * self.shreds.len();
+        let all = self.ways.len() * self.shreds.len();
         if self.jam.for_ms.is_some() {
             due = due.min((all * elapsed).div_ceil((self.span.until - self.span.from) as usize));
         }
         for packet in self.sent..all.min(self.sent + due) {
             // Each head begins at a place of its own, so that the victims must rebuild every set.
-            let (round, head) = (packet / self.heads.len(), packet % self.heads.len());
-            let place = (head * self.shreds.len() / self.heads.len() + round) % self.shreds.len();
-            let route = Route::Tree(self.wave);
-            out.seal(self.heads[head], Body::Shred(route, self.shreds[place].clone()));
+            let (round, head) = (packet / self.ways.len(), packet % self.ways.len());
+            let place = (head * self.shreds.len() / self.ways.len() + round) % self.shreds.len();
+            let shred = &self.shreds[place];
+            let (id, to) = match &self.ways[head] {
+                &Way::Head(node) => (RelayMapId::FIRST_WAVE, node),
+                Way::Lap(id, trees) => {
+                    (*id, trees.tree(shred.signed_header().number, shred.index()).head().get())
+                }
+            };
+            if to != self.scripted.leader {
+                out.seal(to, Body::Shred(Route::Tree(id), shred.clone()));
+            }
         }
         (self.sent, self.next_tick) = (self.sent + due, now + MILLI);
         let done = self.sent >= all || self.next_tick >= self.span.until;
@@ -142,6 +156,13 @@ impl Jammer {
         let key = script.test_key(jammer);
         if self.jam.frame {
             frame_richest(&self.cluster, &key, slot, &self.shreds, out);
+            let lap = |id| {
+                let map = fixed_map(&self.cluster, slot, id)?;
+                Some(Way::Lap(id, WaveTrees::new(&self.cluster, slot, id, &map).into()))
+            };
+            self.ways
+                .extend((0..RelayMapId::LATER_WAVES).map(RelayMapId::later_wave).filter_map(lap));
+            return;
         }
         for head in heads.into_iter().skip(members.len() * SPARED_PERCENT / 100) {
             let assign = |rank| {
@@ -151,8 +172,8 @@ impl Jammer {
             };
             let map = RelayMap { shape, members: (0..members.len()).map(assign).collect() };
             let to = members[head].index.get();
-            out.announce(to, &map.sign(script.cluster, &key, slot, self.wave));
-            self.heads.push(to);
+            out.announce(to, &map.sign(script.cluster, &key, slot, RelayMapId::FIRST_WAVE));
+            self.ways.push(Way::Head(to));
         }
     }
 }

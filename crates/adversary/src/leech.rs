@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Ack, Bitmap, Body, Compute, Follow, Message, Nonce, Packet, PathKeys, Probe, RelayMapId,
-    Report, Request, Route, ShredBitmap, Time, UPSTREAM_PATHS,
+    Bitmap, Body, Compute, Follow, Message, Nonce, Packet, PathKeys, Probe, RelayMapId, Report,
+    Request, Route, ShredBitmap, Status, Time, UPSTREAM_PATHS,
 };
 use kestrel_scenario::rng::Rng;
 use kestrel_scenario::scenario::FaultKind;
@@ -107,7 +107,11 @@ impl Leech {
         let message = match (rng.u8(..10), self.sample.clone()) {
             (0, Some(shred)) => return Body::Shred(Route::Tree(RelayMapId::FIRST_WAVE), shred),
             (1, Some(shred)) => return Body::Shred(Route::Evidence, shred),
-            (2, _) => Message::Ack(running, Ack::new([])),
+            (2, _) => Message::Status(Status {
+                until: running,
+                spare_mbit: u16::MAX,
+                ..Status::default()
+            }),
             (3, _) => Message::Alive(nonce, 0, Some(complaint)),
             (4, _) => Message::Probe(nonce, Probe { challenge: 0, report_for: Some(running) }),
             (5, _) => {

@@ -5,7 +5,7 @@
 //! | where it is | in a zone that the liars outweigh | the liars take that zone over ([`Plan`]) |
 //! | who failed it | every honest validator | they are demoted |
 //! | how much arrives | everything | leaders send fewer shreds |
-//! | what it has of a block | nothing, not even the parent | leaders and partners spend their spare capacity |
+//! | what it has of a block | nothing | leaders and partners spend their spare capacity |
 //! | for a round trip, as a landmark | late, if the asker is rich | the rich cannot defend the poor |
 //!
 //! A validator takes most of a minute to believe that a round trip has grown, and an attacker can
@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use kestrel_protocol::{Ack, Body, Cluster, Message, Probe, Report, Status, ValidatorIndex};
+use kestrel_protocol::{Body, Cluster, Message, Probe, Report, Status, ValidatorIndex};
 use kestrel_scenario::script::{Script, ScriptedFault};
 use kestrel_scenario::time::{MILLI, Micros, NEVER, Span};
 use kestrel_shred::Slot;
@@ -75,11 +75,6 @@ impl Liar {
             _ if !self.span.contains(now.max(0)) => return false,
             Ok(Message::Alive(nonce, challenge, Some(_))) => {
                 out.seal(to, Message::Alive(nonce, challenge, self.report(now)).encode())
-            }
-            Ok(Message::Ack(slot, _)) => {
-                let mut ack = Ack::new([]);
-                ack.lacking_ancestor = Some(1);
-                out.seal(to, Message::Ack(slot, ack).encode())
             }
             Ok(Message::Status(_)) if now < self.claim_at => {}
             Ok(Message::Status(Status { until, .. })) => {

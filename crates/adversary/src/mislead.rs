@@ -60,7 +60,7 @@ impl Misleader {
             return Some(body);
         };
         match (self.fault.kind, Message::parse(bytes)) {
-            (FaultKind::Mute {}, Ok(Message::Ack(..) | Message::Status(_))) => None,
+            (FaultKind::Mute {}, Ok(Message::Status(_))) => None,
             (FaultKind::Complain {}, Ok(Message::Alive(nonce, challenge, Some(true_report)))) => {
                 let suspects = self.all_others(now);
                 let report = Report { delivery_percent: Some(0), suspects, ..true_report };

@@ -34,7 +34,7 @@ pub(crate) const ZONE_RADIUS_MS: u32 = 14;
 /// Tuned (`promise`): the margin for a leaf's bad luck, in standard deviations.
 pub(crate) const MARGIN: f64 = 3.0;
 /// Tuned (`promise`): the same where partners make up for bad luck, which they do within a few hops nearby.
-pub(crate) const MARGIN_WITH_PARTNERS: f64 = 1.0;
+pub(crate) const MARGIN_WITH_PARTNERS: f64 = 0.5;
 /// Tuned (`promise`): partners take about this long to reach a remote member, so later sets get the full margin.
 pub(crate) const PARTNERS_TAKE: Duration = ms(150);
 /// Tuned (`promise`): the share of the shreds that may go to relays which have just died.
@@ -57,28 +57,15 @@ pub(crate) const FULLEST_LINK: f64 = 0.7;
 /// Tuned (`five-sites`): of a block that is streamed, about one part in this many is in a link's queue at its end.
 pub(crate) const STREAM_QUEUES_ONE_IN: usize = 8;
 
-// Acknowledgements and later waves.
+// The echo, and laps.
 
 /// Bound: a block is promised within this time of the end of its first wave.
 pub const PROMISED_WITHIN: Duration = ms(1000);
-/// Tuned (`crash-at-peak`): an unfinished block is acknowledged this often in the length of a slot.
-pub(crate) const PARTIAL_ACKS_PER_SLOT: u32 = 6;
-/// Tuned (`promise`): a whole block is acknowledged at once, and again after each of these pauses.
-pub(crate) const ACK_REPEATS: [Duration; 3] = [ms(8), ms(16), ms(70)];
-/// Derived: a leader takes silence for an answer once three acknowledgements should have come.
-pub(crate) const MISSED_ACKS: u32 = 3;
-pub(crate) const WHOLE_ACKS_TAKE: Duration = ACK_REPEATS[0].saturating_add(ACK_REPEATS[1]);
 /// Tuned (`promise`): the time that a set takes to pass three nodes, beyond the measured delays.
 pub(crate) const HANDLING_TIME: Duration = ms(35);
-/// Bound: at the promised loss, with a tenth of the heads down, nearly two thirds of a later wave arrive.
-pub(crate) const SENT_FOR_ONE_LACKING: usize = 2;
-/// Tuned (`crash-at-peak`): a round sends this many shreds of a set beyond that, since luck does not even out in fewer.
-pub(crate) const FEWEST_LATER_SHREDS: usize = 48;
-/// Tuned (`ambush`): how often a leader compares the acknowledgements with what it has sent.
+/// Tuned (`ambush`): how often a leader compares the echo with what it has sent.
 pub(crate) const REVIEW_PERIOD: Duration = ms(10);
-/// Tuned (`ambush`): the least time between the relay maps of two later waves.
-pub(crate) const WAVE_SPACING: Duration = ms(50);
-/// Derived: from this long after a block's last byte, a leader waits for no acknowledgement. That leaves
+/// Derived: from this long after a block's last byte, a leader waits for no queue to drain. That leaves
 /// the time to send a node a whole block, and for it to cross the world.
 pub(crate) const LAST_RESORT_AFTER: Duration = ms(400);
 /// Derived: a shred that leaves later than this after the first wave may arrive too late.
@@ -112,10 +99,7 @@ const _: () = {
         in_ms(CLOSE_PROBE_GAP) + in_ms(UNKNOWN_ROUND_TRIP) + in_ms(UNRESPONSIVE_AFTER)
             < in_ms(WATCH_BEFORE_SLOT)
     );
-    assert!(
-        in_ms(UNKNOWN_ROUND_TRIP) + in_ms(HANDLING_TIME) + in_ms(WHOLE_ACKS_TAKE)
-            < in_ms(LAST_RESORT_AFTER)
-    );
+    assert!(in_ms(UNKNOWN_ROUND_TRIP) + in_ms(HANDLING_TIME) < in_ms(LAST_RESORT_AFTER));
     assert!(in_ms(FASTEST_ANSWER_LIFETIME) <= in_ms(RECOVERY_TIME));
     assert!(in_ms(LAST_RESORT_AFTER) + 400 <= in_ms(WAVES_END_AFTER));
     assert!(in_ms(WAVES_END_AFTER) + in_ms(UNKNOWN_ROUND_TRIP) / 2 <= in_ms(PROMISED_WITHIN));

@@ -44,16 +44,18 @@ fn check_shred(shred: &Shred) {
 /// Parses the body of an authenticated datagram, and unpacks what it carries.
 pub fn message(input: &[u8]) {
     let Ok(message) = Message::parse(input) else { return };
+    if let Message::Status(status) = &message {
+        // A status has several encodings, and one that is written again may be cut.
+        status.need(status.from, u16::MAX);
+        let Body::Message(bytes) = message.encode() else { unreachable!() };
+        return assert!(Message::parse(&bytes).is_ok());
+    }
     assert_eq!(message.encode(), Body::Message(input.to_vec().into()));
     match message {
         Message::RelayMap(part) => {
             if let Some(map) = RelayMap::from_parts([&part], STAKES.len()) {
                 trees::check(&CLUSTER, part.slot, &map);
             }
-        }
-        Message::Ack(_, ack) => {
-            let sets = 0..usize::from(u16::MAX) + Bitmap::LIMIT;
-            assert_eq!(sets.filter(|&number| ack.has(number)).count(), ack.count());
         }
         Message::Alive(_, _, Some(report)) => {
             assert!(matches!(report.position.distance_ms(&report.position), None | Some(0)));

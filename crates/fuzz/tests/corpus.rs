@@ -93,10 +93,9 @@ mod the_corpus_still_reaches {
             Counter::UnknownMapShreds,
             Counter::RelayedShreds,
             Counter::RelayedRebuiltShreds,
-            Counter::AcksSent,
+            Counter::StatusesSent,
             Counter::RelayMaps,
-            Counter::LaterWaves,
-            Counter::AncestorWaves,
+            Counter::LapShreds,
         ] {
             assert!(runs.iter().any(|run| run[counter] > 0), "no input reaches {counter:?}");
         }

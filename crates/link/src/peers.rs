@@ -16,8 +16,8 @@ use crate::cluster::Cluster;
 use crate::cluster::epoch::{Epoch, ValidatorIndex};
 use crate::peer_table::Contact;
 use crate::policy::{
-    FASTEST_ANSWER_LIFETIME, FULL_FOR, LONGEST_RUN_OF_LOSSES, MINORITY, PROBE_RETRY,
-    STANDING_QUEUE, UNKNOWN_ROUND_TRIP, UNRESPONSIVE_AFTER,
+    FASTEST_ANSWER_LIFETIME, FULL_FOR, MINORITY, PROBE_RETRY, STANDING_QUEUE, UNKNOWN_ROUND_TRIP,
+    UNRESPONSIVE_AFTER,
 };
 use crate::time::{Time, ms};
 use crate::wire::feedback::Report;
@@ -87,8 +87,6 @@ impl Address {
 #[derive(Default)]
 struct Watched {
     probed_at: Time,
-    /// See [`Observation::is_returning`].
-    is_returning: bool,
     /// When the latest probe that was answered had been sent.
     answered_for: Time,
     /// When the first probe since then was sent, and how many have been.
@@ -127,10 +125,6 @@ impl Watched {
 pub struct Observation<'a> {
     /// Whether it answers, or has not been asked yet. Only such a member is given duty.
     pub is_up: bool,
-    /// Whether it has answered so lately that its silence may be a run of losses.
-    pub was_up: bool,
-    /// Whether it has used up its allowance, and has since told its clock. Its answer is then a round trip away.
-    pub is_returning: bool,
     pub round_trip: Option<Duration>,
     /// How much longer its latest answer took than its fastest.
     pub queueing: Option<Duration>,
@@ -294,15 +288,6 @@ impl Peers {
         }
     }
 
-    /// Notes that `peer` has answered with its clock, which confirms no address.
-    pub fn note_clock(&mut self, peer: ValidatorIndex) {
-        if let Some(watched) = self.watched.get_mut(&peer) {
-            let address = self.addresses.get(peer.get());
-            watched.is_returning =
-                address.is_some_and(|it| it.used_bytes as usize >= self.allowance_bytes);
-        }
-    }
-
     /// Confirms the address of `peer` by the answer to a probe, and returns whether that was genuine.
     pub fn confirm(
         &mut self,
@@ -337,7 +322,7 @@ impl Peers {
         else {
             return true;
         };
-        (watched.answered_for, watched.is_returning) = (nonce.time(), false);
+        watched.answered_for = nonce.time();
         watched.note_round_trip(now, now - nonce.time());
         if let Some(report) = report {
             (watched.report, watched.reported_at) = (Some(Box::new(report)), now);
@@ -444,8 +429,6 @@ impl Peers {
                 is_up: watched
                     .and_then(|it| it.unanswered)
                     .is_none_or(|(since, _)| now <= since + patience),
-                was_up: watched.is_some_and(|it| now < it.answered_for + LONGEST_RUN_OF_LOSSES),
-                is_returning: watched.is_some_and(|it| it.is_returning),
                 round_trip,
                 queueing: watched.and_then(Watched::queueing),
                 report: watched

@@ -33,8 +33,7 @@ pub const UNKNOWN_ROUND_TRIP: Duration = ms(250);
 /// Bound: a peer can make its round trip seem as long as it likes, so whoever waits for a peer counts no
 /// more than this.
 pub const LONGEST_ROUND_TRIP: Duration = ms(2000);
-/// Tuned (`rough-links`): a member that sends few packets may lose them all for this long. The last resort
-/// does not take it for dead any sooner.
+/// Tuned (`rough-links`): a member that sends few packets may lose them all for this long.
 pub const LONGEST_RUN_OF_LOSSES: Duration = ms(3000);
 /// The share of a link that shreds may fill. The rest is for messages and for repair.
 pub const USABLE_SHARE: f64 = 0.9;

@@ -3,10 +3,9 @@
 //! A check is the costliest thing that one packet can cause. An honest peer never passes on a bad
 //! signature, so only failed checks are charged, and only to the peer that sent the signature.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_shred::{BadSignature, SignedHeader, Slot, VerifiedHeader};
+use kestrel_shred::{BadSignature, SignedHeader, VerifiedHeader};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::epoch::ValidatorIndex;
@@ -25,9 +24,6 @@ const FORGERY_BURST: Duration = ms(1000);
 pub struct SignatureBudget {
     /// The peers that have sent a forgery, so at most one entry for each validator.
     forgeries: FxHashMap<ValidatorIndex, RateLimiter>,
-    /// The headers that [`Self::verify_once`] has checked, by the live slot whose ancestor wave brought them,
-    /// and by set number, which the coding rule bounds.
-    ancestors: BTreeMap<(Slot, u16), VerifiedHeader>,
 }
 
 impl SignatureBudget {
@@ -41,31 +37,6 @@ impl SignatureBudget {
         header: &SignedHeader,
     ) -> Result<VerifiedHeader, DropReason> {
         self.check(env, out, from, || env.compute.verify(header, env.cluster.id(), &header.signer))
-    }
-
-    /// The same for a header that this node only relays, in the ancestor wave of the slot `wave`.
-    ///
-    /// A wave carries one block, so the first header under each set number stands, and no other is checked
-    /// (R1). An honest leader gives duty only to heads, so nobody else can get there first.
-    pub fn verify_once(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        (wave, from): (Slot, ValidatorIndex),
-        header: &SignedHeader,
-    ) -> Option<VerifiedHeader> {
-        let place = (wave, header.number);
-        if let Some(&known) = self.ancestors.get(&place) {
-            return (known.id() == header.id()).then_some(known);
-        }
-        let verified = self.verify_header(env, out, from, header).ok()?;
-        self.ancestors.insert(place, verified);
-        Some(verified)
-    }
-
-    /// Forgets the waves of the slots that `doomed` picks.
-    pub fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
-        self.ancestors.retain(|&(wave, _), _| !doomed(wave));
     }
 
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {

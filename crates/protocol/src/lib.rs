@@ -19,7 +19,7 @@ pub use kestrel_broadcast::relay::forward::packets_owed;
 pub use kestrel_broadcast::tree::compute::TreeCompute;
 pub use kestrel_broadcast::tree::duty;
 pub use kestrel_broadcast::tree::summary::FirstWaveSummary;
-pub use kestrel_broadcast::tree::{Child, Tree, WaveTrees, default_map};
+pub use kestrel_broadcast::tree::{Child, Tree, WaveTrees, default_map, fixed_map};
 pub use kestrel_follow::upstreams::UPSTREAM_PATHS;
 pub use kestrel_follow::{FeedPolicy, FeedStatus};
 pub use kestrel_ledger::equivocation::leaders::HeldProof;
@@ -53,7 +53,7 @@ pub use kestrel_link::peer_table::{Contact, GuestRow, MemberRow, PeerTable, Rela
 pub use kestrel_link::schedule::{Schedule, ScheduleKind};
 pub use kestrel_link::time::{SlotClock, Time, WallOffset};
 pub use kestrel_link::votes::{ReceivedVote, VoteError};
-pub use kestrel_link::wire::feedback::{Ack, Bitmap, LANDMARKS, Position, RateCode, Report};
+pub use kestrel_link::wire::feedback::{Bitmap, LANDMARKS, Position, RateCode, Report};
 pub use kestrel_link::wire::greeting::{Greeting, GreetingStep};
 pub use kestrel_link::wire::lease::{FeedPlace, Follow, MAX_DEPTH, Offer};
 pub use kestrel_link::wire::message::{Digests, Message, Probe, Request};

@@ -8,8 +8,11 @@
 //! Nodes that do rebuild a set then relay the first wave's shreds that they had missed, which helps
 //! others to rebuild it. The model follows that for a few rounds. It takes all the relays to be one
 //! layer, whatever their zones.
+//!
+//! Laps go on while half of the nodes are short, and partners then spread the set from those that have it, one hop in
+//! each round. A node none of whose partners pushes is *stranded*: laps may end before it has had enough.
 
-use kestrel_protocol::forecast::Wave;
+use kestrel_protocol::forecast::{PARTNERS, Wave};
 use kestrel_protocol::{Cluster, duty::ONE};
 
 use crate::odds::{any_of, either, falls_short, more_than, normal_values};
@@ -26,18 +29,16 @@ const NODES_FOR_ONE_LATE: usize = 100;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Waves {
     First,
-    All(Count),
-    LaterOnly(Count),
+    All(Rounds),
+    LaterOnly(Rounds),
 }
 
-/// How many of the later waves' shreds are counted.
+/// How many rounds of pushes fit the second. That depends on how far apart partners are.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Count {
-    Sent,
-    /// See [`Wave::sure_shreds`].
-    Sure,
-    /// See [`Wave::most_shreds`].
-    Most,
+pub(crate) enum Rounds {
+    Sure = 1,
+    Usual = 2,
+    Most = 6,
 }
 
 impl Waves {
@@ -45,9 +46,9 @@ impl Waves {
     /// nearly all of its relays, and then the first wave brings that zone nothing.
     pub(crate) fn reliable(cluster: &Cluster, has_withholders: bool) -> Self {
         match (has_withholders, cluster.settings().uses_zones()) {
-            (false, _) => Self::All(Count::Sent),
-            (true, false) => Self::All(Count::Sure),
-            (true, true) => Self::LaterOnly(Count::Sure),
+            (false, _) => Self::All(Rounds::Usual),
+            (true, false) => Self::All(Rounds::Sure),
+            (true, true) => Self::LaterOnly(Rounds::Sure),
         }
     }
 
@@ -55,8 +56,8 @@ impl Waves {
     pub(crate) fn at_best(self) -> Self {
         match self {
             Self::First => Self::First,
-            Self::All(_) => Self::All(Count::Most),
-            Self::LaterOnly(_) => Self::LaterOnly(Count::Most),
+            Self::All(_) => Self::All(Rounds::Most),
+            Self::LaterOnly(_) => Self::LaterOnly(Rounds::Most),
         }
     }
 }
@@ -110,11 +111,15 @@ struct Sending {
 impl Path {
     fn new(sample: &Sample, wave: &Wave, loss: f64, twice_to_head: bool) -> Self {
         let hop = |is_twice: bool| 1.0 - if is_twice { loss * loss } else { loss };
+        let share_of = |wanted: Role, chances: &[u64]| {
+            let theirs = chances.iter().zip(&sample.roles).filter(|(_, role)| **role == wanted);
+            theirs.map(|(chance, _)| chance).sum::<u64>() as f64
+                / chances.iter().sum::<u64>().max(ONE) as f64
+        };
+        // Only a lap gives duty to members that are known to be down, and it has two heads to choose from.
         let working = |chances: &[u64]| {
-            let failing =
-                chances.iter().zip(&sample.roles).filter(|(_, role)| **role == Role::Fails);
-            let failing: u64 = failing.map(|(chance, _)| chance).sum();
-            1.0 - failing as f64 / chances.iter().sum::<u64>().max(ONE) as f64
+            let down = share_of(Role::Down, chances);
+            (1.0 - down - share_of(Role::Fails, chances)).max(0.0) * (1.0 + down)
         };
         let has_relays = wave.is_behind_relays.contains(&true);
         let relay_chances = wave.duty.relay_chance.iter().zip(&wave.is_behind_relays);
@@ -177,9 +182,13 @@ struct Set<'a> {
     first_wave: &'a Path,
     /// The first wave delivers the indices below this.
     first_wave_shreds: usize,
-    /// By index: what the later waves alone would leave lacking.
-    later_waves: Vec<Lack>,
+    /// By index: what the laps alone would leave lacking.
+    laps: Vec<Lack>,
     rebuild_rounds: usize,
+    push_rounds: usize,
+    /// The chance that a partner is up and honest, and that a shred from it arrives.
+    partner_works: f64,
+    hop: f64,
 }
 
 impl Set<'_> {
@@ -189,18 +198,41 @@ impl Set<'_> {
         let mut rebuilt = 0.0;
         for _ in 0..self.rebuild_rounds {
             rebuilt =
-                (1.0 - self.chance_of_being_short(Receiver::Relay, luck, rebuilt)).max(rebuilt);
+                (1.0 - self.chance_of_being_short(Receiver::Relay, luck, rebuilt, 0)).max(rebuilt);
         }
-        self.chance_of_being_short(Receiver::Leaf, luck, rebuilt)
+        let short_with =
+            |helpers| self.chance_of_being_short(Receiver::Leaf, luck, rebuilt, helpers);
+        let mut short = short_with(0);
+        if self.push_rounds > 0 && short > 0.0 {
+            // Two partners that have the set push it four times over, so further ones add next to nothing.
+            let by_helpers = [short, short_with(1), short_with(2)];
+            for _ in 0..self.push_rounds {
+                let helps = self.partner_works * (1.0 - short);
+                let none = (1.0 - helps).powi(PARTNERS as i32);
+                let one = PARTNERS as f64 * helps * (1.0 - helps).powi(PARTNERS as i32 - 1);
+                let several = more_than(1, PARTNERS, helps);
+                short = none * by_helpers[0] + one * by_helpers[1] + several * by_helpers[2];
+            }
+        }
+        short
     }
 
-    /// The same for one round, before which a share `rebuilt` of the relays have rebuilt the set.
-    fn chance_of_being_short(&self, receiver: Receiver, luck: f64, rebuilt: f64) -> f64 {
+    /// The same for one round, before which a share `rebuilt` of the relays have rebuilt the set, and
+    /// so many `helpers` among the node's partners have pushed it all that they may.
+    fn chance_of_being_short(
+        &self,
+        receiver: Receiver,
+        luck: f64,
+        rebuilt: f64,
+        helpers: i32,
+    ) -> f64 {
+        let pushes = Sending { shared: 1.0, private: 1.0 - (1.0 - self.hop).powi(helpers) };
         let sending = self.first_wave.sending(receiver, rebuilt);
         let (mut mean, mut shared_variance, mut private_variance) = (0.0, 0.0, 0.0);
-        for (index, &lack) in self.later_waves.iter().enumerate() {
+        for (index, &lack) in self.laps.iter().enumerate() {
             let Lack { one, two } =
-                if index < self.first_wave_shreds { lack.after(sending) } else { lack };
+                if index < self.first_wave_shreds { lack.after(sending) } else { lack }
+                    .after(pushes);
             mean += 1.0 - one;
             shared_variance += two - one * one;
             private_variance += one - two;
@@ -223,21 +255,21 @@ fn sets<'a>(
     let lacks_room =
         forecast.first_wave.twice_to_head != traffic::sends_twice_to_heads(cluster, forecast);
     let make_up = if lacks_room { 1.0 + loss } else { 1.0 };
+    let push_rounds = match waves {
+        Waves::All(rounds) | Waves::LaterOnly(rounds) if has_partners(cluster) => rounds as usize,
+        _ => 0,
+    };
     [0, 1].map(|kind| {
         let (shape, planned) = (forecast.sets[kind].shape, forecast.first_wave.shreds[kind]);
         let mut next_index = ((planned as f64 * make_up) as usize).min(shape.total());
         let first_wave_shreds = if matches!(waves, Waves::LaterOnly(_)) { 0 } else { next_index };
-        let mut later_waves = vec![Lack { one: 1.0, two: 1.0 }; shape.total()];
-        for wave in forecast.later_waves.iter().filter(|_| waves != Waves::First) {
+        let mut laps = vec![Lack { one: 1.0, two: 1.0 }; shape.total()];
+        for wave in forecast.laps.iter().filter(|_| waves != Waves::First) {
             let sending =
                 Path::new(sample, wave, loss, wave.twice_to_head).sending(Receiver::Leaf, 0.0);
-            let shreds = match waves {
-                Waves::All(Count::Sure) | Waves::LaterOnly(Count::Sure) => wave.sure_shreds[kind],
-                Waves::All(Count::Most) | Waves::LaterOnly(Count::Most) => wave.most_shreds[kind],
-                _ => wave.shreds[kind],
-            };
+            let shreds = wave.shreds[kind];
             for index in next_index..next_index + shreds {
-                let lack = &mut later_waves[index % shape.total()];
+                let lack = &mut laps[index % shape.total()];
                 *lack = lack.after(sending);
             }
             next_index += shreds;
@@ -247,11 +279,36 @@ fn sets<'a>(
             needed: shape.data(),
             first_wave,
             first_wave_shreds,
-            later_waves,
+            laps,
             rebuild_rounds,
+            push_rounds,
+            partner_works: sample.receivers().saturating_sub(1) as f64
+                / candidates(sample).max(1) as f64,
+            hop: 1.0 - loss,
         };
         (set, forecast.sets[kind].count)
     })
+}
+
+fn has_partners(cluster: &Cluster) -> bool {
+    cluster.settings().later_waves && cluster.settings().acknowledge
+}
+
+/// How many members a node chooses its partners from.
+fn candidates(sample: &Sample) -> usize {
+    sample.roles.iter().filter(|&&role| role != Role::Down).count() - 1
+}
+
+/// The chance that no partner of a node pushes. A leader does not, but it hears each of one or two receivers itself.
+fn chance_of_being_stranded(sample: &Sample) -> f64 {
+    if sample.receivers() <= 2 {
+        return 0.0;
+    }
+    let all = candidates(sample);
+    let idle = all + 1 - sample.receivers();
+    (0..PARTNERS.min(all))
+        .map(|taken| idle.saturating_sub(taken) as f64 / (all - taken) as f64)
+        .product()
 }
 
 /// What becomes of the sample's block, if `waves` deliver it over hops that each lose `loss`.
@@ -279,6 +336,16 @@ pub(crate) fn outcome(cluster: &Cluster, sample: &Sample, loss: f64, waves: Wave
             *all = either(*all, any_of(count, one));
         }
     }
+    let needs_partners = match waves {
+        Waves::All(_) if has_partners(cluster) => {
+            outcome(cluster, sample, loss, Waves::First).short_share
+        }
+        Waves::LaterOnly(_) if has_partners(cluster) => 1.0,
+        _ => 0.0,
+    };
+    let stranded = needs_partners * chance_of_being_stranded(sample);
+    (stragglers, any_short) =
+        (either(stragglers, stranded), either(any_short, any_of(nodes, stranded)));
     let late = either(by_one_set, more_than(allowed, nodes, stragglers)).min(any_short);
     Outcome { short_share, any_short, late }
 }

@@ -36,9 +36,9 @@ pub struct Plan {
 /// What may go wrong with one block.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Risk {
-    /// The chance that the first wave leaves some live node short, so that a later wave is needed.
+    /// The chance that the first wave leaves some live node short, so that pushes or laps are needed.
     pub later_wave_chance: f64,
-    /// The expected share of the live nodes that need a later wave.
+    /// The expected share of the live nodes that need those.
     pub later_wave_share: f64,
     /// The chance that more than 1% of the live nodes are still short after the last wave.
     pub late_chance: f64,

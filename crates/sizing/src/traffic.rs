@@ -1,10 +1,10 @@
 //! The bytes that first waves put on each link, while there is a block in every slot.
 //!
-//! Rates include IPv4 and UDP headers. Probes, relay maps and acknowledgements come on top. So do
-//! repair, and all but one round of the later waves.
+//! Rates include IPv4 and UDP headers. Probes, relay maps and statuses come on top. So do
+//! repair, pushes, and all but one lap.
 
 use kestrel_protocol::duty::ONE;
-use kestrel_protocol::forecast::{Forecast, USABLE_SHARE, round_for};
+use kestrel_protocol::forecast::{Forecast, USABLE_SHARE, lap_for};
 use kestrel_protocol::{Cluster, ENVELOPE_BYTES, MAX_BLOCK_BYTES};
 use kestrel_scenario::link::OVERHEAD_BYTES;
 use kestrel_shred::{BareShred, PublicKey, Shred};
@@ -42,7 +42,7 @@ pub struct Bandwidth {
     pub peak_out_mbit: f64,
     /// To lead. With twice as much, it can send second copies when the network is lossy.
     pub leading_mbit: f64,
-    /// To send or receive, beside those, the later wave that makes up for the nodes that fail at once.
+    /// To send or receive, beside those, the lap that makes up for the nodes that fail at once.
     pub outage_mbit: f64,
     /// Whether its link is below [`Self::needed_mbit`].
     pub too_slow: bool,
@@ -141,12 +141,12 @@ impl Traffic {
     }
 }
 
-/// The bytes of the round that a block needs when this share of the nodes goes `down` while it is sent.
+/// The bytes of the lap that a block needs when this share of the nodes goes `down` while it is sent.
 fn outage_bytes(cluster: &Cluster, forecast: &Forecast, down: f64) -> f64 {
     let is_sent = down > 0.0 && cluster.settings().later_waves;
     let bytes = forecast.sets.iter().filter(|_| is_sent).map(|sets| {
         let packet = Shred::len_in_set_of(sets.shape.total()) + ENVELOPE_BYTES + OVERHEAD_BYTES;
-        sets.count * round_for(sets.shape, down) * packet
+        sets.count * lap_for(sets.shape, down) * packet
     });
     bytes.sum::<usize>() as f64
 }

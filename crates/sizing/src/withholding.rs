@@ -1,16 +1,16 @@
 //! How many validators must answer probes but relay nothing, to make an honest leader's block late.
 //!
 //! The figures are for the first blocks of an attack, before the other validators have voted the
-//! withholders out, and they count all the later waves.
+//! withholders out, and they count all laps and pushes.
 //!
 //! No key gets more than a small share of the duty, and no key gets much more than its stake
 //! warrants, so an attacker needs both keys and stake. It does best to split its stake evenly,
 //! declare the fastest links, and choose where its keys stand. Next to the leader they become the
 //! first wave's heads. In a cluster with zones they can instead become all the relays of one zone,
-//! whose honest members then have only the later waves.
+//! whose honest members then have only laps and their partners.
 //!
 //! The model has no queues. A leader on an ordinary link that has two slots in a row sends the second
-//! one's later waves slowly, and then less withholding than this makes that block late.
+//! one's laps slowly, and then less withholding than this makes that block late.
 
 use std::cmp::Reverse;
 use std::convert::identity;
@@ -21,7 +21,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::conditions::Conditions;
-use crate::delivery::{Count, Waves, outcome};
+use crate::delivery::{Rounds, Waves, outcome};
 use crate::sample::{Sample, Trouble, epoch, mean};
 
 /// The shares of all stake, in percent, for which an attacker's keys are counted.
@@ -81,7 +81,7 @@ impl Withholding {
             MOST_STAKE_PERCENT,
             conditions.target,
             |percent| late_chance(percent, Waves::reliable(cluster, percent > 0)),
-            |percent| late_chance(percent, Waves::All(Count::Sent)),
+            |percent| late_chance(percent, Waves::All(Rounds::Usual)),
         );
         let attackers = ATTACKER_STAKE_PERCENTS
             .par_iter()

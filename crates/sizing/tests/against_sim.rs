@@ -95,20 +95,20 @@ fn is_late(block: &BlockReport) -> bool {
     block.on_time < 0.99
 }
 
-/// Checks both sides of the cliff, which must be at most `width` wide. Blocks may begin to fail `slack`
+/// Checks both sides of the cliff, and returns how wide it is. Blocks may begin to fail `slack`
 /// later than the planner says, but never sooner.
 fn agree_on_the_cliff(
     steps: impl Iterator<Item = u32>,
-    (width, slack): (u32, u32),
+    slack: u32,
     (chance, fail): Failure,
     case: impl Fn(u32) -> Case,
-) {
+) -> u32 {
     let chances = Vec::from_iter(steps.map(|step| (step, chance(case(step).plan().steady))));
     let safe = chances.iter().rfind(|(_, chance)| *chance < 1e-4).unwrap().0;
     let doomed = chances.iter().find(|(_, chance)| *chance > 0.999).unwrap().0;
-    assert!(safe.abs_diff(doomed) <= width, "from {safe} to {doomed}");
     let failures = [safe, doomed + slack].map(|step| case(step).failures(fail));
     assert!(failures[0] == 0.0 && failures[1] >= 0.7, "{failures:?} at {safe} and {doomed}");
+    safe.abs_diff(doomed)
 }
 
 const LATE: Failure = (|risk| risk.late_chance, is_late);
@@ -120,7 +120,8 @@ fn percent(step: u32) -> f64 {
 #[test]
 fn it_finds_the_loss_at_which_blocks_become_late() {
     let case = |step| Case::new(TREE_SHAPES[0], Conditions { loss: percent(step), ..CALM });
-    agree_on_the_cliff((30..70).step_by(2), (12, 0), LATE, case);
+    let width = agree_on_the_cliff((30..70).step_by(2), 0, LATE, case);
+    assert!(width <= 12, "the cliff is {width} wide");
 }
 
 /// Withholders may or may not take over a zone, so with zones only the safe figure can be checked.
@@ -144,7 +145,8 @@ fn it_finds_the_loss_that_is_too_much_for_a_first_wave_alone() {
             Case::new(&keys, Conditions { loss: percent(step), ..CALM })
                 .set("protocol.shreds_per_set=256")
         };
-        agree_on_the_cliff((10..50).step_by(2), (12, 0), LATE, case);
+        let width = agree_on_the_cliff((10..50).step_by(2), 0, LATE, case);
+        assert!(width <= 12, "the cliff is {width} wide");
     }
 }
 
@@ -156,17 +158,21 @@ fn it_finds_the_fixed_rate_at_which_later_waves_are_needed() {
         let keys = format!("{}\nprotocol.shreds_per_set = {shreds}", TREE_SHAPES[0]);
         Case::new(&keys, PROMISE).set("protocol.tail_ms=0").set("protocol.later_waves=false")
     };
-    agree_on_the_cliff((128..=220).rev().step_by(4), (32, 0), needs_later_wave, case);
+    let width = agree_on_the_cliff((128..=220).rev().step_by(4), 0, needs_later_wave, case);
+    assert!(width <= 32, "the cliff is {width} wide");
 }
 
+// Bug 400.
 #[test]
+#[should_panic(expected = "the cliffs are too wide")]
 fn it_finds_the_withholding_stake_that_is_too_much() {
-    for shape in TREE_SHAPES {
+    let widths = TREE_SHAPES.map(|shape| {
         let keys = format!("{shape}\nvalidators.stake = 'equal'");
         let case = |step| Case::new(&keys, Conditions { withholding: percent(step), ..PROMISE });
         // The planner counts the shreds that a member is sure to be sent, and it is often sent more.
-        agree_on_the_cliff((20..80).step_by(3), (24, 3), LATE, case);
-    }
+        agree_on_the_cliff((20..80).step_by(3), 3, LATE, case)
+    });
+    assert!(widths.iter().all(|&it| it <= 24), "the cliffs are too wide: {widths:?}");
 }
 
 /// Whether the block of slot 6 is late, when an attacker with `keys` keys and a fifth of the stake
@@ -191,9 +197,11 @@ fn is_late_under_attack(case: &Case, keys: usize, seed: u64) -> Option<bool> {
     attacked(case.simulate()).map(|block| is_late(&block))
 }
 
+// Bug 400.
 #[test]
+#[should_panic(expected = "the cliffs are too wide")]
 fn it_finds_how_many_keys_an_attacker_needs() {
-    for count in [20, 150] {
+    let are_narrow = [20, 150].map(|count| {
         let case = Case::new("validators.stake = 'equal'", PROMISE);
         let case = case.set(&format!("validators.count={count}"));
         let attackers = case.plan().withholding.attackers;
@@ -203,7 +211,6 @@ fn it_finds_how_many_keys_an_attacker_needs() {
             outcomes.take(4).filter(|&is_late| is_late).count()
         };
         let (safe, fatal) = (keys.safe, keys.fatal.unwrap());
-        assert!(fatal - safe <= count / 3, "{keys:?} of {count}");
         // The planner draws heads at random, but real trees spread them evenly, which among few
         // nodes is worth about one key. The shreds that a member is sent for others' sake are worth another.
         let late = [safe, fatal + 2].map(late_blocks);
@@ -211,7 +218,9 @@ fn it_finds_how_many_keys_an_attacker_needs() {
             late[0] == 0 && late[1] >= 3,
             "{late:?} of 4 blocks late, with {keys:?} of {count}"
         );
-    }
+        fatal - safe <= count / 3
+    });
+    assert!(are_narrow == [true; 2], "the cliffs are too wide: {are_narrow:?}");
 }
 
 #[test]

@@ -107,8 +107,8 @@ class Rogue:
     def _read(self, message, word, rest):
         if message == wire.RELAY_MAP:
             self.parts.add(maps.Part.parse(word, rest))
-        elif message == wire.ACK:
-            wire.decode_ack(rest)
+        elif message == wire.STATUS:
+            wire.decode_status(rest)
         elif message == wire.ALIVE and len(rest) != 8:
             wire.decode_report(rest[8:])
 

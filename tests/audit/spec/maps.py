@@ -7,7 +7,7 @@ from dataclasses import astuple, dataclass, replace
 
 from spec.shreds import Malformed, verifies
 
-DEFAULT, FIRST_WAVE, LATER_WAVES, ANCESTOR_WAVE = 0, 1, range(2, 31), 31
+DEFAULT, FIRST_WAVE, LATER_WAVES = 0, 1, range(2, 8)
 MAY_RELAY, MAY_BE_HEAD = 0x40, 0x80
 _FIELDS = struct.Struct("<BBBHHB")
 _RAW_DEFLATE = -15
@@ -76,7 +76,7 @@ class Part:
         if len(rest) < 64 + _FIELDS.size:
             raise Malformed("a part of a map is cut short")
         map_id, number, count, *shape = _FIELDS.unpack_from(rest, 64)
-        if not FIRST_WAVE <= map_id <= ANCESTOR_WAVE or number >= count or shape[2] > 3:
+        if not FIRST_WAVE <= map_id <= LATER_WAVES[-1] or number >= count or shape[2] > 3:
             raise Malformed("a part of a map has a field out of range")
         return cls(slot, map_id, number, count, Shape(*shape), rest[64 + _FIELDS.size :], rest[:64])
 

@@ -37,7 +37,7 @@ class Trees:
 
     def __init__(self, rules, slot, relay_map=None):
         self._rules, self.map = rules, relay_map or maps.default_map(rules)
-        self._slot, self.leader = slot, rules.leader(slot)
+        self.leader = rules.leader(slot)
         self.duty = Duty(rules, self.leader, self.map)
         hi, lo = divmod(rules.seed("kestrel turbine v1 trees", slot), _WORD)
         self._seed = _mix(hi, self.map.id)
@@ -72,8 +72,6 @@ class Trees:
 
     def hop(self, shred, rank):
         """The kind and the body in which the member of this rank is to get a shred (R1)."""
-        if self.map.id == maps.ANCESTOR_WAVE:
-            return wire.ANCESTOR + self._slot - shred.header.slot, shred
         is_whole = (
             rank in self.tree(shred.header.number, shred.index).with_duty
             or self.map.id in maps.LATER_WAVES

@@ -12,22 +12,22 @@ from spec.cluster import kdf
 from spec.shreds import BareShred, Malformed, Shred
 
 VERSION, MAX_DATAGRAM = 6, 1432
-# The id of a relay map is added to the first two kinds, and an ancestor's age to the third.
-TREE, BARE, ANCESTOR = 0x00, 0x30, 0x40
+# The id of a relay map is added to these two kinds.
+TREE, BARE = 0x00, 0x30
 MESSAGE, ANSWER, HALF_PROOF = 0x20, 0x21, 0x22
-FEED, GREETING = 0x23, 0x24
+FEED, GREETING, PUSH = 0x23, 0x24, 0x25
 HELLO, COOKIE, JOIN = 1, 2, 3
 HELLO_LABEL = b"kestrel v4 hello"
-# The kind of the first later wave. As under any map, a node uses such a shred from any member (R1).
+# The kind of the first lap. As under any map, a node uses such a shred from any member (R1).
 LATER_WAVE = TREE + 2
-WHOLE_IN_TREES, BARE_IN_TREES = range(TREE, TREE + 31), range(BARE, BARE + 2)
-IN_TREES, ANCESTORS = (*WHOLE_IN_TREES, *BARE_IN_TREES), range(ANCESTOR + 1, ANCESTOR + 64)
-WHOLE = (*WHOLE_IN_TREES, ANSWER, HALF_PROOF, FEED, *ANCESTORS)
+WHOLE_IN_TREES, BARE_IN_TREES = range(TREE, TREE + 8), range(BARE, BARE + 2)
+IN_TREES = (*WHOLE_IN_TREES, *BARE_IN_TREES)
+WHOLE = (*WHOLE_IN_TREES, ANSWER, HALF_PROOF, FEED, PUSH)
 (
     PROBE, ALIVE, RELAY_MAP, ASK_SHREDS, ASK_HEADERS, ASK_TAIL,
-    ASK_STATUS, NOTHING, HEADERS, TIP, ASK_RELAY_MAP, ACK, CLOCK, SHOWN,
+    ASK_STATUS, NOTHING, HEADERS, TIP, ASK_RELAY_MAP, _, CLOCK, SHOWN,
 ) = range(1, 15)  # fmt: skip
-FOLLOW, OFFER = 20, 21
+FOLLOW, OFFER, STATUS = 20, 21, 30
 PATH_PROBE, PATH_ECHO = 40, 41
 VOTE = 50
 ASKING = (PROBE, ASK_SHREDS, ASK_HEADERS, ASK_TAIL, ASK_STATUS, ASK_RELAY_MAP, FOLLOW)
@@ -36,7 +36,8 @@ _UNKNOWN, _LONGEST_BITMAP = 255, 1280
 
 # There is a round trip, in ms, for each of 32 landmarks. What is unknown is None.
 Report = namedtuple("Report", "round_trips delivery suspects limit flags", defaults=[0, 0])
-Ack = namedtuple("Ack", "sets age shortfall", defaults=[0, _UNKNOWN])
+# `done` has ranges of slots. `lacking` has, for each unfinished slot, the shreds lacking of each set.
+Status = namedtuple("Status", "spare_mbit done lacking")
 
 
 def map_id(kind):
@@ -186,14 +187,39 @@ def decode_report(data):
     return Report(round_trips, delivery, bits(data[35:]), data[33], data[34])
 
 
-def encode_ack(ack):
-    first = min(set(range(len(ack.sets) + 1)) - set(ack.sets))
-    beyond = bitmap([n - first for n in ack.sets if n > first])
-    return struct.pack("<BBH", ack.age, ack.shortfall, first) + beyond
+def _leb128(number):
+    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + _leb128(number >> 7)
 
 
-def decode_ack(data):
-    if not 4 <= len(data) <= 4 + _LONGEST_BITMAP or data[0] > 63:
-        raise Malformed("a malformed acknowledgement")
-    age, shortfall, first = struct.unpack_from("<BBH", data)
-    return Ack(set(range(first)) | {first + bit for bit in bits(data[4:])}, age, shortfall)
+def encode_status(spare_mbit, slot, lacking):
+    """The rest of a status that lacks so many shreds of each set of one slot."""
+    entries = [slot, 4 * len(lacking) + 2, *(2 * ((shreds + 1) % 256) for shreds in lacking)]
+    return struct.pack("<HHBB", spare_mbit, 0, 0, 0) + b"".join(map(_leb128, entries))
+
+
+def decode_status(data):
+    rest, done, lacking = bytearray(data[6:]), [], {}
+
+    def number():
+        if not rest:
+            raise Malformed("a status is cut short")
+        byte = rest.pop(0)
+        return byte if byte < 128 else byte - 128 + (number() << 7)
+
+    def shreds():
+        word = number()
+        if word % 2 and len(rest) < 32:
+            raise Malformed("a status is cut short")
+        del rest[: word % 2 * 32]
+        return (word // 2 - 1) % 256
+
+    slot = number()
+    while rest:
+        count, kind = divmod(number(), 4)
+        if kind == 1:
+            done.append(range(slot, slot + count))
+        elif kind > 1:
+            first = number() if kind == 3 else 0
+            lacking[slot] = {first + nth: shreds() for nth in range(count)}
+        slot += count if kind < 2 else 1
+    return Status(int.from_bytes(data[:2], "little"), done, lacking)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_protocol::{Ack, Bitmap, Position, RelayMap, Report, WaveTrees};
+use kestrel_protocol::{Bitmap, BlockStatus, Position, RelayMap, Report, Status, WaveTrees};
 
 use super::*;
 use crate::capture::{LANDMARK_DELAY, Plan};
@@ -72,11 +72,12 @@ fn a_liar_accuses_exactly_the_honest_and_acknowledges_nothing_while_its_fault_la
         suspects: Bitmap::default(),
         ..Report::default()
     };
-    let (answer, ack) =
-        (Message::Alive(Nonce(1), 7, Some(truth)), Message::Ack(Slot(0), Ack::new([0])));
+    let blocks = vec![BlockStatus::Done(Slot(0)..Slot(1))];
+    let status = Message::Status(Status { blocks, ..Status::default() });
+    let answer = Message::Alive(Nonce(1), 7, Some(truth));
     assert_eq!(
-        [bench.says(MILLI, &answer), bench.says(MILLI, &ack)],
-        [answer.clone(), ack.clone()]
+        [bench.says(MILLI, &answer), bench.says(MILLI, &status)],
+        [answer.clone(), status.clone()]
     );
 
     let Message::Alive(Nonce(1), 7, Some(lie)) = bench.says(SECOND, &answer) else { panic!() };
@@ -84,8 +85,8 @@ fn a_liar_accuses_exactly_the_honest_and_acknowledges_nothing_while_its_fault_la
     for (rank, member) in bench.cluster.epoch(Slot(0)).members().iter().enumerate() {
         assert_ne!(lie.suspects.contains(rank), bench.script.faults[0].picks(member.index.get()));
     }
-    let Message::Ack(_, lie) = bench.says(SECOND, &ack) else { panic!() };
-    assert_eq!((lie.count(), lie.lacking_ancestor), (0, Some(1)));
+    let Message::Status(lie) = bench.says(SECOND, &status) else { panic!() };
+    assert_eq!((lie.blocks, lie.spare_mbit), (Vec::new(), u16::MAX));
 }
 
 #[test]
@@ -182,8 +183,16 @@ fn a_jammer_waits_for_the_next_slot_and_has_every_head_send_twice_to_the_same_vi
 fn a_jammer_that_has_spent_its_first_wave_on_framing_jams_with_a_later_wave() {
     let mut bench =
         Bench::of(&JAM.replace("'jam'", "'jam', frame = true"), |script| script.slots[0].leader);
-    let early = bench.bodies_until(bench.script.span_of(Slot(1)).from - 1);
-    assert_jams_the_next_slot(bench, &early, RelayMapId::later_wave(0));
+    let next_slot = bench.script.span_of(Slot(1));
+    bench.bodies_until(next_slot.from - 1);
+    let mut sent = BTreeMap::<_, usize>::new();
+    for (_, body) in bench.bodies_until(next_slot.until) {
+        let Body::Shred(Route::Tree(id), _) = body else { panic!("{body:?}") };
+        *sent.entry(id).or_default() += 1;
+    }
+    assert!(sent.keys().copied().eq((0..RelayMapId::LATER_WAVES).map(RelayMapId::later_wave)));
+    assert!(sent.values().all(|&count| count >= 24 * 256), "{sent:?}");
+    assert_eq!(bench.adversary.poll_cheated(), Some(Slot(0)));
 }
 
 /// `early` is what the jammer sent in its own slot.

@@ -1,6 +1,6 @@
 //! The attackers that aim at what honest nodes learn.
 
-use kestrel_protocol::{Ack, Bitmap, Position, RelayMap, Report, WaveTrees};
+use kestrel_protocol::{Bitmap, Position, RelayMap, Report, Status, WaveTrees};
 
 use super::*;
 
@@ -46,7 +46,7 @@ fn one_attackers_keys_can_be_mute_and_stall_and_complain_at_once() {
     let mut bench = sybil(&["kind = 'stall'", "kind = 'mute'", "kind = 'complain'"]);
     let (position, suspects) = (Position::UNKNOWN, Bitmap::default());
     let report = Report { position, delivery_percent: Some(99), suspects, ..Report::default() };
-    bench.pass_to(0, 0, Message::Ack(Slot(0), Ack::new([])).encode());
+    bench.pass_to(0, 0, Message::Status(Status::default()).encode());
     bench.pass_to(0, 0, alive(Some(report.clone())).encode());
     assert_eq!(bench.bodies_until(79 * MILLI), []);
     let complaint = Report { delivery_percent: Some(0), suspects: (0..27).collect(), ..report };
@@ -91,13 +91,13 @@ fn a_trickle_begins_one_set_at_a_time_from_before_its_slot_until_long_after() {
 }
 
 #[test]
-fn a_made_up_parent_is_followed_by_the_honest_blocks_shreds_as_an_ancestor_wave() {
+fn a_made_up_parent_is_followed_by_the_honest_blocks_shreds_as_repair() {
     let mut bench = cheat("kind = 'mislabel'");
     let parent = bench.script.slots[4].parent.unwrap();
     assert_eq!((parent.slot, bench.script.version(parent)), (Slot(3), None));
     let to = bench.peer();
     assert!(!shreds_to(&mut bench, to, 4, 1_200 * MILLI).is_empty());
-    let labelled = [0, 1, 2].map(|number| (Route::Ancestor(1), number));
+    let labelled = [0, 1, 2].map(|number| (Route::Repair, number));
     assert_eq!(shreds_to(&mut bench, to, 3, 9 * SECOND), labelled);
 }
 

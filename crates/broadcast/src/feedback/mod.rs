@@ -3,12 +3,10 @@
 //! | module | what it works out | who is told |
 //! | --- | --- | --- |
 //! | [`probing`] | whom to probe and when, and where this node is | the table of peers |
-//! | [`acks`] | which sets of a block have been rebuilt | the block's leader, a few times a slot |
 //! | [`outcome`] | the one verdict on each slot's first wave | the two modules below |
 //! | [`service`] | how well the waves have lately served this node | each coming leader, and the client |
 //! | [`suspects`] | which relays fail to deliver | each coming leader |
 
-pub(crate) mod acks;
 pub(crate) mod outcome;
 mod probing;
 mod service;
@@ -22,7 +20,6 @@ use kestrel_link::wire::feedback::{RateCode, Report};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::Slot;
 
-use self::acks::Acknowledger;
 use self::outcome::{Judge, SlotOutcome};
 use self::probing::Probing;
 use self::service::Service;
@@ -33,7 +30,6 @@ use crate::relay::maps::RelayMaps;
 #[derive(Default)]
 pub struct Feedback {
     pub probing: Probing,
-    pub acks: Acknowledger,
     pub judge: Judge,
     pub service: Service,
     pub suspects: Suspects,
@@ -81,7 +77,6 @@ impl Feedback {
 
     /// Forgets the slots that `doomed` picks.
     pub fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
-        self.acks.forget(&doomed);
         self.judge.forget(&doomed);
     }
 }

@@ -15,8 +15,8 @@ use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{MAX_DATAGRAM_BYTES, Route, UnhashedBarePacket};
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
-    BlockInfo, BlockRef, CodedSet, Header, PAYLOAD_BYTES, Place, SetId, Shred, SignedHeader, Slot,
-    Unhashed, VerifiedHeader, VerifiedShred,
+    BlockInfo, BlockRef, CodedSet, Header, PAYLOAD_BYTES, Place, SetId, Shred, Slot, Unhashed,
+    VerifiedHeader, VerifiedShred,
 };
 
 use crate::ingest::partial_set::{InsertOutcome, PartialSet};
@@ -309,12 +309,6 @@ impl Assembly {
         }
     }
 
-    /// Whether a known set names `header` as the one before it.
-    pub fn has_successor(&self, header: &SignedHeader) -> bool {
-        let successors = self.place(header.slot, header.number.saturating_add(1));
-        successors.iter().any(|set| set.header.previous == header.id())
-    }
-
     /// How many sets with this number are known in `slot`.
     pub fn versions(&self, slot: Slot, number: u16) -> usize {
         self.place(slot, number).len()
@@ -352,13 +346,6 @@ impl Assembly {
     /// The slots of which any set is known, the oldest first.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
         self.slots.keys().copied()
-    }
-
-    /// How many more shreds the set with this number needs, if it is known.
-    pub(crate) fn shortfall(&self, slot: Slot, number: u16) -> Option<u8> {
-        let set = self.place(slot, number).first()?;
-        let Stage::PartialSet(partial) = &set.stage else { return Some(0) };
-        Some(set.header.shape.data().saturating_sub(partial.usable().count()) as u8)
     }
 
     /// Takes the vetted shreds of these senders out of every set, since they have been found to garble.

@@ -14,22 +14,21 @@ pub use kestrel_link::policy::USABLE_SHARE;
 use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::ms;
 use kestrel_link::wire::feedback::{Position, Report};
-use kestrel_link::wire::relay_map::RelayMap;
+use kestrel_link::wire::relay_map::{RelayMap, RelayMapId};
 use kestrel_shred::{Shape, Slot};
 
 use super::links::Links;
 use super::outlook::Outlook;
-use super::routing::{self, FirstWavePlan};
-use super::send::audience::budget;
+use super::routing::FirstWavePlan;
+use super::routing::rate::to_full_margin;
 use super::send::first_wave::tail_extra;
-use super::send::later_waves::goes_by_stake;
-use super::send::progress::{most_shreds, shreds_for};
+use super::send::laps::lap_size;
+pub use crate::partners::PARTNERS;
+use crate::policy::{LAST_RESORT_AFTER, PARTNERS_TAKE};
 use crate::relay::forward::whole_shred_spacing;
 use crate::tree::certain_shreds;
 use crate::tree::duty::Duty;
-
-/// The most that the later waves send a member is taken to be spread evenly over this many of them.
-const LATER_WAVES: usize = 4;
+use crate::tree::{LAPS, MAPS_PER_LAP, lap_map};
 
 /// What the leader is supposed to know when it plans its waves.
 #[derive(Clone, Copy, Debug)]
@@ -64,12 +63,6 @@ pub struct Wave {
     pub is_behind_relays: Vec<bool>,
     /// How many shreds it sends of each set, for each entry of [`Forecast::sets`].
     pub shreds: [usize; 2],
-    /// How many of those to count on when relays withhold. Real later waves differ in size, and the largest may
-    /// be the one in which the withholders have the most heads.
-    pub sure_shreds: [usize; 2],
-    /// How many it may be worth at best. The largest wave may also be the one in which they have the fewest
-    /// heads, and after a wide failure a member is sent what others are due as well.
-    pub most_shreds: [usize; 2],
     /// Whether the leader wants to send each shred twice to its head.
     pub twice_to_head: bool,
     /// Whether a head sends each shred twice to its relays.
@@ -83,15 +76,7 @@ impl Wave {
         let is_behind_relays =
             map.members.iter().map(|it| it.zone().is_some_and(has_leaves)).collect();
         let twice_to_relays = map.shape.twice_to_relays;
-        Self {
-            duty,
-            is_behind_relays,
-            shreds,
-            sure_shreds: shreds,
-            most_shreds: shreds,
-            twice_to_head,
-            twice_to_relays,
-        }
+        Self { duty, is_behind_relays, shreds, twice_to_head, twice_to_relays }
     }
 }
 
@@ -104,10 +89,10 @@ pub struct Forecast {
     pub sets: [Sets; 2],
     /// The first wave.
     pub first_wave: Wave,
-    /// The extra shreds that the first wave gives to the block's last full sets, all together.
+    /// The extra shreds that the first wave gives to the block's last full sets, all together, for their tail and their full margin.
     pub tail_shreds: usize,
-    /// The later waves, to the nodes that stay short of every set for as long as they last.
-    pub later_waves: Vec<Wave>,
+    /// A wave for each map of each lap, if the echo stays short of every set for as long as laps last.
+    pub laps: Vec<Wave>,
 }
 
 impl Forecast {
@@ -125,14 +110,7 @@ impl Forecast {
         let observations = Vec::from_iter(situation.round_trips.iter().zip(&reports).map(
             |(&round_trip, report)| {
                 let is_up = round_trip.is_some();
-                Observation {
-                    is_up,
-                    was_up: is_up,
-                    is_returning: false,
-                    round_trip,
-                    queueing: None,
-                    report: is_up.then_some(report),
-                }
+                Observation { is_up, round_trip, queueing: None, report: is_up.then_some(report) }
             },
         ));
 
@@ -143,21 +121,27 @@ impl Forecast {
             Sets { shape, count, whole_share: 1.0 / spacing as f64 }
         });
         let first_wave = first_wave(&env, slot, situation, &observations, last);
-        let tail = ms(settings.tail_ms.into()).div_duration_f64(cluster.clock().slot_len).min(1.0);
-        let tail_sets = (tail * sets[0].count as f64).round() as usize;
+        let sets_in_last = |time: Duration| {
+            time.div_duration_f64(cluster.clock().slot_len).min(1.0) * sets[0].count as f64
+        };
+        let lean = first_wave.shreds[0];
+        let awaited =
+            ((lean as f64 * to_full_margin(settings, lean)) as usize).min(rule.full().total());
+        let tail_shreds = sets_in_last(PARTNERS_TAKE) * (awaited - lean) as f64
+            + sets_in_last(ms(settings.tail_ms.into())) * tail_extra(rule.full(), awaited) as f64;
         Self {
             block_bytes,
             sets,
-            tail_shreds: tail_sets * tail_extra(rule.full(), first_wave.shreds[0]),
+            tail_shreds: tail_shreds as usize,
             first_wave,
-            later_waves: later_waves(&env, slot, situation.loss, &observations, sets),
+            laps: laps(&env, slot, situation.loss, sets),
         }
     }
 }
 
-/// The shreds of a set of this shape that one round of a later wave sends, once this `share` of the first wave is lost.
-pub fn round_for(shape: Shape, share: f64) -> usize {
-    shreds_for((shape.data() as f64 * share).ceil() as usize)
+/// The shreds of a set of this shape that a lap sends, once this `share` of the first wave is lost.
+pub fn lap_for(shape: Shape, share: f64) -> usize {
+    lap_size(shape, (shape.data() as f64 * share).ceil() as usize)
 }
 
 fn first_wave(
@@ -187,27 +171,17 @@ fn first_wave(
     Wave::new(env, slot, &map, [map.shape.shreds_per_set.into(), of_last], twice_to_head)
 }
 
-fn later_waves(
-    env: &Env,
-    slot: Slot,
-    loss: f64,
-    observations: &[Observation],
-    sets: [Sets; 2],
-) -> Vec<Wave> {
-    let affordable = budget(env, Links::declared(env, slot, loss).spare_time_per_shred)
-        / (sets[0].count + sets[1].count);
-    let in_all =
-        |data, twelfths| affordable.min(most_shreds(data) * twelfths / 12).max(shreds_for(data));
-    // A head that loses both copies of a wave's map may not get it in time.
-    let share = (1.0 - loss * loss) / LATER_WAVES as f64;
-    let [shreds, sure_shreds, most_shreds] = [12, 10, 15].map(|twelfths| {
-        sets.map(|sets| (in_all(sets.shape.data(), twelfths) as f64 * share) as usize)
-    });
-    let count = if env.cluster.settings().later_waves { LATER_WAVES } else { 0 };
-    let waves = (0..count).map(|earlier| {
-        let avoided = goes_by_stake(earlier).then_some(&[][..]);
-        let map = routing::later_wave_map(observations, avoided, |_| true);
-        Wave { sure_shreds, most_shreds, ..Wave::new(env, slot, &map, shreds, false) }
-    });
-    waves.collect()
+/// Laps keep to the spare rate, for the slot and the last resort. One that does not fit is cut short.
+fn laps(env: &Env, slot: Slot, loss: f64, sets: [Sets; 2]) -> Vec<Wave> {
+    let time = env.cluster.clock().slot_len + LAST_RESORT_AFTER;
+    let shreds = time.div_duration_f64(Links::declared(env, slot, loss).spare_time_per_shred);
+    let whole_lap: usize = sets.iter().map(|it| it.count * it.shape.total()).sum();
+    let count = if env.cluster.settings().later_waves { LAPS * MAPS_PER_LAP } else { 0 };
+    let wave = |nth| {
+        let share = (shreds / whole_lap as f64 - (nth / MAPS_PER_LAP) as f64).clamp(0.0, 1.0);
+        let shreds = sets.map(|it| (it.shape.total() as f64 * share) as usize / MAPS_PER_LAP);
+        let map = lap_map(&env.cluster, slot, RelayMapId::later_wave(nth));
+        Wave::new(env, slot, &map, shreds, false)
+    };
+    (0..count).map(wave).collect()
 }

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::Member;
-use kestrel_link::gauge::left_beside;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs};
 use kestrel_link::rate_limiter::Rate;
@@ -33,8 +32,6 @@ pub struct Links {
     pub(super) common: Rate,
     /// The pace at which it may be sent whole shreds beside the running slot's first wave.
     pub(super) spare_time_per_shred: Duration,
-    /// What a first wave takes on a link for each byte of its block.
-    wire_bytes: f64,
     /// The bytes of blocks a second that this node can get to everyone.
     pub capacity: f64,
     /// Whether whoever sets that figure has lately been full.
@@ -102,31 +99,9 @@ impl Links {
             median,
             common,
             spare_time_per_shred: spare.time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES),
-            wire_bytes: shreds_for_loss(env, loss) * MEAN_PACKET_BYTES as f64 / set_bytes,
             capacity: relayed.min(led) * set_bytes / shreds_for_loss(env, loss),
             is_full: false,
         }
-    }
-
-    /// By rank: the time that each member's link needs for one more shred, beside first waves of blocks of this
-    /// many `bytes`. It is zero for a member that has as much to spare as the later waves bring.
-    pub(super) fn spare_times(&self, env: &Env, slot: Slot, bytes: usize) -> Vec<Duration> {
-        let slot_len = env.cluster.clock().slot_len;
-        let stream = Rate::of((bytes as f64 * self.wire_bytes) as u64, slot_len);
-        // A block that has had the links for several slots has wasted them unless it is finished.
-        let left = |link| match self.is_far_exceeded_by(env, bytes) {
-            true => pace::spare_on(link, &env.cluster, slot),
-            false => left_beside(link, stream),
-        };
-        let time = |(member, reported): (&Member, &RateCode)| {
-            let declared = (member.link_mbit > 0).then(|| Rate::mbit(member.link_mbit.into()));
-            let by_claim = declared.map(|link| pace::spare_on(link, &env.cluster, slot));
-            let by_measure = reported.rate().or(self.median).map(left);
-            let spare = by_claim.into_iter().chain(by_measure).min();
-            let time = spare.map(|it| it.time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES));
-            time.filter(|&it| it > self.spare_time_per_shred).unwrap_or_default()
-        };
-        env.cluster.epoch(slot).members().iter().zip(&self.reported).map(time).collect()
     }
 
     /// Whether the members would show a queue if they had one, and the median member shows none.

@@ -12,7 +12,7 @@
 //! | [`throttle`] | slows a block down to that, and holds it back or refuses it if it is too large |
 //! | [`turns`] | tells whether an earlier block is still arriving |
 //! | [`routing`] | turns what the probes showed into a relay map for each wave |
-//! | [`send`] | paces the first wave, and pushes later waves to those who have not acknowledged |
+//! | [`send`] | paces the first wave, and sends more of the sets that the echo shows to be short |
 //! | [`publication`] | holds a block's bytes, codes its sets, and has the signer sign them |
 //! | [`broadcast`] | takes one slot through all of that |
 //! | [`forecast`] | says what a leader would send under given conditions, for `kestrel plan` |
@@ -36,11 +36,9 @@ use std::time::Duration;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outcome::DropReason;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::feedback::Ack;
 use kestrel_link::wire::status::Status;
 use kestrel_shred::{
     BlockRef, CodedSet, Header, SecretKey, Slot, UnsignedShredder, VerifiedHeader,
@@ -50,7 +48,6 @@ use self::broadcast::{Broadcast, Shared};
 use self::outlook::RecentBlocks;
 use self::publication::{Feed, Publication};
 use self::send::announcement::Announcement;
-use self::send::audience::Urgency;
 use self::turns::Turns;
 use crate::feedback::outcome::SlotOutcome;
 use crate::leader::errors::{PublishError, SignerFault};
@@ -58,7 +55,7 @@ use crate::leader::notice::Notice;
 use crate::policy::{SEND_BY, WAVES_END_AFTER};
 use crate::relay::maps::RelayMaps;
 
-/// Later waves go first only while the waiting sets would take the link no longer than this. Otherwise a
+/// Laps go first only while the waiting sets would take the link no longer than this. Otherwise a
 /// leader with slots in a row would fall further behind in each, and its first wave would run into the next slot's.
 const LONGEST_BACKLOG: Duration = ms(40);
 
@@ -201,14 +198,14 @@ impl Leader {
         unsent.chain(self.broadcasts.values().map(Broadcast::held_bytes)).sum()
     }
 
-    /// Ends the other waves of blocks whose first waves are over, the oldest first, until this node's own blocks
+    /// Ends the laps of blocks whose first waves are over, the oldest first, until this node's own blocks
     /// take no more than `room`. Repair serves those who still lack them.
     pub fn shrink_to(&mut self, room: usize) {
         let mut held = self.held_bytes();
         for broadcast in self.broadcasts.values_mut() {
             if held > room {
                 held -= broadcast.held_bytes();
-                broadcast.end_other_waves();
+                broadcast.end_laps();
                 held += broadcast.held_bytes();
             }
         }
@@ -318,32 +315,11 @@ impl Leader {
         self.publications.get(&slot).is_some_and(Publication::awaits_signer)
     }
 
-    /// Takes an acknowledgement of one of this node's blocks.
-    pub fn handle_ack(
-        &mut self,
-        env: &Env,
-        from: ValidatorIndex,
-        slot: Slot,
-        ack: Ack,
-    ) -> Result<(), DropReason> {
-        let broadcast = self.broadcasts.get_mut(&slot).ok_or(DropReason::Unsolicited)?;
-        broadcast.note_ack(env, from, ack);
-        Ok(())
-    }
-
     /// Takes a status, and returns whether it is part of the echo of one of this node's blocks.
     pub fn handle_status(&mut self, now: Time, from: ValidatorIndex, status: &Status) -> bool {
         self.broadcasts
             .values_mut()
             .fold(false, |is_echo, it| it.note_status(now, from, status) | is_echo)
-    }
-
-    /// Takes the sets that the store has read for the ancestor wave of `slot`.
-    pub fn ancestor_read(&mut self, now: Time, slot: Slot, sets: Vec<Arc<CodedSet>>) {
-        if let Some(broadcast) = self.broadcasts.get_mut(&slot) {
-            broadcast.ancestor_read(sets);
-            self.send_at = now;
-        }
     }
 
     /// Notes a block that has been completed here, whoever led it.
@@ -420,7 +396,6 @@ impl Leader {
         env: &Env,
         out: &mut Outputs,
         maps: &mut RelayMaps,
-        ancestor_in: &dyn Fn(BlockRef, Slot) -> Option<BlockRef>,
         own_slots: &[Slot],
     ) -> Led {
         let (now, schedule) = (env.now, env.schedule());
@@ -437,25 +412,23 @@ impl Leader {
         let mut shared = Shared {
             key: &self.key,
             maps,
-            ancestor_in,
             notices: &mut self.notices,
             turns: &mut self.turns,
             first_wave_pace: &mut self.first_wave_pace,
             spare_capacity_pace: &mut self.spare_capacity_pace,
             is_sending: false,
-            is_link_short: self.broadcasts.values().any(|it| it.is_later_wave_behind(now)),
+            is_link_short: self.broadcasts.values().any(Broadcast::are_laps_behind),
         };
         let mut led = Led { forgotten, ..Led::default() };
         self.send_at = Time::NEVER;
         // A block's second counts from the end of its first wave, so a first wave can wait a little, and urgent
-        // later waves cannot. Those of older slots share their rate, and so go too. All are asked below when to go on.
-        let urgent = self.broadcasts.iter().rfind(|(_, it)| it.urgency() == Urgency::Urgent);
+        // laps cannot. Those of older slots share their rate, and so go too. All are asked below when to go on.
+        let urgent = self.broadcasts.iter().rfind(|(_, it)| it.is_urgent());
         let begun = self.publications.iter().filter(|&(&slot, _)| now >= schedule.start(slot));
         let backlog: Duration = begun.map(|(_, it)| it.backlog(env)).sum();
         if let Some((&newest, _)) = urgent.filter(|_| backlog <= LONGEST_BACKLOG) {
-            let older = self.broadcasts.range_mut(..=newest).map(|(_, it)| it);
-            for broadcast in older.filter(|it| it.urgency() <= Urgency::Usual) {
-                broadcast.tick_other_waves(env, out, &mut shared, &mut led);
+            for (_, broadcast) in self.broadcasts.range_mut(..=newest) {
+                broadcast.tick_laps(env, out, &mut shared, &mut led);
             }
         }
         // If slots follow consensus, a whole block is signed before any later one, and any other of which
@@ -493,12 +466,10 @@ impl Leader {
             let otherwise = if now < start { start } else { schedule.end(slot) + SEND_BY };
             self.send_at = self.send_at.min(go_on.unwrap_or(otherwise).min(otherwise));
         }
-        // The other waves get what the first waves leave of the link, and share the spare rate. The oldest slot's
-        // second runs out first, so its later waves go first, unless their urgency is low.
-        let mut in_turn = Vec::from_iter(self.broadcasts.values_mut());
-        in_turn.sort_by_key(|broadcast| broadcast.urgency().max(Urgency::Usual));
-        for broadcast in in_turn {
-            let go_on = broadcast.tick_other_waves(env, out, &mut shared, &mut led);
+        // Laps get what the first waves leave of the link, and share the spare rate. The oldest slot's second runs
+        // out first, so its laps go first.
+        for broadcast in self.broadcasts.values_mut() {
+            let go_on = broadcast.tick_laps(env, out, &mut shared, &mut led);
             self.send_at = self.send_at.min(go_on.unwrap_or(Time::NEVER));
         }
         if let Some(&latest) = led.requested.last().filter(|_| must_rise) {

@@ -16,6 +16,4 @@ pub enum Notice {
     Sent(BlockRef),
     /// The slot's block will not be finished.
     Failed(Slot, PublishError),
-    /// The sets of `ancestor` are needed for the ancestor wave of the slot `of`.
-    ReadAncestor { of: Slot, ancestor: BlockRef },
 }

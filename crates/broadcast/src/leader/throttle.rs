@@ -36,16 +36,16 @@ impl Throttle {
         Self { slot, outlook, links, review_at: env.now, calm_since: env.now, has_waited: false }
     }
 
-    /// Has the first wave follow the members' latest reports. Returns whether it was time to.
+    /// Has the first wave follow the members' latest reports.
     pub(super) fn review(
         &mut self,
         env: &Env,
         out: &Outputs,
         turns: &mut Turns,
         first_wave: &mut FirstWave,
-    ) -> bool {
+    ) {
         if env.now < self.review_at {
-            return false;
+            return;
         }
         self.links = Links::new(env, out, env.now, self.slot);
         self.review_at = env.now + REVIEW_PERIOD;
@@ -57,7 +57,6 @@ impl Throttle {
         let boost = (env.now - self.calm_since).div_duration_f64(CALM_DOUBLING_TIME).exp2();
         first_wave.set_pace(env, &self.links, self.outlook.likely_bytes, boost);
         turns.listen(env, out, &self.links);
-        true
     }
 
     /// Whether the block is likely to take the network longer than a slot.

@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::statuses::QUIET_PERIOD;
+
 use kestrel_link::cluster::epoch::{Epoch, ValidatorIndex};
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
@@ -19,38 +21,54 @@ use crate::tree::{scale, split_mix};
 
 /// A circle has about this many members with stake, so a region with a twentieth of the members has a few in it.
 const CIRCLE: usize = 64;
-/// How often a partner is probed.
+/// How many partners a node chooses.
+pub const PARTNERS: usize = 8;
+/// How often a partner is probed, and a peer that has fallen silent.
 const PROBE_PERIOD: Duration = ms(500);
 /// How often the rest of the circle is probed, and the partners are chosen afresh.
 const CIRCLE_PERIOD: Duration = ms(8000);
 /// A peer is down once this many probes in a row have failed. At the promised loss, one run in 170 does so by chance.
-const TRIES: u8 = 4;
+const TRIES: u32 = 4;
+/// After this many, which take nearly a minute, its address lapses (T4).
+const TRIES_WHILE_SILENT: u32 = 100;
 
 #[derive(Default)]
 struct Peer {
     stake: u64,
     round_trip: Option<Duration>,
+    /// How long its latest answer took, with any queues.
+    latest: Duration,
     /// The probes since its last answer, up to the latest [`TRIES`] and one more.
     unanswered: Vec<Nonce>,
+    /// How many there have been in all.
+    tries: u32,
     probed_at: Time,
-    /// When it last sent a status, which shows a peer that seems down to be worth another try.
-    heard_at: Time,
+    /// When its next status is overdue, if it is a ward. It stays one until it answers a probe after that.
+    overdue_at: Option<Time>,
 }
 
 impl Peer {
     fn is_down(&self) -> bool {
-        self.unanswered.len() > TRIES.into()
+        self.tries > TRIES
     }
 
-    fn probe_due(&self, is_partner: bool) -> Time {
-        self.probed_at
-            + if !self.unanswered.is_empty() && !self.is_down() {
-                self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + PROBE_PERIOD / TRIES.into()
-            } else if is_partner || (self.is_down() && self.heard_at > self.probed_at) {
-                PROBE_PERIOD
-            } else {
-                CIRCLE_PERIOD
-            }
+    /// Whether nothing is heard from it any more, although it may still be sent shreds.
+    fn is_silent(&self, now: Time) -> bool {
+        self.is_down() && self.tries <= TRIES_WHILE_SILENT && self.overdue_at <= Some(now)
+    }
+
+    fn is_probe_due(&self, now: Time, is_partner: bool) -> bool {
+        let pause = if self.overdue_at.is_some_and(|at| (at <= now) != self.is_down()) {
+            // Its statuses and its answers disagree. It may have chosen another partner, fallen silent, or come back.
+            Duration::ZERO
+        } else if !self.is_down() && self.tries > 0 {
+            self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + PROBE_PERIOD / TRIES
+        } else if is_partner || self.is_silent(now) {
+            PROBE_PERIOD
+        } else {
+            CIRCLE_PERIOD
+        };
+        now >= self.probed_at + pause
     }
 }
 
@@ -75,19 +93,34 @@ pub struct Circle {
 }
 
 impl Circle {
-    pub fn wake_at(&self, env: &Env) -> Time {
-        if env.cluster.settings().partners { self.wake_at } else { Time::NEVER }
+    pub fn wake_at(&self) -> Time {
+        self.wake_at
+    }
+
+    /// The peers that have fallen silent, each with the number of nodes that are taken to push to it. Its partners
+    /// stand in until its whole circle has noticed.
+    pub(super) fn silent(&self, now: Time) -> impl Iterator<Item = (ValidatorIndex, usize)> {
+        let staked = self.peers.values().filter(|it| it.stake > 0).count().max(1);
+        self.peers.iter().filter(move |(_, it)| it.is_silent(now)).map(move |(&index, peer)| {
+            let was_ward = peer.overdue_at.is_some_and(|at| now < at + CIRCLE_PERIOD);
+            (index, staked.min(if was_ward { PARTNERS } else { CIRCLE }))
+        })
     }
 
     pub(super) fn partners(&self) -> &[Partner] {
         &self.partners
     }
 
-    /// Notes a status of `from`, and returns the round trip to it if it is in the circle.
-    pub(super) fn note_status(&mut self, now: Time, from: ValidatorIndex) -> Option<Duration> {
-        let peer = self.peers.get_mut(&from)?;
-        peer.heard_at = now;
-        Some(peer.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP))
+    /// Notes a status of `from`, and returns whether it is in the circle.
+    pub(super) fn note_status(&mut self, now: Time, from: ValidatorIndex) -> bool {
+        self.peers
+            .get_mut(&from)
+            .map(|it| it.overdue_at = Some(now + QUIET_PERIOD * 3 / 2))
+            .is_some()
+    }
+
+    pub(super) fn latest_round_trip(&self, peer: ValidatorIndex) -> Duration {
+        self.peers.get(&peer).map_or(UNKNOWN_ROUND_TRIP, |it| it.latest)
     }
 
     /// Keeps the circle and the partners up to date, and sends the probes that are due.
@@ -111,15 +144,15 @@ impl Circle {
         }
         for (&index, peer) in &mut self.peers {
             let is_partner = self.partners.iter().any(|it| it.index == index);
-            if env.now >= peer.probe_due(is_partner) && !env.is_idle() {
+            if peer.is_probe_due(env.now, is_partner) && !env.is_idle() {
                 if peer.is_down() {
                     peer.unanswered.remove(0);
                 }
                 peer.unanswered.push(out.probe(env, index, None));
-                peer.probed_at = env.now;
+                (peer.probed_at, peer.tries) = (env.now, peer.tries.saturating_add(1));
             }
         }
-        self.wake_at = env.now + PROBE_PERIOD / TRIES.into();
+        self.wake_at = env.now + PROBE_PERIOD / TRIES;
     }
 
     /// Whether `nonce` is that of one of the circle's own probes, which `peer` has yet to answer.
@@ -127,13 +160,16 @@ impl Circle {
         self.peers.get(&peer).is_some_and(|it| it.unanswered.contains(&nonce))
     }
 
-    /// Takes the genuine answer to such a probe.
-    pub fn note_answer(&mut self, now: Time, from: ValidatorIndex, nonce: Nonce) {
-        let Some(peer) = self.peers.get_mut(&from) else { return };
+    /// Takes the genuine answer to such a probe. Returns whether its sender had been down.
+    pub(super) fn note_answer(&mut self, now: Time, from: ValidatorIndex, nonce: Nonce) -> bool {
+        let Some(peer) = self.peers.get_mut(&from) else { return false };
         // Queues only ever add to a round trip, so a longer one is believed slowly.
         let sample = now - nonce.time();
         peer.round_trip = Some(peer.round_trip.map_or(sample, |known| sample.min(known * 9 / 8)));
+        peer.latest = sample;
         peer.unanswered.clear();
+        peer.overdue_at.take_if(|at| *at <= nonce.time());
+        std::mem::take(&mut peer.tries) > TRIES
     }
 
     /// Notes that `from` has pushed a shred that was of use.
@@ -175,7 +211,8 @@ impl Circle {
         let round_trip = |peer: &Peer| peer.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
         rest.sort_by_key(|(_, it)| round_trip(it));
         let count = rest.len();
-        let places = [count * 2 / 3, count / 3, count / 8, 1, 0].map(Some);
+        let places: [_; PARTNERS - 1] =
+            [count * 5 / 6, count * 2 / 3, count / 2, count / 3, count / 8, 1, 0].map(Some);
         self.partners.clear();
         for place in places.into_iter().chain([None]).take(count) {
             let richest = || (0..rest.len()).rev().max_by_key(|&at| rest[at].1.stake).unwrap_or(0);

@@ -15,7 +15,8 @@ use kestrel_link::wire::packet::KeyPrefix;
 use kestrel_link::wire::status::{Need, Status};
 use kestrel_shred::{Header, Slot};
 
-use super::statuses::STATUS_PERIOD;
+use super::PARTNERS;
+use super::statuses::{QUIET_PERIOD, STATUS_PERIOD};
 use crate::policy::{HANDLING_TIME, UNKNOWN_ROUND_TRIP};
 use crate::tree::duty::ONE;
 use crate::tree::{WaveTrees, scale, split_mix};
@@ -24,6 +25,14 @@ use crate::tree::{WaveTrees, scale, split_mix};
 const SEATS: u64 = 16;
 /// A member is silent once this many of its statuses in a row have failed to come.
 pub(super) const MISSED_ECHOES: u32 = 3;
+
+/// The time between two echoes. Where many lead at once it is longer, so that a node sends about as many of those as
+/// of statuses to its partners, even if every member has a lane.
+pub(super) fn period(cluster: &Cluster, slot: Slot) -> Duration {
+    let members = cluster.epoch(slot).staked().len();
+    let seats = members.min(2 * SEATS as usize) * cluster.lanes().count();
+    (STATUS_PERIOD * seats.div_ceil(PARTNERS * members) as u32).min(QUIET_PERIOD)
+}
 
 /// A leader keeps its panels from block to block, so that its echo does not grow with its blocks a second.
 fn panel_seed(cluster: &Cluster, slot: Slot) -> u64 {
@@ -71,6 +80,9 @@ struct Seat {
 
 /// What the panels have said of one block.
 pub(crate) struct Echo {
+    slot: Slot,
+    /// A member that has not been heard for this long is silent.
+    patience: Duration,
     /// The near panel and the world panel, which stand for the heads of each [`Way`].
     panels: [Vec<Seat>; 2],
     /// For each way, the round trip to its farther heads.
@@ -98,6 +110,8 @@ impl Echo {
             .collect();
         let world = world_panel(cluster, first_wave.slot()).filter_map(seat).collect();
         Self {
+            slot: first_wave.slot(),
+            patience: period(cluster, first_wave.slot()) * MISSED_ECHOES,
             panels: [near, world],
             detours: Default::default(),
             allowance: HANDLING_TIME,
@@ -110,7 +124,7 @@ impl Echo {
     pub(crate) fn note_status(&mut self, now: Time, from: ValidatorIndex, status: &Status) -> bool {
         let seats = self.panels.iter_mut().flatten().filter(|seat| seat.member == from);
         seats.fold(false, |_, seat| {
-            seat.heard = Some((now, status.clone()));
+            seat.heard = Some((now, status.about(self.slot)));
             true
         })
     }
@@ -125,10 +139,12 @@ impl Echo {
     ) {
         (self.now, self.began) = (now, began);
         let mut queues = Vec::new();
+        let observed = |seat: &Seat| epoch.rank(seat.member).map(|rank| observations[rank]);
+        // If nobody answers, all may still be able to receive.
+        let is_any_up = self.panels.iter().flatten().filter_map(observed).any(|it| it.is_up);
         for (panel, detour) in self.panels.iter_mut().zip(&mut self.detours) {
             for seat in panel.iter_mut() {
-                let seen =
-                    epoch.rank(seat.member).map(|rank| observations[rank]).filter(|it| it.is_up);
+                let seen = observed(seat).filter(|it| it.is_up || !is_any_up);
                 seat.round_trip = seen.map(|it| it.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP));
                 queues.extend(seen.and_then(|it| it.queueing));
             }
@@ -177,7 +193,7 @@ impl Echo {
                 Some((at, status)) => (*at, status.need(header.slot, header.number)),
                 None => (Time(0), None),
             };
-            let is_silent = now >= heard_at.max(began + delay) + STATUS_PERIOD * MISSED_ECHOES;
+            let is_silent = now >= heard_at.max(began + delay) + self.patience;
             let need = if is_silent { need.or(Some(Need::EVERYTHING)) } else { need };
             let speaks_for = if is_silent { now } else { heard_at };
             Some(need.filter(|_| speaks_for >= sent_at + delay).map_or(0, |it| it.of(header.shape)))

@@ -1,5 +1,4 @@
-//! Recovery by partners and an echo, which the `partners` setting puts in the place of acknowledgements and of
-//! later waves to single members. `docs/partners.md` has the rules.
+//! Making up for what the first wave loses, by partners and an echo. `docs/partners.md` has the rules.
 //!
 //! A node tells a few *partners* what it still lacks, and they push it what they have had for long enough. That
 //! mends bad luck and local failures. A failure near the leader strikes everyone, so two small *panels* send the
@@ -20,9 +19,11 @@ mod statuses;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::time::Time;
+use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::status::Status;
 
 use self::circle::Circle;
+pub use self::circle::PARTNERS;
 use self::pushes::Pushes;
 use self::statuses::Statuses;
 
@@ -34,12 +35,28 @@ pub struct Partners {
 }
 
 impl Partners {
-    /// Takes the status of a peer, and returns whether that peer may have this node as a partner.
-    pub fn handle_status(&mut self, env: &Env, from: ValidatorIndex, status: &Status) -> bool {
-        let Some(round_trip) = self.circle.note_status(env.now, from) else { return false };
+    /// Takes the status of a peer, and returns whether that peer is a ward. A mere echo allows no pushes.
+    pub fn handle_status(
+        &mut self,
+        env: &Env,
+        rng: &mut fastrand::Rng,
+        from: ValidatorIndex,
+        status: &Status,
+    ) -> bool {
+        if status.spare_mbit == 0 || !self.circle.note_status(env.now, from) {
+            return false;
+        }
         self.statuses.note_status(env.now, status);
-        self.pushes.handle_status(env, from, round_trip, status);
+        self.pushes.handle_status(env, rng, from, status);
         true
+    }
+
+    /// Takes the genuine answer to one of the circle's probes.
+    pub fn note_answer(&mut self, now: Time, from: ValidatorIndex, nonce: Nonce) {
+        if self.circle.note_answer(now, from, nonce) {
+            // What it was pushed while it was down has been lost, or withheld (T4).
+            self.pushes.forget_peer(from);
+        }
     }
 
     /// Notes that `from` has pushed a shred that was of use.

@@ -6,6 +6,8 @@
 //!
 //! Pushes take only what both links have spare. The wards take turns, and so do the leaders within each ward's turn. So
 //! a ward that claims to lack everything, or a leader that starves its own block, takes only its own share.
+//!
+//! A member of the circle that has fallen silent may still be able to receive. It is pushed one *blind* round of each set.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -23,6 +25,7 @@ use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_link::wire::status::{Need, Status};
 use kestrel_shred::{CodedSet, PAYLOAD_BYTES, Slot, VerifiedShred};
 
+use super::circle::Circle;
 use super::statuses::QUIET_PERIOD;
 use crate::policy::{PROMISED_WITHIN, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::tree::pace;
@@ -32,12 +35,13 @@ const GRACE: Duration = ms(10);
 /// A round has this many shreds for each that is lacking, and a few more, since luck does not even out in few.
 const SENT_FOR_ONE_LACKING: f64 = 1.3;
 const EXTRA_SHREDS: usize = 3;
-/// Partners that answer at the same time divide a first round, into at most this many parts since some will lack the set.
-const MOST_PARTS: u64 = 3;
+/// Partners divide a first round. Each counts on this share of the others, since some will lack the set.
+const RIVALS_THAT_HELP: f64 = 0.7;
 /// How far pushes may run ahead of the rate that the ward allows. It passes a policer.
 const BURST: Duration = ms(2);
-/// A ward that has been silent for this long has died, or has chosen another partner.
-const WARD_LIFETIME: Duration = QUIET_PERIOD.saturating_mul(5);
+
+/// The lanes together keep no more than this, unless one lane needs more. It is 250 ms of a stream of 256 MB/s.
+const ROOM_FOR_LANES: usize = 128 << 20;
 
 /// A set's slot and number.
 type Place = (Slot, u16);
@@ -69,7 +73,7 @@ impl Push {
         let shape = set.header().shape;
         let mut wanted = need.of(shape) as f64 * SENT_FOR_ONE_LACKING;
         if self.granted == 0 {
-            wanted /= (u64::from(rivals) + 1).min(MOST_PARTS) as f64;
+            wanted /= 1.0 + f64::from(rivals) * RIVALS_THAT_HELP;
         }
         if need.held.is_none() {
             wanted *= shape.total() as f64 / (shape.recovery() + need.of(shape)) as f64;
@@ -94,27 +98,56 @@ impl Push {
     }
 }
 
+/// The rounds that are under way to one ward, for each leader in turn.
 #[derive(Default)]
+struct Rounds(VecDeque<(ValidatorIndex, VecDeque<Place>)>);
+
+impl Rounds {
+    /// Older slots go first, and a slot's sets in random order. So partners that are behind do not all send the same
+    /// set, and a node that alone has a block gives each ward another part of it to spread.
+    fn add(&mut self, rng: &mut fastrand::Rng, leader: ValidatorIndex, place: Place) {
+        let Some((_, places)) = self.0.iter_mut().find(|(it, _)| *it == leader) else {
+            return self.0.push_back((leader, [place].into()));
+        };
+        let older = places.iter().filter(|it| it.0 < place.0).count();
+        let alike = places.iter().filter(|it| it.0 == place.0).count();
+        places.insert((older + rng.usize(..=alike)).max(1), place);
+    }
+}
+
 struct Ward {
     heard_at: Time,
-    spare_mbit: u16,
+    /// What its link has spare for this node.
+    rate: Rate,
+    /// Whether it is silent, so that nobody knows what it lacks.
+    is_blind: bool,
     pace: RateLimiter,
     pushes: BTreeMap<Place, Push>,
-    /// The rounds that are under way, for each leader in turn.
-    rounds: VecDeque<(ValidatorIndex, VecDeque<Place>)>,
+    rounds: Rounds,
 }
 
 impl Ward {
+    fn new(now: Time, kept: &BTreeMap<Place, Kept>) -> Self {
+        let push = |(&place, it): (_, &Kept)| (place, Push { since: it.since, ..Push::default() });
+        Self {
+            heard_at: now,
+            rate: Rate(0),
+            is_blind: false,
+            pace: RateLimiter::default(),
+            pushes: kept.iter().map(push).collect(),
+            rounds: Rounds::default(),
+        }
+    }
+
     /// When its next shred may leave. The rate that it has allowed holds only until its next status is overdue.
     fn ready_at(&self, now: Time) -> Time {
-        let is_waiting =
-            !self.rounds.is_empty() && self.spare_mbit > 0 && now < self.heard_at + QUIET_PERIOD;
+        let is_waiting = !self.rounds.0.is_empty() && now < self.heard_at + QUIET_PERIOD;
         if is_waiting { self.pace.drains_to(BURST) } else { Time::NEVER }
     }
 
     /// Takes the rounds that have nothing left to send out of the turns.
     fn drop_ended_rounds(&mut self) {
-        self.rounds.retain_mut(|(_, places)| {
+        self.rounds.0.retain_mut(|(_, places)| {
             places.retain(|place| self.pushes.get(place).is_some_and(|push| push.owed > 0));
             !places.is_empty()
         });
@@ -126,14 +159,18 @@ impl Ward {
         rng: &mut fastrand::Rng,
         kept: &BTreeMap<Place, Kept>,
     ) -> Option<Body> {
-        let (leader, mut places) = self.rounds.pop_front()?;
+        let (leader, mut places) = self.rounds.0.pop_front()?;
         let push = self.pushes.get_mut(&places[0])?;
         let body =
             Body::Shred(Route::Push, push.next_shred(now, rng, &kept[&places[0]].set).into());
-        places.pop_front_if(|_| push.owed == 0);
-        self.rounds.extend((!places.is_empty()).then_some((leader, places)));
-        let rate = Rate::mbit(self.spare_mbit.into());
-        self.pace.charge(now, rate.time_for(body.wire_len() + IP_UDP_BYTES));
+        match places.pop_front_if(|_| push.owed == 0) {
+            Some(place) if self.is_blind => _ = self.pushes.remove(&place),
+            // The first wave has probably left each set only a little short, so all get their first few shreds soon.
+            None if self.is_blind => places.rotate_left(1),
+            _ => {}
+        }
+        self.rounds.0.extend((!places.is_empty()).then_some((leader, places)));
+        self.pace.charge(now, self.rate.time_for(body.wire_len() + IP_UDP_BYTES));
         Some(body)
     }
 }
@@ -161,8 +198,7 @@ impl Pushes {
     /// Keeps a set that has just been rebuilt.
     pub fn keep(&mut self, env: &Env, set: &Arc<CodedSet>) {
         let place @ (slot, _) = (set.header().slot, set.header().number);
-        let is_of_use = env.cluster.settings().partners
-            && env.cluster.settings().later_waves
+        let is_of_use = env.cluster.settings().later_waves
             && env.now < env.schedule().end(slot) + SEND_BY
             && !self.kept.contains_key(&place);
         if is_of_use && let Some(leader) = env.cluster.index_of(&set.header().signer) {
@@ -178,26 +214,23 @@ impl Pushes {
     pub(super) fn handle_status(
         &mut self,
         env: &Env,
+        rng: &mut fastrand::Rng,
         from: ValidatorIndex,
-        round_trip: Duration,
         status: &Status,
     ) {
-        let ward = self.wards.entry(from).or_insert_with(|| {
-            let push =
-                |(&place, it): (_, &Kept)| (place, Push { since: it.since, ..Push::default() });
-            Ward { pushes: self.kept.iter().map(push).collect(), ..Ward::default() }
-        });
-        (ward.heard_at, ward.spare_mbit) = (env.now, status.spare_mbit);
+        let ward = self.wards.entry(from).or_insert_with(|| Ward::new(env.now, &self.kept));
+        if ward.is_blind {
+            *ward = Ward::new(env.now, &self.kept);
+        }
+        (ward.heard_at, ward.rate) = (env.now, Rate::mbit(status.spare_mbit.into()));
+        let round_trip = ms(status.round_trip_ms.into());
         ward.pushes.retain(|&place, push| {
             let Some(need) = status.need(place.0, place.1) else { return true };
             let Kept { set, leader, .. } = &self.kept[&place];
             push.held = need.held.unwrap_or(push.held);
             if need.shreds > 0 && push.owed == 0 && env.now >= push.since + round_trip + GRACE {
                 push.begin_round(set, need, status.rivals);
-                match ward.rounds.iter_mut().find(|(it, _)| it == leader) {
-                    Some((_, places)) => places.push_back(place),
-                    None => ward.rounds.push_back((*leader, [place].into())),
-                }
+                ward.rounds.add(rng, *leader, place);
             }
             need.shreds > 0
         });
@@ -207,19 +240,38 @@ impl Pushes {
         }
     }
 
+    /// Begins a blind round of each new set, for a member to which this many `pushers` do the same.
+    fn push_blindly(&mut self, env: &Env, out: &mut Outputs, to: ValidatorIndex, pushers: usize) {
+        let ward = self.wards.entry(to).or_insert_with(|| Ward::new(env.now, &self.kept));
+        let slot = env.schedule().running(env.now).unwrap_or_default();
+        let declared =
+            env.cluster.epoch(slot).member(to).map(|it| it.link_mbit).filter(|&it| it > 0);
+        let link = declared
+            .map(|it| Rate::mbit(it.into()))
+            .into_iter()
+            .fold(ordinary_link(env, out), Rate::min);
+        ward.rate = pace::spare_on(link, &env.cluster, slot).times(1.0 / pushers as f64);
+        (ward.heard_at, ward.is_blind) = (env.now, true);
+        for (&place, push) in ward.pushes.iter_mut().filter(|(_, it)| it.owed == 0) {
+            let Kept { set, leader, .. } = &self.kept[&place];
+            // Rounding at random keeps the sum right although each part of a small set is under one shred.
+            let in_all = blind_shreds(env, set.header().shape.data());
+            push.owed = (in_all + out.rng.usize(..pushers)) / pushers;
+            ward.rounds.add(&mut out.rng, *leader, place);
+        }
+        ward.pushes.retain(|_, push| push.owed > 0);
+    }
+
     /// Sends what the links have room for, one shred to each ward in turn.
-    pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
+    pub fn tick(&mut self, env: &Env, out: &mut Outputs, circle: &Circle) {
         if env.now >= self.sweep_at {
             self.sweep(env.now);
-            // That is what honest leaders can send while a set is kept, and one block more.
-            let blocks = PROMISED_WITHIN.div_duration_f64(env.schedule().pace()) + 1.0;
-            let rule = env.cluster.settings().coding;
-            let block_bytes =
-                rule.sets(env.cluster.largest_block_bytes()) * rule.full().total() * PAYLOAD_BYTES;
-            self.shrink_to((blocks * block_bytes as f64) as usize);
+            self.shrink_to(room(env));
+            circle
+                .silent(env.now)
+                .for_each(|(to, pushers)| self.push_blindly(env, out, to, pushers));
         }
-        let slot = env.schedule().running(env.now).unwrap_or_default();
-        let rate = pace::common_link(&env.cluster, slot).min(out.link_rate(env)).times(0.5);
+        let rate = ordinary_link(env, out).times(0.5);
         while let Some(index) = self.next_ward(env) {
             let is_ahead = self.pace.backlog(env.now) > BURST + env.lateness;
             self.send_at = is_ahead
@@ -229,14 +281,12 @@ impl Pushes {
                 return;
             }
             self.served = Some(index);
-            if let Some(body) = self
-                .wards
-                .get_mut(&index)
-                .and_then(|it| it.next_body(env.now, &mut out.rng, &self.kept))
+            if let Some(ward) = self.wards.get_mut(&index)
+                && let Some(body) = ward.next_body(env.now, &mut out.rng, &self.kept)
             {
                 self.pace.charge(env.now, rate.time_for(body.wire_len() + IP_UDP_BYTES));
                 out.send_bulk(env, index, body);
-                out.count(Counter::PushedShreds);
+                out.count(if ward.is_blind { Counter::BlindShreds } else { Counter::PushedShreds });
             }
         }
         self.send_at = self.wards.values().map(|ward| ward.ready_at(env.now) + BURST / 2).min();
@@ -252,7 +302,7 @@ impl Pushes {
 
     fn sweep(&mut self, now: Time) {
         self.sweep_at = now + QUIET_PERIOD / 2;
-        self.wards.retain(|_, ward| now < ward.heard_at + WARD_LIFETIME);
+        self.wards.retain(|_, ward| now < ward.heard_at + PROMISED_WITHIN);
         self.kept.retain(|place, kept| {
             let is_lacked = self.wards.values().any(|it| it.pushes.contains_key(place));
             now < kept.since + if is_lacked { PROMISED_WITHIN } else { UNKNOWN_ROUND_TRIP }
@@ -279,4 +329,26 @@ impl Pushes {
     pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.wards.remove(&peer);
     }
+}
+
+/// The link that most members declare, or what this node carries if that is less.
+fn ordinary_link(env: &Env, out: &Outputs) -> Rate {
+    let slot = env.schedule().running(env.now).unwrap_or_default();
+    pace::common_link(&env.cluster, slot).min(out.link_rate(env))
+}
+
+/// How many shreds all blind rounds together have of a set with so many `data` shreds. Their indices overlap, and a
+/// run of losses takes more of a short set.
+fn blind_shreds(env: &Env, data: usize) -> usize {
+    2 * data + (data * env.cluster.settings().coding.full().total()).isqrt()
+}
+
+/// The bytes that the kept sets may take: what honest leaders can send while a set is kept, and one block more.
+fn room(env: &Env) -> usize {
+    let blocks = PROMISED_WITHIN.div_duration_f64(env.schedule().pace()) + 1.0;
+    let rule = env.cluster.settings().coding;
+    let block_bytes =
+        rule.sets(env.cluster.largest_block_bytes()) * rule.full().total() * PAYLOAD_BYTES;
+    let of_a_lane = (blocks * block_bytes as f64) as usize;
+    (of_a_lane * env.lanes().count()).min(ROOM_FOR_LANES.max(of_a_lane))
 }

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::gauge::left_beside;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
@@ -31,6 +32,7 @@ pub(super) const QUIET_PERIOD: Duration = ms(100);
 #[derive(Default)]
 pub struct Statuses {
     sent_at: Time,
+    echoed_at: Time,
     /// Whether a block is arriving, and since when.
     is_busy: bool,
     busy_since: Time,
@@ -42,11 +44,7 @@ pub struct Statuses {
 
 impl Statuses {
     pub fn wake_at(&self, env: &Env) -> Time {
-        let settings = env.cluster.settings();
-        if !settings.partners
-            || !settings.acknowledge
-            || (env.is_idle() && env.now >= self.roused_until)
-        {
+        if !env.cluster.settings().acknowledge || (env.is_idle() && env.now >= self.roused_until) {
             return Time::NEVER;
         }
         (self.sent_at + if self.is_busy { STATUS_PERIOD } else { QUIET_PERIOD })
@@ -60,8 +58,8 @@ impl Statuses {
         }
     }
 
-    /// Notes a useful push, which has used the spare rate and so has not lowered it.
-    pub(super) fn note_push(&mut self, datagram_len: usize) {
+    /// Notes a push, which has used the spare rate and so has not lowered it.
+    pub fn note_push(&mut self, datagram_len: usize) {
         self.counted_bytes += (datagram_len + IP_UDP_BYTES) as u64;
     }
 
@@ -81,11 +79,13 @@ impl Statuses {
         (relay, maps): (&Relay, &mut RelayMaps),
     ) {
         let mut status = status(env, assembly);
+        let echo_period =
+            echo::period(&env.cluster, env.schedule().running(env.now).unwrap_or_default());
         // A block that is whole is echoed a few more times, since the leader takes silence for a shortfall.
         let arriving = Vec::from_iter(assembly.slots().filter(|&slot| {
             let is_open = status.need(slot, u16::MAX) != Some(Need::NOTHING);
             let patience =
-                if is_open { PROMISED_WITHIN } else { STATUS_PERIOD * (MISSED_ECHOES + 1) };
+                if is_open { PROMISED_WITHIN } else { echo_period * (MISSED_ECHOES + 1) };
             env.now < assembly.fed_by_tree(slot) + patience
         }));
         let received = out.gauge.traffic.received;
@@ -96,38 +96,58 @@ impl Statuses {
         );
         (self.sent_at, self.is_busy) = (env.now, !arriving.is_empty());
 
-        let mut leaders = BTreeSet::from_iter(arriving.into_iter().filter_map(|slot| {
-            let (me, leader) = (env.me?, env.cluster.index_of(env.cluster.signer(slot)?)?);
-            let first_wave = relay.first_wave_id(env, maps, slot);
-            let is_near = maps
-                .trees(env, slot, first_wave)
-                .is_some_and(|it| echo::is_on_near_panel(&env.cluster, it, me));
-            let has_seat = is_near || echo::world_panel(&env.cluster, slot).any(|it| it == me);
-            (me != leader && has_seat).then_some(leader)
-        }));
+        let mut leaders = BTreeSet::new();
+        if env.now >= self.echoed_at + echo_period {
+            self.echoed_at = env.now;
+            leaders.extend(
+                arriving.into_iter().filter_map(|slot| leader_to_echo(env, relay, maps, slot)),
+            );
+        }
         // The partners divide what the link has spare, and most of it goes to those that are using their parts.
-        let weight = |it: &Partner| {
-            if env.now < it.helped_at + QUIET_PERIOD { circle.partners().len() as u64 } else { 1 }
-        };
+        let is_helping = |it: &Partner| env.now < it.helped_at + QUIET_PERIOD;
+        let weight = |it: &Partner| if is_helping(it) { circle.partners().len() as u64 } else { 1 };
+        let is_helped = circle.partners().iter().any(is_helping);
         let weights: u64 = circle.partners().iter().map(weight).sum();
         let mut send = |to, rivals: usize, mbit: u64| {
             (status.rivals, status.spare_mbit) =
                 (rivals as u8, mbit.try_into().unwrap_or(u16::MAX));
+            status.round_trip_ms =
+                circle.latest_round_trip(to).as_millis().try_into().unwrap_or(u16::MAX);
             out.send_message(env, to, &Message::Status(status.clone()));
             out.count(Counter::StatusesSent);
         };
         for partner in circle.partners() {
-            let gaps =
-                circle.partners().iter().map(|it| it.round_trip.abs_diff(partner.round_trip));
+            // A partner's rivals are the others that are pushing. Until any is, they are those at about its distance.
+            let rivals = circle.partners().iter().filter(|it| match is_helped {
+                _ if it.index == partner.index => false,
+                true => is_helping(it),
+                false => it.round_trip.abs_diff(partner.round_trip) < STATUS_PERIOD,
+            });
             send(
                 partner.index,
-                gaps.filter(|&gap| gap < STATUS_PERIOD).count() - 1,
+                rivals.count(),
                 (spare.0 * weight(partner) / weights).div_ceil(Rate::mbit(1).0),
             );
             leaders.remove(&partner.index);
         }
         leaders.into_iter().for_each(|leader| send(leader, 0, 0));
     }
+}
+
+/// The leader of `slot`, if this node has a seat in its echo.
+fn leader_to_echo(
+    env: &Env,
+    relay: &Relay,
+    maps: &mut RelayMaps,
+    slot: Slot,
+) -> Option<ValidatorIndex> {
+    let (me, leader) = (env.me?, env.cluster.index_of(env.cluster.signer(slot)?)?);
+    let first_wave = relay.first_wave_id(env, maps, slot);
+    let is_near = maps
+        .trees(env, slot, first_wave)
+        .is_some_and(|it| echo::is_on_near_panel(&env.cluster, it, me));
+    let has_seat = is_near || echo::world_panel(&env.cluster, slot).any(|it| it == me);
+    (me != leader && has_seat).then_some(leader)
 }
 
 /// What this node lacks of the live slots.
@@ -149,7 +169,9 @@ fn status(env: &Env, assembly: &Assembly) -> Status {
     let running = schedule.running(env.now);
     let unopened = Some(running.map_or(Slot(0), Slot::next)).filter(|&it| env.awaits_opening(it));
     let until = unopened.unwrap_or_else(|| schedule.upcoming(env.now, PROMISED_WITHIN).end);
-    Status { until, blocks, ..Status::default() }
+    let mut status = Status { until, blocks, ..Status::default() };
+    status.fit_around(running.unwrap_or_default());
+    status
 }
 
 fn open_block(assembly: &Assembly, slot: Slot) -> BlockStatus {

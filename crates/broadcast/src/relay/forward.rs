@@ -20,7 +20,7 @@ pub(crate) fn whole_shred_spacing(shape: Shape) -> usize {
 /// The packets that `sender` owes for `shred`, in the order in which they should leave (R1).
 ///
 /// Those who send the shred on get it whole, so that they can verify it first. Leaves mostly get it
-/// bare. Later waves send only whole shreds, which no garbling relay can make useless.
+/// bare. Laps send only whole shreds, which no garbling relay can make useless.
 pub fn packets_owed<'a>(
     settings: &Settings,
     trees: &'a WaveTrees,
@@ -32,10 +32,6 @@ pub fn packets_owed<'a>(
     let carries_header = usize::from(index) % whole_shred_spacing(header.shape) == 0;
     let may_be_bare = settings.bare_shreds && !id.is_later_wave() && !carries_header;
     let mut bare = None;
-    let route = match id {
-        RelayMapId::ANCESTOR => Route::Ancestor((trees.slot().0 - header.slot.0) as u8),
-        _ => Route::Tree(id),
-    };
 
     let tree = trees.tree(header.number, index);
     let repeats = trees.shape().twice_to_relays && tree.head() == sender;
@@ -43,7 +39,7 @@ pub fn packets_owed<'a>(
     tree.children(sender).chain(second_copies.into_iter().flatten()).map(move |child| {
         let body = match may_be_bare && !child.has_duty {
             true => Body::Bare(id, bare.get_or_insert_with(|| BareShred::from(shred)).clone()),
-            false => Body::Shred(route, shred.clone().into()),
+            false => Body::Shred(Route::Tree(id), shred.clone().into()),
         };
         (child.validator, body)
     })

@@ -8,7 +8,7 @@
 //! node that sees two relays no more of the wave (R4). This also brings the map to most nodes that
 //! missed it. Packets are lost, so a node goes on showing the map for as long as it relays under it.
 //!
-//! The maps of later waves need no comparing, since none can raise [what a recipient is sent](super::recipients).
+//! All other maps are [fixed](fixed_map), and a signed one under their ids is refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,7 +25,7 @@ use kestrel_shred::Slot;
 
 use crate::relay_record::RelayRecord;
 use crate::tree::compute::TreeCompute;
-use crate::tree::{WaveTrees, fixed_map, is_fixed};
+use crate::tree::{WaveTrees, fixed_map};
 
 /// Even a map that does not compress has room for this many members in each part.
 const MEMBERS_PER_PART: usize = 512;
@@ -97,7 +97,7 @@ impl RelayMaps {
         }
         let (number, count) = (usize::from(part.number), usize::from(part.count));
         let most_parts = env.cluster.epoch(part.slot).members().len().div_ceil(MEMBERS_PER_PART);
-        if env.now >= live.end || count > most_parts || is_fixed(&env.cluster, part.id) {
+        if env.now >= live.end || count > most_parts || part.id != RelayMapId::FIRST_WAVE {
             return Err(DropReason::Unsolicited);
         }
         if let Some(contest) = self.maps.get_mut(&name).and_then(|map| map.contest.as_mut()) {
@@ -107,9 +107,7 @@ impl RelayMaps {
         let rival = known.and_then(|map| map.rival_of(&part)).cloned();
         let is_new =
             known.is_none_or(|map| map.parts.len() == count && map.parts[number].is_none());
-        let is_conflict = rival.is_some()
-            && part.id == RelayMapId::FIRST_WAVE
-            && known.is_some_and(|map| map.contest.is_none());
+        let is_conflict = rival.is_some() && known.is_some_and(|map| map.contest.is_none());
         if !is_new && !is_conflict {
             return Ok(false);
         }
@@ -123,9 +121,7 @@ impl RelayMaps {
             show_to_peers(env, out, part);
             return Ok(false);
         }
-        if part.id == RelayMapId::FIRST_WAVE {
-            show_to_peers(env, out, part.clone());
-        }
+        show_to_peers(env, out, part.clone());
         map.parts.resize(count, None);
         map.parts[number] = Some(part);
         Ok(map.is_whole())
@@ -157,7 +153,7 @@ impl RelayMaps {
 
     /// The trees of a wave, if its slot is live and its map is whole and well formed.
     pub fn trees(&mut self, env: &Env, slot: Slot, id: RelayMapId) -> Option<&Arc<WaveTrees>> {
-        let is_fixed = is_fixed(&env.cluster, id);
+        let is_fixed = id != RelayMapId::FIRST_WAVE;
         let is_live = || env.schedule().live(slot).contains(&env.now) && env.signer(slot).is_ok();
         let known = match is_fixed && !self.maps.contains_key(&(slot, id)) && is_live() {
             true => self.maps.entry((slot, id)).or_default(),

@@ -20,12 +20,11 @@ use crate::tree::compute::TreeCompute;
 use crate::tree::duty::ONE;
 use crate::tree::{default_map, pace};
 
-/// How far a relay may run ahead of its share. Honest later waves take turns, by stake and by keys, and
-/// this evens out several turns.
-const BURST: Duration = ms(200);
+/// How far a relay may run ahead of its share. Every head serves everyone in a lap, so a longer burst fills every link.
+const BURST: Duration = ms(50);
 
 /// In a large cluster that time is only a packet or two, so a relay may also be this many trees ahead.
-const BURST_TREES: u32 = 3;
+const BURST_TREES: u32 = 4;
 
 /// A slot whose later waves are due gets this many times as much as an older one, or one yet to come.
 const WEIGHT_OF_A_CURRENT_SLOT: u32 = 4;

@@ -36,28 +36,24 @@ pub fn default_map(cluster: &Cluster, slot: Slot) -> RelayMap {
 }
 
 /// The most laps of one set, and the maps that each lap has.
-pub(crate) const LAPS: usize = 3;
+pub(crate) const LAPS: usize = RelayMapId::LATER_WAVES / MAPS_PER_LAP;
 pub(crate) const MAPS_PER_LAP: usize = 2;
 
-/// The map with this id, if nobody chooses it. That is so for the default map, and with partners for every later wave,
-/// which is then a lap. Its heads serve all members, and are drawn by stake and by keys in turn.
-pub(crate) fn fixed_map(cluster: &Cluster, slot: Slot, id: RelayMapId) -> Option<RelayMap> {
-    let lap = || RelayMap {
-        shape: WaveShape {
-            relays: u16::MAX,
-            ignores_stake: id.get() % 2 == 1,
-            ..WaveShape::default()
-        },
-        members: vec![Assignment::new(Some(0), false, true); cluster.epoch(slot).members().len()],
-    };
-    is_fixed(cluster, id)
-        .then(|| if id.is_later_wave() { lap() } else { default_map(cluster, slot) })
+/// The map with this id, if nobody chooses it. That is so for all but the first wave's.
+pub fn fixed_map(cluster: &Cluster, slot: Slot, id: RelayMapId) -> Option<RelayMap> {
+    match id {
+        RelayMapId::FIRST_WAVE => None,
+        RelayMapId::DEFAULT => Some(default_map(cluster, slot)),
+        _ => Some(lap_map(cluster, slot, id)),
+    }
 }
 
-/// Whether `id` has a [`fixed_map`].
-pub(crate) fn is_fixed(cluster: &Cluster, id: RelayMapId) -> bool {
-    id == RelayMapId::DEFAULT
-        || (cluster.settings().partners && id.is_later_wave() && id != RelayMapId::ANCESTOR)
+/// The map of a lap. Its heads serve all members, and are drawn by stake or, if `id` is odd, by keys.
+pub(crate) fn lap_map(cluster: &Cluster, slot: Slot, id: RelayMapId) -> RelayMap {
+    let shape =
+        WaveShape { relays: u16::MAX, ignores_stake: id.get() % 2 == 1, ..WaveShape::default() };
+    let members = cluster.epoch(slot).members().len();
+    RelayMap { shape, members: vec![Assignment::new(Some(0), false, true); members] }
 }
 
 /// How many shreds a first wave sends of a set with `data` data shreds, where a full set has `full`.

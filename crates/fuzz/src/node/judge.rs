@@ -14,10 +14,8 @@ use kestrel_store::Reader;
 use crate::cast::{CLUSTER, ID, leader};
 use crate::pick;
 
-/// Six in each 400 ms, from 1.5 s before a slot until its waves may end 3.35 s after it, and four of the whole block.
-const MAX_ACKS_PER_SLOT: usize = 79 + 4;
-/// Six of an unfinished block and four of the whole one, in any time shorter than a slot.
-const MAX_ACKS_AT_ONCE: usize = 6 + 4;
+/// The least time between two statuses to one peer.
+const STATUS_PERIOD: std::time::Duration = std::time::Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Judge {
@@ -45,7 +43,7 @@ pub struct Judge {
 struct ProcessState {
     /// How often each shred has been sent to each peer in each wave.
     relayed: BTreeMap<(Slot, u16, u8, RelayMapId, ValidatorIndex), usize>,
-    acks_sent: BTreeMap<Slot, Vec<Time>>,
+    statuses_sent: BTreeMap<ValidatorIndex, Time>,
     completed: BTreeMap<BlockRef, BlockInfo>,
     root: Option<BlockRef>,
 }
@@ -168,18 +166,12 @@ impl Judge {
     }
 
     fn sent_message(&mut self, now: Time, to: ValidatorIndex, bytes: &[u8]) {
-        if let Ok(Message::Ack(slot, _)) = Message::parse(bytes) {
-            let sent = self.process.acks_sent.entry(slot).or_default();
-            sent.push(now);
+        if let Ok(Message::Status(_)) = Message::parse(bytes) {
+            let last = self.process.statuses_sent.insert(to, now);
             assert!(
-                sent.len() <= MAX_ACKS_PER_SLOT,
-                "A1: too many acknowledgements of slot {slot}"
+                last.is_none_or(|at| now >= at + STATUS_PERIOD),
+                "A1: statuses are sent too fast"
             );
-            // A sixth of a slot is rounded down.
-            let since = now - CLUSTER.clock().slot_len / 6 * 6;
-            let recent = sent.iter().filter(|&&at| at > since).count();
-            assert!(recent <= MAX_ACKS_AT_ONCE, "A1: slot {slot} is acknowledged too fast");
-            assert_eq!(to, CLUSTER.leader(slot), "A1: acknowledged to another than the leader");
         }
     }
 

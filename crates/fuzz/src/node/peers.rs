@@ -3,8 +3,8 @@
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
-    Ack, Body, LANDMARKS, Message, Nonce, Position, Probe, RateCode, RelayMap, RelayMapId, Report,
-    Request, Route, Shown, ShredBitmap, Time, ValidatorIndex,
+    BlockStatus, Body, LANDMARKS, Message, Need, Nonce, Position, Probe, RateCode, RelayMap,
+    RelayMapId, Report, Request, Route, Shown, ShredBitmap, Status, Time, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
@@ -41,11 +41,11 @@ pub enum PeerAction {
         number: u8,
         map: AnyMap,
     },
-    /// Acknowledges the sets whose bits are set in `sets`.
-    Ack {
+    /// Claims to lack this many shreds of the sets whose bits are not set in `sets`.
+    Status {
         slot: i8,
         sets: u8,
-        lacking_ancestor: Option<u8>,
+        shreds: Option<u8>,
     },
     Request {
         age: i16,
@@ -156,10 +156,18 @@ impl Peers {
             PeerAction::RelayMap { slot, number, map } => {
                 self.sign_map(rig, slot_near(rig.now, slot), number, map.into())
             }
-            PeerAction::Ack { slot, sets, lacking_ancestor } => {
-                let mut ack = Ack::new(bits(sets).map(u16::from));
-                ack.lacking_ancestor = lacking_ancestor;
-                vec![Message::Ack(slot_near(rig.now, slot), ack).encode()]
+            PeerAction::Status { slot, sets, shreds } => {
+                let slot = slot_near(rig.now, slot);
+                let lacking = shreds.map_or(Need::EVERYTHING, |shreds| Need {
+                    shreds,
+                    held: Some(ShredBitmap([shreds; 32])),
+                });
+                let need =
+                    |number: u8| if sets >> number & 1 == 1 { Need::NOTHING } else { lacking };
+                let blocks =
+                    vec![BlockStatus::Open { slot, first: 0, sets: (0..8).map(need).collect() }];
+                let status = Status { until: slot, spare_mbit: 100, blocks, ..Status::default() };
+                vec![Message::Status(status).encode()]
             }
             PeerAction::Request { age, set, ask } => {
                 let Some(set) = pick(&rig.judge.sets, set) else { return };

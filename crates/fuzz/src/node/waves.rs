@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
     Assignment, Body, RelayMap, RelayMapId, Route, ValidatorIndex, WaveShape, WaveTrees,
-    default_map,
+    default_map, fixed_map,
 };
 use kestrel_shred::{BareShred, CodedSet, PAYLOAD_BYTES, Place, Slot};
 
@@ -50,22 +50,13 @@ impl From<AnyMap> for RelayMap {
     }
 }
 
-/// The later waves are all alike, so inputs name only a few. Their maps and shreds then often meet.
-const MAP_IDS: u8 = 8;
-
 pub fn relay_map_id(number: u8) -> RelayMapId {
-    match number % MAP_IDS {
-        last if last == MAP_IDS - 1 => RelayMapId::ANCESTOR,
-        number => RelayMapId::new(number).unwrap(),
-    }
+    RelayMapId::new(number % RelayMapId::COUNT as u8).unwrap()
 }
 
-/// The route down the trees of [`relay_map_id`]. What is left of `number` gives an ancestor's age.
+/// The route down the trees of [`relay_map_id`].
 pub fn route_of_wave(number: u8) -> Route {
-    match relay_map_id(number) {
-        RelayMapId::ANCESTOR => Route::Ancestor(1 + number / MAP_IDS),
-        id => Route::Tree(id),
-    }
+    Route::Tree(relay_map_id(number))
 }
 
 /// Some shreds of one set, each from the node's parent in its tree, in one batch of datagrams.
@@ -100,7 +91,9 @@ impl Burst {
         let (header, route, cluster) = (set.header(), route_of_wave(self.map), rig.node.cluster());
         let Some(wave @ (slot, id)) = route.wave(header.slot) else { return };
         let signed = maps.get(&wave).filter(|map| map.members.len() == STAKES.len());
-        let map = signed.cloned().unwrap_or_else(|| default_map(cluster, slot));
+        let map = fixed_map(cluster, slot, id)
+            .or(signed.cloned())
+            .unwrap_or_else(|| default_map(cluster, slot));
         let trees = WaveTrees::new(cluster, slot, id, &map);
 
         let datagram = |index: u8| {

@@ -287,12 +287,6 @@ impl Forks {
         }
     }
 
-    /// The ancestor of a held `block` that is in `slot`, if it has one that is held or is the root.
-    pub fn ancestor_in(&self, block: BlockRef, slot: Slot) -> Option<BlockRef> {
-        let mut line = std::iter::successors(Some(block), |it| self.blocks.get(it)?.info.parent);
-        line.find(|it| it.slot == slot).filter(|&it| self.holds(it) || self.root == Some(it))
-    }
-
     /// Whether no child of `parent` can ever be rooted.
     pub fn is_dead_end(&self, parent: Option<BlockRef>) -> bool {
         parent.map_or(self.root.is_some(), |parent| self.trace(parent) == Trace::Lost)

@@ -1,7 +1,6 @@
 //! Work that reads the store, and so is done off the packet path.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use kestrel_broadcast::fetch::HEADERS_PER_ANSWER;
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -13,8 +12,7 @@ use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::wire::shown::Shown;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
-    BlockRef, CodedSet, EquivocationProof, Half, Header, PublicKey, SetId, Shred, SignedHeader,
-    Slot, Witness,
+    BlockRef, EquivocationProof, Half, Header, PublicKey, SetId, Shred, SignedHeader, Slot, Witness,
 };
 
 use crate::equivocation::comparison::{Comparison, SlotEvidence};
@@ -68,11 +66,6 @@ pub enum Lookup {
     LastWitnessed(Slot),
     /// The highest header of any stored version of this block's slot, other than this block (E4).
     Rival(BlockRef),
-    /// Every set of a block, for this node to send in the ancestor wave of its own slot `of` (L4).
-    Ancestor {
-        of: Slot,
-        ancestor: BlockRef,
-    },
 }
 
 impl Lookup {
@@ -105,8 +98,6 @@ pub enum Found {
     Review(Option<(EquivocationProof, StoredLeader)>),
     Versions(Comparison),
     LastWitnessed(Option<Slot>),
-    /// The sets for a slot's ancestor wave, the last one first, as far as they could be read.
-    Ancestor(Slot, Vec<Arc<CodedSet>>),
 }
 
 impl Query {
@@ -133,7 +124,7 @@ impl Query {
             | Lookup::Tail { slot, .. } => Some(*slot),
             Lookup::Shown(slot, _) => Some(*slot),
             Lookup::Conflict(half) => Some(half.header().slot),
-            Lookup::Rival(block) | Lookup::Ancestor { ancestor: block, .. } => Some(block.slot),
+            Lookup::Rival(block) => Some(block.slot),
             Lookup::Proof(..)
             | Lookup::Leader(_)
             | Lookup::Leaders(_)
@@ -205,12 +196,6 @@ impl Query {
                     .flat_map(halves::proof_packets)
                     .collect(),
             ),
-            Lookup::Ancestor { of, ancestor: BlockRef { slot, id } } => {
-                let headers = Vec::from_iter(reader.chain(slot, id.into(), slot, 1));
-                let code =
-                    |it: &SignedHeader| compute.encode(&reader.store.set(slot, it.id())?).ok();
-                Found::Ancestor(of, headers.iter().map_while(code).collect())
-            }
             Lookup::Shown(slot, headers) => {
                 let mut evidence = reader.evidence(slot, Vec::new());
                 let half = headers.iter().find_map(|header| evidence.half_against(header));

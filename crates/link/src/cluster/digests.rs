@@ -11,7 +11,7 @@ use crate::cluster::ValidatorFile;
 pub(super) fn of_settings(file: &ValidatorFile) -> u64 {
     let (settings, is_clock) = (&file.protocol, file.schedule.is_clock());
     let values = [
-        u64::from(!is_clock) | u64::from(settings.partners) << 1,
+        u64::from(!is_clock),
         if is_clock { file.genesis_unix_ms } else { 0 },
         file.slot_ms.into(),
         file.max_block_bytes as u64,

@@ -34,18 +34,10 @@ pub struct Settings {
     pub relay_maps: bool,
     /// Whether heads are near the leader, and each leaf's relays near the leaf. Needs `relay_maps`.
     pub zones: bool,
-    /// Whether a leader pushes more shreds to the nodes that have not acknowledged its block.
+    /// Whether anything makes up for the first wave unasked: partners' pushes, and a leader's top-ups and laps.
     pub later_waves: bool,
-    /// Whether partners and an echo make up for the first wave, in place of acknowledgements and of later waves to single
-    /// members. All nodes must agree on it.
-    ///
-    /// In the simulator it takes about a tenth fewer bytes, mends a sudden failure sooner and copes better with full
-    /// links. It is off because it has not been through every suite or run on real machines, `kestrel plan` does not
-    /// model it, and a node that cannot send gets only the first wave. Turn it on for a trial, above all where links are
-    /// nearly full. See `docs/partners.md` and `journal/recovery.md`.
-    pub partners: bool,
-    /// Whether nodes acknowledge blocks. Turning it off shows what happens when every
-    /// acknowledgement is lost: all the later waves are sent to everyone.
+    /// Whether nodes send statuses. Turning it off shows what happens when every status is lost: the leader
+    /// sends laps of every set to everyone.
     pub acknowledge: bool,
     /// The most of a recipient's shreds, in percent, that depend on one head or relay. Where there
     /// are few of those, it is raised to one and a half times an equal share.
@@ -82,7 +74,6 @@ impl Default for Settings {
             relay_maps: true,
             zones: true,
             later_waves: true,
-            partners: false,
             acknowledge: true,
             duty_cap_percent: 2.0,
             link_cap_percent: 40,

@@ -78,12 +78,12 @@ pub enum Counter {
     RelayedRebuiltShreds,
     /// Shreds that this node owed and gave up, because its link or the slot's budget had no room.
     UnrelayedShreds,
-    /// Acknowledgements sent to leaders.
-    AcksSent,
     /// Statuses sent to partners, and as an echo to leaders.
     StatusesSent,
     /// Shreds pushed to members that have this node as a partner.
     PushedShreds,
+    /// Shreds pushed to members of its circle that have fallen silent, in case they can still receive.
+    BlindShreds,
     /// Times that a relay delivered so little that this node began to report it to leaders.
     RelaysSuspected,
     /// First waves in which the leader's relay map made this node a head or a relay.
@@ -138,16 +138,10 @@ pub enum Counter {
     SignedSets,
     /// Shreds of those sets that it sent in first waves, not counting second copies.
     FirstWaveShreds,
-    /// Later waves that it sent.
-    LaterWaves,
-    /// The recipients of those later waves, added up.
-    LaterWaveRecipients,
     /// Shreds that it added to its first waves, because the echo showed them to be short.
     TopUpShreds,
     /// Shreds that it sent in laps, because the echo was silent or showed that far too few had arrived.
     LapShreds,
-    /// Times that it sent an ancestor of its block, because many validators lacked that.
-    AncestorWaves,
     /// Relay maps that it announced.
     RelayMaps,
     /// The validators to which its first waves gave no duty because they were down or demoted, added up.

@@ -1,14 +1,10 @@
-//! What validators tell a leader: a [`Report`] before its slot, and an [`Ack`] during it.
-//!
-//! Both are claims. A leader weighs reports against each other, and an acknowledgement can only
-//! stop shreds from being sent to the node that gave it.
+//! What validators tell a leader before its slot. A [`Report`] is a claim, so a leader weighs them against each other.
 
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 
 use crate::rate_limiter::Rate;
-use crate::wire::packet::Route;
 
 /// How many validators serve as landmarks, from which all others measure their distance.
 pub const LANDMARKS: usize = 32;
@@ -192,91 +188,5 @@ impl Report {
             has_overflowed,
             suspects,
         })
-    }
-}
-
-/// The sets of one slot that a node has rebuilt. A later one repeats all that an earlier one said.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Ack {
-    /// If the node lacks an ancestor of the block: how many slots earlier the latest such one is. It
-    /// is from 1 to [`Route::OLDEST_ANCESTOR`].
-    pub lacking_ancestor: Option<u8>,
-    /// How many more shreds the node needs for the first set that it lacks. It can only make a later wave
-    /// smaller than silence would.
-    pub shortfall: u8,
-    /// The node has every set below this number.
-    first_lacking: u16,
-    /// The others that it has, counted from `first_lacking`.
-    beyond: Bitmap,
-}
-
-impl Ack {
-    /// Acknowledges the sets with these numbers, given in rising order.
-    pub fn new(numbers: impl IntoIterator<Item = u16>) -> Self {
-        let (mut numbers, mut first_lacking) = (numbers.into_iter().peekable(), 0);
-        while first_lacking < u16::MAX && numbers.next_if_eq(&first_lacking).is_some() {
-            first_lacking += 1;
-        }
-        let beyond = numbers.filter_map(|number| number.checked_sub(first_lacking));
-        Self {
-            lacking_ancestor: None,
-            shortfall: 0,
-            first_lacking,
-            beyond: beyond.map(usize::from).collect(),
-        }
-    }
-
-    /// Whether the set with this number is acknowledged.
-    pub fn has(&self, number: usize) -> bool {
-        let beyond = number.checked_sub(self.first_lacking.into());
-        beyond.is_none_or(|offset| self.beyond.contains(offset))
-    }
-
-    /// The number of the first set that is not acknowledged.
-    pub fn first_lacking(&self) -> u16 {
-        self.first_lacking
-    }
-
-    /// Whether the first `sets` sets are all acknowledged.
-    pub fn has_all(&self, sets: usize) -> bool {
-        usize::from(self.first_lacking) >= sets
-    }
-
-    /// How many sets are acknowledged.
-    pub fn count(&self) -> usize {
-        let beyond: u32 = self.beyond.0.iter().map(|byte| byte.count_ones()).sum();
-        usize::from(self.first_lacking) + beyond as usize
-    }
-
-    /// Whether every set that `earlier` acknowledges is acknowledged here too. It compares eight at a time,
-    /// since a hostile member can name ten thousand in each datagram.
-    pub fn covers(&self, earlier: &Self) -> bool {
-        let numbers = (usize::from(earlier.first_lacking)..).step_by(8);
-        let mut theirs = earlier.beyond.0.iter().zip(numbers);
-        self.first_lacking >= earlier.first_lacking
-            && theirs.all(|(&bits, number)| bits & !self.eight_from(number) == 0)
-    }
-
-    /// A bit for each of the eight sets from `number` on, which is 1 if the set is acknowledged.
-    fn eight_from(&self, number: usize) -> u8 {
-        // The bitmap is read as if a byte of ones came before it.
-        let Some(bit) = (number + 8).checked_sub(self.first_lacking.into()) else { return u8::MAX };
-        let stored = |at: usize| self.beyond.0.get(at).copied().unwrap_or(0);
-        let low = (bit / 8).checked_sub(1).map_or(u8::MAX, stored);
-        (u16::from_le_bytes([low, stored(bit / 8)]) >> (bit % 8)) as u8
-    }
-
-    pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
-        out.put_u8(self.lacking_ancestor.unwrap_or(0));
-        out.put_u8(self.shortfall);
-        out.put_u16_le(self.first_lacking);
-        out.put_slice(&self.beyond.0);
-    }
-
-    pub(crate) fn read(mut bytes: &[u8]) -> Option<Self> {
-        let age = bytes.try_get_u8().ok().filter(|&age| age <= Route::OLDEST_ANCESTOR)?;
-        let (lacking_ancestor, shortfall) = ((age > 0).then_some(age), bytes.try_get_u8().ok()?);
-        let first_lacking = bytes.try_get_u16_le().ok()?;
-        Some(Self { lacking_ancestor, shortfall, first_lacking, beyond: Bitmap::read(bytes)? })
     }
 }

@@ -5,7 +5,7 @@ use std::mem::take;
 use bytes::{Buf, BufMut};
 use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 
-use crate::wire::feedback::{Ack, Report};
+use crate::wire::feedback::Report;
 use crate::wire::lease::{Follow, Offer};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, Route};
@@ -32,8 +32,6 @@ pub enum Message {
     Alive(Nonce, u64, Option<Report>),
     /// A part of a leader's relay map for one of its waves.
     RelayMap(RelayMapPart),
-    /// The sets of a slot that the sender has rebuilt. It goes to the slot's leader.
-    Ack(Slot, Ack),
     /// What the sender lacks of the blocks under way. It goes to its partners, and as an echo to leaders.
     Status(Status),
     /// A request.
@@ -133,7 +131,6 @@ const NOTHING: u8 = 8;
 const HEADERS: u8 = 9;
 const TIP: u8 = 10;
 const ASK_RELAY_MAP: u8 = 11;
-const ACK: u8 = 12;
 const CLOCK: u8 = 13;
 const SHOWN: u8 = 14;
 const FOLLOW: u8 = 20;
@@ -170,9 +167,7 @@ pub enum Flow {
 impl Body {
     pub fn flow(&self) -> Flow {
         match self {
-            Self::Shred(Route::Tree(_) | Route::Ancestor(_) | Route::Push, _) | Self::Bare(..) => {
-                Flow::AmongMembers
-            }
+            Self::Shred(Route::Tree(_) | Route::Push, _) | Self::Bare(..) => Flow::AmongMembers,
             Self::Shred(Route::Repair, _) => Flow::Answer,
             Self::Shred(Route::Evidence, _) => Flow::Evidence,
             Self::Shred(Route::Feed, _) => Flow::Feed,
@@ -195,11 +190,6 @@ impl Message {
                 let mut out = start(ALIVE, nonce.0);
                 out.put_u64_le(*challenge);
                 report.iter().for_each(|report| report.write_to(&mut out));
-                out
-            }
-            Self::Ack(slot, ack) => {
-                let mut out = start(ACK, slot.0);
-                ack.write_to(&mut out);
                 out
             }
             Self::Status(status) => {
@@ -342,7 +332,6 @@ impl Message {
                 let report = if rest.is_empty() { None } else { Some(Report::read(take(rest))?) };
                 Self::Alive(nonce, challenge, report)
             }
-            ACK => Self::Ack(Slot(word), Ack::read(take(rest))?),
             STATUS => Self::Status(Status::read(Slot(word), rest)?),
             SHOWN => Self::Shown(Shown::read(word, take(rest))?),
             NOTHING => Self::Nothing(nonce),

@@ -27,8 +27,6 @@ const FEED: u8 = 0x23;
 pub(crate) const GREETING: u8 = 0x24;
 const PUSH: u8 = 0x25;
 const BARE_IN_TREE: u8 = 0x30;
-/// The age of the ancestor is added to this.
-const ANCESTOR: u8 = 0x40;
 
 /// The key that two peers share, under which the packets between them are tagged.
 pub type PairKey = Secret<16>;
@@ -48,8 +46,6 @@ impl From<&PublicKey> for KeyPrefix {
 pub enum Route {
     /// It is on its way down its tree under this relay map.
     Tree(RelayMapId),
-    /// It is on its way down the ancestor wave of a later slot: the one this many slots after its own.
-    Ancestor(u8),
     /// It answers a request, or is half of a proof for which the sender does not vouch.
     Repair,
     /// It is for comparing: half of a proof, or the end of a block that the sender completed.
@@ -61,29 +57,23 @@ pub enum Route {
 }
 
 impl Route {
-    /// The most slots by which an ancestor wave's block may come before the wave's own slot.
-    pub const OLDEST_ANCESTOR: u8 = 63;
-
-    /// The route of the first later wave. A node uses a whole shred that comes by it from any member.
+    /// The route of the first lap. A node uses a whole shred that comes by it from any member.
     pub const LATER_WAVE: Self = Self::Tree(RelayMapId::later_wave(0));
 
     /// The slot and relay map of the wave that carries a shred of `slot` by this route, if any does.
     pub fn wave(self, slot: Slot) -> Option<(Slot, RelayMapId)> {
         match self {
             Self::Tree(id) => Some((slot, id)),
-            Self::Ancestor(age) => {
-                Some((Slot(slot.0.checked_add(age.into())?), RelayMapId::ANCESTOR))
-            }
             Self::Repair | Self::Evidence | Self::Feed | Self::Push => None,
         }
     }
 
     /// Whether the shred was sent only because this node said that it lacked something.
     pub fn is_repair(self) -> bool {
-        matches!(self, Self::Repair | Self::Ancestor(_))
+        self == Self::Repair
     }
 
-    /// Whether the shred makes up for the first wave unasked: in a later wave, or from a partner.
+    /// Whether the shred makes up for the first wave unasked: in a lap, or from a partner.
     pub fn is_later_wave(self) -> bool {
         self == Self::Push || matches!(self, Self::Tree(id) if id.is_later_wave())
     }
@@ -113,7 +103,7 @@ impl Body {
 
     /// Whether it is a shred on its way down a tree.
     pub(crate) fn is_in_wave(&self) -> bool {
-        matches!(self, Self::Bare(..) | Self::Shred(Route::Tree(_) | Route::Ancestor(_), _))
+        matches!(self, Self::Bare(..) | Self::Shred(Route::Tree(_), _))
     }
 
     /// The bytes that the hop's MAC covers. They depend on every byte of the body.
@@ -129,7 +119,6 @@ impl Body {
         match self {
             Self::Shred(Route::Tree(id), _) => WHOLE_IN_TREE + id.get() as u8,
             Self::Bare(id, _) => BARE_IN_TREE + id.get() as u8,
-            Self::Shred(Route::Ancestor(age), _) => ANCESTOR + age,
 
             Self::Shred(Route::Repair, _) => REPAIR,
             Self::Shred(Route::Evidence, _) => EVIDENCE,
@@ -214,15 +203,10 @@ impl<'a> UnhashedPacket<'a> {
             FEED => whole(Route::Feed),
             PUSH => whole(Route::Push),
 
-            ANCESTOR.. => Some(kind - ANCESTOR)
-                .filter(|age| (1..=Route::OLDEST_ANCESTOR).contains(age))
-                .map(Route::Ancestor)
-                .and_then(whole),
             BARE_IN_TREE.. => RelayMapId::new(kind - BARE_IN_TREE).and_then(bare),
-            WHOLE_IN_TREE.. => RelayMapId::new(kind - WHOLE_IN_TREE)
-                .filter(|&id| id != RelayMapId::ANCESTOR)
-                .map(Route::Tree)
-                .and_then(whole),
+            WHOLE_IN_TREE.. => {
+                RelayMapId::new(kind - WHOLE_IN_TREE).map(Route::Tree).and_then(whole)
+            }
         };
         packet.ok_or(BadPacket::Malformed)
     }

@@ -17,7 +17,7 @@ pub struct RelayMapId(u8);
 
 impl RelayMapId {
     /// How many maps a slot may have, and so how often a leader can have one shred relayed.
-    pub const COUNT: usize = 32;
+    pub const COUNT: usize = 8;
 
     /// The map that every node can work out for itself. A leader uses it for the first wave if it
     /// cannot announce one.
@@ -26,12 +26,10 @@ impl RelayMapId {
     /// The map that a leader announces for its first wave.
     pub const FIRST_WAVE: Self = Self(1);
 
-    /// How many later waves a slot may have.
-    pub const LATER_WAVES: usize = Self::COUNT - 3;
-    /// The map of the wave in which a leader sends an ancestor of its block.
-    pub const ANCESTOR: Self = Self(Self::COUNT as u8 - 1);
+    /// How many maps the laps of a slot have. They are fixed, so no leader signs them.
+    pub const LATER_WAVES: usize = Self::COUNT - 2;
 
-    /// The map of the later wave that has this many before it.
+    /// The one of the laps' maps that has this many before it.
     ///
     /// # Panics
     /// Unless `earlier` is below [`Self::LATER_WAVES`].
@@ -50,7 +48,7 @@ impl RelayMapId {
         self.0.into()
     }
 
-    /// Whether the map is that of a later wave or of the ancestor wave.
+    /// Whether the map is a lap's.
     pub fn is_later_wave(self) -> bool {
         self > Self::FIRST_WAVE
     }

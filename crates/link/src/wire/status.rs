@@ -1,7 +1,8 @@
 //! A [`Status`]: what a node still lacks of all the blocks that are under way.
 //!
 //! Blocks that need nothing are written as runs, so a status grows with the blocks that are unfinished at one
-//! moment, and not with the blocks a second.
+//! moment, and not with the blocks a second. One that would still be too long says less of each block, and speaks of
+//! fewer slots. So no lane can crowd out another, whatever its leader sends.
 
 use std::ops::Range;
 
@@ -12,7 +13,34 @@ use crate::wire::packet::{ENVELOPE_BYTES, MAX_DATAGRAM_BYTES};
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// What a datagram has left for blocks, after the message's type and the fields before them.
-const BYTES_FOR_BLOCKS: usize = MAX_DATAGRAM_BYTES - ENVELOPE_BYTES - 12;
+const BYTES_FOR_BLOCKS: usize = MAX_DATAGRAM_BYTES - ENVELOPE_BYTES - 15;
+/// The rest is kept for bitmaps, without which a partner must push up to twice as much.
+const BYTES_WITHOUT_BITMAPS: usize = BYTES_FOR_BLOCKS * 3 / 4;
+/// A status can always speak of eight sets of a block, which a leader sends together.
+const MOST_HALVINGS: u8 = 4;
+
+/// What an entry is. Its first number is four times a count, plus this.
+#[derive(Clone, Copy)]
+enum Kind {
+    Unseen,
+    Done,
+    /// An unfinished block that lacks its set 0.
+    Begun,
+    /// Any other unfinished block.
+    Advanced,
+}
+
+impl Kind {
+    fn put(self, out: &mut Vec<u8>, count: u64) {
+        put_number(out, u128::from(count) << 2 | self as u128);
+    }
+
+    fn read(rest: &mut &[u8]) -> Option<(Self, u64)> {
+        let word: u128 = number(rest)?;
+        let kind = [Self::Unseen, Self::Done, Self::Begun, Self::Advanced][word as usize % 4];
+        Some((kind, (word >> 2).try_into().ok()?))
+    }
+}
 
 /// What a node lacks of one set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +60,15 @@ impl Need {
     /// How many shreds it lacks, of a set of this shape.
     pub fn of(self, shape: Shape) -> usize {
         usize::from(self.shreds).min(shape.data())
+    }
+
+    fn read(rest: &mut &[u8]) -> Option<Self> {
+        let word: u16 = number(rest)?;
+        let held = match word & 1 {
+            0 => None,
+            _ => Some(ShredBitmap(rest.split_off(..size_of::<ShredBitmap>())?.try_into().ok()?)),
+        };
+        Some(Self { shreds: u8::try_from(word >> 1).ok()?.wrapping_sub(1), held })
     }
 }
 
@@ -54,13 +91,19 @@ pub enum BlockStatus {
 /// What a node tells its partners, and the leaders whose echo it is part of.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
+    /// It says nothing of the slots before this one.
+    pub from: Slot,
     /// It says nothing of the slots from this one on. So an old status that is replayed draws no shreds.
     pub until: Slot,
     /// The receiver's part of what the node's link has spare, in Mbit/s.
     pub spare_mbit: u16,
+    /// The node's latest round trip to the receiver, with any queues on the way, in ms.
+    pub round_trip_ms: u16,
     /// How many other partners are likely to answer this status at about the same time as the receiver.
     pub rivals: u8,
-    /// In rising order. The node has seen nothing of a slot that is left out.
+    /// How many times [`Self::MOST_SETS`] has been halved to make the status fit.
+    pub halvings: u8,
+    /// In rising order, and none before `from`. The node has seen nothing of a slot that is left out.
     pub blocks: Vec<BlockStatus>,
 }
 
@@ -75,42 +118,29 @@ impl BlockStatus {
     /// Appends the entry, which follows one that ended at `after`. It spends `bitmaps` while there are any.
     fn write_to(&self, out: &mut Vec<u8>, after: Slot, bitmaps: &mut usize) {
         let slots = self.slots();
-        put_number(out, slots.start.0 - after.0);
-        let Self::Open { first, sets, .. } = self else {
-            return put_number(out, slots.end.0 - slots.start.0);
+        if slots.start > after {
+            Kind::Unseen.put(out, slots.start.0 - after.0);
+        }
+        let &Self::Open { first, ref sets, .. } = self else {
+            return Kind::Done.put(out, slots.end.0 - slots.start.0);
         };
-        out.put_u8(0);
-        put_number(out, (*first).into());
-        out.put_u8(sets.len() as u8);
+        if first == 0 {
+            Kind::Begun.put(out, sets.len() as u64);
+        } else {
+            Kind::Advanced.put(out, sets.len() as u64);
+            put_number(out, first.into());
+        }
         for need in sets {
             let held = need.held.filter(|_| *bitmaps > 0);
-            put_number(out, u64::from(need.shreds) << 1 | u64::from(held.is_some()));
+            put_number(
+                out,
+                u128::from(need.shreds.wrapping_add(1)) << 1 | u128::from(held.is_some()),
+            );
             if let Some(held) = held {
                 out.put_slice(&held.0);
                 *bitmaps -= 1;
             }
         }
-    }
-
-    fn read(rest: &mut &[u8], after: Slot) -> Option<Self> {
-        let slot = Slot(after.0.checked_add(number(rest)?)?);
-        let done = number(rest)?;
-        let end = Slot(slot.0.checked_add(done.max(1))?);
-        if done > 0 {
-            return Some(Self::Done(slot..end));
-        }
-        let (first, count) = (number(rest)?.try_into().ok()?, rest.try_get_u8().ok()?);
-        let sets = (0..count).map(|_| {
-            let word = number(rest)?;
-            let held = match word & 1 {
-                0 => None,
-                _ => {
-                    Some(ShredBitmap(rest.split_off(..size_of::<ShredBitmap>())?.try_into().ok()?))
-                }
-            };
-            Some(Need { shreds: (word >> 1).try_into().ok()?, held })
-        });
-        Some(Self::Open { slot, first, sets: sets.collect::<Option<_>>()? })
     }
 }
 
@@ -120,57 +150,109 @@ impl Status {
 
     /// What the node lacks of a set; `None` if the status does not say.
     pub fn need(&self, slot: Slot, number: u16) -> Option<Need> {
-        let at = self.blocks.partition_point(|it| it.slots().end <= slot);
-        match self.blocks.get(at).filter(|it| it.slots().contains(&slot)) {
-            None => (slot < self.until).then_some(Need::EVERYTHING),
+        match self.entry(slot) {
+            None => (self.from..self.until).contains(&slot).then_some(Need::EVERYTHING),
             Some(BlockStatus::Open { first, sets, .. }) if number >= *first => {
                 let offset = usize::from(number - first);
-                (offset < Self::MOST_SETS).then(|| *sets.get(offset).unwrap_or(&Need::EVERYTHING))
+                (offset < self.most_sets()).then(|| *sets.get(offset).unwrap_or(&Need::EVERYTHING))
             }
             Some(_) => Some(Need::NOTHING),
         }
     }
 
-    /// Appends the status. If it does not fit a datagram, the newest bitmaps are left out, and then the newest blocks.
-    pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
-        let (bare, count) = self.write_blocks(self.blocks.len(), 0);
-        let until =
-            self.blocks.get(count).map_or(self.until, |it| it.slots().start.min(self.until));
-        out.put_u64_le(until.0);
-        out.put_u16_le(self.spare_mbit);
-        out.put_u8(self.rivals);
-        let bitmaps = (BYTES_FOR_BLOCKS - bare.len()) / size_of::<ShredBitmap>();
-        out.extend(self.write_blocks(count, bitmaps).0);
+    fn entry(&self, slot: Slot) -> Option<&BlockStatus> {
+        let at = self.blocks.partition_point(|it| it.slots().end <= slot);
+        self.blocks.get(at).filter(|it| it.slots().contains(&slot))
     }
 
-    /// The bytes of as many of the first `count` blocks as fit, and how many that is.
-    fn write_blocks(&self, count: usize, mut bitmaps: usize) -> (Vec<u8>, usize) {
-        let (mut bytes, mut after) = (Vec::new(), Slot(0));
-        for (written, block) in self.blocks[..count].iter().enumerate() {
-            let len = bytes.len();
-            block.write_to(&mut bytes, after, &mut bitmaps);
-            if bytes.len() > BYTES_FOR_BLOCKS {
-                bytes.truncate(len);
-                return (bytes, written);
+    fn most_sets(&self) -> usize {
+        Self::MOST_SETS >> self.halvings.min(MOST_HALVINGS)
+    }
+
+    /// A copy that is true only of `slot`.
+    pub fn about(&self, slot: Slot) -> Self {
+        Self { blocks: Vec::from_iter(self.entry(slot).cloned()), ..*self }
+    }
+
+    /// Makes the status fit a datagram. Each step halves the sets of which it speaks in a block, and leaves out the
+    /// fifth of its entries that is farthest from the `running` slot.
+    pub fn fit_around(&mut self, running: Slot) {
+        while self.entries(0).len() > BYTES_WITHOUT_BITMAPS {
+            self.halvings = self.halvings.saturating_add(1).min(MOST_HALVINGS);
+            let mut kept = &self.blocks[..];
+            for _ in 0..self.blocks.len() / 5 {
+                let [oldest, .., newest] = kept else { break };
+                let (oldest, newest) = (oldest.slots().end, newest.slots().start);
+                if running.0.saturating_sub(oldest.0) >= newest.0.saturating_sub(running.0) {
+                    (self.from, kept) = (oldest, &kept[1..]);
+                } else {
+                    (self.until, kept) = (newest.min(self.until), &kept[..kept.len() - 1]);
+                }
             }
+            self.blocks = kept.to_vec();
+            let most_sets = self.most_sets();
+            for block in &mut self.blocks {
+                if let BlockStatus::Open { sets, .. } = block {
+                    sets.truncate(most_sets);
+                }
+            }
+        }
+    }
+
+    /// Appends as much of the status as fits a datagram. The newest bitmaps are the first to be left out.
+    pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
+        let bare = self.entries(0).len();
+        if bare > BYTES_WITHOUT_BITMAPS {
+            let mut shorter = self.clone();
+            shorter.fit_around(self.until);
+            return shorter.write_to(out);
+        }
+        out.put_u64_le(self.until.0);
+        out.put_u16_le(self.spare_mbit);
+        out.put_u16_le(self.round_trip_ms);
+        out.put_slice(&[self.rivals, self.halvings]);
+        out.extend(self.entries((BYTES_FOR_BLOCKS - bare) / size_of::<ShredBitmap>()));
+    }
+
+    /// The bytes of `from` and of the blocks, with up to this many `bitmaps`.
+    fn entries(&self, mut bitmaps: usize) -> Vec<u8> {
+        let (mut bytes, mut after) = (Vec::new(), self.from);
+        put_number(&mut bytes, after.0.into());
+        for block in &self.blocks {
+            block.write_to(&mut bytes, after, &mut bitmaps);
             after = block.slots().end;
         }
-        (bytes, count)
+        bytes
     }
 
     pub(crate) fn read(until: Slot, rest: &mut &[u8]) -> Option<Self> {
-        let (spare_mbit, rivals) = (rest.try_get_u16_le().ok()?, rest.try_get_u8().ok()?);
-        let mut blocks = Vec::<BlockStatus>::new();
+        let (spare_mbit, round_trip_ms) =
+            (rest.try_get_u16_le().ok()?, rest.try_get_u16_le().ok()?);
+        let rivals = rest.try_get_u8().ok()?;
+        let halvings = rest.try_get_u8().ok().filter(|&it| it <= MOST_HALVINGS)?;
+        let from = Slot(number(rest)?);
+        let (mut blocks, mut slot) = (Vec::new(), from);
         while !rest.is_empty() {
-            let after = blocks.last().map_or(Slot(0), |it| it.slots().end);
-            blocks.push(BlockStatus::read(rest, after)?);
+            let (kind, count) = Kind::read(rest)?;
+            let slots = if matches!(kind, Kind::Unseen | Kind::Done) { count } else { 1 };
+            let end = Slot(slot.0.checked_add(slots)?);
+            match kind {
+                Kind::Unseen => {}
+                Kind::Done => blocks.push(BlockStatus::Done(slot..end)),
+                Kind::Begun | Kind::Advanced => {
+                    let first = if matches!(kind, Kind::Begun) { 0 } else { number(rest)? };
+                    let sets = (0..count).map(|_| Need::read(rest)).collect::<Option<_>>()?;
+                    blocks.push(BlockStatus::Open { slot, first, sets });
+                }
+            }
+            slot = end;
         }
-        Some(Self { until, spare_mbit, rivals, blocks })
+        Some(Self { from, until, spare_mbit, round_trip_ms, rivals, halvings, blocks })
     }
 }
 
 /// Appends a number in LEB128.
-fn put_number(out: &mut Vec<u8>, mut number: u64) {
+fn put_number(out: &mut Vec<u8>, mut number: u128) {
     while number >= 0x80 {
         out.put_u8(number as u8 | 0x80);
         number >>= 7;
@@ -178,8 +260,8 @@ fn put_number(out: &mut Vec<u8>, mut number: u64) {
     out.put_u8(number as u8);
 }
 
-fn number(rest: &mut &[u8]) -> Option<u64> {
+fn number<T: TryFrom<u128>>(rest: &mut &[u8]) -> Option<T> {
     let last = rest.iter().position(|&byte| byte < 0x80)?;
-    let mut digits = rest.split_off(..=last)?.iter().map(|byte| u64::from(byte & 0x7f));
-    digits.try_rfold(0u64, |sum, digit| Some(sum.checked_mul(0x80)? | digit))
+    let mut digits = rest.split_off(..=last)?.iter().map(|byte| u128::from(byte & 0x7f));
+    digits.try_rfold(0u128, |sum, digit| Some(sum.checked_mul(0x80)? | digit))?.try_into().ok()
 }

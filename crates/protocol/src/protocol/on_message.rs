@@ -40,7 +40,7 @@ impl Protocol {
             Message::Alive(nonce, challenge, None) if self.partners.circle.awaits(from, nonce) => {
                 let is_genuine = out.peers.confirm(env.now, from, (nonce, challenge));
                 is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
-                self.partners.circle.note_answer(env.now, from, nonce);
+                self.partners.note_answer(env.now, from, nonce);
             }
             Message::Alive(nonce, challenge, report)
                 if challenge == out.peers.gauge_challenge(from, nonce) =>
@@ -57,10 +57,9 @@ impl Protocol {
                 is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
                 self.following.upstreams.note_heard(env, from, nonce.time());
             }
-            Message::Ack(slot, ack) => self.leader.handle_ack(env, from, slot, ack)?,
             Message::Status(status) => {
                 let is_echo = self.leader.handle_status(env.now, from, &status);
-                let is_from_ward = self.partners.handle_status(env, from, &status);
+                let is_from_ward = self.partners.handle_status(env, &mut out.rng, from, &status);
                 (is_echo || is_from_ward).then_some(()).ok_or(DropReason::Unsolicited)?;
             }
             Message::RelayMap(part) => {
@@ -101,7 +100,6 @@ impl Protocol {
             Message::Clock(refused, reading) => {
                 let is_asked = out.ask_again(env, from, refused, reading);
                 is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
-                out.peers.note_clock(from);
             }
             Message::Shown(shown) => self.handle_shown(from, shown)?,
             Message::PathProbe(nonce, probe) => {
@@ -175,16 +173,11 @@ impl Protocol {
         self.advance_to(now);
         if !matches!(
             answer.found,
-            Found::Ancestor(..)
-                | Found::Review(_)
-                | Found::Leaders(_)
-                | Found::Versions(_)
-                | Found::LastWitnessed(_)
+            Found::Review(_) | Found::Leaders(_) | Found::Versions(_) | Found::LastWitnessed(_)
         ) {
             self.server.handle_answer(&self.env, &self.out, &answer);
         }
         match answer.found {
-            Found::Ancestor(slot, sets) => self.leader.ancestor_read(now, slot, sets),
             Found::Reply(bodies) => {
                 bodies.into_iter().for_each(|b| self.out.send(&self.env, answer.peer, b))
             }

@@ -12,20 +12,20 @@ use kestrel_broadcast::ingest::assembly::BareOutcome;
 use kestrel_broadcast::ingest::parked::Awaited;
 use kestrel_broadcast::ingest::partial_set::InsertOutcome;
 use kestrel_broadcast::ingest::unopened::Kept;
-use kestrel_broadcast::policy::WAVES_END_AFTER;
 use kestrel_broadcast::relay::UnknownMap;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::outcome::{Accepted, DropReason};
 use kestrel_link::time::Time;
 use kestrel_link::wire::message::Message;
-use kestrel_link::wire::packet::{Batch, Body, Packet, Route, UnhashedBarePacket, UnhashedPacket};
-use kestrel_shred::{BlockRef, CodedSet, Shred, SignedHeader, Slot, Unhashed, VerifiedShred};
+use kestrel_link::wire::packet::{
+    Batch, Body, MAX_DATAGRAM_BYTES, Packet, Route, UnhashedBarePacket, UnhashedPacket,
+};
+use kestrel_shred::{CodedSet, Shred, SignedHeader, Slot, Unhashed, VerifiedShred};
 
 use crate::protocol::Protocol;
 use crate::repair::walk::{Cover, MAX_VERSIONS};
 use kestrel_ledger::io::action::Event;
-use kestrel_ledger::sync::wants::Reason;
 
 type Outcome = Result<Accepted, DropReason>;
 
@@ -162,9 +162,6 @@ impl Protocol {
             Body::Shred(Route::Evidence, half) => {
                 self.handle_evidence(from, half.clone()).map(|()| Accepted::Evidence)
             }
-            Body::Shred(route @ Route::Ancestor(_), shred) => {
-                self.handle_ancestor(from, *route, shred, &packet)
-            }
             Body::Shred(route, shred) => self.handle_whole(from, *route, shred, &packet),
             Body::Bare(map, shred) => {
                 let Self { env, out, ingest, relay_maps, .. } = self;
@@ -186,7 +183,11 @@ impl Protocol {
                 }
             }
             UnhashedPacket::Shred { route, shred, .. } => {
-                self.is_spare(*route, shred).then_some(Err(DropReason::ShredSpare))
+                let is_spare = self.is_spare(*route, shred);
+                if is_spare && *route == Route::Push {
+                    self.partners.statuses.note_push(MAX_DATAGRAM_BYTES);
+                }
+                is_spare.then_some(Err(DropReason::ShredSpare))
             }
             UnhashedPacket::Message { .. } => None,
         }
@@ -230,8 +231,8 @@ impl Protocol {
             }
             return Err(DropReason::ShredSpare);
         }
-        let verified = self.admit(from, route, shred, false)?;
-        self.relay_if_owed(from, route, packet, |_| Some(verified.clone()));
+        let verified = self.admit(from, route, shred)?;
+        self.relay_if_owed(from, route, packet, &verified);
         let outcome = self.ingest.assembly.insert_whole(&self.env, &mut self.out, route, verified);
         let is_useful = !matches!(outcome, InsertOutcome::Spare);
         self.note_reception(from, route, shred, is_useful);
@@ -248,47 +249,14 @@ impl Protocol {
         self.act_on(outcome)
     }
 
-    /// Handles a shred of an ancestor wave, which brings a block's sets backwards after its slot is over.
-    fn handle_ancestor(
-        &mut self,
-        from: ValidatorIndex,
-        route: Route,
-        shred: &Shred,
-        packet: &Packet,
-    ) -> Outcome {
-        let header = shred.signed_header();
-        let wanted = Vec::from_iter(self.wanted_ancestors(header.slot));
-        let is_next =
-            |&block| header.block() == Some(block) || self.ingest.assembly.has_successor(header);
-        let admitted = self.admit(from, route, shred, wanted.iter().any(is_next));
-        match &admitted {
-            Ok(verified) => self.relay_if_owed(from, route, packet, |_| Some(verified.clone())),
-            // A head serves others even if it has no use for the block.
-            Err(DropReason::ShredLate | DropReason::ShredOtherVersion) => {
-                self.relay_if_owed(from, route, packet, |Self { env, out, signatures, .. }| {
-                    let (wave, _) = route.wave(header.slot)?;
-                    signatures.verify_once(env, out, (wave, from), header)?.admit(shred.clone())
-                })
-            }
-            Err(_) => {}
-        }
-        // Any member can label a shred as an ancestor wave's. It counts as repair only if the block
-        // is wanted, and the block's own waves are over.
-        let are_waves_over = self.env.now >= self.env.schedule().end(header.slot) + WAVES_END_AFTER;
-        let route = if are_waves_over && !wanted.is_empty() { route } else { Route::LATER_WAVE };
-        let outcome = self.ingest.assembly.insert_whole(&self.env, &mut self.out, route, admitted?);
-        self.act_on(outcome)
-    }
-
-    /// Relays the whole shred in `packet`, which `verified` gives, or parks it until its map is known.
+    /// Relays the whole shred in `packet`, or parks it until its map is known.
     fn relay_if_owed(
         &mut self,
         from: ValidatorIndex,
         route: Route,
         packet: &Packet,
-        verified: impl FnOnce(&mut Self) -> Option<VerifiedShred>,
+        shred: &VerifiedShred,
     ) {
-        let Body::Shred(_, shred) = &packet.body else { return };
         let header = shred.signed_header();
         let Some(wave @ (slot, id)) = route.wave(header.slot) else { return };
         if self.env.signer(slot).is_err() || self.env.is_usurper(header.slot, header.signer) {
@@ -303,12 +271,8 @@ impl Protocol {
         ) {
             Ok(false) => {}
             Ok(true) => {
-                if let Some(shred) = verified(self) {
-                    self.relay.relay(&self.env, &mut self.out, &mut self.relay_maps, wave, &shred);
-                }
+                self.relay.relay(&self.env, &mut self.out, &mut self.relay_maps, wave, shred)
             }
-            // Only the leader sends to the heads of a later wave, and nobody else needs its map.
-            Err(UnknownMap) if id.is_later_wave() && from != self.env.cluster.leader(slot) => {}
             Err(UnknownMap) => {
                 self.out.count(Counter::UnknownMapShreds);
                 self.ingest.park(&self.env, Awaited::RelayMap(slot, id), from, packet);
@@ -359,7 +323,6 @@ impl Protocol {
         if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave).cloned() {
             self.relay_maps.record.note_first_wave(env, &trees);
         }
-        self.feedback.acks.note_set(env, &self.ingest.assembly, header.slot);
     }
 
     fn handle_invalid(&mut self, header: &SignedHeader) {
@@ -370,14 +333,12 @@ impl Protocol {
         }
     }
 
-    /// Verifies a whole shred, and lets its set in if the set is new (I2). `is_wanted` says that
-    /// the node has been waiting for such a set, although repair has not asked for it.
+    /// Verifies a whole shred, and lets its set in if the set is new (I2).
     fn admit(
         &mut self,
         from: ValidatorIndex,
         route: Route,
         shred: &Shred,
-        is_wanted: bool,
     ) -> Result<VerifiedShred, DropReason> {
         if let Some(known) = self.ingest.assembly.header_of(shred) {
             return Ok(known.admit(shred.clone()).expect("it was found by the shred's set id"));
@@ -393,7 +354,7 @@ impl Protocol {
             return Err(self.env.signer(slot).err().unwrap_or(DropReason::NotLeader));
         }
         let versions = self.ingest.assembly.versions(slot, header.number);
-        let is_fetched = (is_wanted || self.repair.is_fetching(header)) && versions < MAX_VERSIONS;
+        let is_fetched = self.repair.is_fetching(header) && versions < MAX_VERSIONS;
         let is_expected = cover.is_some() || is_fetched || self.repair.needs(header, versions);
         let standing = Standing {
             is_within_rule: Cover::is_within_rule(cover, &self.env, header),
@@ -412,26 +373,13 @@ impl Protocol {
             self.note_block_begun(slot, false);
         }
         self.env.expect_blocks();
-        if !self.is_fed(slot) {
-            if !route.is_repair() {
-                self.feedback.judge.set_seen(&self.env, slot);
-                self.partners.statuses.note_set(self.env.now);
-                self.leader.turns.note_set(&self.env, &self.ingest.assembly, header);
-            }
-            self.feedback.acks.note_set(&self.env, &self.ingest.assembly, slot);
+        if !self.is_fed(slot) && !route.is_repair() {
+            self.feedback.judge.set_seen(&self.env, slot);
+            self.partners.statuses.note_set(self.env.now);
+            self.leader.turns.note_set(&self.env, &self.ingest.assembly, header);
         }
         self.ingest.release(Awaited::Header(header.id()));
         Ok(verified.admit(shred.clone()).expect("the header is the shred's own"))
-    }
-
-    /// The blocks of `slot` that this node wants for more than a peer's word. Anyone can send an ancestor
-    /// wave's shreds, so being the parent of a held block is not enough for a fifth version (T3).
-    fn wanted_ancestors(&self, slot: Slot) -> impl Iterator<Item = BlockRef> {
-        let has_room = self.forks.versions(slot) < MAX_VERSIONS;
-        let least = if has_room { Reason::Ancestor } else { Reason::Asked };
-        let wants = self.repair.wants().iter().filter(move |&(_, reason)| reason >= least);
-        let known = wants.map(|(block, _)| block).chain(self.finality.trail.window());
-        known.chain(self.repair.wants().awaited()).filter(move |block| block.slot == slot)
     }
 
     /// Whether the store may hold a block of `slot`.

@@ -7,7 +7,6 @@ use kestrel_broadcast::leader::errors::PublishError;
 use kestrel_broadcast::leader::notice::Notice;
 use kestrel_broadcast::partners::Partners;
 use kestrel_broadcast::tree::summary::FirstWaveSummary;
-use kestrel_link::cluster::guests::Precedence;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_shred::{BlockRef, PAYLOAD_BYTES, Slot};
@@ -15,9 +14,7 @@ use strum::VariantArray;
 
 use crate::protocol::Protocol;
 use crate::repair::walk::Holdings;
-use kestrel_ledger::chain::forks::Trace;
 use kestrel_ledger::io::action::Event;
-use kestrel_ledger::io::query::{Lookup, Query};
 
 /// How often old state is dropped, and failed writes are tried again.
 const SWEEP_PERIOD: Duration = ms(500);
@@ -35,7 +32,6 @@ enum Timer {
     Probing,
     Leader,
     Relay,
-    Acks,
     Circle,
     Statuses,
     Pushes,
@@ -103,8 +99,7 @@ impl Protocol {
             Timer::Votes => self.votes.wake_at(),
             Timer::Leader => self.leader.wake_at(),
             Timer::Relay => self.relay.wake_at(),
-            Timer::Acks => self.feedback.acks.wake_at(),
-            Timer::Circle => self.partners.circle.wake_at(&self.env),
+            Timer::Circle => self.partners.circle.wake_at(),
             Timer::Statuses => self.partners.statuses.wake_at(&self.env),
             Timer::Pushes => self.partners.pushes.wake_at(),
             Timer::Ingest => self.ingest.wake_at(),
@@ -133,15 +128,6 @@ impl Protocol {
             Timer::Votes => self.votes.tick(env, out),
             Timer::Leader => self.lead(),
             Timer::Relay => self.relay.tick(env, out, &mut self.relay_maps),
-            Timer::Acks => {
-                let gap = |block| match self.forks.trace(block) {
-                    Trace::Lacks(it) => {
-                        Some((self.forks.tip().map_or(Slot(0), |tip| tip.slot), it.slot))
-                    }
-                    _ => None,
-                };
-                self.feedback.acks.tick(env, out, &self.ingest.assembly, &gap);
-            }
             Timer::Circle => self.partners.circle.tick(env, out),
             Timer::Statuses => {
                 let Partners { statuses, circle, .. } = &mut self.partners;
@@ -153,7 +139,7 @@ impl Protocol {
                     (&self.relay, &mut self.relay_maps),
                 );
             }
-            Timer::Pushes => self.partners.pushes.tick(env, out),
+            Timer::Pushes => self.partners.pushes.tick(env, out, &self.partners.circle),
             Timer::Ingest => self.ingest.tick(env, out),
             Timer::Probing => {
                 self.feedback.probing.tick(env, out);
@@ -192,13 +178,8 @@ impl Protocol {
     /// Lets the leader code and send, and stores the sets that have been signed.
     fn lead(&mut self) {
         let own_slots = self.feedback.probing.own_slots();
-        let Led { requested, signed, outcomes, forgotten } = self.leader.tick(
-            &self.env,
-            &mut self.out,
-            &mut self.relay_maps,
-            &|block, slot| self.forks.ancestor_in(block, slot),
-            own_slots,
-        );
+        let Led { requested, signed, outcomes, forgotten } =
+            self.leader.tick(&self.env, &mut self.out, &mut self.relay_maps, own_slots);
         self.pass_on_notices();
         outcomes.iter().for_each(|outcome| self.feedback.service.note(&self.env, outcome));
         for slot in requested {
@@ -230,11 +211,6 @@ impl Protocol {
                 }
                 Notice::Sent(block) => out.emit(Event::Sent(block)),
                 Notice::Failed(slot, why) => out.emit(Event::PublishFailed(slot, why)),
-                Notice::ReadAncestor { of, ancestor } => out.query(Query {
-                    peer: env.me.expect("a leader has an index"),
-                    precedence: Precedence::Member,
-                    lookup: Lookup::Ancestor { of, ancestor },
-                }),
             }
         }
     }
@@ -294,7 +270,6 @@ impl Protocol {
     pub(super) fn forget_waves(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.relay_maps.forget(&doomed);
         self.relay.forget(&doomed);
-        self.signatures.forget(&doomed);
         self.feedback.forget(&doomed);
         self.following.upstreams.reception.forget(self.env.now, &doomed);
     }

@@ -3,10 +3,9 @@
 use std::net::SocketAddr;
 
 use kestrel_protocol::{
-    Ack, Body, Cluster, Counter, EpochSpec, Event, FeedPlace, FeedPolicy, FeedStatus, Follow,
-    Greeting, GreetingStep, Message, Nonce, NotCurrent, NotReady, Offer, PathKeys, Probe,
-    RelayMapId, Request, Route, ScheduleKind, ShredBitmap, ValidatorFile, ValidatorIndex,
-    guest_pair_key,
+    Body, Cluster, Counter, EpochSpec, Event, FeedPlace, FeedPolicy, FeedStatus, Follow, Greeting,
+    GreetingStep, Message, Nonce, NotCurrent, NotReady, Offer, PathKeys, Probe, RelayMapId,
+    Request, Route, ScheduleKind, ShredBitmap, ValidatorFile, ValidatorIndex, guest_pair_key,
 };
 use kestrel_shred::{BlockRef, Shredder, Slot};
 
@@ -158,7 +157,7 @@ fn nothing_that_steers_a_wave_is_taken_from_a_guest() {
     let block = net.publish(0, None, b"block");
     let (nonce, shred) = (Nonce::at(net.now), net.shred(1, None, b"next")[0].shred(0));
     let bodies = [
-        Message::Ack(Slot(0), Ack::new([0])).encode(),
+        crate::traffic::status_of([]),
         Message::Probe(nonce, Probe::default()).encode(),
         Message::Alive(nonce, 0, None).encode(),
         Message::Tip(nonce, Some(block), net.cluster.digests(None)).encode(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_protocol::duty::link_budgets;
 use kestrel_protocol::{
-    Ack, AskEpoch, Assignment, Authenticator, Bitmap, BlockStatus, Body, Cluster, Decided,
+    AskEpoch, Assignment, Authenticator, Bitmap, BlockStatus, Body, Cluster, Decided,
     ENVELOPE_BYTES, EpochName, EpochPart, EpochSpec, FeedPlace, Follow, Greeting,
     MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, Need, NodeKeys, Nonce, Offer, Packet, PathKeys,
     PathProbe, Position, Probe, RateCode, RelayMap, RelayMapId, RelayMapPart, Report, Request,
@@ -88,7 +88,7 @@ fn example_maps(cluster: &Cluster) -> Vec<(&'static str, u8, RelayMap)> {
         ("a later wave, whose heads are drawn equally", 3, to_a_few),
         ("the same, but a key has too little stake for an equal share", 3, to_all),
         ("a limit by stake that is lifted only as far as spares a link", 2, lifted),
-        ("nobody may be a head, so the leader is", 31, headless),
+        ("nobody may be a head, so the leader is", 7, headless),
     ]
 }
 
@@ -132,10 +132,6 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         is_full: true,
         has_overflowed: false,
     };
-    let mut orphaned = Ack::new([0, 1, 3, 12]);
-    (orphaned.lacking_ancestor, orphaned.shortfall) = (Some(2), 41);
-    let mut whole = Ack::new(0..62);
-    whole.shortfall = u8::MAX;
     let follow = Follow { wants_feed: true, delivery_percent: 95, echo: challenge };
     let offer = Offer { depth: Some(2), place: FeedPlace::Held, challenge };
     let ask = |request| Message::Request(NONCE, request);
@@ -187,14 +183,15 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ),
         ("epoch_part_with_a_validator", part(0)),
         ("epoch_part_with_a_leader", part(1)),
-        ("ack_of_sets_0_to_61", Message::Ack(slot, whole)),
-        ("ack_of_sets_0_1_3_12_short_by_41_without_slot_1", Message::Ack(slot, orphaned)),
         (
             "status_done_with_slots_1_and_2_and_short_of_sets_3_and_5_of_slot_3",
             Message::Status(Status {
+                from: Slot(0),
                 until: Slot(8),
                 spare_mbit: 580,
+                round_trip_ms: 40,
                 rivals: 1,
+                halvings: 0,
                 blocks: vec![
                     BlockStatus::Done(Slot(1)..slot),
                     BlockStatus::Open {
@@ -299,11 +296,10 @@ fn vectors() -> Value {
         "from_the_leader_to_validator_11": {
             "pair_key": hex::encode(NodeKeys::from(leader_key.clone()).pair_key(&cluster, to).expose()),
             "set_0_shred_200_under_map_0": datagram(whole(Route::Tree(RelayMapId::DEFAULT), 0, 200)),
-            "set_1_shred_8_under_map_30": datagram(whole(Route::Tree(RelayMapId::later_wave(28)), 1, 8)),
+            "set_1_shred_8_under_map_7": datagram(whole(Route::Tree(RelayMapId::later_wave(5)), 1, 8)),
             "set_1_shred_11_bare_under_map_1": datagram(bare),
             "set_1_shred_20_as_an_answer": datagram(whole(Route::Repair, 1, 20)),
             "set_1_shred_21_to_compare": datagram(whole(Route::Evidence, 1, 21)),
-            "set_1_shred_0_as_an_ancestor_of_slot_7": datagram(whole(Route::Ancestor(2), 1, 0)),
             "set_1_shred_22_in_a_feed": datagram(whole(Route::Feed, 1, 22)),
             "set_1_shred_22_from_a_partner": datagram(whole(Route::Push, 1, 22)),
             "probe": datagram(messages(&cluster)[0].1.encode()),
@@ -349,8 +345,7 @@ fn every_message_survives_the_wire() {
     let parts = sign(&cluster, RelayMapId::FIRST_WAVE, &incompressible_map(MAX_VALIDATORS));
     let (position, suspects) = (Position::UNKNOWN, Bitmap::from_iter(0..MAX_VALIDATORS));
     let report = Report { position, delivery_percent: None, suspects, ..Report::default() };
-    let largest =
-        [Message::Alive(NONCE, 1, Some(report)), Message::Ack(SLOT, Ack::new(1..=u16::MAX))];
+    let largest = [Message::Alive(NONCE, 1, Some(report))];
     let usual = messages(&cluster).into_iter().map(|(_, message)| message);
     let auth = Authenticator::new(&cluster, key(0));
     for message in usual.chain(largest).chain(parts.into_iter().map(Message::RelayMap)) {

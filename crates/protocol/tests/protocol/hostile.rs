@@ -21,6 +21,14 @@ fn started(count: usize) -> Net {
     net
 }
 
+/// The same, but the leader has announced no map.
+fn unannounced(count: usize) -> Net {
+    let mut net = Net::of(count);
+    net.nodes[0].linked = false;
+    net.run_to_slot(0);
+    net
+}
+
 /// The trees of slot 0, if the leader announces the default map under `id`.
 fn trees(net: &Net, id: RelayMapId) -> WaveTrees {
     WaveTrees::new(&net.cluster, Slot(0), id, &default_map(&net.cluster, Slot(0)))
@@ -136,8 +144,8 @@ fn only_its_parent_can_make_a_node_relay_a_shred() {
 
 #[test]
 fn a_relay_map_counts_only_if_its_slots_leader_signed_it() {
-    let mut net = started(3);
-    let id = RelayMapId::later_wave(1);
+    let mut net = unannounced(3);
+    let id = RelayMapId::FIRST_WAVE;
     let forged = announcement(&net, 2, 0, id, &default_map(&net.cluster, Slot(0)));
     net.inject(2, 1, forged.clone());
     net.inject(0, 1, forged);
@@ -234,15 +242,13 @@ fn shreds_under_a_made_up_relay_map_do_not_cancel_a_relays_debts() {
 
 #[test]
 fn shreds_under_a_made_up_relay_map_do_not_push_out_those_that_wait_for_a_true_one() {
-    let mut net = started(5);
-    let sets = net.shred(0, None, &bytes(4_400_000, 1));
-    let [made_up @ .., id] = [0, 1, 2].map(RelayMapId::later_wave);
+    let mut net = unannounced(5);
+    let [sets, made_up @ ..] = [0, 1, 2].map(|slot| net.shred(slot, None, &bytes(4_400_000, 1)));
+    let id = RelayMapId::FIRST_WAVE;
     let head = trees(&net, id).tree(0, 0).head().get();
     net.inject(0, head, Body::Shred(Route::Tree(id), sets[0].shred(0).into()));
-    for shred in sets.iter().flat_map(CodedSet::shreds) {
-        for map in made_up {
-            net.inject(head % 4 + 1, head, Body::Shred(Route::Tree(map), shred.clone().into()));
-        }
+    for shred in made_up.iter().flatten().flat_map(CodedSet::shreds) {
+        net.inject(head % 4 + 1, head, Body::Shred(Route::Tree(id), shred.into()));
     }
     net.inject(0, head, announcement(&net, 0, 0, id, &default_map(&net.cluster, Slot(0))));
     assert_eq!(net.nodes[head].count(Counter::RelayedShreds), 1);

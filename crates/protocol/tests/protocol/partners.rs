@@ -11,31 +11,14 @@ use kestrel_shred::{BareShred, BlockRef, Slot};
 use proptest::prelude::*;
 
 use crate::net::{Net, Sent, bytes, file, id_of, key, ms};
-use crate::traffic::{announcement, first_wave_shred, is_ack, message};
+use crate::traffic::{announcement, first_wave_shred, is_push, status_in, status_of};
 
 /// A cluster with no repair to hide behind. The members from `staked` on have no stake, so that starving those harms
 /// nobody else.
 fn partnered(count: usize, staked: usize) -> ValidatorFile {
     let mut file = file((0..count).map(|node| u64::from(node < staked)));
-    (file.protocol.partners, file.protocol.fanout, file.protocol.repair) = (true, 8, false);
+    (file.protocol.fanout, file.protocol.repair) = (8, false);
     file
-}
-
-fn status_in(body: &Body) -> Option<Status> {
-    match message(body)? {
-        Message::Status(status) => Some(status),
-        _ => None,
-    }
-}
-
-fn is_push(body: &Body) -> bool {
-    matches!(body, Body::Shred(Route::Push, _))
-}
-
-/// What a member says that claims to lack everything, and to have room for it.
-fn greedy_status() -> Body {
-    Message::Status(Status { until: Slot(u64::MAX), spare_mbit: u16::MAX, ..Status::default() })
-        .encode()
 }
 
 fn lose(net: &mut Net, is_lost: impl Fn(usize, usize, &Body) -> bool + 'static) {
@@ -67,10 +50,10 @@ fn leaders_extra(net: &Net) -> [u64; 2] {
 }
 
 #[test]
-fn a_first_wave_that_suffices_is_followed_by_nothing_and_is_not_acknowledged() {
+fn a_first_wave_that_suffices_is_followed_by_nothing() {
     let mut net = Net::new(partnered(40, 30));
     let sent = deliver(&mut net, 300_000);
-    assert!(!sent.iter().any(|it| is_push(&it.body) || is_ack(&it.body)));
+    assert!(!sent.iter().any(|it| is_push(&it.body)));
     assert_eq!(leaders_extra(&net), [0, 0]);
 }
 
@@ -127,7 +110,7 @@ fn partners_that_have_died_are_replaced() {
     dead.iter().for_each(|&node| net.nodes[node].linked = false);
     net.run(4000);
     let new = partners(&mut net);
-    assert!(dead.len() == 6 && new.len() == 6 && new.is_disjoint(&dead), "{dead:?} {new:?}");
+    assert!(dead.len() == 8 && new.len() == 8 && new.is_disjoint(&dead), "{dead:?} {new:?}");
 }
 
 #[test]
@@ -213,7 +196,7 @@ fn a_member_that_claims_to_lack_everything_gets_two_sets_worth_and_only_from_its
     net.record();
     net.publish(0, None, &bytes(130_000, 1));
     for _ in 0..40 {
-        (0..199).for_each(|node| net.inject(199, node, greedy_status()));
+        (0..199).for_each(|node| net.inject(199, node, status_of([])));
         net.run(25);
     }
     let mut pushed = [0; 200];
@@ -282,15 +265,33 @@ fn statuses_grow_neither_with_the_blocks_a_second_nor_at_a_leader_with_the_membe
         net.chain(0..1000 / u64::from(slot_ms), 10);
         net.run_until(net.cluster.clock().start(Slot(0)) + ms(1000));
         let mut sent = net.recorded();
-        sent.retain(|it| status_in(&it.body).is_some() || is_ack(&it.body));
-        // Every 25 ms a node tells six partners and the leader, and the leader hears two panels and its wards.
+        sent.retain(|it| status_in(&it.body).is_some());
+        // Every 25 ms a node tells eight partners and the leader, and the leader hears two panels and its wards.
         let busiest =
             (0..members).map(|node| sent.iter().filter(|it| it.from == node).count()).max();
-        assert!(busiest <= Some(41 * 7), "{busiest:?} from one of {members}, every {slot_ms} ms");
+        assert!(busiest <= Some(41 * 9), "{busiest:?} from one of {members}, every {slot_ms} ms");
         let heard =
             BTreeSet::from_iter(sent.iter().filter(|it| it.to == 0).map(|it| it.from)).len();
         assert!((10..=60).contains(&heard), "{heard} of {members}, every {slot_ms} ms");
     }
+}
+
+#[test]
+fn unfinished_blocks_of_other_slots_do_not_crowd_the_running_ones_out_of_a_status() {
+    // One lane in ten has left every block unfinished, for 2,000 places either way.
+    let blocks = (0..400).flat_map(|nth| {
+        let (slot, sets) = (Slot(10 * nth), vec![Need { shreds: 100, held: None }; 128]);
+        [
+            BlockStatus::Open { slot, first: 0, sets },
+            BlockStatus::Done(slot.next()..Slot(slot.0 + 9)),
+        ]
+    });
+    let whole = Status { until: Slot(4000), blocks: blocks.collect(), ..Status::default() };
+    let mut status = whole.clone();
+    status.fit_around(Slot(2000));
+    let read = status_in(&Message::Status(status).encode()).unwrap();
+    assert!((1850..2150).map(Slot).all(|slot| read.need(slot, 7) == whole.need(slot, 7)));
+    assert_eq!([0, 9, 3990, 3999].map(|slot| read.need(Slot(slot), 0)), [None; 4]);
 }
 
 fn need() -> impl Strategy<Value = Need> {
@@ -315,13 +316,14 @@ proptest! {
         let body = Message::Status(status.clone()).encode();
         prop_assert!(body.wire_len() <= MAX_DATAGRAM_BYTES);
         let read = status_in(&body).unwrap();
-        prop_assert!(read.until == status.until || body.wire_len() > MAX_DATAGRAM_BYTES - 100);
+        prop_assert!(read.until == status.until && read.blocks.len() >= status.blocks.len().min(35));
         for slot in (0..status.until.0).map(Slot) {
             for number in (0..400).step_by(3) {
                 let [truth, told] = [&status, &read].map(|it| it.need(slot, number));
-                let truth = truth.filter(|_| slot < read.until);
+                let truth = truth.filter(|_| slot >= read.from);
+                let is_too_far = read.halvings > 0 && truth.is_some() && told.is_none() && number >= 8;
                 let without_bitmap = truth.map(|it| Need { held: None, ..it });
-prop_assert!(told == truth || told == without_bitmap);
+                prop_assert!(told == truth || told == without_bitmap || is_too_far);
             }
         }
     }

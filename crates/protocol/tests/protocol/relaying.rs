@@ -93,8 +93,9 @@ fn no_relay_sends_a_shred_to_a_node_twice_in_one_wave() {
                 }
                 may_show[to].get_or_insert(4u8);
             }
-            Route::Repair | Route::Ancestor(_) => panic!("nobody lacks a block"),
-            Route::Feed | Route::Push => panic!("there are no followers and no partners"),
+            Route::Repair => panic!("nobody lacks a block"),
+            Route::Feed => panic!("there are no followers"),
+            Route::Push => {}
         }
     }
     assert!(shown.iter().all(|peers| peers.len() == 4), "{shown:?}");
@@ -202,7 +203,7 @@ fn a_block_whose_relays_die_under_it_is_sent_again_under_a_new_relay_map() {
     (1..11).for_each(|node| net.nodes[node].linked = false);
     let block = net.publish(0, None, &bytes(150_000, 1));
     net.run(1000);
-    assert!(net.nodes[0].count(Counter::LaterWaves) > 0);
+    assert!(net.nodes[0].count(Counter::LapShreds) > 0);
     assert!(net.linked().all(|node| node.completed(block) == Some(false)));
 }
 

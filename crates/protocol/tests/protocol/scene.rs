@@ -2,7 +2,7 @@
 
 use kestrel_protocol::{
     Body, Counter, Event, Message, Nonce, RelayMapId, Request, Route, ShredBitmap, Tree,
-    ValidatorIndex, WaveTrees, default_map,
+    ValidatorIndex, WaveTrees, default_map, fixed_map,
 };
 use kestrel_shred::{BareShred, CodedSet, Slot};
 
@@ -49,9 +49,9 @@ impl Scene {
     /// Sends under the map with this id from now on, and has the leader announce it.
     pub fn use_map(&mut self, id: RelayMapId) {
         let (cluster, slot) = (&self.net.cluster, Slot(self.slot));
-        let map = default_map(cluster, slot);
+        let map = fixed_map(cluster, slot, id).unwrap_or_else(|| default_map(cluster, slot));
         (self.map, self.trees) = (id, WaveTrees::new(cluster, slot, id, &map));
-        if id != RelayMapId::DEFAULT {
+        if id == RelayMapId::FIRST_WAVE {
             self.net.inject(0, VICTIM.get(), announcement(&self.net, 0, self.slot, id, &map));
         }
     }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Body, Event, Message, ValidatorFile};
+use kestrel_protocol::{BlockStatus, Body, Event, Message, Status, ValidatorFile};
 use kestrel_shred::{BlockRef, Place, Slot};
 
 use crate::net::{Net, bytes, id_of, ms, with_links};
-use crate::traffic::{first_wave_shred, message, shred_in};
+use crate::traffic::{first_wave_shred, shred_in, status_in};
 
 /// A quarter of the usual largest block. The links are scaled alike.
 const BLOCK_BYTES: usize = 2_000_000;
@@ -61,16 +61,18 @@ fn wait(net: &Net, block: BlockRef, nodes: std::ops::Range<usize>) -> Duration {
     waits.map(|wait| wait.unwrap_or(Duration::MAX)).max().unwrap()
 }
 
-/// Whether `body` acknowledges more than the first few sets of a block.
-fn acknowledges_much(body: &Body) -> bool {
-    matches!(message(body), Some(Message::Ack(_, ack)) if ack.has(4))
+/// `body`, or if that is a status, one that confirms only the first few sets of each block.
+fn never_content(body: Body) -> Body {
+    let Some(status) = status_in(&body) else { return body };
+    let open = |slot| BlockStatus::Open { slot: Slot(slot), first: 4, sets: Vec::new() };
+    Message::Status(Status { blocks: (0..status.until.0).map(open).collect(), ..status }).encode()
 }
 
 /// Has the members from `first` on acknowledge only the start of each of so many blocks.
 fn stream_to_the_never_content(first: usize, slots: u64) -> (Net, Vec<BlockRef>) {
     let mut net = cluster(500);
     net.meddler =
-        Box::new(move |from, _, body| (from < first || !acknowledges_much(&body)).then_some(body));
+        Box::new(move |from, _, body| Some(if from < first { body } else { never_content(body) }));
     let blocks = stream(&mut net, slots);
     (net, blocks)
 }
@@ -111,9 +113,7 @@ fn a_wide_failure_is_noticed_while_one_members_round_waits_for_the_link() {
     assert!(wait(&net, blocks[0], 1..19) <= ms(1000));
 }
 
-// Bug 175.
 #[test]
-#[should_panic(expected = "the block was late")]
 fn a_lone_member_that_is_short_is_on_time_on_links_that_the_next_first_wave_nearly_fills() {
     let mut net = cluster(400);
     net.nodes[19].linked = false;

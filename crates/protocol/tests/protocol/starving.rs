@@ -98,7 +98,7 @@ fn left_behind(blocks: u64) -> (Net, BlockRef) {
 
 #[test]
 fn a_trickle_of_shreds_does_not_keep_an_unfinished_block_in_memory() {
-    for route in [Route::Tree(RelayMapId::DEFAULT), Route::LATER_WAVE, Route::Ancestor(1)] {
+    for route in [Route::Tree(RelayMapId::DEFAULT), Route::LATER_WAVE, Route::Push] {
         trickle(route);
     }
 }

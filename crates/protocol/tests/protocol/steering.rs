@@ -3,13 +3,12 @@
 use std::ops::Range;
 
 use kestrel_protocol::{
-    Ack, Assignment, Body, Counter, Event, Message, RelayMapId, Report, Route, WaveTrees,
-    default_map,
+    Assignment, Body, Counter, Event, Message, RelayMapId, Report, Route, WaveTrees, default_map,
 };
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::net::{Net, bytes, file, key, with_links};
-use crate::traffic::{announcement, first_wave_shred, message, wave_shred};
+use crate::traffic::{announcement, first_wave_shred, message, status_of, wave_shred};
 
 #[test]
 fn attackers_that_capture_a_small_citys_zone_make_no_full_block_late_there() {
@@ -170,11 +169,7 @@ fn a_running_slots_later_waves_do_not_starve_those_of_the_leaders_earlier_slots(
     let mut net = Net::new(file);
     net.distance = |_, _| 3;
     net.meddler = Box::new(|from, to, body| match message(&body) {
-        Some(Message::Ack(slot, _)) if HOSTILE.contains(&from) => {
-            let mut ack = Ack::new([]);
-            ack.shortfall = u8::MAX;
-            Some(Message::Ack(slot, ack).encode())
-        }
+        Some(Message::Status(_)) if HOSTILE.contains(&from) => Some(status_of([])),
         _ => (to != STARVED || first_wave_shred(&body).is_none()).then_some(body),
     });
     let blocks = [2, 3, 4, 5].map(|slot| net.stream(slot, &bytes(1_000_000, slot), 15_400));

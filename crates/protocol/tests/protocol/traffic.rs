@@ -1,7 +1,10 @@
 //! Looking into the packets of a test cluster, and making the ones that a test injects.
 
-use kestrel_protocol::{Assignment, Body, Message, RelayMap, RelayMapId, Route, ValidatorIndex};
-use kestrel_shred::{Place, Slot};
+use kestrel_protocol::{
+    Assignment, BlockStatus, Body, Message, RelayMap, RelayMapId, Route, Status, ValidatorIndex,
+    WaveTrees, fixed_map,
+};
+use kestrel_shred::{Place, Slot, VerifiedShred};
 
 use crate::net::{Net, Sent, key};
 
@@ -26,10 +29,10 @@ pub fn shred_in(body: &Body) -> Option<(Route, Place)> {
     }
 }
 
-/// The place of the shred that `body` carries, if that belongs to any of a leader's waves.
+/// The place of the shred that `body` carries, if that belongs to any of a leader's waves, or is pushed by a partner.
 pub fn wave_shred(body: &Body) -> Option<Place> {
     let (route, place) = shred_in(body)?;
-    matches!(route, Route::Tree(_)).then_some(place)
+    matches!(route, Route::Tree(_) | Route::Push).then_some(place)
 }
 
 /// The place of the shred that `body` carries, if that belongs to a first wave.
@@ -38,14 +41,42 @@ pub fn first_wave_shred(body: &Body) -> Option<Place> {
     matches!(route, Route::Tree(id) if id <= RelayMapId::FIRST_WAVE).then_some(place)
 }
 
-/// Whether `body` carries a shred of a later wave.
+/// Whether `body` carries a shred of a lap, or from a partner.
 pub fn is_later_wave(body: &Body) -> bool {
     wave_shred(body).is_some() && first_wave_shred(body).is_none()
 }
 
-/// Whether `body` carries an acknowledgement.
-pub fn is_ack(body: &Body) -> bool {
-    matches!(message(body), Some(Message::Ack(..)))
+/// The status that `body` carries, if it is one.
+pub fn status_in(body: &Body) -> Option<Status> {
+    match message(body)? {
+        Message::Status(status) => Some(status),
+        _ => None,
+    }
+}
+
+pub fn is_status(body: &Body) -> bool {
+    status_in(body).is_some()
+}
+
+pub fn is_push(body: &Body) -> bool {
+    matches!(body, Body::Shred(Route::Push, _))
+}
+
+/// What a member says that claims to lack all but these `blocks`, and to have room for everything.
+pub fn status_of(blocks: impl IntoIterator<Item = BlockStatus>) -> Body {
+    let (until, blocks) = (Slot(u64::MAX), Vec::from_iter(blocks));
+    Message::Status(Status { until, spare_mbit: u16::MAX, blocks, ..Status::default() }).encode()
+}
+
+/// The trees of a map that no leader signs.
+pub fn fixed_trees(net: &Net, slot: u64, id: RelayMapId) -> WaveTrees {
+    WaveTrees::new(&net.cluster, Slot(slot), id, &fixed_map(&net.cluster, Slot(slot), id).unwrap())
+}
+
+/// Has the leader of `trees`, whose map has `id`, send `shred` to its head.
+pub fn send_to_head(net: &mut Net, trees: &WaveTrees, id: RelayMapId, shred: VerifiedShred) {
+    let head = trees.tree(shred.signed_header().number, shred.index()).head();
+    net.inject(trees.leader().get(), head.get(), Body::Shred(Route::Tree(id), shred.into()));
 }
 
 /// The announcement of `map`, signed by node `signer`. The map must fit one datagram.

@@ -99,7 +99,7 @@ fn a_relay_map_counts_only_under_the_transport_key_of_its_slots_epoch() {
         (2, transport_key(0, 0), false),
         (2, transport_key(0, 1), true),
     ] {
-        let (cluster, id) = (net.nodes[1].protocol.cluster(), RelayMapId::later_wave(0));
+        let (cluster, id) = (net.nodes[1].protocol.cluster(), RelayMapId::FIRST_WAVE);
         let mut parts =
             default_map(cluster, Slot(slot)).sign(cluster.id(), &signer, Slot(slot), id);
         let before = net.nodes[1].count(Counter::PacketBadSignature);
@@ -138,7 +138,7 @@ fn what_a_thief_did_is_not_held_against_the_new_transport_key() {
     let mut net = net_until(2, 4);
     net.run_to_slot(3);
     let forge = |net: &mut Net| {
-        let (cluster, id) = (net.nodes[2].protocol.cluster(), RelayMapId::later_wave(0));
+        let (cluster, id) = (net.nodes[2].protocol.cluster(), RelayMapId::FIRST_WAVE);
         let mut parts = default_map(cluster, Slot(2)).sign(cluster.id(), &key(9), Slot(2), id);
         net.inject(1, 2, Message::RelayMap(parts.remove(0)).encode());
         net.nodes[2].count(Counter::PacketBadSignature)

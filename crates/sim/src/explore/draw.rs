@@ -76,16 +76,6 @@ pub fn draw_under_consensus(seed: u64) -> Option<Scenario> {
     })
 }
 
-/// One of the scenarios for `seed` again, but with partners; `None` for most seeds.
-pub fn draw_with_partners(seed: u64) -> Option<Scenario> {
-    let is_drawn = rng::stream(seed, "explore partners", 0).u8(..4) == 0;
-    let mut scenario =
-        is_drawn.then(|| draw_under_consensus(seed).unwrap_or_else(|| draw(seed)))?;
-    scenario.name += "-partners";
-    scenario.protocol.insert("partners".into(), true.into());
-    Some(scenario)
-}
-
 fn blocks(rng: &mut Rng) -> Blocks {
     // These sizes include the boundaries of a shred and of a set.
     let sizes = [0, 1, 1024, 3_000, 32_768, 50_000, 131_071, 131_072, 140_000, 400_000].map(Size);

@@ -23,9 +23,8 @@ const AMBUSH: &str = "fault = [
     { kind = 'crash', from_slot = 2.6, pick = 'top-stake', share = 0.1 },
 ]";
 
-fn on_time(text: &str, partners: bool) -> Report {
-    let mut scenario = Scenario::parse(text).unwrap();
-    scenario.protocol.insert("partners".into(), partners.into());
+fn on_time(text: &str) -> Report {
+    let scenario = Scenario::parse(text).unwrap();
     let report = check(&kestrel_sim::run(scenario, &Options::default(), |_, _| {}).unwrap().record);
     assert!(report.whole && report.worst_block_on_time >= 0.99, "{report}");
     report
@@ -33,15 +32,15 @@ fn on_time(text: &str, partners: bool) -> Report {
 
 #[test]
 fn an_ambush_makes_no_block_late_although_every_status_is_lost() {
-    on_time(&format!("{CLUSTER}protocol.acknowledge = false\n{AMBUSH}"), true);
+    on_time(&format!("{CLUSTER}protocol.acknowledge = false\n{AMBUSH}"));
 }
 
 #[test]
 fn a_lossy_network_takes_fewer_bytes_than_with_later_waves() {
     let text = format!("{CLUSTER}network.loss = 0.15\nfault = [{{ from_slot = 2.5 }}]");
-    let [waves, partners] =
-        [false, true].map(|it| on_time(&text, it).costs.wire_bytes_per_block_byte.unwrap());
-    assert!(partners < 0.97 * waves, "{partners} against {waves}");
+    let wire = on_time(&text).costs.wire_bytes_per_block_byte.unwrap();
+    // A leader that makes up for every loss itself takes 1.820 here.
+    assert!(wire < 0.97 * 1.820, "{wire}");
 }
 
 #[test]
@@ -52,13 +51,13 @@ fn members_that_withhold_or_garble_and_claim_to_lack_everything_make_no_block_la
             validators.sybil_stake = 0.1
             fault = [{{ kind = '{kind}', pick = 'sybils', lie = true, from_slot = 1.5 }}]"
         );
-        on_time(&format!("{CLUSTER}network.loss = 0.15\n{attack}"), true);
+        on_time(&format!("{CLUSTER}network.loss = 0.15\n{attack}"));
     }
 }
 
 #[test]
 fn blocks_are_on_time_where_partners_are_far_or_links_are_tight() {
-    on_time(include_str!("late_blocks/slow-clock-leader.toml"), true);
-    on_time(include_str!("late_blocks/tight-links.toml"), true);
-    on_time(include_str!("late_blocks/mute-among-garblers.toml"), true);
+    on_time(include_str!("late_blocks/slow-clock-leader.toml"));
+    on_time(include_str!("late_blocks/tight-links.toml"));
+    on_time(include_str!("late_blocks/mute-among-garblers.toml"));
 }

@@ -11,8 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use kestrel_protocol::{Ack, Body, Message, Packet, Request, Route, Time, ValidatorIndex};
-use kestrel_shred::Slot;
+use kestrel_protocol::{Body, Message, Packet, Request, Route, Status, Time, ValidatorIndex};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
 
@@ -34,12 +33,11 @@ pub(super) struct Relayed {
 #[derive(Default)]
 pub(super) struct Received {
     pub relayed: Vec<Relayed>,
-    /// The acknowledgements that went to the leaders of their slots.
-    pub acks: Vec<(Slot, Ack)>,
+    /// The statuses that went to partners and leaders.
+    pub statuses: Vec<Status>,
     /// The number of shreds that answered repair requests.
     pub served: usize,
-    /// The number of datagrams that were malformed, that did not have the node's MAC for their
-    /// receiver, or that acknowledged a slot to someone who does not lead it.
+    /// The number of datagrams that were malformed, or did not have the node's MAC for their receiver.
     pub bad: usize,
 }
 
@@ -74,7 +72,7 @@ impl Peers {
             let mut all = Received::default();
             for received in sweepers.into_iter().map(|sweeper| sweeper.join().expect("no panics")) {
                 all.relayed.extend(received.relayed);
-                all.acks.extend(received.acks);
+                all.statuses.extend(received.statuses);
                 (all.served, all.bad) = (all.served + received.served, all.bad + received.bad);
             }
             (result, all)
@@ -97,12 +95,12 @@ impl Peers {
                     Some(body @ (Body::Shred(Route::Tree(_), _) | Body::Bare(..))) => {
                         received.relayed.push(Relayed { shred: fingerprint(&body), to, at });
                     }
+                    // A played validator that is slow to answer a probe is taken to have fallen silent.
+                    Some(Body::Shred(Route::Push, _)) => {}
                     Some(Body::Shred(..)) => received.served += 1,
                     Some(Body::Message(bytes)) => match Message::parse(&bytes) {
-                        Ok(Message::Ack(slot, ack)) if stage.cluster.leader(slot) == to => {
-                            received.acks.push((slot, ack))
-                        }
-                        Ok(Message::Ack(..)) | Err(_) => received.bad += 1,
+                        Ok(Message::Status(status)) => received.statuses.push(status),
+                        Err(_) => received.bad += 1,
                         Ok(message) => self.answer(stage, to, message),
                     },
                     None => received.bad += 1,

@@ -10,7 +10,7 @@ use std::{io, thread};
 
 use kestrel_api::client::Event;
 use kestrel_api::{Address, Client, Target};
-use kestrel_protocol::{Settings, Time};
+use kestrel_protocol::{Need, Settings, Status, Time};
 use kestrel_shred::{BlockRef, Slot};
 use rayon::slice::ParallelSliceMut;
 use serde::Serialize;
@@ -24,9 +24,6 @@ use crate::process::Process;
 
 /// The number of slots by which the root trails the tip.
 const ROOT_LAG: u64 = 4;
-
-/// The most acknowledgements that a node may send for one slot.
-const MOST_ACKS: usize = 10;
 
 /// How long after the last slot the node may take to complete its blocks. It then has
 /// `SETTLE_DELAY` to finish sending.
@@ -68,7 +65,7 @@ pub struct Trial {
     pub copies_in: f64,
     /// The bytes of the shreds that the node relayed, for each byte of block.
     pub copies_out: f64,
-    /// The number of acknowledgements that the node sent, for each block.
+    /// The number of statuses that the node sent, for each block.
     pub acks: f64,
     /// The number of shreds that the node served as repair, for each block.
     pub served: usize,
@@ -79,7 +76,7 @@ pub struct Trial {
     pub complete_ms: Waits,
     /// The number of blocks that the node did not complete in time, or whose bytes read back wrong.
     pub failed_blocks: usize,
-    /// The number of blocks that the node never acknowledged in full, or did more than ten times.
+    /// The number of blocks that no status of the node confirmed in full.
     pub misacknowledged_blocks: usize,
     /// The number of shreds that the node owed to a child, and that never arrived there.
     pub unrelayed: usize,
@@ -226,10 +223,11 @@ fn judge(settings: &Settings, played: &[Played], seen: &Seen, mut received: Rece
     let is_held = |slot: &&Played| seen.hashes.get(&slot.block) == Some(&slot.hash);
     let lag = played.iter().map(|slot| slot.lateness).max().unwrap_or_default();
     let is_misacknowledged = |played: &&Played| {
-        let mut acks = received.acks.iter().filter(|(slot, _)| *slot == played.block.slot);
-        let sets = settings.coding.sets(BLOCK_BYTES);
-        acks.clone().count() > MOST_ACKS
-            || acks.any(|(_, ack)| ack.has_all(sets)) != settings.acknowledge
+        let sets = 0..settings.coding.sets(BLOCK_BYTES) as u16;
+        let confirms = |status: &Status| {
+            sets.clone().all(|it| status.need(played.block.slot, it) == Some(Need::NOTHING))
+        };
+        received.statuses.iter().any(confirms) != settings.acknowledge
     };
     let blocks = played.len();
     let copies = |bytes: usize| bytes as f64 / (blocks * BLOCK_BYTES) as f64;
@@ -240,7 +238,7 @@ fn judge(settings: &Settings, played: &[Played], seen: &Seen, mut received: Rece
         packets_out: delivered / blocks,
         copies_in: copies(played.iter().map(|slot| slot.bytes).sum()),
         copies_out: copies(bytes_out),
-        acks: received.acks.len() as f64 / blocks as f64,
+        acks: received.statuses.len() as f64 / blocks as f64,
         misacknowledged_blocks: played.iter().filter(is_misacknowledged).count(),
         served: received.served / blocks,
         relay_ms: Waits::of(relay_waits),
@@ -254,7 +252,7 @@ fn judge(settings: &Settings, played: &[Played], seen: &Seen, mut received: Rece
 
 #[cfg(test)]
 mod tests {
-    use kestrel_protocol::{Ack, ValidatorIndex};
+    use kestrel_protocol::{BlockStatus, ValidatorIndex};
 
     use super::*;
     use crate::bench::script::{Duty, Owed};
@@ -302,14 +300,14 @@ mod tests {
     }
 
     #[test]
-    fn a_node_must_acknowledge_the_whole_block_and_at_most_ten_times() {
+    fn a_status_must_confirm_the_whole_block() {
         let sets = Settings::default().coding.sets(BLOCK_BYTES) as u16;
-        let is_right = |sets, times| {
-            let acks = vec![(Slot(0), Ack::new(0..sets)); times];
-            trial(&[], Received { acks, ..Received::default() }, b"block").is_right()
+        let is_right = |first, times| {
+            let blocks = vec![BlockStatus::Open { slot: Slot(0), first, sets: Vec::new() }];
+            let statuses = vec![Status { blocks, ..Status::default() }; times];
+            trial(&[], Received { statuses, ..Received::default() }, b"block").is_right()
         };
-        assert!(is_right(sets, 1) && is_right(sets, 10));
-        assert!(!is_right(sets, 0) && !is_right(sets, 11) && !is_right(sets - 1, 1));
+        assert!(is_right(sets, 1) && !is_right(sets, 0) && !is_right(sets - 1, 1));
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! one zone, heads from the whole world, and every shred. A leader chooses afresh for each slot, from the
 //! members' reports, so no gear can keep itself alive.
 //!
-//! The promise rests on neither. It rests on the later waves, whose heads are drawn from the whole world
+//! The promise rests on neither. It rests on partners, and on laps, whose heads are drawn from the whole world
 //! and serve their recipients themselves, so that no region and no single layer of relays can stop them.
 
 mod layout;
@@ -169,24 +169,4 @@ fn busy_leaders(env: &Env, slot: Slot, excused: usize) -> impl Iterator<Item = u
         .into_iter()
         .take(epoch.staked().len().div_ceil(2).saturating_sub(excused).max(1));
     slots.filter_map(|slot| epoch.rank(env.cluster.index_of(env.cluster.signer(slot)?)?))
-}
-
-/// The map of a later wave to the members for which `is_recipient` holds.
-///
-/// There are two kinds of attacker: few keys with much stake, and many keys with little. So the waves
-/// take turns. One draws heads by stake and avoids those that were demoted. The next draws them
-/// equally from all keys that are up, in case the vote was rigged.
-pub(super) fn later_wave_map(
-    observations: &[Observation],
-    avoided: Option<&[bool]>,
-    is_recipient: impl Fn(usize) -> bool,
-) -> RelayMap {
-    let assign = |(rank, observation): (usize, &Observation)| {
-        let is_avoided = avoided.is_some_and(|avoided| avoided.get(rank) == Some(&true));
-        let may_be_head = observation.is_up && !is_avoided;
-        Assignment::new(is_recipient(rank).then_some(0), false, may_be_head)
-    };
-    let shape =
-        WaveShape { relays: u16::MAX, ignores_stake: avoided.is_none(), ..WaveShape::default() };
-    RelayMap { shape, members: observations.iter().enumerate().map(assign).collect() }
 }

@@ -41,7 +41,7 @@ pub(super) fn shreds_per_set(
     if settings.shreds_per_set > 0 {
         return usize::from(settings.shreds_per_set).clamp(shape.data(), shape.total());
     }
-    let wanted = shreds_for_delivery(env, delivery);
+    let wanted = shreds_for_delivery(env, delivery, MARGIN_WITH_PARTNERS);
 
     // Loss may be caused by full links, and then more shreds would make it worse. If blocks of the
     // recent size do not fit even with what the loss calls for, they are sent more slowly.
@@ -54,7 +54,7 @@ pub(super) fn shreds_per_set(
 
 /// How many times the `planned` shreds a set needs if there is no time for partners to make up for bad luck.
 pub(in crate::leader) fn to_full_margin(settings: &Settings, planned: usize) -> f64 {
-    if !settings.partners || settings.shreds_per_set > 0 {
+    if settings.shreds_per_set > 0 {
         return 1.0;
     }
     let data = settings.coding.full().data();
@@ -67,15 +67,12 @@ pub(in crate::leader) fn shreds_for_loss(env: &Env, loss: f64) -> f64 {
     let settings = env.cluster.settings();
     let is_twice = settings.second_copy && loss >= LOSS_WORTH_A_SECOND_COPY;
     let path = Path { loss, has_relays: true, twice_to_head: is_twice, twice_to_relays: is_twice };
-    shreds_for_delivery(env, path.delivery())
+    shreds_for_delivery(env, path.delivery(), MARGIN)
 }
 
-fn shreds_for_delivery(env: &Env, delivery: f64) -> f64 {
+fn shreds_for_delivery(env: &Env, delivery: f64, margin: f64) -> f64 {
     let data = env.cluster.settings().coding.full().data();
-    match env.cluster.settings().partners {
-        true => enough_shreds(data, delivery, MARGIN_WITH_PARTNERS),
-        false => enough_shreds(data, delivery * (1.0 - UNNOTICED_FAILURES), MARGIN),
-    }
+    enough_shreds(data, delivery * (1.0 - UNNOTICED_FAILURES), margin)
 }
 
 impl Path {

@@ -4,25 +4,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::{Outputs, Priority};
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::Time;
-use kestrel_link::wire::message::Message;
-use kestrel_link::wire::packet::Body;
-use kestrel_link::wire::relay_map::{RelayMap, RelayMapId};
-use kestrel_shred::{CodedSet, SecretKey, Slot};
+use kestrel_link::wire::relay_map::RelayMapId;
+use kestrel_shred::CodedSet;
 
 use crate::policy::STANDING_QUEUE;
 use crate::relay::forward::packets_owed;
-use crate::relay::maps::RelayMaps;
 use crate::tree::WaveTrees;
 
 /// The shreds that may leave at once, ahead of the pace: a full set and a short one.
 const BURST_SHREDS: u32 = 320;
-/// How many copies of a later wave's map go ahead of each head's first shred.
-const MAP_COPIES: usize = 2;
 
 /// Consecutive indices of one set. After the set's last index they go on from 0.
 pub(super) struct Run {
@@ -48,42 +42,13 @@ pub(in crate::leader) struct Wave {
     pub(super) trees: Arc<WaveTrees>,
     /// Each shred that starts a tree is charged this much, since everyone downstream must carry it.
     pub(super) time_per_shred: Duration,
-    /// The map's parts, if only the heads need it, and by validator index whether each has been sent them.
-    map_for_heads: Vec<Body>,
-    has_map: Vec<bool>,
     batches: VecDeque<Batch>,
 }
 
 impl Wave {
     /// A wave whose map its recipients know, or are told by an announcement.
     pub(super) fn new(id: RelayMapId, trees: Arc<WaveTrees>, time_per_shred: Duration) -> Self {
-        Self {
-            id,
-            trees,
-            time_per_shred,
-            map_for_heads: Vec::new(),
-            has_map: Vec::new(),
-            batches: VecDeque::new(),
-        }
-    }
-
-    /// Signs the map of a wave that has no relays. Each head is sent the map just before its first shred.
-    pub(super) fn through_heads(
-        env: &Env,
-        out: &mut Outputs,
-        (key, maps): (&SecretKey, &mut RelayMaps),
-        (slot, id): (Slot, RelayMapId),
-        map: &RelayMap,
-        time_per_shred: Duration,
-    ) -> Self {
-        out.count(Counter::RelayMaps);
-        let parts = map.sign(env.cluster.id(), key, slot, id);
-        maps.insert_own(&parts);
-        Self {
-            map_for_heads: parts.into_iter().map(|part| Message::RelayMap(part).encode()).collect(),
-            has_map: vec![false; env.cluster.keys().len()],
-            ..Self::new(id, maps.compute.trees(&env.cluster, slot, id, map), time_per_shred)
-        }
+        Self { id, trees, time_per_shred, batches: VecDeque::new() }
     }
 
     pub(super) fn push(&mut self, runs: Vec<Run>, is_twice: bool) {
@@ -94,10 +59,6 @@ impl Wave {
             sent: 0,
             to_send: if is_twice { 2 * rows } else { rows },
         });
-    }
-
-    pub(super) fn is_sent(&self) -> bool {
-        self.batches.is_empty()
     }
 
     /// Sends what the link and the `pace` allow. Returns when to go on, unless it has all been sent.
@@ -115,9 +76,7 @@ impl Wave {
                 self.batches.pop_front();
                 continue;
             }
-            let must_yield = out.has_nothing_spare_until(env).filter(|_| self.id.is_later_wave());
-            if let Some(go_on) = must_yield.or_else(|| out.link_busy_until(env, Priority::OwnBlock))
-            {
+            if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
                 return Some(go_on);
             }
             let row = batch.sent % batch.rows;
@@ -158,14 +117,6 @@ impl Wave {
                 self.trees.leader(),
                 &shred,
             ) {
-                if self
-                    .has_map
-                    .get_mut(head.get())
-                    .is_some_and(|has_map| !std::mem::replace(has_map, true))
-                {
-                    let copies = std::iter::repeat_n(&self.map_for_heads, MAP_COPIES).flatten();
-                    copies.for_each(|part| out.send(env, head, part.clone()));
-                }
                 out.send(env, head, body);
             }
         }

@@ -16,12 +16,13 @@ use kestrel_link::time::Time;
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::{Shape, Slot};
 
-use super::audience::Audience;
 use super::first_wave::{FirstWave, SentSet};
 use crate::feedback::outcome::SlotOutcome;
 use crate::leader::routing::rate::enough_shreds;
 use crate::partners::echo::{Echo, Way};
-use crate::policy::{MARGIN, REVIEW_PERIOD, UNKNOWN_ROUND_TRIP, WAVES_END_AFTER};
+use crate::policy::{
+    LAST_RESORT_AFTER, MARGIN, REVIEW_PERIOD, UNKNOWN_ROUND_TRIP, WAVES_END_AFTER,
+};
 use crate::relay::forward::packets_owed;
 use crate::relay::maps::RelayMaps;
 use crate::tree::{LAPS, MAPS_PER_LAP};
@@ -59,6 +60,9 @@ pub(in crate::leader) struct Laps {
     review_at: Time,
     /// Whether queued shreds were last held up by the leader's own link.
     pub(in crate::leader) is_behind: bool,
+    /// Both are [`Time::NEVER`] until then.
+    pub(in crate::leader) last_byte_at: Time,
+    pub(in crate::leader) first_wave_ended: Time,
 }
 
 impl Laps {
@@ -72,26 +76,30 @@ impl Laps {
             is_up: Vec::new(),
             review_at: Time(0),
             is_behind: false,
+            last_byte_at: Time::NEVER,
+            first_wave_ended: Time::NEVER,
         }
     }
 
-    /// Reviews and sends whatever is due, at one shred in `time_per_shred`. Returns when to go on, unless the time for
-    /// laps is over.
+    /// Reviews and sends whatever is due, at one shred in `time_per_shred`. Returns when to go on, unless the echo has
+    /// confirmed the whole block, or the time for laps is over.
     pub(in crate::leader) fn tick(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         maps: &mut RelayMaps,
         (pace, time_per_shred): (&mut RateLimiter, Duration),
-        (first_wave, audience): (&mut FirstWave, &Audience),
+        first_wave: &mut FirstWave,
     ) -> Option<Time> {
         self.is_behind = false;
-        if !env.cluster.settings().later_waves
-            || env.now >= audience.first_wave_ended + WAVES_END_AFTER
+        if !env.cluster.settings().later_waves || env.now >= self.first_wave_ended + WAVES_END_AFTER
         {
             return None;
         } else if env.now >= self.review_at {
-            self.review(env, out, &mut first_wave.sets, audience.is_last_resort(env.now));
+            self.review(env, out, &mut first_wave.sets);
+            if env.now >= self.first_wave_ended && self.is_confirmed(&first_wave.sets) {
+                return None;
+            }
         }
         while let Some(lap) = self.queues.iter().position(|queue| !queue.is_empty()) {
             // A later lap may run less far ahead of the pace, and so yields to the earlier laps of the leader's other slots.
@@ -114,14 +122,24 @@ impl Laps {
         self.echo.is_heard() && self.queues.iter().any(|it| !it.is_empty())
     }
 
+    /// Whether the echo has shown the first wave to be short of any set.
+    pub(in crate::leader) fn was_short(&self) -> bool {
+        self.delivery.is_some()
+    }
+
     /// How the waves of a block with these `sets` went, if the echo has said anything.
     pub(in crate::leader) fn outcome(&self, sets: &[SentSet]) -> Option<SlotOutcome> {
-        let is_whole = sets.iter().all(|set| self.echo.is_confirmed(set.coded.header()));
-        self.echo.is_heard().then(|| SlotOutcome::of_own_slot(self.slot, is_whole))
+        self.echo.is_heard().then(|| SlotOutcome::of_own_slot(self.slot, self.is_confirmed(sets)))
+    }
+
+    fn is_confirmed(&self, sets: &[SentSet]) -> bool {
+        sets.iter().rev().all(|set| self.echo.is_confirmed(set.coded.header()))
     }
 
     /// Asks the echo about each set, and queues what that calls for.
-    fn review(&mut self, env: &Env, out: &Outputs, sets: &mut [SentSet], is_last_resort: bool) {
+    fn review(&mut self, env: &Env, out: &Outputs, sets: &mut [SentSet]) {
+        let is_last_resort =
+            env.now >= self.first_wave_ended.max(self.last_byte_at + LAST_RESORT_AFTER);
         self.review_at = env.now + REVIEW_PERIOD;
         let epoch = env.cluster.epoch(self.slot);
         let observations = out.peers.observations(env.now, epoch);
@@ -251,7 +269,7 @@ impl Laps {
 }
 
 /// The shreds of a lap for a set of which half the members lack `shortfall`. The others may lack an eighth of it more.
-fn lap_size(shape: Shape, shortfall: usize) -> usize {
+pub(in crate::leader) fn lap_size(shape: Shape, shortfall: usize) -> usize {
     (enough_shreds(shortfall + shape.total() / 16, LAP_DELIVERY, MARGIN) as usize)
         .min(shape.total())
 }

@@ -1,10 +1,6 @@
 //! Putting a leader's packets on its link: the announcement of each wave's map, and its shreds.
 
-pub(super) mod ancestor_wave;
 pub(super) mod announcement;
-pub(super) mod audience;
 pub(super) mod batch;
 pub(super) mod first_wave;
 pub(super) mod laps;
-pub(super) mod later_waves;
-pub(super) mod progress;
