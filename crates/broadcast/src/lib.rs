@@ -11,4 +11,5 @@ pub mod partners;
 pub mod policy;
 pub mod relay;
 pub mod relay_record;
+pub mod serve;
 pub mod tree;

@@ -53,7 +53,7 @@ use self::leases::Leases;
 use self::stand_ins::StandIns;
 use self::trust::Trust;
 use self::upstreams::Upstreams;
-use kestrel_broadcast::fetch::search::Sought;
+use kestrel_broadcast::fetch::Sought;
 use kestrel_link::io::outputs::Outputs;
 
 /// Whom a node feeds. The default is nobody.

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use kestrel_broadcast::fetch::Fed;
 use kestrel_broadcast::policy::WAVES_END_AFTER;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
@@ -176,7 +177,7 @@ impl Reception {
 
     /// From when the feed is not expected to bring any more of `slot`: a later slot has overtaken it,
     /// the feed has moved since the slot began, or it has missed the slot.
-    pub fn passed_at(&self, env: &Env, slot: Slot) -> Time {
+    fn passed_at(&self, env: &Env, slot: Slot) -> Time {
         let overtaken = self.reached.range(slot.next()..).map(|(_, &(since, _))| since);
         let moved = self.moved_at.filter(|&at| env.schedule().start(slot) < at);
         let moved = moved.map(|at| at.max(env.schedule().end(slot)));
@@ -184,7 +185,7 @@ impl Reception {
     }
 
     /// Whether an upstream's tip has reached `slot`, and the feed has not.
-    pub fn is_behind(&self, slot: Slot) -> bool {
+    fn is_behind(&self, slot: Slot) -> bool {
         self.reached.range(slot..).next().is_none()
             && self.tips.iter().any(|&(.., tip)| tip >= Some(slot))
     }
@@ -198,9 +199,14 @@ impl Reception {
         (!has_begun).then(|| earliest.max(named_at + self.overtaking_time()))
     }
 
-    /// The feed is not expected to bring any more of the sets of `slot` that have a lower number than this.
-    pub fn reached_set(&self, slot: Slot) -> Option<u16> {
-        self.reached.get(&slot).map(|&(_, number)| number)
+    /// How far the feed has got with those of `slots` that it has anything to say of.
+    pub fn progress(&self, env: &Env, slots: impl Iterator<Item = Slot>) -> BTreeMap<Slot, Fed> {
+        let fed = |slot| Fed {
+            passed_at: self.passed_at(env, slot),
+            reached_set: self.reached.get(&slot).map(|&(_, number)| number),
+            is_behind: self.is_behind(slot),
+        };
+        slots.map(|slot| (slot, fed(slot))).filter(|(_, fed)| *fed != Fed::default()).collect()
     }
 
     fn overtaking_time(&self) -> Duration {

@@ -19,7 +19,7 @@ use kestrel_link::time::{Time, ms};
 use crate::Secrets;
 use crate::greeter::{Destination, Greeter};
 use crate::upstreams::Upstreams;
-use kestrel_broadcast::fetch::search::Sought;
+use kestrel_broadcast::fetch::Sought;
 use kestrel_link::io::outputs::Outputs;
 
 /// A source address may be forged. So it is sent this many `Hello`s until it answers. After that the pause

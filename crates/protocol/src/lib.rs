@@ -10,7 +10,6 @@
 //! `protocol/on_write.rs`.
 
 mod protocol;
-mod repair;
 
 pub use kestrel_broadcast::leader::errors::{PublishError, SignerFault};
 pub use kestrel_broadcast::leader::forecast;

@@ -44,13 +44,18 @@ impl Known {
 }
 
 #[derive(Default)]
-pub struct Peers {
+pub(super) struct Peers {
     known: Vec<Known>,
 }
 
 impl Peers {
     /// Chooses the better of two known peers, or, one time in `explore`, any peer.
-    pub fn choose(&self, env: &Env, out: &mut Outputs, explore: u32) -> Option<ValidatorIndex> {
+    pub(super) fn choose(
+        &self,
+        env: &Env,
+        out: &mut Outputs,
+        explore: u32,
+    ) -> Option<ValidatorIndex> {
         // While few peers are known, explore more often, or those few would get all the requests.
         // A small cluster has few to know, and half of those may have left. A follower has only its
         // upstreams.
@@ -65,7 +70,7 @@ impl Peers {
     }
 
     /// How long to wait for `peer` to answer.
-    pub fn timeout(&self, peer: ValidatorIndex) -> Duration {
+    pub(super) fn timeout(&self, peer: ValidatorIndex) -> Duration {
         let known = self.known.iter().find(|known| known.peer == peer);
         let round_trip = known.map_or_else(|| self.unknown_round_trip(), |known| known.round_trip);
         round_trip * (100 + TIMEOUT_MARGIN_PERCENT) / 100 + SERVING_TIME
@@ -80,7 +85,7 @@ impl Peers {
     }
 
     /// Notes an answer from `peer`, which may replace the worst of the known peers.
-    pub fn answered(&mut self, peer: ValidatorIndex, round_trip: Duration) {
+    pub(super) fn answered(&mut self, peer: ValidatorIndex, round_trip: Duration) {
         let fresh = Known { peer, round_trip: round_trip.min(LONGEST_ROUND_TRIP), misses: 0 };
         if let Some(known) = self.known.iter_mut().find(|known| known.peer == peer) {
             *known = Known { round_trip: (known.round_trip + fresh.round_trip) / 2, ..fresh };
@@ -93,11 +98,11 @@ impl Peers {
         }
     }
 
-    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+    pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.known.retain(|known| known.peer != peer);
     }
 
-    pub fn missed(&mut self, peer: ValidatorIndex) {
+    pub(super) fn missed(&mut self, peer: ValidatorIndex) {
         if let Some(known) = self.known.iter_mut().find(|known| known.peer == peer) {
             known.misses = (known.misses + 1).min(MAX_MISSES);
         }
@@ -107,7 +112,7 @@ impl Peers {
 /// Takes the staked peers in order of rank, which finds the one holder of a rare block far more
 /// surely than random draws do. Each search keeps its own `turn`, or it would skip the peers that
 /// other searches had taken.
-pub fn next_in_turn(
+pub(super) fn next_in_turn(
     env: &Env,
     out: &mut Outputs,
     turn: &mut Option<usize>,

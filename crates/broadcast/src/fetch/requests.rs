@@ -13,10 +13,10 @@ use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_shred::{SetId, Slot};
 
-use crate::fetch::HEADERS_PER_ANSWER;
-use crate::fetch::MAX_VERSIONS;
 use crate::fetch::peers::{self, Peers};
 use crate::fetch::search::Search;
+use crate::fetch::want::Trust;
+use crate::serve::HEADERS_PER_ANSWER;
 use kestrel_link::io::outputs::Outputs;
 
 /// Requests are paced so that their answers come at no more than this rate, or `LINK_SHARE` of this
@@ -106,50 +106,34 @@ fn paced_rate(env: &Env) -> Rate {
 
 /// What a request is for. There is at most one open request for each key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RequestKey {
+pub(super) enum RequestKey {
     Shreds(Slot, SetId),
     Headers(Slot, SetId),
     Tail(Slot),
 }
 
 impl RequestKey {
-    pub fn slot(self) -> Slot {
+    pub(super) fn slot(self) -> Slot {
         let (Self::Shreds(slot, _) | Self::Headers(slot, _) | Self::Tail(slot)) = self;
         slot
     }
 }
 
-/// How sure it is that the node needs what a request is for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Need {
-    /// Its slot is overdue, or a peer has named it or a descendant.
-    #[default]
-    Possible,
-    /// It is of the parent of a held block.
-    Parent,
-    /// The same, of a block that the client has awaited.
-    Backed,
-    /// The client or the store has named it, or a descendant.
-    Named,
-}
-
-impl Need {
-    /// A set is fetched only while the node has fewer versions of it, finished or not, since each takes memory and disk.
-    /// A held block's parent has places that a peer cannot use up by naming versions and never sending them.
-    pub fn most_versions(self) -> usize {
-        match self {
-            Self::Possible => MAX_VERSIONS,
-            Self::Parent => 2 * MAX_VERSIONS,
-            Self::Backed | Self::Named => usize::MAX,
-        }
-    }
+/// How much a request matters.
+#[derive(Clone, Copy)]
+pub(super) struct Urgency {
+    pub(super) trust: Trust,
+    /// Whether it goes at the pace that is kept for live blocks, and not at the common one.
+    pub(super) has_own_pace: bool,
+    /// Whether it is repeated often however many times it has failed.
+    pub(super) is_blocking: bool,
 }
 
 /// The latest attempt at one [`RequestKey`].
 #[derive(Default)]
 struct Attempt {
-    /// The greatest need for which the key has been pursued.
-    need: Need,
+    /// The greatest trust with which the key has been pursued.
+    trust: Trust,
     nonce: Nonce,
     /// The peers that were asked, and have not answered.
     awaited: Vec<ValidatorIndex>,
@@ -185,46 +169,37 @@ struct Holder {
     gave_at: Time,
 }
 
-pub struct Requests {
+pub(super) struct Requests {
     /// One entry for each key that was pursued within `ATTEMPT_LIFETIME`. Each round visits a
     /// bounded number of sets, which bounds the entries.
     attempts: BTreeMap<RequestKey, Attempt>,
-    pub peers: Peers,
-    pub search: Search,
+    pub(super) peers: Peers,
+    pub(super) search: Search,
     pace: RateLimiter,
+    live_pace: RateLimiter,
     holder: Option<Holder>,
-    /// The slot of the block that the root waits for. A busy peer's refusals must not make the requests for it rare.
-    pub next_final: Option<Slot>,
     /// An estimate of the share of requested shreds that arrive, from peers that answer at all.
     delivery: f64,
 }
 
 impl Default for Requests {
     fn default() -> Self {
-        let (attempts, peers, search, pace) = Default::default();
-        Self {
-            attempts,
-            peers,
-            search,
-            pace,
-            holder: None,
-            next_final: None,
-            delivery: INITIAL_DELIVERY,
-        }
+        let (attempts, peers, search, pace, live_pace) = Default::default();
+        Self { attempts, peers, search, pace, live_pace, holder: None, delivery: INITIAL_DELIVERY }
     }
 }
 
 impl Requests {
-    pub fn is_open(&self, key: RequestKey) -> bool {
+    pub(super) fn is_open(&self, key: RequestKey) -> bool {
         self.attempts.contains_key(&key)
     }
 
-    pub fn need(&self, key: RequestKey) -> Need {
-        self.attempts.get(&key).map_or(Need::Possible, |attempt| attempt.need)
+    pub(super) fn trust(&self, key: RequestKey) -> Trust {
+        self.attempts.get(&key).map_or(Trust::Hearsay, |attempt| attempt.trust)
     }
 
     /// Whether an answer may be on its way.
-    pub fn is_awaited(&self, key: RequestKey) -> bool {
+    pub(super) fn is_awaited(&self, key: RequestKey) -> bool {
         self.attempts.get(&key).is_some_and(|attempt| !attempt.awaited.is_empty())
     }
 
@@ -233,7 +208,7 @@ impl Requests {
         self.attempts.get(&key).is_some_and(|attempt| attempt.awaited == attempt.asked)
     }
 
-    pub fn refusals(&self, key: RequestKey) -> u32 {
+    pub(super) fn refusals(&self, key: RequestKey) -> u32 {
         self.attempts.get(&key).map_or(0, |attempt| attempt.refusals)
     }
 
@@ -242,27 +217,27 @@ impl Requests {
         self.attempts.get(&key).map_or(0, |attempt| attempt.failures + attempt.refusals)
     }
 
-    pub fn is_hopeless(&self, key: RequestKey) -> bool {
+    pub(super) fn is_hopeless(&self, key: RequestKey) -> bool {
         self.setbacks(key) >= MAX_SETBACKS
     }
 
     /// How many shreds to ask for, so that `lacking` of them arrive despite packet loss (T2).
-    pub fn allow_for_loss(&self, lacking: usize) -> usize {
+    pub(super) fn allow_for_loss(&self, lacking: usize) -> usize {
         (lacking as f64 / self.delivery).ceil() as usize
     }
 
     /// Sends `request` if its last attempt has timed out and the pace allows. Returns when to call
     /// again.
-    pub fn pursue(
+    pub(super) fn pursue(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         key: RequestKey,
-        need: Need,
+        Urgency { trust, has_own_pace, is_blocking }: Urgency,
         mut request: Request,
     ) -> Time {
         if let Some(attempt) = self.attempts.get_mut(&key) {
-            attempt.need = attempt.need.max(need);
+            attempt.trust = attempt.trust.max(trust);
             if env.now < attempt.retry_at {
                 return attempt.retry_at;
             }
@@ -288,13 +263,14 @@ impl Requests {
         let most = paced_rate(env).times(out.gauge.slow_start(env.now - env.started));
         let rate = out.gauge.for_repair(env.now, most);
         let cost = rate.time_for(packets * MAX_DATAGRAM_BYTES);
-        if !self.pace.admit(env.now, rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES), BURST) {
-            return self.pace.drains_to(BURST / 2);
+        let all_copies = rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES);
+        if let Err(retry_at) = self.admit(env.now, all_copies, has_own_pace) {
+            return retry_at;
         }
         let mut attempt =
-            self.attempts.remove(&key).unwrap_or(Attempt { need, ..Attempt::default() });
+            self.attempts.remove(&key).unwrap_or(Attempt { trust, ..Attempt::default() });
         self.close(out, key, &mut attempt);
-        if self.next_final == Some(slot) {
+        if is_blocking {
             attempt.failures = attempt.failures.min(EARLY_FAILURES);
         }
 
@@ -326,6 +302,19 @@ impl Requests {
             Attempt { nonce, awaited, asked, retry_at, packets_asked, packets_got, ..attempt };
         self.attempts.insert(key, next);
         retry_at
+    }
+
+    /// Charges a request's `cost`, or returns when to try again. The live blocks' own pace is half the common one,
+    /// and what it admits counts against both.
+    fn admit(&mut self, now: Time, cost: Duration, has_own_pace: bool) -> Result<(), Time> {
+        let (pace, price) =
+            if has_own_pace { (&mut self.live_pace, 2 * cost) } else { (&mut self.pace, cost) };
+        if !pace.admit(now, price, BURST) {
+            return Err(pace.drains_to(BURST / 2));
+        } else if has_own_pace {
+            self.pace.charge(now, cost);
+        }
+        Ok(())
     }
 
     /// Updates the peers' records and the delivery estimate after an attempt that was not enough.
@@ -375,7 +364,7 @@ impl Requests {
         let is_stalled = setbacks >= SETBACKS_BEFORE_WIDENING || (is_alone && source.is_none());
         let mut asked = match is_stalled {
             true => {
-                self.search.widen(env, out, (slot, attempt.need), cost, &mut attempt.outer_turn)
+                self.search.widen(env, out, (slot, attempt.trust), cost, &mut attempt.outer_turn)
             }
             false => Vec::new(),
         };
@@ -424,7 +413,7 @@ impl Requests {
 
     /// Notes one packet of an answer. Returns when to try again, or `None` if the request is not
     /// open.
-    pub fn got(&mut self, env: &Env, from: ValidatorIndex, key: RequestKey) -> Option<Time> {
+    pub(super) fn got(&mut self, env: &Env, from: ValidatorIndex, key: RequestKey) -> Option<Time> {
         let attempt = self.attempts.get_mut(&key)?;
         if let Some(at) = attempt.awaited.iter().position(|&peer| peer == from) {
             attempt.awaited.swap_remove(at);
@@ -445,7 +434,7 @@ impl Requests {
 
     /// Notes that `from` has given the tail of `slot`, which this node had. Returns whether that shows the
     /// block to have been sent.
-    pub fn got_known_tail(&mut self, env: &Env, from: ValidatorIndex, slot: Slot) -> bool {
+    pub(super) fn got_known_tail(&mut self, env: &Env, from: ValidatorIndex, slot: Slot) -> bool {
         let Some(attempt) = self.attempts.get_mut(&RequestKey::Tail(slot)) else { return false };
         let Some(at) = attempt.awaited.iter().position(|&it| it == from) else { return false };
         attempt.awaited.swap_remove(at);
@@ -457,7 +446,7 @@ impl Requests {
 
     /// What `from` was asked for under `nonce`, unless more packets have already come than were
     /// asked for.
-    pub fn asked(&self, from: ValidatorIndex, nonce: Nonce) -> Option<RequestKey> {
+    pub(super) fn asked(&self, from: ValidatorIndex, nonce: Nonce) -> Option<RequestKey> {
         let (&key, attempt) = self.attempts.iter().find(|(_, attempt)| attempt.nonce == nonce)?;
         let within = attempt.packets_got < attempt.asked.len() * attempt.packets_asked;
         (within && attempt.asked.contains(&from)).then_some(key)
@@ -465,7 +454,12 @@ impl Requests {
 
     /// Notes that `from` has refused. Returns when to try again, or `None` if no answer from that
     /// peer was awaited.
-    pub fn refused(&mut self, env: &Env, from: ValidatorIndex, key: RequestKey) -> Option<Time> {
+    pub(super) fn refused(
+        &mut self,
+        env: &Env,
+        from: ValidatorIndex,
+        key: RequestKey,
+    ) -> Option<Time> {
         let attempt = self.attempts.get_mut(&key)?;
         let at = attempt.awaited.iter().position(|&peer| peer == from)?;
         attempt.awaited.swap_remove(at);
@@ -479,7 +473,7 @@ impl Requests {
 
     /// Closes the request for a set that is now whole. If the set did not need all the shreds that
     /// were asked for, later requests ask for fewer extra shreds.
-    pub fn met(&mut self, key: RequestKey) {
+    pub(super) fn met(&mut self, key: RequestKey) {
         self.search.note_progress(key.slot());
         if self.attempts.remove(&key).is_some_and(|a| a.packets_got < a.packets_asked) {
             self.delivery = (self.delivery + DELIVERY_RECOVERY).min(1.0);
@@ -488,7 +482,7 @@ impl Requests {
 
     /// Lets `pause` pass after the last attempt at `key`, and then forgets how it has failed. Returns when
     /// the pause ends, unless it has.
-    pub fn rest(&mut self, now: Time, key: RequestKey, pause: Duration) -> Option<Time> {
+    pub(super) fn rest(&mut self, now: Time, key: RequestKey, pause: Duration) -> Option<Time> {
         let until = self.attempts.get(&key)?.nonce.time() + pause;
         if now >= until {
             self.attempts.remove(&key);
@@ -496,11 +490,11 @@ impl Requests {
         (now < until).then_some(until)
     }
 
-    pub fn forget_tails(&mut self) {
+    pub(super) fn forget_tails(&mut self) {
         self.attempts.retain(|key, _| !matches!(key, RequestKey::Tail(_)));
     }
 
-    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+    pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
         for attempt in self.attempts.values_mut() {
             attempt.awaited.retain(|&awaited| awaited != peer);
             attempt.asked.retain(|&asked| asked != peer);
@@ -511,7 +505,7 @@ impl Requests {
     }
 
     /// Forgets the requests that have not been pursued lately, and a holder that has gone quiet.
-    pub fn sweep(&mut self, now: Time) {
+    pub(super) fn sweep(&mut self, now: Time) {
         self.attempts.retain(|_, attempt| now < attempt.retry_at + ATTEMPT_LIFETIME);
         self.holder.take_if(|holder| now > holder.gave_at + PEER_AFFINITY);
     }

@@ -14,13 +14,13 @@ use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_shred::Slot;
 
-use crate::fetch::requests::Need;
+use crate::fetch::want::Trust;
 use kestrel_link::io::outputs::Outputs;
 
 /// A stalled request goes to this many of the outsiders among the members, and to as many guests.
 const ASKED_AT_ONCE: usize = 3;
 
-/// Every node may lack the same block, and there may be few outsiders. So for each [`Need`] a node turns
+/// Every node may lack the same block, and there may be few outsiders. So for each [`Trust`] a node turns
 /// to them at most this often, and with at most one part in `PARTS_OF_PACE` of repair's pace.
 const PERIOD: Duration = ms(100);
 const BURST: Duration = ms(300);
@@ -61,10 +61,10 @@ struct Stall {
 #[derive(Default)]
 pub struct Search {
     /// The guests that may be asked.
-    pub guests: Vec<ValidatorIndex>,
+    pub(super) guests: Vec<ValidatorIndex>,
     /// The outsider that last sent something, and when.
     source: Option<(ValidatorIndex, Time)>,
-    /// By [`Need`], so that a leader's made-up blocks cannot use up the turns of a named one.
+    /// By [`Trust`], so that a leader's made-up blocks cannot use up the turns of a named one.
     turns: [RateLimiter; 4],
     needs_upstreams_until: Time,
     stall: Option<Stall>,
@@ -72,47 +72,47 @@ pub struct Search {
 
 impl Search {
     /// The outsider that is sending blocks now.
-    pub fn source(&self, now: Time) -> Option<ValidatorIndex> {
+    pub(super) fn source(&self, now: Time) -> Option<ValidatorIndex> {
         self.source.filter(|&(_, at)| now < at + SOURCE_AFFINITY).map(|(peer, _)| peer)
     }
 
     /// Notes a stalled request, each copy of which takes `cost` of repair's pace. Returns the outsiders
     /// that get it too. `turn` is its place among the members.
-    pub fn widen(
+    pub(super) fn widen(
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        (slot, need): (Slot, Need),
+        (slot, trust): (Slot, Trust),
         cost: Duration,
         turn: &mut Option<usize>,
     ) -> Vec<ValidatorIndex> {
         let now = env.now;
-        if need >= Need::Parent {
+        if trust >= Trust::Parent {
             self.needs_upstreams_until = now + GUESTS_LINGER;
         }
-        if need == Need::Named && self.stall(now).is_none_or(|stall| stall.slot == slot) {
+        if trust.is_named() && self.stall(now).is_none_or(|stall| stall.slot == slot) {
             let since = self.stall(now).map_or(now, |stall| stall.since);
             self.stall = Some(Stall { slot, since, latest: now });
         }
-        if self.turns[need as usize].backlog(now) > BURST {
+        let kind = trust.min(Trust::Asked) as usize;
+        if self.turns[kind].backlog(now) > BURST {
             return Vec::new();
         }
         let mut asked = members(env, out, slot, turn);
         let guests = Vec::from_iter(self.guests.iter().filter(|&&it| !out.is_usual(env, it)));
         asked.extend(out.rng.choose_multiple(guests, ASKED_AT_ONCE));
         asked.extend(self.source.map(|(peer, _)| peer));
-        self.turns[need as usize]
-            .charge(now, PERIOD.max(cost * asked.len() as u32 * PARTS_OF_PACE));
+        self.turns[kind].charge(now, PERIOD.max(cost * asked.len() as u32 * PARTS_OF_PACE));
         asked
     }
 
     /// Notes that an outsider has sent part of what it was asked for.
-    pub fn note_source(&mut self, now: Time, peer: ValidatorIndex) {
+    pub(super) fn note_source(&mut self, now: Time, peer: ValidatorIndex) {
         self.source = Some((peer, now));
     }
 
     /// Notes that a set of `slot` has been fetched.
-    pub fn note_progress(&mut self, slot: Slot) {
+    pub(super) fn note_progress(&mut self, slot: Slot) {
         self.stall.take_if(|stall| stall.slot == slot);
     }
 
@@ -137,7 +137,7 @@ impl Search {
         self.stall_longer_than(now, TELL_AFTER).map(|stall| stall.slot)
     }
 
-    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+    pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.source.take_if(|&mut (source, _)| source == peer);
         self.guests.retain(|&guest| guest != peer);
     }

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 
+use kestrel_broadcast::serve::Ticket;
 use kestrel_link::io::outputs::Outputs as Packets;
 use kestrel_shred::{SignRequest, Slot};
 
 use crate::io::action::{Action, Event};
-use crate::io::query::Query;
+use crate::io::query::{Lookup, Query};
 use crate::io::storage::Write;
 
 pub struct Outputs {
@@ -34,6 +35,13 @@ impl Outputs {
     /// Has the store answer a query.
     pub fn query(&mut self, query: Query) {
         self.actions.push_back(Action::Query(query));
+    }
+
+    /// Has the store look something up for a peer, if that has been allowed.
+    pub fn look_up(&mut self, ticket: Option<Ticket>, lookup: Lookup) {
+        if let Some(ticket) = ticket {
+            self.query(Query::for_peer(ticket, lookup));
+        }
     }
 
     /// Has the store drop the sets of these slots that no block has claimed.

@@ -1,5 +1,6 @@
 //! Which blocks the chain lacks (T3). The broadcast fetches them, one by one.
 
 pub mod mending;
+pub mod plan;
 pub mod status;
 pub mod wants;

@@ -13,7 +13,6 @@ use kestrel_link::time::{Time, ms};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace, first_of};
-use crate::sync::mending::Mending;
 
 /// The most blocks that are wanted as hints, and for each other reason that nothing else bounds.
 /// Beyond these limits one is dropped: see [`Wants::least_urgent`].
@@ -51,7 +50,6 @@ pub struct Wants {
     named_at: BTreeMap<BlockRef, Time>,
     /// The slot that was running in the latest round.
     running: Option<Slot>,
-    pub mending: Mending,
 }
 
 impl Wants {

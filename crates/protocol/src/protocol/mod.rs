@@ -60,8 +60,8 @@ use kestrel_shred::{
     BlockId, BlockInfo, BlockRef, PublicKey, Secret, SecretKey, SignRequest, Slot, VerifiedHeader,
 };
 
-use crate::repair::Repair;
-use crate::repair::server::Server;
+use kestrel_broadcast::fetch::Fetcher;
+use kestrel_broadcast::serve::Server;
 use kestrel_follow::{Following, Secrets};
 use kestrel_ledger::chain::deadlines::Deadlines;
 use kestrel_ledger::chain::finality::Finality;
@@ -78,8 +78,9 @@ use kestrel_ledger::io::errors::StartError;
 use kestrel_ledger::io::storage::{Dropped, Recovered, Write};
 use kestrel_ledger::led_slots::LedSlots;
 use kestrel_ledger::readiness::Readiness;
+use kestrel_ledger::sync::mending::Mending;
 use kestrel_ledger::sync::status::StatusPoller;
-use kestrel_ledger::sync::wants::Reason;
+use kestrel_ledger::sync::wants::{Reason, Wants};
 
 /// A node's keys, and the seed of its random choices.
 #[derive(Clone, Debug)]
@@ -136,7 +137,9 @@ pub struct Protocol {
     versions: Versions,
     witnesses: WitnessLog,
     halves: Halves,
-    repair: Repair,
+    wants: Wants,
+    mending: Mending,
+    fetcher: Fetcher,
     server: Server,
     freshness: Freshness,
     status_poller: StatusPoller,
@@ -208,7 +211,9 @@ impl Protocol {
             versions: Versions::new(take(&mut recovered.witnessed)),
             witnesses: WitnessLog::default(),
             halves: Halves::default(),
-            repair: Repair::default(),
+            wants: Wants::default(),
+            mending: Mending::default(),
+            fetcher: Fetcher::default(),
             status_poller: StatusPoller::new(&env, &mut out),
             paths: Paths::default(),
             votes: Votes::default(),
@@ -255,7 +260,7 @@ impl Protocol {
     fn want_lacking_parents(&mut self) {
         for parent in self.forks.iter().filter_map(|(info, _)| info.parent) {
             if self.forks.lacks(parent) {
-                self.repair.want(parent, Reason::Ancestor);
+                self.wants.add(parent, Reason::Ancestor);
             }
         }
     }

@@ -31,7 +31,7 @@ impl Protocol {
         self.pass_on_notices();
         self.feedback.probing.reschedule(&self.env);
         self.deadlines.follow_clock(&self.env, &mut self.out, &self.forks, last_ran);
-        self.repair.follow_clock(now);
+        self.fetcher.follow_clock(now);
         if wall.distance(before) > CLOCK_TOLERANCE {
             // Under a wrong clock the node may have heard no blocks, and missed many.
             self.env.expect_blocks();

@@ -35,8 +35,9 @@ impl Protocol {
             return Ok(self.ingest.assembly.conflict(header).is_some());
         }
         if self.may_conflict_with_store(header) {
-            let lookup = Lookup::Conflict(half.clone());
-            self.server.compare_with_store(&self.env, &mut self.out, from, header, lookup);
+            let ticket =
+                self.server.admit_comparison(&self.env, &mut self.out, from, header, false);
+            self.out.look_up(ticket, Lookup::Conflict(half.clone()));
         }
         Ok(false)
     }
@@ -127,8 +128,8 @@ impl Protocol {
             self.out.send_message(&self.env, from, &Message::Shown(Shown::Lacking(first.id())));
         }
         if headers.iter().any(|header| self.may_conflict_with_store(header)) {
-            let lookup = Lookup::Shown(first.slot, headers);
-            self.server.compare_with_store(&self.env, &mut self.out, from, &first, lookup);
+            let ticket = self.server.admit_comparison(&self.env, &mut self.out, from, &first, true);
+            self.out.look_up(ticket, Lookup::Shown(first.slot, headers));
         }
         None
     }
@@ -173,9 +174,7 @@ impl Protocol {
     /// the first of its version to come, or its last.
     pub(super) fn keep_witness(&mut self, shred: &Shred) {
         let (header, assembly) = (shred.signed_header(), &self.ingest.assembly);
-        if self.repair.wants().is_refetching(header.slot)
-            && self.repair.cover(header.id()).is_some()
-        {
+        if self.wants.is_refetching(header.slot) && self.fetcher.trust(header.id()).is_named() {
             // The block has had its witnesses, or is rooted as soon as it is whole.
             return;
         }

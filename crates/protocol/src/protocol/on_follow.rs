@@ -47,7 +47,7 @@ impl Protocol {
     pub fn misses_upstream(&self, now: Time, number: usize) -> bool {
         let is_needed = self.out.is_following()
             || self.following.upstreams.is_trusted(number)
-            || self.repair.search().sought(now).upstreams;
+            || self.fetcher.search().sought(now).upstreams;
         is_needed && self.following.upstreams.is_silent(now, number)
     }
 
@@ -90,7 +90,7 @@ impl Protocol {
 
     /// The slot of a block that the client has named or the store needs, if no peer has sent it for 10 s.
     pub fn unserved_slot(&self, now: Time) -> Option<Slot> {
-        self.repair.search().unserved(now)
+        self.fetcher.search().unserved(now)
     }
 
     /// The next greeting to send, and where to. Drain these along with

@@ -14,7 +14,7 @@ use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, PublicKey, Slot};
 
 use crate::protocol::Protocol;
-use crate::repair::walk::Cover;
+use kestrel_broadcast::fetch::Trust;
 use kestrel_ledger::io::errors::OpenError;
 use kestrel_ledger::io::storage::Dropped;
 
@@ -103,7 +103,7 @@ impl Protocol {
         self.feedback.probing.reschedule(&self.env);
         self.void_usurpers(gained);
         self.records.add_epoch(spec);
-        self.repair.schedule_round(self.env.now);
+        self.fetcher.schedule_round(self.env.now);
         self.update_readiness();
         let upcoming = self.env.schedule().upcoming(self.env.now, Duration::ZERO);
         self.release_unopened(Slot(0)..=upcoming.end);
@@ -178,7 +178,7 @@ impl Protocol {
             self.env.expect_blocks();
             self.note_leader(slot);
         }
-        self.repair.schedule_round(now);
+        self.fetcher.schedule_round(now);
         self.feedback.probing.note_slot(&self.env, slot);
         self.leader.wake(now);
         self.update_readiness();
@@ -190,7 +190,7 @@ impl Protocol {
     pub(super) fn note_block_begun(&mut self, slot: Slot, is_own: bool) {
         let now = self.env.now;
         if self.env.note_block_begun(slot, is_own) {
-            self.repair.schedule_round(now);
+            self.fetcher.schedule_round(now);
         }
     }
 
@@ -209,9 +209,8 @@ impl Protocol {
         }
         let is_usurped = |slot| {
             assembly.sets(slot).any(|set| {
-                let asked = Some(Cover::Asked);
-                !Cover::admits(asked, env, &set.header)
-                    || !Cover::is_within_rule(asked, env, &set.header)
+                !Trust::Asked.admits(env, &set.header)
+                    || !Trust::Asked.is_within_rule(env, &set.header)
             })
         };
         let unfinished = assembly.slots().filter(|&slot| slots.contains(&slot) && is_usurped(slot));
@@ -232,7 +231,7 @@ impl Protocol {
 
     fn void_blocks(&mut self, blocks: &[BlockInfo]) {
         for &BlockInfo { block, .. } in blocks {
-            self.repair.cancel_want(block);
+            self.wants.remove(block);
             if !self.records.is_voiding(block) {
                 self.records.add_voided([Dropped::Voided(block)]);
             }

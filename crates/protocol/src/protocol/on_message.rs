@@ -1,18 +1,17 @@
 //! The way of an authentic message to the part that it is for, and of the store's answers to peers.
 
-use kestrel_broadcast::ingest::Ingest;
 use kestrel_broadcast::ingest::parked::Awaited;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::{Digests, Message, Probe, Request};
 use kestrel_link::wire::nonce::Nonce;
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockRef, Slot};
 
 use crate::protocol::Protocol;
-use crate::repair::server::Servable;
+use kestrel_broadcast::serve::Servable;
 use kestrel_ledger::equivocation::Source;
-use kestrel_ledger::io::query::{Answer, Found};
+use kestrel_ledger::io::query::{Answer, Found, Lookup, Query};
 use kestrel_ledger::sync::wants::Reason;
 
 /// How long repair tries to fetch a block that only a peer's tip has named.
@@ -69,16 +68,7 @@ impl Protocol {
                 }
             }
             Message::Request(nonce, request) => {
-                if let Request::Status { proofs, .. } = &request
-                    && !out.is_usual(env, from)
-                {
-                    let start = self.forks.start_slot();
-                    self.server.ask_back(env, out, &self.equivocations, start, from, proofs);
-                }
-                let Self { ingest: Ingest { assembly, .. }, forks, equivocations, .. } = self;
-                let (wants, relay_maps) = (self.repair.wants(), &self.relay_maps);
-                let held = Servable { assembly, forks, wants, equivocations, relay_maps };
-                self.server.handle_request(&self.env, &mut self.out, held, from, nonce, request)?;
+                self.handle_request(from, nonce, request)?;
                 self.following.upstreams.note_asked(&self.env, from);
             }
             Message::Follow(nonce, follow) => {
@@ -90,7 +80,7 @@ impl Protocol {
                 self.following.upstreams.handle_offer(env, out, from, (nonce, offer))?;
                 if self.following.upstreams.feeder() != feeder {
                     // What the old feed has not brought is due for repair now (F6).
-                    self.repair.schedule_round(env.now);
+                    self.fetcher.schedule_round(env.now);
                 }
             }
             Message::AskDecided(nonce) => self.tell_decided(from, nonce)?,
@@ -112,9 +102,9 @@ impl Protocol {
             }
             Message::PathEcho(_, echo) => self.paths.note_echo(from, echo),
             Message::Vote(_, vote) => self.votes.receive(env, out, from, vote)?,
-            Message::Nothing(nonce) => self.repair.got_nothing(env, from, nonce)?,
+            Message::Nothing(nonce) => self.fetcher.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {
-                self.repair.got_headers(env, out, from, nonce, headers)?
+                self.fetcher.got_headers(env, out, from, nonce, headers)?
             }
             Message::Tip(_, Some(tip), ..) if !tip.is_consistent() => {
                 return Err(DropReason::Malformed);
@@ -122,6 +112,68 @@ impl Protocol {
             Message::Tip(nonce, tip, digests) => {
                 self.handle_tip(from, nonce, tip, digests)?;
                 self.following.upstreams.note_heard(&self.env, from, nonce.time());
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_request(
+        &mut self,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        request: Request,
+    ) -> Result<(), DropReason> {
+        let held = Servable {
+            assembly: &self.ingest.assembly,
+            is_past: &|slot| self.forks.is_final(slot),
+            has_block: &|slot| self.forks.versions(slot) > 0,
+            relay_maps: &self.relay_maps,
+        };
+        let (env, out) = (&self.env, &mut self.out);
+        match (self.server.handle_request(env, out, held, from, nonce, request.clone())?, request) {
+            (Some(asked), _) => out.query(asked.into()),
+            (None, Request::Status { from: first, proofs }) => {
+                self.ask_back(from, &proofs);
+                self.answer_poll(from, nonce, first, proofs)?;
+            }
+            (None, _) => {}
+        }
+        Ok(())
+    }
+
+    /// Asks a peer that this node never polls for the proofs that the peer has `listed`, if this node lacks any (E3).
+    /// The peer does poll this node, and so does not ask back in its turn.
+    fn ask_back(&mut self, peer: ValidatorIndex, listed: &[Slot]) {
+        let (env, out, start) = (&self.env, &mut self.out, self.forks.start_slot());
+        if out.is_usual(env, peer) || listed.is_empty() || !self.server.admit_asking_back(env, peer)
+        {
+            return;
+        }
+        let lacking = listed.iter().filter(|&&slot| slot >= start && !self.equivocations.has(slot));
+        if let Some(&from) = out.rng.choice(Vec::from_iter(lacking)) {
+            let (nonce, proofs) = (out.nonce(env), self.equivocations.page(out, from));
+            out.send_message(env, peer, &Message::Request(nonce, Request::Status { from, proofs }));
+        }
+    }
+
+    /// Sends `peer` this node's tip, and the proofs from slot `first` on that the peer has not `listed`.
+    fn answer_poll(
+        &mut self,
+        peer: ValidatorIndex,
+        nonce: Nonce,
+        first: Slot,
+        listed: Vec<Slot>,
+    ) -> Result<(), DropReason> {
+        let (env, out) = (&self.env, &mut self.out);
+        // The peer may fetch this tip, so do not name a block that cannot be served.
+        let last = env.schedule().latest_possible(env.now);
+        let tip = self.forks.undamaged_tip(last, self.wants.damaged());
+        out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(tip)));
+        // Looking for the proofs that the peer lacks is work too, and is done only if one can be sent.
+        if self.server.may_read(env, out, peer) {
+            for (slot, signer) in self.equivocations.offer(out, first, listed) {
+                let ticket = self.server.admit_read(env, out, peer, 0, 0)?;
+                out.query(Query::for_peer(ticket, Lookup::Proof(slot, signer)));
             }
         }
         Ok(())
@@ -145,19 +197,21 @@ impl Protocol {
         }
         self.readiness.note_digests(&self.env, from, digests);
         self.update_readiness();
-        self.repair.timed(from, now - nonce.time());
+        self.fetcher.timed(from, now - nonce.time());
         if from.is_guest() {
             let tip = tip.map(|tip| tip.slot);
             self.following.upstreams.reception.note_tip(nonce.time(), from, tip);
         }
         if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
-            self.server.show_rival(&mut self.out, from, tip);
+            // The peer can make a proof from a shred of the other version.
+            let ticket = self.server.admit_unasked(&self.out, from);
+            self.out.look_up(ticket, Lookup::Rival(tip));
         }
         let is_wanted = tip_slot > own_slot;
         let can_check = |slot| now >= schedule.live(slot).start && self.env.signer(slot).is_ok();
         if let Some(tip) = tip.filter(|tip| is_wanted && can_check(tip.slot)) {
-            self.repair.want_chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
-            self.repair.schedule_round(now);
+            self.wants.chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
+            self.fetcher.schedule_round(now);
         }
         Ok(())
     }
@@ -171,19 +225,16 @@ impl Protocol {
     /// Handles the answer to an [`Action::Query`](crate::Action::Query).
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
         self.advance_to(now);
-        if !matches!(
-            answer.found,
-            Found::Review(_) | Found::Leaders(_) | Found::Versions(_) | Found::LastWitnessed(_)
-        ) {
-            self.server.handle_answer(&self.env, &self.out, &answer);
-        }
+        let peer = answer.ticket.map(|ticket| self.server.take_back(ticket));
         match answer.found {
+            Found::Served(reply) => self.server.send_reply(&self.env, &mut self.out, reply),
             Found::Reply(bodies) => {
-                bodies.into_iter().for_each(|b| self.out.send(&self.env, answer.peer, b))
+                let peer = peer.expect("a reply is for a peer");
+                bodies.into_iter().for_each(|b| self.out.send(&self.env, peer, b))
             }
             // The packet has had its outcome counted, and a forgery is charged to the peer.
             Found::Proof(Some((proof, leader))) => {
-                _ = self.consider(Source::Peer(answer.peer), proof, leader)
+                _ = self.consider(peer.map_or(Source::Own, Source::Peer), proof, leader)
             }
             Found::Proof(None) => {}
             Found::Review(read) => self.handle_review(read),

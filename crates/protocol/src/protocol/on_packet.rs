@@ -24,7 +24,7 @@ use kestrel_link::wire::packet::{
 use kestrel_shred::{CodedSet, Shred, SignedHeader, Slot, Unhashed, VerifiedShred};
 
 use crate::protocol::Protocol;
-use crate::repair::walk::{Cover, MAX_VERSIONS};
+use kestrel_broadcast::fetch::MAX_VERSIONS;
 use kestrel_ledger::io::action::Event;
 
 type Outcome = Result<Accepted, DropReason>;
@@ -112,7 +112,7 @@ impl Protocol {
             self.out.count(Counter::UnopenedPacketsDropped);
         }
         let is_covered = |shred: &Shred| {
-            self.repair.cover(shred.signed_header().id()).is_some()
+            self.fetcher.trust(shred.signed_header().id()).is_named()
                 || self.ingest.assembly.header_of(shred).is_some()
         };
         match &packet.body {
@@ -137,7 +137,7 @@ impl Protocol {
     /// finalize a block without ever opening its slot. A shred that fails now would fail in every later
     /// round too, so it is not tried again while its set stays covered.
     pub(super) fn use_covered_sets(&mut self) {
-        let sets = self.repair.take_newly_covered();
+        let sets = self.fetcher.take_newly_named();
         for slot in BTreeSet::from_iter(sets.iter().map(|set| set.slot())) {
             let packets = self.ingest.unopened.copy_sets(slot, |set| {
                 self.out.count(Counter::UnopenedSlotChecks);
@@ -205,7 +205,7 @@ impl Protocol {
         let needs_no_relay =
             |wave| self.relay.needs_no_relay(env, &mut self.relay_maps, wave, (number, index));
         // Whoever gives the tail has the block, even if the shred is of no use.
-        if route == Route::Repair && set.header.last && self.repair.asks_for_tail(slot) {
+        if route == Route::Repair && set.header.last && self.fetcher.asks_for_tail(slot) {
             return false;
         }
         // A follower counts every authentic shred of its feed, to know how many are lost.
@@ -221,12 +221,12 @@ impl Protocol {
         packet: &Packet,
     ) -> Outcome {
         let header = shred.signed_header();
-        if route == Route::Repair && !self.repair.expects(header) {
+        if route == Route::Repair && !self.fetcher.expects(header) {
             return Err(DropReason::ShredSpare);
         }
-        let is_tail = route == Route::Repair && !self.repair.is_fetching(header);
+        let is_tail = route == Route::Repair && !self.fetcher.is_fetching(header);
         if is_tail && self.ingest.assembly.header_of(shred).is_some() {
-            if self.repair.got_known_tail(&self.env, from, header.slot) {
+            if self.fetcher.got_known_tail(&self.env, from, header.slot) {
                 self.ingest.assembly.note_reached_peers(self.env.now, header.slot);
             }
             return Err(DropReason::ShredSpare);
@@ -243,7 +243,7 @@ impl Protocol {
             self.partners.note_push(self.env.now, from, packet.wire_len());
         }
         if route == Route::Repair && is_useful {
-            self.repair.got_shred(&self.env, &self.out, from, header);
+            self.fetcher.got_shred(&self.env, &self.out, from, header);
             return self.act_on(outcome).map(|_| Accepted::ShredRepaired);
         }
         self.act_on(outcome)
@@ -304,7 +304,7 @@ impl Protocol {
             self.relay_and_acknowledge(coded);
         }
         self.feed(coded);
-        self.repair.got_set(&self.env, coded.header());
+        self.fetcher.got_set(&self.env, coded.header());
         self.store_set(coded);
     }
 
@@ -326,7 +326,7 @@ impl Protocol {
     }
 
     fn handle_invalid(&mut self, header: &SignedHeader) {
-        self.repair.got_set(&self.env, header);
+        self.fetcher.got_set(&self.env, header);
         // A set that only an id vouches for says nothing about the slot's leader.
         if self.env.signer(header.slot) == Ok(header.signer) && self.deadlines.settle(header.slot) {
             self.out.emit(Event::Invalid(header.slot));
@@ -344,27 +344,27 @@ impl Protocol {
             return Ok(known.admit(shred.clone()).expect("it was found by the shred's set id"));
         }
         let header = shred.signed_header();
-        let (slot, cover) = (header.slot, self.repair.cover(header.id()));
-        if cover.is_none() && self.env.now < self.env.schedule().live(slot).start {
+        let (slot, trust) = (header.slot, self.fetcher.trust(header.id()));
+        if !trust.is_named() && self.env.now < self.env.schedule().live(slot).start {
             return Err(DropReason::Early);
         }
         // A set that does not count can still convict its signer, so look for a conflict first.
         let has_rival = self.look_for_conflict(from, &shred.clone().into());
-        if !Cover::admits(cover, &self.env, header) {
+        if !trust.admits(&self.env, header) {
             return Err(self.env.signer(slot).err().unwrap_or(DropReason::NotLeader));
         }
         let versions = self.ingest.assembly.versions(slot, header.number);
-        let is_fetched = self.repair.is_fetching(header) && versions < MAX_VERSIONS;
-        let is_expected = cover.is_some() || is_fetched || self.repair.needs(header, versions);
+        let is_fetched = self.fetcher.is_fetching(header) && versions < MAX_VERSIONS;
+        let is_expected = trust.is_named() || is_fetched || self.fetcher.needs(header, versions);
         let standing = Standing {
-            is_within_rule: Cover::is_within_rule(cover, &self.env, header),
+            is_within_rule: trust.is_within_rule(&self.env, header),
             is_expected,
             is_slot_stored: self.is_stored(slot),
             has_rival,
         };
         self.ingest.check_new_set(&self.env, header, standing)?;
         let verified = self.signatures.verify_header(&self.env, &mut self.out, from, header)?;
-        if cover.is_none() {
+        if !trust.is_named() {
             self.ingest.ration_gaps(&self.env, slot)?;
         }
 

@@ -86,7 +86,7 @@ impl Protocol {
         self.feedback.forget_peer(peer);
         self.partners.forget_peer(peer);
         self.halves.forget_peer(peer);
-        self.repair.forget_peer(peer);
+        self.fetcher.forget_peer(peer);
         self.server.forget_peer(peer);
         self.freshness.forget_peer(self.env.now, peer);
         self.status_poller.forget_peer(peer);

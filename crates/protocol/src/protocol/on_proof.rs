@@ -84,7 +84,15 @@ impl Protocol {
     ) -> Result<(), DropReason> {
         match self.known_leader(proof.slot()) {
             Some(_) => self.consider(Source::Peer(from), proof, StoredLeader::UNASKED),
-            None => self.server.look_up_leader(&self.env, &mut self.out, from, proof),
+            None => {
+                // A proof that is refused here is offered again.
+                let ticket = self
+                    .server
+                    .admit_proof(&self.env, &self.out, from)
+                    .ok_or(DropReason::OverBudget)?;
+                self.out.query(Query::for_peer(ticket, Lookup::Leader(proof)));
+                Ok(())
+            }
         }
     }
 
@@ -151,10 +159,11 @@ impl Protocol {
     pub(super) fn pass_up_proof(&mut self) {
         let member = self.env.me.and_then(|me| self.env.cluster.epoch_at(self.env.now).member(me));
         if member.is_none_or(|it| it.stake == 0)
-            && let Some(accusation) = self.equivocations.next_turn(&mut self.out)
+            && let Some((slot, signer)) = self.equivocations.next_turn(&mut self.out)
             && let Some(peer) = self.out.any_peer(&self.env)
         {
-            self.server.send_proof(&mut self.out, peer, accusation);
+            let ticket = self.server.admit_unasked(&self.out, peer);
+            self.out.look_up(ticket, Lookup::Proof(slot, signer));
         }
     }
 

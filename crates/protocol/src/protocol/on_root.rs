@@ -53,7 +53,7 @@ impl Protocol {
             None => Ok(RootStatus::Rooted),
         };
         if status == Ok(RootStatus::Fetching) {
-            self.repair.hasten_round(now);
+            self.fetcher.hasten_round(now);
         }
         // A client that names an ancestor of the root is behind the node, and tells it nothing.
         if status.is_ok() && naming != Naming::Recalled && block >= self.forks.root() {
@@ -121,18 +121,18 @@ impl Protocol {
 
     /// Fetches this version and its ancestors, however many other versions of their slots are held.
     pub fn fetch(&mut self, now: Time, block: BlockRef) {
-        self.repair.want_chain(&self.forks, block, Reason::Asked);
-        self.repair.schedule_round(now);
+        self.wants.chain(&self.forks, block, Reason::Asked);
+        self.fetcher.schedule_round(now);
     }
 
     /// Fetches this one block if the trees do not bring it, for as long as the call is repeated every few
     /// seconds. Returns whether there is nothing more to wait for, because the block is held or can no
     /// longer be rooted.
     pub fn await_block(&mut self, now: Time, block: BlockRef) -> bool {
-        self.repair.note_proposal(block);
+        self.wants.note_proposal(block);
         let is_lacking = self.forks.lacks(block);
-        if is_lacking {
-            self.repair.wait_for(now, block);
+        if is_lacking && self.wants.wait_for(now, block) {
+            self.fetcher.hasten_round(now);
         }
         !is_lacking
     }
@@ -140,7 +140,7 @@ impl Protocol {
     /// Whether an awaited block has turned out to be larger than its epoch allows, or not its leader's. Only a
     /// named root, or another epoch, would let it complete.
     pub fn is_outside_rule(&self, block: BlockRef) -> bool {
-        self.repair.is_outside_rule(&self.env, block)
+        self.fetcher.is_outside_rule(&self.env, block)
     }
 
     /// Fetches the rooted blocks from `slot` on that are before this node's start, newest first.
@@ -188,7 +188,7 @@ impl Protocol {
         self.deadlines.pass_root(&self.env, &mut self.out, &self.forks, root);
         self.finality.rooted(&self.env, &mut self.out, &mut self.forks, path);
         if self.finality.latest_waiting().is_some() {
-            self.repair.schedule_round(self.env.now);
+            self.fetcher.schedule_round(self.env.now);
         }
         self.follow_roots();
         path.iter().for_each(|block| self.judge_versions(block.slot..=block.slot));
@@ -225,9 +225,9 @@ impl Protocol {
             if !std::mem::replace(&mut self.is_extending, true) {
                 self.out.write(Write::Extend(parent));
             }
-        } else if is_asked && self.repair.want(parent, Reason::Fill) {
+        } else if is_asked && self.wants.add(parent, Reason::Fill) {
             self.out.discard(self.ingest.assembly.forget(|slot| slot == parent.slot));
-            self.repair.schedule_round(self.env.now);
+            self.fetcher.schedule_round(self.env.now);
         }
     }
 }

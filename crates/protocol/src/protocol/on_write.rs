@@ -43,7 +43,7 @@ impl Protocol {
         let whole = self.ingest.assembly.commit(slot, |info| {
             let block = info.block;
             let is_needed = (self.forks.lacks(block) && !self.finality.is_closing(block.slot))
-                || self.repair.wants().reason(block) >= Some(Reason::Fill);
+                || self.wants.reason(block) >= Some(Reason::Fill);
             is_needed && !self.records.is_voiding(block)
         });
         for (info, sets) in whole {
@@ -62,10 +62,7 @@ impl Protocol {
     fn is_bulk(&self, header: &Header) -> bool {
         let (slot, assembly) = (header.slot, &self.ingest.assembly);
         assembly.find(slot, Some(header.number), header.id()).is_none_or(|it| it.repaired)
-            && self
-                .bulk_rule()
-                .age(&self.env, assembly, &self.forks, self.repair.wants(), slot)
-                .is_some()
+            && self.bulk_rule().age(&self.env, assembly, &self.forks, &self.wants, slot).is_some()
             && !self.write_queue.is_reserved_for(header.id())
     }
 
@@ -107,7 +104,7 @@ impl Protocol {
                 self.set_stored(set.header());
                 self.store_blocks(set.header().slot);
                 if had_bulk_room != self.write_queue.bulk.has_room() {
-                    self.repair.schedule_round(now);
+                    self.fetcher.schedule_round(now);
                 }
             }
             (Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set), Err(_)) => {
@@ -120,7 +117,7 @@ impl Protocol {
                 (0..)
                     .zip(sets)
                     .for_each(|(n, id)| self.ingest.assembly.reset_set(info.block.slot, n, id));
-                self.repair.want_chain(&self.forks, info.block, Reason::Ancestor);
+                self.wants.chain(&self.forks, info.block, Reason::Ancestor);
             }
             (Write::Root(path), Ok(())) => self.rooted(&path),
             (Write::Start(start), Ok(())) => self.started(start[0]),
@@ -129,7 +126,7 @@ impl Protocol {
                 let losers = Vec::from_iter(dropped.iter().filter_map(Dropped::block));
                 self.finality.handle_prune_result(env, out, &losers, result);
                 for block in losers.into_iter().filter(|_| result.is_ok()) {
-                    self.repair.cancel_want(block);
+                    self.wants.remove(block);
                     self.out.emit(Event::Pruned(block));
                     self.compare_witnessed(block.slot, SHOWN_TO);
                 }
@@ -139,7 +136,7 @@ impl Protocol {
             (Write::NoteLeader(slot, _), _) => self.equivocations.leader_noted(out, slot),
             (Write::Proof(proof), _) => {
                 self.equivocations.handle_write_result(out, proof, result);
-                self.repair.schedule_round(now);
+                self.fetcher.schedule_round(now);
             }
             (Write::Lead(slot), _) => {
                 self.leader.permit(env, slot, result.is_ok());
@@ -169,7 +166,7 @@ impl Protocol {
     }
 
     fn set_stored(&mut self, header: &Header) {
-        if !self.repair.wants().is_refetching(header.slot) {
+        if !self.wants.is_refetching(header.slot) {
             for (number, set) in self.ingest.assembly.stored(header, header.id()) {
                 self.out.emit(Event::SetAvailable { slot: header.slot, number, set });
             }
@@ -193,7 +190,7 @@ impl Protocol {
             // The voiding follows this write, and removes the block again.
             return;
         }
-        let reason = self.repair.cancel_want(info.block);
+        let reason = self.wants.remove(info.block);
         if self.forks.parent_of_start() == Some(info.block) {
             return self.filled(info);
         }
@@ -228,10 +225,10 @@ impl Protocol {
         self.compare_completed(block);
 
         let inherited = reason.filter(|&it| it == Reason::Asked).unwrap_or(Reason::Ancestor);
-        match self.repair.want_chain(&self.forks, block, inherited) {
+        match self.wants.chain(&self.forks, block, inherited) {
             // The way to a root is fetched forwards.
             Trace::Connected if self.finality.latest_waiting().is_none() => {}
-            Trace::Connected | Trace::Lacks(_) => self.repair.schedule_round(self.env.now),
+            Trace::Connected | Trace::Lacks(_) => self.fetcher.schedule_round(self.env.now),
             Trace::Lost => self.finality.refuse_lost(&mut self.out, &self.forks),
         }
         self.finality.write_next(&mut self.out, &self.forks);
@@ -242,14 +239,14 @@ impl Protocol {
     /// told of the block a second time.
     pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
         self.advance_to(now);
-        if self.forks.keeps(block) && self.repair.want(block, Reason::Damaged) {
+        if self.forks.keeps(block) && self.wants.add(block, Reason::Damaged) {
             self.out.discard(self.ingest.assembly.forget(|slot| slot == block.slot));
-            self.repair.schedule_round(now);
+            self.fetcher.schedule_round(now);
         }
     }
 
     /// Whether `block` has been [found damaged](Self::handle_damage), and is not stored again yet.
     pub fn is_mending(&self, block: BlockRef) -> bool {
-        self.repair.wants().reason(block) == Some(Reason::Damaged)
+        self.wants.reason(block) == Some(Reason::Damaged)
     }
 }

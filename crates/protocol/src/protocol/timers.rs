@@ -13,8 +13,8 @@ use kestrel_shred::{BlockRef, PAYLOAD_BYTES, Slot};
 use strum::VariantArray;
 
 use crate::protocol::Protocol;
-use crate::repair::walk::Holdings;
 use kestrel_ledger::io::action::Event;
+use kestrel_ledger::sync::plan::{Planner, Room};
 
 /// How often old state is dropped, and failed writes are tried again.
 const SWEEP_PERIOD: Duration = ms(500);
@@ -114,7 +114,7 @@ impl Protocol {
             Timer::Feeds => self.following.leases.wake_at(),
             Timer::StatusPoll => self.status_poller.wake_at(),
             Timer::Readiness => self.readiness.wake_at(),
-            Timer::Repair => self.repair.wake_at(),
+            Timer::Repair => self.fetcher.wake_at(),
             Timer::Paths => self.paths.wake_at(),
             Timer::Pruning => self.finality.wake_at(),
             Timer::BulkWrites => self.write_queue.bulk.wake_at(),
@@ -158,7 +158,7 @@ impl Protocol {
             }
             Timer::Reception => {
                 self.following.upstreams.reception.tick(env.now);
-                self.repair.schedule_round(env.now);
+                self.fetcher.schedule_round(env.now);
             }
             Timer::AnswersToGuests => out.send_to_guests(env),
             Timer::Feeds => self.following.leases.send(env, out),
@@ -232,38 +232,52 @@ impl Protocol {
     }
 
     fn repair_round(&mut self) {
-        if self.env.cluster.settings().repair {
-            let delay = ms(self.env.cluster.settings().repair_delay_ms.into());
-            self.repair.set_guests(self.following.greeter.all());
-            let may_use_reserve = self.write_queue.may_use_reserve(self.env.now)
-                && self.finality.waits_only_for_blocks(&self.forks);
-            let held = Holdings {
-                assembly: &self.ingest.assembly,
-                forks: &self.forks,
-                deadlines: &self.deadlines,
-                equivocations: &self.equivocations,
-                feed: &self.following.upstreams.reception,
-                long_over: self.status_poller.reached_by(self.env.now - delay),
-                may_fetch: self.write_queue.has_room(self.env.now),
-                may_use_reserve,
-                bulk_rule: self.bulk_rule(),
-                may_fetch_bulk: self.write_queue.bulk.has_room(),
-            };
-            self.finality.aim_trail(self.env.now, &self.forks);
-            self.repair.tick(&self.env, &mut self.out, held, &mut self.finality.trail);
-            if let Some(next) = self.finality.trail.next_block().filter(|_| may_use_reserve) {
-                self.write_queue.reserve_for(self.repair.sets_of(&self.ingest.assembly, next));
-            }
-            if self.finality.refuse_traced_as_lost(&mut self.out) {
-                self.follow_roots();
-                self.update_readiness();
-            }
-            self.replace_false_start();
-            self.finality.write_next(&mut self.out, &self.forks);
-            self.use_covered_sets();
-        } else {
-            self.repair.skip_round(&self.env, &self.forks);
+        self.plan_round();
+        let reception = &self.following.upstreams.reception;
+        self.fetcher.set_feed(reception.progress(&self.env, self.fetcher.places(&self.env)));
+        self.fetcher.set_guests(self.following.greeter.all());
+        self.fetcher.tick(&self.env, &mut self.out, &self.ingest.assembly);
+        self.use_covered_sets();
+    }
+
+    /// Tells the fetcher what the chain lacks, and acts on what tracing the named roots has shown.
+    fn plan_round(&mut self) {
+        let (env, assembly) = (&self.env, &self.ingest.assembly);
+        let (now, settings) = (env.now, env.cluster.settings());
+        let may_use_reserve = self.write_queue.may_use_reserve(now)
+            && self.finality.waits_only_for_blocks(&self.forks);
+        let room = match settings.repair && self.write_queue.has_room(now) {
+            true => Room::Live {
+                bulk: self.write_queue.bulk.has_room().map(|it| it || may_use_reserve),
+            },
+            false if may_use_reserve => Room::Reserve,
+            false => Room::Nothing,
+        };
+        self.wants.sweep(env, &self.forks);
+        self.finality.aim_trail(now, &self.forks);
+        let planner = Planner {
+            env,
+            assembly,
+            fetcher: &self.fetcher,
+            forks: &self.forks,
+            wants: &self.wants,
+            deadlines: &self.deadlines,
+            equivocations: &self.equivocations,
+            long_over: self.status_poller.reached_by(now - ms(settings.repair_delay_ms.into())),
+            room,
+            bulk_rule: self.bulk_rule(),
+        };
+        let plan = planner.plan(&mut self.finality.trail, &mut self.mending, &mut self.out.rng);
+        self.fetcher.replace(plan);
+        if let Some(next) = self.finality.trail.next_block().filter(|_| may_use_reserve) {
+            self.write_queue.reserve_for(self.fetcher.sets_of(assembly, next));
         }
+        if self.finality.refuse_traced_as_lost(&mut self.out) {
+            self.follow_roots();
+            self.update_readiness();
+        }
+        self.replace_false_start();
+        self.finality.write_next(&mut self.out, &self.forks);
     }
 
     /// Forgets how the slots that `doomed` picks were broadcast.
@@ -294,7 +308,7 @@ impl Protocol {
         }
         let unfinished = self.ingest.sweep(
             &self.env,
-            |slot| self.repair.wants().is_refetching(slot) || self.write_queue.bulk.has(slot),
+            |slot| self.wants.is_refetching(slot) || self.write_queue.bulk.has(slot),
             |block| self.forks.lacks(block),
         );
         self.out.discard(unfinished);
@@ -306,7 +320,7 @@ impl Protocol {
         self.freshness.sweep(now);
         self.out.clocks.sweep(now);
         for guest in
-            self.following.sweep(&self.env, &mut self.out, self.repair.search().sought(now))
+            self.following.sweep(&self.env, &mut self.out, self.fetcher.search().sought(now))
         {
             self.forget_peer(guest);
         }

@@ -1,33 +1,33 @@
-//! Answering peers' requests, within budgets (T4).
+//! Answering peers' requests, within budgets (T4). What is not in memory is passed up as [`Asked`].
 //!
 //! Answers go only to the address that the validator set gives for the authenticated asker, and only
 //! a few do until the asker has shown that it is there. Each peer has its own budget, and all peers
 //! together get a quarter of the link, so serving never starves relaying. Listed followers share a
 //! budget of their own, and all other guests a third. Each is served only while those before it ask for little (F7).
 
+mod asked;
+
 use std::time::Duration;
 
-use kestrel_broadcast::fetch::HEADERS_PER_ANSWER;
-use kestrel_broadcast::ingest::assembly::Assembly;
-use kestrel_broadcast::relay::maps::RelayMaps;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::cluster::guests::Precedence;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
+use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::ms;
 use kestrel_link::wire::message::{Message, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
-use kestrel_shred::{BlockRef, EquivocationProof, Header, Shred, SignedHeader, Slot};
+use kestrel_shred::{Header, Shred, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
-use kestrel_ledger::chain::forks::Forks;
-use kestrel_ledger::equivocation::{Accusation, Equivocations};
-use kestrel_ledger::io::actions::Outputs;
-use kestrel_ledger::io::query::{Answer, Lookup, Query};
-use kestrel_ledger::sync::wants::Wants;
+pub(crate) use self::asked::HEADERS_PER_ANSWER;
+use self::asked::Wanted;
+pub use self::asked::{Asked, BlockSource, Reply, Ticket};
+use crate::ingest::assembly::Assembly;
+use crate::relay::maps::RelayMaps;
 
 /// All peers together are served at this rate at most, or at `LINK_SHARE` of this node's link.
 const MAX_RATE: Rate = Rate::mbit(800);
@@ -150,32 +150,28 @@ impl Class {
 }
 
 /// What the server looks at to answer a request without the store.
-pub(crate) struct Servable<'a> {
-    pub(crate) assembly: &'a Assembly,
-    pub(crate) forks: &'a Forks,
-    pub(crate) wants: &'a Wants,
-    pub(crate) equivocations: &'a Equivocations,
-    pub(crate) relay_maps: &'a RelayMaps,
+pub struct Servable<'a> {
+    pub assembly: &'a Assembly,
+    /// Whether a slot is long past, and whether a block of a later one is held.
+    pub is_past: &'a dyn Fn(Slot) -> bool,
+    pub has_block: &'a dyn Fn(Slot) -> bool,
+    pub relay_maps: &'a RelayMaps,
 }
 
 #[derive(Default)]
-pub(crate) struct Server {
+pub struct Server {
     /// The peers that have asked lately; at most one entry for each validator.
     askers: FxHashMap<ValidatorIndex, Asker>,
     /// By [`Class`].
     spent: [RateLimiter; 3],
     open_queries: usize,
-    /// The sum of the open queries' [`Lookup::extra_reads`].
+    /// The reads that the open queries may make beyond one each.
     extra_reads: usize,
 }
 
 impl Server {
     /// Decides whether to answer a fresh probe or `Follow`.
-    pub(crate) fn admit_probe(
-        &mut self,
-        env: &Env,
-        peer: ValidatorIndex,
-    ) -> Result<(), DropReason> {
+    pub fn admit_probe(&mut self, env: &Env, peer: ValidatorIndex) -> Result<(), DropReason> {
         let asker = self.askers.entry(peer).or_default();
         if !asker.probes.admit(env.now, PROBE_COST, PROBE_BURST) {
             return Err(DropReason::OverBudget);
@@ -183,15 +179,16 @@ impl Server {
         Ok(())
     }
 
-    pub(crate) fn handle_request(
+    /// Answers a request from memory, or passes it up. A [`Request::Status`] is only charged, since it is about the chain.
+    pub fn handle_request(
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        Servable { assembly, forks, wants, equivocations, relay_maps }: Servable,
+        Servable { assembly, is_past, has_block, relay_maps }: Servable,
         peer: ValidatorIndex,
         nonce: Nonce,
         request: Request,
-    ) -> Result<(), DropReason> {
+    ) -> Result<Option<Asked>, DropReason> {
         let asker = self.askers.entry(peer).or_default();
         // Even refusals cost something to send, so a peer that is far over its budget gets no
         // answer. On a slow link a guest's short answers must also leave room for the feeds.
@@ -205,31 +202,31 @@ impl Server {
         }
         let has_outlasted_trees = |slot| {
             let is_on_its_way = env.now < assembly.fed_by_tree(slot) + TREES_REACH_ALL;
-            forks.versions(slot) > 0 && (peer.is_guest() || !is_on_its_way)
+            has_block(slot) && (peer.is_guest() || !is_on_its_way)
         };
-        let (lookup, bytes) = match request {
+        let (slot, wanted, bytes, extra_reads) = match request {
             Request::Shreds { slot, set, held, count } => {
                 if let Some(own) = assembly.verified_shreds(slot, set) {
                     let lacking = own.iter().filter(|shred| !held.contains(shred.index()));
                     let lacking = lacking.take(count.into()).map(|shred| shred.clone().into());
-                    return self.share(env, out, peer, nonce, lacking.collect());
+                    return self.share(env, out, peer, nonce, lacking.collect()).map(|()| None);
                 }
                 let bytes = usize::from(count) * MAX_DATAGRAM_BYTES;
-                (Lookup::Shreds { nonce, slot, set, held, count }, bytes)
+                (slot, Wanted::Shreds { set, held, count }, bytes, 0)
             }
             Request::Headers { slot, set, oldest } => {
                 let most = Class::of(out, peer).limit(MAX_EXTRA_READS, MAX_EXTRA_READS / 2);
                 let allowed = most.saturating_sub(self.extra_reads).min(SLOTS_PER_ANSWER - 1);
                 let extra = slot.0.saturating_sub(oldest.0).min(allowed as u64) as usize;
                 let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
-                (Lookup::Headers { nonce, slot, set, oldest, slots: 1 + extra }, bytes)
+                (slot, Wanted::Headers { set, oldest }, bytes, extra)
             }
-            Request::Tail(slot) if forks.is_final(slot) || has_outlasted_trees(slot) => {
-                (Lookup::Tail { nonce, slot }, MAX_DATAGRAM_BYTES)
+            Request::Tail(slot) if is_past(slot) || has_outlasted_trees(slot) => {
+                (slot, Wanted::Tail, MAX_DATAGRAM_BYTES, 0)
             }
             Request::Tail(_) => {
                 out.send_message(env, peer, &Message::Nothing(nonce));
-                return Ok(());
+                return Ok(None);
             }
             Request::RelayMap(slot, number) => {
                 if !asker.relay_maps.admit(env.now, RELAY_MAP_COST, RELAY_MAP_BURST) {
@@ -239,25 +236,13 @@ impl Server {
                 let answers = Vec::from_iter(parts);
                 let nothing = answers.is_empty().then_some(Message::Nothing(nonce));
                 answers.iter().chain(&nothing).for_each(|it| out.send_message(env, peer, it));
-                return Ok(());
+                return Ok(None);
             }
-            Request::Status { from, proofs } => {
-                // The peer may fetch this tip, so do not name a block that cannot be served.
-                let last = env.schedule().latest_possible(env.now);
-                let tip = forks.undamaged_tip(last, wants.damaged());
-                out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(tip)));
-                // Looking for the proofs that the peer lacks is work too, and is done only if one can be sent.
-                if !self.has_room_for_query(out, peer) || !self.has_budget(env, out, peer) {
-                    return Ok(());
-                }
-                let mut offered = equivocations.offer(out, from, proofs).into_iter();
-                return offered.try_for_each(|(slot, signer)| {
-                    self.serve(env, out, peer, Lookup::Proof(slot, signer), 0)
-                });
-            }
+            Request::Status { .. } => return Ok(None),
         };
-        self.serve(env, out, peer, lookup, bytes)
-            .inspect_err(|_| out.send_message(env, peer, &Message::Nothing(nonce)))
+        let ticket = (self.admit_read(env, out, peer, bytes, extra_reads))
+            .inspect_err(|_| out.send_message(env, peer, &Message::Nothing(nonce)))?;
+        Ok(Some(Asked { ticket, slot, nonce, wanted }))
     }
 
     /// Answers with shreds of a set that this node has not rebuilt either. When the trees leave
@@ -282,17 +267,23 @@ impl Server {
         charged
     }
 
-    /// Has the store answer a request whose answer is at most `bytes` long, if the budgets allow.
-    fn serve(
+    /// Whether the budgets allow `peer` another read.
+    pub fn may_read(&mut self, env: &Env, out: &Outputs, peer: ValidatorIndex) -> bool {
+        self.has_room_for_query(out, peer) && self.has_budget(env, out, peer)
+    }
+
+    /// Allows a read whose answer is at most `bytes` long, if the budgets do.
+    pub fn admit_read(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         peer: ValidatorIndex,
-        lookup: Lookup,
         bytes: usize,
-    ) -> Result<(), DropReason> {
+        extra_reads: usize,
+    ) -> Result<Ticket, DropReason> {
         self.has_room_for_query(out, peer).then_some(()).ok_or(DropReason::OverBudget)?;
-        self.charge(env, out, peer, bytes.max(READ_COST)).map(|()| self.query(out, peer, lookup))
+        self.charge(env, out, peer, bytes.max(READ_COST))?;
+        Ok(self.issue(out, peer, extra_reads))
     }
 
     fn has_room_for_query(&self, out: &Outputs, peer: ValidatorIndex) -> bool {
@@ -337,19 +328,20 @@ impl Server {
         Ok(())
     }
 
-    /// Has the store look for a version that conflicts with a `header` from `peer`.
-    pub(crate) fn compare_with_store(
+    /// Allows a search of the store for a version that conflicts with a `header` from `peer`. It `is_shown` if it came
+    /// without a shred.
+    pub fn admit_comparison(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         peer: ValidatorIndex,
         header: &SignedHeader,
-        lookup: Lookup,
-    ) {
+        is_shown: bool,
+    ) -> Option<Ticket> {
         let asker = self.askers.entry(peer).or_default();
         let mark = u64::from_le_bytes(header.id().0.as_chunks().0[0]);
         // A header that is shown must not keep its own half from being compared.
-        let mark = mark ^ u64::from(matches!(lookup, Lookup::Shown(..)));
+        let mark = mark ^ u64::from(is_shown);
         let last = &mut asker.compared[usize::from(header.number) % REMEMBERED_COMPARISONS];
         let most = Class::of(out, peer).limit(MAX_OPEN_QUERIES / 2, MAX_OPEN_QUERIES_FOR_GUESTS);
         if *last != mark
@@ -357,12 +349,13 @@ impl Server {
             && asker.comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST)
         {
             *last = mark;
-            self.query(out, peer, lookup);
+            return Some(self.issue(out, peer, 0));
         }
+        None
     }
 
     /// Sends `peer` a shred from memory in answer to what it has shown, at the price of a comparison.
-    pub(crate) fn send_evidence(
+    pub fn send_evidence(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -378,94 +371,65 @@ impl Server {
         }
     }
 
-    /// Has the store say who led the slot of a proof that `peer` has sent. A
-    /// proof that is refused here is offered again.
-    pub(crate) fn look_up_leader(
+    /// Allows a look in the store for who led the slot of a proof that `peer` has sent.
+    pub fn admit_proof(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &Outputs,
         peer: ValidatorIndex,
-        proof: EquivocationProof,
-    ) -> Result<(), DropReason> {
+    ) -> Option<Ticket> {
         let comparisons = &mut self.askers.entry(peer).or_default().comparisons;
         let is_admitted = self.open_queries < MAX_OPEN_QUERIES / 2
             && comparisons.admit(env.now, COMPARISON_COST, COMPARISON_BURST);
-        is_admitted.then_some(()).ok_or(DropReason::OverBudget)?;
-        self.query(out, peer, Lookup::Leader(proof));
-        Ok(())
+        is_admitted.then(|| self.issue(out, peer, 0))
     }
 
-    /// Sends `peer`, whose tip is `tip`, a shred of any other version of that slot in the store.
-    /// The peer can then make a proof.
-    pub(crate) fn show_rival(&mut self, out: &mut Outputs, peer: ValidatorIndex, tip: BlockRef) {
-        // Each call follows a status request of this node's own, which bounds their rate.
-        if self.open_queries < MAX_OPEN_QUERIES {
-            self.query(out, peer, Lookup::Rival(tip));
-        }
+    /// Allows a read for something that this node sends `peer` unasked. The caller bounds their rate.
+    pub fn admit_unasked(&mut self, out: &Outputs, peer: ValidatorIndex) -> Option<Ticket> {
+        (self.open_queries < MAX_OPEN_QUERIES).then(|| self.issue(out, peer, 0))
     }
 
-    /// Asks a peer that this node never polls for the proofs from `start` on that the peer has `listed`, if this
-    /// node lacks any (E3). The peer does poll this node, and so does not ask back in its turn.
-    pub(crate) fn ask_back(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        equivocations: &Equivocations,
-        start: Slot,
-        peer: ValidatorIndex,
-        listed: &[Slot],
-    ) {
+    /// Whether a poll from `peer` may be met with one of this node's.
+    pub fn admit_asking_back(&mut self, env: &Env, peer: ValidatorIndex) -> bool {
         let asked_back = &mut self.askers.entry(peer).or_default().asked_back;
-        if listed.is_empty() || !asked_back.admit(env.now, ASKING_BACK_COST, Duration::ZERO) {
-            return;
-        }
-        let lacking = listed.iter().filter(|&&slot| slot >= start && !equivocations.has(slot));
-        if let Some(&from) = out.rng.choice(Vec::from_iter(lacking)) {
-            let (nonce, proofs) = (out.nonce(env), equivocations.page(out, from));
-            out.send_message(env, peer, &Message::Request(nonce, Request::Status { from, proofs }));
-        }
+        asked_back.admit(env.now, ASKING_BACK_COST, Duration::ZERO)
     }
 
-    /// Sends `peer` a proof, unasked.
-    pub(crate) fn send_proof(
-        &mut self,
-        out: &mut Outputs,
-        peer: ValidatorIndex,
-        (slot, signer): Accusation,
-    ) {
-        if self.open_queries < MAX_OPEN_QUERIES {
-            self.query(out, peer, Lookup::Proof(slot, signer));
-        }
-    }
-
-    fn query(&mut self, out: &mut Outputs, peer: ValidatorIndex, lookup: Lookup) {
+    fn issue(&mut self, out: &Outputs, peer: ValidatorIndex, extra_reads: usize) -> Ticket {
         self.open_queries += 1;
-        self.extra_reads += lookup.extra_reads();
+        self.extra_reads += extra_reads;
         assert!(self.open_queries <= MAX_OPEN_QUERIES && self.extra_reads <= MAX_EXTRA_READS);
         self.askers.entry(peer).or_default().open_queries += 1;
-        out.query(Query { peer, precedence: out.guests().precedence(peer), lookup });
+        Ticket { peer, precedence: out.guests().precedence(peer), extra_reads }
     }
 
-    pub(crate) fn handle_answer(&mut self, env: &Env, out: &Outputs, answer: &Answer) {
+    /// Notes that a read has ended, and returns the peer that it was for.
+    pub fn take_back(&mut self, Ticket { peer, extra_reads, .. }: Ticket) -> ValidatorIndex {
         self.open_queries = self.open_queries.saturating_sub(1);
-        self.extra_reads = self.extra_reads.saturating_sub(answer.extra_reads);
-        if let Some(asker) = self.askers.get_mut(&answer.peer) {
-            asker.open_queries = asker.open_queries.saturating_sub(1);
-            if let Some(count) = answer.put_off {
-                let bytes = (usize::from(count) * MAX_DATAGRAM_BYTES).max(READ_COST) - PUT_OFF_COST;
-                asker.spent.refund(peer_rate(env).time_for(bytes));
-                let common = &mut self.spent[Class::of(out, answer.peer) as usize];
-                common.refund(out.gauge.for_repair(env.now, common_rate(env)).time_for(bytes));
-            }
+        self.extra_reads = self.extra_reads.saturating_sub(extra_reads);
+        self.askers
+            .entry(peer)
+            .and_modify(|it| it.open_queries = it.open_queries.saturating_sub(1));
+        peer
+    }
+
+    pub fn send_reply(&mut self, env: &Env, out: &mut Outputs, reply: Reply) {
+        let peer = self.take_back(reply.ticket);
+        if let Some((count, asker)) = reply.put_off.zip(self.askers.get_mut(&peer)) {
+            let bytes = (usize::from(count) * MAX_DATAGRAM_BYTES).max(READ_COST) - PUT_OFF_COST;
+            asker.spent.refund(peer_rate(env).time_for(bytes));
+            let common = &mut self.spent[Class::of(out, peer) as usize];
+            common.refund(out.gauge.for_repair(env.now, common_rate(env)).time_for(bytes));
         }
+        reply.bodies.into_iter().for_each(|body| out.send(env, peer, body));
     }
 
     /// Whether the store is still to answer a query of `peer`.
-    pub(crate) fn has_open_queries(&self, peer: ValidatorIndex) -> bool {
+    pub fn has_open_queries(&self, peer: ValidatorIndex) -> bool {
         self.askers.get(&peer).is_some_and(|asker| asker.open_queries > 0)
     }
 
-    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         if let Some(asker) = self.askers.get_mut(&peer) {
             // The store will still answer the open queries. The sweep removes the entry after that.
             *asker = Asker { open_queries: asker.open_queries, ..Asker::default() };
@@ -473,7 +437,7 @@ impl Server {
     }
 
     /// Forgets the peers that owe nothing to any budget.
-    pub(crate) fn sweep(&mut self, env: &Env) {
+    pub fn sweep(&mut self, env: &Env) {
         debug_assert_eq!(
             self.open_queries,
             self.askers.values().map(|it| it.open_queries).sum::<usize>()

@@ -1,0 +1,322 @@
+//! One round of fetching: working out which shreds and headers are lacking, and asking for them.
+//!
+//! A *walk* goes backwards through one block from a known id. It asks for the shreds of each set that is not whole,
+//! and for headers where it cannot see further. Walks start from the wanted blocks, and from whatever is known of a
+//! live place that is overdue.
+//!
+//! A leader can begin a block and never finish it. So the sets behind a *hopeless* set, one that no peer seems to
+//! have, get only the capacity that other walks leave over.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::Request;
+use kestrel_link::wire::shred_bitmap::ShredBitmap;
+use kestrel_shred::{Header, SetId, Slot};
+
+use crate::fetch::catalogue::{Catalogue, Step, steps_per_round};
+use crate::fetch::requests::{RequestKey, Requests, Urgency};
+use crate::fetch::timing::Timing;
+use crate::fetch::want::{Class, Plan, Trust, Want};
+use crate::ingest::assembly::{Assembly, Stage};
+
+/// The most sets that may be requested at once: enough to fill a link across the world. The live pass has half as
+/// many of its own, and walks that have been held back may take a third.
+pub const WINDOW: usize = 192;
+
+/// A slot of which no shred was seen counts as skipped once this many peers have nothing of it
+/// either. Not so while a follower's feed is behind, since its upstreams may be waiting for the block too.
+pub(super) const REFUSALS_FOR_SKIPPED: u32 = 6;
+
+/// While a long slot runs, or the trees still deliver, the block may yet come. So those refusals count for only this long.
+const EARLY_TAIL_PAUSE: Duration = ms(400);
+
+/// The passes of a round, in order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    /// The live blocks, at the pace that is kept for them. This is needed only if there are bulk ones too.
+    Live,
+    /// All blocks, at the common pace. A walk that the client has not asked for stops at its first hopeless set.
+    Common,
+    /// The walks that have stopped, and the blocks that are last in line.
+    Leftover,
+}
+
+/// What one walk asks for. See [`Want`].
+#[derive(Clone, Copy)]
+struct Terms {
+    trust: Trust,
+    with_shreds: bool,
+    headers_from: Slot,
+}
+
+impl Terms {
+    fn of_place(slot: Slot) -> Self {
+        Self { trust: Trust::Hearsay, with_shreds: true, headers_from: slot }
+    }
+}
+
+pub(super) struct Round<'a> {
+    env: &'a Env,
+    out: &'a mut Outputs,
+    assembly: &'a Assembly,
+    timing: Timing<'a>,
+    plan: &'a Plan,
+    catalogue: &'a Catalogue,
+    requests: &'a mut Requests,
+    /// The unseen sets that were reached from an id of the client's.
+    named: BTreeMap<SetId, Trust>,
+    /// How many more sets may be requested, and how many more may be visited.
+    window: usize,
+    steps: usize,
+    pass: Pass,
+    /// Whether a walk has stopped at a hopeless set.
+    held_back: bool,
+    wake_at: Time,
+}
+
+impl<'a> Round<'a> {
+    pub(super) fn new(
+        timing: Timing<'a>,
+        out: &'a mut Outputs,
+        plan: &'a Plan,
+        catalogue: &'a Catalogue,
+        requests: &'a mut Requests,
+    ) -> Self {
+        Self {
+            env: timing.env,
+            out,
+            assembly: timing.assembly,
+            timing,
+            plan,
+            catalogue,
+            requests,
+            named: BTreeMap::new(),
+            window: WINDOW / 2,
+            steps: steps_per_round(timing.env),
+            pass: Pass::Live,
+            held_back: false,
+            wake_at: Time::NEVER,
+        }
+    }
+
+    /// Sends the requests that are due. Returns when the next round is needed, and the unseen sets that
+    /// the client's ids lead to.
+    pub(super) fn run(mut self) -> (Time, BTreeMap<SetId, Trust>) {
+        let wants = self.plan.wants.iter();
+        if wants.clone().any(|want| want.class == Class::Bulk) {
+            self.blocks(Trust::is_named);
+            self.unnamed();
+        }
+        (self.pass, self.window, self.steps) = (Pass::Common, WINDOW, steps_per_round(self.env));
+        self.blocks(Trust::is_named);
+        self.unnamed();
+        self.pass = Pass::Leftover;
+        let last_in_line = wants.filter(|want| want.is_last_in_line);
+        if self.held_back || last_in_line.clone().any(|want| !want.trust.is_named()) {
+            self.window = self.window.min(WINDOW / 3);
+            self.unnamed();
+        }
+        last_in_line.for_each(|want| self.block(want));
+        (self.wake_at, self.named)
+    }
+
+    fn takes(&self, class: Class) -> bool {
+        self.pass != Pass::Live || class == Class::Live
+    }
+
+    fn blocks(&mut self, picks: impl Fn(Trust) -> bool) {
+        for want in &self.plan.wants {
+            if picks(want.trust) && !want.is_last_in_line && self.takes(want.class) {
+                self.block(want);
+            }
+        }
+    }
+
+    /// Repairs the live places, and then the blocks that only a peer or a held block has named.
+    fn unnamed(&mut self) {
+        let (now, schedule, delay) = (self.env.now, self.env.schedule(), self.timing.delay());
+        let next = schedule.running(now).map_or(Slot(0), Slot::next);
+        // The next slot may never be opened, and a write that ends meanwhile can leave work that no
+        // request is waiting for. So rounds go on at the pace of slots even then.
+        let next_end = schedule.end(next).clamp(now, now + 2 * self.env.cluster.clock().slot_len);
+        self.wake_at = self.wake_at.min(next_end + delay);
+        if self.env.cluster.clock().has_long_slots() {
+            self.wake_at = self.wake_at.min(now + delay.max(EARLY_TAIL_PAUSE));
+        }
+        for slot in schedule.live_slots(now) {
+            let class = self.plan.places.get(&slot).copied().unwrap_or(Some(Class::Live));
+            if class.is_some_and(|it| self.takes(it)) && self.has_come(self.timing.not_before(slot))
+            {
+                self.place(slot);
+            }
+        }
+        self.blocks(|trust| !trust.is_named());
+    }
+
+    /// Fetches a wanted block (T3). Shreds that wait for their slot to be opened can be used once its headers are
+    /// known, so those are asked for at once.
+    fn block(&mut self, want: &Want) {
+        let Want { block, trust, headers_from, .. } = *want;
+        let is_due = self.has_come(self.timing.due_at(want));
+        if is_due || (trust.is_named() && self.env.awaits_opening(block.slot)) {
+            let with_shreds = is_due && want.with_shreds;
+            self.walk(Step::last_set_of(block), Terms { trust, with_shreds, headers_from });
+        }
+    }
+
+    /// Repairs a live place, starting from the sets that are known of it.
+    fn place(&mut self, slot: Slot) {
+        let (assembly, fed) = (self.assembly, self.timing.fed(slot));
+        let Ok(signer) = self.env.signer(slot) else { return };
+        if self.steps == 0 || assembly.has_every_set(slot) {
+            return;
+        } else if !self.has_come(self.timing.done_at(slot, Time::NEVER, Time::NEVER)) {
+            let is_own = signer == self.env.public_key;
+            if !self.timing.is_following && !is_own && self.timing.is_recipient(slot) {
+                self.look_for_passed_block(slot);
+            }
+            // A follower need not wait for the sets that later ones of its feed have overtaken (F6).
+            let Some(reached) = fed.reached_set else { return };
+            let leading = assembly.sets(slot).find(|set| set.header.number == reached);
+            let start = leading.and_then(|set| Step::before(&set.header));
+            let visited = start.and_then(|start| self.walk(start, Terms::of_place(slot)));
+            return self.sets_before(slot, visited.unwrap_or(reached));
+        }
+        let latest = assembly.sets(slot).next_back().map(|set| set.header);
+        let refused = self.requests.refusals(RequestKey::Tail(slot)) >= REFUSALS_FOR_SKIPPED
+            && !fed.is_behind;
+        if latest.map_or(!refused && !self.env.is_idle(), |header| !header.last) {
+            self.pursue(RequestKey::Tail(slot), Trust::Hearsay, Request::Tail(slot));
+        }
+        self.sets_before(slot, u16::MAX);
+    }
+
+    /// Finds out whether the block of `slot` has passed this node by while it still waits for the trees: in a long
+    /// slot, or because a member feeds it shreds one at a time. Only a peer that has the block gives the tail.
+    fn look_for_passed_block(&mut self, slot: Slot) {
+        let (env, timing) = (self.env, self.timing);
+        let is_long = env.cluster.clock().has_long_slots();
+        let since = if is_long { env.schedule().start(slot) } else { env.schedule().end(slot) };
+        let has_tail = self.assembly.last_set_seen(slot) != Time::NEVER;
+        if has_tail && self.has_come(timing.quiet_at(slot, since, Time::NEVER)) {
+            return self.sets_before(slot, u16::MAX);
+        }
+        // The last set may have come in a batch that takes seconds, or from that member. The peers can tell.
+        let ask_at = since + timing.delay();
+        if ask_at.max(env.now) < timing.sent_by(slot, Time::NEVER) && self.has_come(ask_at) {
+            self.ask_for_tail_in_turns(slot);
+        }
+    }
+
+    /// Whether it is `time` yet. If not, this schedules a round for then.
+    fn has_come(&mut self, time: Time) -> bool {
+        if self.env.now < time {
+            self.wake_at = self.wake_at.min(time);
+        }
+        self.env.now >= time
+    }
+
+    /// Asks for the tail of a block that may yet come, and pauses whenever some peers have refused it.
+    fn ask_for_tail_in_turns(&mut self, slot: Slot) {
+        let key = RequestKey::Tail(slot);
+        if self.requests.refusals(key) >= REFUSALS_FOR_SKIPPED
+            && let Some(again) = self.requests.rest(self.env.now, key, EARLY_TAIL_PAUSE)
+        {
+            self.wake_at = self.wake_at.min(again);
+        } else {
+            self.pursue(key, Trust::Hearsay, Request::Tail(slot));
+        }
+    }
+
+    /// Walks back from each known set of `slot` whose number is below `unvisited`.
+    fn sets_before(&mut self, slot: Slot, mut unvisited: u16) {
+        for header in self.assembly.sets(slot).rev().map(|set| set.header) {
+            if header.number < unvisited {
+                let start = Step { slot, number: Some(header.number), set: header.id() };
+                unvisited = self.walk(start, Terms::of_place(slot)).unwrap_or(0).min(header.number);
+            }
+        }
+    }
+
+    /// Walks back from `start`. Returns the number of the last set that it visited, or `None` if it stopped at a
+    /// hopeless set.
+    fn walk(&mut self, start: Step, terms: Terms) -> Option<u16> {
+        let (mut next, mut reached) = (Some(start), None);
+        while let Some(step) = next
+            && let Some(header) = self.visit(step, terms)
+        {
+            if self.pass != Pass::Leftover
+                && !terms.trust.is_named()
+                && self.requests.is_hopeless(RequestKey::Shreds(step.slot, step.set))
+            {
+                self.held_back = true;
+                return None;
+            }
+            (next, reached) = (Step::before(&header), Some(header.number));
+        }
+        reached
+    }
+
+    /// Asks for what one set lacks. Returns the set's header, unless the walk cannot or should not go on.
+    fn visit(&mut self, step @ Step { slot, number, set }: Step, terms: Terms) -> Option<Header> {
+        let Terms { trust, with_shreds, headers_from: oldest } = terms;
+        let can_check = trust.is_named() || self.env.signer(slot).is_ok();
+        self.steps = self.steps.checked_sub(1).filter(|_| can_check)?;
+        let Some(header) = self.catalogue.find(self.assembly, step) else {
+            let request = Request::Headers { slot, set, oldest };
+            self.pursue(RequestKey::Headers(slot, set), trust, request);
+            return None;
+        };
+        step.accepts(self.env, trust, &header).then_some(())?;
+        let stage = self.assembly.find(slot, number, set).map(|known| &known.stage);
+        let are_shreds_expected = with_shreds
+            || self.env.awaits_opening(slot)
+            || self.requests.is_open(RequestKey::Shreds(slot, set));
+        if trust.is_named() && stage.is_none() && are_shreds_expected {
+            self.named.entry(set).and_modify(|it| *it = trust.max(*it)).or_insert(trust);
+        }
+        match stage {
+            _ if !with_shreds => {}
+            None if self.assembly.versions(slot, header.number) >= trust.most_versions() => {
+                return None;
+            }
+            None => self.fetch(&header, set, trust, ShredBitmap::default()),
+            Some(Stage::PartialSet(partial)) => self.fetch(&header, set, trust, partial.usable()),
+            Some(Stage::Invalid) => return None,
+            Some(_) => {}
+        }
+        Some(header)
+    }
+
+    fn fetch(&mut self, header: &Header, set: SetId, trust: Trust, held: ShredBitmap) {
+        if self.window == 0 {
+            return;
+        }
+        let (slot, have) = (header.slot, held.count());
+        let lacking = header.shape.data() - have;
+        let enough = self.requests.allow_for_loss(lacking);
+        let count = enough.min(header.shape.total() - have).min(u8::MAX.into()) as u8;
+        let key = RequestKey::Shreds(slot, set);
+
+        self.pursue(key, trust, Request::Shreds { slot, set, held, count });
+        // A set that nobody seems to have does not count against the window, or it could block the
+        // sets behind it.
+        if have > 0 || self.requests.is_awaited(key) {
+            self.window -= 1;
+        }
+    }
+
+    fn pursue(&mut self, key: RequestKey, trust: Trust, request: Request) {
+        let urgency = Urgency {
+            trust,
+            has_own_pace: self.pass == Pass::Live,
+            is_blocking: self.plan.blocking.contains(&key.slot()),
+        };
+        let again = self.requests.pursue(self.env, self.out, key, urgency, request);
+        self.wake_at = self.wake_at.min(again);
+    }
+}

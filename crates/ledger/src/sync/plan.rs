@@ -1,0 +1,233 @@
+//! Which blocks the ledger wants the fetcher to get, worked out anew before each of its rounds (T3, D8).
+//!
+//! The order is that of importance: damaged blocks from the root on, the way to the named root, what the client has
+//! asked for, what held blocks and peers have named, and last the history. Where the headers of a wanted block are
+//! known, its parent is wanted too, so that ancestors do not cost a round trip each.
+
+use std::time::Duration;
+
+use kestrel_broadcast::fetch::{
+    Class, Fetcher, MAX_VERSIONS, Outline, Plan, Trust, WINDOW, Want, steps_per_round,
+    steps_per_walk,
+};
+use kestrel_broadcast::ingest::assembly::Assembly;
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::chain::bulk_queue::{Age, BulkRule};
+use crate::chain::deadlines::Deadlines;
+use crate::chain::forks::Forks;
+use crate::chain::lineage::Traced;
+use crate::chain::trail::{Frontier, Trail};
+use crate::equivocation::Equivocations;
+use crate::sync::mending::{Mending, Progress, TURN};
+use crate::sync::wants::{Reason, Wants};
+
+/// How long after a round that could fetch nothing the next is tried.
+const SKIPPED_ROUND_DELAY: Duration = ms(100);
+
+/// Which sets the store can take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Room {
+    /// A round then only traces, which needs no disk.
+    Nothing,
+    /// Those of the next block of the trail, to free a disk that may be full.
+    Reserve,
+    /// Live sets, and bulk ones by their [`Age`].
+    Live { bulk: [bool; 2] },
+}
+
+/// What a plan is made from.
+#[derive(Clone, Copy)]
+pub struct Planner<'a> {
+    pub env: &'a Env,
+    pub assembly: &'a Assembly,
+    pub fetcher: &'a Fetcher,
+    pub forks: &'a Forks,
+    pub wants: &'a Wants,
+    pub deadlines: &'a Deadlines,
+    pub equivocations: &'a Equivocations,
+    /// The peers have long had blocks of this slot or later ones, so its broadcast is over.
+    pub long_over: Option<Slot>,
+    pub room: Room,
+    pub bulk_rule: BulkRule,
+}
+
+impl Planner<'_> {
+    pub fn plan(self, trail: &mut Trail, mending: &mut Mending, rng: &mut fastrand::Rng) -> Plan {
+        let (mut wants, mut steps) = (Vec::new(), steps_per_round(self.env));
+        let frontier = self.trace(trail, &mut steps);
+        let blocking = Vec::from_iter(trail.next_block().map(|block| block.slot));
+        let live = self.env.schedule().live_slots(self.env.now);
+        let places = live.into_iter().map(|slot| (slot, self.class_of_place(slot))).collect();
+        let Room::Live { bulk } = self.room else {
+            let renew_at = Some(self.env.now + SKIPPED_ROUND_DELAY);
+            return Plan { wants: self.way_to_root(frontier), places, blocking, renew_at };
+        };
+        let refetched = self.wants.iter().filter(|it| it.1 >= Reason::Fill).map(|(block, _)| block);
+        let (old, recent): (Vec<_>, Vec<_>) =
+            refetched.partition(|block| Age::of(self.forks, block.slot) == Age::History);
+        wants.extend(recent.into_iter().map(|block| self.refetch(block)));
+        wants.extend(self.way_to_root(frontier));
+        for (block, trust, reason) in self.named().chain(self.unnamed(rng)) {
+            self.add_chain(&mut wants, &mut steps, block, trust, reason);
+        }
+        if bulk[Age::History as usize] {
+            let chosen = mending.choose(self.env.now, old, |block| self.progress(block));
+            let last = |block| Want { is_last_in_line: true, ..self.refetch(block) };
+            wants.extend(chosen.into_iter().map(last));
+        }
+        Plan { wants, places, blocking, renew_at: None }
+    }
+
+    /// The class of the sets of `slot`, and whether the store has room for them.
+    fn class(&self, slot: Slot) -> (Class, bool) {
+        let age = self.bulk_rule.age(self.env, self.assembly, self.forks, self.wants, slot);
+        let has_room =
+            matches!(self.room, Room::Live { bulk } if age.is_none_or(|it| bulk[it as usize]));
+        (if age.is_some() { Class::Bulk } else { Class::Live }, has_room)
+    }
+
+    /// An equivocated slot is left out, since only the version that the chain needs is worth fetching, and that is
+    /// wanted by id.
+    fn class_of_place(&self, slot: Slot) -> Option<Class> {
+        let is_settled = self.deadlines.is_settled(slot) || self.forks.is_final(slot);
+        if is_settled || self.equivocations.has(slot) || slot < self.forks.first_slot() {
+            return None;
+        }
+        let (class, has_room) = self.class(slot);
+        has_room.then_some(class)
+    }
+
+    fn want(&self, block: BlockRef, trust: Trust, named_at: Time) -> Want {
+        let (class, with_shreds) = self.class(block.slot);
+        let is_overdue = self.equivocations.has(block.slot)
+            || (trust.is_named() && Some(block.slot) <= self.long_over);
+        Want { is_overdue, with_shreds, ..Want::new(block, trust, class, named_at) }
+    }
+
+    /// Wants a block that the store has found damaged, or that fills in the chain.
+    fn refetch(&self, block: BlockRef) -> Want {
+        Want { is_overdue: true, ..self.want(block, Trust::Final, Time::NEVER) }
+    }
+
+    fn progress(&self, block: BlockRef) -> Progress {
+        match self.fetcher.is_refused(block) {
+            _ if self.assembly.has_all_sets(block) => Progress::Answered,
+            _ if self.assembly.is_touched_after(block.slot, self.env.now - TURN) => {
+                Progress::Arriving
+            }
+            true => Progress::Answered,
+            false => Progress::Unknown,
+        }
+    }
+
+    /// Reads the headers of `block`, at the cost of one of the `steps` for each.
+    fn outline(&self, steps: &mut usize, block: BlockRef, trust: Trust) -> Option<Outline> {
+        (*steps > 0).then_some(())?;
+        let outline = self.fetcher.outline(self.env, self.assembly, block, trust)?;
+        *steps = steps.saturating_sub(outline.sets);
+        Some(outline)
+    }
+
+    fn oldest_lacking_slot(&self) -> Slot {
+        self.forks.root().map_or(self.forks.first_slot(), |root| root.slot.next())
+    }
+
+    /// Traces the way to the named roots backwards, as far as the known headers allow.
+    fn trace(&self, trail: &mut Trail, steps: &mut usize) -> Frontier {
+        loop {
+            let frontier = trail.frontier(self.forks);
+            let outline =
+                |&(block, _): &_| Some((block, self.outline(steps, block, Trust::Final)?));
+            match frontier.to_trace.iter().find_map(outline) {
+                Some((block, Outline { parent, bytes, .. })) => {
+                    trail.note_traced(block, Traced { needs: parent, bytes })
+                }
+                None => return frontier,
+            }
+        }
+    }
+
+    /// Wants the headers that tracing needs next, and the oldest blocks of the trail.
+    fn way_to_root(&self, frontier: Frontier) -> Vec<Want> {
+        let headers_from = self.oldest_lacking_slot();
+        let mut wants = Vec::from_iter(frontier.to_trace.into_iter().map(|(block, since)| Want {
+            with_shreds: false,
+            headers_from,
+            ..self.want(block, Trust::Final, since)
+        }));
+        // Refused sets do not count against the fetcher's window. Without a bound here, a busy peer would be asked
+        // for so many blocks that it finished none.
+        let mut bytes_left = (WINDOW * self.env.cluster.settings().coding.set_bytes()) as u64;
+        for (rank, (block, since, bytes)) in frontier.to_fetch.into_iter().enumerate() {
+            let mut want = self.want(block, Trust::Final, since);
+            want.with_shreds |= rank == 0 && self.room == Room::Reserve;
+            wants.push(want);
+            bytes_left = bytes_left.saturating_sub(bytes);
+            if bytes_left == 0 {
+                break;
+            }
+        }
+        wants
+    }
+
+    /// The blocks that the client awaits, and then those that it has asked for with their ancestors.
+    fn named(&self) -> impl Iterator<Item = (BlockRef, Trust, Option<Reason>)> {
+        let asked = self.wants.iter().filter(|&(_, reason)| reason == Reason::Asked);
+        let awaited = self.wants.awaited().map(|block| (block, Trust::Asked, None));
+        awaited.chain(asked.map(|(block, reason)| (block, Trust::Asked, Some(reason))))
+    }
+
+    /// The blocks that only a peer or a held block has named. Any of them may not exist. They are shuffled, so that
+    /// none is always first to use the limited request rate.
+    fn unnamed(&self, rng: &mut fastrand::Rng) -> Vec<(BlockRef, Trust, Option<Reason>)> {
+        let backed = Vec::from_iter(self.wants.lacking_of_proposals(self.forks));
+        let trust = |block, reason| match reason {
+            Reason::Ancestor if backed.contains(&block) => Trust::Backed,
+            Reason::Ancestor => Trust::Parent,
+            _ => Trust::Hearsay,
+        };
+        let unnamed = self.wants.iter().filter(|&(_, reason)| reason < Reason::Asked);
+        let mut unnamed = Vec::from_iter(unnamed.map(|(it, why)| (it, trust(it, why), Some(why))));
+        rng.shuffle(&mut unnamed);
+        unnamed
+    }
+
+    /// Wants `block` and, if they share its `reason`, the ancestors that its headers lead to. A leader can name
+    /// ancestors that do not exist, so those of a hopeless block are last in line, unless the client has named it.
+    fn add_chain(
+        &self,
+        wants: &mut Vec<Want>,
+        steps: &mut usize,
+        mut block: BlockRef,
+        mut trust: Trust,
+        reason: Option<Reason>,
+    ) {
+        let named_at = self.wants.named_at(block);
+        let headers_from = reason.map_or(block.slot, |_| self.oldest_lacking_slot());
+        let (mut is_last_in_line, mut sets) = (false, 0);
+        while sets < steps_per_walk(self.env) && self.is_worth_fetching(block.slot, trust) {
+            wants.push(Want { is_last_in_line, headers_from, ..self.want(block, trust, named_at) });
+            let Some(outline) = reason.and_then(|_| self.outline(steps, block, trust)) else {
+                return;
+            };
+            let is_new = |&it: &BlockRef| self.forks.lacks(it) && self.wants.reason(it) < reason;
+            let Some(parent) = outline.parent.filter(is_new) else { return };
+            (block, sets) = (parent, sets + outline.sets);
+            if !trust.is_named() {
+                (trust, is_last_in_line) = (Trust::Hearsay, is_last_in_line || outline.is_hopeless);
+            }
+        }
+    }
+
+    /// A block of a slot that consensus has not reached could stay on disk for ever. The parent of a held block
+    /// that the client has awaited always has room, or the slot's leader could keep it out with other versions.
+    fn is_worth_fetching(&self, slot: Slot, trust: Trust) -> bool {
+        let (now, schedule) = (self.env.now, self.env.schedule());
+        let is_reached = Some(slot) <= schedule.running(now) || schedule.live(slot).contains(&now);
+        let has_room = trust >= Trust::Backed || self.forks.versions(slot) < MAX_VERSIONS;
+        is_reached && slot >= self.forks.first_slot() && has_room
+    }
+}
