@@ -124,13 +124,18 @@ impl<'a> Round<'a> {
         (self.wake_at, self.named)
     }
 
-    fn takes(&self, class: Class) -> bool {
-        self.pass != Pass::Live || class == Class::Live
+    /// The live pace is only for a block that `is_real`: the client needs it, or some of it has come. Otherwise empty
+    /// slots and made-up tips would take half the pace from catching up.
+    fn takes(&self, class: Class, is_real: bool) -> bool {
+        self.pass != Pass::Live || (class == Class::Live && is_real)
     }
 
     fn blocks(&mut self, picks: impl Fn(Trust) -> bool) {
         for want in &self.plan.wants {
-            if picks(want.trust) && !want.is_last_in_line && self.takes(want.class) {
+            if picks(want.trust)
+                && !want.is_last_in_line
+                && self.takes(want.class, want.trust >= Trust::Backed)
+            {
                 self.block(want);
             }
         }
@@ -149,8 +154,8 @@ impl<'a> Round<'a> {
         }
         for slot in schedule.live_slots(now) {
             let class = self.plan.places.get(&slot).copied().unwrap_or(Some(Class::Live));
-            if class.is_some_and(|it| self.takes(it)) && self.has_come(self.timing.not_before(slot))
-            {
+            let is_taken = |class| self.takes(class, self.assembly.sets(slot).next().is_some());
+            if class.is_some_and(is_taken) && self.has_come(self.timing.not_before(slot)) {
                 self.place(slot);
             }
         }
