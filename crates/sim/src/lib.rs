@@ -10,16 +10,19 @@
 //! rates in `rates.rs`.
 
 mod client;
+mod common_shreds;
 mod context;
 mod disk;
 pub mod explore;
 mod machine;
 mod memo;
+mod placement;
 mod probe;
 mod process;
 mod rates;
 mod shard;
 pub mod sweep;
+mod table;
 mod transit;
 mod worker_pool;
 
@@ -138,8 +141,9 @@ fn play(
     // More shards than threads even out the threads' work, but every pair of shards costs a little
     // in each step.
     let count = if threads == 1 { 1 } else { (4 * threads).min(threads.max(64)) };
-    let shards =
-        Vec::from_iter((0..count).map(|index| Mutex::new(Shard::new(shared, index, count))));
+    let shard_of = placement::place(&shared.script.world, count);
+    let shard = |index| Mutex::new(Shard::new(shared, index, count, &shard_of));
+    let shards = Vec::from_iter((0..count).map(shard));
     let inbounds = Vec::from_iter((0..count).map(|_| Inbound::default()));
     let (wanted, end, deadline) =
         (AtomicI64::new(NEVER), AtomicI64::new(0), shared.script.deadline());
@@ -149,6 +153,7 @@ fn play(
     let next = |now| {
         progress(now, shared.earliest_end);
         end.store(now, Relaxed);
+        shared.memo.shreds.advance_to(now);
         let limit = if now < shared.earliest_end { shared.earliest_end } else { deadline };
         let settled = || shards.iter().all(|shard| shard.lock().expect(UNPOISONED).is_settled());
         let over = now >= deadline || (now >= shared.earliest_end && settled());

@@ -3,9 +3,8 @@
 //! No answer depends on who asked first, so sharing changes the simulator's speed and nothing else.
 //! The tables keep one entry for each set, relay map and block that a leader signed during the run.
 
-use std::hash::Hash;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, RwLock};
 
 use bytes::Bytes;
 use kestrel_protocol::{
@@ -17,33 +16,10 @@ use kestrel_shred::{
     BadCode, BadSignature, ClusterId, CodedSet, MAX_SHREDS, Payload, PublicKey, SecretKey, Set,
     SetId, Signature, SignedHeader, Slot, VerifiedHeader, VerifiedShred,
 };
-use rustc_hash::FxHashMap;
 
+use crate::common_shreds::CommonShreds;
 use crate::rates::{self, Nanos};
-
-const UNPOISONED: &str = "nothing panics while it holds a table";
-
-/// Values by key, each worked out once, by whichever thread asks first.
-struct Table<K, V>(RwLock<FxHashMap<K, Arc<OnceLock<V>>>>);
-
-impl<K, V> Default for Table<K, V> {
-    fn default() -> Self {
-        Self(RwLock::default())
-    }
-}
-
-impl<K: Eq + Hash, V: Clone> Table<K, V> {
-    fn known(&self, key: &K) -> Option<V> {
-        self.0.read().expect(UNPOISONED).get(key)?.get().cloned()
-    }
-
-    fn get(&self, key: K, work: impl FnOnce() -> V) -> V {
-        self.known(&key).unwrap_or_else(|| {
-            let cell = self.0.write().expect(UNPOISONED).entry(key).or_default().clone();
-            cell.get_or_init(work).clone()
-        })
-    }
-}
+use crate::table::Table;
 
 /// Where some bytes lie in memory. While they are kept alive, it stands for their contents.
 type Address = (usize, usize);
@@ -57,6 +33,7 @@ type Coded = Result<Arc<CodedSet>, BadCode>;
 /// What all the nodes of one run share.
 #[derive(Default)]
 pub(crate) struct Memo {
+    pub shreds: CommonShreds,
     /// Good signatures only: there is no end to forged ones.
     verified: Table<(SetId, Signature, PublicKey), VerifiedHeader>,
     rebuilt: Table<(SetId, Signature), Coded>,
@@ -89,7 +66,7 @@ impl Memo {
 
 /// One node's way into the [`Memo`]. It adds up what the work would have cost that node.
 pub(crate) struct Meter {
-    memo: Arc<Memo>,
+    pub memo: Arc<Memo>,
     spent: AtomicI64,
 }
 
@@ -178,8 +155,8 @@ impl Compute for Meter {
             return self.memo.rebuilt.get(key, || Ok(coded));
         };
         let coded = known?;
-        let wrong = payloads.iter().filter(|&&(index, payload)| coded.payload(index) != payload);
-        if 2 * wrong.count() <= spare { Ok(coded) } else { Err(BadCode) }
+        let wrong = self.memo.shreds.count_wrong(&coded, payloads);
+        if 2 * wrong <= spare { Ok(coded) } else { Err(BadCode) }
     }
 
     fn encode(&self, set: &Set) -> Result<Arc<CodedSet>, BadCode> {

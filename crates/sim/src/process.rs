@@ -18,7 +18,7 @@ use kestrel_scenario::rng;
 use kestrel_scenario::script::{offline_address, offline_node};
 use kestrel_scenario::time::{Micros, NEVER};
 use kestrel_scenario::world::Node;
-use kestrel_shred::{PAYLOAD_BYTES, SecretKey};
+use kestrel_shred::{BareShred, PAYLOAD_BYTES, SecretKey};
 
 use crate::client::Client;
 use crate::context::{STEP, Shared};
@@ -54,6 +54,8 @@ pub(crate) struct Process {
     senders: Nanos,
     cores: Nanos,
     sent_this_turn: usize,
+    /// The bare shred that was sent last, and the equal one that travelled in its stead.
+    last_bare: Option<(BareShred, BareShred)>,
     /// Whether its status has ever said that it is overloaded.
     pub has_been_overloaded: bool,
 }
@@ -102,6 +104,7 @@ impl Process {
             senders: thread,
             cores: script.scenario.validators.cores as Nanos,
             sent_this_turn: 0,
+            last_bare: None,
             has_been_overloaded: false,
         })
     }
@@ -299,10 +302,22 @@ impl Process {
                 let mut bytes = datagram.to_bytes();
                 damage.apply(&mut bytes);
                 datagram = Datagram::Raw(bytes.into());
+            } else if let Datagram::Packet(Packet { body: Body::Bare(_, shred), .. }) =
+                &mut datagram
+            {
+                *shred = self.common_copy(shred);
             }
             let (from, to, len) = (with.node as u16, to as u16, len as u16);
             out.push(InFlight { at: arrival.at, from, to, len, datagram });
         }
+    }
+
+    /// A relay sends one shred to many leaves in a row, so only the first of those needs a search.
+    fn common_copy(&mut self, shred: &BareShred) -> BareShred {
+        let identity = |it: &BareShred| (it.payload().as_ptr(), it.place());
+        self.last_bare.take_if(|(last, _)| identity(last) != identity(shred));
+        let search = || (shred.clone(), self.meter.memo.shreds.equal_to(shred));
+        self.last_bare.get_or_insert_with(search).1.clone()
     }
 
     /// Carries out the actions that are waiting. Returns whether it signed, which brings more to send.

@@ -8,10 +8,10 @@ use crate::context::Shared;
 use crate::machine::Machine;
 use crate::transit::{ArrivalQueue, Inbound, Outbox};
 
-/// The machines whose node numbers leave the same remainder when divided by the number of shards.
-/// That spreads the nodes with most stake, which are the busiest, over all shards.
+/// The machines that are [placed](crate::placement) together, in order of their node numbers.
 pub(crate) struct Shard {
     index: usize,
+    nodes: Vec<usize>,
     pub machines: Vec<Machine>,
     /// For each machine, when it next has something to do even if no packet arrives.
     wake_at: Vec<Micros>,
@@ -20,15 +20,15 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
-    pub fn new(shared: &Arc<Shared>, index: usize, shards: usize) -> Self {
-        let nodes = shared.script.world.nodes.len();
-        let own = (index..nodes).step_by(shards);
+    pub fn new(shared: &Arc<Shared>, index: usize, shards: usize, shard_of: &[u16]) -> Self {
+        let nodes = Vec::from_iter((0..shard_of.len()).filter(|&it| shard_of[it] == index as u16));
         Self {
             index,
-            wake_at: vec![shared.start; own.len()],
-            machines: own.map(|node| Machine::new(shared.clone(), node)).collect(),
+            wake_at: vec![shared.start; nodes.len()],
+            machines: nodes.iter().map(|&node| Machine::new(shared.clone(), node)).collect(),
             arrivals: ArrivalQueue::new(shared.start),
-            outbox: Outbox::new(shards, nodes),
+            outbox: Outbox::new(shards, shard_of),
+            nodes,
         }
     }
 
@@ -37,7 +37,7 @@ impl Shard {
     pub fn step(&mut self, now: Micros, inbounds: &[Inbound]) -> Micros {
         self.arrivals.collect(now, &inbounds[self.index]);
         let mut packets = self.arrivals.due().peekable();
-        let nodes = (self.index..).step_by(inbounds.len());
+        let nodes = self.nodes.iter().copied();
         for ((machine, wake_at), node) in self.machines.iter_mut().zip(&mut self.wake_at).zip(nodes)
         {
             while let Some(packet) = packets.next_if(|packet| usize::from(packet.to) == node) {

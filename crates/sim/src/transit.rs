@@ -35,21 +35,23 @@ pub(crate) struct Inbound(Mutex<Vec<InFlight>>);
 pub(crate) struct Outbox {
     /// The packets, grouped by their receiver's shard.
     packets: Vec<Vec<InFlight>>,
+    shard_of: Vec<u16>,
     earliest: Micros,
     /// For each node, the bytes that this shard has ever sent to it, including lost ones.
     pub bytes_addressed: Vec<u64>,
 }
 
 impl Outbox {
-    pub fn new(shards: usize, nodes: usize) -> Self {
+    pub fn new(shards: usize, shard_of: &[u16]) -> Self {
         let packets = (0..shards).map(|_| Vec::new()).collect();
-        Self { packets, earliest: NEVER, bytes_addressed: vec![0; nodes] }
+        let bytes_addressed = vec![0; shard_of.len()];
+        Self { packets, shard_of: shard_of.into(), earliest: NEVER, bytes_addressed }
     }
 
     pub fn push(&mut self, packet: InFlight) {
         self.earliest = self.earliest.min(packet.at);
-        let shard = u32::from(packet.to) % self.packets.len() as u32;
-        self.packets[shard as usize].push(packet);
+        let shard = self.shard_of[usize::from(packet.to)];
+        self.packets[usize::from(shard)].push(packet);
     }
 
     /// Hands every packet to its receiver's shard, and returns the earliest of their arrival times.

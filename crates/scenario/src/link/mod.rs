@@ -28,6 +28,7 @@ use crate::time::{self, Micros, Span};
 #[derive(Debug)]
 pub struct Network {
     script: Arc<Script>,
+    ends: Vec<End>,
     /// For each node, the faults that act on its link.
     link_faults: Vec<Box<[LinkFault]>>,
     /// The `weather` faults, worst loss first, so that the worst prevails where they overlap.
@@ -36,6 +37,14 @@ pub struct Network {
     /// For each node, the times at which it is crashed, paused or cut off.
     dead_spans: Vec<Box<[Span]>>,
     slots_span: Span,
+}
+
+/// What every packet needs to know of a node. It is small, so that all nodes fit a core's first cache.
+#[derive(Clone, Copy, Debug)]
+struct End {
+    city: u16,
+    /// Whether any fault ever picks the node.
+    has_faults: bool,
 }
 
 /// The chance of losing a packet if the previous packet got through, and the chance if it was lost.
@@ -74,7 +83,12 @@ impl Network {
             let faults = script.faults_of(node).map(|(_, fault)| fault);
             faults.filter(|fault| fault.kind.silences_node()).map(|fault| fault.span).collect()
         };
+        let end_of = |node: usize| End {
+            city: script.world.nodes[node].city as u16,
+            has_faults: script.faults_of(node).next().is_some(),
+        };
         Arc::new(Self {
+            ends: (0..script.world.nodes.len()).map(end_of).collect(),
             dead_spans: (0..script.world.nodes.len()).map(dead_spans_of).collect(),
             link_faults: (0..script.world.nodes.len()).map(link_faults_of).collect(),
             weather_spans: weather_spans
@@ -93,7 +107,20 @@ impl Network {
     }
 
     fn link_faults(&self, node: usize, now: Micros) -> impl Iterator<Item = &LinkFault> {
-        self.link_faults[node].iter().filter(move |link_fault| link_fault.span.contains(now))
+        let faults: &[_] = if self.ends[node].has_faults { &self.link_faults[node] } else { &[] };
+        faults.iter().filter(move |link_fault| link_fault.span.contains(now))
+    }
+
+    fn is_dead(&self, node: usize, now: Micros) -> bool {
+        self.ends[node].has_faults && self.dead_spans[node].iter().any(|span| span.contains(now))
+    }
+
+    /// The time from one node to another, before jitter, queues and faults.
+    fn distance(&self, from: usize, to: usize) -> Micros {
+        if self.script.scenario.network.external {
+            return 0;
+        }
+        self.script.world.between_cities(self.ends[from].city.into(), self.ends[to].city.into())
     }
 
     /// The penalty on the path from `from` to `to`, or `None` if that path is blocked.
@@ -231,7 +258,7 @@ impl Link {
         len: usize,
     ) -> impl ExactSizeIterator<Item = Arrival> + use<> {
         self.counters.bytes_sent += len as u64;
-        if self.network.dead_spans[to].iter().any(|span| span.contains(now)) {
+        if self.network.is_dead(to, now) {
             self.counters.bytes_to_dead += len as u64;
         }
         let (mut arrivals, mut copies) = ([Arrival { at: now, damage: None }; 2], 0);
@@ -272,10 +299,7 @@ impl Link {
         let lost = self.lost_last || (penalty.loss > 0.0 && self.rng.f64() < penalty.loss);
         self.counters.link_packets += 1;
         self.counters.link_losses += u64::from(lost);
-        let script = &self.network.script;
-        let distance =
-            if script.scenario.network.external { 0 } else { script.world.one_way(self.node, to) };
-        (!lost).then_some(left + distance + penalty.delay)
+        (!lost).then_some(left + self.network.distance(self.node, to) + penalty.delay)
     }
 
     fn arrival(&mut self, earliest: Micros) -> Arrival {

@@ -124,7 +124,11 @@ impl World {
 
     /// The time that a packet takes from one node to another, before jitter and queues.
     pub fn one_way(&self, from: usize, to: usize) -> Micros {
-        self.one_way[self.nodes[from].city][self.nodes[to].city]
+        self.between_cities(self.nodes[from].city, self.nodes[to].city)
+    }
+
+    pub(crate) fn between_cities(&self, from: usize, to: usize) -> Micros {
+        self.one_way[from][to]
     }
 
     /// The machine that runs `node`. Nodes are assigned round-robin, which spreads the stake
