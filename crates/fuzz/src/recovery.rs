@@ -142,7 +142,7 @@ pub fn store(input: &[u8]) {
         Err(error) => panic!("{error}"),
     };
     let is_rooted = |root| BLOCKS[..ROOTED].iter().any(|block| block.info.block == root);
-    assert!(recovered.root.is_none_or(is_rooted));
+    assert!(recovered.root().is_none_or(is_rooted));
     assert!(recovered.blocks.iter().all(|info| BLOCKS.iter().any(|block| block.info == *info)));
     assert!(recovered.led.ranges().iter().all(|range| *range == (Slot(4)..=Slot(4))));
     assert!(

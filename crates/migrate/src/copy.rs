@@ -67,7 +67,7 @@ pub fn copy(
     drop(archiver);
     store.close();
     let (_, found) = open()?;
-    assert_eq!(found.root, state.root(), "the copy has the old folder's root");
+    assert_eq!(found.root(), state.root(), "the copy has the old folder's root");
     Ok(damaged)
 }
 

@@ -140,7 +140,7 @@ impl Old {
             Vec::from_iter(found.epochs.iter().map(|it| (it.first_slot.0, it.last_slot.0)));
         assert_eq!(epochs, [(1_000_000, 1_999_999), (2_000_000, 2_000_000)], "the last had no end");
         if self.node == JOINER {
-            assert_eq!(found.instructions.start, Some(self.heights[79]));
+            assert_eq!(found.instructions.starts, [self.heights[79]]);
             assert_eq!(found.instructions.fill_from, Some(self.heights[9].slot));
         } else {
             let (slot, signer) = found.proofs[0];
@@ -259,7 +259,7 @@ fn epochs_that_ran_on_end_where_they_began_and_a_block_that_one_voided_stays_voi
     let (_, found) = old.open(&disk).unwrap();
     let forks = Vec::from_iter(found.blocks.iter().map(|it| it.block));
     assert_eq!(
-        (found.root, forks, found.dropped),
+        (found.root(), forks, found.dropped),
         (Some(root), vec![fork], vec![Dropped::Voided(voided)])
     );
     let firsts = [voided.slot, Slot(voided.slot.0 + 5)];

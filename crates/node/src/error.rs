@@ -29,7 +29,7 @@ pub enum StartError {
     )]
     MaxRootAge(std::time::Duration),
     #[error(
-        "a node cannot keep a ledger of several lanes yet; take `lanes` out of the validator file"
+        "a trusted upstream cannot give a root of several lanes yet; list it under `upstreams`, and name the roots at this node"
     )]
     Lanes,
     #[error(

@@ -31,7 +31,7 @@ pub(crate) fn open(
     if config.max_root_age.is_some_and(|age| age <= slot_len) {
         return Err(StartError::MaxRootAge(slot_len));
     }
-    if !config.cluster.lanes().is_one() {
+    if !config.cluster.lanes().is_one() && !config.trusted_upstreams.is_empty() {
         return Err(StartError::Lanes);
     }
     let data_dir = &config.data_dir;

@@ -53,6 +53,12 @@ impl Lanes {
         usize::from(self.last.0) + 1
     }
 
+    /// What a bound on a node's memory is divided by, to give each lane's share. That stops at 16, since a lane
+    /// needs some seconds' worth however many there are.
+    pub fn shares(self) -> usize {
+        self.count().min(16)
+    }
+
     /// Whether there is only one.
     pub fn is_one(&self) -> bool {
         *self == Self::ONE

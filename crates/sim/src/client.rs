@@ -246,15 +246,15 @@ impl Client {
     }
 
     fn name_root(&mut self, now: Micros, clock: Time, protocol: &mut Protocol, cut: &Cut) {
-        for &root in cut.iter().flatten() {
-            self.note(now, RecordEvent::SetRoot { root });
-            let named = match protocol.cluster().schedule().is_opened_by_client() {
-                true => protocol.set_last_root(clock, Some(root)),
-                false => protocol.set_root(clock, root),
-            };
-            if named.is_err() {
-                self.note(now, RecordEvent::RootRefused { root });
-            }
+        let tips = cut.iter().flatten();
+        tips.clone().for_each(|&root| self.note(now, RecordEvent::SetRoot { root }));
+        let named = match protocol.cluster().schedule().is_opened_by_client() {
+            _ if cut.iter().all(Option::is_none) => return,
+            true => protocol.set_last_cut(clock, cut),
+            false => protocol.set_cut(clock, cut),
+        };
+        if named.is_err() {
+            tips.for_each(|&root| self.note(now, RecordEvent::RootRefused { root }));
         }
     }
 

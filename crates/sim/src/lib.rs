@@ -97,10 +97,6 @@ pub fn run(
     // The number of hosts has decided where the nodes and the faults are. The simulator still
     // writes a single record, so the checker must expect only one.
     script.world.hosts = 1;
-    if !script.lanes().is_one() {
-        // The protocol cannot take a root for each lane yet.
-        script.roots.clear();
-    }
     let shared = Arc::new(Shared::new(script)?);
     let mut recorder = Recorder::new(Mode::Sim, shared.script.clone(), 0);
     if let Some(path) = &options.events {

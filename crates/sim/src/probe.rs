@@ -25,7 +25,7 @@ pub(crate) fn ask(
         let (root, chain) = (shared.script.root_at(now, lane), &shared.chains[lane]);
         let rooted = &chain[..chain.partition_point(|&block| Some(block) <= root)];
         let mut lacking = rooted.iter().copied().filter(|&block| !store.holds(block));
-        answers.push(RecordEvent::Status { ready, current, lane, tip: protocol.tip() });
+        answers.push(RecordEvent::Status { ready, current, lane, tip: protocol.tip_of(lane) });
         for block in [lacking.next(), lacking.next_back()].into_iter().flatten() {
             // Asked by its slot alone, a block is denied no more often than by its id.
             let denied = protocol.can_deny(clock, block.slot, Some(block.id));

@@ -33,7 +33,7 @@
 //! drop(store);
 //!
 //! let (store, recovered) = Store::open(folder.path(), cluster)?;
-//! assert_eq!(recovered.root, Some(block));
+//! assert_eq!(recovered.root(), Some(block));
 //! assert_eq!(store.reader().read_block(block)?, b"a block");
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```

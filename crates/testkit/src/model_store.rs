@@ -279,14 +279,18 @@ impl ModelStore {
         let infos = self.blocks.values().map(|&(info, ..)| info);
         let (mut rooted, blocks): (Vec<_>, Vec<_>) =
             infos.partition(|info| self.is_rooted(info.block));
-        rooted.drain(..rooted.len().saturating_sub(Recovered::RECENTLY_ROOTED));
+        let lane_of = |info: &BlockInfo| self.lanes().lane_of(info.block.slot);
+        rooted.sort_by_key(lane_of);
+        let chains = rooted.chunk_by(|a, b| lane_of(a) == lane_of(b));
+        let latest = chains
+            .flat_map(|it| it.rchunks(Recovered::recently_rooted_per_lane(self.lanes())).next());
         let mut witnessed =
             Vec::from_iter(BTreeSet::from_iter(self.witnesses.keys().map(|it| it.0)));
         witnessed.drain(..witnessed.len().saturating_sub(KEPT_WITNESSES));
         Recovered {
-            root: self.root(),
-            start: self.start(Lane(0)),
-            recently_rooted: rooted,
+            roots: self.cut().into_iter().flatten().collect(),
+            starts: self.lanes().iter().filter_map(|lane| self.start(lane)).collect(),
+            recently_rooted: latest.flatten().copied().collect(),
             blocks,
             proofs: self.proofs.keys().copied().collect(),
             witnessed,

@@ -131,7 +131,7 @@ fn only_held_blocks_can_be_rooted(store: &mut dyn Subject) {
     apply(store, parent.writes());
     assert!(!store.write(Write::Root(vec![parent.id(), child.id()])));
     let recovered = store.reopen();
-    assert_eq!((recovered.root, recovered.blocks), (None, vec![parent.info]));
+    assert_eq!((recovered.root(), recovered.blocks), (None, vec![parent.info]));
 }
 
 fn what_was_acknowledged_is_recovered(store: &mut dyn Subject) {
@@ -164,19 +164,19 @@ fn blocks_before_the_start_stay_held_until_they_are_adopted_or_pruned(store: &mu
     apply(store, [Write::Start(vec![start.id()])]);
     apply(store, first.writes());
     assert!(!store.write(Write::Extend(first.id())), "it is not the start's parent");
-    assert_eq!(store.reopen().start, Some(start.info));
+    assert_eq!(store.reopen().starts, [start.info]);
     apply(store, [Write::Lead(Slot(5))]);
     assert_eq!(store.reopen().blocks, [first.info, parent.info, rival.info]);
 
     apply(store, [Write::Extend(parent.id()), Write::Extend(parent.id()), rival.prune()]);
     let recovered = store.reopen();
-    assert_eq!((recovered.start, recovered.blocks), (Some(parent.info), vec![first.info]));
+    assert_eq!((recovered.starts, recovered.blocks), (vec![parent.info], vec![first.info]));
 
     apply(store, [first.prune()]);
     assert!(!store.write(Write::Extend(first.id())), "it is not held");
     apply(store, first.writes());
     let recovered = store.reopen();
-    assert_eq!((recovered.start, recovered.blocks), (None, vec![]));
+    assert_eq!((recovered.starts, recovered.blocks), (vec![], vec![]));
     assert_eq!(recovered.recently_rooted, [first.info, parent.info, start.info]);
     assert_eq!(recovered.dropped, [Dropped::Pruned(rival.id())]);
 }
@@ -363,7 +363,7 @@ impl History {
         let fill_from = Some(Slot(0));
         Instructions {
             signing_floor: Some(Slot(u64::MAX)),
-            start,
+            starts: Vec::from_iter(start),
             fill_from,
             file_digest: Some(78),
         }
@@ -371,7 +371,7 @@ impl History {
 
     fn check(&self, store: &mut dyn Subject) {
         let recovered = store.reopen();
-        assert_eq!(recovered.root, Some(self.rooted[1].id()));
+        assert_eq!(recovered.root(), Some(self.rooted[1].id()));
         assert_eq!(recovered.recently_rooted, self.rooted.each_ref().map(|block| block.info));
         let blocks = BTreeSet::from_iter(recovered.blocks.iter().map(|info| info.block));
         assert_eq!(blocks, BTreeSet::from([self.passed.id(), self.fork.id()]));

@@ -97,9 +97,10 @@ impl Judge {
     }
 
     pub fn started(&mut self, recovered: &Recovered) {
-        assert_eq!(recovered.root, self.rooted.last().copied(), "D2: the root was lost");
+        assert_eq!(recovered.root(), self.rooted.last().copied(), "D2: the root was lost");
         let completed = recovered.blocks.iter().map(|info| (info.block, *info)).collect();
-        self.process = ProcessState { root: recovered.root, completed, ..ProcessState::default() };
+        self.process =
+            ProcessState { root: recovered.root(), completed, ..ProcessState::default() };
     }
 
     /// Checks a header that the node stores or sends.

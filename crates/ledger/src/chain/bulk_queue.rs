@@ -9,7 +9,7 @@ use std::time::Duration;
 use kestrel_broadcast::ingest::assembly::Assembly;
 use kestrel_link::io::env::Env;
 use kestrel_link::time::{Time, ms};
-use kestrel_shred::{Set, SetId, Slot};
+use kestrel_shred::{PerLane, Set, SetId, Slot};
 
 use crate::chain::forks::Forks;
 use crate::io::actions::Outputs;
@@ -43,7 +43,7 @@ impl Age {
     }
 
     pub fn of(forks: &Forks, slot: Slot) -> Self {
-        if forks.root().is_some_and(|root| slot < root.slot) {
+        if forks[slot].root().is_some_and(|root| slot < root.slot) {
             Self::History
         } else {
             Self::AfterRoot
@@ -52,10 +52,9 @@ impl Age {
 }
 
 /// What decides which slots' sets are bulk, if repair brings them.
-#[derive(Clone, Copy)]
 pub struct BulkRule {
-    /// The slot of the latest root that the node is catching up to.
-    pub named: Option<Slot>,
+    /// The slot of the latest root that each lane is catching up to.
+    pub named: PerLane<Option<Slot>>,
     pub is_stuck: bool,
 }
 
@@ -63,7 +62,7 @@ impl BulkRule {
     /// The age of a slot whose sets can wait for room. Those of a live slot cannot, nor those that mend the root
     /// or a later block. An awaited block waits for a slow archive, but not for one that fails.
     pub fn age(
-        self,
+        &self,
         env: &Env,
         assembly: &Assembly,
         forks: &Forks,
@@ -73,7 +72,7 @@ impl BulkRule {
         let (schedule, age) = (env.schedule(), Age::of(forks, slot));
         let is_running =
             schedule.start(slot) != Time::NEVER && schedule.live(slot).contains(&env.now);
-        let is_urgent = (is_running && Some(slot) > self.named)
+        let is_urgent = (is_running && Some(slot) > self.named[slot])
             || env.now < assembly.fed_by_tree(slot) + env.cluster.clock().missing_after()
             || wants.is_refetching(slot)
             || (self.is_stuck && wants.is_awaited(slot));

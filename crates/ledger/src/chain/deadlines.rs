@@ -15,7 +15,7 @@ use std::time::Duration;
 use kestrel_link::io::env::Env;
 use kestrel_link::schedule::Schedule;
 use kestrel_link::time::{CLOCK_TOLERANCE, SlotClock, Time, ms};
-use kestrel_shred::{BlockInfo, Slot};
+use kestrel_shred::{BlockInfo, BlockRef, Lane, PerLane, Slot};
 
 use crate::chain::forks::Forks;
 use crate::io::action::Event;
@@ -40,6 +40,15 @@ const SETTLING_TIME: Duration = ms(2500);
 const CONFIRMED_LOOKBACK: Duration = ms(60_000);
 const UNCONFIRMED_LOOKBACK: Duration = SETTLING_TIME;
 
+/// How far the reports of one lane have got on the clock, in true slots.
+struct Progress {
+    /// The first slot that has yet to be judged; the last of all slots if they follow consensus.
+    next: Slot,
+    /// The slots that forward steps jumped over without a report. The clock may have been wrong, so
+    /// they are reported only when the root shows that they have passed.
+    jumped: Range<Slot>,
+}
+
 pub struct Deadlines {
     /// The clock that the reports go by.
     clock: SlotClock,
@@ -53,14 +62,11 @@ pub struct Deadlines {
     /// When the latest step was noticed, if it has left the wall clock ahead of `clock`. Whatever was due
     /// by then is due by both.
     ahead_at: Option<Time>,
-    /// The first slot whose deadline on the clock has not passed; the last of all slots if they follow
-    /// consensus.
+    lanes: PerLane<Progress>,
+    /// The earliest `next` of any lane.
     next: Slot,
     /// The slots that the client has opened and whose deadlines have not passed, with those deadlines.
     opened: VecDeque<(Time, Slot)>,
-    /// The slots that forward steps jumped over without a report. The clock may have been wrong, so
-    /// they are reported only when the root shows that they have passed.
-    jumped: Range<Slot>,
     /// The slots that are complete or invalid, among the live ones and those above the root that
     /// were jumped over.
     settled: BTreeSet<Slot>,
@@ -72,23 +78,30 @@ impl Deadlines {
         let forks = recovered.blocks.iter().map(|info| info.block.slot);
         let rooted = recovered.recently_rooted.iter().map(|info| info.block.slot);
         let settled = forks.chain(rooted).collect();
-        let (clock, schedule) = (*env.cluster.clock(), env.schedule());
-        // A root from the future shows that the clock is slow, and that its slots have been judged.
-        let future_root = recovered.root.filter(|root| schedule.is_premature(root.slot, env.now));
-        let next = future_root.map_or(clock.first_undue(env.now), |root| root.slot.next());
-        // Damage may have kept the store from reading the chain as far back as those deadlines.
-        let unread = recovered.recently_rooted.first().and_then(|earliest| earliest.parent);
-        let next = unread.map_or(next, |block| next.max(block.slot.next()));
-        let next = if schedule.kind().is_clock() { next } else { Slot(u64::MAX) };
+        let (clock, schedule, lanes) = (*env.cluster.clock(), env.schedule(), env.lanes());
+        let is_clock = schedule.kind().is_clock();
+        let progress = PerLane::new(lanes, |lane| {
+            let is_own = |block: BlockRef| lanes.lane_of(block.slot) == lane;
+            let after = |block: BlockRef| lanes.slot_of(block.slot).next();
+            // A root from the future shows that the clock is slow, and that its slots have been judged.
+            let root = recovered.roots.iter().copied().find(|&root| is_own(root));
+            let future_root = root.filter(|root| schedule.is_premature(root.slot, env.now));
+            let next = future_root.map_or(clock.first_undue(env.now), after);
+            // Damage may have kept the store from reading the chain as far back as those deadlines.
+            let earliest = recovered.recently_rooted.iter().find(|info| is_own(info.block));
+            let next = earliest.and_then(|it| it.parent).map_or(next, |it| next.max(after(it)));
+            let next = if is_clock { next } else { Slot(u64::MAX) };
+            Progress { next, jumped: next..next }
+        });
         Self {
             clock,
             confirmed_by: None,
             latest_broadcast: None,
             stepped: None,
             ahead_at: None,
-            next,
+            next: earliest(&progress),
+            lanes: progress,
             opened: VecDeque::new(),
-            jumped: next..next,
             settled,
         }
     }
@@ -112,7 +125,7 @@ impl Deadlines {
                 env.schedule().named_leader(slot).is_some() && env.cluster.knows_leader(slot);
             is_open && !is_waiting
         } else {
-            slot < self.next && !self.jumped.contains(&slot)
+            !awaits_clock(&self.lanes, slot)
         };
         if is_overdue && forks.versions(slot) == 0 && !forks.is_final(slot) {
             self.report(out, forks, slot);
@@ -140,12 +153,12 @@ impl Deadlines {
 
     /// Reports `slot` missing, unless it is settled, or is before the start of a node that joins late.
     fn report(&self, out: &mut Outputs, forks: &Forks, slot: Slot) {
-        if !self.is_settled(slot) && slot >= forks.start_slot() {
+        if !self.is_settled(slot) && slot >= forks[slot].start_slot() {
             out.emit(Event::Missing(slot));
         }
     }
 
-    /// Reports the unsettled slots below a new `root` at once, since none of them can complete any
+    /// Reports the unsettled slots below a lane's new `root` at once, since none of them can complete any
     /// more. A leader may have signed the root early; slots that have not ended still wait.
     pub fn pass_root(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, root: Slot) {
         // A step back cannot wait to be confirmed any longer, or the root would pass the slots
@@ -153,28 +166,41 @@ impl Deadlines {
         if self.is_in_doubt() && env.cluster.clock().wall < self.clock.wall {
             self.adopt_wall_clock(env, out, forks, UNCONFIRMED_LOOKBACK);
         }
-        let end = env.schedule().running(env.now).unwrap_or_default().min(root);
-        self.report_jumped(out, forks, root);
-        let passed = self.opened.iter().filter(|&&(_, slot)| slot < root);
+        let lanes = env.lanes();
+        let (lane, root_slot) = (lanes.lane_of(root), lanes.slot_of(root));
+        let end = env.schedule().running_slot(env.now).unwrap_or_default().min(root_slot);
+        self.report_jumped(out, forks, lane, root_slot);
+        let is_reached = |slot| slot <= root && lanes.lane_of(slot) == lane;
+        let passed = self.opened.iter().filter(|&&(_, slot)| is_reached(slot) && slot != root);
         passed.for_each(|&(_, slot)| self.report(out, forks, slot));
-        self.opened.retain(|&(_, slot)| slot > root);
-        // Only a wrong clock leaves the reports further behind a root than this.
-        let first = self.next.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
-        (first..end.0).for_each(|slot| self.report(out, forks, Slot(slot)));
-        self.next = self.next.max(end);
+        self.opened.retain(|&(_, slot)| !is_reached(slot));
+        self.report_latest(out, forks, lane, self.lanes[lane].next..end);
+        self.lanes[lane].next = self.lanes[lane].next.max(end);
+        self.next = earliest(&self.lanes);
     }
 
-    /// Reports the slots before `root` that a step jumped over; the latest, if they are very many.
-    fn report_jumped(&mut self, out: &mut Outputs, forks: &Forks, root: Slot) {
-        let end = self.jumped.end.min(root);
-        let first = self.jumped.start.0.max(end.0.saturating_sub(REPORTS_PER_TICK as u64));
-        (first..end.0).for_each(|slot| self.report(out, forks, Slot(slot)));
-        self.jumped.start = self.jumped.start.max(root);
+    /// Reports the slots before `root` that a step jumped over.
+    fn report_jumped(&mut self, out: &mut Outputs, forks: &Forks, lane: Lane, root: Slot) {
+        let Range { start, end } = self.lanes[lane].jumped;
+        self.report_latest(out, forks, lane, start..end.min(root));
+        self.lanes[lane].jumped.start = start.max(root);
     }
 
-    /// The slots up to `last` that may yet be reported missing, apart from any that are overdue at `now`.
+    /// Reports these true slots of a lane; the latest, if they are so many as only a wrong clock makes them.
+    fn report_latest(&self, out: &mut Outputs, forks: &Forks, lane: Lane, slots: Range<Slot>) {
+        let first = slots.start.0.max(slots.end.0.saturating_sub(REPORTS_PER_TICK as u64));
+        for slot in first..slots.end.0 {
+            self.report(out, forks, forks.lanes().place(Slot(slot), lane));
+        }
+    }
+
+    /// The places up to the true slot `last` that may yet be reported missing, apart from any that are overdue at `now`.
     pub fn pending(&self, now: Time, last: Slot) -> impl Iterator<Item = Slot> {
-        let on_the_clock = (self.clock.first_undue(now).max(self.next).0..last.next().0).map(Slot);
+        let lanes = self.lanes.lanes();
+        let [first, end] = [self.clock.first_undue(now).max(self.next), last.next()]
+            .map(|it| lanes.first_place(it));
+        let on_the_clock =
+            (first.0..end.0).map(Slot).filter(move |&it| lanes.slot_of(it) >= self.lanes[it].next);
         let opened = self.opened.iter().map(|&(_, slot)| slot);
         on_the_clock.chain(opened).filter(|&slot| !self.is_settled(slot))
     }
@@ -231,25 +257,29 @@ impl Deadlines {
             waiting_since = waiting_since.max(env.now - CONFIRMED_LOOKBACK);
         }
         let before = std::mem::replace(&mut self.clock, *env.cluster.clock());
-        if self.clock.wall < before.wall {
-            // The slots that ended after the step are reported again, even if the fast clock had
-            // them reported early.
-            let after_root = forks.root().map_or(Slot(0), |root| root.slot.next());
-            let after_step = self.clock.slot_at(stepped.start).unwrap_or_default();
-            self.next = self.next.min(after_step.max(after_root));
-            self.jumped.end = self.jumped.end.min(self.next);
-        }
+        let after_step = self.clock.slot_at(stepped.start).unwrap_or_default();
         let since = (env.now - lookback).min(waiting_since);
         let resume_at = self.clock.first_undue(env.started.max(since));
-        if resume_at > self.next {
-            let first = if self.jumped.is_empty() { self.next } else { self.jumped.start };
-            (self.jumped, self.next) = (first..resume_at, resume_at);
-        }
         self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
-        // The root may have passed some of those slots while a slow clock kept them from ending.
-        if let Some(root) = forks.root() {
-            self.report_jumped(out, forks, root.slot);
+        for lane in env.lanes().iter() {
+            let root = forks[lane].root().map(|root| env.lanes().slot_of(root.slot));
+            let Progress { next, jumped } = &mut self.lanes[lane];
+            if self.clock.wall < before.wall {
+                // The slots that ended after the step are reported again, even if the fast clock had
+                // them reported early.
+                *next = after_step.max(root.map_or(Slot(0), Slot::next)).min(*next);
+                jumped.end = jumped.end.min(*next);
+            }
+            if resume_at > *next {
+                let first = if Range::is_empty(jumped) { *next } else { jumped.start };
+                (*jumped, *next) = (first..resume_at, resume_at);
+            }
+            // The root may have passed some of those slots while a slow clock kept them from ending.
+            if let Some(root) = root {
+                self.report_jumped(out, forks, lane, root);
+            }
         }
+        self.next = earliest(&self.lanes);
     }
 
     /// When the last block's confirmation of the reports' clock expires.
@@ -295,11 +325,16 @@ impl Deadlines {
             // A node that was paused at that time still owes the reports that have fallen due since.
             self.adopt_wall_clock(env, out, forks, UNCONFIRMED_LOOKBACK + (now - self.adopt_at()));
         }
-        for _ in 0..REPORTS_PER_TICK {
+        for _ in 0..REPORTS_PER_TICK / env.lanes().count() {
             if now < self.report_at() {
                 break;
             }
-            self.report(out, forks, self.next);
+            for lane in env.lanes().iter() {
+                if self.lanes[lane].next == self.next {
+                    self.report(out, forks, env.lanes().place(self.next, lane));
+                    self.lanes[lane].next = self.next.next();
+                }
+            }
             self.next = self.next.next();
         }
         while let Some((_, slot)) = self.opened.pop_front_if(|(due, _)| *due <= now) {
@@ -312,11 +347,20 @@ impl Deadlines {
         let (now, schedule) = (env.now, self.schedule(env));
         let opened = BTreeSet::from_iter(self.opened.iter().map(|&(_, slot)| slot));
         self.settled.retain(|&slot| {
-            let is_pending =
-                slot >= self.next || self.jumped.contains(&slot) || opened.contains(&slot);
+            let is_pending = awaits_clock(&self.lanes, slot) || opened.contains(&slot);
             is_pending || now < schedule.live(slot).end
         });
     }
+}
+
+/// Whether the reports on the clock have yet to come to this place.
+fn awaits_clock(lanes: &PerLane<Progress>, place: Slot) -> bool {
+    let (lane, slot) = (&lanes[place], lanes.lanes().slot_of(place));
+    slot >= lane.next || lane.jumped.contains(&slot)
+}
+
+fn earliest(lanes: &PerLane<Progress>) -> Slot {
+    lanes.values().map(|lane| lane.next).min().expect("there is a lane")
 }
 
 /// Whether a block of `slot` that was completed `at` that time confirms the wall clock.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::chain::forks::{Forks, first_of};
+use crate::chain::forks::{LaneForks, first_of};
 
 /// The most blocks in a lineage.
 const MAX_BLOCKS: usize = 4096;
@@ -93,7 +93,7 @@ impl Lineage {
     /// Follows the known links backwards until they reach a block that `is_goal` picks. An empty lineage has no end.
     pub(super) fn descend(
         &mut self,
-        forks: &Forks,
+        forks: &LaneForks,
         is_goal: impl Fn(Option<BlockRef>) -> bool,
     ) -> Option<End> {
         loop {

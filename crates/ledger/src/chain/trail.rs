@@ -15,7 +15,7 @@ use std::time::Duration;
 use kestrel_link::time::{Time, ms};
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::chain::forks::{Forks, Trace};
+use crate::chain::forks::{LaneForks, Trace};
 use crate::chain::lineage::{End, Entry, Lineage, Traced};
 
 /// The oldest this many blocks are traced and fetched at once.
@@ -63,6 +63,11 @@ impl Trail {
     pub fn start_at(&mut self, start: NamedRoot) {
         self.forget_before(start.block.slot.next());
         self.start = Some(start);
+    }
+
+    /// Stops fetching `block` as the start, if it is that.
+    pub fn give_up_start(&mut self, block: BlockRef) {
+        self.start.take_if(|start| start.block == block);
     }
 
     /// Makes `target` the candidate, unless it is on the trail or an earlier candidate is making progress.
@@ -114,7 +119,7 @@ impl Trail {
     }
 
     /// Follows the links that are known, and returns what it takes to go further.
-    pub fn frontier(&mut self, forks: &Forks) -> Frontier {
+    pub fn frontier(&mut self, forks: &LaneForks) -> Frontier {
         let candidate = self.trace_candidate(forks);
         let mut frontier = self.find_frontier(forks);
         // The candidate goes first, since the chain may be a dead fork whose requests take all of the pace.
@@ -124,7 +129,7 @@ impl Trail {
     }
 
     /// Follows the candidate back, and returns the block whose headers it needs next.
-    fn trace_candidate(&mut self, forks: &Forks) -> Option<(BlockRef, Time)> {
+    fn trace_candidate(&mut self, forks: &LaneForks) -> Option<(BlockRef, Time)> {
         loop {
             let is_goal = |block: Option<BlockRef>| {
                 is_base(forks, block) || block.is_some_and(|it| self.chain.contains(it))
@@ -153,19 +158,19 @@ impl Trail {
         }
     }
 
-    fn note_lost(&mut self, forks: &Forks, lineage: &Lineage) {
+    fn note_lost(&mut self, forks: &LaneForks, lineage: &Lineage) {
         match forks.awaited_start() {
             Some(_) => self.passes_start = lineage.blocks().next_back(),
             None => self.lost.extend(lineage.blocks()),
         }
     }
 
-    fn lose_chain(&mut self, forks: &Forks) {
+    fn lose_chain(&mut self, forks: &LaneForks) {
         let lost = std::mem::take(&mut self.chain);
         self.note_lost(forks, &lost);
     }
 
-    fn find_frontier(&mut self, forks: &Forks) -> Frontier {
+    fn find_frontier(&mut self, forks: &LaneForks) -> Frontier {
         if forks.awaited_start().is_some() {
             return self.frontier_of_start(forks);
         }
@@ -178,7 +183,7 @@ impl Trail {
 
     /// Only the awaited start is fetched. The chain is traced as far as its slot, since a root whose ancestors
     /// pass the start by shows that the start is not final.
-    fn frontier_of_start(&mut self, forks: &Forks) -> Frontier {
+    fn frontier_of_start(&mut self, forks: &LaneForks) -> Frontier {
         let mut frontier = Frontier::default();
         let lacking = self.start.filter(|start| !forks.holds(start.block));
         frontier.to_fetch.extend(lacking.map(|start| (start.block, start.at, 0)));
@@ -191,7 +196,7 @@ impl Trail {
     }
 
     /// Returns `None` if it has changed the chain, so that the window must be scanned again.
-    fn scan_window(&mut self, forks: &Forks) -> Option<Frontier> {
+    fn scan_window(&mut self, forks: &LaneForks) -> Option<Frontier> {
         let (mut frontier, mut will_connect) = (Frontier::default(), BTreeSet::new());
         let window = self.chain.blocks().take(WINDOW_BLOCKS);
         for block in Vec::from_iter(window.filter(|&it| !forks.is_connected(Some(it)))) {
@@ -259,6 +264,6 @@ impl Trail {
 }
 
 /// Whether a chain that reaches `block` needs no earlier block.
-fn is_base(forks: &Forks, block: Option<BlockRef>) -> bool {
+fn is_base(forks: &LaneForks, block: Option<BlockRef>) -> bool {
     forks.awaited_start().map_or(forks.is_connected(block), |start| block == Some(start))
 }

@@ -57,7 +57,7 @@ pub enum OpenError {
 }
 
 /// How far a new root has got.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RootStatus {
     /// The block is on the rooted chain already.
     Rooted,

@@ -3,8 +3,8 @@
 
 use kestrel_link::cluster::epoch::{EpochDigest, EpochSpec};
 use kestrel_shred::{
-    BlockId, BlockInfo, BlockRef, EquivocationProof, PublicKey, Set, SetId, SignedHeader, Slot,
-    Witness,
+    BlockId, BlockInfo, BlockRef, EquivocationProof, Lanes, PublicKey, Set, SetId, SignedHeader,
+    Slot, Witness,
 };
 
 use crate::led_slots::LedSlots;
@@ -15,8 +15,8 @@ use crate::led_slots::LedSlots;
 pub struct Instructions {
     /// No earlier slot may be signed. It allows nothing, since each process needs a floor from its client (S3).
     pub signing_floor: Option<Slot>,
-    /// The block at which the rooted chain is to start.
-    pub start: Option<BlockRef>,
+    /// The blocks at which the rooted chains are to start: at most one for each lane.
+    pub starts: Vec<BlockRef>,
     /// The slot back to which the rooted chain is to be filled in.
     pub fill_from: Option<Slot>,
     /// The digest of the validator file's leaders at the last start, by which the next refuses a changed file (I8).
@@ -76,14 +76,14 @@ pub enum Write {
     /// If the block is already held, this replaces its damaged sets, and a rooted block stays
     /// rooted. If it is the parent of the rooted chain's first block, the chain now begins with it.
     Block(BlockInfo, Vec<SetId>),
-    /// Append these held blocks, oldest first, to the rooted chain. The last is the new root.
+    /// Append these held blocks, oldest first, to the rooted chains of their lanes: all of them, or none.
     Root(Vec<BlockRef>),
-    /// The same for a node that joins late: the chain is empty, and the first of these blocks may
+    /// The same for a node that joins late: a lane's chain is empty, and the first of its blocks may
     /// have any parent. Held blocks in its slot or before it stay held.
     Start(Vec<BlockRef>),
     /// Begin the rooted chain with this held block, which is the parent of its first block.
     Extend(BlockRef),
-    /// Remove these blocks, having first recorded each with the slot of the root. What
+    /// Remove these blocks, having first recorded each with the slot of its lane's root. What
     /// is absent is only recorded. If any of the blocks is rooted, the write fails and changes
     /// nothing. If it fails otherwise, some of them may be gone. No witness is touched.
     Drop(Vec<Dropped>),
@@ -130,12 +130,12 @@ pub struct WriteFailed;
 /// What a store holds when it is opened. The default is an empty disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Recovered {
-    /// The end of the rooted chain.
-    pub root: Option<BlockRef>,
-    /// The first block of the rooted chain, unless its parent is genesis.
-    pub start: Option<BlockInfo>,
-    /// The latest [`RECENTLY_ROOTED`](Self::RECENTLY_ROOTED) blocks of the rooted chain, oldest
-    /// first. Damage can make the list begin later, but it has no gap and ends with the root.
+    /// The end of the rooted chain of each lane that has one, by lane.
+    pub roots: Vec<BlockRef>,
+    /// The first block of each of those chains, unless its parent is genesis.
+    pub starts: Vec<BlockInfo>,
+    /// [The latest](Self::recently_rooted_per_lane) blocks of each rooted chain, by lane and then oldest first.
+    /// Damage can make a lane's list begin later, but it has no gap and ends with the root.
     pub recently_rooted: Vec<BlockInfo>,
     /// Every completed block that is not on the rooted chain, whatever its slot.
     pub blocks: Vec<BlockInfo>,
@@ -160,8 +160,18 @@ pub struct Recovered {
 }
 
 impl Recovered {
-    /// The most blocks in [`recently_rooted`](Self::recently_rooted).
+    /// The most blocks in [`recently_rooted`](Self::recently_rooted) if there is one lane.
     pub const RECENTLY_ROOTED: usize = 4096;
+
+    /// The same for each of several lanes.
+    pub fn recently_rooted_per_lane(lanes: Lanes) -> usize {
+        Self::RECENTLY_ROOTED / lanes.shares()
+    }
+
+    /// The latest rooted block of any lane.
+    pub fn root(&self) -> Option<BlockRef> {
+        self.roots.iter().copied().max()
+    }
 }
 
 /// The store cannot tell now, which says nothing about the answer.

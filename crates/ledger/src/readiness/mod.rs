@@ -22,7 +22,7 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::Digests;
-use kestrel_shred::Slot;
+use kestrel_shred::{PerLane, Slot};
 
 use crate::chain::forks::Forks;
 use crate::io::action::Event;
@@ -38,7 +38,7 @@ pub fn default_max_root_age(slot_len: Duration) -> Duration {
 
 pub struct Readiness {
     pub max_root_age: Duration,
-    pub roots: NamedRoots,
+    pub roots: PerLane<NamedRoots>,
     agreement: Agreement,
     /// The two states, as of the last update.
     ready: Result<(), NotReady>,
@@ -56,7 +56,7 @@ impl Readiness {
     pub fn new(env: &Env) -> Self {
         Self {
             max_root_age: default_max_root_age(env.cluster.clock().slot_len),
-            roots: NamedRoots::new(env.now),
+            roots: PerLane::new(env.lanes(), |_| NamedRoots::new(env.now)),
             agreement: Agreement::default(),
             ready: Err(NotReady::Unconfirmed),
             current: Err(NotCurrent::NotReady),
@@ -75,7 +75,7 @@ impl Readiness {
 
     /// Whether a follower may take the root on this node's disk for the latest that has been named.
     pub fn stands_by_root(&self, now: Time) -> bool {
-        now < self.keeps_up_until() && self.roots.has_rooted_one()
+        now < self.keeps_up_until() && self.roots.values().all(NamedRoots::has_rooted_one)
     }
 
     pub fn ready(&self) -> Result<(), NotReady> {
@@ -97,7 +97,9 @@ impl Readiness {
     fn keeps_up_until(&self) -> Time {
         match (self.ready, self.behind_since) {
             (Ok(()), _) => Time::NEVER,
-            (Err(NotReady::Behind), Some(since)) if self.roots.has_held_one() => {
+            (Err(NotReady::Behind), Some(since))
+                if self.roots.values().all(NamedRoots::has_held_one) =>
+            {
                 since + PROMISED_WITHIN
             }
             (Err(_), _) => Time(0),
@@ -141,14 +143,15 @@ impl Readiness {
         lacking: impl Iterator<Item = Slot>,
         has_wrong_key: bool,
     ) {
-        self.roots.update(env.now, forks);
-        self.behind_since = lacking.map(|slot| self.roots.named_at(slot).unwrap_or(Time(0))).min();
-        self.root_dated = self.roots.date(env.schedule(), env.now, forks.root());
+        env.lanes().iter().for_each(|lane| self.roots[lane].update(env.now, &forks[lane]));
+        self.behind_since =
+            lacking.map(|slot| self.roots[slot].named_at(slot).unwrap_or(Time(0))).min();
+        self.root_dated = self.date_of_cut(env, forks);
         let set_up = self.check_set_up(env, out, has_wrong_key);
-        self.may_lead |= set_up.is_ok() && self.roots.has_any();
+        self.may_lead |= set_up.is_ok() && self.roots.values().all(NamedRoots::has_any);
         let ready = set_up.and(match self.behind_since {
             Some(_) => Err(NotReady::Behind),
-            None if self.roots.has_held_one() => Ok(()),
+            None if self.roots.values().all(NamedRoots::has_held_one) => Ok(()),
             None => Err(self.untold),
         });
         if std::mem::replace(&mut self.ready, ready) != ready {
@@ -158,6 +161,18 @@ impl Readiness {
         if std::mem::replace(&mut self.current, current).is_ok() != current.is_ok() {
             out.emit(current.map_or_else(Event::NotCurrent, |()| Event::Current));
         }
+    }
+
+    /// A cut is as young as its youngest tip, since a lane may have stopped.
+    fn date_of_cut(&self, env: &Env, forks: &Forks) -> Result<Time, NotCurrent> {
+        let mut youngest = None;
+        for (roots, forks) in self.roots.values().zip(forks.values()) {
+            match roots.date(env.schedule(), env.now, forks.root()) {
+                Err(NotCurrent::NoNewRoot) => {}
+                date => youngest = youngest.max(Some(date?)),
+            }
+        }
+        youngest.ok_or(NotCurrent::NoNewRoot)
     }
 
     fn check_set_up(

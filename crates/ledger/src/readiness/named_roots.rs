@@ -15,7 +15,7 @@ use kestrel_link::schedule::Schedule;
 use kestrel_link::time::{Time, ms};
 use kestrel_shred::{BlockId, BlockRef, Slot};
 
-use crate::chain::forks::Forks;
+use crate::chain::forks::LaneForks;
 use crate::io::errors::NotCurrent;
 
 /// The protocol runs at least twice a second, so a gap this long means that it was suspended.
@@ -66,7 +66,13 @@ impl NamedRoots {
     }
 
     /// Notes that the node's root or a later block was named `at` that time. `None` says that no block is final.
-    pub fn note(&mut self, forks: &Forks, block: Option<BlockRef>, at: Time, dated: Option<Time>) {
+    pub fn note(
+        &mut self,
+        forks: &LaneForks,
+        block: Option<BlockRef>,
+        at: Time,
+        dated: Option<Time>,
+    ) {
         self.has_any = true;
         match block.filter(|_| block != forks.root()) {
             Some(block) => {
@@ -92,7 +98,7 @@ impl NamedRoots {
         self.pending.retain(|block, _| Some(block.slot) > root);
     }
 
-    pub(super) fn update(&mut self, now: Time, forks: &Forks) {
+    pub(super) fn update(&mut self, now: Time, forks: &LaneForks) {
         self.note_running(now);
         self.has_held_one = self.has_held_one
             || self.has_rooted_one

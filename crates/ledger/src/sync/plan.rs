@@ -17,7 +17,8 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::bulk_queue::{Age, BulkRule};
 use crate::chain::deadlines::Deadlines;
-use crate::chain::forks::Forks;
+use crate::chain::finality::Finality;
+use crate::chain::forks::{Forks, LaneForks};
 use crate::chain::lineage::Traced;
 use crate::chain::trail::{Frontier, Trail};
 use crate::equivocation::Equivocations;
@@ -51,25 +52,32 @@ pub struct Planner<'a> {
     /// The peers have long had blocks of this slot or later ones, so its broadcast is over.
     pub long_over: Option<Slot>,
     pub room: Room,
-    pub bulk_rule: BulkRule,
+    pub bulk_rule: &'a BulkRule,
 }
 
 impl Planner<'_> {
-    pub fn plan(self, trail: &mut Trail, mending: &mut Mending, rng: &mut fastrand::Rng) -> Plan {
+    pub fn plan(
+        self,
+        finality: &mut Finality,
+        mending: &mut Mending,
+        rng: &mut fastrand::Rng,
+    ) -> Plan {
         let (mut wants, mut steps) = (Vec::new(), steps_per_round(self.env));
-        let frontier = self.trace(trail, &mut steps);
-        let blocking = Vec::from_iter(trail.next_block().map(|block| block.slot));
+        let to_root = self.ways_to_root(finality, &mut steps);
+        let blocking = Vec::from_iter(
+            finality.values().filter_map(|lane| Some(lane.trail.next_block()?.slot)),
+        );
         let live = self.env.schedule().live_slots(self.env.now);
         let places = live.into_iter().map(|slot| (slot, self.class_of_place(slot))).collect();
         let Room::Live { bulk } = self.room else {
             let renew_at = Some(self.env.now + SKIPPED_ROUND_DELAY);
-            return Plan { wants: self.way_to_root(frontier), places, blocking, renew_at };
+            return Plan { wants: to_root, places, blocking, renew_at };
         };
         let refetched = self.wants.iter().filter(|it| it.1 >= Reason::Fill).map(|(block, _)| block);
         let (old, recent): (Vec<_>, Vec<_>) =
             refetched.partition(|block| Age::of(self.forks, block.slot) == Age::History);
         wants.extend(recent.into_iter().map(|block| self.refetch(block)));
-        wants.extend(self.way_to_root(frontier));
+        wants.extend(to_root);
         for (block, trust, reason) in self.named().chain(self.unnamed(rng)) {
             self.add_chain(&mut wants, &mut steps, block, trust, reason);
         }
@@ -93,7 +101,7 @@ impl Planner<'_> {
     /// wanted by id.
     fn class_of_place(&self, slot: Slot) -> Option<Class> {
         let is_settled = self.deadlines.is_settled(slot) || self.forks.is_final(slot);
-        if is_settled || self.equivocations.has(slot) || slot < self.forks.first_slot() {
+        if is_settled || self.equivocations.has(slot) || slot < self.forks[slot].first_slot() {
             return None;
         }
         let (class, has_room) = self.class(slot);
@@ -131,14 +139,16 @@ impl Planner<'_> {
         Some(outline)
     }
 
-    fn oldest_lacking_slot(&self) -> Slot {
-        self.forks.root().map_or(self.forks.first_slot(), |root| root.slot.next())
+    /// The oldest slot that may be lacking in the lane of `block`.
+    fn oldest_lacking_slot(&self, block: BlockRef) -> Slot {
+        let forks = &self.forks[block.slot];
+        forks.root().map_or(forks.first_slot(), |root| root.slot.next())
     }
 
     /// Traces the way to the named roots backwards, as far as the known headers allow.
-    fn trace(&self, trail: &mut Trail, steps: &mut usize) -> Frontier {
+    fn trace(&self, forks: &LaneForks, trail: &mut Trail, steps: &mut usize) -> Frontier {
         loop {
-            let frontier = trail.frontier(self.forks);
+            let frontier = trail.frontier(forks);
             let outline =
                 |&(block, _): &_| Some((block, self.outline(steps, block, Trust::Final)?));
             match frontier.to_trace.iter().find_map(outline) {
@@ -150,20 +160,36 @@ impl Planner<'_> {
         }
     }
 
-    /// Wants the headers that tracing needs next, and the oldest blocks of the trail.
-    fn way_to_root(&self, frontier: Frontier) -> Vec<Want> {
-        let headers_from = self.oldest_lacking_slot();
+    /// What each lane's trail needs next. The lanes take turns, so that none can hold up another.
+    fn ways_to_root(&self, finality: &mut Finality, steps: &mut usize) -> Vec<Want> {
+        let lanes = finality.values_mut().zip(self.forks.values());
+        let frontiers = Vec::from_iter(lanes.map(|(lane, forks)| {
+            lane.aim_trail(self.env.now, forks);
+            self.trace(forks, &mut lane.trail, steps)
+        }));
+        let shares = frontiers.iter().filter(|it| !it.to_fetch.is_empty()).count().max(1);
+        let next = finality.next_block();
+        let ways = frontiers.into_iter().map(|it| self.way_to_root(it, shares, next));
+        let mut wants = Vec::from_iter(ways.flat_map(|way| way.into_iter().enumerate()));
+        wants.sort_by_key(|(turn, want)| (*turn, want.block));
+        wants.into_iter().map(|(_, want)| want).collect()
+    }
+
+    /// Wants the headers that tracing needs next, and the oldest blocks of the trail. Only the `next` block
+    /// may take the reserve.
+    fn way_to_root(&self, frontier: Frontier, shares: usize, next: Option<BlockRef>) -> Vec<Want> {
         let mut wants = Vec::from_iter(frontier.to_trace.into_iter().map(|(block, since)| Want {
             with_shreds: false,
-            headers_from,
+            headers_from: self.oldest_lacking_slot(block),
             ..self.want(block, Trust::Final, since)
         }));
         // Refused sets do not count against the fetcher's window. Without a bound here, a busy peer would be asked
         // for so many blocks that it finished none.
-        let mut bytes_left = (WINDOW * self.env.cluster.settings().coding.set_bytes()) as u64;
-        for (rank, (block, since, bytes)) in frontier.to_fetch.into_iter().enumerate() {
+        let mut bytes_left =
+            (WINDOW * self.env.cluster.settings().coding.set_bytes() / shares) as u64;
+        for (block, since, bytes) in frontier.to_fetch {
             let mut want = self.want(block, Trust::Final, since);
-            want.with_shreds |= rank == 0 && self.room == Room::Reserve;
+            want.with_shreds |= Some(block) == next && self.room == Room::Reserve;
             wants.push(want);
             bytes_left = bytes_left.saturating_sub(bytes);
             if bytes_left == 0 {
@@ -206,7 +232,7 @@ impl Planner<'_> {
         reason: Option<Reason>,
     ) {
         let named_at = self.wants.named_at(block);
-        let headers_from = reason.map_or(block.slot, |_| self.oldest_lacking_slot());
+        let headers_from = reason.map_or(block.slot, |_| self.oldest_lacking_slot(block));
         let (mut is_last_in_line, mut sets) = (false, 0);
         while sets < steps_per_walk(self.env) && self.is_worth_fetching(block.slot, trust) {
             wants.push(Want { is_last_in_line, headers_from, ..self.want(block, trust, named_at) });
@@ -228,6 +254,6 @@ impl Planner<'_> {
         let (now, schedule) = (self.env.now, self.env.schedule());
         let is_reached = Some(slot) <= schedule.running(now) || schedule.live(slot).contains(&now);
         let has_room = trust >= Trust::Backed || self.forks.versions(slot) < MAX_VERSIONS;
-        is_reached && slot >= self.forks.first_slot() && has_room
+        is_reached && slot >= self.forks[slot].first_slot() && has_room
     }
 }

@@ -71,7 +71,7 @@ impl StatusPoller {
         forks: &Forks,
     ) {
         self.wake_at = env.now + PERIOD;
-        let from = self.page_from.max(forks.start_slot());
+        let from = self.page_from.max(forks.earliest_start());
         let proofs = equivocations.page(out, from);
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
         // Half the polls go to a peer drawn by stake, so that a crowd of silent small validators

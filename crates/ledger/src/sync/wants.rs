@@ -159,7 +159,7 @@ impl Wants {
         self.proposals.retain(|&block| forks.first_lacking(block).is_some());
         self.reasons.retain(|&block, reason| match *reason {
             Reason::Hint(until) if now >= until => false,
-            Reason::Fill => forks.parent_of_start() == Some(block),
+            Reason::Fill => forks[block.slot].parent_of_start() == Some(block),
             Reason::Damaged => true,
             _ => forks.lacks(block),
         });

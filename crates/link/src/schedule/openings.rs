@@ -20,10 +20,8 @@ use crate::time::{LIVE_AFTER_END, Time};
 /// If their leaders are known ahead, the slots within this distance of an opened slot or of the
 /// root are live without being opened.
 const NEARBY_SLOTS: u64 = 16;
-/// The most slots that are remembered: over two minutes' worth at 100 slots a second. Lanes share them, but
-/// each has at least one part in `MOST_SHARES`.
+/// The most slots that are remembered: over two minutes' worth at 100 slots a second. Lanes share them.
 const REMEMBERED_SLOTS: usize = 16_384;
-const MOST_SHARES: usize = 16;
 
 /// When one slot was at this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +68,7 @@ pub struct Openings {
 
 impl Openings {
     pub(super) fn new(lanes: Lanes) -> Self {
-        Self { capacity: REMEMBERED_SLOTS / lanes.count().min(MOST_SHARES), ..Self::default() }
+        Self { capacity: REMEMBERED_SLOTS / lanes.shares(), ..Self::default() }
     }
 
     /// Opens `slot`, unless it is open already. Returns whether it did. A slot that

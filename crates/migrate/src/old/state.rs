@@ -77,7 +77,7 @@ impl State {
         let mut state = Self { commit: bytes.try_get_u64_le().ok()?, ..Self::default() };
         let (start, id) =
             (optional_slot(&mut bytes)?, BlockId(*bytes.split_off(..32)?.first_chunk()?));
-        state.instructions.start = start.map(|slot| BlockRef { slot, id });
+        state.instructions.starts = Vec::from_iter(start.map(|slot| BlockRef { slot, id }));
         state.instructions.fill_from = optional_slot(&mut bytes)?;
         state.pages = bytes.try_get_u64_le().ok()?;
         let count = bytes.try_get_u32_le().ok()?;

@@ -57,7 +57,8 @@ use kestrel_link::time::{SlotClock, Time};
 use kestrel_link::votes::Votes;
 use kestrel_link::wire::freshness::Freshness;
 use kestrel_shred::{
-    BlockId, BlockInfo, BlockRef, PublicKey, Secret, SecretKey, SignRequest, Slot, VerifiedHeader,
+    BlockId, BlockInfo, BlockRef, Lane, PublicKey, Secret, SecretKey, SignRequest, Slot,
+    VerifiedHeader,
 };
 
 use kestrel_broadcast::fetch::Fetcher;
@@ -143,6 +144,8 @@ pub struct Protocol {
     server: Server,
     freshness: Freshness,
     status_poller: StatusPoller,
+    /// The lane whose tip went into the latest answer to a poll.
+    told_lane: Lane,
     paths: Paths,
     votes: Votes,
     readiness: Readiness,
@@ -162,7 +165,7 @@ impl Protocol {
         compute: Arc<dyn TreeCompute>,
         now: Time,
     ) -> Result<Self, StartError> {
-        let holds_blocks = recovered.root.is_some() || !recovered.blocks.is_empty();
+        let holds_blocks = recovered.root().is_some() || !recovered.blocks.is_empty();
         let last_file = recovered.instructions.file_digest.filter(|_| holds_blocks);
         if last_file.is_some_and(|digest| digest != cluster.file_digest) {
             return Err(StartError::OtherLeaders);
@@ -203,8 +206,8 @@ impl Protocol {
             partners: Partners::default(),
             write_queue: WriteQueue::default(),
             deadlines: Deadlines::new(&env, &recovered),
-            forks: Forks::new(&recovered),
-            finality: Finality::default(),
+            forks: Forks::new(&recovered, env.lanes()),
+            finality: Finality::new(env.lanes()),
             records: Records::new(&recovered),
             is_extending: false,
             equivocations: Equivocations::default(),
@@ -214,6 +217,7 @@ impl Protocol {
             wants: Wants::default(),
             mending: Mending::default(),
             fetcher: Fetcher::default(),
+            told_lane: Lane(0),
             status_poller: StatusPoller::new(&env, &mut out),
             paths: Paths::default(),
             votes: Votes::default(),
@@ -239,21 +243,14 @@ impl Protocol {
 
     /// Finishes whatever a crash may have interrupted.
     fn resume(&mut self) {
-        // The first root may have reached the disk before the instruction. Filling in must not move where the node joined.
-        let first_rooted = self.forks.start().map(|info| info.block);
-        self.records.instructions.start = self.records.instructions.start.max(first_rooted);
-        self.finality.rooted(&self.env, &mut self.out, &mut self.forks, &[]);
+        self.resume_roots();
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         self.forget_old_epochs();
         self.note_first_known_slot();
         self.records.instructions.file_digest = Some(self.env.cluster.file_digest);
         self.void_usurpers(Slot(0)..=Slot(u64::MAX));
         self.want_lacking_parents();
-        if let Some(start) = self.records.instructions.start.filter(|_| self.root().is_none()) {
-            // Only a clock that has been set back can refuse the start, and the client then names
-            // it again.
-            _ = self.recall_start(self.env.now, start);
-        }
+        self.resume_starts();
         self.follow_roots();
     }
 
@@ -291,7 +288,8 @@ impl Protocol {
             return Err(PublishError::Unopened(slot));
         }
         let leader = self.env.signer(slot).or(Err(PublishError::NoEpoch(slot)))?;
-        let [parent_slot, root_slot] = [parent, self.root()].map(|block| block.map(|b| b.slot));
+        let [parent_slot, root_slot] =
+            [parent, self.forks[slot].root()].map(|block| block.map(|b| b.slot));
         if leader != self.env.public_key {
             Err(PublishError::NotLeader { slot, leader })
         } else if !self.readiness.may_lead() {
@@ -460,17 +458,17 @@ impl Protocol {
         self.write_queue.has_fault()
     }
 
-    /// The durable root.
+    /// The durable root. With several lanes, it is the latest tip of [the cut](Self::cut).
     pub fn root(&self) -> Option<BlockRef> {
-        self.forks.root()
+        self.forks.latest_root()
     }
 
-    /// The latest connected block.
+    /// The latest connected block of any lane.
     pub fn tip(&self) -> Option<BlockRef> {
-        self.forks.tip()
+        self.forks.latest_tip()
     }
 
-    /// The completed blocks above the root, in slot order, and whether each is connected.
+    /// The completed blocks above the root, by lane and then by slot, and whether each is connected.
     pub fn forks(&self) -> impl Iterator<Item = (BlockInfo, bool)> {
         self.forks.iter()
     }

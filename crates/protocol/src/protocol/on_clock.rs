@@ -51,7 +51,9 @@ impl Protocol {
         let has_come_round =
             (self.clock_at_start.start(true_slot)..clock.start(true_slot)).contains(&started);
         let is_step_small = clock.wall.distance(self.clock_at_start.wall) <= LONGEST_WAIT;
-        has_come_round && (is_step_small || self.forks.tip().is_some_and(|tip| tip.slot >= slot))
+        has_come_round
+            && (is_step_small
+                || self.tip().is_some_and(|tip| self.env.lanes().slot_of(tip.slot) >= true_slot))
     }
 
     /// The schedule by which slots are reported missing. After a step it differs from the

@@ -1,22 +1,35 @@
 //! The calls that name or read a *cut*, which is one tip for each lane.
 
 use kestrel_link::time::Time;
-use kestrel_shred::{BlockInfo, BlockRef, Lane, Lanes, Slot};
+use kestrel_shred::{BlockInfo, BlockRef, Lane, Slot};
 
 use crate::protocol::Protocol;
 use crate::{RootError, RootStatus};
 
+/// What is known of the blocks that are named as a root.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Naming {
+    /// The client says now that they are final.
+    Root,
+    /// The client also says that no later block is.
+    LastRoot,
+    /// The client says now that they are final, and that a lane without a root is to start there.
+    Start,
+    /// The same from some time in the past, which shows nothing of how far the chain has got since.
+    RecalledStart,
+    /// A trusted upstream says that they are final, and if it can tell, from when their age counts.
+    Relayed(Option<Time>),
+}
+
 impl Protocol {
-    /// Finalizes one tip for each lane. `None` says that no block of its lane is final yet.
+    /// Finalizes one tip for each lane. `None` says that no block of its lane is final yet. If any tip is
+    /// refused, none is taken. The status is that of the tip that has got least far.
     pub fn set_cut(
         &mut self,
         now: Time,
         cut: &[Option<BlockRef>],
     ) -> Result<RootStatus, RootError> {
-        match only_tip(cut)? {
-            Some(tip) => self.set_root(now, tip),
-            None => self.set_last_root(now, None),
-        }
+        self.name_cut(now, cut, Naming::Root)
     }
 
     /// Like [`set_last_root`](Self::set_last_root), for a cut.
@@ -25,7 +38,7 @@ impl Protocol {
         now: Time,
         cut: &[Option<BlockRef>],
     ) -> Result<RootStatus, RootError> {
-        self.set_last_root(now, only_tip(cut)?)
+        self.name_cut(now, cut, Naming::LastRoot)
     }
 
     /// Like [`start_from`](Self::start_from), for a cut.
@@ -34,48 +47,126 @@ impl Protocol {
         now: Time,
         cut: &[Option<BlockRef>],
     ) -> Result<RootStatus, RootError> {
-        match only_tip(cut)? {
-            Some(tip) => self.start_from(now, tip),
-            None => self.set_last_root(now, None),
+        self.name_cut(now, cut, Naming::Start)
+    }
+
+    pub(super) fn name_cut(
+        &mut self,
+        now: Time,
+        cut: &[Option<BlockRef>],
+        naming: Naming,
+    ) -> Result<RootStatus, RootError> {
+        self.advance_to(now);
+        RootError::check_cut(self.env.lanes(), cut)?;
+        self.name_tips(&Vec::from_iter(self.env.lanes().iter().zip(cut.iter().copied())), naming)
+    }
+
+    pub(super) fn name_tips(
+        &mut self,
+        tips: &[(Lane, Option<BlockRef>)],
+        naming: Naming,
+    ) -> Result<RootStatus, RootError> {
+        let judged: Result<Vec<_>, _> =
+            tips.iter().map(|&(lane, tip)| self.judge_tip(lane, tip, naming)).collect();
+        let status = judged.map(|statuses| {
+            tips.iter()
+                .zip(&statuses)
+                .for_each(|(&(lane, tip), &status)| self.take_tip(lane, tip, naming, status));
+            statuses.into_iter().max().expect("there is a lane")
+        });
+        if status == Ok(RootStatus::Fetching) {
+            self.fetcher.hasten_round(self.env.now);
         }
+        if status.is_ok() && naming.is_start() {
+            self.records.write_next(&mut self.out);
+        }
+        if status.is_ok_and(|it| it != RootStatus::Rooted) {
+            self.finality.write_next(&mut self.out, &self.forks);
+        }
+        self.follow_roots();
+        self.update_readiness();
+        status
+    }
+
+    fn judge_tip(
+        &mut self,
+        lane: Lane,
+        tip: Option<BlockRef>,
+        naming: Naming,
+    ) -> Result<RootStatus, RootError> {
+        let Some(tip) = tip else { return Ok(RootStatus::Rooted) };
+        let status = match naming.is_start() && !self.lane_has_root(lane) {
+            true if self.forks.holds(tip) => RootStatus::Writing,
+            true => RootStatus::Fetching,
+            false => self.finality[lane].judge(&self.forks[lane], tip)?,
+        };
+        if status != RootStatus::Rooted {
+            self.finality[lane].check_time(&self.env, tip)?;
+        }
+        Ok(status)
+    }
+
+    fn take_tip(&mut self, lane: Lane, tip: Option<BlockRef>, naming: Naming, status: RootStatus) {
+        if naming.is_start() && !self.lane_has_root(lane) {
+            if let Some(replaced) = self.forks[lane].await_start(tip).filter(|&it| Some(it) != tip)
+            {
+                self.finality[lane].refuse(&mut self.out, replaced);
+            }
+            self.instruct_start(lane, tip);
+        }
+        let (forks, finality) = (&self.forks[lane], &mut self.finality[lane]);
+        if let Some(tip) = tip.filter(|_| status != RootStatus::Rooted) {
+            finality.accept(&self.env, forks, tip);
+        }
+        // A client that names an ancestor of the root is behind the node, and tells it nothing.
+        if naming == Naming::RecalledStart || tip < forks.root() {
+            return;
+        }
+        let at = self.readiness.roots[lane].time_of_call(self.env.now);
+        let dated = match naming {
+            Naming::Relayed(dated) => dated,
+            Naming::Root | Naming::Start if self.env.schedule().is_opened_by_client() => None,
+            _ => Some(at),
+        };
+        self.readiness.roots[lane].note(forks, tip, at, dated);
+        if naming == Naming::LastRoot {
+            finality.take_back_after(&mut self.out, forks, tip);
+        }
+    }
+
+    /// The durable root of each lane.
+    pub fn cut(&self) -> Vec<Option<BlockRef>> {
+        self.forks.values().map(|lane| lane.root()).collect()
     }
 
     /// The durable root of one lane.
     pub fn root_of(&self, lane: Lane) -> Option<BlockRef> {
-        self.root().filter(|it| self.is_in(lane, *it))
+        self.forks[lane].root()
     }
 
     /// The latest connected block of one lane.
     pub fn tip_of(&self, lane: Lane) -> Option<BlockRef> {
-        self.forks_of(lane).filter(|it| it.1).last().map(|it| it.0.block).or(self.root_of(lane))
+        self.forks[lane].tip()
     }
 
     /// The first rooted block of one lane; `None` if the node has that chain from genesis.
     pub fn start_of(&self, lane: Lane) -> Option<BlockInfo> {
-        self.start().filter(|it| self.is_in(lane, it.block))
+        self.forks[lane].start()
     }
 
     /// The slot of a lane's start, whether that is awaited or rooted. It is 0 unless the node joins late.
     pub fn start_slot_of(&self, lane: Lane) -> Slot {
-        Some(self.start_slot())
-            .filter(|&it| self.cluster().lanes().lane_of(it) == lane)
-            .unwrap_or_default()
+        self.forks[lane].start_slot()
     }
 
     /// The completed blocks above the root of one lane, in slot order, and whether each is connected.
     pub fn forks_of(&self, lane: Lane) -> impl Iterator<Item = (BlockInfo, bool)> {
-        self.forks().filter(move |it| self.is_in(lane, it.0.block))
-    }
-
-    fn is_in(&self, lane: Lane, block: BlockRef) -> bool {
-        self.cluster().lanes().lane_of(block.slot) == lane
+        self.forks[lane].iter()
     }
 }
 
-/// The ledger keeps only one chain so far.
-fn only_tip(cut: &[Option<BlockRef>]) -> Result<Option<BlockRef>, RootError> {
-    match *cut {
-        [tip] => Ok(tip),
-        _ => Err(RootError::CutLength { given: cut.len(), lanes: Lanes::ONE }),
+impl Naming {
+    fn is_start(self) -> bool {
+        matches!(self, Self::Start | Self::RecalledStart)
     }
 }

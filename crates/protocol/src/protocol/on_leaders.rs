@@ -11,7 +11,7 @@ use std::time::Duration;
 use kestrel_link::cluster::epoch::EpochSpec;
 use kestrel_link::cluster::{BadCluster, Cluster};
 use kestrel_link::time::Time;
-use kestrel_shred::{BlockInfo, PublicKey, Slot};
+use kestrel_shred::{BlockInfo, Lane, PublicKey, Slot};
 
 use crate::protocol::Protocol;
 use kestrel_broadcast::fetch::Trust;
@@ -77,24 +77,24 @@ impl Protocol {
         first: Slot,
         stored: Option<BlockInfo>,
     ) -> Result<(), BadCluster> {
-        if stored.is_none() && self.forks.is_long_final(first) {
+        if stored.is_none() && self.forks.values().any(|lane| lane.is_long_final(first)) {
             return Err(BadCluster::EpochUnchecked(first));
         }
         let lanes = cluster.lanes();
         let last = lanes.last_place(cluster.epoch(first).spec().last_slot);
-        let blocks = stored.into_iter().chain(self.final_blocks_from(first));
-        let wrong =
-            blocks.take_while(|it| it.block.slot <= last).find(|it| cluster.epoch_rules_out(it));
+        let remembered = lanes.iter().flat_map(|lane| self.final_blocks_from(lane, first));
+        let mut blocks = stored.into_iter().chain(remembered);
+        let wrong = blocks.find(|it| it.block.slot <= last && cluster.epoch_rules_out(it));
         wrong.map_or(Ok(()), |info| Err(BadCluster::EpochTooLate(lanes.slot_of(info.block.slot))))
     }
 
     /// The remembered blocks from `slot` on that are rooted or about to be, oldest first.
-    fn final_blocks_from(&self, slot: Slot) -> impl Iterator<Item = BlockInfo> {
-        let promised = self.finality.promised(&self.forks).into_iter();
-        let ancestry =
-            promised.flat_map(|it| self.forks.ancestry(it)).take_while(|it| it.slot >= slot);
-        let newest_first = Vec::from_iter(ancestry.filter_map(|block| self.forks.info(block)));
-        self.forks.rooted_from(slot).chain(newest_first.into_iter().rev())
+    fn final_blocks_from(&self, lane: Lane, slot: Slot) -> impl Iterator<Item = BlockInfo> {
+        let forks = &self.forks[lane];
+        let promised = self.finality[lane].promised(forks).into_iter();
+        let ancestry = promised.flat_map(|it| forks.ancestry(it)).take_while(|it| it.slot >= slot);
+        let newest_first = Vec::from_iter(ancestry.filter_map(|block| forks.info(block)));
+        forks.rooted_from(slot).chain(newest_first.into_iter().rev())
     }
 
     /// Follows an epoch that has just `gained` these slots, and has it saved.
@@ -151,7 +151,7 @@ impl Protocol {
         let cluster = &self.env.cluster;
         let known = cluster.signer(slot).copied();
         let rooted = stored
-            .or_else(|| self.final_blocks_from(slot).next())
+            .or_else(|| self.final_blocks_from(cluster.lanes().lane_of(slot), slot).next())
             .filter(|it| it.block.slot == slot);
         if !self.env.schedule().is_opened_by_client() {
             return Err(OpenError::FixedClock);
@@ -237,7 +237,7 @@ impl Protocol {
             }
         }
         self.forks.void(&Vec::from_iter(blocks.iter().map(|info| info.block)));
-        self.finality.trail.retrace();
+        blocks.iter().for_each(|info| self.finality[info.block.slot].trail.retrace());
         self.want_lacking_parents();
     }
 }

@@ -144,7 +144,7 @@ impl Protocol {
     /// Asks a peer that this node never polls for the proofs that the peer has `listed`, if this node lacks any (E3).
     /// The peer does poll this node, and so does not ask back in its turn.
     fn ask_back(&mut self, peer: ValidatorIndex, listed: &[Slot]) {
-        let (env, out, start) = (&self.env, &mut self.out, self.forks.start_slot());
+        let (env, out, start) = (&self.env, &mut self.out, self.forks.earliest_start());
         if out.is_usual(env, peer) || listed.is_empty() || !self.server.admit_asking_back(env, peer)
         {
             return;
@@ -167,7 +167,10 @@ impl Protocol {
         let (env, out) = (&self.env, &mut self.out);
         // The peer may fetch this tip, so do not name a block that cannot be served.
         let last = env.schedule().latest_possible(env.now);
-        let tip = self.forks.undamaged_tip(last, self.wants.damaged());
+        // An answer has room for one tip, so the lanes take turns.
+        self.told_lane =
+            self.env.lanes().iter().find(|&it| it > self.told_lane).unwrap_or_default();
+        let tip = self.forks[self.told_lane].undamaged_tip(last, self.wants.damaged());
         out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(tip)));
         // Looking for the proofs that the peer lacks is work too, and is done only if one can be sent.
         if self.server.may_read(env, out, peer) {
@@ -187,7 +190,7 @@ impl Protocol {
         digests: Digests,
     ) -> Result<(), DropReason> {
         let (now, schedule) = (self.env.now, self.env.schedule().clone());
-        let own = self.forks.tip_up_to(schedule.latest_possible(now));
+        let own = tip.and_then(|it| self.forks[it.slot].tip_up_to(schedule.latest_possible(now)));
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
         // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
         let lacking = tip.and_then(|tip| self.forks.first_lacking(tip));
@@ -218,7 +221,7 @@ impl Protocol {
 
     /// Whether the store may hold another version of `block`'s slot, for which there is no proof.
     fn may_hold_rival_of(&self, block: BlockRef) -> bool {
-        let is_held = self.forks.holds(block) || self.forks.root() == Some(block);
+        let is_held = self.forks.holds(block) || self.forks[block.slot].root() == Some(block);
         !is_held && self.has_stored_version(block.slot) && !self.equivocations.has(block.slot)
     }
 

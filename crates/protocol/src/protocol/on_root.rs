@@ -5,28 +5,16 @@ use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, BlockRef, Lane, Slot};
 
 use crate::protocol::Protocol;
+use crate::protocol::on_cut::Naming;
 use kestrel_ledger::io::action::Event;
 use kestrel_ledger::io::errors::{RootError, RootStatus};
 use kestrel_ledger::io::storage::Write;
 use kestrel_ledger::sync::wants::Reason;
 
-/// What is known of a block that is named as a root.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Naming {
-    /// The client says now that it is final.
-    Root,
-    /// The client also says that no later block is.
-    LastRoot,
-    /// A trusted upstream says that it is final, and if it can tell, from when its age counts.
-    Relayed(Option<Time>),
-    /// It was final at some time in the past, which shows nothing of how far the chain has got since.
-    Recalled,
-}
-
 impl Protocol {
     /// Finalizes `block`, after fetching it and its ancestors if need be.
     pub fn set_root(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
-        self.name_root(now, Some(block), Naming::Root)
+        self.set_cut(now, &[Some(block)])
     }
 
     /// Like [`set_root`](Self::set_root), and says too that no later block is known to be final. That takes
@@ -37,86 +25,84 @@ impl Protocol {
         now: Time,
         block: Option<BlockRef>,
     ) -> Result<RootStatus, RootError> {
-        self.name_root(now, block, Naming::LastRoot)
-    }
-
-    pub(super) fn name_root(
-        &mut self,
-        now: Time,
-        block: Option<BlockRef>,
-        naming: Naming,
-    ) -> Result<RootStatus, RootError> {
-        self.advance_to(now);
-        let status = match block {
-            Some(block) if !block.is_consistent() => return Err(RootError::WrongSlot(block)),
-            Some(block) => self.finality.set_root(&self.env, &mut self.out, &self.forks, block),
-            None => Ok(RootStatus::Rooted),
-        };
-        if status == Ok(RootStatus::Fetching) {
-            self.fetcher.hasten_round(now);
-        }
-        // A client that names an ancestor of the root is behind the node, and tells it nothing.
-        if status.is_ok() && naming != Naming::Recalled && block >= self.forks.root() {
-            let at = self.readiness.roots.time_of_call(now);
-            let dated = match naming {
-                Naming::Relayed(dated) => dated,
-                Naming::Root if self.env.schedule().is_opened_by_client() => None,
-                _ => Some(at),
-            };
-            self.readiness.roots.note(&self.forks, block, at, dated);
-            if naming == Naming::LastRoot {
-                self.finality.take_back_after(&mut self.out, &self.forks, block);
-            }
-        }
-        self.follow_roots();
-        self.update_readiness();
-        status
+        let lanes = if block.is_some() { 1 } else { self.env.lanes().count() };
+        self.set_last_cut(now, &vec![block; lanes])
     }
 
     /// Makes `block` the first root, without fetching its ancestors, in place of any start that has not
     /// come yet. On a node that already has a root, this is the same as [`set_root`](Self::set_root),
     /// because a chain has no gaps.
     pub fn start_from(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
-        self.name_start(now, block, Naming::Root)
+        self.start_from_cut(now, &[Some(block)])
     }
 
     /// Like [`start_from`](Self::start_from), for a start that was written down earlier, as in a config.
     /// That does not make the node ready (D4).
     pub fn recall_start(&mut self, now: Time, block: BlockRef) -> Result<RootStatus, RootError> {
-        self.name_start(now, block, Naming::Recalled)
-    }
-
-    fn name_start(
-        &mut self,
-        now: Time,
-        block: BlockRef,
-        naming: Naming,
-    ) -> Result<RootStatus, RootError> {
-        if self.has_root()
-            || !block.is_consistent()
-            || self.env.schedule().is_premature(block.slot, now)
-        {
-            return self.name_root(now, Some(block), naming);
-        }
-        if let Some(replaced) = self.forks.await_start(Some(block)).filter(|&it| it != block) {
-            self.finality.refuse(&mut self.out, replaced);
-        }
-        self.records.instructions.start = Some(block);
-        self.records.write_next(&mut self.out);
-        self.name_root(now, Some(block), naming)
+        self.name_cut(now, &[Some(block)], Naming::RecalledStart)
     }
 
     /// Starts at a named root instead, if its ancestors have shown that the awaited start is not among
     /// them. A mistyped start would otherwise hold up every root (D7).
     pub(super) fn replace_false_start(&mut self) {
-        if let Some(root) = self.finality.trail.passes_start.take() {
-            _ = self.recall_start(self.env.now, root);
+        for lane in self.env.lanes().iter() {
+            if let Some(root) = self.finality[lane].trail.passes_start.take() {
+                self.recall_start_of_lane(root);
+            }
         }
+    }
+
+    /// Only a clock that has been set back can refuse the start, and the client then names it again.
+    fn recall_start_of_lane(&mut self, start: BlockRef) {
+        _ = self.name_tips(
+            &[(self.env.lanes().lane_of(start.slot), Some(start))],
+            Naming::RecalledStart,
+        );
+    }
+
+    /// Prunes what has lost to the stored roots.
+    pub(super) fn resume_roots(&mut self) {
+        for lane in self.env.lanes().iter() {
+            // The first root may have reached the disk before the instruction. Filling in must not move where the node joined.
+            let first_rooted = self.forks[lane].start().map(|info| info.block);
+            self.instruct_start(lane, self.instructed_start(lane).max(first_rooted));
+            self.finality.rooted(&self.env, &mut self.out, &mut self.forks, lane, &[]);
+        }
+    }
+
+    /// Awaits the stored starts again.
+    pub(super) fn resume_starts(&mut self) {
+        for start in self.records.instructions.starts.clone() {
+            if self.forks[start.slot].root().is_none() {
+                self.recall_start_of_lane(start);
+            }
+        }
+    }
+
+    fn instructed_start(&self, lane: Lane) -> Option<BlockRef> {
+        self.records
+            .instructions
+            .starts
+            .iter()
+            .copied()
+            .find(|it| self.env.lanes().lane_of(it.slot) == lane)
+    }
+
+    pub(super) fn instruct_start(&mut self, lane: Lane, start: Option<BlockRef>) {
+        let starts = &mut self.records.instructions.starts;
+        starts.retain(|it| self.env.lanes().lane_of(it.slot) != lane);
+        starts.extend(start);
+        starts.sort();
     }
 
     /// Whether the node has a root, or is writing its first. Its start can then no longer be replaced.
     pub fn has_root(&self) -> bool {
-        self.forks.root().or(self.finality.promised(&self.forks)).is_some()
+        self.env.lanes().iter().any(|lane| self.lane_has_root(lane))
+    }
+
+    pub(super) fn lane_has_root(&self, lane: Lane) -> bool {
+        self.forks[lane].root().is_some()
+            || self.finality[lane].promised(&self.forks[lane]).is_some()
     }
 
     /// Fetches this version and its ancestors, however many other versions of their slots are held.
@@ -151,29 +137,33 @@ impl Protocol {
         self.fill_next();
     }
 
-    /// The first block of the rooted chain; `None` if the node has the chain from genesis.
+    /// The first block of lane 0's rooted chain; `None` if the node has the chain from genesis.
     pub fn start(&self) -> Option<BlockInfo> {
-        self.forks.start()
+        self.start_of(Lane(0))
     }
 
-    /// The slot of the start, whether that is awaited or rooted. It is 0 unless the node joins late.
+    /// The slot of lane 0's start, whether that is awaited or rooted. It is 0 unless the node joins late.
     pub fn start_slot(&self) -> Slot {
-        self.forks.start_slot()
+        self.start_slot_of(Lane(0))
     }
 
     /// Tells the schedule how far consensus has got, by its roots.
     pub(super) fn follow_roots(&mut self) {
-        let (now, root) = (self.env.now, self.forks.root().map(|root| root.slot));
-        let named = self.finality.latest_waiting();
-        let lanes = self.env.lanes();
-        let [root, named] = [root, named].map(|it| Some(lanes.slot_of(it?)));
-        self.env.change_openings(Lane(0), |openings| openings.follow_roots(now, root, named));
+        let (now, lanes) = (self.env.now, self.env.lanes());
+        for lane in lanes.iter() {
+            let root = self.forks[lane].root().map(|root| lanes.slot_of(root.slot));
+            let named = self.finality[lane].latest_waiting().map(|it| lanes.slot_of(it));
+            self.env.change_openings(lane, |openings| openings.follow_roots(now, root, named));
+        }
         self.note_first_known_slot();
     }
 
-    /// The slot of the start that the client named. Filling in moves the chain's first block back, but brings no epochs.
+    /// The earliest start that the client named, if every lane has one.
+    /// Filling in moves the chain's first block back, but brings no epochs.
     pub(super) fn joined_at(&self) -> Slot {
-        self.records.instructions.start.map_or(Slot(0), |start| start.slot).max(self.start_slot())
+        let starts = &self.records.instructions.starts;
+        let earliest = starts.first().filter(|_| starts.len() == self.env.lanes().count());
+        earliest.map_or(Slot(0), |start| start.slot).max(self.forks.earliest_start())
     }
 
     pub(super) fn note_first_known_slot(&mut self) {
@@ -182,32 +172,44 @@ impl Protocol {
         self.follow_running_epoch();
     }
 
-    /// Moves the root along a path that the store has made durable.
-    pub(super) fn rooted(&mut self, path: &[BlockRef]) {
-        let root = path.last().expect("a root was written").slot;
-        self.deadlines.pass_root(&self.env, &mut self.out, &self.forks, root);
-        self.finality.rooted(&self.env, &mut self.out, &mut self.forks, path);
-        if self.finality.latest_waiting().is_some() {
-            self.fetcher.schedule_round(self.env.now);
+    /// Moves the root along the paths, one lane after another, that the store has made durable.
+    pub(super) fn rooted(&mut self, paths: &[BlockRef]) {
+        let lanes = self.env.lanes();
+        for path in paths.chunk_by(|a, b| lanes.lane_of(a.slot) == lanes.lane_of(b.slot)) {
+            let root = path.last().expect("a root was written").slot;
+            self.deadlines.pass_root(&self.env, &mut self.out, &self.forks, root);
+            self.finality.rooted(
+                &self.env,
+                &mut self.out,
+                &mut self.forks,
+                lanes.lane_of(root),
+                path,
+            );
+            self.readiness.roots[root].note_rooted(path);
+            if self.finality[root].latest_waiting().is_some() {
+                self.fetcher.schedule_round(self.env.now);
+            }
         }
+        self.finality.write_next(&mut self.out, &self.forks);
         self.follow_roots();
-        path.iter().for_each(|block| self.judge_versions(block.slot..=block.slot));
-        self.feedback.probing.note_slot(&self.env, root);
-        self.readiness.roots.note_rooted(path);
+        paths.iter().for_each(|block| self.judge_versions(block.slot..=block.slot));
+        let latest = paths.iter().max().expect("a root was written");
+        self.feedback.probing.note_slot(&self.env, latest.slot);
         self.update_readiness();
         self.fill_next();
     }
 
-    /// Begins the rooted chain with `start`, which the store has made durable.
-    pub(super) fn started(&mut self, start: BlockRef) {
-        self.forks.start_at(start).into_iter().for_each(|it| self.out.emit(Event::Connected(it)));
-        self.rooted(&[start]);
+    /// Begins the rooted chains of their lanes with these blocks, which the store has made durable.
+    pub(super) fn started(&mut self, starts: &[BlockRef]) {
+        let connected = starts.iter().flat_map(|&start| self.forks[start.slot].start_at(start));
+        connected.for_each(|block| self.out.emit(Event::Connected(block)));
+        self.rooted(starts);
     }
 
     /// Begins the rooted chain with the start's parent, which the store has made durable.
     pub(super) fn filled(&mut self, parent: BlockInfo) {
         self.deadlines.settle(parent.block.slot);
-        let losers = self.forks.extend_backwards(parent);
+        let losers = self.forks[parent.block.slot].extend_backwards(parent);
         self.finality.prune(&self.env, &mut self.out, &self.forks, losers);
         self.follow_roots();
         self.equivocations.review(&mut self.out, (parent.block.slot, parent.signer));
@@ -216,11 +218,16 @@ impl Protocol {
     }
 
     /// Adds the start's parent to the chain if it is held, and otherwise fetches it if the client
-    /// has asked for that. One block at a time bounds what filling in can take
+    /// has asked for that. One block at a time for each lane bounds what filling in can take
     /// from the running slots.
     pub(super) fn fill_next(&mut self) {
-        let Some(parent) = self.forks.parent_of_start() else { return };
-        let is_asked = self.records.instructions.fill_from.is_some_and(|from| from <= parent.slot);
+        self.env.lanes().iter().for_each(|lane| self.fill_next_of(lane));
+    }
+
+    fn fill_next_of(&mut self, lane: Lane) {
+        let Some(parent) = self.forks[lane].parent_of_start() else { return };
+        let slot = self.env.lanes().slot_of(parent.slot);
+        let is_asked = self.records.instructions.fill_from.is_some_and(|from| from <= slot);
         if self.forks.held_before_start(parent).is_some() {
             if !std::mem::replace(&mut self.is_extending, true) {
                 self.out.write(Write::Extend(parent));

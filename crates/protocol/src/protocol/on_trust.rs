@@ -12,7 +12,7 @@ use kestrel_link::wire::trust::{
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 
 use crate::protocol::Protocol;
-use crate::protocol::on_root::Naming;
+use crate::protocol::on_cut::Naming;
 
 /// This many parts of an epoch take as much of a follower's budget as one probe.
 const PARTS_PER_PROBE: usize = 8;
@@ -117,7 +117,7 @@ impl Protocol {
     fn take_root(&mut self, root: Option<BlockRef>, dated: Option<Time>) {
         let (now, taken) = (self.env.now, self.following.trust.taken);
         if root >= self.root() && (root > taken || taken.is_none()) {
-            match self.name_root(now, root, Naming::Relayed(dated)) {
+            match self.name_cut(now, &[root], Naming::Relayed(dated)) {
                 Ok(_) => self.following.trust.taken = root,
                 Err(refusal) => self.following.trust.note_refusal(now, refusal),
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use kestrel_link::io::counters::Counter;
 use kestrel_link::time::Time;
-use kestrel_shred::{BlockInfo, BlockRef, CodedSet, Header, Set, Slot};
+use kestrel_shred::{BlockInfo, BlockRef, CodedSet, Header, PerLane, Set, Slot};
 
 use crate::protocol::Protocol;
 use kestrel_ledger::chain::bulk_queue::BulkRule;
@@ -55,7 +55,8 @@ impl Protocol {
     }
 
     pub(super) fn bulk_rule(&self) -> BulkRule {
-        BulkRule { named: self.finality.latest_waiting(), is_stuck: self.write_queue.bulk.is_stuck }
+        let named = PerLane::new(self.env.lanes(), |lane| self.finality[lane].latest_waiting());
+        BulkRule { named, is_stuck: self.write_queue.bulk.is_stuck }
     }
 
     /// Whether a set can wait for room (D8).
@@ -92,8 +93,9 @@ impl Protocol {
         // Pruning a block can remove sets that an unfinished version shares with it. Such versions
         // share a parent, so the unfinished one has lost too, and a failure to store it is no disk
         // fault.
-        let is_lost =
-            |info: &BlockInfo| self.forks.lacks(info.block) && self.forks.is_dead_end(info.parent);
+        let is_lost = |info: &BlockInfo| {
+            self.forks.lacks(info.block) && self.forks[info.block.slot].is_dead_end(info.parent)
+        };
         if !matches!(&write, Write::Block(info, _) if is_lost(info)) {
             self.write_queue.handle_write_result(env, out, &write, result);
         }
@@ -120,7 +122,7 @@ impl Protocol {
                 self.wants.chain(&self.forks, info.block, Reason::Ancestor);
             }
             (Write::Root(path), Ok(())) => self.rooted(&path),
-            (Write::Start(start), Ok(())) => self.started(start[0]),
+            (Write::Start(start), Ok(())) => self.started(&start),
             (Write::Root(_) | Write::Start(_), Err(_)) => self.finality.root_failed(),
             (Write::Drop(dropped), _) if matches!(dropped[..], [Dropped::Pruned(_), ..]) => {
                 let losers = Vec::from_iter(dropped.iter().filter_map(Dropped::block));
@@ -191,7 +193,7 @@ impl Protocol {
             return;
         }
         let reason = self.wants.remove(info.block);
-        if self.forks.parent_of_start() == Some(info.block) {
+        if self.forks[info.block.slot].parent_of_start() == Some(info.block) {
             return self.filled(info);
         }
         let (block, env, out) = (info.block, &self.env, &mut self.out);
@@ -204,7 +206,7 @@ impl Protocol {
             // The block lost to the root while a damaged copy of it was being fetched again.
             return self.finality.prune(env, out, &self.forks, vec![block]);
         }
-        if env.rules_out(&info) && !self.finality.trail.contains(block) {
+        if env.rules_out(&info) && !self.finality[block.slot].trail.contains(block) {
             // The root that covered the block was given up. Its sets must be forgotten too, or it could
             // never be fetched again.
             self.records.add_voided([Dropped::Voided(block)]);
@@ -227,9 +229,11 @@ impl Protocol {
         let inherited = reason.filter(|&it| it == Reason::Asked).unwrap_or(Reason::Ancestor);
         match self.wants.chain(&self.forks, block, inherited) {
             // The way to a root is fetched forwards.
-            Trace::Connected if self.finality.latest_waiting().is_none() => {}
+            Trace::Connected if self.finality[block.slot].latest_waiting().is_none() => {}
             Trace::Connected | Trace::Lacks(_) => self.fetcher.schedule_round(self.env.now),
-            Trace::Lost => self.finality.refuse_lost(&mut self.out, &self.forks),
+            Trace::Lost => {
+                self.finality[block.slot].refuse_lost(&mut self.out, &self.forks[block.slot])
+            }
         }
         self.finality.write_next(&mut self.out, &self.forks);
         self.update_readiness();

@@ -187,7 +187,7 @@ impl Protocol {
         }
         for coded in signed {
             if let Some(block) = coded.header().block() {
-                self.finality.note_signed(self.env.now, block);
+                self.finality[block.slot].note_signed(self.env.now, block);
             }
             self.keep_witness(&coded.shred(0));
             self.ingest.assembly.adopt(self.env.now, &coded);
@@ -254,7 +254,7 @@ impl Protocol {
             false => Room::Nothing,
         };
         self.wants.sweep(env, &self.forks);
-        self.finality.aim_trail(now, &self.forks);
+        let bulk_rule = self.bulk_rule();
         let planner = Planner {
             env,
             assembly,
@@ -265,11 +265,11 @@ impl Protocol {
             equivocations: &self.equivocations,
             long_over: self.status_poller.reached_by(now - ms(settings.repair_delay_ms.into())),
             room,
-            bulk_rule: self.bulk_rule(),
+            bulk_rule: &bulk_rule,
         };
-        let plan = planner.plan(&mut self.finality.trail, &mut self.mending, &mut self.out.rng);
+        let plan = planner.plan(&mut self.finality, &mut self.mending, &mut self.out.rng);
         self.fetcher.replace(plan);
-        if let Some(next) = self.finality.trail.next_block().filter(|_| may_use_reserve) {
+        if let Some(next) = self.finality.next_block().filter(|_| may_use_reserve) {
             self.write_queue.reserve_for(self.fetcher.sets_of(assembly, next));
         }
         if self.finality.refuse_traced_as_lost(&mut self.out) {

@@ -1,11 +1,14 @@
 //! Several leaders in each slot, each with a chain of its own. The numbers here are places.
 
 use kestrel_protocol::{
-    BadCluster, Body, Cluster, Event, OpenError, PublishError, Route, ScheduleKind, ValidatorFile,
+    BadCluster, Body, Cluster, EpochSpec, Event, NotReady, OpenError, PublishError, RootError,
+    RootStatus, Route, ScheduleKind, ValidatorFile, Write,
 };
 use kestrel_shred::{BlockRef, Lane, Lanes, Slot};
 
-use crate::net::{Net, bytes, file, id_of, key};
+use crate::net::{Disk, Net, bytes, ending, file, id_of, key, validator};
+
+type Cut = [Option<BlockRef>; 3];
 
 /// A file of `count` validators and three lanes, in which node `i` keeps lane `i`.
 fn three_lanes(count: usize) -> ValidatorFile {
@@ -30,11 +33,7 @@ fn open(net: &mut Net, place: u64, leader: usize) {
 }
 
 /// Publishes a block in each of these places, on the one before it in its lane. Returns the tips.
-fn grow(
-    net: &mut Net,
-    mut tips: [Option<BlockRef>; 3],
-    places: impl Iterator<Item = u64>,
-) -> [Option<BlockRef>; 3] {
+fn grow(net: &mut Net, mut tips: Cut, places: impl Iterator<Item = u64>) -> Cut {
     for place in places {
         let tip = &mut tips[place as usize % 3];
         *tip = Some(net.publish(place, *tip, &bytes(3000, place)));
@@ -119,4 +118,159 @@ fn the_floor_counts_slots_and_not_places() {
     let refusal = net.with(2, |it, now| it.begin_block(now, Slot(5), None));
     assert_eq!(refusal, Err(PublishError::BelowSigningFloor { slot: Slot(5), lowest: Slot(6) }));
     net.publish(8, None, b"the first that it may sign");
+}
+
+fn set_cut(net: &mut Net, node: usize, cut: &[Option<BlockRef>]) -> Result<RootStatus, RootError> {
+    net.with(node, |protocol, now| protocol.set_cut(now, cut))
+}
+
+fn missing(net: &Net, node: usize) -> Vec<u64> {
+    let events = net.nodes[node].events.iter();
+    events
+        .filter_map(|(_, it)| if let Event::Missing(place) = it { Some(place.0) } else { None })
+        .collect()
+}
+
+#[test]
+fn a_cut_is_one_write_and_prunes_only_the_losers_of_each_lane() {
+    let mut net = Net::new(three_lanes(4));
+    let first = grow(&mut net, [None; 3], 0..3);
+    let [_, loser, _] = grow(&mut net, first, 4..5);
+    let tips = grow(&mut net, first, 6..9);
+    net.run(800);
+    net.nodes[3].stalled = Some(Vec::new());
+    let cut = [tips[0], tips[1], None];
+    assert_eq!(set_cut(&mut net, 3, &cut), Ok(RootStatus::Writing));
+    let path = [first[0], tips[0], first[1], tips[1]].map(Option::unwrap);
+    assert_eq!(net.nodes[3].stalled, Some(vec![Write::Root(path.into())]));
+    net.unstall(3);
+    net.run(1000);
+    net.restart(3, net.nodes[3].disk.clone());
+    let node = &net.nodes[3];
+    assert_eq!((node.protocol.cut(), node.protocol.tip_of(Lane(2))), (cut.into(), tips[2]));
+    assert!(!node.disk.holds(loser.unwrap()) && node.disk.blocks.len() == 6);
+}
+
+#[test]
+fn a_cut_with_any_wrong_tip_changes_nothing() {
+    let mut net = Net::new(three_lanes(4));
+    let root = grow(&mut net, [None; 3], 0..3);
+    let [a, b, c] = grow(&mut net, root, 3..6);
+    net.run(800);
+    set_cut(&mut net, 3, &root).unwrap();
+    let [rival, future] = [2, 3002].map(|place| BlockRef::made_up(Slot(place), 1));
+    let lanes = net.cluster.lanes();
+    for (cut, refusal) in [
+        (vec![a], RootError::CutLength { given: 1, lanes }),
+        (vec![a, b, c, None], RootError::CutLength { given: 4, lanes }),
+        (
+            vec![a, c, b],
+            RootError::TipInWrongLane { tip: c.unwrap(), given: Lane(1), lane: Lane(2) },
+        ),
+        (vec![a, b, Some(rival)], RootError::OffChain(rival)),
+        (vec![a, b, Some(future)], RootError::Future(future.slot)),
+    ] {
+        assert_eq!(set_cut(&mut net, 3, &cut), Err(refusal));
+        assert_eq!(net.with(3, |it, now| it.start_from_cut(now, &cut)), Err(refusal));
+        net.run(600);
+        assert_eq!(net.nodes[3].disk.cut(), root);
+    }
+}
+
+#[test]
+fn a_lane_whose_tip_cannot_be_had_holds_up_no_other_and_keeps_the_node_from_being_ready() {
+    let mut net = Net::new(three_lanes(4));
+    let (mut tips, absent) = ([None; 3], Some(BlockRef::made_up(Slot(0), 1)));
+    for slot in 0..10 {
+        net.nodes[3].linked = slot != 4;
+        tips = grow(&mut net, tips, 3 * slot + 1..3 * slot + 3);
+        set_cut(&mut net, 3, &[absent, tips[1], tips[2]]).unwrap();
+        net.run(390);
+    }
+    net.run(3000);
+    assert_eq!(net.nodes[3].disk.cut(), tips);
+    assert_eq!(net.nodes[3].protocol.readiness(net.now), Err(NotReady::Behind));
+    net.with(3, |it, now| it.set_last_cut(now, &tips)).unwrap();
+    assert_eq!(net.nodes[3].protocol.readiness(net.now), Ok(()));
+}
+
+#[test]
+fn a_dead_lane_is_reported_once_for_each_slot_leaves_the_node_current_and_can_go_on() {
+    let mut net = Net::new(three_lanes(4));
+    let mut tips = grow(&mut net, [None; 3], 0..3);
+    for slot in 1..40 {
+        tips = grow(&mut net, tips, [3 * slot, 3 * slot + 2].into_iter());
+        net.run(390);
+        (0..4).for_each(|node| _ = set_cut(&mut net, node, &tips).unwrap());
+    }
+    assert_eq!(net.nodes[3].protocol.currency(net.now), Ok(()));
+    let due = net.cluster.clock().missing_at(Slot(20));
+    assert_eq!(net.nodes[3].when(|it| *it == Event::Missing(Slot(61))), Some(due));
+    tips = grow(&mut net, tips, 120..123);
+    net.run(800);
+    set_cut(&mut net, 3, &tips).unwrap();
+    assert_eq!(net.nodes[3].disk.cut(), tips);
+    assert_eq!(missing(&net, 3), Vec::from_iter((1..40).map(|slot| 3 * slot + 1)));
+}
+
+#[test]
+fn a_node_with_an_old_or_empty_disk_is_ready_only_once_it_has_caught_up_in_every_lane() {
+    let mut net = Net::new(three_lanes(4));
+    let early = grow(&mut net, [None; 3], 0..6);
+    net.run(390);
+    set_cut(&mut net, 3, &early).unwrap();
+    let backup = net.nodes[3].disk.clone();
+    let tips = grow(&mut net, early, (6..300).filter(|place| place % 3 != 0 || *place < 30));
+    net.run(800);
+    (0..3).for_each(|node| _ = set_cut(&mut net, node, &tips).unwrap());
+    net.loss = 0.15;
+    for disk in [backup, Disk::with_lanes(net.cluster.lanes())] {
+        net.restart(3, disk);
+        assert_eq!(set_cut(&mut net, 3, &tips), Ok(RootStatus::Fetching));
+        net.run(30_000);
+        let node = &net.nodes[3];
+        assert_eq!(node.disk.chain(), net.nodes[0].disk.chain());
+        let connected = tips.map(|tip| node.when(|it| *it == Event::Connected(tip.unwrap())));
+        assert_eq!(node.when(|it| *it == Event::Ready), connected.into_iter().max().unwrap());
+    }
+}
+
+#[test]
+fn a_late_joiner_starts_each_lane_at_its_tip_across_a_restart_and_fills_in_by_slot() {
+    let mut net = Net::new(three_lanes(4));
+    let tips = grow(&mut net, [None; 3], (0..90).filter(|place| place % 3 != 1));
+    net.run(6000);
+    (0..3).for_each(|node| _ = set_cut(&mut net, node, &tips).unwrap());
+    net.restart(3, Disk::with_lanes(net.cluster.lanes()));
+    let mistyped = [tips[0], Some(BlockRef::made_up(Slot(4), 1)), tips[2]];
+    for cut in [mistyped, tips] {
+        net.with(3, |it, now| it.start_from_cut(now, &cut)).unwrap();
+    }
+    net.restart(3, net.nodes[3].disk.clone());
+    net.run(3000);
+    assert_eq!(net.nodes[3].disk.chain(), Vec::from_iter(tips.into_iter().flatten()));
+    set_cut(&mut net, 3, &tips).unwrap();
+    assert_eq!(net.nodes[3].protocol.readiness(net.now), Ok(()));
+    net.with(3, |it, now| it.fill_from(now, Slot(20)));
+    net.run(10_000);
+    assert_eq!(net.nodes[3].disk.chain(), net.nodes[0].disk.chain()[40..]);
+}
+
+#[test]
+fn epochs_count_slots_and_a_dead_lane_keeps_none_from_being_forgotten() {
+    let mut net = Net::new(ending(0, three_lanes(4)));
+    let mut tips = grow(&mut net, [None; 3], 0..3);
+    for slot in 1..120 {
+        let validators = Vec::from_iter((0..4).map(|it| validator((it + slot as usize) % 4, 1)));
+        let spec = EpochSpec::new(Slot(slot)..=Slot(slot), validators);
+        (0..4).for_each(|node| net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap());
+        let cluster = net.nodes[3].protocol.cluster();
+        assert_eq!(cluster.signer(Slot(3 * slot + 2)), Some(&spec.validators[2].key));
+        assert_eq!(cluster.signer(Slot(3 * slot + 3)), None);
+        tips = grow(&mut net, tips, 3 * slot + 1..3 * slot + 3);
+        net.run(300);
+        (0..4).for_each(|node| _ = set_cut(&mut net, node, &tips).unwrap());
+    }
+    assert_eq!(net.nodes[3].disk.cut(), tips);
+    assert!(net.nodes[3].protocol.cluster().kept_from() > Slot(50));
 }

@@ -260,8 +260,11 @@ impl Reader {
 
     /// What the protocol is told at a start.
     pub(crate) fn recovered(&mut self) -> Result<Recovered> {
-        let latest =
-            self.links(Slot(0), *ALL_SLOTS.end(), Want::Last(Recovered::RECENTLY_ROOTED))?;
+        let (lanes, mut latest) = (self.lanes(), Vec::new());
+        for lane in lanes.iter() {
+            let want = Want::Last(Recovered::recently_rooted_per_lane(lanes));
+            latest.extend(self.lane_links(lane, Slot(0), *ALL_SLOTS.end(), want)?);
+        }
         let witnessed = std::iter::successors(self.last_witnessed(*ALL_SLOTS.end()), |slot| {
             self.last_witnessed(Slot(slot.0.checked_sub(1)?))
         });
@@ -271,8 +274,8 @@ impl Reader {
         let (led, instructions) = (state.led.clone(), (*state.instructions).clone());
         drop(state);
         Ok(Recovered {
-            root: self.root(),
-            start: self.start(Lane(0)),
+            roots: self.cut().into_iter().flatten().collect(),
+            starts: lanes.iter().filter_map(|lane| self.start(lane)).collect(),
             recently_rooted: latest.iter().map(|link| link.info).collect(),
             blocks: self.forks(),
             proofs: self.proofs(),

@@ -276,7 +276,9 @@ fn path_to(state: &State, block: BlockRef) -> Option<Vec<BlockRef>> {
     while next != root {
         let info = state.forks.get(&next?)?.link.info;
         path.push(info.block);
-        next = info.parent.filter(|_| root.is_some() || state.instructions.start != next);
+        next = info
+            .parent
+            .filter(|_| root.is_some() || !state.instructions.starts.contains(&info.block));
     }
     Some(path)
 }

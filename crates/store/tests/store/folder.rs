@@ -45,7 +45,7 @@ fn formatting_that_fails_or_is_cut_short_at_any_step_can_be_repeated() {
             let blocks = chain(0..1, None, 10);
             store_rooted(&mut try_open(&disk).unwrap().0, &blocks);
             let image = disk.machine().image.after_power_cut(0);
-            assert_eq!(Frail::open(image).recovered.root, Some(blocks[0].info.block));
+            assert_eq!(Frail::open(image).recovered.root(), Some(blocks[0].info.block));
         }
     }
 }
@@ -86,12 +86,12 @@ fn nothing_is_acknowledged_that_was_written_under_the_mount_point_of_the_data_fo
 
     let (_, recovered) = open(&path);
     let has_forgotten = !recovered.led.ranges().is_empty() && !recovered.led.contains(Slot(2));
-    let has_lost = recovered.root != Some(blocks[3].info.block);
+    let has_lost = recovered.root() != Some(blocks[3].info.block);
     assert!(
         !(is_led && has_forgotten || is_rooted && has_lost),
         "slot 2 was recorded and slot 3 rooted, but the store has {:?} and the root {:?}",
         recovered.led,
-        recovered.root,
+        recovered.root(),
     );
 }
 
@@ -114,7 +114,7 @@ fn a_store_whose_folder_is_swapped_reads_its_own_changes_neither_and_goes_on_whe
     fs::rename(&path, other.path()).and_then(|()| fs::rename(&away, &path)).unwrap();
     apply(&mut store, &writes);
     drop(store);
-    assert_eq!(open(&path).1.root, Some(blocks[2].info.block));
+    assert_eq!(open(&path).1.root(), Some(blocks[2].info.block));
 }
 
 #[test]

@@ -29,7 +29,7 @@ fn a_full_disk_roots_and_prunes_every_fork_one_by_one_although_others_take_all_t
         apply(&mut frail.store, &[prune([rival])]);
     }
     let recovered = Frail::open(frail.image().after_power_cut(0)).recovered;
-    assert_eq!((recovered.root, recovered.dropped.len()), (Some(blocks[99].info.block), 100));
+    assert_eq!((recovered.root(), recovered.dropped.len()), (Some(blocks[99].info.block), 100));
 }
 
 #[test]

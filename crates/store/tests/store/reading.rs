@@ -227,7 +227,7 @@ fn a_chain_starts_at_any_block_and_is_filled_in_back_to_genesis() {
         let recovered;
         (store, recovered) = open(folder.path());
         assert_eq!(
-            (recovered.start, recovered.blocks),
+            (recovered.starts.first().copied(), recovered.blocks),
             (store.reader().start(Lane(0)), Vec::new())
         );
         assert_chain(&store, &blocks[first..]);

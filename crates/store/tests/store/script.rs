@@ -59,7 +59,8 @@ impl Script {
     fn draw(&mut self, random: &mut fastrand::Rng, model: &ModelStore) -> Vec<Write> {
         let cut = model.cut();
         let tip_for = |slot: u64| cut[slot as usize % cut.len()];
-        let Recovered { root: tip, start, blocks: forks, led, .. } = model.recovered();
+        let Recovered { mut starts, blocks: forks, led, .. } = model.recovered();
+        let (tip, start) = (model.root(), starts.pop());
         let fork = random.choice(&forks).map(|info| self.blocks[&info.block].clone());
         let len = random.choice([0, 100, 5000, 20_000, SET, 2 * SET + 7, 9 * SET]).unwrap();
         self.slot += 1;
@@ -177,7 +178,7 @@ impl Script {
         let all = [least.recovered(), found.clone(), most.recovered()];
 
         let chain = Vec::from_iter(reader.walk_chain(Slot(0)).map(|info| info.unwrap().block));
-        assert_eq!(found.root.as_ref(), chain.last());
+        assert_eq!(found.root().as_ref(), chain.last());
         assert_between([least.chain(), chain.clone(), most.chain()]);
         for (&id, block) in &self.blocks {
             let times =

@@ -1,4 +1,4 @@
-//! The tree of completed blocks above the root. Their bytes are on disk, not here.
+//! The tree of one lane's completed blocks above its root. Their bytes are on disk, not here.
 //!
 //! A block is *connected* if all its ancestors back to the root are held. It is a *loser* if the
 //! root has moved to a chain that does not include it.
@@ -10,16 +10,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use kestrel_shred::{BlockId, BlockInfo, BlockRef, Slot};
+use kestrel_shred::{BlockId, BlockInfo, BlockRef, Lane, Lanes, Slot};
 
 use crate::io::storage::{Dropped, Recovered};
 
 /// How many losers are remembered after the root has passed their slots. A read or write that was
 /// under way may still name one, and it must not be mistaken for a rooted block.
 const REMEMBERED_LOSERS: usize = 1024;
-
-/// How many of the latest rooted blocks are remembered.
-const REMEMBERED_ROOTS: usize = 4096;
 
 /// Where following a block's parents leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,14 +35,15 @@ struct Entry {
 }
 
 /// Repair limits the versions of each slot, so the size is bounded as long as the root moves.
-pub struct Forks {
+pub struct LaneForks {
     root: Option<BlockRef>,
     /// In slot order, so every parent comes before its children.
     blocks: BTreeMap<BlockRef, Entry>,
     /// Every loser whose slot is above the root, and the latest [`REMEMBERED_LOSERS`] of the rest.
     losers: BTreeSet<BlockRef>,
-    /// The end of the rooted chain, oldest first: at most [`REMEMBERED_ROOTS`] blocks.
+    /// The end of the rooted chain, oldest first: at most `remembered_roots` blocks.
     rooted: VecDeque<BlockInfo>,
+    remembered_roots: usize,
     /// The first block of the rooted chain, unless its parent is genesis.
     start: Option<BlockInfo>,
     /// The held blocks that are too early to be judged. None is added once there is a root.
@@ -55,19 +53,22 @@ pub struct Forks {
     awaited_start: Option<BlockRef>,
 }
 
-impl Forks {
-    pub fn new(recovered: &Recovered) -> Self {
+impl LaneForks {
+    pub(super) fn new(recovered: &Recovered, lanes: Lanes, lane: Lane) -> Self {
+        let is_own = |block: &BlockRef| lanes.lane_of(block.slot) == lane;
+        let own = |info: &&BlockInfo| is_own(&info.block);
         let entry = |&info: &BlockInfo| (info.block, Entry { info, connected: false });
         let loser = |dropped: &Dropped| match *dropped {
             Dropped::Pruned(block) => Some(block),
             _ => None,
         };
         let mut forks = Self {
-            root: recovered.root,
-            blocks: recovered.blocks.iter().map(entry).collect(),
-            losers: recovered.dropped.iter().filter_map(loser).collect(),
-            rooted: recovered.recently_rooted.iter().copied().collect(),
-            start: recovered.start,
+            root: recovered.roots.iter().copied().find(is_own),
+            blocks: recovered.blocks.iter().filter(own).map(entry).collect(),
+            losers: recovered.dropped.iter().filter_map(loser).filter(is_own).collect(),
+            rooted: recovered.recently_rooted.iter().filter(own).copied().collect(),
+            remembered_roots: Recovered::recently_rooted_per_lane(lanes),
+            start: recovered.starts.iter().find(own).copied(),
             before_start: BTreeMap::new(),
             awaited_start: None,
         };
@@ -131,7 +132,7 @@ impl Forks {
         assert_eq!(self.parent_of_start(), Some(parent.block), "D7: a chain has no gaps");
         self.before_start.remove(&parent.block);
         self.start = parent.parent.map(|_| parent);
-        if self.rooted.len() < REMEMBERED_ROOTS {
+        if self.rooted.len() < self.remembered_roots {
             self.rooted.push_front(parent);
         }
         let losers =
@@ -335,7 +336,7 @@ impl Forks {
             self.root = Some(*block);
             self.rooted.push_back(info);
         }
-        self.rooted.drain(..self.rooted.len().saturating_sub(REMEMBERED_ROOTS));
+        self.rooted.drain(..self.rooted.len().saturating_sub(self.remembered_roots));
         let Some(root) = self.root else { return Vec::new() };
         let early = self.blocks.extract_if(..first_of(self.first_slot()), |_, _| true);
         self.before_start.extend(early.map(|(block, entry)| (block, entry.info)));

@@ -1,4 +1,4 @@
-//! Moving the root. A new root must descend from the current one (D1). It is made durable first,
+//! Moving one lane's root. A new root must descend from the current one (D1). It is made durable first,
 //! and only then are the losing forks pruned (D2).
 //!
 //! A named root is given up only if hashes prove that it is not final, or the client takes it back (T3).
@@ -10,18 +10,17 @@ use kestrel_link::io::env::Env;
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::chain::forks::{Forks, Trace};
-use crate::chain::pruning::Pruning;
+use crate::chain::forks::{LaneForks, Trace};
 use crate::chain::trail::{NamedRoot, Trail};
 use crate::io::action::Event;
 use crate::io::actions::Outputs;
 use crate::io::errors::{RootError, RootStatus};
-use crate::io::storage::{Write, WriteFailed};
 
 /// The most roots that may wait for their blocks or for the disk. Beyond this the oldest is
 /// displaced, since writing a later root makes its ancestors durable too.
 const MAX_WAITING: usize = 256;
-/// The most displaced roots that are remembered: nearly two hours' worth. Beyond this the oldest is forgotten.
+/// The most displaced roots that are remembered: nearly two hours' worth, which lanes share.
+/// Beyond this the oldest is forgotten.
 const MAX_DISPLACED: usize = 16_384;
 
 /// When the client named a root.
@@ -33,7 +32,7 @@ struct Naming {
 }
 
 #[derive(Default)]
-pub struct Finality {
+pub struct LaneFinality {
     /// The roots that the client has named and that are not durable yet.
     waiting: BTreeMap<BlockRef, Naming>,
     /// The roots that later ones have pushed out of `waiting`.
@@ -45,24 +44,23 @@ pub struct Finality {
     signed: BTreeMap<BlockRef, Time>,
     pub trail: Trail,
     /// The root that the store is writing. Only one is written at a time.
-    writing: Option<BlockRef>,
+    pub(super) writing: Option<BlockRef>,
     /// The most blocks that one write may root, if a root has lately failed. A long path takes more
     /// space, which on a full disk only the pruning after a short one can make.
     longest_path: Option<usize>,
     /// The slot of a root that was refused because the clock says that it has not started. Either
     /// the clock is slow or the client erred, and the next root that is accepted settles which.
     premature: Option<Slot>,
-    pruning: Pruning,
 }
 
-impl Finality {
+impl LaneFinality {
     /// Whether a root at or above `slot` is on its way to the disk.
     pub fn is_closing(&self, slot: Slot) -> bool {
         self.writing.is_some_and(|root| slot <= root.slot)
     }
 
     /// The slots of the roots that the client has named and that are not connected.
-    pub fn lacking_roots(&self, forks: &Forks) -> impl Iterator<Item = Slot> {
+    pub fn lacking_roots(&self, forks: &LaneForks) -> impl Iterator<Item = Slot> {
         let named = self.waiting.keys().copied().filter(|&root| !forks.is_connected(Some(root)));
         let premature = self.premature.filter(|&slot| Some(slot) > forks.tip().map(|tip| tip.slot));
         named.chain(forks.awaited_start()).map(|root| root.slot).chain(premature)
@@ -74,7 +72,7 @@ impl Finality {
     }
 
     /// The named roots, and the blocks that are known to be their ancestors.
-    pub fn covered(&self, forks: &Forks) -> BTreeSet<BlockRef> {
+    pub fn covered(&self, forks: &LaneForks) -> BTreeSet<BlockRef> {
         let mut covered = BTreeSet::new();
         let named = self.waiting.keys().chain(&self.writing).copied();
         for block in self.trail.blocks().chain(named) {
@@ -86,7 +84,7 @@ impl Finality {
     }
 
     /// The blocks that are known to be final and are connected, oldest first. The root waits for a start.
-    fn rootable(&self, forks: &Forks) -> BTreeSet<BlockRef> {
+    fn rootable(&self, forks: &LaneForks) -> BTreeSet<BlockRef> {
         let named = self.waiting.keys().chain(self.displaced.keys().take(MAX_WAITING)).copied();
         let known = named.chain(self.target.map(|it| it.block)).chain(self.trail.window());
         let connected =
@@ -95,24 +93,18 @@ impl Finality {
     }
 
     /// The latest block that is certain to become the root, though it is not durable yet.
-    pub fn promised(&self, forks: &Forks) -> Option<BlockRef> {
+    pub fn promised(&self, forks: &LaneForks) -> Option<BlockRef> {
         self.rootable(forks).last().copied().max(self.writing)
     }
 
-    /// Accepts `asked` as the next root, unless it conflicts with the root or with a pending one.
-    pub fn set_root(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        forks: &Forks,
-        asked: BlockRef,
-    ) -> Result<RootStatus, RootError> {
+    /// How far `asked` would have got as the next root, unless it conflicts with the root or with a pending one.
+    pub fn judge(&self, forks: &LaneForks, asked: BlockRef) -> Result<RootStatus, RootError> {
         let promised = self.promised(forks);
         let descends = |block, ancestor| forks.ancestry(block).any(|it| it == ancestor);
         let is_rooted = forks.root() == Some(asked)
             || forks.first_rooted_from(asked.slot).is_some_and(|it| it.block == asked);
-        let status = match promised.or(forks.awaited_start()).or(forks.root()) {
-            _ if is_rooted => return Ok(RootStatus::Rooted),
+        Ok(match promised.or(forks.awaited_start()).or(forks.root()) {
+            _ if is_rooted => RootStatus::Rooted,
             Some(start) if forks.awaited_start() == Some(asked) && start == asked => {
                 if forks.holds(start) { RootStatus::Writing } else { RootStatus::Fetching }
             }
@@ -139,11 +131,20 @@ impl Finality {
                 }
                 _ => return Err(RootError::OffChain(asked)),
             },
-        };
+        })
+    }
+
+    /// Refuses a root whose slot has not begun by the clock, and remembers that.
+    pub fn check_time(&mut self, env: &Env, asked: BlockRef) -> Result<(), RootError> {
         if env.schedule().is_premature(asked.slot, env.now) {
             self.premature = Some(asked.slot);
             return Err(RootError::Future(asked.slot));
         }
+        Ok(())
+    }
+
+    /// Takes `asked` as the next root. It has passed both checks, and is not rooted yet.
+    pub fn accept(&mut self, env: &Env, forks: &LaneForks, asked: BlockRef) {
         self.premature = None;
         let earlier = self.waiting.remove(&asked).or(self.displaced.remove(&asked));
         let named = NamedRoot { block: asked, at: earlier.map_or(env.now, |it| it.first_at) };
@@ -160,15 +161,13 @@ impl Finality {
         if self.waiting.len() > MAX_WAITING {
             self.displaced.extend(self.waiting.pop_first());
         }
-        if self.displaced.len() > MAX_DISPLACED {
+        if self.displaced.len() > MAX_DISPLACED / env.lanes().shares() {
             self.displaced.pop_first();
         }
-        self.write_next(out, forks);
-        Ok(status)
     }
 
     /// Points the trail at the root that was named last, of those that lack a block.
-    pub fn aim_trail(&mut self, now: Time, forks: &Forks) {
+    pub fn aim_trail(&mut self, now: Time, forks: &LaneForks) {
         let is_open = |root: BlockRef| match forks.awaited_start() {
             Some(start) => root.slot > start.slot,
             None => forks.may_be_rooted(root) && !forks.is_connected(Some(root)),
@@ -181,35 +180,34 @@ impl Finality {
         self.trail.aim_at(now, self.target);
     }
 
-    /// Starts writing the next root whose blocks are all held.
-    pub fn write_next(&mut self, out: &mut Outputs, forks: &Forks) {
-        if self.writing.is_some() {
-            return;
-        }
-        if let Some(start) = forks.awaited_start() {
-            if forks.holds(start) {
-                self.writing = Some(start);
-                out.write(Write::Start(vec![start]));
-            }
-            return;
-        }
+    /// The awaited start, if it is held. It counts as being written.
+    pub(super) fn begin_start(&mut self, forks: &LaneForks) -> Option<BlockRef> {
+        self.writing = forks.awaited_start().filter(|&start| forks.holds(start));
+        self.writing
+    }
+
+    /// The path to the next root whose blocks are all held. It counts as being written.
+    pub(super) fn begin_path(&mut self, forks: &LaneForks) -> Option<Vec<BlockRef>> {
         // The earliest pending root decides which fork wins. Write the latest that descends from
         // it.
         let rootable = self.rootable(forks);
-        let Some(earliest) = rootable.first() else { return };
+        let earliest = rootable.first()?;
         let mut paths = rootable.iter().rev().map(|&root| forks.path_to(root));
-        if let Some(mut path) = paths.find(|path| path.contains(earliest)) {
-            let longest = self.longest_path.filter(|&longest| longest < path.len());
-            path.truncate(longest.unwrap_or(path.len()));
-            self.longest_path = longest.map(|longest| 2 * longest);
-            self.writing = path.last().copied();
-            out.write(Write::Root(path));
-        }
+        let mut path = paths.find(|path| path.contains(earliest))?;
+        let longest = self.longest_path.filter(|&longest| longest < path.len());
+        path.truncate(longest.unwrap_or(path.len()));
+        self.longest_path = longest.map(|longest| 2 * longest);
+        self.writing = path.last().copied();
+        Some(path)
     }
 
-    /// Moves the root along `path`, which the store has made durable, and starts pruning the
-    /// losers.
-    pub fn rooted(&mut self, env: &Env, out: &mut Outputs, forks: &mut Forks, path: &[BlockRef]) {
+    /// Moves the root along `path`, which the store has made durable, and returns the losers.
+    pub(super) fn rooted(
+        &mut self,
+        out: &mut Outputs,
+        forks: &mut LaneForks,
+        path: &[BlockRef],
+    ) -> Vec<BlockRef> {
         assert_eq!(self.writing.take(), path.last().copied(), "the store confirmed another root");
         for block in path {
             self.waiting.remove(block);
@@ -217,17 +215,17 @@ impl Finality {
             self.target.take_if(|target| target.block == *block);
             out.emit(Event::Rooted(*block));
         }
-        self.pruning.add(env, out, forks.advance(path));
+        let losers = forks.advance(path);
         if let Some(root) = path.last() {
             self.trail.forget_before(root.slot.next());
         }
         self.refuse_premade(out, forks, path);
         self.refuse_lost(out, forks);
-        self.write_next(out, forks);
+        losers
     }
 
     /// Gives up on the waiting roots that have turned out not to descend from the root.
-    pub fn refuse_lost(&mut self, out: &mut Outputs, forks: &Forks) {
+    pub fn refuse_lost(&mut self, out: &mut Outputs, forks: &LaneForks) {
         let has_lost = |root: &BlockRef| forks.trace(*root) == Trace::Lost;
         let passed = self.displaced.keys().take_while(|root| forks.is_final(root.slot));
         let named = passed.chain(self.waiting.keys()).copied();
@@ -251,14 +249,19 @@ impl Finality {
 
     /// Gives up on the roots that were named before this node signed one of the newly rooted blocks. A
     /// later final block descends from that one, and so cannot have been made before it.
-    fn refuse_premade(&mut self, out: &mut Outputs, forks: &Forks, path: &[BlockRef]) {
+    fn refuse_premade(&mut self, out: &mut Outputs, forks: &LaneForks, path: &[BlockRef]) {
         let signed_at = path.iter().filter_map(|block| self.signed.get(block)).max().copied();
         self.signed.retain(|&block, _| forks.may_be_rooted(block));
         self.refuse_unconnected(out, forks, |_, named_at| Some(named_at) < signed_at);
     }
 
     /// Gives up on the roots that cannot be final if `last` is the latest block that is. `None` stands for genesis.
-    pub fn take_back_after(&mut self, out: &mut Outputs, forks: &Forks, last: Option<BlockRef>) {
+    pub fn take_back_after(
+        &mut self,
+        out: &mut Outputs,
+        forks: &LaneForks,
+        last: Option<BlockRef>,
+    ) {
         self.premature = None;
         let slot = last.map(|last| last.slot);
         self.refuse_unconnected(out, forks, |root, _| {
@@ -271,7 +274,7 @@ impl Finality {
     fn refuse_unconnected(
         &mut self,
         out: &mut Outputs,
-        forks: &Forks,
+        forks: &LaneForks,
         is_wrong: impl Fn(BlockRef, Time) -> bool,
     ) {
         let is_fetched =
@@ -290,6 +293,7 @@ impl Finality {
         let was_target = self.target.take_if(|it| it.block == root).is_some();
         if self.waiting.remove(&root).or(self.displaced.remove(&root)).is_some() || was_target {
             out.emit(Event::RootRefused(root));
+            self.trail.give_up_start(root);
             self.trail.keep_named(|block| {
                 self.waiting.contains_key(&block)
                     || self.displaced.contains_key(&block)
@@ -299,38 +303,9 @@ impl Finality {
     }
 
     /// Notes that the store failed to write the root. The next sweep tries again.
-    pub fn root_failed(&mut self) {
-        (self.writing, self.longest_path) = (None, Some(1));
-    }
-
-    /// Whether nothing that is held can be rooted, and no rival is left on the rooted chain. Only the
-    /// next block can then free more of the disk, and all that it takes can later move to an archive.
-    pub fn waits_only_for_blocks(&self, forks: &Forks) -> bool {
-        self.promised(forks).is_none() && self.pruning.has_passed(forks.root().map(|it| it.slot))
-    }
-
-    /// When the next batch of losers is due to be pruned.
-    pub fn wake_at(&self) -> Time {
-        self.pruning.wake_at()
-    }
-
-    pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
-        self.pruning.tick(env, out);
-    }
-
-    /// Prunes blocks that have been found to be losers after the root had passed them.
-    pub fn prune(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, losers: Vec<BlockRef>) {
-        assert!(losers.iter().all(|&it| !forks.keeps(it)), "D2: only losers may be pruned");
-        self.pruning.add(env, out, losers);
-    }
-
-    pub fn handle_prune_result(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        batch: &[BlockRef],
-        result: Result<(), WriteFailed>,
-    ) {
-        self.pruning.handle_write_result(env, out, batch, result);
+    pub(super) fn root_failed(&mut self) {
+        if self.writing.take().is_some() {
+            self.longest_path = Some(1);
+        }
     }
 }
