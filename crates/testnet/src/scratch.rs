@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use kestrel_api::Address;
 use kestrel_node::store::{OsDisk, Store};
-use kestrel_shred::ClusterId;
+use kestrel_shred::{ClusterId, Lanes};
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 
 /// The hidden subcommand of `kestrel` that calls [`janitor`]. Its argument is the run's folder.
@@ -182,6 +182,6 @@ fn remove(folder: &Path) -> io::Result<()> {
 }
 
 /// Makes a node's data folder, as `kestrel format` would.
-pub(crate) fn format(data: &Path, cluster: ClusterId) -> io::Result<()> {
-    Store::format(Arc::new(OsDisk), data, cluster).map_err(io::Error::other)
+pub(crate) fn format(data: &Path, cluster: ClusterId, lanes: Lanes) -> io::Result<()> {
+    Store::format_with_lanes(Arc::new(OsDisk), data, cluster, lanes).map_err(io::Error::other)
 }

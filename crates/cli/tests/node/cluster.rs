@@ -130,6 +130,25 @@ fn nodes_come_back_from_every_disk_and_hold_the_chain() {
 }
 
 #[test]
+fn each_lane_keeps_its_chain_through_an_empty_disk_and_an_equivocation() {
+    let bench = Bench::new(
+        "lanes = { count = 3, slots_per_leader = 0, skew = 1.0 }
+         fault = [{ from_slot = 5.5, until_slot = 6.5, pick = 'nodes:7', disk = 'empty' },
+                  { kind = 'equivocate', lanes = [2], from_slot = 3, until_slot = 4 }]",
+    );
+    let report = bench.report(bench.cluster(""));
+    assert_safe(&report);
+    assert_eq!(report["per_lane"].as_array().unwrap().len(), 3);
+    assert_eq!(report["equivocations"]["slots"], 1);
+    assert_eq!(report["equivocations"]["false_reports"], 0);
+    assert_eq!(bench.report(bench.kestrel("report events")), report);
+
+    let refusal = bench.cluster("--keep").output().unwrap();
+    assert_eq!(refusal.status.code(), Some(2));
+    assert!(text(&refusal).contains("[lanes]"));
+}
+
+#[test]
 fn a_node_that_is_cut_off_until_it_asks_to_be_fed_survives_and_catches_up() {
     let bench = Bench::new("[[fault]]\nkind = 'cut'\nfrom_slot = 2\nuntil_slot = 16\ncount = 1\n");
     assert_safe(&bench.report(bench.cluster("--slots 18")));

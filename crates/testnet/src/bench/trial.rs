@@ -164,7 +164,7 @@ impl Rig<'_> {
             api.listen = ["unix:api"]
         };
         std::fs::write(&config, settings.to_string())?;
-        crate::scratch::format(&dir.join("data"), stage.file.cluster)?;
+        crate::scratch::format(&dir.join("data"), stage.file.cluster, stage.file.lanes)?;
 
         let args = [super::NODE_COMMAND.as_ref(), config.as_os_str()];
         let (mut process, _output) = Process::start(self.program, &args, &log)?;

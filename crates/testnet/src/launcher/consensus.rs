@@ -17,7 +17,7 @@ use kestrel_scenario::record::{Entry, ReadReason, RecordEvent};
 use kestrel_scenario::script::ScriptedFault;
 use kestrel_scenario::time::{MILLI, Micros};
 use kestrel_scenario::to_record_event;
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lane, Lanes, Slot};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -60,6 +60,25 @@ impl Fact {
             RecordEvent::Sent { slot } => Self::Sent(slot),
             _ => return None,
         })
+    }
+}
+
+/// Puts places in an event of `lane`, for the record, where the API gives slots. They are not taken from
+/// the blocks' ids, so that the checker sees it if a node gives a wrong slot or lane.
+fn name_places(event: &mut RecordEvent, lanes: Lanes, lane: Lane) {
+    use RecordEvent::*;
+    let (slot, parent) = match event {
+        Complete { block, parent, .. } => (&mut block.slot, parent.as_mut()),
+        Connected { block } | Pruned { block } | Voided { block } => (&mut block.slot, None),
+        Rooted { root } | RootRefused { root } => (&mut root.slot, None),
+        Missing { slot } | Invalid { slot } | FirstWave { slot, .. } | Sent { slot } => {
+            (slot, None)
+        }
+        Equivocation { slot, .. } | UnconfirmedProof { slot } => (slot, None),
+        _ => return,
+    };
+    for slot in std::iter::once(slot).chain(parent.map(|it| &mut it.slot)) {
+        *slot = lanes.place(*slot, lane);
     }
 }
 
@@ -144,7 +163,10 @@ impl Consensus {
             *node,
             RecordEvent::Publish { slot, parent: scripted.parent, len: scripted.len as u64 },
         );
-        let mut publisher = calls.begin_block(slot, scripted.parent);
+        let lanes = run.script.lanes();
+        let parent = scripted.parent.map(|it| BlockRef { slot: lanes.slot_of(it.slot), ..it });
+        let mut publisher =
+            calls.lane(lanes.lane_of(slot)).begin_block(lanes.slot_of(slot), parent);
         let (script, copy) = (run.script.clone(), scripted.clone());
         let making = tokio::task::spawn_blocking(move || script.contents(&copy, copy.finalized));
         let Ok(bytes) = making.await else { return };
@@ -175,13 +197,9 @@ impl Consensus {
         async move {
             // Other failures are not recorded: the next root makes up for them, or the node shows
             // as lagging.
-            for root in cut.into_iter().flatten() {
-                if self
-                    .calls
-                    .set_last_root(Some(root))
-                    .await
-                    .is_err_and(|e| e.code() == Code::FailedPrecondition)
-                {
+            let ids = Vec::from_iter(cut.iter().map(|tip| tip.map(|it| it.id)));
+            if self.calls.set_cut(&ids).await.is_err_and(|e| e.code() == Code::FailedPrecondition) {
+                for root in cut.into_iter().flatten() {
                     self.run.note(self.node, RecordEvent::RootRefused { root });
                 }
             }
@@ -190,7 +208,8 @@ impl Consensus {
 
     /// Tells the node that there is no root yet. If that fails, the first root makes up for it.
     pub async fn say_nothing_is_final(self) {
-        _ = tokio::time::timeout(READ_TIMEOUT, self.calls.set_last_root(None)).await;
+        let nothing = vec![None; self.run.script.lanes().count()];
+        _ = tokio::time::timeout(READ_TIMEOUT, self.calls.set_last_cut(&nothing)).await;
     }
 
     /// Records the node's events, and reads back each block that the node completes, for ever.
@@ -220,7 +239,8 @@ impl Consensus {
         completed: &mpsc::UnboundedSender<BlockRef>,
     ) {
         while let Ok(timed) = events.next().await {
-            let Some(event) = to_record_event!(Event, &timed.event) else { continue };
+            let Some(mut event) = to_record_event!(Event, &timed.event) else { continue };
+            name_places(&mut event, self.run.script.lanes(), timed.lane.unwrap_or_default());
             let proof = match &timed.event {
                 Event::Equivocation(proof) => Some(proof.to_bytes()),
                 _ => None,
@@ -294,9 +314,10 @@ impl Consensus {
     /// Reads and hashes a block. Returns `Some(None)` if the node says that it cannot give the
     /// block, and `None` if the node does not answer.
     async fn read(&self, block: BlockRef) -> Option<Option<Digest>> {
-        let client = self.reads.clone();
+        let lanes = self.run.script.lanes();
+        let client = self.reads.lane(lanes.lane_of(block.slot));
         let read = async move {
-            let mut reader = client.block(block.slot, Some(block.id)).await?;
+            let mut reader = client.block(lanes.slot_of(block.slot), Some(block.id)).await?;
             let mut hasher = blake3::Hasher::new();
             while let Some(bytes) = reader.next().await? {
                 hasher.update(&bytes);

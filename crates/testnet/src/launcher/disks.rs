@@ -13,7 +13,7 @@ use kestrel_protocol::StoreReader;
 use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::rng::Rng;
 use kestrel_scenario::scenario::Disk;
-use kestrel_shred::ClusterId;
+use kestrel_scenario::script::Script;
 
 use crate::scratch::{Layout, format};
 
@@ -23,7 +23,7 @@ const STAMP_ERROR: Duration = Duration::from_millis(20);
 /// Puts the data folder of `node`, which is not running, into the state `disk`.
 pub(super) fn apply_disk_fault(
     layout: &Layout,
-    cluster: ClusterId,
+    script: &Script,
     node: usize,
     fault: usize,
     disk: Disk,
@@ -34,7 +34,7 @@ pub(super) fn apply_disk_fault(
     let set_aside = || fs::rename(&data, data.with_extension(format!("lost-{fault}")));
     match disk {
         Disk::Kept => Ok(()),
-        Disk::Empty => set_aside().and_then(|()| format(&data, cluster)),
+        Disk::Empty => set_aside().and_then(|()| format(&data, script.cluster, script.lanes())),
         Disk::Old => set_aside().and(fs::rename(layout.old_data(node), &data)),
         Disk::Corrupt => flip_bits(&data, rng),
     }

@@ -40,7 +40,8 @@ impl Progress {
                 self.say(&format!("node {node} died: {error}"))
             }
             RecordEvent::PublishFailed { slot, error } => {
-                self.say(&format!("node {node} could not publish slot {}: {error}", slot.0));
+                let slot = self.script.lanes().show(*slot);
+                self.say(&format!("node {node} could not publish slot {slot}: {error}"));
             }
             _ => {}
         }

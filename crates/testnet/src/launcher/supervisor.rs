@@ -56,10 +56,11 @@ impl NodeSupervisor {
 
     /// Makes the node's data folder.
     pub async fn format(&mut self) -> io::Result<()> {
-        let (data, cluster) = (self.run.layout.data(self.node), self.run.script.cluster);
+        let (data, script) = (self.run.layout.data(self.node), self.run.script.clone());
         // A launcher that rejoins a run finds the folders of the one before it.
         if !data.try_exists()? {
-            spawn_blocking(move || crate::scratch::format(&data, cluster)).await??;
+            spawn_blocking(move || crate::scratch::format(&data, script.cluster, script.lanes()))
+                .await??;
         }
         Ok(())
     }
@@ -229,10 +230,10 @@ impl NodeSupervisor {
                 self.kill().await;
                 if span.until < NEVER {
                     let (layout, node) = (self.run.layout.clone(), self.node);
-                    let cluster = self.run.script.cluster;
+                    let script = self.run.script.clone();
                     let mut rng = rng::stream(self.run.script.scenario.seed, "disk", node as u64);
                     spawn_blocking(move || {
-                        disks::apply_disk_fault(&layout, cluster, node, fault, disk, &mut rng)
+                        disks::apply_disk_fault(&layout, &script, node, fault, disk, &mut rng)
                     })
                     .await??;
                 }
