@@ -26,7 +26,8 @@ mod table;
 mod transit;
 mod worker_pool;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -108,24 +109,35 @@ pub fn run(
     let threads = options.threads.map_or(worthwhile, usize::from).min(nodes);
     let (end, shards) = play(&shared, threads, progress);
 
-    let (mut notes, mut counters, mut overloaded) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
+    let mut notes = Vec::from_iter((0..nodes).map(|_| VecDeque::new()));
+    let (mut counters, mut overloaded) = (BTreeMap::new(), BTreeSet::new());
     for outcome in finish(shards, end) {
         overloaded.extend(outcome.has_been_overloaded.then_some(outcome.node));
-        notes.extend(outcome.notes.into_iter().map(|(at, note)| (at, outcome.node, note)));
+        notes[outcome.node] = outcome.notes.into();
         for (counter, count) in outcome.counters.iter().flat_map(Counters::iter) {
             *counters.entry(counter.name()).or_default() += count;
         }
     }
-    notes.sort_by_key(|&(at, node, _)| (at, node));
-    for (at, node, note) in notes {
-        match note {
-            RecordItem::Plain(event) => recorder.note(at, node, event),
-            RecordItem::Equivocation(proof) => {
-                recorder.equivocation(at, node, proof.slot(), &proof.to_bytes());
+    record_in_order(notes, &mut recorder);
+    Ok(Run { record: recorder.finish(end)?, counters, overloaded })
+}
+
+/// Merges each node's sorted `notes` by time, and then by node. There can be ten million, so they are not
+/// gathered and sorted again.
+fn record_in_order(mut notes: Vec<VecDeque<(Micros, RecordItem)>>, recorder: &mut Recorder) {
+    let first_of = |node: usize| Some(Reverse((notes[node].front()?.0, node)));
+    let mut next = BinaryHeap::from_iter((0..notes.len()).filter_map(first_of));
+    while let Some(Reverse((at, node))) = next.pop() {
+        while let Some((_, note)) = notes[node].pop_front_if(|it| it.0 == at) {
+            match note {
+                RecordItem::Plain(event) => recorder.note(at, node, event),
+                RecordItem::Equivocation(proof) => {
+                    recorder.equivocation(at, node, proof.slot(), &proof.to_bytes());
+                }
             }
         }
+        next.extend(notes[node].front().map(|&(at, _)| Reverse((at, node))));
     }
-    Ok(Run { record: recorder.finish(end)?, counters, overloaded })
 }
 
 /// Runs every step, and returns the time of the last one, with the shards.

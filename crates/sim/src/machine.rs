@@ -29,6 +29,7 @@ const PROBE_EVERY: Micros = 500 * MILLI;
 /// What one machine contributes to the result of a simulation.
 pub(crate) struct Outcome {
     pub node: usize,
+    /// In order of time.
     pub notes: Vec<(Micros, RecordItem)>,
     pub counters: Option<kestrel_protocol::Counters>,
     pub has_been_overloaded: bool,
@@ -284,7 +285,8 @@ impl Machine {
         client.note(end, RecordEvent::Counters(on_link));
         let counters = self.process.as_ref().map(|process| process.counters().clone());
         let has_been_overloaded = self.process.as_ref().is_some_and(|it| it.has_been_overloaded);
-        let notes = std::mem::take(&mut client.notes);
+        let mut notes = std::mem::take(&mut client.notes);
+        notes.sort_by_key(|&(at, _)| at);
         Outcome { node: *node, notes, counters, has_been_overloaded }
     }
 }
