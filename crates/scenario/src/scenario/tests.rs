@@ -132,6 +132,7 @@ fn every_scenario_that_the_project_ships_loads_under_its_own_name() {
             "home-links",
             "jams-together",
             "no-centre",
+            "real-lanes",
             "restart-at-the-limit",
             "small-third",
             "zones-after-a-storm",

@@ -183,12 +183,15 @@ impl Script {
         })
     }
 
-    /// When the client of `node` opens `slot`; `None` if the clock opens the slots.
+    /// When the client of `node` opens `slot`, in every lane; `None` if the clock opens the slots.
     pub fn opens_at(&self, node: usize, slot: &ScriptedSlot) -> Option<Micros> {
         let spread = time::from_ms(self.scenario.consensus.as_ref()?.open_spread_ms);
         let pair = self.lanes().slot_of(slot.slot).0 * self.world.nodes.len() as u64 + node as u64;
         let lag = rng::stream(self.scenario.seed, "opening", pair).i64(0..=spread);
-        Some(self.span_of(slot.slot).from + if node == slot.leader { 0 } else { lag })
+        let height = self.scenario.height_of(slot.slot) as usize;
+        let blocks = self.slots.chunks(self.lanes().count()).nth(height)?;
+        let leads = blocks.iter().any(|it| it.leader == node);
+        Some(self.span_of(slot.slot).from + if leads { 0 } else { lag })
     }
 
     /// When `slot` starts and ends.
