@@ -16,6 +16,7 @@ use kestrel_link::cluster::guests::Guests;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
+use kestrel_link::io::outputs::Outputs;
 use kestrel_link::peer_table::{Contact, GuestRow};
 use kestrel_link::policy::{LONGEST_ROUND_TRIP, LONGEST_RUN_OF_LOSSES, UNKNOWN_ROUND_TRIP};
 use kestrel_link::time::{Time, ms};
@@ -27,7 +28,6 @@ use kestrel_shred::{PublicKey, Slot};
 use crate::Secrets;
 use crate::greeter::{Destination, Greeter};
 use crate::reception::Reception;
-use kestrel_link::io::outputs::Outputs;
 
 /// How often an upstream is asked, and how often if it is only a standby of a node that is well fed.
 const PERIOD: Duration = ms(100);
@@ -185,8 +185,6 @@ pub struct Upstreams {
     pub reception: Reception,
     /// When the node last had a live feed, or needed none.
     fed_at: Time,
-    /// When a member of the running epoch was last known to be alive.
-    member_heard_at: Time,
     wake_at: Option<Time>,
 }
 
@@ -395,27 +393,12 @@ impl Upstreams {
         }
     }
 
-    /// Notes that `from` was alive `at` that time. Being authentic does not show that of a packet, since
-    /// anyone can replay one. Only the running epoch's members count, since no others are polled.
-    pub fn note_heard(&mut self, env: &Env, from: ValidatorIndex, at: Time) {
-        if !self.named.is_empty() && env.cluster.epoch_at(env.now).member(from).is_some() {
-            self.member_heard_at = self.member_heard_at.max(at.min(env.now));
-        }
-    }
-
-    /// Notes a probe or a request that was taken for fresh. That is certain only if the clocks agree (S5).
-    pub fn note_asked(&mut self, env: &Env, from: ValidatorIndex) {
-        if env.schedule().clocks_agree() {
-            self.note_heard(env, from, env.now);
-        }
-    }
-
     /// Whether the node follows. A member that hears from no other does so too, since it may have been
     /// removed by an epoch that its client can learn of only from the blocks that it lacks.
-    fn are_needed(&self, env: &Env) -> bool {
+    fn are_needed(&self, env: &Env, out: &Outputs) -> bool {
         let has_peers =
             env.cluster.epoch_at(env.now).staked().iter().any(|it| Some(it.index) != env.me);
-        let silence = env.now - self.member_heard_at.max(env.started);
+        let silence = out.members_silence(env.now);
         !env.is_member() || (has_peers && silence > LONGEST_RUN_OF_LOSSES)
     }
 
@@ -428,7 +411,7 @@ impl Upstreams {
         (secrets, greeter): (&Secrets, &mut Greeter),
         is_fed: impl Fn(&PublicKey) -> bool,
     ) {
-        let (now, are_needed) = (env.now, self.are_needed(env));
+        let (now, are_needed) = (env.now, self.are_needed(env, out));
         let mut wake_at = now + PERIOD;
         self.named.iter_mut().for_each(|it| it.is_favoured &= it.would_feed(now));
         if self.depth(now).is_some() || !are_needed {
@@ -467,7 +450,7 @@ impl Upstreams {
         if peers.is_empty() {
             peers.extend(self.named.iter().filter_map(Upstream::peer));
         }
-        out.upstreams = self.are_needed(env).then_some(peers);
+        out.upstreams = self.are_needed(env, out).then_some(peers);
     }
 
     fn choose(&mut self, env: &Env, out: &mut Outputs, is_fed: impl Fn(&PublicKey) -> bool) {

@@ -2,7 +2,6 @@
 //!
 //! | module | what it holds |
 //! | --- | --- |
-//! | [`led_slots`] | the record of the slots that this node may have signed |
 //! | [`io`] | actions, events and errors, and the store's contract |
 //! | [`chain`] | completed blocks: forks, the root, pruning, and reports of missing slots |
 //! | [`equivocation`] | keeping and spreading proofs that a leader signed two versions of a slot |
@@ -14,6 +13,5 @@
 pub mod chain;
 pub mod equivocation;
 pub mod io;
-pub mod led_slots;
 pub mod readiness;
 pub mod sync;

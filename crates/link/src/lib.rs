@@ -5,6 +5,7 @@
 pub mod cluster;
 pub mod gauge;
 pub mod io;
+mod link;
 pub mod paths;
 pub mod peer_table;
 pub mod peers;
@@ -15,3 +16,5 @@ pub mod signature_budget;
 pub mod time;
 pub mod votes;
 pub mod wire;
+
+pub use link::{Change, Identity, Link, SWEEP_PERIOD};

@@ -13,32 +13,31 @@ mod protocol;
 
 pub use kestrel_broadcast::leader::errors::{PublishError, SignerFault};
 pub use kestrel_broadcast::leader::forecast;
+pub use kestrel_broadcast::leader::led_slots::LedSlots;
 pub use kestrel_broadcast::policy::WATCH_BEFORE_SLOT;
 pub use kestrel_broadcast::relay::forward::packets_owed;
 pub use kestrel_broadcast::tree::compute::TreeCompute;
-pub use kestrel_broadcast::tree::duty;
 pub use kestrel_broadcast::tree::summary::FirstWaveSummary;
-pub use kestrel_broadcast::tree::{Child, Tree, WaveTrees, default_map, fixed_map};
+pub use kestrel_broadcast::tree::{Child, Tree, WaveTrees, default_map, duty, fixed_map};
 pub use kestrel_follow::upstreams::UPSTREAM_PATHS;
 pub use kestrel_follow::{FeedPolicy, FeedStatus};
 pub use kestrel_ledger::equivocation::leaders::HeldProof;
 pub use kestrel_ledger::io::action::{Action, Event};
-pub use kestrel_ledger::io::errors::{
-    NotCurrent, NotReady, OpenError, RootError, RootStatus, StartError,
-};
+pub use kestrel_ledger::io::errors::{NotCurrent, NotReady, RootError, RootStatus, StartError};
 pub use kestrel_ledger::io::query::{Answer, Query};
 pub use kestrel_ledger::io::storage::{
     Dropped, Instructions, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader, Unreadable, Write,
     WriteFailed,
 };
-pub use kestrel_ledger::led_slots::LedSlots;
 pub use kestrel_ledger::readiness::default_max_root_age;
+pub use kestrel_link::Identity;
 pub use kestrel_link::cluster::auth::{Authenticator, NodeKeys, PathKeys};
 pub use kestrel_link::cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
 };
 pub use kestrel_link::cluster::guests::{Precedence, guest_pair_key};
 pub use kestrel_link::cluster::horizon::Horizon;
+pub use kestrel_link::cluster::opening::OpenError;
 pub use kestrel_link::cluster::settings::{BadSettings, Settings};
 pub use kestrel_link::cluster::{
     BadCluster, Cluster, KEPT_EPOCHS, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile,
@@ -71,4 +70,4 @@ pub use kestrel_link::wire::status::{BlockStatus, Need, Status};
 pub use kestrel_link::wire::trust::{AskEpoch, Decided, EpochName, EpochPart, UpstreamRoot};
 pub use kestrel_link::wire::vote::{MAX_VOTE_BYTES, Topic, VoteBody};
 pub use kestrel_shred::BlockInfo;
-pub use protocol::{Identity, Protocol};
+pub use protocol::Protocol;

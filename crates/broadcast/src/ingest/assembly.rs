@@ -252,8 +252,6 @@ impl SlotState {
 #[derive(Default)]
 pub struct Assembly {
     slots: BTreeMap<Slot, SlotState>,
-    /// The slots that have left memory with an unfinished version. Each sweep takes them.
-    pub given_up: BTreeSet<Slot>,
 }
 
 impl Assembly {
@@ -462,24 +460,21 @@ impl Assembly {
         self.slots.entry(slot).and_modify(|state| state.fed_by_tree = now);
     }
 
-    /// Returns each block of `slot` that has become whole and is `welcome`, with its sets in order.
-    pub fn commit(
-        &mut self,
-        slot: Slot,
-        mut welcome: impl FnMut(&BlockInfo) -> bool,
-    ) -> Vec<(BlockInfo, Vec<SetId>)> {
-        let mut whole = Vec::new();
-        let Some(state) = self.slots.get_mut(&slot) else { return whole };
-        let ends = state.sets().filter(|set| set.header.last && !set.claimed);
-        for (info, sets) in Vec::from_iter(ends.filter_map(|last| state.block(last))) {
-            if welcome(&info) {
-                for (number, &id) in (0..).zip(&sets) {
-                    state.get_mut(number, id).expect("the block was made of these").claimed = true;
-                }
-                whole.push((info, sets));
-            }
+    /// The blocks of `slot` that are whole, and have not been claimed.
+    pub fn unclaimed(&self, slot: Slot) -> impl Iterator<Item = BlockInfo> {
+        let ends = self.sets(slot).filter(|set| set.header.last && !set.claimed);
+        ends.filter_map(move |last| Some(self.slots[&slot].block(last)?.0))
+    }
+
+    /// Claims such a block, and returns its sets in order.
+    pub(crate) fn claim(&mut self, block: BlockRef) -> Option<Vec<SetId>> {
+        let last = self.find(block.slot, None, block.id.into()).filter(|set| !set.claimed)?;
+        let (_, sets) = self.slots[&block.slot].block(last)?;
+        let state = self.slots.get_mut(&block.slot)?;
+        for (number, &id) in (0..).zip(&sets) {
+            state.get_mut(number, id).expect("the block was made of these").claimed = true;
         }
-        whole
+        Some(sets)
     }
 
     /// Whether every set of `block` has been rebuilt.
@@ -547,23 +542,14 @@ impl Assembly {
     }
 
     /// Forgets the slots that are over, unless they are unfinished and repair is bringing more.
-    /// A slot stays while it is `refetching`, and while the store is writing a block of it that the
-    /// node still `lacks`, because that block's sets are looked at when the write is confirmed.
-    pub(crate) fn sweep(
-        &mut self,
-        env: &Env,
-        refetching: impl Fn(Slot) -> bool,
-        lacks: impl Fn(BlockRef) -> bool,
-    ) -> Vec<Slot> {
+    /// A slot also stays while it is `pinned`. Returns the forgotten slots with a set that no block claimed.
+    pub(crate) fn sweep(&mut self, env: &Env, pinned: &BTreeSet<Slot>) -> Vec<Slot> {
         let (now, schedule) = (env.now, env.schedule());
         let over = |&slot: &Slot, state: &mut SlotState| {
             let finished = || {
                 state.sets().all(|set| set.claimed) && now > state.touched + FINISHED_SLOT_TIMEOUT
             };
-            let is_writing = |set: &SetState| set.claimed && set.header.block().is_some_and(&lacks);
-            let is_over = !schedule.live(slot).contains(&now)
-                && !refetching(slot)
-                && !state.sets().any(is_writing);
+            let is_over = !schedule.live(slot).contains(&now) && !pinned.contains(&slot);
             is_over && (now > state.touched + UNFINISHED_BLOCK_TIMEOUT || finished())
         };
         let unfinished = self.abandon(over);
@@ -574,7 +560,7 @@ impl Assembly {
     fn abandon(&mut self, doomed: impl FnMut(&Slot, &mut SlotState) -> bool) -> Vec<Slot> {
         let gone = self.slots.extract_if(.., doomed);
         let unfinished = gone.filter(|(_, state)| state.sets().any(|set| !set.claimed));
-        unfinished.map(|(slot, _)| slot).inspect(|&slot| _ = self.given_up.insert(slot)).collect()
+        unfinished.map(|(slot, _)| slot).collect()
     }
 
     /// Empties the partial sets of the slots that have been idle longest, so that the rest hold under

@@ -15,7 +15,7 @@ pub mod partial_set;
 pub mod unopened;
 mod vetting;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -25,7 +25,7 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
-use kestrel_shred::{BlockRef, Header, SignedHeader, Slot};
+use kestrel_shred::{Header, SignedHeader, Slot};
 
 use self::assembly::{Assembly, BareOutcome};
 use self::parked::{Awaited, Parked};
@@ -208,14 +208,9 @@ impl Ingest {
 
     /// Drops the packets, the bans and the slots that have expired. See [`Assembly::sweep`] for the
     /// slots that stay.
-    pub fn sweep(
-        &mut self,
-        env: &Env,
-        refetching: impl Fn(Slot) -> bool,
-        lacks: impl Fn(BlockRef) -> bool,
-    ) -> Vec<Slot> {
+    pub fn sweep(&mut self, env: &Env, pinned: &BTreeSet<Slot>) -> Vec<Slot> {
         self.parked.sweep(env.now);
         self.vetting.sweep(env.now);
-        self.assembly.sweep(env, refetching, lacks)
+        self.assembly.sweep(env, pinned)
     }
 }

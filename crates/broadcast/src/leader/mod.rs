@@ -20,6 +20,8 @@
 mod broadcast;
 pub mod errors;
 pub mod forecast;
+pub(crate) mod guard;
+pub mod led_slots;
 pub mod links;
 pub mod notice;
 mod outlook;

@@ -71,6 +71,14 @@ impl Asked {
         Some(set)
     }
 
+    /// The set at which the answer begins, unless the peer asks for the tail of whatever block the slot has.
+    pub fn named_set(&self) -> Option<SetId> {
+        match self.wanted {
+            Wanted::Shreds { set, .. } | Wanted::Headers { set, .. } => Some(set),
+            Wanted::Tail => None,
+        }
+    }
+
     /// The latest of the slots whose headers are asked for, if any are. They are at most 64.
     pub fn header_slots(&self) -> Option<RangeInclusive<Slot>> {
         let Wanted::Headers { oldest, .. } = self.wanted else { return None };

@@ -20,12 +20,13 @@ use kestrel_link::time::ms;
 use kestrel_link::wire::message::{Message, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
-use kestrel_shred::{Header, Shred, SignedHeader, Slot};
+use kestrel_shred::{Header, Shred, SignedHeader};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::asked::HEADERS_PER_ANSWER;
 use self::asked::Wanted;
 pub use self::asked::{Asked, BlockSource, Reply, Ticket};
+use crate::held::Held;
 use crate::ingest::assembly::Assembly;
 use crate::relay::maps::RelayMaps;
 
@@ -82,10 +83,6 @@ const COMPARISON_BURST: Duration = ms(13_000);
 /// How many of the sets that were compared are remembered for each peer.
 const REMEMBERED_COMPARISONS: usize = 8;
 
-/// A leader probes a validator at most 25 times a second.
-const PROBE_COST: Duration = ms(10);
-const PROBE_BURST: Duration = ms(1000);
-
 /// Relay maps are needed at once, so they are sent whatever else is being served, and have a budget
 /// of their own. An honest peer asks for at most 50 a second.
 const RELAY_MAP_COST: Duration = ms(10);
@@ -101,7 +98,6 @@ const ASKING_BACK_COST: Duration = ms(400);
 /// The budgets for one peer.
 #[derive(Default)]
 struct Asker {
-    probes: RateLimiter,
     relay_maps: RateLimiter,
     /// Only a guest is held to this. It is apart from `spent`, or refused requests would keep a
     /// guest that catches up from being served.
@@ -152,9 +148,7 @@ impl Class {
 /// What the server looks at to answer a request without the store.
 pub struct Servable<'a> {
     pub assembly: &'a Assembly,
-    /// Whether a slot is long past, and whether a block of a later one is held.
-    pub is_past: &'a dyn Fn(Slot) -> bool,
-    pub has_block: &'a dyn Fn(Slot) -> bool,
+    pub held: &'a Held,
     pub relay_maps: &'a RelayMaps,
 }
 
@@ -170,21 +164,12 @@ pub struct Server {
 }
 
 impl Server {
-    /// Decides whether to answer a fresh probe or `Follow`.
-    pub fn admit_probe(&mut self, env: &Env, peer: ValidatorIndex) -> Result<(), DropReason> {
-        let asker = self.askers.entry(peer).or_default();
-        if !asker.probes.admit(env.now, PROBE_COST, PROBE_BURST) {
-            return Err(DropReason::OverBudget);
-        }
-        Ok(())
-    }
-
     /// Answers a request from memory, or passes it up. A [`Request::Status`] is only charged, since it is about the chain.
-    pub fn handle_request(
+    pub(crate) fn handle_request(
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        Servable { assembly, is_past, has_block, relay_maps }: Servable,
+        Servable { assembly, held: blocks, relay_maps }: Servable,
         peer: ValidatorIndex,
         nonce: Nonce,
         request: Request,
@@ -202,7 +187,7 @@ impl Server {
         }
         let has_outlasted_trees = |slot| {
             let is_on_its_way = env.now < assembly.fed_by_tree(slot) + TREES_REACH_ALL;
-            has_block(slot) && (peer.is_guest() || !is_on_its_way)
+            blocks.may_have(slot) && (peer.is_guest() || !is_on_its_way)
         };
         let (slot, wanted, bytes, extra_reads) = match request {
             Request::Shreds { slot, set, held, count } => {
@@ -221,7 +206,7 @@ impl Server {
                 let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
                 (slot, Wanted::Headers { set, oldest }, bytes, extra)
             }
-            Request::Tail(slot) if is_past(slot) || has_outlasted_trees(slot) => {
+            Request::Tail(slot) if blocks.is_forgotten(slot) || has_outlasted_trees(slot) => {
                 (slot, Wanted::Tail, MAX_DATAGRAM_BYTES, 0)
             }
             Request::Tail(_) => {
@@ -444,10 +429,9 @@ impl Server {
         );
         self.askers.retain(|_, asker| {
             asker.compared = Default::default();
-            let Asker { spent, favoured, comparisons, probes, relay_maps, short_answers, .. } =
-                *asker;
+            let Asker { spent, favoured, comparisons, relay_maps, short_answers, .. } = *asker;
             let budgets =
-                [spent, favoured, comparisons, probes, relay_maps, short_answers, asker.asked_back];
+                [spent, favoured, comparisons, relay_maps, short_answers, asker.asked_back];
             asker.open_queries > 0
                 || budgets.iter().any(|budget| !budget.backlog(env.now).is_zero())
         });

@@ -12,7 +12,7 @@ use kestrel_link::time::{Time, ms};
 use kestrel_shred::{PerLane, Set, SetId, Slot};
 
 use crate::chain::forks::Forks;
-use crate::io::actions::Outputs;
+use crate::io::actions::Actions;
 use crate::io::storage::Write;
 use crate::sync::wants::Wants;
 
@@ -112,7 +112,7 @@ impl BulkQueue {
     }
 
     /// Takes a set, unless too many wait. Returns whether it did.
-    pub fn offer(&mut self, out: &mut Outputs, forks: &Forks, set: Set) -> bool {
+    pub fn offer(&mut self, out: &mut Actions, forks: &Forks, set: Set) -> bool {
         let age = Age::of(forks, set.header().slot);
         let is_taken = self.bytes[age as usize] < MAX_BYTES;
         if is_taken && self.age_of(&set).is_none() {
@@ -123,7 +123,7 @@ impl BulkQueue {
     }
 
     /// Notes that the store has written a set, or has failed to.
-    pub fn finish(&mut self, out: &mut Outputs, set: &Set) {
+    pub fn finish(&mut self, out: &mut Actions, set: &Set) {
         self.take_back(set);
         self.hand_over(out);
     }
@@ -154,12 +154,12 @@ impl BulkQueue {
         self.retry_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn tick(&mut self, out: &mut Outputs) {
+    pub fn tick(&mut self, out: &mut Actions) {
         self.retry_at = None;
         self.hand_over(out);
     }
 
-    fn hand_over(&mut self, out: &mut Outputs) {
+    fn hand_over(&mut self, out: &mut Actions) {
         let mut waiting = self.sets.values_mut().filter_map(Option::take);
         while self.retry_at.is_none()
             && self.handed_bytes < MAX_BYTES / 4

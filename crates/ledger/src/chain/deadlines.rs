@@ -19,7 +19,7 @@ use kestrel_shred::{BlockInfo, BlockRef, Lane, PerLane, Slot};
 
 use crate::chain::forks::Forks;
 use crate::io::action::Event;
-use crate::io::actions::Outputs;
+use crate::io::actions::Actions;
 use crate::io::storage::Recovered;
 
 /// After a long pause, the overdue slots are reported this many at a time.
@@ -117,7 +117,7 @@ impl Deadlines {
     }
 
     /// Reports `slot` missing if its deadline has passed, now that its only block has been voided.
-    pub fn note_voided(&self, env: &Env, out: &mut Outputs, forks: &Forks, slot: Slot) {
+    pub fn note_voided(&self, env: &Env, out: &mut Actions, forks: &Forks, slot: Slot) {
         let is_overdue = if env.schedule().is_opened_by_client() {
             let is_waiting = self.opened.iter().any(|&(_, opened)| opened == slot);
             // If an epoch has removed the leader that was named, the slot is still to be opened.
@@ -137,7 +137,7 @@ impl Deadlines {
     pub fn note_opened(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut Actions,
         forks: &Forks,
         slot: Slot,
         stored: Option<BlockInfo>,
@@ -152,7 +152,7 @@ impl Deadlines {
     }
 
     /// Reports `slot` missing, unless it is settled, or is before the start of a node that joins late.
-    fn report(&self, out: &mut Outputs, forks: &Forks, slot: Slot) {
+    fn report(&self, out: &mut Actions, forks: &Forks, slot: Slot) {
         if !self.is_settled(slot) && slot >= forks[slot].start_slot() {
             out.emit(Event::Missing(slot));
         }
@@ -160,7 +160,7 @@ impl Deadlines {
 
     /// Reports the unsettled slots below a lane's new `root` at once, since none of them can complete any
     /// more. A leader may have signed the root early; slots that have not ended still wait.
-    pub fn pass_root(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, root: Slot) {
+    pub fn pass_root(&mut self, env: &Env, out: &mut Actions, forks: &Forks, root: Slot) {
         // A step back cannot wait to be confirmed any longer, or the root would pass the slots
         // since the step while the reports are still far ahead of them.
         if self.is_in_doubt() && env.cluster.clock().wall < self.clock.wall {
@@ -180,14 +180,14 @@ impl Deadlines {
     }
 
     /// Reports the slots before `root` that a step jumped over.
-    fn report_jumped(&mut self, out: &mut Outputs, forks: &Forks, lane: Lane, root: Slot) {
+    fn report_jumped(&mut self, out: &mut Actions, forks: &Forks, lane: Lane, root: Slot) {
         let Range { start, end } = self.lanes[lane].jumped;
         self.report_latest(out, forks, lane, start..end.min(root));
         self.lanes[lane].jumped.start = start.max(root);
     }
 
     /// Reports these true slots of a lane; the latest, if they are so many as only a wrong clock makes them.
-    fn report_latest(&self, out: &mut Outputs, forks: &Forks, lane: Lane, slots: Range<Slot>) {
+    fn report_latest(&self, out: &mut Actions, forks: &Forks, lane: Lane, slots: Range<Slot>) {
         let first = slots.start.0.max(slots.end.0.saturating_sub(REPORTS_PER_TICK as u64));
         for slot in first..slots.end.0 {
             self.report(out, forks, forks.lanes().place(Slot(slot), lane));
@@ -215,7 +215,7 @@ impl Deadlines {
 
     /// Notes that the wall clock has stepped since the node `last_ran`. A small step, or one that
     /// undoes the last, is adopted at once.
-    pub fn follow_clock(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, last_ran: Time) {
+    pub fn follow_clock(&mut self, env: &Env, out: &mut Actions, forks: &Forks, last_ran: Time) {
         if env.cluster.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
             (self.clock, self.stepped) = (*env.cluster.clock(), None);
             return;
@@ -232,7 +232,7 @@ impl Deadlines {
 
     /// Notes that another leader's block of `slot` has just been completed without repair, which
     /// may confirm the wall clock.
-    pub fn note_broadcast(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, slot: Slot) {
+    pub fn note_broadcast(&mut self, env: &Env, out: &mut Actions, forks: &Forks, slot: Slot) {
         self.latest_broadcast = Some((slot, env.now));
         if env.schedule().kind().is_clock() && is_on_time(env, slot, env.now) {
             self.adopt_wall_clock(env, out, forks, CONFIRMED_LOOKBACK);
@@ -244,7 +244,7 @@ impl Deadlines {
     fn adopt_wall_clock(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut Actions,
         forks: &Forks,
         lookback: Duration,
     ) {
@@ -319,7 +319,7 @@ impl Deadlines {
         self.report_at().min(self.adopt_at()).min(opened)
     }
 
-    pub fn tick(&mut self, env: &Env, out: &mut Outputs, forks: &Forks) {
+    pub fn tick(&mut self, env: &Env, out: &mut Actions, forks: &Forks) {
         let now = env.now;
         if now >= self.adopt_at() && now < self.report_at() {
             // A node that was paused at that time still owes the reports that have fallen due since.

@@ -9,7 +9,7 @@ use kestrel_link::io::env::Env;
 use kestrel_link::time::{Time, ms};
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::io::actions::Outputs;
+use crate::io::actions::Actions;
 use crate::io::storage::{Dropped, Write, WriteFailed};
 
 /// A batch that has failed is tried again after this long.
@@ -24,7 +24,7 @@ pub struct Pruning {
 }
 
 impl Pruning {
-    pub fn add(&mut self, env: &Env, out: &mut Outputs, losers: Vec<BlockRef>) {
+    pub fn add(&mut self, env: &Env, out: &mut Actions, losers: Vec<BlockRef>) {
         self.losers.extend(losers);
         self.tick(env, out);
     }
@@ -38,7 +38,7 @@ impl Pruning {
         if self.losers.is_empty() || self.is_writing { Time::NEVER } else { self.rest_until }
     }
 
-    pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
+    pub fn tick(&mut self, env: &Env, out: &mut Actions) {
         if env.now >= self.wake_at() {
             self.is_writing = true;
             out.write(Write::Drop(self.losers.drain(..).map(Dropped::Pruned).collect()));
@@ -49,7 +49,7 @@ impl Pruning {
     pub fn handle_write_result(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut Actions,
         batch: &[BlockRef],
         result: Result<(), WriteFailed>,
     ) {

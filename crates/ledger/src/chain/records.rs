@@ -12,7 +12,7 @@ use kestrel_link::cluster::epoch::EpochSpec;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::io::action::Event;
-use crate::io::actions::Outputs;
+use crate::io::actions::Actions;
 use crate::io::storage::{Dropped, Instructions, Recovered, Write, WriteFailed};
 
 pub struct Records {
@@ -80,7 +80,7 @@ impl Records {
 
     /// Makes the next write, unless one is under way. Voiding goes first, so that the client hears
     /// of everything that an epoch has voided before it hears that the epoch was added.
-    pub fn write_next(&mut self, out: &mut Outputs) {
+    pub fn write_next(&mut self, out: &mut Actions) {
         let write = if self.is_writing {
             return;
         } else if !self.voided.is_empty() {
@@ -102,7 +102,7 @@ impl Records {
     /// Takes the result of the write that [`Self::write_next`] made.
     pub fn handle_write_result(
         &mut self,
-        out: &mut Outputs,
+        out: &mut Actions,
         write: Write,
         result: Result<(), WriteFailed>,
     ) {

@@ -9,7 +9,7 @@ use kestrel_shred::{PublicKey, Set, SetId, Slot};
 
 use crate::chain::bulk_queue::BulkQueue;
 use crate::io::action::Event;
-use crate::io::actions::Outputs;
+use crate::io::actions::Actions;
 use crate::io::storage::{Write, WriteFailed};
 
 /// The most block bytes that may wait for the disk. Further sets are dropped, and fetched again
@@ -68,12 +68,12 @@ impl WriteQueue {
     }
 
     /// Tries the disk if only a write can end its fault, and none seems to be coming. That happens in a halt.
-    pub fn try_disk_if_idle(&mut self, env: &Env, out: &mut Outputs) {
+    pub fn try_disk_if_idle(&mut self, env: &Env, out: &mut Actions) {
         self.try_disk_after(IDLE_AFTER_FAILURE, env, out);
     }
 
     /// Tries a disk that has a fault, if its latest failure is this long ago.
-    fn try_disk_after(&mut self, wait: Duration, env: &Env, out: &mut Outputs) {
+    fn try_disk_after(&mut self, wait: Duration, env: &Env, out: &mut Actions) {
         let is_due = self.failed_at.is_some_and(|at| env.now > at + wait);
         if is_due && !self.has_written_since && !std::mem::replace(&mut self.is_trying, true) {
             let set_bytes = env.cluster.settings().coding.set_bytes();
@@ -130,7 +130,7 @@ impl WriteQueue {
     }
 
     /// Hands a set to the store, unless the store is too far behind. Returns whether it did.
-    pub fn offer(&mut self, env: &Env, out: &mut Outputs, set: Set, unrecorded: usize) -> bool {
+    pub fn offer(&mut self, env: &Env, out: &mut Actions, set: Set, unrecorded: usize) -> bool {
         let taken = self.spare_bytes(env, unrecorded) > 0;
         if taken {
             self.queued_at.push_back(env.now);
@@ -142,7 +142,7 @@ impl WriteQueue {
     }
 
     /// Hands a note to the store at once, so that it is ahead of any later root.
-    pub fn offer_note(&mut self, out: &mut Outputs, slot: Slot, note: PublicKey) {
+    pub fn offer_note(&mut self, out: &mut Actions, slot: Slot, note: PublicKey) {
         if self.queued_notes < MAX_QUEUED_NOTES {
             self.queued_notes += 1;
             out.write(Write::NoteLeader(slot, note));
@@ -150,7 +150,7 @@ impl WriteQueue {
     }
 
     /// Writes the latest note again if it has failed. The store then also saves the earlier ones that it holds.
-    pub fn retry_note(&mut self, env: &Env, out: &mut Outputs) {
+    pub fn retry_note(&mut self, env: &Env, out: &mut Actions) {
         if self.queued_notes == 0
             && let Some((_, slot, note)) = self.failed_note.take_if(|it| it.0 <= env.now)
         {
@@ -161,7 +161,7 @@ impl WriteQueue {
     pub fn handle_write_result(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut Actions,
         write: &Write,
         result: Result<(), WriteFailed>,
     ) {
@@ -216,7 +216,7 @@ impl WriteQueue {
     }
 
     /// Ends the disk fault if a write has succeeded since the last failure, and that is long enough ago.
-    pub fn end_fault_if_over(&mut self, env: &Env, out: &mut Outputs) {
+    pub fn end_fault_if_over(&mut self, env: &Env, out: &mut Actions) {
         let is_over = |at: &mut Time| self.has_written_since && env.now > *at + FAILURE_BACKOFF;
         if self.failed_at.take_if(is_over).is_some() {
             out.emit(Event::DiskRecovered);

@@ -10,11 +10,9 @@
 //! | [`witnesses`] | writes down every header that the node takes |
 //! | [`versions`] | sees to it that the versions of a slot meet |
 //! | [`comparison`] | finds the headers that conflict, and a shred for each |
-//! | [`halves`] | sends a proof, and puts it together again |
 //! | [`leaders`] | works out whether the signer led the slot |
 
 pub mod comparison;
-pub mod halves;
 pub mod leaders;
 pub mod versions;
 pub mod witnesses;
@@ -28,6 +26,7 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
+use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::signature_budget::SignatureBudget;
 use kestrel_link::time::{Time, ms};
@@ -36,25 +35,9 @@ use kestrel_shred::{EquivocationProof, PublicKey, Slot};
 
 use crate::equivocation::leaders::HeldProof;
 use crate::io::action::Event;
-use crate::io::actions::Outputs;
+use crate::io::actions::Actions;
 use crate::io::query::{Lookup, Query};
 use crate::io::storage::{Write, WriteFailed};
-
-/// A new proof is pushed to this many random peers. With 15% loss and a tenth of the nodes down,
-/// the pushes miss one node in a million.
-const PUSH_TO: usize = 24;
-
-/// It is also pushed to this many peers drawn by stake. Dishonest validators that do not pass
-/// proofs on may be most of the nodes, but cannot hold most of the stake.
-const PUSH_BY_STAKE: usize = 12;
-
-/// It is pushed this many times to each follower that this node feeds, which may have no other source.
-const PUSHES_TO_FOLLOWER: usize = 3;
-
-/// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
-/// all its past slots at once, so old proofs are rationed, as are those of slots that may be gaps in
-/// the numbering or whose leader is unknown. The others need no ration, since each slot has at most one.
-pub const OLD_AFTER: Duration = ms(4000);
 
 /// A node adopts ten old proofs a second, from all its peers together, and 40 in a burst. Any that
 /// it drops are offered again in answer to its status requests.
@@ -86,6 +69,8 @@ fn accusation(proof: &EquivocationProof) -> Accusation {
 pub enum Source {
     /// This peer sent at least one of the two shreds, and is charged for a bad signature.
     Peer(ValidatorIndex),
+    /// The broadcast has checked it, and has pushed it on.
+    Broadcast,
     /// The node had taken both versions.
     Own,
 }
@@ -241,12 +226,11 @@ impl Equivocations {
         Ok(())
     }
 
-    /// Stores a proof that has passed that check, and pushes it on (E1).
-    pub fn adopt(&mut self, env: &Env, out: &mut Outputs, held: HeldProof, is_rationed: bool) {
+    /// Stores a proof that has been checked.
+    pub fn adopt(&mut self, env: &Env, out: &mut Actions, held: HeldProof, is_rationed: bool) {
         let HeldProof { proof, leader_confirmed } = held;
         self.insert(accusation(&proof), leader_confirmed);
         self.untold.insert(accusation(&proof));
-        push(env, out, &proof);
         if is_rationed {
             // Only now is the proof charged for, so that forgeries cannot use up the budget.
             self.old_proofs.charge(env.now, OLD_PROOF_COST);
@@ -268,14 +252,14 @@ impl Equivocations {
         self.waiting.len() + self.failed.len()
     }
 
-    fn write(&mut self, out: &mut Outputs, proof: EquivocationProof) {
+    fn write(&mut self, out: &mut Actions, proof: EquivocationProof) {
         if self.unnoted.remove(&accusation(&proof)) {
             out.write(Write::NoteLeader(proof.slot(), proof.signer()));
         }
         out.write(Write::Proof(proof));
     }
 
-    fn write_next(&mut self, out: &mut Outputs) {
+    fn write_next(&mut self, out: &mut Actions) {
         if self.writing.is_none()
             && let Some(proof) = self.waiting.pop_front()
         {
@@ -287,7 +271,7 @@ impl Equivocations {
     /// Tells the client of a proof once it is durable. A write that failed is tried again.
     pub fn handle_write_result(
         &mut self,
-        out: &mut Outputs,
+        out: &mut Actions,
         proof: EquivocationProof,
         result: Result<(), WriteFailed>,
     ) {
@@ -344,14 +328,14 @@ impl Equivocations {
     }
 
     /// Has the store say whether the signer of an unconfirmed proof is now known to have led its slot.
-    pub fn review(&mut self, out: &mut Outputs, accusation: Accusation) {
+    pub fn review(&mut self, out: &mut Actions, accusation: Accusation) {
         if self.unconfirmed.contains(&accusation) && !self.to_review.contains(&accusation) {
             self.to_review.push_back(accusation);
             self.review_next(out);
         }
     }
 
-    fn review_next(&mut self, out: &mut Outputs) {
+    fn review_next(&mut self, out: &mut Actions) {
         if let Some(&(slot, signer)) =
             self.to_review.front().filter(|_| self.review == Review::Idle)
         {
@@ -362,7 +346,7 @@ impl Equivocations {
 
     /// Takes the proof that the store has read for a review. One that the store could not read is tried
     /// again at a later sweep.
-    pub fn end_review(&mut self, out: &mut Outputs, read: Option<HeldProof>) {
+    pub fn end_review(&mut self, out: &mut Actions, read: Option<HeldProof>) {
         self.review = Review::Idle;
         let told = read.filter(|it| !self.untold.contains(&accusation(it)));
         let Some(held) = told else { return self.to_review.rotate_left(1) };
@@ -375,7 +359,7 @@ impl Equivocations {
     }
 
     /// Tells the client of a proof that has become confirmed, once the store has answered for its slot's note.
-    pub fn leader_noted(&mut self, out: &mut Outputs, slot: Slot) {
+    pub fn leader_noted(&mut self, out: &mut Actions, slot: Slot) {
         if let Review::Noting(proof) = &self.review
             && proof.slot() == slot
         {
@@ -386,7 +370,7 @@ impl Equivocations {
     }
 
     /// Tries the failed writes and reads again.
-    pub fn sweep(&mut self, env: &Env, out: &mut Outputs) {
+    pub fn sweep(&mut self, env: &Env, out: &mut Actions) {
         debug_assert!(
             self.unsaved() <= MAX_UNSAVED && self.untold.iter().all(|&it| self.holds(it))
         );
@@ -394,23 +378,5 @@ impl Equivocations {
         self.write_next(out);
         self.review_next(out);
         self.last_convicted.retain(|_, at| env.now < *at + REPEAT_OFFENDER_PERIOD);
-    }
-}
-
-fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex> {
-    if let Some(upstreams) = out.upstreams.clone() {
-        return out.rng.choose_multiple(upstreams, count);
-    }
-    let members = env.cluster.epoch_at(env.now).members().iter().map(|member| member.index);
-    out.rng.choose_multiple(members.filter(|&peer| Some(peer) != env.me), count)
-}
-
-fn push(env: &Env, out: &mut Outputs, proof: &EquivocationProof) {
-    // In a small cluster, one push to each peer could easily all be lost, so peers get several.
-    let mut peers = Vec::from_iter(some_peers(env, out, PUSH_TO).into_iter().cycle().take(PUSH_TO));
-    peers.extend((0..PUSH_BY_STAKE).filter_map(|_| out.peer_by_stake(env)));
-    peers.extend(out.fed.repeat(PUSHES_TO_FOLLOWER));
-    for peer in peers {
-        halves::proof_packets(proof).into_iter().for_each(|body| out.send(env, peer, body));
     }
 }

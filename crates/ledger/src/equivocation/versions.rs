@@ -10,26 +10,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
-use kestrel_link::io::env::Env;
-use kestrel_link::time::ms;
-use kestrel_link::wire::message::Message;
-use kestrel_link::wire::packet::Body;
-use kestrel_link::wire::shown::{SHOWN_PER_MESSAGE, Shown};
-use kestrel_shred::{BlockRef, Shred, SignedHeader, Slot};
+use kestrel_shred::Slot;
 
-use crate::equivocation::some_peers;
-use crate::io::actions::Outputs;
+use crate::io::actions::Actions;
 use crate::io::query::{Lookup, Query};
 use crate::io::storage::KEPT_WITNESSES;
-
-/// How many peers a version is shown to. One that every node shows on reaches 98% of them.
-pub const SHOWN_TO: usize = 4;
-
-/// A block that a peer shows is shown on until its slot has not been live for this long. The trees
-/// cannot complete a block any later.
-const SHOWN_ON_FOR: Duration = ms(15_000);
 
 /// The most slots that wait to be compared. Beyond that the earliest is dropped, and is compared when
 /// it is pruned, or when its witness has its turn.
@@ -47,8 +33,6 @@ pub struct Versions {
     /// Those take turns of their own, and the next is at or before this slot. It is `None` while the store
     /// looks for that one.
     older_turn: Option<Slot>,
-    /// A verified last shred that a peer has shown, for each recent slot that is no gap.
-    shown: BTreeMap<Slot, Shred>,
     /// The slots that wait to be compared, each with the number of peers to show it to afterwards.
     due: BTreeMap<Slot, usize>,
     /// That number for the comparison that the store is making.
@@ -95,7 +79,7 @@ impl Versions {
     }
 
     /// Has the store find the older witness whose turn it is, going backwards and round again.
-    pub fn begin_older_turn(&mut self, out: &mut Outputs) {
+    pub fn begin_older_turn(&mut self, out: &mut Actions) {
         if let Some(until) = self.older_until
             && let Some(turn) = self.older_turn.take()
         {
@@ -105,19 +89,6 @@ impl Versions {
 
     pub fn end_older_turn(&mut self, found: Option<Slot>) {
         self.older_turn = Some(Slot(found.unwrap_or_default().0.wrapping_sub(1)));
-    }
-
-    pub fn shown(&self, slot: Slot) -> Option<&Shred> {
-        self.shown.get(&slot)
-    }
-
-    /// Whether a block of `slot` that a peer shows now would be kept and shown on.
-    pub fn takes_shown(&self, env: &Env, slot: Slot) -> bool {
-        is_recent(env, slot) && !env.schedule().may_be_gap(slot) && self.shown(slot).is_none()
-    }
-
-    pub fn keep_shown(&mut self, last: Shred) {
-        self.shown.insert(last.signed_header().slot, last);
     }
 
     /// Has `slot` compared, and then shown to this many `peers` if that makes no proof.
@@ -139,39 +110,5 @@ impl Versions {
     /// Ends the comparison that the store was making, and returns how many peers are to be shown the slot.
     pub fn end_comparison(&mut self) -> usize {
         self.comparing.take().unwrap_or_default()
-    }
-
-    /// Leaves the shown shreds of slots that are no longer recent to the store, unless it `has_held` their blocks.
-    pub fn sweep(&mut self, env: &Env, has_held: impl Fn(BlockRef) -> bool) {
-        for (slot, last) in
-            Vec::from_iter(self.shown.extract_if(.., |&slot, _| !is_recent(env, slot)))
-        {
-            if !last.signed_header().block().is_some_and(&has_held) {
-                self.note_witness(slot);
-            }
-        }
-    }
-}
-
-fn is_recent(env: &Env, slot: Slot) -> bool {
-    let live = env.schedule().live(slot);
-    (live.start..live.end + SHOWN_ON_FOR).contains(&env.now)
-}
-
-/// Sends `evidence` to this many random peers, to be compared with what they have (E4).
-pub fn show(env: &Env, out: &mut Outputs, evidence: Body, peers: usize) {
-    for peer in some_peers(env, out, peers) {
-        out.send(env, peer, evidence.clone());
-    }
-}
-
-/// Shows headers of one slot. If they do not fit one message, it has the first and some of the others.
-pub fn show_headers(env: &Env, out: &mut Outputs, mut headers: Vec<SignedHeader>, peers: usize) {
-    if peers > 0
-        && let [_, others @ ..] = &mut headers[..]
-    {
-        out.rng.shuffle(others);
-        headers.truncate(SHOWN_PER_MESSAGE);
-        show(env, out, Message::Shown(Shown::Headers(headers)).encode(), peers);
     }
 }

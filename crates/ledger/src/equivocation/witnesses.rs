@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use kestrel_shred::{Slot, Witness};
 
 use crate::io::action::Event;
-use crate::io::actions::Outputs;
+use crate::io::actions::Actions;
 use crate::io::storage::{Write, WriteFailed};
 
 /// The most witnesses that wait in memory for a disk that is stalled or full: those of 130 blocks of 8 MB.
@@ -34,7 +34,7 @@ pub struct WitnessLog {
 
 impl WitnessLog {
     /// Has the store keep a witness whose signature has been checked.
-    pub fn keep(&mut self, out: &mut Outputs, witness: Witness) {
+    pub fn keep(&mut self, out: &mut Actions, witness: Witness) {
         if self.queued + self.unsynced.len() + self.failed.len() < MAX_WAITING {
             self.queued += 1;
             out.write(Write::Witness(witness));
@@ -47,13 +47,13 @@ impl WitnessLog {
         }
     }
 
-    fn sync(&mut self, out: &mut Outputs) {
+    fn sync(&mut self, out: &mut Actions) {
         if !std::mem::replace(&mut self.is_syncing, true) {
             out.write(Write::Sync);
         }
     }
 
-    fn report(&mut self, out: &mut Outputs, slot: Slot) {
+    fn report(&mut self, out: &mut Actions, slot: Slot) {
         if !self.reported.contains(&slot) {
             if self.reported.len() == MAX_WAITING {
                 self.reported.pop_first();
@@ -66,7 +66,7 @@ impl WitnessLog {
     /// Takes the result of any write, since each may have saved or lost the witnesses before it.
     pub fn handle_write_result(
         &mut self,
-        out: &mut Outputs,
+        out: &mut Actions,
         write: &Write,
         result: Result<(), WriteFailed>,
     ) {
@@ -100,7 +100,7 @@ impl WitnessLog {
     }
 
     /// Has the store sync the witnesses that no block has followed, and writes the failed ones again.
-    pub fn sweep(&mut self, out: &mut Outputs) {
+    pub fn sweep(&mut self, out: &mut Actions) {
         if self.is_overdue {
             self.sync(out);
         }

@@ -1,27 +1,21 @@
-//! The queue of actions, beside the link's queue of packets.
+//! The ledger's queue of events, writes and queries.
 
 use std::collections::VecDeque;
-use std::ops::{Deref, DerefMut};
 
 use kestrel_broadcast::serve::Ticket;
-use kestrel_link::io::outputs::Outputs as Packets;
-use kestrel_shred::{SignRequest, Slot};
+use kestrel_shred::SignRequest;
 
 use crate::io::action::{Action, Event};
 use crate::io::query::{Lookup, Query};
 use crate::io::storage::Write;
 
-pub struct Outputs {
-    packets: Packets,
+#[derive(Default)]
+pub struct Actions {
     /// The driver drains this after each batch of inputs, which bounds it.
     actions: VecDeque<Action>,
 }
 
-impl Outputs {
-    pub fn new(packets: Packets) -> Self {
-        Self { packets, actions: VecDeque::new() }
-    }
-
+impl Actions {
     /// Tells the client of an event.
     pub fn emit(&mut self, event: Event) {
         self.actions.push_back(Action::Event(event));
@@ -44,11 +38,6 @@ impl Outputs {
         }
     }
 
-    /// Has the store drop the sets of these slots that no block has claimed.
-    pub fn discard(&mut self, slots: Vec<Slot>) {
-        slots.into_iter().for_each(|slot| self.write(Write::Discard(slot)));
-    }
-
     /// Has the signer sign a header.
     pub fn request_signature(&mut self, request: SignRequest) {
         self.actions.push_back(Action::Sign(request));
@@ -56,19 +45,5 @@ impl Outputs {
 
     pub fn next_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
-    }
-}
-
-impl Deref for Outputs {
-    type Target = Packets;
-
-    fn deref(&self) -> &Packets {
-        &self.packets
-    }
-}
-
-impl DerefMut for Outputs {
-    fn deref_mut(&mut self) -> &mut Packets {
-        &mut self.packets
     }
 }

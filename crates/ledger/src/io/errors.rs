@@ -1,7 +1,7 @@
 //! Why the protocol refuses a client's call, cannot start, or is not ready or current.
 
 use kestrel_link::cluster::BadCluster;
-use kestrel_shred::{BlockRef, Lane, Lanes, PublicKey, Slot};
+use kestrel_shred::{BlockRef, Lane, Lanes, Slot};
 
 /// Why the protocol cannot start.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,29 +31,6 @@ impl From<BadCluster> for StartError {
             _ => Self::Epoch(cause),
         }
     }
-}
-
-/// Why a slot is not opened.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it all")]
-#[non_exhaustive]
-pub enum OpenError {
-    #[error(
-        "this cluster's slots follow the clock; its validator file does not say `schedule = \"consensus\"`"
-    )]
-    FixedClock,
-    #[error(
-        "no known epoch governs slot {0}; give the node that epoch, or its last one with a later `last_slot` (`kestrel add-epoch`)"
-    )]
-    NoEpoch(Slot),
-    #[error("{leader} has no stake in the epoch of slot {slot}")]
-    NotValidator { slot: Slot, leader: PublicKey },
-    #[error("slot {slot} already has another leader, {leader}")]
-    OtherLeader { slot: Slot, leader: PublicKey },
-    #[error("the rooted block of slot {slot} was signed by another key, {signer}")]
-    OtherSigner { slot: Slot, signer: PublicKey },
-    #[error("{leader} already leads lane {lane} of this slot, and a validator may lead only one")]
-    TwoLanes { leader: PublicKey, lane: Lane },
 }
 
 /// How far a new root has got.

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use kestrel_broadcast::evidence::halves;
 use kestrel_broadcast::serve::{Asked, BlockSource, Reply, Ticket};
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::cluster::guests::Precedence;
@@ -14,7 +15,6 @@ use kestrel_shred::{
 };
 
 use crate::equivocation::comparison::{Comparison, SlotEvidence};
-use crate::equivocation::halves;
 use crate::equivocation::leaders::StoredLeader;
 use crate::io::storage::StoreReader;
 

@@ -1,13 +1,12 @@
 //! The contract between the protocol and the store that keeps its blocks.
 //! `kestrel_testkit::store_contract` checks every implementation against it.
 
+use kestrel_broadcast::leader::led_slots::LedSlots;
 use kestrel_link::cluster::epoch::{EpochDigest, EpochSpec};
 use kestrel_shred::{
     BlockId, BlockInfo, BlockRef, EquivocationProof, Lanes, PublicKey, Set, SetId, SignedHeader,
     Slot, Witness,
 };
-
-use crate::led_slots::LedSlots;
 
 /// What the client has told the node, and a restart must not undo.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

@@ -26,7 +26,7 @@ use kestrel_shred::{PerLane, Slot};
 
 use crate::chain::forks::Forks;
 use crate::io::action::Event;
-use crate::io::actions::Outputs;
+use crate::io::actions::Actions;
 use crate::io::errors::{NotCurrent, NotReady};
 use crate::readiness::agreement::Agreement;
 use crate::readiness::named_roots::NamedRoots;
@@ -138,16 +138,17 @@ impl Readiness {
     pub fn update(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut Actions,
         forks: &Forks,
         lacking: impl Iterator<Item = Slot>,
+        upstreams: Option<usize>,
         has_wrong_key: bool,
     ) {
         env.lanes().iter().for_each(|lane| self.roots[lane].update(env.now, &forks[lane]));
         self.behind_since =
             lacking.map(|slot| self.roots[slot].named_at(slot).unwrap_or(Time(0))).min();
         self.root_dated = self.date_of_cut(env, forks);
-        let set_up = self.check_set_up(env, out, has_wrong_key);
+        let set_up = self.check_set_up(env, upstreams, has_wrong_key);
         self.may_lead |= set_up.is_ok() && self.roots.values().all(NamedRoots::has_any);
         let ready = set_up.and(match self.behind_since {
             Some(_) => Err(NotReady::Behind),
@@ -178,11 +179,11 @@ impl Readiness {
     fn check_set_up(
         &mut self,
         env: &Env,
-        out: &Outputs,
+        upstreams: Option<usize>,
         has_wrong_key: bool,
     ) -> Result<(), NotReady> {
         // A difference comes first, because it may be the cause of any other reason.
-        self.agreement.judge(env, out.upstreams.as_ref().map(Vec::len))?;
+        self.agreement.judge(env, upstreams)?;
         if env.lacks_epoch_at(env.now) {
             Err(NotReady::NoEpoch)
         } else if has_wrong_key {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::{Message, PROOF_SLOTS_PER_MESSAGE, Request};
 use kestrel_link::wire::nonce::Nonce;
@@ -13,7 +14,6 @@ use kestrel_shred::Slot;
 
 use crate::chain::forks::Forks;
 use crate::equivocation::Equivocations;
-use crate::io::actions::Outputs;
 
 const PERIOD: Duration = ms(500);
 

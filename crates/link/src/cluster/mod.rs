@@ -7,6 +7,7 @@ pub mod epoch;
 pub mod guests;
 pub mod horizon;
 mod leaders;
+pub mod opening;
 pub mod settings;
 
 use std::collections::BTreeSet;
@@ -338,6 +339,14 @@ impl Cluster {
         next.largest_block_bytes = self.largest_block_bytes.max(epoch.max_block_bytes());
         next.epochs.insert(place, Arc::new(epoch));
         Ok(next)
+    }
+
+    /// The places that `spec` governs and this cluster does not yet, if it is [a valid epoch](Self::with_epoch).
+    pub fn gained_by(&self, spec: &EpochSpec) -> Option<RangeInclusive<Slot>> {
+        let known = self.epoch_of_slot(spec.first_slot).spec();
+        let is_extended = known.first_slot == spec.first_slot;
+        let first = if is_extended { known.last_slot.next() } else { spec.first_slot };
+        (first <= spec.last_slot).then(|| self.lanes().places(first..=spec.last_slot))
     }
 
     /// This cluster without the epochs of the slots before `slot`. Nobody is known to lead those slots.

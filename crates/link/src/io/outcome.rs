@@ -12,18 +12,21 @@ pub enum Accepted {
     ShredRepaired,
     Evidence,
     Message,
+    /// A higher layer has been given the packet, and counts its outcome.
+    PassedUp,
 }
 
-impl From<Accepted> for Counter {
-    fn from(outcome: Accepted) -> Self {
-        match outcome {
-            Accepted::ShredNew => Self::PacketShredNew,
-            Accepted::ShredParked => Self::PacketShredParked,
-            Accepted::ShredRepaired => Self::PacketShredRepaired,
-            Accepted::Unopened => Self::PacketUnopened,
-            Accepted::Evidence => Self::PacketEvidence,
-            Accepted::Message => Self::PacketMessage,
-        }
+impl Accepted {
+    pub(crate) fn counter(self) -> Option<Counter> {
+        Some(match self {
+            Self::ShredNew => Counter::PacketShredNew,
+            Self::ShredParked => Counter::PacketShredParked,
+            Self::ShredRepaired => Counter::PacketShredRepaired,
+            Self::Unopened => Counter::PacketUnopened,
+            Self::Evidence => Counter::PacketEvidence,
+            Self::Message => Counter::PacketMessage,
+            Self::PassedUp => return None,
+        })
     }
 }
 

@@ -15,6 +15,7 @@ use crate::cluster::guests::{Guests, Precedence};
 use crate::gauge::Gauge;
 use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
+use crate::io::outcome::{Accepted, DropReason};
 use crate::peers::Peers;
 use crate::policy::{STANDING_QUEUE, USABLE_SHARE};
 use crate::rate_limiter::{Rate, RateLimiter};
@@ -95,6 +96,8 @@ pub struct Outputs {
     pub upstreams: Option<Vec<ValidatorIndex>>,
     /// The followers that this node feeds.
     pub fed: Vec<ValidatorIndex>,
+    /// The latest time at which another member is known to have been in touch with this node.
+    member_heard_at: Time,
     counters: Counters,
     /// The driver drains these two queues after each batch of inputs, which bounds them.
     transmits: VecDeque<Transmit>,
@@ -121,6 +124,7 @@ impl Outputs {
             auth,
             upstreams: None,
             fed: Vec::new(),
+            member_heard_at: now,
             counters: Counters::default(),
             transmits: VecDeque::new(),
             greetings: VecDeque::new(),
@@ -288,6 +292,13 @@ impl Outputs {
         self.count_many(counter, 1);
     }
 
+    /// Counts what has become of a packet.
+    pub fn count_outcome(&mut self, outcome: Result<Accepted, DropReason>) {
+        if let Some(counter) = outcome.map_or_else(|why| Some(why.into()), Accepted::counter) {
+            self.count(counter);
+        }
+    }
+
     pub fn count_many(&mut self, counter: Counter, amount: usize) {
         self.counters.add(counter, amount);
     }
@@ -343,6 +354,25 @@ impl Outputs {
     pub fn nonce(&mut self, env: &Env) -> Nonce {
         self.last_nonce = env.now.max(Time(self.last_nonce.0 + 1));
         Nonce::at(self.last_nonce)
+    }
+
+    /// Notes that `from` has been in touch with this node since `at`.
+    pub fn note_heard(&mut self, env: &Env, from: ValidatorIndex, at: Time) {
+        if at > self.member_heard_at && env.cluster.epoch_at(env.now).member(from).is_some() {
+            self.member_heard_at = at.min(env.now);
+        }
+    }
+
+    /// Notes a probe or a request that was taken for fresh. That is certain only if the clocks agree (S5).
+    pub fn note_asked(&mut self, env: &Env, from: ValidatorIndex) {
+        if env.schedule().clocks_agree() {
+            self.note_heard(env, from, env.now);
+        }
+    }
+
+    /// For how long this process has heard from no other member.
+    pub fn members_silence(&self, now: Time) -> Duration {
+        now - self.member_heard_at
     }
 
     /// Whether this node has named upstreams, and gets its blocks through them.

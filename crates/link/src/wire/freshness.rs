@@ -77,10 +77,10 @@ pub struct Freshness {
 }
 
 impl Freshness {
-    pub fn new(env: &Env, clock: ProcessClock, holds_blocks: bool) -> Self {
+    pub fn new(env: &Env, clock: ProcessClock) -> Self {
         Self {
             clock,
-            takes_wall_times: env.schedule().clocks_agree() && !holds_blocks,
+            takes_wall_times: env.schedule().clocks_agree(),
             first_offset: None,
             peers: FxHashMap::default(),
             departed: BTreeMap::new(),

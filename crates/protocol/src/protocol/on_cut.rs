@@ -57,8 +57,11 @@ impl Protocol {
         naming: Naming,
     ) -> Result<RootStatus, RootError> {
         self.advance_to(now);
-        RootError::check_cut(self.env.lanes(), cut)?;
-        self.name_tips(&Vec::from_iter(self.env.lanes().iter().zip(cut.iter().copied())), naming)
+        RootError::check_cut(self.link.env.lanes(), cut)?;
+        self.name_tips(
+            &Vec::from_iter(self.link.env.lanes().iter().zip(cut.iter().copied())),
+            naming,
+        )
     }
 
     pub(super) fn name_tips(
@@ -75,7 +78,7 @@ impl Protocol {
             statuses.into_iter().max().expect("there is a lane")
         });
         if status == Ok(RootStatus::Fetching) {
-            self.fetcher.hasten_round(self.env.now);
+            self.broadcast.fetcher.hasten_round(self.link.env.now);
         }
         if status.is_ok() && naming.is_start() {
             self.records.write_next(&mut self.out);
@@ -101,7 +104,7 @@ impl Protocol {
             false => self.finality[lane].judge(&self.forks[lane], tip)?,
         };
         if status != RootStatus::Rooted {
-            self.finality[lane].check_time(&self.env, tip)?;
+            self.finality[lane].check_time(&self.link.env, tip)?;
         }
         Ok(status)
     }
@@ -116,16 +119,16 @@ impl Protocol {
         }
         let (forks, finality) = (&self.forks[lane], &mut self.finality[lane]);
         if let Some(tip) = tip.filter(|_| status != RootStatus::Rooted) {
-            finality.accept(&self.env, forks, tip);
+            finality.accept(&self.link.env, forks, tip);
         }
         // A client that names an ancestor of the root is behind the node, and tells it nothing.
         if naming == Naming::RecalledStart || tip < forks.root() {
             return;
         }
-        let at = self.readiness.roots[lane].time_of_call(self.env.now);
+        let at = self.readiness.roots[lane].time_of_call(self.link.env.now);
         let dated = match naming {
             Naming::Relayed(dated) => dated,
-            Naming::Root | Naming::Start if self.env.schedule().is_opened_by_client() => None,
+            Naming::Root | Naming::Start if self.link.env.schedule().is_opened_by_client() => None,
             _ => Some(at),
         };
         self.readiness.roots[lane].note(forks, tip, at, dated);

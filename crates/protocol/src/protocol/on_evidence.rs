@@ -3,58 +3,62 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use kestrel_link::cluster::epoch::ValidatorIndex;
-use kestrel_link::io::outcome::DropReason;
-use kestrel_link::wire::message::Message;
-use kestrel_link::wire::packet::{Body, Route};
-use kestrel_link::wire::shown::Shown;
-use kestrel_shred::{BlockRef, EquivocationProof, Half, SetId, Shred, SignedHeader, Slot, Witness};
-
-use crate::protocol::Protocol;
+use kestrel_broadcast::Stray;
+use kestrel_broadcast::evidence::spread::{SHOWN_TO, show_headers};
 use kestrel_ledger::equivocation::Source;
 use kestrel_ledger::equivocation::comparison::Comparison;
-use kestrel_ledger::equivocation::leaders::StoredLeader;
-use kestrel_ledger::equivocation::versions::{SHOWN_TO, show, show_headers};
 use kestrel_ledger::io::query::{Lookup, Query};
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_shred::{BlockRef, Shred, SignedHeader, Slot, Witness};
 
-/// Comparing what peers send.
+use crate::protocol::Protocol;
+
+/// Comparing what peers send with the store.
 impl Protocol {
-    /// Compares the shred of an unknown set with those in memory, or else has it compared with the
-    /// store. Returns whether it conflicts with a set in memory.
-    pub(super) fn look_for_conflict(
-        &mut self,
-        from: ValidatorIndex,
-        half: &Half,
-    ) -> Result<bool, DropReason> {
-        let header = half.header();
-        if self.known_leader(header.slot) == Some(header.signer)
-            && let Some(rival) = self.rival_in_memory(header)
-            && let Some(proof) = EquivocationProof::from_halves(rival.into(), half.clone())
-        {
-            self.consider(Source::Peer(from), proof, StoredLeader::UNASKED)?;
-            return Ok(self.ingest.assembly.conflict(header).is_some());
+    pub(super) fn handle_stray(&mut self, from: ValidatorIndex, stray: Stray) {
+        let (header, lookup) = match stray {
+            // The packet has had its outcome counted, and a forgery is charged to the peer.
+            Stray::Proof(proof) => {
+                _ = self.handle_proof(from, proof);
+                return;
+            }
+            Stray::Half(half) if self.may_conflict_with_store(half.header()) => {
+                (*half.header(), Lookup::Conflict(half))
+            }
+            Stray::Half(_) => return,
+            Stray::Headers(mut headers) => {
+                headers.retain(|it| !self.has_held_end(it));
+                if !headers.iter().any(|header| self.may_conflict_with_store(header)) {
+                    return;
+                }
+                (headers[0], Lookup::Shown(headers[0].slot, headers))
+            }
+        };
+        let is_shown = matches!(lookup, Lookup::Shown(..));
+        let ticket = self.broadcast.server.admit_comparison(
+            &self.link.env,
+            &mut self.link.out,
+            from,
+            &header,
+            is_shown,
+        );
+        self.out.look_up(ticket, lookup);
+    }
+
+    /// Keeps a shred that the broadcast has shown on.
+    pub(super) fn keep_shown(&mut self, shred: Shred) {
+        let slot = shred.signed_header().slot;
+        self.witnesses.keep(&mut self.out, Witness::Shred(shred));
+        if self.has_stored_version(slot) {
+            self.compare(slot, 0);
         }
-        if self.may_conflict_with_store(header) {
-            let ticket =
-                self.server.admit_comparison(&self.env, &mut self.out, from, header, false);
-            self.out.look_up(ticket, Lookup::Conflict(half.clone()));
+    }
+
+    /// Notes that only the store has such a shred now, unless the node has had its block.
+    pub(super) fn leave_shown_to_store(&mut self, header: &SignedHeader) {
+        if !self.has_held_end(header) {
+            self.versions.note_witness(header.slot);
         }
-        Ok(false)
-    }
-
-    /// A shred of each set of `slot` that is in memory.
-    fn shreds_in_memory(&self, slot: Slot) -> impl Iterator<Item = &Shred> {
-        self.ingest.assembly.sets(slot).map(|set| &*set.witness).chain(self.versions.shown(slot))
-    }
-
-    fn shred_in_memory(&self, set: SetId) -> Option<Shred> {
-        self.shreds_in_memory(set.slot()).find(|it| it.signed_header().id() == set).cloned()
-    }
-
-    fn rival_in_memory(&self, header: &SignedHeader) -> Option<Shred> {
-        self.shreds_in_memory(header.slot)
-            .find(|it| it.signed_header().conflict(header).is_some())
-            .cloned()
     }
 
     /// Whether comparing `header` with the store might give a proof that the node would adopt.
@@ -65,106 +69,16 @@ impl Protocol {
             && self.known_leader(slot).is_none_or(|leader| leader == header.signer)
     }
 
-    /// Handles a shred that is part of a proof, or of a version that a peer shows.
-    pub(super) fn handle_evidence(
-        &mut self,
-        from: ValidatorIndex,
-        shred: Shred,
-    ) -> Result<(), DropReason> {
-        self.halves.add_shred(from, shred).iter().try_for_each(|half| self.handle_half(from, half))
-    }
-
-    /// If a half conflicts with what this node holds, it is enough for a proof. Otherwise it waits for the other.
-    fn handle_half(&mut self, from: ValidatorIndex, half: &Half) -> Result<(), DropReason> {
-        let (header, now) = (half.header(), self.env.now);
-        let is_known =
-            self.shred_in_memory(header.id()).is_some() && self.rival_in_memory(header).is_none();
-        if (!is_known && self.look_for_conflict(from, half)?)
-            || self.equivocations.holds((header.slot, header.signer))
-        {
-            return Ok(());
-        } else if !is_known && now < self.env.schedule().live(header.slot).start {
-            return Err(DropReason::Early);
-        }
-        match self.halves.pair(now, from, half) {
-            Some(proof) => self.handle_proof(from, proof),
-            None if is_known => Ok(()),
-            None => self.show_on(from, half.shred()),
-        }
-    }
-
-    pub(super) fn handle_shown(
-        &mut self,
-        from: ValidatorIndex,
-        shown: Shown,
-    ) -> Result<(), DropReason> {
-        let answer = match shown {
-            Shown::Half(header, set) => {
-                let half = self.halves.add_header(self.env.now, from, header, set);
-                return half.map_or(Ok(()), |half| self.handle_half(from, &half));
-            }
-            Shown::Lacking(set) => self.shred_in_memory(set),
-            Shown::Headers(headers) => self.compare_shown(from, headers),
-        };
-        answer
-            .into_iter()
-            .for_each(|it| self.server.send_evidence(&self.env, &mut self.out, from, it));
-        Ok(())
-    }
-
-    /// Returns a shred in memory that conflicts with one of these headers, or else has the store look for
-    /// one. Only the peer has a shred of its own version, so it is the peer that makes the proof.
-    fn compare_shown(
-        &mut self,
-        from: ValidatorIndex,
-        mut headers: Vec<SignedHeader>,
-    ) -> Option<Shred> {
-        if let Some(rival) = headers.iter().find_map(|header| self.rival_in_memory(header)) {
-            return Some(rival);
-        }
-        headers.retain(|it| self.shred_in_memory(it.id()).is_none() && !self.has_held_end(it));
-        let first = *headers.first()?;
-        if self.would_show_on(&first) {
-            self.out.send_message(&self.env, from, &Message::Shown(Shown::Lacking(first.id())));
-        }
-        if headers.iter().any(|header| self.may_conflict_with_store(header)) {
-            let ticket = self.server.admit_comparison(&self.env, &mut self.out, from, &first, true);
-            self.out.look_up(ticket, Lookup::Shown(first.slot, headers));
-        }
-        None
-    }
-
     /// Whether `header` ends a block that this node holds or has lately held.
     fn has_held_end(&self, header: &SignedHeader) -> bool {
         header.block().is_some_and(|block| self.forks.has_held(block))
     }
 
-    fn would_show_on(&self, header: &SignedHeader) -> bool {
-        header.last
-            && !self.has_held_end(header)
-            && self.versions.takes_shown(&self.env, header.slot)
-            && self.known_leader(header.slot) == Some(header.signer)
-    }
-
-    /// Keeps the last shred of a recent block that only others have, and shows it on. Otherwise two
-    /// versions that one node each was given would hardly ever meet.
-    fn show_on(&mut self, from: ValidatorIndex, shred: &Shred) -> Result<(), DropReason> {
-        let header = shred.signed_header();
-        if self.would_show_on(header) {
-            self.signatures.verify_header(&self.env, &mut self.out, from, header)?;
-            show(&self.env, &mut self.out, Body::Shred(Route::Evidence, shred.clone()), SHOWN_TO);
-            self.witnesses.keep(&mut self.out, Witness::Shred(shred.clone()));
-            self.versions.keep_shown(shred.clone());
-            if self.has_stored_version(header.slot) {
-                self.compare(header.slot, 0);
-            }
-        }
-        Ok(())
-    }
-
     /// Whether the store may hold a block or a witness of `slot`.
     pub(super) fn has_stored_version(&self, slot: Slot) -> bool {
-        self.is_stored(slot) || self.versions.is_witnessed(slot)
+        self.forks.is_final(slot)
+            || self.forks.versions(slot) > 0
+            || self.versions.is_witnessed(slot)
     }
 }
 
@@ -172,17 +86,17 @@ impl Protocol {
 impl Protocol {
     /// Has the store keep the header of a set that is about to enter memory, and the whole `shred` if the set is
     /// the first of its version to come, or its last.
-    pub(super) fn keep_witness(&mut self, shred: &Shred) {
-        let (header, assembly) = (shred.signed_header(), &self.ingest.assembly);
-        if self.wants.is_refetching(header.slot) && self.fetcher.trust(header.id()).is_named() {
+    pub(super) fn keep_witness(&mut self, shred: Shred, begins_version: bool) {
+        let header = *shred.signed_header();
+        if self.wants.is_refetching(header.slot)
+            && self.broadcast.fetcher.trust(header.id()).is_named()
+        {
             // The block has had its witnesses, or is rooted as soon as it is whole.
             return;
         }
-        let is_first = assembly.sets(header.slot).all(|set| set.header.signer != header.signer)
-            || assembly.conflict(header).is_some();
-        let witness = match is_first || header.last {
-            true => Witness::Shred(shred.clone()),
-            false => Witness::Header(*header),
+        let witness = match begins_version || header.last {
+            true => Witness::Shred(shred),
+            false => Witness::Header(header),
         };
         // A proof on disk says all that further versions could.
         if !self.equivocations.is_saved((header.slot, header.signer)) {
@@ -195,11 +109,8 @@ impl Protocol {
     pub(super) fn compare_completed(&mut self, block: BlockRef) {
         if self.may_have_rivals(block.slot) {
             self.compare(block.slot, SHOWN_TO);
-        } else if !self.equivocations.has(block.slot)
-            && self.versions.shown(block.slot).is_none()
-            && let Some(last) = self.ingest.assembly.find(block.slot, None, block.id.into())
-        {
-            show_headers(&self.env, &mut self.out, vec![*last.header], SHOWN_TO);
+        } else if !self.equivocations.has(block.slot) {
+            self.broadcast.show(&mut self.link, block);
         }
     }
 
@@ -213,7 +124,7 @@ impl Protocol {
     pub(super) fn judge_versions(&mut self, slots: RangeInclusive<Slot>) {
         self.confirm_proofs(slots.clone());
         let held = self.forks.in_slots(slots.clone()).map(|info| info.block.slot);
-        let in_memory = self.ingest.assembly.slots().filter(|slot| slots.contains(slot));
+        let in_memory = self.broadcast.ingest.assembly.slots().filter(|slot| slots.contains(slot));
         let witnessed = self.versions.witnessed(slots.clone());
         for slot in BTreeSet::from_iter(held.chain(in_memory).chain(witnessed)) {
             if self.may_have_rivals(slot) {
@@ -226,11 +137,6 @@ impl Protocol {
     /// older ones their turns.
     pub(super) fn sweep_versions(&mut self) {
         self.witnesses.sweep(&mut self.out);
-        self.halves.sweep(self.env.now);
-        self.versions.sweep(&self.env, |block| self.forks.has_held(block));
-        for slot in std::mem::take(&mut self.ingest.assembly.given_up) {
-            self.compare_witnessed(slot, 0);
-        }
         if let Some(slot) = self.versions.next_turn(|slot| self.equivocations.has(slot)) {
             self.compare(slot, 1);
         }
@@ -244,7 +150,7 @@ impl Protocol {
 
     /// Whether the node may have seen more than one version of `slot`.
     fn may_have_rivals(&self, slot: Slot) -> bool {
-        let mut headers = Vec::from_iter(self.shreds_in_memory(slot).map(Shred::signed_header));
+        let mut headers = Vec::from_iter(self.broadcast.witnesses(slot).map(Shred::signed_header));
         headers.sort_by_key(|header| (header.signer, header.number));
         let versions =
             headers.chunk_by(|one, next| one.signer == next.signer && one.conflict(next).is_none());
@@ -257,7 +163,7 @@ impl Protocol {
     /// Gives the store the next slot that is due, with the witnesses of it that the store may lack.
     fn compare_next(&mut self) {
         if let Some(slot) = self.versions.begin_comparison() {
-            let in_memory = self.shreds_in_memory(slot).cloned().map(Witness::Shred);
+            let in_memory = self.broadcast.witnesses(slot).cloned().map(Witness::Shred);
             let witnesses = in_memory.chain(self.witnesses.failed(slot).cloned()).collect();
             self.out.query(Query::own(Lookup::Versions(slot, witnesses)));
         }
@@ -292,7 +198,7 @@ impl Protocol {
             self.note_leader(slot);
         }
         run_ends.retain(|header| accused.is_none_or(|key| key == header.signer));
-        show_headers(&self.env, &mut self.out, run_ends, peers);
+        show_headers(&self.link.env, &mut self.link.out, run_ends, peers);
         self.compare_next();
     }
 }

@@ -5,18 +5,16 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
-use std::time::Duration;
 
+use kestrel_broadcast::fetch::Trust;
+use kestrel_ledger::io::storage::Dropped;
 use kestrel_link::cluster::epoch::EpochSpec;
+use kestrel_link::cluster::opening::OpenError;
 use kestrel_link::cluster::{BadCluster, Cluster};
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, Lane, PublicKey, Slot};
 
 use crate::protocol::Protocol;
-use kestrel_broadcast::fetch::Trust;
-use kestrel_ledger::io::errors::OpenError;
-use kestrel_ledger::io::storage::Dropped;
 
 impl Protocol {
     /// Puts a validator set in force or extends a known one, unless the rooted chain contradicts it.
@@ -39,26 +37,22 @@ impl Protocol {
         stored: Option<BlockInfo>,
     ) -> Result<(), BadCluster> {
         self.advance_to(now);
-        if spec.first_slot < self.env.cluster.kept_from() {
+        if spec.first_slot < self.link.env.cluster.kept_from() {
             return Ok(());
         }
-        let cluster = self.env.cluster.with_epoch(spec.clone())?;
+        let cluster = self.link.env.cluster.with_epoch(spec.clone())?;
         // The call may be a repeat from before an extension.
         let spec = cluster.epoch_of_slot(spec.first_slot).spec().clone();
         if !self.records.has_room_for(&spec) {
             return Err(BadCluster::TooManyWaiting);
         }
-        let known = self.env.cluster.epoch_of_slot(spec.first_slot).spec();
-        let is_extended = known.first_slot == spec.first_slot;
-        let first = if is_extended { known.last_slot.next() } else { spec.first_slot };
-        let gained = first..=spec.last_slot;
-        if gained.is_empty() {
-            self.records.add_epoch(spec);
-        } else {
-            let gained = self.env.lanes().places(gained);
-            self.check_final_blocks(&cluster, *gained.start(), stored)?;
-            self.adopt_cluster(Arc::new(cluster));
-            self.enter_epoch(spec, gained);
+        match self.link.env.cluster.gained_by(&spec) {
+            None => self.records.add_epoch(spec),
+            Some(gained) => {
+                self.check_final_blocks(&cluster, *gained.start(), stored)?;
+                self.broadcast.enter_epoch(&mut self.link, cluster, gained.clone());
+                self.enter_epoch(spec, gained);
+            }
         }
         self.records.write_next(&mut self.out);
         Ok(())
@@ -99,30 +93,21 @@ impl Protocol {
 
     /// Follows an epoch that has just `gained` these slots, and has it saved.
     fn enter_epoch(&mut self, spec: EpochSpec, gained: RangeInclusive<Slot>) {
-        self.forget_waves(|slot| gained.contains(&slot));
-        self.feedback.probing.reschedule(&self.env);
-        self.void_usurpers(gained);
+        self.following.upstreams.reception.forget(self.link.env.now, |slot| gained.contains(&slot));
+        self.void_usurpers(gained.clone());
         self.records.add_epoch(spec);
-        self.fetcher.schedule_round(self.env.now);
         self.update_readiness();
-        let upcoming = self.env.schedule().upcoming(self.env.now, Duration::ZERO);
-        self.release_unopened(Slot(0)..=upcoming.end);
+        self.broadcast.release_waiting(&mut self.link, gained);
+        self.take_outputs();
     }
 
     /// Forgets the epochs that are far behind the durable root, and then the keys that only those listed (D9).
     pub(super) fn forget_old_epochs(&mut self) {
-        let (Some(root), now) = (self.root(), self.env.now) else { return };
-        let needed_from = self.env.cluster.needed_from(root.slot, now);
-        if needed_from > self.env.cluster.kept_from() {
-            self.env.set_cluster(Arc::new(self.env.cluster.keeping_epochs_from(needed_from)));
-            let first_place = self.env.lanes().first_place(needed_from);
-            self.forget_waves(|slot| slot < first_place);
-            self.leader.forget_before(&self.env, &mut self.out, first_place);
-            self.pass_on_notices();
-            self.records.forget_epochs_before(needed_from);
+        if let Some(root) = self.root()
+            && let Some(first) = self.broadcast.forget_old_epochs(&mut self.link, root.slot)
+        {
+            self.records.forget_epochs_before(first);
         }
-        let departed = self.env.cluster.departed(now).filter(|&peer| Some(peer) != self.env.me);
-        Vec::from_iter(departed).into_iter().for_each(|peer| self.release_peer(peer));
     }
 
     /// Starts `slot` at this node, and names its leader. Repeating a call changes nothing, and nor does
@@ -133,8 +118,8 @@ impl Protocol {
 
     /// Whether an opening of `slot` needs the store, because the protocol remembers only the end of the rooted chain.
     pub fn is_old_slot(&self, slot: Slot) -> bool {
-        self.env.schedule().is_opened_by_client()
-            && !self.env.cluster.has_forgotten(slot)
+        self.link.env.schedule().is_opened_by_client()
+            && !self.link.env.cluster.has_forgotten(slot)
             && self.forks.is_long_final(slot)
     }
 
@@ -148,56 +133,35 @@ impl Protocol {
         stored: Option<BlockInfo>,
     ) -> Result<(), OpenError> {
         self.advance_to(now);
-        let cluster = &self.env.cluster;
+        let cluster = &self.link.env.cluster;
         let known = cluster.signer(slot).copied();
         let rooted = stored
             .or_else(|| self.final_blocks_from(cluster.lanes().lane_of(slot), slot).next())
             .filter(|it| it.block.slot == slot);
-        if !self.env.schedule().is_opened_by_client() {
-            return Err(OpenError::FixedClock);
-        } else if cluster.has_forgotten(slot) {
+        cluster.check_opening(slot, leader)?;
+        if cluster.has_forgotten(slot) {
             return Ok(());
-        } else if slot == Slot(u64::MAX) || !cluster.governs(slot) {
-            return Err(OpenError::NoEpoch(slot));
-        } else if cluster.staked_index(slot, &leader).is_none() {
-            return Err(OpenError::NotValidator { slot, leader });
-        } else if let Some(leader) = known.filter(|&known| known != leader) {
-            return Err(OpenError::OtherLeader { slot, leader });
-        } else if let Some(lane) = cluster.other_lane_of(slot, &leader) {
-            return Err(OpenError::TwoLanes { leader, lane });
         } else if let Some(info) = rooted.filter(|info| info.signer != leader) {
             return Err(OpenError::OtherSigner { slot, signer: info.signer });
         }
-        let is_new = self.env.open(slot, leader);
-        self.follow_running_epoch();
+        let is_new = self.broadcast.open_slot(&mut self.link, slot, leader)?;
         if known.is_none() {
             self.void_usurpers(slot..=slot);
         }
         if is_new {
-            self.deadlines.note_opened(&self.env, &mut self.out, &self.forks, slot, stored);
-            self.env.expect_blocks();
+            self.deadlines.note_opened(&self.link.env, &mut self.out, &self.forks, slot, stored);
             self.note_leader(slot);
         }
-        self.fetcher.schedule_round(now);
-        self.feedback.probing.note_slot(&self.env, slot);
-        self.leader.wake(now);
         self.update_readiness();
-        self.release_unopened(self.env.schedule().nearby(slot));
+        self.broadcast.release_waiting(&mut self.link, slot..=slot);
+        self.take_outputs();
         Ok(())
-    }
-
-    /// Times an open slot from now, if its block has only now begun.
-    pub(super) fn note_block_begun(&mut self, slot: Slot, is_own: bool) {
-        let now = self.env.now;
-        if self.env.note_block_begun(slot, is_own) {
-            self.fetcher.schedule_round(now);
-        }
     }
 
     /// Voids whatever the node has of these slots that is ruled out. A named root outweighs an opening,
     /// but no epoch.
     pub(super) fn void_usurpers(&mut self, slots: RangeInclusive<Slot>) {
-        let (env, assembly) = (&self.env, &self.ingest.assembly);
+        let (env, assembly) = (&self.link.env, &self.broadcast.ingest.assembly);
         // A block on its way to the disk must be gone before the epoch is there, or a restart would find it.
         let coming = assembly
             .blocks_being_written(|block| slots.contains(&block.slot) && self.forks.lacks(block));
@@ -216,7 +180,7 @@ impl Protocol {
         let unfinished = assembly.slots().filter(|&slot| slots.contains(&slot) && is_usurped(slot));
         let emptied = BTreeSet::from_iter(unfinished.chain(blocks.iter().map(|it| it.block.slot)));
 
-        self.out.discard(self.ingest.assembly.forget(|slot| emptied.contains(&slot)));
+        self.broadcast.forget_slots(|slot| emptied.contains(&slot));
         if !blocks.is_empty() {
             self.void_blocks(&blocks);
         }
@@ -232,6 +196,7 @@ impl Protocol {
     fn void_blocks(&mut self, blocks: &[BlockInfo]) {
         for &BlockInfo { block, .. } in blocks {
             self.wants.remove(block);
+            self.broadcast.lose(block);
             if !self.records.is_voiding(block) {
                 self.records.add_voided([Dropped::Voided(block)]);
             }

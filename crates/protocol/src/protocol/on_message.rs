@@ -1,18 +1,16 @@
-//! The way of an authentic message to the part that it is for, and of the store's answers to peers.
+//! The way of a message that the broadcast has passed up, and of the store's answers to peers.
 
-use kestrel_broadcast::ingest::parked::Awaited;
+use kestrel_ledger::equivocation::Source;
+use kestrel_ledger::io::query::{Answer, Found, Lookup, Query};
+use kestrel_ledger::sync::wants::Reason;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::message::{Digests, Message, Probe, Request};
+use kestrel_link::wire::message::{Digests, Message, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::protocol::Protocol;
-use kestrel_broadcast::serve::Servable;
-use kestrel_ledger::equivocation::Source;
-use kestrel_ledger::io::query::{Answer, Found, Lookup, Query};
-use kestrel_ledger::sync::wants::Reason;
 
 /// How long repair tries to fetch a block that only a peer's tip has named.
 const HINT_LIFETIME: std::time::Duration = ms(5000);
@@ -21,58 +19,15 @@ impl Protocol {
     pub(super) fn handle_message(
         &mut self,
         from: ValidatorIndex,
-        bytes: &[u8],
+        message: Message,
     ) -> Result<(), DropReason> {
-        let (env, out) = (&self.env, &mut self.out);
-        let mut message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
-        self.freshness.admit(env, out, from, &message)?;
-        out.clocks.come_back(env, from, &mut message);
+        let (env, out) = (&self.link.env, &mut self.link.out);
         match message {
-            Message::Probe(nonce, Probe { challenge, report_for }) => {
-                self.server.admit_probe(env, from)?;
-                self.following.upstreams.note_asked(env, from);
-                let report = report_for
-                    .map(|slot| self.feedback.report(env, out, env.lanes().first_place(slot)));
-                out.answer_probe(env, from, nonce, challenge, report);
-            }
-            // The table of peers would take such an answer for one to its own probes, and go without a report.
-            Message::Alive(nonce, challenge, None) if self.partners.circle.awaits(from, nonce) => {
-                let is_genuine = out.peers.confirm(env.now, from, (nonce, challenge));
-                is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
-                self.partners.note_answer(env.now, from, nonce);
-            }
-            Message::Alive(nonce, challenge, report)
-                if challenge == out.peers.gauge_challenge(from, nonce) =>
-            {
-                let limit = report.filter(|_| env.is_new()).and_then(|it| it.carries.rate());
-                let queueing = out.peers.queueing(env.now, from, nonce);
-                out.gauge.note_answer(nonce, queueing, limit);
-            }
-            Message::Alive(nonce, challenge, report) => {
-                let has_stake =
-                    env.cluster.epoch_at(env.now).member(from).is_some_and(|it| it.stake > 0);
-                let is_genuine =
-                    out.peers.answered(env.now, from, has_stake, (nonce, challenge), report);
-                is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
-                self.following.upstreams.note_heard(env, from, nonce.time());
-            }
-            Message::Status(status) => {
-                let is_echo = self.leader.handle_status(env.now, from, &status);
-                let is_from_ward = self.partners.handle_status(env, &mut out.rng, from, &status);
-                (is_echo || is_from_ward).then_some(()).ok_or(DropReason::Unsolicited)?;
-            }
-            Message::RelayMap(part) => {
-                let awaited = Awaited::RelayMap(part.slot, part.id);
-                if self.relay_maps.learn(env, out, &mut self.signatures, from, part)? {
-                    self.ingest.release(awaited);
-                }
-            }
-            Message::Request(nonce, request) => {
-                self.handle_request(from, nonce, request)?;
-                self.following.upstreams.note_asked(&self.env, from);
+            Message::Request(nonce, Request::Status { from: first, proofs }) => {
+                self.ask_back(from, &proofs);
+                self.answer_poll(from, nonce, first, proofs)?;
             }
             Message::Follow(nonce, follow) => {
-                self.server.admit_probe(env, from)?;
                 self.following.handle_follow(env, out, from, (nonce, follow))?;
             }
             Message::Offer(nonce, offer) => {
@@ -80,63 +35,21 @@ impl Protocol {
                 self.following.upstreams.handle_offer(env, out, from, (nonce, offer))?;
                 if self.following.upstreams.feeder() != feeder {
                     // What the old feed has not brought is due for repair now (F6).
-                    self.fetcher.schedule_round(env.now);
+                    self.broadcast.fetcher.schedule_round(env.now);
                 }
             }
             Message::AskDecided(nonce) => self.tell_decided(from, nonce)?,
             Message::Decided(nonce, decided) => self.handle_decided(from, nonce, decided)?,
             Message::AskEpoch(nonce, ask) => self.tell_epoch(from, nonce, ask)?,
             Message::EpochPart(_, part) => self.handle_epoch_part(from, part)?,
-            Message::Clock(refused, reading) => {
-                let is_asked = out.ask_again(env, from, refused, reading);
-                is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
-            }
-            Message::Shown(shown) => self.handle_shown(from, shown)?,
-            Message::PathProbe(nonce, probe) => {
-                self.server.admit_probe(env, from)?;
-                let echo = Message::PathEcho(nonce, probe);
-                match from.is_guest() {
-                    true => out.send_message(env, from, &echo),
-                    false => out.answer_at_any_address(env, from, &echo),
-                }
-            }
-            Message::PathEcho(_, echo) => self.paths.note_echo(from, echo),
-            Message::Vote(_, vote) => self.votes.receive(env, out, from, vote)?,
-            Message::Nothing(nonce) => self.fetcher.got_nothing(env, from, nonce)?,
-            Message::Headers(nonce, headers) => {
-                self.fetcher.got_headers(env, out, from, nonce, headers)?
-            }
             Message::Tip(_, Some(tip), ..) if !tip.is_consistent() => {
                 return Err(DropReason::Malformed);
             }
             Message::Tip(nonce, tip, digests) => {
                 self.handle_tip(from, nonce, tip, digests)?;
-                self.following.upstreams.note_heard(&self.env, from, nonce.time());
+                self.link.out.note_heard(&self.link.env, from, nonce.time());
             }
-        }
-        Ok(())
-    }
-
-    fn handle_request(
-        &mut self,
-        from: ValidatorIndex,
-        nonce: Nonce,
-        request: Request,
-    ) -> Result<(), DropReason> {
-        let held = Servable {
-            assembly: &self.ingest.assembly,
-            is_past: &|slot| self.forks.is_final(slot),
-            has_block: &|slot| self.forks.versions(slot) > 0,
-            relay_maps: &self.relay_maps,
-        };
-        let (env, out) = (&self.env, &mut self.out);
-        match (self.server.handle_request(env, out, held, from, nonce, request.clone())?, request) {
-            (Some(asked), _) => out.query(asked.into()),
-            (None, Request::Status { from: first, proofs }) => {
-                self.ask_back(from, &proofs);
-                self.answer_poll(from, nonce, first, proofs)?;
-            }
-            (None, _) => {}
+            _ => return Err(DropReason::Unsolicited),
         }
         Ok(())
     }
@@ -144,8 +57,10 @@ impl Protocol {
     /// Asks a peer that this node never polls for the proofs that the peer has `listed`, if this node lacks any (E3).
     /// The peer does poll this node, and so does not ask back in its turn.
     fn ask_back(&mut self, peer: ValidatorIndex, listed: &[Slot]) {
-        let (env, out, start) = (&self.env, &mut self.out, self.forks.earliest_start());
-        if out.is_usual(env, peer) || listed.is_empty() || !self.server.admit_asking_back(env, peer)
+        let (env, out, start) = (&self.link.env, &mut self.link.out, self.forks.earliest_start());
+        if out.is_usual(env, peer)
+            || listed.is_empty()
+            || !self.broadcast.server.admit_asking_back(env, peer)
         {
             return;
         }
@@ -164,19 +79,19 @@ impl Protocol {
         first: Slot,
         listed: Vec<Slot>,
     ) -> Result<(), DropReason> {
-        let (env, out) = (&self.env, &mut self.out);
+        let (env, out) = (&self.link.env, &mut self.link.out);
         // The peer may fetch this tip, so do not name a block that cannot be served.
         let last = env.schedule().latest_possible(env.now);
         // An answer has room for one tip, so the lanes take turns.
         self.told_lane =
-            self.env.lanes().iter().find(|&it| it > self.told_lane).unwrap_or_default();
+            self.link.env.lanes().iter().find(|&it| it > self.told_lane).unwrap_or_default();
         let tip = self.forks[self.told_lane].undamaged_tip(last, self.wants.damaged());
         out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(tip)));
         // Looking for the proofs that the peer lacks is work too, and is done only if one can be sent.
-        if self.server.may_read(env, out, peer) {
+        if self.broadcast.server.may_read(env, out, peer) {
             for (slot, signer) in self.equivocations.offer(out, first, listed) {
-                let ticket = self.server.admit_read(env, out, peer, 0, 0)?;
-                out.query(Query::for_peer(ticket, Lookup::Proof(slot, signer)));
+                let ticket = self.broadcast.server.admit_read(env, out, peer, 0, 0)?;
+                self.out.query(Query::for_peer(ticket, Lookup::Proof(slot, signer)));
             }
         }
         Ok(())
@@ -189,7 +104,7 @@ impl Protocol {
         tip: Option<BlockRef>,
         digests: Digests,
     ) -> Result<(), DropReason> {
-        let (now, schedule) = (self.env.now, self.env.schedule().clone());
+        let (now, schedule) = (self.link.env.now, self.link.env.schedule().clone());
         let own = tip.and_then(|it| self.forks[it.slot].tip_up_to(schedule.latest_possible(now)));
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
         // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
@@ -198,23 +113,24 @@ impl Protocol {
         if !self.status_poller.answered(now, from, nonce, tip_slot) {
             return Err(DropReason::Unsolicited);
         }
-        self.readiness.note_digests(&self.env, from, digests);
+        self.readiness.note_digests(&self.link.env, from, digests);
         self.update_readiness();
-        self.fetcher.timed(from, now - nonce.time());
+        self.broadcast.fetcher.timed(from, now - nonce.time());
         if from.is_guest() {
             let tip = tip.map(|tip| tip.slot);
             self.following.upstreams.reception.note_tip(nonce.time(), from, tip);
         }
         if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
             // The peer can make a proof from a shred of the other version.
-            let ticket = self.server.admit_unasked(&self.out, from);
+            let ticket = self.broadcast.server.admit_unasked(&self.link.out, from);
             self.out.look_up(ticket, Lookup::Rival(tip));
         }
         let is_wanted = tip_slot > own_slot;
-        let can_check = |slot| now >= schedule.live(slot).start && self.env.signer(slot).is_ok();
+        let can_check =
+            |slot| now >= schedule.live(slot).start && self.link.env.signer(slot).is_ok();
         if let Some(tip) = tip.filter(|tip| is_wanted && can_check(tip.slot)) {
             self.wants.chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
-            self.fetcher.schedule_round(now);
+            self.broadcast.fetcher.schedule_round(now);
         }
         Ok(())
     }
@@ -228,12 +144,14 @@ impl Protocol {
     /// Handles the answer to an [`Action::Query`](crate::Action::Query).
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
         self.advance_to(now);
-        let peer = answer.ticket.map(|ticket| self.server.take_back(ticket));
+        let peer = answer.ticket.map(|ticket| self.broadcast.server.take_back(ticket));
         match answer.found {
-            Found::Served(reply) => self.server.send_reply(&self.env, &mut self.out, reply),
+            Found::Served(reply) => {
+                self.broadcast.server.send_reply(&self.link.env, &mut self.link.out, reply)
+            }
             Found::Reply(bodies) => {
                 let peer = peer.expect("a reply is for a peer");
-                bodies.into_iter().for_each(|b| self.out.send(&self.env, peer, b))
+                bodies.into_iter().for_each(|b| self.link.out.send(&self.link.env, peer, b))
             }
             // The packet has had its outcome counted, and a forgery is charged to the peer.
             Found::Proof(Some((proof, leader))) => {

@@ -2,16 +2,19 @@
 
 use std::ops::RangeInclusive;
 
+use kestrel_broadcast::evidence::OLD_AFTER;
+use kestrel_broadcast::evidence::spread::push;
+use kestrel_ledger::equivocation::leaders::{HeldProof, StoredLeader};
+use kestrel_ledger::equivocation::{Accusation, Source};
+use kestrel_ledger::io::query::{Lookup, Query};
+use kestrel_ledger::io::storage::Unreadable;
+use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::Time;
 use kestrel_shred::{EquivocationProof, PublicKey, Slot};
 
 use crate::protocol::Protocol;
-use kestrel_ledger::equivocation::leaders::{HeldProof, StoredLeader};
-use kestrel_ledger::equivocation::{Accusation, OLD_AFTER, Source};
-use kestrel_ledger::io::query::{Lookup, Query};
-use kestrel_ledger::io::storage::Unreadable;
 
 /// A start asks the store about this many slots at a time, so that other queries can come between.
 const LEADERS_PER_QUERY: usize = 256;
@@ -25,7 +28,7 @@ impl Protocol {
     ) -> Result<Option<PublicKey>, Unreadable> {
         let remembered = self.forks.rooted_at(slot).map(|info| info.signer);
         let rooted = if self.forks.is_long_final(slot) { stored.rooted } else { Ok(remembered) };
-        StoredLeader { rooted, ..stored }.with(&self.env.cluster, slot)
+        StoredLeader { rooted, ..stored }.with(&self.link.env.cluster, slot)
     }
 
     /// The confirmed leader of `slot`, if the node can tell without its store.
@@ -35,7 +38,7 @@ impl Protocol {
 
     /// Whether any epoch that the node holds gives `key` stake.
     fn has_stake(&self, key: PublicKey) -> bool {
-        let cluster = &self.env.cluster;
+        let cluster = &self.link.env.cluster;
         let Some(index) = cluster.index_of(&key) else { return false };
         cluster.epochs().iter().any(|it| it.member(index).is_some_and(|member| member.stake > 0))
     }
@@ -47,7 +50,7 @@ impl Protocol {
         proof: EquivocationProof,
         stored: StoredLeader,
     ) -> Result<(), DropReason> {
-        let (slot, signer, schedule) = (proof.slot(), proof.signer(), self.env.schedule());
+        let (slot, signer, schedule) = (proof.slot(), proof.signer(), self.link.env.schedule());
         // If the store cannot tell now, the proof is offered or made again.
         let leader = self.leader_by(slot, stored).or(Err(DropReason::NoEpoch))?;
         if self.equivocations.holds((slot, signer)) {
@@ -59,17 +62,23 @@ impl Protocol {
         }
         let is_rooted =
             matches!(stored.rooted, Ok(Some(_))) || self.forks.rooted_at(slot).is_some();
-        let is_old = self.env.now >= schedule.live(slot).end + OLD_AFTER;
+        let is_old = self.link.env.now >= schedule.live(slot).end + OLD_AFTER;
         let is_rationed = (is_old && source != Source::Own)
             || (schedule.may_be_gap(slot) && !is_rooted)
             || leader.is_none();
         let needs_note = !is_rooted && stored.noted != leader && self.may_forget_leaders();
-        let Self { env, out, signatures, equivocations, .. } = self;
+        let Self { link: Link { env, out, signatures, .. }, equivocations, .. } = self;
         equivocations.check(env, out, signatures, source, &proof, is_rationed)?;
+        if source != Source::Broadcast {
+            push(env, out, &proof);
+        }
+        if leader.is_some() {
+            self.broadcast.have_proof(slot);
+        }
         equivocations.unnoted.extend(needs_note.then_some((slot, signer)));
         equivocations.adopt(
             env,
-            out,
+            &mut self.out,
             HeldProof { proof, leader_confirmed: leader.is_some() },
             is_rationed,
         );
@@ -83,12 +92,14 @@ impl Protocol {
         proof: EquivocationProof,
     ) -> Result<(), DropReason> {
         match self.known_leader(proof.slot()) {
+            _ if self.equivocations.holds((proof.slot(), proof.signer())) => Ok(()),
             Some(_) => self.consider(Source::Peer(from), proof, StoredLeader::UNASKED),
             None => {
                 // A proof that is refused here is offered again.
                 let ticket = self
+                    .broadcast
                     .server
-                    .admit_proof(&self.env, &self.out, from)
+                    .admit_proof(&self.link.env, &self.link.out, from)
                     .ok_or(DropReason::OverBudget)?;
                 self.out.query(Query::for_peer(ticket, Lookup::Leader(proof)));
                 Ok(())
@@ -99,7 +110,7 @@ impl Protocol {
     /// Has the store keep who leads `slot`, unless its rooted block says that.
     pub(super) fn note_leader(&mut self, slot: Slot) {
         if self.forks.rooted_at(slot).is_none()
-            && let Some(&leader) = self.env.cluster.signer(slot)
+            && let Some(&leader) = self.link.env.cluster.signer(slot)
         {
             self.write_queue.offer_note(&mut self.out, slot, leader);
         }
@@ -111,6 +122,9 @@ impl Protocol {
         for (slot, signer) in proofs {
             let leader = self.known_leader(slot);
             self.equivocations.insert((slot, signer), leader == Some(signer));
+            if leader == Some(signer) {
+                self.broadcast.have_proof(slot);
+            }
             unknown.extend(leader.is_none().then_some(slot));
         }
         for slots in unknown.chunks(LEADERS_PER_QUERY) {
@@ -132,7 +146,7 @@ impl Protocol {
             let known = self.known_leader(slot);
             if known.is_some_and(|leader| leader != signer) {
                 self.equivocations.note_other_leader((slot, signer));
-            } else if known.or(self.env.signer(slot).ok()) == Some(signer) {
+            } else if known.or(self.link.env.signer(slot).ok()) == Some(signer) {
                 self.equivocations.review(&mut self.out, (slot, signer));
             }
         }
@@ -157,18 +171,22 @@ impl Protocol {
     /// Sends one proof in turn to a peer, if this node has no stake. Nobody polls such a node for the
     /// proofs that it alone has (E3).
     pub(super) fn pass_up_proof(&mut self) {
-        let member = self.env.me.and_then(|me| self.env.cluster.epoch_at(self.env.now).member(me));
+        let member = self
+            .link
+            .env
+            .me
+            .and_then(|me| self.link.env.cluster.epoch_at(self.link.env.now).member(me));
         if member.is_none_or(|it| it.stake == 0)
-            && let Some((slot, signer)) = self.equivocations.next_turn(&mut self.out)
-            && let Some(peer) = self.out.any_peer(&self.env)
+            && let Some((slot, signer)) = self.equivocations.next_turn(&mut self.link.out)
+            && let Some(peer) = self.link.out.any_peer(&self.link.env)
         {
-            let ticket = self.server.admit_unasked(&self.out, peer);
+            let ticket = self.broadcast.server.admit_unasked(&self.link.out, peer);
             self.out.look_up(ticket, Lookup::Proof(slot, signer));
         }
     }
 
     /// Whether who led a slot is known only for as long as its opening or its epoch is remembered.
     pub(super) fn may_forget_leaders(&self) -> bool {
-        self.env.schedule().is_opened_by_client() || !self.env.cluster.is_fixed()
+        self.link.env.schedule().is_opened_by_client() || !self.link.env.cluster.is_fixed()
     }
 }

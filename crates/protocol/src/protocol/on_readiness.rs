@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use kestrel_ledger::io::errors::{NotCurrent, NotReady};
 use kestrel_link::time::Time;
 
 use crate::protocol::Protocol;
-use kestrel_ledger::io::errors::{NotCurrent, NotReady};
 
 impl Protocol {
     /// Whether the node is ready, or else why not. It is ready once its client has named the root since it started,
@@ -16,7 +16,7 @@ impl Protocol {
     /// into a halt.
     pub fn readiness(&self, now: Time) -> Result<(), NotReady> {
         // The last epoch may have ended since the last tick.
-        self.readiness.ready().and(if self.env.lacks_epoch_at(now) {
+        self.readiness.ready().and(if self.link.env.lacks_epoch_at(now) {
             Err(NotReady::NoEpoch)
         } else {
             Ok(())
@@ -50,10 +50,20 @@ impl Protocol {
     pub(super) fn update_readiness(&mut self) {
         // Upstreams know a follower by the key that it greets them with, whatever any epoch has listed.
         // A member with the wrong key follows too, because it hears no other, but it cannot lead.
-        let me = self.env.me.filter(|_| self.env.is_member() || !self.out.is_following());
-        let listed = me.map(|me| *self.env.cluster.transport_key(me));
-        let has_wrong_key = listed.is_some_and(|key| key != self.keys.transport_key.public());
+        let me =
+            self.link.env.me.filter(|_| self.link.env.is_member() || !self.link.out.is_following());
+        let listed = me.map(|me| *self.link.env.cluster.transport_key(me));
+        let has_wrong_key =
+            listed.is_some_and(|key| key != self.link.keys().transport_key.public());
         let lacking = self.finality.lacking_roots(&self.forks);
-        self.readiness.update(&self.env, &mut self.out, &self.forks, lacking, has_wrong_key);
+        let upstreams = self.link.out.upstreams.as_ref().map(Vec::len);
+        self.readiness.update(
+            &self.link.env,
+            &mut self.out,
+            &self.forks,
+            lacking,
+            upstreams,
+            has_wrong_key,
+        );
     }
 }

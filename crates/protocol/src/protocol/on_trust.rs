@@ -31,7 +31,7 @@ impl Protocol {
     /// Takes one probe's worth from the budget of `peer`, which must be one of this node's followers.
     fn admit_follower(&mut self, peer: ValidatorIndex) -> Result<(), DropReason> {
         self.following.leases.has(peer).then_some(()).ok_or(DropReason::Unsolicited)?;
-        self.server.admit_probe(&self.env, peer)
+        self.link.admit_probe(peer).then_some(()).ok_or(DropReason::OverBudget)
     }
 
     /// Tells a follower this node's root and epochs.
@@ -41,19 +41,23 @@ impl Protocol {
         nonce: Nonce,
     ) -> Result<(), DropReason> {
         self.admit_follower(to)?;
-        let (now, from) = (self.env.now, self.root().map_or(Slot(0), |root| root.slot));
-        let from = self.env.lanes().slot_of(from);
+        let (now, from) = (self.link.env.now, self.root().map_or(Slot(0), |root| root.slot));
+        let from = self.link.env.lanes().slot_of(from);
         let root = match self.root() {
             _ if !self.readiness.stands_by_root(now) => UpstreamRoot::Unknown,
             None => UpstreamRoot::Genesis,
             Some(root) => UpstreamRoot::Block(root, self.root_age(now)),
         };
-        let names = self.env.cluster.epochs().iter().map(|epoch| {
+        let names = self.link.env.cluster.epochs().iter().map(|epoch| {
             let EpochSpec { first_slot, last_slot, .. } = *epoch.spec();
             EpochName { first_slot, last_slot, digest: epoch.short_digest() }
         });
         let epochs = names.filter(|it| it.last_slot >= from).take(EPOCHS_PER_MESSAGE).collect();
-        self.out.send_message(&self.env, to, &Message::Decided(nonce, Decided { root, epochs }));
+        self.link.out.send_message(
+            &self.link.env,
+            to,
+            &Message::Decided(nonce, Decided { root, epochs }),
+        );
         Ok(())
     }
 
@@ -64,7 +68,7 @@ impl Protocol {
         nonce: Nonce,
         ask: AskEpoch,
     ) -> Result<(), DropReason> {
-        let epoch = self.env.cluster.epoch_of_slot(ask.first_slot).clone();
+        let epoch = self.link.env.cluster.epoch_of_slot(ask.first_slot).clone();
         let numbers = ask.parts().filter(|_| epoch.spec().first_slot == ask.first_slot);
         for (sent, number) in numbers.enumerate() {
             if sent % PARTS_PER_PROBE == 0 {
@@ -73,7 +77,7 @@ impl Protocol {
             let Some(part) = EpochPart::of(epoch.spec(), epoch.short_digest(), number) else {
                 break;
             };
-            self.out.send_message(&self.env, to, &Message::EpochPart(nonce, part));
+            self.link.out.send_message(&self.link.env, to, &Message::EpochPart(nonce, part));
         }
         Ok(())
     }
@@ -102,9 +106,9 @@ impl Protocol {
         part: EpochPart,
     ) -> Result<(), DropReason> {
         let digest = part.digest;
-        if let Some(spec) = self.following.trust.add_part(self.env.now, from, part)? {
+        if let Some(spec) = self.following.trust.add_part(self.link.env.now, from, part)? {
             // The upstream may have lost its disk between two parts, and been given its list in another order.
-            let trial = self.env.cluster.with_epoch(spec.clone());
+            let trial = self.link.env.cluster.with_epoch(spec.clone());
             if trial.is_ok_and(|it| it.epoch_of_slot(spec.first_slot).short_digest() != digest) {
                 return Err(DropReason::Malformed);
             }
@@ -115,7 +119,7 @@ impl Protocol {
 
     /// Names a root once, and none before it, since upstreams hear of a root at different times.
     fn take_root(&mut self, root: Option<BlockRef>, dated: Option<Time>) {
-        let (now, taken) = (self.env.now, self.following.trust.taken);
+        let (now, taken) = (self.link.env.now, self.following.trust.taken);
         if root >= self.root() && (root > taken || taken.is_none()) {
             match self.name_cut(now, &[root], Naming::Relayed(dated)) {
                 Ok(_) => self.following.trust.taken = root,
@@ -126,7 +130,7 @@ impl Protocol {
 
     /// Extends or fetches the first of an upstream's epochs that goes beyond this node's.
     fn take_next_epoch(&mut self, from: ValidatorIndex, names: &[EpochName]) {
-        let cluster = self.env.cluster.clone();
+        let cluster = self.link.env.cluster.clone();
         let is_news = |name: &&EpochName| {
             name.first_slot >= cluster.kept_from() && !cluster.governs_slot(name.last_slot)
         };
@@ -135,16 +139,16 @@ impl Protocol {
         if (own.spec().first_slot, own.short_digest()) == (name.first_slot, name.digest) {
             self.take_epoch(EpochSpec { last_slot: name.last_slot, ..own.spec().clone() });
         } else {
-            self.following.trust.fetch(&self.env, &mut self.out, from, name);
+            self.following.trust.fetch(&self.link.env, &mut self.link.out, from, name);
         }
     }
 
     fn take_epoch(&mut self, spec: EpochSpec) {
         // The upstream has compared the epoch with its stored chain, so the blocks in memory are enough here.
         let root = self.root().and_then(|root| self.forks.first_rooted_from(root.slot));
-        match self.add_old_epoch(self.env.now, spec, root) {
+        match self.add_old_epoch(self.link.env.now, spec, root) {
             Ok(()) | Err(BadCluster::TooManyWaiting) => {}
-            Err(refusal) => self.following.trust.note_refusal(self.env.now, refusal),
+            Err(refusal) => self.following.trust.note_refusal(self.link.env.now, refusal),
         }
     }
 }

@@ -3,51 +3,50 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_link::io::counters::Counter;
-use kestrel_link::time::Time;
-use kestrel_shred::{BlockInfo, BlockRef, CodedSet, Header, PerLane, Set, Slot};
-
-use crate::protocol::Protocol;
+use kestrel_broadcast::evidence::spread::SHOWN_TO;
 use kestrel_ledger::chain::bulk_queue::BulkRule;
 use kestrel_ledger::chain::forks::Trace;
-use kestrel_ledger::equivocation::versions::SHOWN_TO;
 use kestrel_ledger::io::action::Event;
 use kestrel_ledger::io::storage::{Dropped, Write, WriteFailed};
 use kestrel_ledger::sync::wants::Reason;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::time::Time;
+use kestrel_shred::{BlockInfo, BlockRef, Header, PerLane, Set, Slot};
+
+use crate::protocol::Protocol;
 
 impl Protocol {
-    /// Stores a whole set, followed at once by any block that the set completes.
-    pub(super) fn store_set(&mut self, coded: &CodedSet) {
-        self.offer_set(coded.set());
-    }
-
-    fn offer_set(&mut self, set: Set) {
-        let (header, unrecorded) = (*set.header(), self.leader.unrecorded_bytes(&self.env));
+    /// Stores a whole set, if there is room for it.
+    pub(super) fn offer_set(&mut self, set: Set) {
+        let (header, unrecorded) = (*set.header(), self.broadcast.unpermitted_bytes(&self.link));
         let is_taken = match self.is_bulk(&header) {
             true => self.write_queue.bulk.offer(&mut self.out, &self.forks, set),
-            false => self.write_queue.offer(&self.env, &mut self.out, set, unrecorded),
+            false => self.write_queue.offer(&self.link.env, &mut self.out, set, unrecorded),
         };
         if !is_taken {
-            self.out.count(Counter::UnstoredSets);
-            return self.ingest.assembly.decline_set(header.slot, header.number, header.id());
+            self.link.out.count(Counter::UnstoredSets);
+            self.broadcast.ingest.assembly.decline_set(header.slot, header.number, header.id());
         }
-        self.store_blocks(header.slot);
     }
 
-    /// Stores the blocks of `slot` that are whole. One that is being voided must wait, or the voiding
-    /// would remove its new copy. So must one whose sets the store may yet put off.
+    /// Stores the whole blocks of `slot` that have had to wait.
     fn store_blocks(&mut self, slot: Slot) {
-        if self.write_queue.bulk.has(slot) {
-            return;
+        for info in Vec::from_iter(self.broadcast.ingest.assembly.unclaimed(slot)) {
+            self.store_block(info);
         }
-        let whole = self.ingest.assembly.commit(slot, |info| {
-            let block = info.block;
-            let is_needed = (self.forks.lacks(block) && !self.finality.is_closing(block.slot))
-                || self.wants.reason(block) >= Some(Reason::Fill);
-            is_needed && !self.records.is_voiding(block)
-        });
-        for (info, sets) in whole {
-            if self.forks.lacks(info.block) && !self.env.rules_out(&info) {
+    }
+
+    /// Stores a whole block. One that is being voided must wait, or the voiding would remove its new copy. So must one
+    /// whose sets the store may yet put off.
+    pub(super) fn store_block(&mut self, info @ BlockInfo { block, .. }: BlockInfo) {
+        let is_needed = (self.forks.lacks(block) && !self.finality.is_closing(block.slot))
+            || self.wants.reason(block) >= Some(Reason::Fill);
+        if is_needed
+            && !self.records.is_voiding(block)
+            && !self.write_queue.bulk.has(block.slot)
+            && let Some(sets) = self.broadcast.claim(block)
+        {
+            if self.forks.lacks(block) && !self.link.env.rules_out(&info) {
                 self.out.emit(Event::Verified(info));
             }
             self.out.write(Write::Block(info, sets));
@@ -55,15 +54,19 @@ impl Protocol {
     }
 
     pub(super) fn bulk_rule(&self) -> BulkRule {
-        let named = PerLane::new(self.env.lanes(), |lane| self.finality[lane].latest_waiting());
+        let named =
+            PerLane::new(self.link.env.lanes(), |lane| self.finality[lane].latest_waiting());
         BulkRule { named, is_stuck: self.write_queue.bulk.is_stuck }
     }
 
     /// Whether a set can wait for room (D8).
     fn is_bulk(&self, header: &Header) -> bool {
-        let (slot, assembly) = (header.slot, &self.ingest.assembly);
+        let (slot, assembly) = (header.slot, &self.broadcast.ingest.assembly);
         assembly.find(slot, Some(header.number), header.id()).is_none_or(|it| it.repaired)
-            && self.bulk_rule().age(&self.env, assembly, &self.forks, &self.wants, slot).is_some()
+            && self
+                .bulk_rule()
+                .age(&self.link.env, assembly, &self.forks, &self.wants, slot)
+                .is_some()
             && !self.write_queue.is_reserved_for(header.id())
     }
 
@@ -76,7 +79,9 @@ impl Protocol {
             self.write_queue.bulk.put_off(now, &self.forks, set);
         } else {
             self.write_queue.bulk.finish(&mut self.out, &set);
+            let slot = set.header().slot;
             self.offer_set(set);
+            self.store_blocks(slot);
         }
     }
 
@@ -88,7 +93,7 @@ impl Protocol {
         result: Result<(), WriteFailed>,
     ) {
         self.advance_to(now);
-        let (env, out) = (&self.env, &mut self.out);
+        let (env, out) = (&self.link.env, &mut self.out);
         let had_bulk_room = self.write_queue.bulk.has_room();
         // Pruning a block can remove sets that an unfinished version shares with it. Such versions
         // share a parent, so the unfinished one has lost too, and a failure to store it is no disk
@@ -106,19 +111,19 @@ impl Protocol {
                 self.set_stored(set.header());
                 self.store_blocks(set.header().slot);
                 if had_bulk_room != self.write_queue.bulk.has_room() {
-                    self.fetcher.schedule_round(now);
+                    self.broadcast.fetcher.schedule_round(now);
                 }
             }
             (Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set), Err(_)) => {
                 let header = set.header();
-                out.count(Counter::UnstoredSets);
-                self.ingest.assembly.reset_set(header.slot, header.number, header.id());
+                self.link.out.count(Counter::UnstoredSets);
+                self.broadcast.ingest.assembly.reset_set(header.slot, header.number, header.id());
             }
             (Write::Block(info, _), Ok(())) => self.completed(info),
             (Write::Block(info, sets), Err(_)) => {
-                (0..)
-                    .zip(sets)
-                    .for_each(|(n, id)| self.ingest.assembly.reset_set(info.block.slot, n, id));
+                (0..).zip(sets).for_each(|(n, id)| {
+                    self.broadcast.ingest.assembly.reset_set(info.block.slot, n, id)
+                });
                 self.wants.chain(&self.forks, info.block, Reason::Ancestor);
             }
             (Write::Root(path), Ok(())) => self.rooted(&path),
@@ -138,12 +143,9 @@ impl Protocol {
             (Write::NoteLeader(slot, _), _) => self.equivocations.leader_noted(out, slot),
             (Write::Proof(proof), _) => {
                 self.equivocations.handle_write_result(out, proof, result);
-                self.fetcher.schedule_round(now);
+                self.broadcast.fetcher.schedule_round(now);
             }
-            (Write::Lead(slot), _) => {
-                self.leader.permit(env, slot, result.is_ok());
-                self.pass_on_notices();
-            }
+            (Write::Lead(slot), _) => self.broadcast.permit(&self.link, slot, result.is_ok()),
             (Write::Extend(parent), _) => {
                 self.is_extending = false;
                 if let Some(info) = self.forks.held_before_start(parent).filter(|_| result.is_ok())
@@ -165,11 +167,12 @@ impl Protocol {
             (Write::Discard(_), _) => {}
             (Write::Trial(_), _) => {}
         }
+        self.take_outputs();
     }
 
     fn set_stored(&mut self, header: &Header) {
         if !self.wants.is_refetching(header.slot) {
-            for (number, set) in self.ingest.assembly.stored(header, header.id()) {
+            for (number, set) in self.broadcast.ingest.assembly.stored(header, header.id()) {
                 self.out.emit(Event::SetAvailable { slot: header.slot, number, set });
             }
         }
@@ -180,7 +183,7 @@ impl Protocol {
         self.records.handle_write_result(&mut self.out, Write::Drop(dropped.clone()), Ok(()));
         let blocks = dropped.iter().filter_map(Dropped::block);
         for slot in BTreeSet::from_iter(blocks.map(|block| block.slot)) {
-            self.deadlines.note_voided(&self.env, &mut self.out, &self.forks, slot);
+            self.deadlines.note_voided(&self.link.env, &mut self.out, &self.forks, slot);
             self.compare_witnessed(slot, 0);
             self.store_blocks(slot);
         }
@@ -196,7 +199,7 @@ impl Protocol {
         if self.forks[info.block.slot].parent_of_start() == Some(info.block) {
             return self.filled(info);
         }
-        let (block, env, out) = (info.block, &self.env, &mut self.out);
+        let (block, env, out) = (info.block, &self.link.env, &mut self.out);
         // A block can be written more than once, and may have been rooted between the writes (D2,
         // I6).
         if reason >= Some(Reason::Fill) || self.forks.keeps(block) {
@@ -213,16 +216,16 @@ impl Protocol {
             return self.void_usurpers(block.slot..=block.slot);
         }
         self.deadlines.settle(block.slot);
-        if !self.ingest.assembly.was_repaired(block)
+        if !self.broadcast.ingest.assembly.was_repaired(block)
             && Some(env.cluster.leader(block.slot)) != env.me
         {
             self.deadlines.note_broadcast(env, out, &self.forks, block.slot);
         }
-        let repaired = self.ingest.assembly.was_repaired(block);
-        let later_wave = self.ingest.assembly.needed_later_wave(block);
+        let repaired = self.broadcast.ingest.assembly.was_repaired(block);
+        let later_wave = self.broadcast.ingest.assembly.needed_later_wave(block);
         out.emit(Event::Complete { info, repaired, later_wave });
-        self.following.upstreams.note_block(env, out, block.slot);
-        self.leader.note_block(&self.env, info.block.slot, info.len as usize);
+        self.following.upstreams.note_block(env, &mut self.link.out, block.slot);
+        self.broadcast.have(&self.link, info);
         self.forks.insert(info).into_iter().for_each(|block| out.emit(Event::Connected(block)));
         self.compare_completed(block);
 
@@ -230,7 +233,9 @@ impl Protocol {
         match self.wants.chain(&self.forks, block, inherited) {
             // The way to a root is fetched forwards.
             Trace::Connected if self.finality[block.slot].latest_waiting().is_none() => {}
-            Trace::Connected | Trace::Lacks(_) => self.fetcher.schedule_round(self.env.now),
+            Trace::Connected | Trace::Lacks(_) => {
+                self.broadcast.fetcher.schedule_round(self.link.env.now)
+            }
             Trace::Lost => {
                 self.finality[block.slot].refuse_lost(&mut self.out, &self.forks[block.slot])
             }
@@ -244,8 +249,9 @@ impl Protocol {
     pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
         self.advance_to(now);
         if self.forks.keeps(block) && self.wants.add(block, Reason::Damaged) {
-            self.out.discard(self.ingest.assembly.forget(|slot| slot == block.slot));
-            self.fetcher.schedule_round(now);
+            self.broadcast.forget_slots(|slot| slot == block.slot);
+            self.broadcast.fetcher.schedule_round(now);
+            self.take_outputs();
         }
     }
 

@@ -13,7 +13,7 @@ use kestrel_shred::{BlockRef, Slot};
 use crate::chain::forks::{LaneForks, Trace};
 use crate::chain::trail::{NamedRoot, Trail};
 use crate::io::action::Event;
-use crate::io::actions::Outputs;
+use crate::io::actions::Actions;
 use crate::io::errors::{RootError, RootStatus};
 
 /// The most roots that may wait for their blocks or for the disk. Beyond this the oldest is
@@ -204,7 +204,7 @@ impl LaneFinality {
     /// Moves the root along `path`, which the store has made durable, and returns the losers.
     pub(super) fn rooted(
         &mut self,
-        out: &mut Outputs,
+        out: &mut Actions,
         forks: &mut LaneForks,
         path: &[BlockRef],
     ) -> Vec<BlockRef> {
@@ -225,7 +225,7 @@ impl LaneFinality {
     }
 
     /// Gives up on the waiting roots that have turned out not to descend from the root.
-    pub fn refuse_lost(&mut self, out: &mut Outputs, forks: &LaneForks) {
+    pub fn refuse_lost(&mut self, out: &mut Actions, forks: &LaneForks) {
         let has_lost = |root: &BlockRef| forks.trace(*root) == Trace::Lost;
         let passed = self.displaced.keys().take_while(|root| forks.is_final(root.slot));
         let named = passed.chain(self.waiting.keys()).copied();
@@ -234,7 +234,7 @@ impl LaneFinality {
     }
 
     /// The same for the roots whose headers have shown that. Returns whether there were any.
-    pub fn refuse_traced_as_lost(&mut self, out: &mut Outputs) -> bool {
+    pub fn refuse_traced_as_lost(&mut self, out: &mut Actions) -> bool {
         let lost = self.trail.take_lost();
         lost.iter().for_each(|&root| self.refuse(out, root));
         !lost.is_empty()
@@ -249,7 +249,7 @@ impl LaneFinality {
 
     /// Gives up on the roots that were named before this node signed one of the newly rooted blocks. A
     /// later final block descends from that one, and so cannot have been made before it.
-    fn refuse_premade(&mut self, out: &mut Outputs, forks: &LaneForks, path: &[BlockRef]) {
+    fn refuse_premade(&mut self, out: &mut Actions, forks: &LaneForks, path: &[BlockRef]) {
         let signed_at = path.iter().filter_map(|block| self.signed.get(block)).max().copied();
         self.signed.retain(|&block, _| forks.may_be_rooted(block));
         self.refuse_unconnected(out, forks, |_, named_at| Some(named_at) < signed_at);
@@ -258,7 +258,7 @@ impl LaneFinality {
     /// Gives up on the roots that cannot be final if `last` is the latest block that is. `None` stands for genesis.
     pub fn take_back_after(
         &mut self,
-        out: &mut Outputs,
+        out: &mut Actions,
         forks: &LaneForks,
         last: Option<BlockRef>,
     ) {
@@ -273,7 +273,7 @@ impl LaneFinality {
     /// replaces a start.
     fn refuse_unconnected(
         &mut self,
-        out: &mut Outputs,
+        out: &mut Actions,
         forks: &LaneForks,
         is_wrong: impl Fn(BlockRef, Time) -> bool,
     ) {
@@ -289,7 +289,7 @@ impl LaneFinality {
     }
 
     /// Gives up on a root that the client has named.
-    pub fn refuse(&mut self, out: &mut Outputs, root: BlockRef) {
+    pub fn refuse(&mut self, out: &mut Actions, root: BlockRef) {
         let was_target = self.target.take_if(|it| it.block == root).is_some();
         if self.waiting.remove(&root).or(self.displaced.remove(&root)).is_some() || was_target {
             out.emit(Event::RootRefused(root));

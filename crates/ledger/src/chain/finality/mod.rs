@@ -16,7 +16,7 @@ use kestrel_shred::{BlockRef, Lane, Lanes, PerLane, Slot};
 pub use self::lane::LaneFinality;
 use crate::chain::forks::{Forks, LaneForks};
 use crate::chain::pruning::Pruning;
-use crate::io::actions::Outputs;
+use crate::io::actions::Actions;
 use crate::io::storage::{Write, WriteFailed};
 
 /// Index it by a lane, or by any place in one.
@@ -61,7 +61,7 @@ impl Finality {
     }
 
     /// Starts writing the held starts, or else the next root of each lane whose blocks are all held.
-    pub fn write_next(&mut self, out: &mut Outputs, forks: &Forks) {
+    pub fn write_next(&mut self, out: &mut Actions, forks: &Forks) {
         if self.values().any(|lane| lane.writing.is_some()) {
             return;
         }
@@ -82,7 +82,7 @@ impl Finality {
     pub fn rooted(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut Actions,
         forks: &mut Forks,
         lane: Lane,
         path: &[BlockRef],
@@ -92,7 +92,7 @@ impl Finality {
     }
 
     /// Gives up on the roots whose headers have shown that they have lost. Returns whether there were any.
-    pub fn refuse_traced_as_lost(&mut self, out: &mut Outputs) -> bool {
+    pub fn refuse_traced_as_lost(&mut self, out: &mut Actions) -> bool {
         self.values_mut().fold(false, |any, lane| any | lane.refuse_traced_as_lost(out))
     }
 
@@ -113,12 +113,12 @@ impl Finality {
         self.pruning.wake_at()
     }
 
-    pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
+    pub fn tick(&mut self, env: &Env, out: &mut Actions) {
         self.pruning.tick(env, out);
     }
 
     /// Prunes blocks that have been found to be losers after the root had passed them.
-    pub fn prune(&mut self, env: &Env, out: &mut Outputs, forks: &Forks, losers: Vec<BlockRef>) {
+    pub fn prune(&mut self, env: &Env, out: &mut Actions, forks: &Forks, losers: Vec<BlockRef>) {
         assert!(losers.iter().all(|&it| !forks.keeps(it)), "D2: only losers may be pruned");
         self.pruning.add(env, out, losers);
     }
@@ -126,7 +126,7 @@ impl Finality {
     pub fn handle_prune_result(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut Actions,
         batch: &[BlockRef],
         result: Result<(), WriteFailed>,
     ) {

@@ -1,0 +1,164 @@
+//! The broadcast as one state machine. [`Broadcast`] owns the parts, hands each input to them, and passes on what
+//! one part must tell another.
+//!
+//! | module | what it follows |
+//! | --- | --- |
+//! | [`on_packet`] | a shred, from its datagram to a whole block |
+//! | [`on_message`] | any other packet |
+//! | [`on_evidence`] | two versions of a slot, to a proof |
+//! | [`on_publish`] | this node's own block |
+//! | [`on_schedule`] | an epoch, an opening, or a step of the wall clock |
+//! | [`timers`] | the passing of time |
+//! | [`view`] | what an operator is told |
+
+mod on_evidence;
+mod on_message;
+mod on_packet;
+mod on_publish;
+mod on_schedule;
+mod timers;
+mod view;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::time::Time;
+use kestrel_link::{Change, Link};
+use kestrel_shred::{BlockInfo, BlockRef, SetId, Slot};
+
+use crate::evidence::Evidence;
+use crate::feedback::Feedback;
+use crate::fetch::Fetcher;
+use crate::held::Held;
+use crate::ingest::Ingest;
+use crate::leader::Leader;
+use crate::leader::guard::SigningGuard;
+use crate::output::Output;
+use crate::partners::Partners;
+use crate::relay::Relay;
+use crate::relay::maps::RelayMaps;
+use crate::serve::Server;
+use crate::tree::compute::TreeCompute;
+
+/// One node's part in getting each block to every member, without sockets, threads, disk or clock.
+///
+/// Before each input, give it the time by [`advance_to`](Self::advance_to). After each, drain [`poll`](Self::poll) and
+/// the link's packets, and call [`tick`](Self::tick) again by [`next_deadline`](Self::next_deadline). It never calls
+/// the layer above, and reads nothing of it.
+pub struct Broadcast {
+    /// Collects shreds into sets.
+    pub ingest: Ingest,
+    /// Repairs the live slots, and fetches the blocks that the layer above wants.
+    pub fetcher: Fetcher,
+    /// Holds peers' requests to their budgets.
+    pub server: Server,
+    leader: Leader,
+    guard: SigningGuard,
+    relay_maps: RelayMaps,
+    relay: Relay,
+    feedback: Feedback,
+    partners: Partners,
+    evidence: Evidence,
+    held: Held,
+    /// The slots that the layer above needs to stay in memory.
+    pinned: BTreeSet<Slot>,
+    /// The bytes of sets that wait in the layer above.
+    bytes_above: usize,
+    sweep_at: Time,
+    /// The caller drains this after each batch of inputs, which bounds it.
+    outputs: VecDeque<Output>,
+}
+
+impl Broadcast {
+    /// A broadcast that holds nothing, and signs nothing until it is [given a floor](Self::allow_signing_from).
+    pub fn new(link: &Link, compute: Arc<dyn TreeCompute>) -> Self {
+        Self {
+            ingest: Ingest::default(),
+            fetcher: Fetcher::default(),
+            server: Server::default(),
+            leader: Leader::new(link.keys().transport_key.clone()),
+            guard: SigningGuard::new(&link.env),
+            relay_maps: RelayMaps::new(compute.clone()),
+            relay: Relay::new(compute),
+            feedback: Feedback::default(),
+            partners: Partners::default(),
+            evidence: Evidence::default(),
+            held: Held::new(link.env.lanes()),
+            pinned: BTreeSet::new(),
+            bytes_above: 0,
+            sweep_at: link.env.now,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Takes the time of the next input.
+    pub fn advance_to(&mut self, link: &mut Link, now: Time) {
+        link.advance_to(now);
+        self.follow_link(link);
+    }
+
+    /// The next thing for the layer above.
+    pub fn poll(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Takes a block that is [whole](Output::Whole), and returns its sets in order. It returns `None` if the block has
+    /// been claimed before, or one of its sets has been dropped since.
+    pub fn claim(&mut self, block: BlockRef) -> Option<Vec<SetId>> {
+        self.ingest.assembly.claim(block)
+    }
+
+    /// Says that the layer above holds a block. Its slot then takes no new version unasked, and peers are told its tail.
+    pub fn have(&mut self, link: &Link, info: BlockInfo) {
+        self.leader.note_block(&link.env, info.block.slot, info.len as usize);
+        self.held.insert(info);
+    }
+
+    /// Says that the layer above no longer holds `block`.
+    pub fn lose(&mut self, block: BlockRef) {
+        self.held.remove(block);
+    }
+
+    /// Says that the places of one lane below `place` are settled. The floor of a lane never falls.
+    pub fn forget_below(&mut self, place: Slot) {
+        self.held.raise_floor(place);
+    }
+
+    /// Drops what memory has of the slots that `doomed` picks, so that they can be collected afresh.
+    pub fn forget_slots(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.outputs.extend(self.ingest.assembly.forget(doomed).into_iter().map(Output::Abandoned));
+    }
+
+    /// Keeps these slots in memory although they are over, in place of those that were pinned before.
+    pub fn pin(&mut self, slots: BTreeSet<Slot>) {
+        self.pinned = slots;
+    }
+
+    /// Says how many bytes of sets wait in the layer above. A starved node counts them against its memory (O1).
+    pub fn note_bytes_above(&mut self, bytes: usize) {
+        self.bytes_above = bytes;
+    }
+
+    /// Wipes what every layer keeps of a guest that has left.
+    pub fn forget_guest(&mut self, link: &mut Link, guest: ValidatorIndex) {
+        link.forget_peer(guest);
+        self.follow_link(link);
+    }
+
+    fn follow_link(&mut self, link: &mut Link) {
+        while let Some(change) = link.poll_change() {
+            if let Change::PeerForgotten(peer) = change {
+                self.relay_maps.record.forget_peer(peer);
+                self.relay.forget_peer(peer);
+                self.ingest.forget_peer(peer);
+                self.feedback.forget_peer(peer);
+                self.partners.forget_peer(peer);
+                self.evidence.halves.forget_peer(peer);
+                self.fetcher.forget_peer(peer);
+                self.server.forget_peer(peer);
+            }
+            self.outputs.push_back(Output::Link(change));
+        }
+    }
+}

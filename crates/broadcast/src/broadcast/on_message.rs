@@ -1,0 +1,94 @@
+//! The way of an authentic message to the part that it is for.
+
+use kestrel_link::Link;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::outcome::{Accepted, DropReason};
+use kestrel_link::wire::message::{Message, Probe, Request};
+use kestrel_link::wire::nonce::Nonce;
+
+use crate::broadcast::Broadcast;
+use crate::ingest::parked::Awaited;
+use crate::output::Output;
+use crate::serve::Servable;
+
+impl Broadcast {
+    pub(super) fn handle_message(
+        &mut self,
+        link: &mut Link,
+        from: ValidatorIndex,
+        bytes: &[u8],
+    ) -> Result<Accepted, DropReason> {
+        let Some(message) = link.open_message(from, bytes)? else { return Ok(Accepted::Message) };
+        let (env, out) = (&link.env, &mut link.out);
+        match message {
+            Message::Probe(nonce, Probe { challenge, report_for }) => {
+                out.note_asked(env, from);
+                let report = report_for
+                    .map(|slot| self.feedback.report(env, out, env.lanes().first_place(slot)));
+                out.answer_probe(env, from, nonce, challenge, report);
+            }
+            // The table of peers would take such an answer for one to its own probes, and go without a report.
+            Message::Alive(nonce, challenge, None) if self.partners.circle.awaits(from, nonce) => {
+                let is_genuine = out.peers.confirm(env.now, from, (nonce, challenge));
+                is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
+                self.partners.note_answer(env.now, from, nonce);
+            }
+            Message::Alive(nonce, challenge, report) => {
+                let has_stake =
+                    env.cluster.epoch_at(env.now).member(from).is_some_and(|it| it.stake > 0);
+                let is_genuine =
+                    out.peers.answered(env.now, from, has_stake, (nonce, challenge), report);
+                is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
+                out.note_heard(env, from, nonce.time());
+            }
+            Message::Status(status) => {
+                let is_echo = self.leader.handle_status(env.now, from, &status);
+                let is_from_ward = self.partners.handle_status(env, &mut out.rng, from, &status);
+                (is_echo || is_from_ward).then_some(()).ok_or(DropReason::Unsolicited)?;
+            }
+            Message::RelayMap(part) => {
+                let awaited = Awaited::RelayMap(part.slot, part.id);
+                if self.relay_maps.learn(env, out, &mut link.signatures, from, part)? {
+                    self.ingest.release(awaited);
+                }
+            }
+            Message::Nothing(nonce) => self.fetcher.got_nothing(env, from, nonce)?,
+            Message::Headers(nonce, headers) => {
+                self.fetcher.got_headers(env, out, from, nonce, headers)?
+            }
+            Message::Shown(shown) => self.handle_shown(link, from, shown)?,
+            Message::Request(nonce, request) => {
+                return self.handle_request(link, from, nonce, request);
+            }
+            for_above => return Ok(self.pass_up(from, for_above)),
+        }
+        Ok(Accepted::Message)
+    }
+
+    fn handle_request(
+        &mut self,
+        link: &mut Link,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        request: Request,
+    ) -> Result<Accepted, DropReason> {
+        let (env, out) = (&link.env, &mut link.out);
+        let servable = Servable {
+            assembly: &self.ingest.assembly,
+            held: &self.held,
+            relay_maps: &self.relay_maps,
+        };
+        let asked = self.server.handle_request(env, out, servable, from, nonce, request.clone())?;
+        self.outputs.extend(asked.map(Output::Asked));
+        out.note_asked(env, from);
+        Ok(match request {
+            Request::Status { .. } => self.pass_up(from, Message::Request(nonce, request)),
+            _ => Accepted::Message,
+        })
+    }
+
+    fn pass_up(&mut self, from: ValidatorIndex, message: Message) -> Accepted {
+        self.outputs.push_back(Output::Message(from, message));
+        Accepted::PassedUp
+    }
+}

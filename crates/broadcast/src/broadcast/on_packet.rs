@@ -1,0 +1,461 @@
+//! The way of a packet: authenticate the hop, verify the shred, relay it, and add it to its set.
+//!
+//! Most packets bring a bare shred, or a shred of a set that is already rebuilt, and take a short way
+//! that hashes nothing (`handle_unhashed`). Messages go on to `on_message`.
+
+use std::collections::BTreeSet;
+use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
+
+use kestrel_link::Link;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::{Accepted, DropReason};
+use kestrel_link::wire::message::{Flow, Message};
+use kestrel_link::wire::packet::{
+    Batch, Body, MAX_DATAGRAM_BYTES, Packet, Route, UnhashedBarePacket, UnhashedPacket,
+};
+use kestrel_shred::{CodedSet, Shred, SignedHeader, Slot, Unhashed, VerifiedShred};
+
+use crate::broadcast::Broadcast;
+use crate::fetch::MAX_VERSIONS;
+use crate::ingest::Standing;
+use crate::ingest::assembly::BareOutcome;
+use crate::ingest::parked::Awaited;
+use crate::ingest::partial_set::InsertOutcome;
+use crate::ingest::unopened::Kept;
+use crate::output::Output;
+use crate::relay::UnknownMap;
+
+type Outcome = Result<Accepted, DropReason>;
+
+impl Broadcast {
+    /// Takes datagrams from the network. The more at once, the less each costs.
+    pub fn receive_datagrams(&mut self, link: &mut Link, datagrams: &[&[u8]]) {
+        let mut batch = Batch::new();
+        for datagram in datagrams {
+            let parsed = UnhashedPacket::parse(datagram);
+            let is_repair =
+                matches!(parsed, Ok(UnhashedPacket::Shred { route: Route::Repair, .. }));
+            link.out.gauge.note_received(datagram.len(), is_repair);
+            match parsed.map(|it| (self.handle_unhashed(link, &it), it)) {
+                Ok((Some(outcome), _)) => self.finish_packet(link, outcome),
+                Ok((None, unhashed)) => batch.push(unhashed),
+                Err(why) => link.out.count(why.into()),
+            }
+            if batch.is_full() {
+                self.receive_batch(link, &mut batch);
+            }
+        }
+        self.receive_batch(link, &mut batch);
+    }
+
+    fn receive_batch(&mut self, link: &mut Link, batch: &mut Batch<UnhashedPacket>) {
+        if !batch.is_empty() {
+            UnhashedPacket::finish_each(batch).for_each(|packet| self.take_packet(link, packet));
+            batch.clear();
+        }
+    }
+
+    /// Takes one packet that has already been parsed. It goes the same way as its datagram would.
+    pub fn receive(&mut self, link: &mut Link, packet: Packet) {
+        let is_repair = matches!(packet.body, Body::Shred(Route::Repair, _));
+        link.out.gauge.note_received(packet.wire_len(), is_repair);
+        self.take_packet(link, packet);
+    }
+
+    /// Takes a packet [from a guest](Output::FromGuest) that has the right to send it.
+    pub fn offer(
+        &mut self,
+        link: &mut Link,
+        from: ValidatorIndex,
+        packet: Packet,
+        is_upstream: bool,
+    ) {
+        // Followers are many, and would crowd out the members' waiting shreds.
+        let outcome = match !is_upstream && self.awaited_opening(&link.env, &packet.body).is_some()
+        {
+            true => Err(DropReason::GuestRefused),
+            false => self.handle_or_keep(link, from, packet),
+        };
+        self.finish_packet(link, outcome);
+    }
+
+    fn take_packet(&mut self, link: &mut Link, packet: Packet) {
+        let outcome = match self.open(link, &packet) {
+            ControlFlow::Break(outcome) => outcome,
+            ControlFlow::Continue(from) if from.is_guest() => {
+                self.outputs.push_back(Output::FromGuest(from, packet));
+                Ok(Accepted::PassedUp)
+            }
+            ControlFlow::Continue(_) if packet.body.flow() == Flow::Feed => {
+                Err(DropReason::GuestRefused)
+            }
+            ControlFlow::Continue(from) => self.handle_or_keep(link, from, packet),
+        };
+        self.finish_packet(link, outcome);
+    }
+
+    /// Counts a packet's outcome, and handles again the earlier packets that it has set free.
+    ///
+    /// The loop ends, because a packet comes back at most once for each of three reasons: its header
+    /// has come, its relay map has come, or its set has failed and it must be vetted.
+    fn finish_packet(&mut self, link: &mut Link, outcome: Outcome) {
+        link.out.count_outcome(outcome);
+        self.handle_packets_again(link);
+    }
+
+    pub(super) fn handle_packets_again(&mut self, link: &mut Link) {
+        while let Some(packet) = self.ingest.next_to_handle_again() {
+            // Nothing that waits in this way is taken from a guest.
+            if let ControlFlow::Continue(from) = self.open(link, &packet)
+                && !from.is_guest()
+            {
+                _ = self.handle_or_keep(link, from, packet);
+            }
+        }
+    }
+
+    /// Finds who has sent a packet, unless it has its outcome without that.
+    fn open(&mut self, link: &mut Link, packet: &Packet) -> ControlFlow<Outcome, ValidatorIndex> {
+        if let Some(outcome) = self.handle_unhashed(link, &UnhashedPacket::of(packet)) {
+            return ControlFlow::Break(outcome);
+        }
+        let from = link.authenticator().open(&link.env.cluster, link.env.now, packet);
+        from.map_or(ControlFlow::Break(Err(DropReason::Unauthenticated)), ControlFlow::Continue)
+    }
+
+    /// The slot for whose opening a packet must wait. Evidence does not wait for one below the floor, which may never come.
+    fn awaited_opening(&self, env: &Env, body: &Body) -> Option<Slot> {
+        let is_evidence = matches!(body, Body::Shred(Route::Evidence, _));
+        broadcast_slot(body)
+            .filter(|&it| env.awaits_opening(it) && !(is_evidence && self.held.is_forgotten(it)))
+    }
+
+    /// Handles an authentic packet, or keeps it until its slot is opened (S2).
+    fn handle_or_keep(&mut self, link: &mut Link, from: ValidatorIndex, packet: Packet) -> Outcome {
+        let Some(slot) = self.awaited_opening(&link.env, &packet.body) else {
+            return self.handle_authentic(link, from, packet);
+        };
+        if self.ingest.unopened.keep(&link.env, from, slot, packet.clone()) {
+            link.out.count(Counter::UnopenedPacketsDropped);
+        }
+        let is_covered = |shred: &Shred| {
+            self.fetcher.trust(shred.signed_header().id()).is_named()
+                || self.ingest.assembly.header_of(shred).is_some()
+        };
+        match &packet.body {
+            Body::Shred(route, shred) if *route != Route::Evidence && is_covered(shred) => {
+                self.handle_authentic(link, from, packet)
+            }
+            _ => Ok(Accepted::Unopened),
+        }
+    }
+
+    /// Handles the packets that no longer have to wait for their slots to be opened (S2). It looks only at
+    /// `slots`, since a member can fill the room with packets of slots that never come.
+    pub(super) fn release_unopened(&mut self, link: &mut Link, slots: RangeInclusive<Slot>) {
+        let packets = self.ingest.unopened.release(slots, |slot| {
+            link.out.count(Counter::UnopenedSlotChecks);
+            !link.env.awaits_opening(slot)
+        });
+        self.handle_kept(link, packets);
+    }
+
+    /// Uses the waiting shreds of the sets that an id from the client has just covered. An engine may
+    /// finalize a block without ever opening its slot. A shred that fails now would fail in every later
+    /// round too, so it is not tried again while its set stays covered.
+    pub(super) fn use_covered_sets(&mut self, link: &mut Link) {
+        let sets = self.fetcher.take_newly_named();
+        for slot in BTreeSet::from_iter(sets.iter().map(|set| set.slot())) {
+            let packets = self.ingest.unopened.copy_sets(slot, |set| {
+                link.out.count(Counter::UnopenedSlotChecks);
+                sets.contains(&set)
+            });
+            self.handle_kept(link, packets);
+        }
+    }
+
+    fn handle_kept(&mut self, link: &mut Link, packets: Vec<Kept>) {
+        for (from, packet) in packets {
+            if self.handle_unhashed(link, &UnhashedPacket::of(&packet)).is_none() {
+                _ = self.handle_authentic(link, from, packet);
+            }
+            self.handle_packets_again(link);
+        }
+    }
+
+    fn handle_authentic(
+        &mut self,
+        link: &mut Link,
+        from: ValidatorIndex,
+        packet: Packet,
+    ) -> Outcome {
+        match &packet.body {
+            Body::Message(bytes) => self.handle_message(link, from, bytes),
+            Body::Shred(Route::Evidence, half) => {
+                self.handle_evidence(link, from, half.clone()).map(|()| Accepted::Evidence)
+            }
+            Body::Shred(route, shred) => self.handle_whole(link, from, *route, shred, &packet),
+            Body::Bare(map, shred) => {
+                let (Link { env, out, .. }, Self { ingest, relay_maps, .. }) =
+                    (&mut *link, &mut *self);
+                let bare = UnhashedBarePacket::new(&packet, *map, shred);
+                let inserted =
+                    ingest.insert_authentic(env, out, relay_maps, from, &bare, &packet)?;
+                inserted.map_or(Ok(Accepted::ShredParked), |outcome| self.act_on(link, outcome))
+            }
+        }
+    }
+
+    /// Deals with a packet without hashing or authenticating it, if that can do no harm (I7).
+    fn handle_unhashed(&mut self, link: &mut Link, packet: &UnhashedPacket) -> Option<Outcome> {
+        match packet {
+            UnhashedPacket::Bare(bare) => {
+                match self.ingest.insert_unvetted(&link.env, &mut link.out, bare) {
+                    BareOutcome::Inserted(outcome) => Some(self.act_on(link, outcome)),
+                    BareOutcome::MustBeVetted => None,
+                }
+            }
+            UnhashedPacket::Shred { route, shred, .. } => {
+                let is_spare = self.is_spare(link, *route, shred);
+                if is_spare && *route == Route::Push {
+                    self.partners.statuses.note_push(MAX_DATAGRAM_BYTES);
+                }
+                is_spare.then_some(Err(DropReason::ShredSpare))
+            }
+            UnhashedPacket::Message { .. } => None,
+        }
+    }
+
+    /// Whether a whole shred claims a known set that has no use for it, and is owed to nobody.
+    fn is_spare(&mut self, link: &Link, route: Route, shred: &Unhashed) -> bool {
+        let (env, (slot, number, index)) = (&link.env, shred.place());
+        let Some(set) =
+            self.ingest.assembly.claimed_by(shred).filter(|set| !set.has_use_for(index))
+        else {
+            return false;
+        };
+        set.note_arrival(route, index);
+        let needs_no_relay =
+            |wave| self.relay.needs_no_relay(env, &mut self.relay_maps, wave, (number, index));
+        // Whoever gives the tail has the block, even if the shred is of no use.
+        if route == Route::Repair && set.header.last && self.fetcher.asks_for_tail(slot) {
+            return false;
+        }
+        // A follower counts every authentic shred of its feed, to know how many are lost.
+        !matches!(route, Route::Evidence | Route::Feed)
+            && route.wave(slot).is_none_or(needs_no_relay)
+    }
+
+    fn handle_whole(
+        &mut self,
+        link: &mut Link,
+        from: ValidatorIndex,
+        route: Route,
+        shred: &Shred,
+        packet: &Packet,
+    ) -> Outcome {
+        let header = shred.signed_header();
+        if route == Route::Repair && !self.fetcher.expects(header) {
+            return Err(DropReason::ShredSpare);
+        }
+        let is_tail = route == Route::Repair && !self.fetcher.is_fetching(header);
+        if is_tail && self.ingest.assembly.header_of(shred).is_some() {
+            if self.fetcher.got_known_tail(&link.env, from, header.slot) {
+                self.ingest.assembly.note_reached_peers(link.env.now, header.slot);
+            }
+            return Err(DropReason::ShredSpare);
+        }
+        let verified = self.admit(link, from, route, shred)?;
+        self.relay_if_owed(link, from, route, packet, &verified);
+        let outcome = self.ingest.assembly.insert_whole(&link.env, &mut link.out, route, verified);
+        let is_useful = !matches!(outcome, InsertOutcome::Spare);
+        if link.out.is_following() {
+            self.outputs.push_back(Output::Received {
+                from,
+                route,
+                shred: shred.clone(),
+                is_useful,
+            });
+        }
+        if is_useful {
+            link.out.note_heard(&link.env, from, link.env.now);
+        }
+        if route == Route::Push && is_useful {
+            self.partners.note_push(link.env.now, from, packet.wire_len());
+        }
+        if route == Route::Repair && is_useful {
+            self.fetcher.got_shred(&link.env, &link.out, from, header);
+            return self.act_on(link, outcome).map(|_| Accepted::ShredRepaired);
+        }
+        self.act_on(link, outcome)
+    }
+
+    /// Relays the whole shred in `packet`, or parks it until its map is known.
+    fn relay_if_owed(
+        &mut self,
+        link: &mut Link,
+        from: ValidatorIndex,
+        route: Route,
+        packet: &Packet,
+        shred: &VerifiedShred,
+    ) {
+        let header = shred.signed_header();
+        let Some(wave @ (slot, id)) = route.wave(header.slot) else { return };
+        if link.env.signer(slot).is_err() || link.env.is_usurper(header.slot, header.signer) {
+            return;
+        }
+        match self.relay.owes(
+            &link.env,
+            &mut self.relay_maps,
+            from,
+            wave,
+            (header.number, shred.index()),
+        ) {
+            Ok(false) => {}
+            Ok(true) => {
+                self.relay.relay(&link.env, &mut link.out, &mut self.relay_maps, wave, shred)
+            }
+            Err(UnknownMap) => {
+                link.out.count(Counter::UnknownMapShreds);
+                self.ingest.park(&link.env, Awaited::RelayMap(slot, id), from, packet);
+            }
+        }
+    }
+
+    fn act_on(&mut self, link: &mut Link, outcome: InsertOutcome) -> Outcome {
+        match outcome {
+            InsertOutcome::Spare => return Err(DropReason::ShredSpare),
+            InsertOutcome::New | InsertOutcome::Garbled => {}
+            InsertOutcome::Rebuilt(coded, garblers) => {
+                let purged = self.ingest.ban(link.env.now, garblers);
+                self.handle_rebuilt(link, &coded);
+                for header in purged {
+                    let outcome = self.ingest.assembly.try_again(&link.env, &mut link.out, &header);
+                    _ = self.act_on(link, outcome);
+                }
+            }
+            InsertOutcome::Invalid(header) => self.handle_invalid(link, &header),
+            InsertOutcome::Recheck(unvetted) => self.ingest.recheck(link.env.now, unvetted),
+        }
+        Ok(Accepted::ShredNew)
+    }
+
+    fn handle_rebuilt(&mut self, link: &mut Link, coded: &Arc<CodedSet>) {
+        link.out.count(Counter::RebuiltSets);
+        if !is_fed(link, coded.header().slot) {
+            self.relay_and_acknowledge(link, coded);
+        }
+        self.fetcher.got_set(&link.env, coded.header());
+        self.give_out(coded.clone());
+    }
+
+    fn relay_and_acknowledge(&mut self, link: &mut Link, coded: &Arc<CodedSet>) {
+        let (env, out, header) = (&link.env, &mut link.out, coded.header());
+        // A set that had to be repaired is too late to be of use to the leaves.
+        let set = self.ingest.assembly.find(header.slot, Some(header.number), header.id());
+        if let Some(set) = set.filter(|set| env.cluster.settings().relay_rebuilt && !set.repaired) {
+            let first_wave_sufficed = set.arrived.count() >= header.shape.data();
+            self.relay.relay_rebuilt(env, out, &mut self.relay_maps, coded, first_wave_sufficed);
+        }
+        if set.is_some_and(|set| !set.repaired) {
+            self.partners.pushes.keep(env, coded);
+        }
+        let first_wave = self.relay.first_wave_id(env, &mut self.relay_maps, header.slot);
+        if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave).cloned() {
+            self.relay_maps.record.note_first_wave(env, &trees);
+        }
+    }
+
+    /// Gives a whole set to the layer above, followed at once by any block that the set completes.
+    pub(super) fn give_out(&mut self, coded: Arc<CodedSet>) {
+        let slot = coded.header().slot;
+        self.outputs.push_back(Output::Set(coded));
+        self.outputs.extend(self.ingest.assembly.unclaimed(slot).map(Output::Whole));
+    }
+
+    /// Tells the layer above of a set that is about to enter memory.
+    pub(super) fn tell_set_seen(&mut self, shred: &Shred) {
+        let (header, assembly) = (shred.signed_header(), &self.ingest.assembly);
+        let begins_version =
+            assembly.sets(header.slot).all(|set| set.header.signer != header.signer)
+                || assembly.conflict(header).is_some();
+        self.outputs.push_back(Output::SetSeen { shred: shred.clone(), begins_version });
+    }
+
+    fn handle_invalid(&mut self, link: &Link, header: &SignedHeader) {
+        self.fetcher.got_set(&link.env, header);
+        // A set that only an id vouches for says nothing about the slot's leader.
+        if link.env.signer(header.slot) == Ok(header.signer) {
+            self.outputs.push_back(Output::Invalid(header.slot));
+        }
+    }
+
+    /// Verifies a whole shred, and lets its set in if the set is new (I2).
+    fn admit(
+        &mut self,
+        link: &mut Link,
+        from: ValidatorIndex,
+        route: Route,
+        shred: &Shred,
+    ) -> Result<VerifiedShred, DropReason> {
+        if let Some(known) = self.ingest.assembly.header_of(shred) {
+            return Ok(known.admit(shred.clone()).expect("it was found by the shred's set id"));
+        }
+        let header = shred.signed_header();
+        let (slot, trust) = (header.slot, self.fetcher.trust(header.id()));
+        if !trust.is_named() && link.env.now < link.env.schedule().live(slot).start {
+            return Err(DropReason::Early);
+        }
+        // A set that does not count can still convict its signer, so look for a conflict first.
+        let has_rival = self.look_for_conflict(link, from, &shred.clone().into());
+        if !trust.admits(&link.env, header) {
+            return Err(link.env.signer(slot).err().unwrap_or(DropReason::NotLeader));
+        }
+        let versions = self.ingest.assembly.versions(slot, header.number);
+        let is_fetched = self.fetcher.is_fetching(header) && versions < MAX_VERSIONS;
+        let is_expected = trust.is_named() || is_fetched || self.fetcher.needs(header, versions);
+        let standing = Standing {
+            is_within_rule: trust.is_within_rule(&link.env, header),
+            is_expected,
+            is_slot_stored: self.held.may_have(slot),
+            has_rival,
+        };
+        self.ingest.check_new_set(&link.env, header, standing)?;
+        let verified = link.signatures.verify_header(&link.env, &mut link.out, from, header)?;
+        if !trust.is_named() {
+            self.ingest.ration_gaps(&link.env, slot)?;
+        }
+
+        self.tell_set_seen(shred);
+        if !route.is_repair() {
+            self.note_block_begun(link, slot, false);
+        }
+        link.env.expect_blocks();
+        if !is_fed(link, slot) && !route.is_repair() {
+            self.feedback.judge.set_seen(&link.env, slot);
+            self.partners.statuses.note_set(link.env.now);
+            self.leader.turns.note_set(&link.env, &self.ingest.assembly, header);
+        }
+        self.ingest.release(Awaited::Header(header.id()));
+        Ok(verified.admit(shred.clone()).expect("the header is the shred's own"))
+    }
+}
+
+/// The slot of a shred or a relay map that came without being asked for.
+fn broadcast_slot(body: &Body) -> Option<Slot> {
+    match body {
+        Body::Shred(Route::Repair, _) => None,
+        Body::Shred(_, shred) => Some(shred.signed_header().slot),
+        Body::Bare(_, shred) => Some(shred.place().slot),
+        Body::Message(bytes) => Message::relay_map_slot(bytes),
+    }
+}
+
+/// Whether this node gets the block of `slot` from a feed, and so has nothing to tell its leader.
+fn is_fed(link: &Link, slot: Slot) -> bool {
+    link.out.is_following()
+        && link.env.me.is_none_or(|me| link.env.cluster.epoch(slot).member(me).is_none())
+}

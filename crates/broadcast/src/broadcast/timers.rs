@@ -1,0 +1,180 @@
+//! The broadcast's timers. Each is listed once, with when it is due and what it does.
+
+use std::time::Duration;
+
+use kestrel_link::policy::LEAST_SHARE_OF_DECLARED;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::{Message, Probe};
+use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
+use kestrel_link::{Link, SWEEP_PERIOD};
+use kestrel_shred::{PAYLOAD_BYTES, Slot};
+use strum::VariantArray;
+
+use crate::broadcast::Broadcast;
+use crate::evidence::is_recent;
+use crate::output::Output;
+use crate::partners::Partners;
+use crate::tree::pace;
+
+/// A node that is run late makes up for at most this much of its link's time at once.
+const MOST_LATENESS: Duration = ms(25);
+
+/// A node that is run later than that keeps this many bytes of blocks in flight, or six largest blocks if that is more.
+const STARVED_BYTES: usize = 48_000_000;
+
+/// The timers, in the order in which one tick runs them.
+#[derive(Clone, Copy, VariantArray)]
+enum Timer {
+    Probing,
+    Leader,
+    Relay,
+    Circle,
+    Statuses,
+    Pushes,
+    Ingest,
+    Judge,
+    Fetch,
+    Link,
+    Sweep,
+    /// It is last, since what the others send can make it due.
+    Gauge,
+}
+
+impl Broadcast {
+    /// Does whatever has become due here and in the link. Calling it early is harmless.
+    pub fn tick(&mut self, link: &mut Link) {
+        let now = link.env.now;
+        link.note_awake();
+        if now - self.next_deadline(link) > MOST_LATENESS {
+            self.limit_memory(link);
+        }
+        let sends_due =
+            self.leader.wake_at().min(self.relay.wake_at()).min(self.partners.pushes.wake_at());
+        link.env.lateness = (now - sends_due).min(MOST_LATENESS);
+        link.send_urgent();
+        for &timer in Timer::VARIANTS {
+            if now >= self.due_at(link, timer) {
+                self.run(link, timer);
+            }
+        }
+        link.env.lateness = Duration::ZERO;
+    }
+
+    /// When [`tick`](Self::tick) is next needed.
+    pub fn next_deadline(&self, link: &Link) -> Time {
+        Timer::VARIANTS.iter().map(|&timer| self.due_at(link, timer)).fold(Time::NEVER, Time::min)
+    }
+
+    /// When a tick next drops the state that has expired. The layers above do the same then.
+    pub fn sweep_at(&self) -> Time {
+        self.sweep_at
+    }
+
+    fn due_at(&self, link: &Link, timer: Timer) -> Time {
+        match timer {
+            Timer::Probing => self.feedback.probing.wake_at(),
+            Timer::Leader => self.leader.wake_at(),
+            Timer::Relay => self.relay.wake_at(),
+            Timer::Circle => self.partners.circle.wake_at(),
+            Timer::Statuses => self.partners.statuses.wake_at(&link.env),
+            Timer::Pushes => self.partners.pushes.wake_at(),
+            Timer::Ingest => self.ingest.wake_at(),
+            Timer::Judge => self.feedback.judge.wake_at(&link.env),
+            Timer::Gauge => link.out.gauge.wake_at().max(link.env.now),
+            Timer::Fetch => self.fetcher.wake_at(),
+            Timer::Link => link.wake_at(),
+            Timer::Sweep => self.sweep_at,
+        }
+    }
+
+    fn run(&mut self, link: &mut Link, timer: Timer) {
+        let (env, out) = (&link.env, &mut link.out);
+        match timer {
+            Timer::Probing => {
+                self.feedback.probing.tick(env, out);
+                if !self.feedback.probing.own_slots().is_empty() {
+                    self.leader.wake(env.now);
+                }
+            }
+            Timer::Leader => self.lead(link),
+            Timer::Relay => self.relay.tick(env, out, &mut self.relay_maps),
+            Timer::Circle => self.partners.circle.tick(env, out),
+            Timer::Statuses => {
+                let Partners { statuses, circle, .. } = &mut self.partners;
+                statuses.tick(
+                    env,
+                    out,
+                    circle,
+                    &self.ingest.assembly,
+                    (&self.relay, &mut self.relay_maps),
+                );
+            }
+            Timer::Pushes => self.partners.pushes.tick(env, out, &self.partners.circle),
+            Timer::Ingest => self.ingest.tick(env, out),
+            Timer::Judge => {
+                self.feedback.judge_due(env, out, &self.ingest.assembly, &mut self.relay_maps)
+            }
+            Timer::Gauge => self.tick_gauge(link),
+            Timer::Fetch => {
+                self.fetcher.tick(env, out, &self.ingest.assembly);
+                self.use_covered_sets(link);
+            }
+            Timer::Link => link.send_spare(),
+            Timer::Sweep => self.sweep(link),
+        }
+    }
+
+    /// A node that is short of processor time is slow to send its own blocks, to collect the others and to write
+    /// both, all at once. Each has a bound, but those add up to too much. So it lets go of what repair can make up
+    /// for: the shreds of unfinished sets, and then the later waves of its own blocks (O1).
+    fn limit_memory(&mut self, link: &Link) {
+        let largest = link.env.cluster.largest_block_bytes();
+        let room = STARVED_BYTES.max(6 * largest).saturating_sub(self.bytes_above);
+        self.leader.shrink_to(room);
+        self.partners.pushes.shrink_to(largest);
+        // The last slot that is kept may have nearly all its shreds.
+        let taken = self.leader.held_bytes() + largest / PAYLOAD_BYTES * MAX_DATAGRAM_BYTES;
+        self.ingest.assembly.shrink_to(room.saturating_sub(taken));
+    }
+
+    /// Forgets how the slots that `doomed` picks were broadcast.
+    pub(super) fn forget_waves(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.relay_maps.forget(&doomed);
+        self.relay.forget(&doomed);
+        self.feedback.forget(&doomed);
+    }
+
+    /// Sends the gauge's next probe, and has it judge the earlier ones.
+    fn tick_gauge(&mut self, link: &mut Link) {
+        let (env, out) = (&link.env, &mut link.out);
+        let slot = env.lanes().first_place(env.cluster.epoch_at(env.now).spec().first_slot);
+        let seat = out.gauge.next_seat(env.now);
+        if let Some(peer) = seat.and_then(|seat| out.panel_member(env, seat)) {
+            let nonce = out.nonce(env);
+            let probe = Probe {
+                challenge: out.peers.gauge_challenge(peer, nonce),
+                report_for: env.is_new().then_some(env.lanes().slot_of(slot)),
+            };
+            out.send_message(env, peer, &Message::Probe(nonce, probe));
+            out.gauge.note_probe(nonce);
+        }
+        let declared = pace::common_link(&env.cluster, slot).min(env.link_rate);
+        out.gauge
+            .judge(env.now, declared.min(pace::FASTEST_USEFUL_LINK).times(LEAST_SHARE_OF_DECLARED));
+    }
+
+    fn sweep(&mut self, link: &mut Link) {
+        self.sweep_at = link.env.now + SWEEP_PERIOD;
+        link.sweep(|peer| self.server.has_open_queries(peer));
+        self.follow_link(link);
+        let env = &link.env;
+        self.forget_waves(|slot| !env.schedule().live(slot).contains(&env.now));
+        self.outputs
+            .extend(self.ingest.sweep(env, &self.pinned).into_iter().map(Output::Abandoned));
+        self.outputs.extend(self.evidence.sweep(env).into_iter().map(Output::ShownExpired));
+        self.held.sweep(|slot| is_recent(env, slot));
+        self.server.sweep(env);
+        let last_near_floor = *env.schedule().nearby(self.held.highest_floor()).end();
+        self.release_unopened(link, Slot(0)..=last_near_floor);
+    }
+}

@@ -1,0 +1,57 @@
+//! Evidence that a leader has signed two versions of a recent slot, as far as memory holds it (E1, E4).
+//!
+//! A node that learns of a proof pushes it to a few peers, who do the same. Versions that different nodes have
+//! meet by being *shown*: a node sends a block's last header to a few peers when it completes the block, and
+//! shows on a recent block that it lacks. Older slots are left to whoever has a disk.
+
+pub mod halves;
+pub mod spread;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_link::io::env::Env;
+use kestrel_link::time::ms;
+use kestrel_shred::{Shred, Slot};
+
+use self::halves::Halves;
+
+/// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
+/// all its past slots at once, so old proofs must be rationed, as must those of slots that may be gaps in
+/// the numbering or whose leader is unknown. The others need no ration, since each slot has at most one.
+pub const OLD_AFTER: Duration = ms(4000);
+
+/// A block that a peer shows is shown on until its slot has not been live for this long. The trees
+/// cannot complete a block any later.
+const SHOWN_ON_FOR: Duration = ms(15_000);
+
+#[derive(Default)]
+pub(crate) struct Evidence {
+    pub(crate) halves: Halves,
+    /// A verified last shred that a peer has shown, for each recent slot that is no gap.
+    pub(crate) shown: BTreeMap<Slot, Shred>,
+    /// The recent slots against whose leaders this node has pushed a proof.
+    pub(crate) proven: BTreeSet<Slot>,
+}
+
+impl Evidence {
+    /// Whether a block of `slot` that a peer shows now would be kept and shown on.
+    pub(crate) fn takes_shown(&self, env: &Env, slot: Slot) -> bool {
+        is_recent(env, slot)
+            && !env.schedule().may_be_gap(slot)
+            && !self.shown.contains_key(&slot)
+            && !self.proven.contains(&slot)
+    }
+
+    /// Forgets the slots that are no longer recent, and returns the shreds that were shown of them.
+    pub(crate) fn sweep(&mut self, env: &Env) -> Vec<Shred> {
+        self.halves.sweep(env.now);
+        self.proven.retain(|&slot| is_recent(env, slot));
+        self.shown.extract_if(.., |&slot, _| !is_recent(env, slot)).map(|(_, it)| it).collect()
+    }
+}
+
+pub(crate) fn is_recent(env: &Env, slot: Slot) -> bool {
+    let live = env.schedule().live(slot);
+    (live.start..live.end + SHOWN_ON_FOR).contains(&env.now)
+}

@@ -1,0 +1,73 @@
+//! Which blocks the layer above has said that it holds, and which slots it is done with.
+
+use std::collections::BTreeMap;
+
+use kestrel_shred::{BlockInfo, BlockRef, Lanes, PerLane, Slot};
+
+/// The blocks that are held above the broadcast. Their holder bounds those above the floors.
+pub struct Held {
+    blocks: BTreeMap<Slot, Vec<BlockInfo>>,
+    /// No block of a lower place of the lane matters any more.
+    floors: PerLane<Slot>,
+}
+
+impl Held {
+    pub(crate) fn new(lanes: Lanes) -> Self {
+        Self { blocks: BTreeMap::new(), floors: PerLane::new(lanes, |_| Slot(0)) }
+    }
+
+    pub(crate) fn insert(&mut self, info: BlockInfo) {
+        if !self.has(info.block) {
+            self.blocks.entry(info.block.slot).or_default().push(info);
+        }
+    }
+
+    pub(crate) fn remove(&mut self, block: BlockRef) {
+        self.blocks.entry(block.slot).and_modify(|all| all.retain(|it| it.block != block));
+    }
+
+    pub(crate) fn raise_floor(&mut self, place: Slot) {
+        self.floors[place] = self.floors[place].max(place);
+    }
+
+    /// The place below which nothing matters in any lane.
+    pub(crate) fn lowest_floor(&self) -> Slot {
+        self.floors.values().copied().min().unwrap_or_default()
+    }
+
+    pub(crate) fn highest_floor(&self) -> Slot {
+        self.floors.values().copied().max().unwrap_or_default()
+    }
+
+    /// Whether `slot` is below the floor of its lane.
+    pub(crate) fn is_forgotten(&self, slot: Slot) -> bool {
+        slot < self.floors[slot]
+    }
+
+    pub(crate) fn in_slot(&self, slot: Slot) -> &[BlockInfo] {
+        self.blocks.get(&slot).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn has(&self, block: BlockRef) -> bool {
+        self.in_slot(block.slot).iter().any(|it| it.block == block)
+    }
+
+    /// Whether the layer above may hold a block of `slot`.
+    pub(crate) fn may_have(&self, slot: Slot) -> bool {
+        self.is_forgotten(slot) || !self.in_slot(slot).is_empty()
+    }
+
+    /// Whether a block or a floor shows that the cluster has got as far as the slot of `place`.
+    pub(crate) fn has_reached(&self, place: Slot) -> bool {
+        let lanes = self.floors.lanes();
+        let slot = lanes.slot_of(place);
+        lanes.slot_of(self.highest_floor()) > slot
+            || self.blocks.range(lanes.first_place(slot)..).any(|(_, all)| !all.is_empty())
+    }
+
+    /// Forgets the blocks below the floors, except in the slots that are still `recent`.
+    pub(crate) fn sweep(&mut self, recent: impl Fn(Slot) -> bool) {
+        self.blocks
+            .retain(|&slot, all| !all.is_empty() && (slot >= self.floors[slot] || recent(slot)));
+    }
+}

@@ -1,0 +1,342 @@
+//! A node with no ledger: the link, the broadcast, and the latest blocks in memory.
+
+mod event;
+mod memory;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_link::cluster::epoch::EpochSpec;
+use kestrel_link::cluster::opening::OpenError;
+use kestrel_link::cluster::{BadCluster, Cluster};
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::time::{Time, WallOffset};
+use kestrel_link::votes::VoteError;
+use kestrel_link::wire::vote::Topic;
+use kestrel_link::{Identity, Link};
+use kestrel_shred::{BlockInfo, BlockRef, PublicKey, Set, SignRequest, Slot, VerifiedHeader};
+
+pub use self::event::{Event, FetchError};
+pub use self::memory::Excerpt;
+use self::memory::Memory;
+use crate::broadcast::Broadcast;
+use crate::evidence::is_recent;
+use crate::fetch::{Class, Trust, Want};
+use crate::leader::errors::{PublishError, SignerFault};
+use crate::output::Output;
+use crate::serve::Reply;
+use crate::tree::compute::TreeCompute;
+
+/// The most blocks that are fetched at once.
+const MAX_FETCHES: usize = 1024;
+
+/// One member that broadcasts, relays and delivers blocks, and knows nothing of chains, roots or disks.
+///
+/// After each input, drain [`poll`](Self::poll) and the link's packets and votes, and call [`tick`](Self::tick) again by
+/// [`next_deadline`](Self::next_deadline).
+pub struct Standalone {
+    link: Link,
+    broadcast: Broadcast,
+    memory: Memory,
+    fetching: BTreeSet<BlockRef>,
+    /// The blocks that have left memory while their slots were recent. They still count as held, or the trees
+    /// could deliver them again.
+    evicted: Vec<BlockRef>,
+    /// The slots in memory that have been reported as invalid.
+    invalid: BTreeSet<Slot>,
+    events: VecDeque<Event>,
+}
+
+impl Standalone {
+    /// A node that keeps the latest `memory_bytes` of whole blocks. The blocks that are still arriving come on top of that.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        identity: Identity,
+        compute: Arc<dyn TreeCompute>,
+        now: Time,
+        memory_bytes: usize,
+    ) -> Self {
+        let mut link = Link::new(cluster, identity, compute.clone(), now);
+        // Without a disk, a first start cannot be told from a restart.
+        link.note_earlier_process();
+        Self {
+            broadcast: Broadcast::new(&link, compute),
+            link,
+            memory: Memory::new(memory_bytes),
+            fetching: BTreeSet::new(),
+            evicted: Vec::new(),
+            invalid: BTreeSet::new(),
+            events: VecDeque::new(),
+        }
+    }
+
+    /// The lowest layer, which has the cluster and the counters.
+    pub fn link(&self) -> &Link {
+        &self.link
+    }
+
+    /// The same, to take its packets and votes.
+    pub fn link_mut(&mut self) -> &mut Link {
+        &mut self.link
+    }
+
+    /// The broadcast, which knows of the signer, the peers and the network's capacity.
+    pub fn broadcast(&self) -> &Broadcast {
+        &self.broadcast
+    }
+
+    /// The next event.
+    pub fn poll(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Takes datagrams from the network. The more at once, the less each costs.
+    pub fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
+        self.at(now, |broadcast, link| broadcast.receive_datagrams(link, datagrams));
+    }
+
+    /// When [`tick`](Self::tick) is next needed.
+    pub fn next_deadline(&self) -> Time {
+        self.broadcast.next_deadline(&self.link)
+    }
+
+    /// Does whatever has become due. Calling it early is harmless.
+    pub fn tick(&mut self, now: Time) {
+        let is_sweep = now >= self.broadcast.sweep_at();
+        self.at(now, Broadcast::tick);
+        if is_sweep {
+            self.sweep(now);
+        }
+    }
+
+    /// See [`Broadcast::set_wall_offset`].
+    pub fn set_wall_offset(&mut self, now: Time, wall: WallOffset) {
+        self.broadcast.set_wall_offset(&mut self.link, now, wall);
+        self.take_outputs();
+    }
+
+    /// Puts a validator set in force, or extends a known one.
+    pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
+        self.at(now, |broadcast, link| {
+            if spec.first_slot >= link.cluster().kept_from() {
+                let cluster = link.cluster().with_epoch(spec.clone())?;
+                if let Some(gained) = link.cluster().gained_by(&spec) {
+                    broadcast.enter_epoch(link, cluster, gained.clone());
+                    broadcast.release_waiting(link, gained);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Starts `slot` at this node, and names its leader. Repeating a call changes nothing.
+    pub fn open_slot(&mut self, now: Time, slot: Slot, leader: PublicKey) -> Result<(), OpenError> {
+        self.at(now, |broadcast, link| {
+            broadcast.open_slot(link, slot, leader)?;
+            broadcast.release_waiting(link, slot..=slot);
+            Ok(())
+        })
+    }
+
+    /// See [`Link::send_vote`].
+    pub fn send_vote(
+        &mut self,
+        now: Time,
+        to: Option<PublicKey>,
+        topic: Topic,
+        bytes: Bytes,
+    ) -> Result<(), VoteError> {
+        self.at(now, |_, link| link.send_vote(to, topic, bytes))
+    }
+
+    /// See [`Broadcast::allow_signing_from`]. With no disk, only this floor and the clock keep a restarted node from signing a slot again.
+    pub fn allow_signing_from(&mut self, lowest: Slot) {
+        self.broadcast.allow_signing_from(&self.link, lowest);
+        self.take_outputs();
+    }
+
+    /// See [`Broadcast::begin`].
+    pub fn begin_block(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> Result<(), PublishError> {
+        self.at(now, |broadcast, link| broadcast.begin(link, slot, parent))
+    }
+
+    /// See [`Broadcast::append`].
+    pub fn append_block(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        bytes: Bytes,
+    ) -> Result<(), PublishError> {
+        self.at(now, |broadcast, link| broadcast.append(link, slot, &bytes))
+            .map(|()| self.tick(now))
+    }
+
+    /// See [`Broadcast::finish`].
+    pub fn finish_block(&mut self, now: Time, slot: Slot) -> Result<(), PublishError> {
+        self.at(now, |broadcast, link| broadcast.finish(link, slot)).map(|()| self.tick(now))
+    }
+
+    /// See [`Broadcast::abort`].
+    pub fn abort_block(&mut self, slot: Slot) {
+        self.broadcast.abort(slot);
+    }
+
+    /// Answers an [`Event::Sign`].
+    pub fn handle_signature(
+        &mut self,
+        now: Time,
+        request: &SignRequest,
+        answer: Result<VerifiedHeader, SignerFault>,
+    ) {
+        if self.at(now, |broadcast, link| broadcast.signed(link, request, answer)) {
+            self.tick(now);
+        }
+    }
+
+    /// Answers an [`Event::Asked`].
+    pub fn send_reply(&mut self, now: Time, reply: Reply) {
+        self.at(now, |broadcast, link| {
+            broadcast.server.send_reply(&link.env, &mut link.out, reply)
+        });
+    }
+
+    /// A whole block and its sets in order, if it is in memory.
+    pub fn block(&self, block: BlockRef) -> Option<(BlockInfo, Vec<Set>)> {
+        self.memory.block(block)
+    }
+
+    /// What the whole blocks in memory take.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory.bytes()
+    }
+
+    /// Asks peers for one block of any slot, until it is complete or [cancelled](Self::cancel). It does nothing for a
+    /// block that is [in memory](Self::block).
+    pub fn fetch(&mut self, now: Time, block: BlockRef) -> Result<(), FetchError> {
+        if !block.is_consistent() {
+            return Err(FetchError::WrongSlot(block));
+        } else if self.fetching.contains(&block) || self.block(block).is_some() {
+            return Ok(());
+        } else if self.fetching.len() == MAX_FETCHES {
+            return Err(FetchError::TooMany(MAX_FETCHES));
+        }
+        self.fetching.insert(block);
+        self.collect_evicted_sets_again(block.slot);
+        self.broadcast.fetcher.want(now, Want::new(block, Trust::Asked, Class::Live, now));
+        Ok(())
+    }
+
+    /// Stops fetching `block`.
+    pub fn cancel(&mut self, block: BlockRef) {
+        self.fetching.remove(&block);
+        self.broadcast.fetcher.cancel(block);
+    }
+}
+
+impl Standalone {
+    /// Gives the broadcast one input, and deals with what comes of it.
+    fn at<T>(&mut self, now: Time, input: impl FnOnce(&mut Broadcast, &mut Link) -> T) -> T {
+        self.broadcast.advance_to(&mut self.link, now);
+        let result = input(&mut self.broadcast, &mut self.link);
+        self.take_outputs();
+        result
+    }
+
+    fn take_outputs(&mut self) {
+        while let Some(output) = self.broadcast.poll() {
+            let events = &mut self.events;
+            match output {
+                Output::Set(coded) => self.keep_set(coded.set()),
+                Output::Whole(info) => self.complete(info),
+                Output::Abandoned(slot) => self.memory.discard(slot, |_| true),
+                Output::Invalid(slot) => {
+                    events.extend(self.invalid.insert(slot).then_some(Event::Invalid(slot)))
+                }
+                Output::Conflict(proof) => events.push_back(Event::Equivocation(proof)),
+                Output::MaySign(slot) => self.broadcast.permit(&self.link, slot, true),
+                Output::Sign(request) => events.push_back(Event::Sign(request)),
+                Output::FirstWave(summary) => events.push_back(Event::FirstWave(summary)),
+                Output::Sent(block) => events.push_back(Event::Sent(block)),
+                Output::Failed(slot, why) => events.push_back(Event::Failed(slot, why)),
+                Output::Asked(asked) => {
+                    let excerpt = self.memory.excerpt(&asked);
+                    events.push_back(Event::Asked(asked, excerpt));
+                }
+                Output::Message(..) => self.link.out.count(DropReason::Unsolicited.into()),
+                Output::FromGuest(..) => self.link.out.count(DropReason::GuestRefused.into()),
+                Output::SetSeen { .. }
+                | Output::Stray(..)
+                | Output::ShownOn(_)
+                | Output::ShownExpired(_)
+                | Output::Signed(_)
+                | Output::Retired(_)
+                | Output::Received { .. }
+                | Output::Link(_) => {}
+            }
+        }
+    }
+
+    fn keep_set(&mut self, set: Set) {
+        let header = *set.header();
+        self.memory.add_set(set);
+        for (_, id) in self.broadcast.ingest.assembly.stored(&header, header.id()) {
+            self.events.extend(self.memory.set(id).cloned().map(Event::SetAvailable));
+        }
+    }
+
+    fn complete(&mut self, info @ BlockInfo { block, .. }: BlockInfo) {
+        // An evicted version may have taken with it the sets that this one shares.
+        if self
+            .broadcast
+            .fetcher
+            .sets_of(&self.broadcast.ingest.assembly, block)
+            .iter()
+            .any(|&id| self.memory.set(id).is_none())
+        {
+            return self.collect_evicted_sets_again(block.slot);
+        }
+        let Some(ids) = self.broadcast.claim(block) else { return };
+        if self.block(block).is_some() {
+            return;
+        }
+        self.memory.add_block(info, ids);
+        if self.fetching.contains(&block) || !self.evicted.contains(&block) {
+            let (assembly, (_, sets)) =
+                (&self.broadcast.ingest.assembly, self.block(block).expect("it was just added"));
+            let (repaired, later_wave) =
+                (assembly.was_repaired(block), assembly.needed_later_wave(block));
+            self.events.push_back(Event::Complete { info, sets, repaired, later_wave });
+        }
+        self.evicted.retain(|&it| it != block);
+        self.cancel(block);
+        self.broadcast.have(&self.link, info);
+        self.broadcast.show(&mut self.link, block);
+        self.evicted.extend(std::iter::from_fn(|| self.memory.evict()));
+    }
+
+    /// Has the broadcast start afresh on the sets of `slot` that it has given out, and that are no longer here.
+    fn collect_evicted_sets_again(&mut self, slot: Slot) {
+        let assembly = &mut self.broadcast.ingest.assembly;
+        let whole = assembly.sets(slot).filter(|set| set.is_whole()).map(|set| set.header);
+        for header in Vec::from_iter(whole.filter(|it| self.memory.set(it.id()).is_none())) {
+            assembly.reset_set(slot, header.number, header.id());
+        }
+        self.broadcast.fetcher.schedule_round(self.link.env.now);
+    }
+
+    fn sweep(&mut self, now: Time) {
+        for block in self.evicted.extract_if(.., |it| !is_recent(&self.link.env, it.slot)) {
+            self.broadcast.lose(block);
+        }
+        self.invalid.retain(|&slot| self.broadcast.ingest.assembly.sets(slot).next().is_some());
+        if let Some(running) = self.link.env.schedule().running(now) {
+            self.at(now, |broadcast, link| broadcast.forget_old_epochs(link, running));
+        }
+    }
+}

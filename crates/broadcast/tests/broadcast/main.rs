@@ -1,0 +1,4 @@
+//! Tests of the broadcast, with no ledger above it.
+
+mod net;
+mod standalone;

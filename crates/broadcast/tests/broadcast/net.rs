@@ -1,0 +1,229 @@
+//! Nodes without a ledger in one thread, on links that delay and lose.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kestrel_broadcast::Standalone;
+use kestrel_broadcast::leader::errors::PublishError;
+use kestrel_broadcast::serve::BlockSource;
+use kestrel_broadcast::standalone::Event;
+use kestrel_link::Identity;
+use kestrel_link::cluster::epoch::Validator;
+use kestrel_link::cluster::{Cluster, ValidatorFile};
+use kestrel_link::io::compute::Uncached;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::packet::{Body, Route};
+use kestrel_shred::{
+    BlockId, BlockRef, ClusterId, CodedSet, SecretKey, Set, SetId, Shredder, SignedHeader, Slot,
+};
+
+const GENESIS_MS: u64 = 1_700_000_000_000;
+
+pub const AMPLE: usize = 1 << 30;
+
+pub fn key(node: usize) -> SecretKey {
+    SecretKey::from_seed([node as u8 + 1; 32])
+}
+
+pub fn validators(nodes: impl IntoIterator<Item = usize>) -> Vec<Validator> {
+    let address = |node| ([127, 0, 0, 1], 1000 + node as u16).into();
+    nodes.into_iter().map(|node| Validator::new(key(node).public(), 1, address(node))).collect()
+}
+
+/// A file in which node 0 leads every slot.
+pub fn file(count: usize) -> ValidatorFile {
+    let file = ValidatorFile::new(ClusterId([7; 32]), GENESIS_MS, validators(0..count));
+    ValidatorFile { leaders: vec![key(0).public()], ..file }
+}
+
+pub fn bytes(len: usize, seed: u64) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes
+}
+
+/// A client's own store, which has only what a test puts in it.
+#[derive(Default)]
+pub struct Store(pub Vec<Set>);
+
+impl BlockSource for Store {
+    fn set(&mut self, _: Slot, id: SetId) -> Option<Set> {
+        self.0.iter().find(|set| set.header().id() == id).cloned()
+    }
+
+    fn header(&mut self, slot: Slot, id: SetId) -> Option<SignedHeader> {
+        self.set(slot, id).map(|set| *set.header())
+    }
+
+    fn blocks(&mut self, _: Slot) -> Vec<BlockId> {
+        Vec::new()
+    }
+}
+
+pub struct Node {
+    pub core: Standalone,
+    pub events: Vec<Event>,
+    pub store: Store,
+    /// Whether its packets reach anyone, and anyone's reach it.
+    pub linked: bool,
+}
+
+impl Node {
+    /// The sets of each delivery of `block`, and whether it needed repair.
+    pub fn deliveries(&self, block: BlockRef) -> Vec<(&[Set], bool)> {
+        let deliveries = self.events.iter().filter_map(|event| match event {
+            Event::Complete { info, sets, repaired, .. } if info.block == block => {
+                Some((&sets[..], *repaired))
+            }
+            _ => None,
+        });
+        deliveries.collect()
+    }
+
+    /// Whether it has delivered `block` so many `times`, always with these bytes.
+    pub fn has_delivered(&self, block: BlockRef, bytes: &[u8], times: usize) -> bool {
+        let is_right =
+            |(sets, _): &(&[Set], bool)| sets.iter().flat_map(|set| set.data()).eq(bytes);
+        self.deliveries(block).len() == times && self.deliveries(block).iter().all(is_right)
+    }
+}
+
+pub struct Net {
+    pub cluster: Arc<Cluster>,
+    pub now: Time,
+    pub nodes: Vec<Node>,
+    pub loss: f64,
+    memory_bytes: usize,
+    /// The receiver and the bytes of each datagram that is on its way.
+    flights: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
+    rng: fastrand::Rng,
+}
+
+impl Net {
+    /// The file's validators, two seconds before genesis. `NET_SEED` gives them other random streams.
+    pub fn new(file: ValidatorFile, memory_bytes: usize) -> Self {
+        let count = file.validators.len();
+        let seed =
+            std::env::var("NET_SEED").map_or(0, |it| it.parse().expect("NET_SEED is a number"));
+        let mut net = Self {
+            cluster: Arc::new(Cluster::new(file).unwrap()),
+            now: Time::from_unix_ms(GENESIS_MS - 2000),
+            nodes: Vec::new(),
+            loss: 0.0,
+            memory_bytes,
+            flights: BTreeMap::new(),
+            rng: fastrand::Rng::with_seed(seed),
+        };
+        for number in 0..count {
+            let mut node = net.boot(number);
+            node.core.allow_signing_from(Slot(0));
+            net.nodes.push(node);
+        }
+        net
+    }
+
+    /// A new process, which has not been given a floor.
+    pub fn boot(&mut self, node: usize) -> Node {
+        let identity = Identity::with_one_key(key(node), self.rng.u64(..));
+        let core = Standalone::new(
+            self.cluster.clone(),
+            identity,
+            Arc::new(Uncached),
+            self.now,
+            self.memory_bytes,
+        );
+        Node { core, events: Vec::new(), store: Store::default(), linked: true }
+    }
+
+    pub fn run(&mut self, millis: u64) {
+        self.run_until(self.now + ms(millis));
+    }
+
+    pub fn run_to_slot(&mut self, slot: u64) {
+        self.run_until(self.cluster.schedule().start(Slot(slot)));
+    }
+
+    fn run_until(&mut self, end: Time) {
+        loop {
+            (0..self.nodes.len()).for_each(|node| self.drain(node));
+            let (due, node) =
+                self.nodes.iter().map(|it| it.core.next_deadline()).zip(0..).min().unwrap();
+            let landing = self.flights.keys().next().map_or(Time::NEVER, |&(at, _)| at);
+            self.now = self.now.max(due.min(landing).min(end));
+            if landing <= self.now {
+                let (_, (to, datagram)) = self.flights.pop_first().unwrap();
+                self.nodes[to].core.receive_datagrams(self.now, &[&datagram]);
+            } else if due <= self.now {
+                self.nodes[node].core.tick(self.now);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn drain(&mut self, number: usize) {
+        let Node { core, events, store, .. } = &mut self.nodes[number];
+        while let Some(event) = core.poll() {
+            match event {
+                Event::Sign(request) => {
+                    core.handle_signature(self.now, &request, Ok(request.sign(&key(number))))
+                }
+                Event::Asked(asked, Some(mut excerpt)) => {
+                    core.send_reply(self.now, asked.answer(&mut excerpt, &Uncached))
+                }
+                Event::Asked(asked, None) => {
+                    core.send_reply(self.now, asked.answer(store, &Uncached))
+                }
+                other => events.push(other),
+            }
+        }
+        while let Some(sent) = self.nodes[number].core.link_mut().poll_transmit() {
+            let receiver = self.nodes[number].core.link().cluster().key(sent.to);
+            let to =
+                self.nodes.iter().position(|it| it.core.link().keys().key == *receiver).unwrap();
+            if self.nodes[number].linked && self.nodes[to].linked && self.rng.f64() >= self.loss {
+                let at = self.now + ms(self.rng.u64(20..25));
+                self.flights.insert((at, self.rng.u64(..)), (to, sent.packet.to_bytes()));
+            }
+        }
+    }
+
+    pub fn give(&mut self, node: usize, slot: u64, bytes: &[u8]) -> Result<(), PublishError> {
+        let core = &mut self.nodes[node].core;
+        core.begin_block(self.now, Slot(slot), None)?;
+        core.append_block(self.now, Slot(slot), bytes.to_vec().into())?;
+        core.finish_block(self.now, Slot(slot))
+    }
+
+    /// The id of the block that `node` sends in `slot`, once it has.
+    pub fn sent(&mut self, node: usize, slot: u64) -> BlockRef {
+        let found = (0..300).find_map(|_| {
+            self.run(10);
+            self.nodes[node].events.iter().find_map(|event| match event {
+                Event::Sent(block) if block.slot == Slot(slot) => Some(*block),
+                _ => None,
+            })
+        });
+        found.expect("the block was not sent")
+    }
+
+    pub fn publish(&mut self, node: usize, slot: u64, bytes: &[u8]) -> BlockRef {
+        self.give(node, slot, bytes).unwrap();
+        self.sent(node, slot)
+    }
+
+    /// Signs a version with node 0's key, and hands it to these nodes alone.
+    pub fn slip(&mut self, slot: u64, bytes: &[u8], nodes: &[usize]) -> BlockRef {
+        let (id, rule) = (self.cluster.id(), self.cluster.settings().coding);
+        let sets = Vec::from_iter(Shredder::new(id, key(0), rule, Slot(slot), None).sets(bytes));
+        for &node in nodes {
+            let to = self.nodes[node].core.link().me().unwrap();
+            for shred in sets.iter().flat_map(CodedSet::shreds) {
+                let body = Body::Shred(Route::Push, shred.into());
+                let datagram = self.nodes[0].core.link().authenticator().seal(to, body).to_bytes();
+                self.nodes[node].core.receive_datagrams(self.now, &[&datagram]);
+            }
+        }
+        sets.last().unwrap().header().block().unwrap()
+    }
+}

@@ -1,0 +1,356 @@
+//! One node's end of the network: who it is, whom it hears, and the packets that it sends.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_shred::{PublicKey, Secret, SecretKey, Slot};
+use rustc_hash::FxHashMap;
+
+use crate::cluster::Cluster;
+use crate::cluster::auth::{Authenticator, NodeKeys};
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::compute::Compute;
+use crate::io::counters::Counters;
+use crate::io::env::Env;
+use crate::io::outcome::DropReason;
+use crate::io::outputs::{Outputs, Transmit};
+use crate::paths::Paths;
+use crate::paths::report::PathReport;
+use crate::peers::Peers;
+use crate::rate_limiter::RateLimiter;
+use crate::signature_budget::SignatureBudget;
+use crate::time::{Time, ms};
+use crate::votes::{ReceivedVote, VoteError, Votes};
+use crate::wire::freshness::Freshness;
+use crate::wire::message::Message;
+use crate::wire::vote::{Topic, VoteBody};
+
+/// A released index rests for the length of a slot and this long. That outlasts any broadcast whose
+/// trees have its holder, and any packet that waits in the driver.
+const REST_BEFORE_REUSE: Duration = ms(3000);
+
+/// How often each layer drops its old state. So the timers of a node that is not paused run at least this often.
+pub const SWEEP_PERIOD: Duration = ms(500);
+
+/// A leader probes a validator at most 25 times a second.
+const PROBE_COST: Duration = ms(10);
+const PROBE_BURST: Duration = ms(1000);
+
+/// A node's keys, and the seed of its random choices.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    /// If no epoch lists the node's key yet, the node waits for an epoch that does.
+    pub keys: NodeKeys,
+    /// Seeds the node's choices of peers, which other nodes should not be able to predict.
+    pub seed: u64,
+}
+
+impl Identity {
+    /// A validator whose signing key is also its transport key.
+    pub fn with_one_key(key: SecretKey, seed: u64) -> Self {
+        Self { keys: key.into(), seed }
+    }
+
+    /// A secret of this process, for one `purpose`.
+    pub fn secret<const N: usize>(&self, purpose: &str) -> Secret<N> {
+        Secret::derive(
+            purpose,
+            &[self.keys.transport_key.seed().as_slice(), &self.seed.to_le_bytes()],
+        )
+    }
+}
+
+/// What the link tells the layers above it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Whatever is kept by this index must be wiped. Nothing that was learned of one holder of an index, or
+    /// begun for it, may reach the next.
+    PeerForgotten(ValidatorIndex),
+    /// Another epoch has begun to run.
+    EpochBegan,
+}
+
+/// What all layers share: the time, the members, one authenticator, one table of peers and one pacer.
+pub struct Link {
+    /// What every layer may read.
+    pub env: Env,
+    /// Where every layer sends and counts.
+    pub out: Outputs,
+    /// Checks leaders' signatures.
+    pub signatures: SignatureBudget,
+    keys: NodeKeys,
+    freshness: Freshness,
+    /// The peers that have probed this node lately.
+    probers: FxHashMap<ValidatorIndex, RateLimiter>,
+    paths: Paths,
+    votes: Votes,
+    /// The first slot of the epoch whose addresses and transport keys are in force.
+    addressed_by: Slot,
+    /// The indices that have been released and are not free yet, each with the end of its rest.
+    released: Vec<(ValidatorIndex, Time)>,
+    changes: VecDeque<Change>,
+}
+
+/// The driver's and the client's calls.
+impl Link {
+    /// Agrees a key with every member of `cluster`.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        identity: Identity,
+        compute: Arc<dyn Compute>,
+        now: Time,
+    ) -> Self {
+        let cluster = cluster.with_transport_keys_at(now).map_or(cluster, Arc::new);
+        let peers =
+            Peers::new(identity.secret("kestrel turbine v3 probe challenges"), &cluster, now);
+        let Identity { keys, seed } = identity;
+        let pair_keys = compute.pair_keys(&cluster, &keys, &Vec::from_iter(cluster.indices()));
+        let auth = Authenticator::with_keys(&keys.transport_key.public(), pair_keys);
+        let env = Env::new(now, cluster, keys.key, compute);
+        Self {
+            freshness: Freshness::new(&env, peers.process_clock(now)),
+            out: Outputs::new(now, auth, peers, seed),
+            signatures: SignatureBudget::default(),
+            probers: FxHashMap::default(),
+            paths: Paths::default(),
+            votes: Votes::default(),
+            addressed_by: env.cluster.epoch_at(now).spec().first_slot,
+            released: Vec::new(),
+            changes: VecDeque::new(),
+            keys,
+            env,
+        }
+    }
+
+    /// Says that this node may have run before. Call it first of all. Nothing which an earlier process has
+    /// answered is then answered again (T4).
+    pub fn note_earlier_process(&mut self) {
+        self.freshness.note_earlier_process();
+    }
+
+    /// The validator file, with the epochs that are kept.
+    pub fn cluster(&self) -> &Arc<Cluster> {
+        &self.env.cluster
+    }
+
+    /// This node's index, once an epoch lists it.
+    pub fn me(&self) -> Option<ValidatorIndex> {
+        self.env.me
+    }
+
+    /// This node's keys.
+    pub fn keys(&self) -> &NodeKeys {
+        &self.keys
+    }
+
+    /// The keys that this node shares with its peers.
+    pub fn authenticator(&self) -> &Authenticator {
+        self.out.authenticator()
+    }
+
+    /// What all layers have counted.
+    pub fn counters(&self) -> &Counters {
+        self.out.counters()
+    }
+
+    /// The next packet to send.
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.out.next_transmit()
+    }
+
+    /// Sends a vote to the validator `to`, or else to every other member of the running epoch (V1).
+    pub fn send_vote(
+        &mut self,
+        to: Option<PublicKey>,
+        topic: Topic,
+        bytes: Bytes,
+    ) -> Result<(), VoteError> {
+        self.votes.send(&self.env, &mut self.out, to, VoteBody { topic, bytes })
+    }
+
+    /// The next vote that has arrived. Drain these after each batch of inputs.
+    pub fn poll_vote(&mut self) -> Option<ReceivedVote> {
+        self.votes.poll()
+    }
+
+    /// Has the node check, from now on, that the paths to its peers carry full-size datagrams. A driver with a
+    /// real network should call this. The node echoes its peers' probes either way.
+    pub fn watch_paths(&mut self) {
+        self.paths.start(&self.env, &mut self.out);
+    }
+
+    /// What the latest round of those checks has found.
+    pub fn paths(&self) -> &PathReport {
+        self.paths.report()
+    }
+
+    /// Says that the socket or the queue for sending has dropped packets since the last call, for want of room.
+    pub fn note_overflow(&mut self) {
+        self.out.gauge.note_overflow(self.env.now);
+    }
+
+    /// Declares the capacity of this node's link for the times when no running epoch lists the node.
+    pub fn declare_link(&mut self, mbit: u32) {
+        self.env.unlisted_link_mbit = mbit;
+        self.env.update_link_rate();
+    }
+}
+
+/// Messages and timers.
+impl Link {
+    /// Reads an authentic message, and refuses a replay. Returns the message unless it was for the link itself.
+    pub fn open_message(
+        &mut self,
+        from: ValidatorIndex,
+        bytes: &[u8],
+    ) -> Result<Option<Message>, DropReason> {
+        let (env, out) = (&self.env, &mut self.out);
+        let mut message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
+        self.freshness.admit(env, out, from, &message)?;
+        out.clocks.come_back(env, from, &mut message);
+        if matches!(message, Message::Probe(..) | Message::PathProbe(..) | Message::Follow(..))
+            && !self.admit_probe(from)
+        {
+            return Err(DropReason::OverBudget);
+        }
+        let (env, out) = (&self.env, &mut self.out);
+        match message {
+            Message::Alive(nonce, challenge, report)
+                if challenge == out.peers.gauge_challenge(from, nonce) =>
+            {
+                let limit = report.filter(|_| env.is_new()).and_then(|it| it.carries.rate());
+                out.gauge.note_answer(nonce, out.peers.queueing(env.now, from, nonce), limit);
+            }
+            Message::Clock(refused, reading) => {
+                let is_asked = out.ask_again(env, from, refused, reading);
+                is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
+            }
+            Message::PathProbe(nonce, probe) => {
+                let echo = Message::PathEcho(nonce, probe);
+                match from.is_guest() {
+                    true => out.send_message(env, from, &echo),
+                    false => out.answer_at_any_address(env, from, &echo),
+                }
+            }
+            Message::PathEcho(_, echo) => self.paths.note_echo(from, echo),
+            Message::Vote(_, vote) => self.votes.receive(env, out, from, vote)?,
+            for_above => return Ok(Some(for_above)),
+        }
+        Ok(None)
+    }
+
+    /// Whether `peer` may have another answer to a probe, or to a question that costs as little.
+    pub fn admit_probe(&mut self, peer: ValidatorIndex) -> bool {
+        self.probers.entry(peer).or_default().admit(self.env.now, PROBE_COST, PROBE_BURST)
+    }
+
+    /// Notes that the timers are about to run, which shows whether the node has been paused.
+    pub fn note_awake(&mut self) {
+        let env = &mut self.env;
+        if env.now - std::mem::replace(&mut env.ticked_at, env.now) > SWEEP_PERIOD * 3 / 2 {
+            env.awake_since = env.now;
+        }
+    }
+
+    /// When [`send_urgent`](Self::send_urgent) or [`send_spare`](Self::send_spare) is next needed.
+    pub fn wake_at(&self) -> Time {
+        self.votes.wake_at().min(self.out.guests_wake_at(&self.env)).min(self.paths.wake_at())
+    }
+
+    /// Sends what is due and goes ahead of shreds.
+    pub fn send_urgent(&mut self) {
+        if self.env.now >= self.votes.wake_at() {
+            self.votes.tick(&self.env, &mut self.out);
+        }
+    }
+
+    /// Sends what is due and goes after them.
+    pub fn send_spare(&mut self) {
+        self.out.send_to_guests(&self.env);
+        if self.env.now >= self.paths.wake_at() {
+            self.paths.tick(&self.env, &mut self.out);
+        }
+    }
+
+    /// Drops the state that has expired, and frees the released indices that have rested and are not `in_use`.
+    pub fn sweep(&mut self, in_use: impl Fn(ValidatorIndex) -> bool) {
+        let now = self.env.now;
+        self.env.update_link_rate();
+        self.out.gauge.sweep(now, self.env.link_rate);
+        self.out.clocks.sweep(now);
+        self.freshness.sweep(now);
+        self.probers.retain(|_, spent| !spent.backlog(now).is_zero());
+        let is_done = |&mut (peer, rests_until): &mut _| now >= rests_until && !in_use(peer);
+        for (peer, _) in Vec::from_iter(self.released.extract_if(.., is_done)) {
+            self.forget_peer(peer);
+            self.out.peers.forget_address(peer);
+            Arc::make_mut(&mut self.env.cluster).free(peer);
+        }
+    }
+}
+
+/// Giving validator indices to new keys, and taking them back from the keys that have gone.
+impl Link {
+    /// The next change that the layers above must follow.
+    pub fn poll_change(&mut self) -> Option<Change> {
+        self.changes.pop_front()
+    }
+
+    /// Switches to a cluster that may have enrolled more keys, and puts the running epoch's addresses and
+    /// transport keys in force.
+    ///
+    /// A transport key may have been replaced because it was stolen, so nothing that was done under the
+    /// old one is held against its validator, or believed of it.
+    pub fn adopt_cluster(&mut self, cluster: Arc<Cluster>) {
+        let new = cluster.with_transport_keys_at(self.env.now).map_or(cluster, Arc::new);
+        let old = self.env.cluster.clone();
+        let is_held = |peer: ValidatorIndex| old.keys().get(peer.get()) == Some(new.key(peer));
+        let is_known = |peer| is_held(peer) && old.transport_key(peer) == new.transport_key(peer);
+        let changed = Vec::from_iter(new.indices().filter(|&peer| !is_known(peer)));
+        changed.iter().filter(|&&peer| is_held(peer)).for_each(|&peer| self.forget_peer(peer));
+        if !changed.is_empty() {
+            let pair_keys = self.env.compute.pair_keys(&new, &self.keys, &changed);
+            self.out.set_pair_keys(&changed, &pair_keys);
+        }
+        self.env.set_cluster(new);
+        self.out.peers.follow_addresses(&self.env.cluster, self.env.now);
+    }
+
+    /// Takes the time of an input, and puts the addresses and transport keys of the running epoch in force if
+    /// another has begun to run.
+    ///
+    /// The driver sends to that epoch's addresses at once. So this must follow every change of the time or of
+    /// the openings, or a challenge for one address would go to another (T4).
+    pub fn advance_to(&mut self, now: Time) {
+        self.env.now = now;
+        let running = self.env.cluster.epoch_at(now).spec().first_slot;
+        if std::mem::replace(&mut self.addressed_by, running) != running {
+            self.adopt_cluster(self.env.cluster.clone());
+            self.changes.push_back(Change::EpochBegan);
+        }
+    }
+
+    /// Stops hearing the keys that no kept epoch lists. Their indices are reused a few seconds later.
+    pub fn release_departed(&mut self) {
+        let rests_until = self.env.now + self.env.cluster.clock().slot_len + REST_BEFORE_REUSE;
+        let departed = self.env.cluster.departed(self.env.now);
+        for peer in Vec::from_iter(departed.filter(|&peer| Some(peer) != self.env.me)) {
+            self.released.push((peer, rests_until));
+            Arc::make_mut(&mut self.env.cluster).release(peer);
+        }
+    }
+
+    /// Wipes what the link keeps by the index `peer`, but for its address's allowance. The pair key is replaced when the
+    /// index gets another holder, or its holder another transport key.
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.out.forget_peer(peer);
+        self.signatures.forget_peer(peer);
+        self.freshness.forget_peer(self.env.now, peer);
+        self.probers.remove(&peer);
+        self.paths.forget_peer(peer);
+        self.votes.forget_peer(peer);
+        self.changes.push_back(Change::PeerForgotten(peer));
+    }
+}

@@ -1,0 +1,181 @@
+//! The calls that the link or the broadcast answers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_broadcast::Broadcast;
+use kestrel_broadcast::leader::errors::SignerFault;
+use kestrel_broadcast::tree::summary::FirstWaveSummary;
+use kestrel_link::Link;
+use kestrel_link::cluster::Cluster;
+use kestrel_link::cluster::auth::Authenticator;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counters;
+use kestrel_link::io::outputs::Transmit;
+use kestrel_link::paths::report::PathReport;
+use kestrel_link::peer_table::PeerTable;
+use kestrel_link::time::Time;
+use kestrel_link::votes::{ReceivedVote, VoteError};
+use kestrel_link::wire::packet::Packet;
+use kestrel_link::wire::vote::Topic;
+use kestrel_shred::{PublicKey, Slot};
+
+use crate::protocol::Protocol;
+
+impl Protocol {
+    /// The lowest layer, which has the cluster and the counters.
+    pub fn link(&self) -> &Link {
+        &self.link
+    }
+
+    /// The same, to take its packets and votes.
+    pub fn link_mut(&mut self) -> &mut Link {
+        &mut self.link
+    }
+
+    /// The broadcast, which knows of the signer, the peers and the network's capacity.
+    pub fn broadcast(&self) -> &Broadcast {
+        &self.broadcast
+    }
+
+    /// Takes datagrams from the network. The more at once, the less each costs.
+    pub fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
+        self.advance_to(now);
+        self.broadcast.receive_datagrams(&mut self.link, datagrams);
+        self.take_outputs();
+    }
+
+    /// Takes one packet that has already been parsed. It goes the same way as its datagram would.
+    pub fn receive(&mut self, now: Time, packet: Packet) {
+        self.advance_to(now);
+        self.broadcast.receive(&mut self.link, packet);
+        self.take_outputs();
+    }
+
+    /// Says that this node has run before, as a store that was not new shows. Call it first of all. Nothing which an
+    /// earlier process has answered is then answered again (T4).
+    pub fn note_earlier_process(&mut self) {
+        self.link.note_earlier_process();
+    }
+
+    /// The next packet to send.
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.link.poll_transmit()
+    }
+
+    /// The validator file, with the epochs that are kept.
+    pub fn cluster(&self) -> &Arc<Cluster> {
+        self.link.cluster()
+    }
+
+    /// This node's index, once an epoch lists it.
+    pub fn me(&self) -> Option<ValidatorIndex> {
+        self.link.me()
+    }
+
+    /// The keys that this node shares with its peers.
+    pub fn authenticator(&self) -> &Authenticator {
+        self.link.authenticator()
+    }
+
+    /// The protocol's counters.
+    pub fn counters(&self) -> &Counters {
+        self.link.counters()
+    }
+
+    /// Whether the block of `slot` is waiting for a signature. Once it is not, a request for that slot
+    /// that has yet to reach the signer should be dropped.
+    pub fn awaits_signer(&self, slot: Slot) -> bool {
+        self.broadcast.awaits_signer(slot)
+    }
+
+    /// Why the signer last failed, unless it has signed in time since.
+    pub fn signer_fault(&self) -> Option<&SignerFault> {
+        self.broadcast.signer_fault()
+    }
+
+    /// Whether the waves have failed to bring most of the recent blocks, as they do when the node's
+    /// link or processor cannot keep up with them (O1).
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.broadcast.is_overloaded(now)
+    }
+
+    /// The rate in Mbit/s that waves may reach on this node's link: that of an ordinary validator's
+    /// link, or what this node declares if that is less.
+    pub fn expected_link_mbit(&self, now: Time) -> u32 {
+        self.broadcast.expected_link_mbit(&self.link, now)
+    }
+
+    /// The first wave of the latest slot that this node has led, or has rebuilt a set of.
+    pub fn latest_first_wave(&self) -> Option<&FirstWaveSummary> {
+        self.broadcast.latest_first_wave()
+    }
+
+    /// Says that the socket or the queue for sending has dropped packets since the last call, for want of room.
+    pub fn note_overflow(&mut self) {
+        self.link.note_overflow();
+    }
+
+    /// How many bytes of blocks a second the network is thought to carry (O2). A block of more than one slot's
+    /// worth waits for those before it, and may be refused with
+    /// [`PublishError::OverCapacity`](crate::PublishError::OverCapacity).
+    pub fn capacity_bytes_per_second(&self, now: Time) -> u64 {
+        self.broadcast.capacity_bytes_per_second(&self.link, now)
+    }
+
+    /// Whether the network has lately been at its limit, so that [the capacity](Self::capacity_bytes_per_second)
+    /// is a measurement. Otherwise it is only an upper bound.
+    pub fn is_capacity_measured(&self, now: Time) -> bool {
+        self.broadcast.is_capacity_measured(&self.link, now)
+    }
+
+    /// Has the node check, from now on, that the paths to its peers carry full-size datagrams. A driver with a
+    /// real network should call this. The node echoes its peers' probes either way.
+    pub fn watch_paths(&mut self) {
+        self.link.watch_paths();
+    }
+
+    /// What the latest round of those checks has found.
+    pub fn paths(&self) -> &PathReport {
+        self.link.paths()
+    }
+
+    /// Sends a vote to the validator `to`, or else to every other member of the running epoch (V1).
+    pub fn send_vote(
+        &mut self,
+        now: Time,
+        to: Option<PublicKey>,
+        topic: Topic,
+        bytes: Bytes,
+    ) -> Result<(), VoteError> {
+        self.advance_to(now);
+        self.link.send_vote(to, topic, bytes)
+    }
+
+    /// The next vote that has arrived. Drain these after each batch of inputs.
+    pub fn poll_vote(&mut self) -> Option<ReceivedVote> {
+        self.link.poll_vote()
+    }
+
+    /// Declares the capacity of this node's link for the times when no running epoch lists the node.
+    pub fn declare_link(&mut self, mbit: u32) {
+        self.link.declare_link(mbit);
+    }
+
+    /// What this node knows of its peers. The call takes time in proportion to their number.
+    pub fn peer_table(&self, now: Time) -> PeerTable {
+        let (env, guests, upstreams) =
+            (&self.link.env, self.link.out.guests(), &self.following.upstreams);
+        let members = self.broadcast.peer_table(&self.link, now);
+        PeerTable {
+            upstreams: upstreams.rows(now, guests),
+            followers: self.following.leases.rows(now, guests),
+            delivery_percent: match env.me.and_then(|me| env.cluster.epoch_at(now).member(me)) {
+                Some(_) => members.delivery_percent,
+                None => upstreams.measured_delivery_percent(now),
+            },
+            unanswered_polls: self.status_poller.silences(now),
+            ..members
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! The calls for publishing. The ledger adds to the broadcast's checks that the node is ready, that the disk has room,
+//! and that the floor never falls across a restart (S3).
+
+use bytes::Bytes;
+use kestrel_broadcast::leader::errors::{PublishError, SignerFault};
+use kestrel_link::time::Time;
+use kestrel_shred::{BlockRef, SignRequest, Slot, VerifiedHeader};
+
+use crate::protocol::Protocol;
+impl Protocol {
+    /// Takes the client's word that this validator has never signed `lowest` or any later slot, and
+    /// may have signed any earlier one. Each process needs this before it signs. The floor never falls
+    /// below one that was given before. A block of an earlier slot that is not fully signed yet ends in
+    /// [`Event::PublishFailed`](crate::Event::PublishFailed).
+    pub fn allow_signing_from(&mut self, lowest: Slot) {
+        let stored = &mut self.records.instructions.signing_floor;
+        if lowest > stored.unwrap_or_default() {
+            *stored = Some(lowest);
+        }
+        self.broadcast.allow_signing_from(&self.link, stored.unwrap_or_default());
+        self.take_outputs();
+        self.records.write_next(&mut self.out);
+    }
+
+    /// The highest floor that the node has been given; `None` until this process has been given one.
+    pub fn signing_floor(&self) -> Option<Slot> {
+        self.broadcast.signing_floor()
+    }
+
+    /// Opens this node's block for `slot`, up to 1.5 s early. Nothing is signed until the slot
+    /// starts (L1). Unless the block is aborted, it ends in [`Event::Sent`](crate::Event::Sent) or
+    /// [`Event::PublishFailed`](crate::Event::PublishFailed).
+    pub fn begin_block(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> Result<(), PublishError> {
+        self.advance_to(now);
+        self.broadcast.check_leader(&self.link, slot)?;
+        if !self.readiness.may_lead() {
+            return Err(PublishError::NotReady);
+        }
+        self.broadcast.check_block(&self.link, slot, parent)?;
+        if !self
+            .write_queue
+            .has_room_to_lead(&self.link.env, self.broadcast.unpermitted_bytes(&self.link))
+        {
+            return Err(PublishError::Backlog);
+        }
+        let begun = self.broadcast.begin(&mut self.link, slot, parent);
+        self.take_outputs();
+        begun
+    }
+
+    /// Adds bytes to an open block. Going over the limit on its size aborts it.
+    pub fn append_block(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        bytes: Bytes,
+    ) -> Result<(), PublishError> {
+        self.advance_to(now);
+        self.broadcast.append(&self.link, slot, &bytes).map(|()| self.tick(now))
+    }
+
+    /// Ends an open block.
+    pub fn finish_block(&mut self, now: Time, slot: Slot) -> Result<(), PublishError> {
+        self.advance_to(now);
+        self.broadcast.finish(&self.link, slot).map(|()| self.tick(now))
+    }
+
+    /// Handles the answer to an [`Action::Sign`]. A failure ends the block in
+    /// [`Event::PublishFailed`](crate::Event::PublishFailed). The slot cannot be begun again, since a
+    /// signer that seems to have failed may have signed.
+    pub fn handle_signature(
+        &mut self,
+        now: Time,
+        request: &SignRequest,
+        answer: Result<VerifiedHeader, SignerFault>,
+    ) {
+        self.advance_to(now);
+        let is_signed = self.broadcast.signed(&mut self.link, request, answer);
+        self.take_outputs();
+        if is_signed {
+            self.tick(now);
+        }
+    }
+
+    /// Gives up an open block. If no signature has been asked for yet, the slot may be begun again.
+    pub fn abort_block(&mut self, slot: Slot) {
+        self.broadcast.abort(slot);
+    }
+}
