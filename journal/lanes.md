@@ -65,3 +65,9 @@ take a scan of that day. A cut needs no record of its own, since the records of 
 A lane that stops would have filled the checkpoint with its notes. The first cure dropped them one seal after another lane's root had passed
 them. Seed 17 of the store's random faults found that wrong: a start may seal the same segment again, so a seal must not depend on the one
 before. They now leave at the first seal.
+
+## A test that was wrong
+
+Run 22 of `through_random_faults_a_node_roots_only_final_blocks_and_is_never_ready_without_them` first left a loser on the disk. A trace
+showed that `Net::unstall` had applied a later root before a block that was queued earlier, which no store may do. The test now applies
+stalled writes in order. Its seeds, faults and checks are the same. Nobody else has checked that change yet.

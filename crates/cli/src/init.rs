@@ -98,7 +98,12 @@ pub fn run(args: Args) -> Outcome {
         for node in 0..args.nodes {
             let [key, log] = ["signing.key", "signer.log"].map(|it| args.folder(node).join(it));
             let (key, log, cluster) = (key.display(), log.display(), validators.cluster);
-            confirm!("    kestrel sign {key} --cluster {cluster} {} 2>{log} &", config(node));
+            let lanes =
+                if args.lanes > 1 { format!(" --lanes {}", args.lanes) } else { String::new() };
+            confirm!(
+                "    kestrel sign {key} --cluster {cluster}{lanes} {} 2>{log} &",
+                config(node)
+            );
         }
     }
     if args.consensus_slots {

@@ -61,6 +61,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let mut file = args.validators()?;
+    anyhow::ensure!(
+        file.lanes.is_one(),
+        "the model has one leader in each slot, and the file has {} lanes; run a scenario with `[lanes]` in `kestrel sim` instead",
+        file.lanes
+    );
     file.slot_ms = args.slot_ms.unwrap_or(file.slot_ms);
     file.max_block_bytes = args.block_size.map_or(file.max_block_bytes, |size| size.0 as usize);
     file.protocol = args.settings(&file.protocol)?;

@@ -29,7 +29,7 @@ pub fn run(args: Args) -> Outcome {
             segment.display()
         );
     }
-    let root = report.root.map_or("genesis".into(), |root| root.to_string());
+    let root = report.root.map_or("genesis".into(), |root| config.cluster.lanes().show_block(root));
     confirm!(
         "Recovered {}, with the root {root} and {} other blocks.\n\
          Start the node, and give it its epochs, its root and a true signing floor.",

@@ -53,7 +53,9 @@ pub(crate) struct Feed {
 impl Feed {
     pub(crate) fn push(&mut self, env: &Env, out: &mut Outputs, coded: &Arc<CodedSet>) {
         let sets_per_block = env.cluster.settings().coding.sets(env.cluster.largest_block_bytes());
-        if self.sets.len() >= (QUEUED_BLOCKS * sets_per_block).max(FEWEST_QUEUED_SETS) {
+        // Most blocks are small, but each takes at least one set.
+        let sets_per_slot = sets_per_block + env.lanes().count() - 1;
+        if self.sets.len() >= (QUEUED_BLOCKS * sets_per_slot).max(FEWEST_QUEUED_SETS) {
             self.finish_set();
             out.count(Counter::UnfedSets);
         }

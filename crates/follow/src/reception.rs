@@ -129,11 +129,13 @@ impl Reception {
     }
 
     /// Whether `upstream` has only lately got the block of `slot`, and since the present feed began.
-    fn is_new_at(&self, now: Time, upstream: ValidatorIndex, slot: Slot) -> bool {
+    fn is_new_at(&self, env: &Env, upstream: ValidatorIndex, slot: Slot) -> bool {
         let mut tips = self.tips.iter().filter(|&&(at, from, _)| {
-            from == upstream && now < at + NEW_FOR && self.moved_at.is_some_and(|it| it <= at)
+            from == upstream && env.now < at + NEW_FOR && self.moved_at.is_some_and(|it| it <= at)
         });
-        tips.any(|&(.., tip)| tip < Some(slot))
+        // An answer without a tip does not say which lane it is about.
+        let is_before = |tip| env.lanes().allows_parent(slot, Some(tip));
+        tips.any(|&(.., tip)| tip.map_or(env.lanes().is_one(), is_before))
     }
 
     /// Notes that a shred of `slot` was needed, and who sent it, unless that was the feeder. Returns whether that
@@ -156,7 +158,7 @@ impl Reception {
         // Only a slot that the present feeder has had all of to send counts against it.
         let is_owed = |other| match is_live {
             true => self.moved_at.is_some_and(|at| at <= schedule.start(slot)),
-            false => self.is_new_at(now, other, slot),
+            false => self.is_new_at(env, other, slot),
         };
         if !other.is_none_or(is_owed) {
             return false;
@@ -178,21 +180,35 @@ impl Reception {
     /// From when the feed is not expected to bring any more of `slot`: a later slot has overtaken it,
     /// the feed has moved since the slot began, or it has missed the slot.
     fn passed_at(&self, env: &Env, slot: Slot) -> Time {
-        let overtaken = self.reached.range(slot.next()..).map(|(_, &(since, _))| since);
+        let overtaken = self.reached_from(env, env.lanes().later(slot, 1));
         let moved = self.moved_at.filter(|&at| env.schedule().start(slot) < at);
         let moved = moved.map(|at| at.max(env.schedule().end(slot)));
         overtaken.chain(moved).chain(self.missed_at(env, slot)).min().unwrap_or(Time::NEVER)
     }
 
+    /// Since when the feed has reached each slot from `first` on in its lane.
+    fn reached_from(&self, env: &Env, first: Slot) -> impl Iterator<Item = Time> {
+        let lanes = env.lanes();
+        let later = self.reached.range(first..);
+        later
+            .filter(move |(slot, _)| lanes.lane_of(**slot) == lanes.lane_of(first))
+            .map(|(_, &(since, _))| since)
+    }
+
+    /// When the first poll was sent whose answer had a tip in `slot`, or later in its lane.
+    fn named_at(&self, env: &Env, slot: Slot) -> Option<Time> {
+        let has_reached = |tip| tip == slot || env.lanes().allows_parent(tip, Some(slot));
+        self.tips.iter().find(|&&(.., tip)| tip.is_some_and(has_reached)).map(|&(at, ..)| at)
+    }
+
     /// Whether an upstream's tip has reached `slot`, and the feed has not.
-    fn is_behind(&self, slot: Slot) -> bool {
-        self.reached.range(slot..).next().is_none()
-            && self.tips.iter().any(|&(.., tip)| tip >= Some(slot))
+    fn is_behind(&self, env: &Env, slot: Slot) -> bool {
+        self.reached_from(env, slot).next().is_none() && self.named_at(env, slot).is_some()
     }
 
     /// When the feed should have begun `slot`, if it has not, and an upstream's tip has reached that slot.
     fn missed_at(&self, env: &Env, slot: Slot) -> Option<Time> {
-        let &(named_at, ..) = self.tips.iter().find(|&&(.., tip)| tip >= Some(slot))?;
+        let named_at = self.named_at(env, slot)?;
         let has_begun =
             self.reached.contains_key(&slot) || self.leading.iter().any(|&(_, it, _)| it == slot);
         let earliest = env.schedule().end(slot) + KNOWN_BLOCK_BEGINS_WITHIN;
@@ -204,7 +220,7 @@ impl Reception {
         let fed = |slot| Fed {
             passed_at: self.passed_at(env, slot),
             reached_set: self.reached.get(&slot).map(|&(_, number)| number),
-            is_behind: self.is_behind(slot),
+            is_behind: self.is_behind(env, slot),
         };
         slots.map(|slot| (slot, fed(slot))).filter(|(_, fed)| *fed != Fed::default()).collect()
     }

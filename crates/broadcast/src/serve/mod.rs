@@ -202,7 +202,8 @@ impl Server {
             Request::Headers { slot, set, oldest } => {
                 let most = Class::of(out, peer).limit(MAX_EXTRA_READS, MAX_EXTRA_READS / 2);
                 let allowed = most.saturating_sub(self.extra_reads).min(SLOTS_PER_ANSWER - 1);
-                let extra = slot.0.saturating_sub(oldest.0).min(allowed as u64) as usize;
+                let earlier = slot.0.saturating_sub(oldest.0) / u64::from(env.lanes());
+                let extra = earlier.min(allowed as u64) as usize;
                 let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
                 (slot, Wanted::Headers { set, oldest }, bytes, extra)
             }

@@ -69,6 +69,18 @@ async fn the_guide_to_changing_the_wire_format_works() {
 }
 
 #[tokio::test]
+async fn the_guide_to_lanes_works() {
+    follow(include_str!("../../../../docs/lanes.md")).await;
+}
+
+#[tokio::test]
+async fn the_commands_that_init_prints_for_lanes_and_remote_signers_work() {
+    let init =
+        format!("kestrel init net --nodes 3 --lanes 2 --remote-signers --port {}", free_ports());
+    run(&format!("eval \"$({init} | grep '^    kestrel')\"")).await;
+}
+
+#[tokio::test]
 async fn the_operations_guide_works() {
     follow(include_str!("../../../../docs/operations.md")).await;
 }

@@ -33,11 +33,11 @@ impl Reporter {
 
     pub(super) fn report_damage(&self, reader: &Reader) {
         for block in reader.take_damaged() {
-            tracing::warn!(%block, "a stored block is damaged; fetching it again");
+            tracing::warn!(block = %reader.lanes().show_block(block), "a stored block is damaged; fetching it again");
             self.report(DiskResult::Damaged(block));
         }
         for (slot, signer) in reader.take_damaged_proofs() {
-            tracing::warn!(%slot, "a stored proof is damaged; fetching it again");
+            tracing::warn!(slot = %reader.lanes().show(slot), "a stored proof is damaged; fetching it again");
             self.report(DiskResult::DamagedProof(slot, signer));
         }
     }

@@ -1,12 +1,14 @@
 //! Several leaders in each slot, each with a chain of its own. The numbers here are places.
 
+use std::collections::BTreeSet;
+
 use kestrel_protocol::{
     BadCluster, Body, Cluster, EpochSpec, Event, NotReady, OpenError, PublishError, RootError,
     RootStatus, Route, ScheduleKind, ValidatorFile, Write,
 };
 use kestrel_shred::{BlockRef, Lane, Lanes, Slot};
 
-use crate::net::{Disk, Net, bytes, ending, file, id_of, key, validator};
+use crate::net::{Disk, Net, bytes, ending, file, id_of, key, seed, validator};
 
 type Cut = [Option<BlockRef>; 3];
 
@@ -273,4 +275,81 @@ fn epochs_count_slots_and_a_dead_lane_keeps_none_from_being_forgotten() {
     }
     assert_eq!(net.nodes[3].disk.cut(), tips);
     assert!(net.nodes[3].protocol.cluster().kept_from() > Slot(50));
+}
+
+/// Gives node 3 a fault, or ends its faults. Returns whether it has restarted.
+fn disturb(net: &mut Net, random: &mut fastrand::Rng, backup: &mut Disk) -> bool {
+    let node = &mut net.nodes[3];
+    let disk = match random.u8(..20) {
+        0 | 1 => node.disk.clone(),
+        2 => backup.clone(),
+        3 => Disk::with_lanes(net.cluster.lanes()),
+        fault => {
+            match fault {
+                4 => *backup = Disk::clone(&node.disk),
+                5 => node.linked = false,
+                6 => node.disk.full = true,
+                7 => _ = node.stalled.get_or_insert_default(),
+                8..12 => heal(net),
+                _ => {}
+            }
+            return false;
+        }
+    };
+    net.restart(3, disk);
+    true
+}
+
+fn heal(net: &mut Net) {
+    (net.nodes[3].linked, net.nodes[3].disk.full) = (true, false);
+    // A store applies writes in order, so those that the first ones cause must wait their turn.
+    while net.nodes[3].stalled.as_ref().is_some_and(|writes| !writes.is_empty()) {
+        net.apply_one_write(3);
+    }
+    net.nodes[3].stalled = None;
+}
+
+#[test]
+fn through_random_faults_a_node_roots_only_final_blocks_and_is_never_ready_without_them() {
+    for run in 0..40 {
+        println!("run {run}");
+        let (mut net, mut random) =
+            (Net::new(three_lanes(4)), fastrand::Rng::with_seed(run + (seed() << 32)));
+        let (mut backup, mut cuts) = (net.nodes[3].disk.clone(), vec![[None; 3]; 3]);
+        let mut before = Vec::new();
+        net.loss = 0.15;
+        for slot in 0..50 {
+            // Lane 2 dies for a while. Any other slot may be skipped, or may lose.
+            let places =
+                (3 * slot..3 * slot + 3).filter(|it| it % 3 < 2 || !(10..35).contains(&slot));
+            let (winners, losers): (Vec<_>, Vec<_>) =
+                places.partition(|_| random.u8(..4) > 0 || slot == 49);
+            let tips = cuts[cuts.len() - 1];
+            grow(&mut net, tips, losers.into_iter().filter(|_| random.bool()));
+            cuts.push(grow(&mut net, tips, winners.into_iter()));
+            net.run(random.u64(..300));
+            if disturb(&mut net, &mut random, &mut backup) {
+                before = net.nodes[3].disk.chain();
+            }
+            let named = &cuts[..cuts.len() - 2];
+            (0..4).for_each(|node| _ = set_cut(&mut net, node, &named[named.len() - 1]).unwrap());
+            let (node, finalized) = (&net.nodes[3], named.as_flattened());
+            let chain = node.disk.chain();
+            assert!(chain.iter().all(|&it| finalized.contains(&Some(it)) && node.disk.holds(it)));
+            assert!(before.iter().all(|it| chain.contains(it)));
+            let holds_all = finalized.iter().flatten().all(|&it| node.disk.holds(it));
+            assert_eq!(node.protocol.readiness(net.now).is_ok(), holds_all, "in slot {slot}");
+            before = chain;
+        }
+        heal(&mut net);
+        (0..4).for_each(|node| _ = set_cut(&mut net, node, &cuts[cuts.len() - 1]).unwrap());
+        net.run(20_000);
+        let finalized = BTreeSet::from_iter(cuts.into_iter().flatten().flatten());
+        for node in &net.nodes {
+            let held = BTreeSet::from_iter(node.disk.blocks.keys().copied());
+            assert_eq!(&held ^ &finalized, BTreeSet::new(), "the root is {:?}", node.disk.cut());
+            assert!(node.disk.chain().iter().eq(&finalized));
+            assert!(finalized.iter().all(|&it| node.disk.read(it) == Some(bytes(3000, it.slot.0))));
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::error::{Error, Result};
 use crate::format::checkpoint::Checkpoint;
@@ -46,6 +46,20 @@ pub enum Flaw {
     /// A proof is damaged, or proves nothing.
     #[error("the proof for slot {0} is damaged, or is not signed by the key that it accuses")]
     BadProof(Slot),
+}
+
+impl Flaw {
+    /// Turns the place that it names into a true slot.
+    pub(super) fn renumber(&mut self, lanes: Lanes) {
+        match self {
+            Self::Unreadable(Error::Damaged(block) | Error::NotHeld(block))
+            | Self::BrokenChain(block)
+            | Self::WrongData(block, _)
+            | Self::WrongSigner(block, _) => *block = lanes.block(block.id),
+            Self::BadProof(slot) => *slot = lanes.slot_of(*slot),
+            Self::Unreadable(_) | Self::OneCopy(_) | Self::LostRecords(_) => {}
+        }
+    }
 }
 
 /// One round through the files of a folder.

@@ -21,6 +21,7 @@ pub struct VerifyReport {
     /// The number of proofs checked.
     pub proofs: u64,
     /// What is wrong, with at most one flaw for each block. If this is empty, the folder is intact.
+    /// They name true slots, since they are for people to read.
     pub flaws: Vec<Flaw>,
 }
 
@@ -50,6 +51,7 @@ impl Reader {
             report.proofs += 1;
             report.flaws.extend((!is_valid).then_some(Flaw::BadProof(slot)));
         }
+        report.flaws.iter_mut().for_each(|flaw| flaw.renumber(self.lanes()));
         report
     }
 

@@ -1,13 +1,13 @@
 //! The signer's own guard against equivocation, which trusts nothing that the node says.
 //!
-//! It signs each slot's sets only as one chain, from set 0 on, so no two of them can conflict. It
+//! It signs each slot's sets only as one chain in one lane, from set 0 on, so no two of them can conflict. It
 //! remembers its latest slots in memory, and only the highest on disk. Whatever it has forgotten, it
 //! refuses.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use kestrel_shred::{ClusterId, Header, PublicKey, SignRequest, Slot};
+use kestrel_shred::{ClusterId, Header, Lanes, PublicKey, SignRequest, Slot};
 
 use super::records::Records;
 
@@ -16,6 +16,7 @@ const REMEMBERED_SLOTS: usize = 256;
 
 pub(super) struct Guard {
     cluster: ClusterId,
+    lanes: Lanes,
     key: PublicKey,
     records: Records,
     /// The slots up to this one may have been signed, and are not in `latest`.
@@ -25,19 +26,21 @@ pub(super) struct Guard {
 }
 
 impl Guard {
-    pub(super) fn new(records: Records, cluster: ClusterId, key: PublicKey) -> Self {
-        Self { cluster, key, forgotten: records.highest(), records, latest: BTreeMap::new() }
+    pub(super) fn new(records: Records, cluster: ClusterId, lanes: Lanes, key: PublicKey) -> Self {
+        Self { cluster, lanes, key, forgotten: records.highest(), records, latest: BTreeMap::new() }
     }
 
     /// Counts `request` as signed, on disk if need be, or says why it must not be signed.
     pub(super) fn admit(&mut self, request: &SignRequest) -> Result<()> {
         let SignRequest { cluster, header } = *request;
-        let Header { slot, number, .. } = header;
+        let (slot, number) = (self.lanes.slot_of(header.slot), header.number);
         ensure!(cluster == self.cluster, "the request is for another cluster, {cluster}");
         ensure!(header.signer == self.key, "the request is for another key, {}", header.signer);
         self.check_not_forgotten(slot)?;
         let continues = |latest: &Header| {
-            number.checked_sub(1) == Some(latest.number) && latest.conflict(&header).is_none()
+            latest.slot == header.slot
+                && number.checked_sub(1) == Some(latest.number)
+                && latest.conflict(&header).is_none()
         };
         ensure!(
             self.latest.get(&slot).map_or(number == 0, continues),
@@ -96,7 +99,7 @@ mod tests {
 
     fn open_with(folder: &TempDir, key: &str, record: &str) -> Result<Guard> {
         let [key, record] = [key, record].map(|name| folder.path().join(name));
-        Ok(Guard::new(Records::open(&key, KEY, &record, CLUSTER)?, CLUSTER, KEY))
+        Ok(Guard::new(Records::open(&key, KEY, &record, CLUSTER)?, CLUSTER, Lanes::ONE, KEY))
     }
 
     #[test]
@@ -110,6 +113,18 @@ mod tests {
                 assert!(block(slot, 2).iter().all(|other| guard.admit(other).is_err()));
             }
         }
+    }
+
+    #[test]
+    fn only_one_lane_of_a_slot_is_signed_and_the_record_counts_slots() {
+        let folder = folder_with_a_new_key();
+        let open = || Guard { lanes: Lanes::new(4).unwrap(), ..open(&folder).unwrap() };
+        let mut guard = open();
+        guard.admit(&block(9, 1)[0]).unwrap();
+        assert!(block(10, 1).iter().all(|other_lane| guard.admit(other_lane).is_err()));
+        assert_eq!(guard.records.highest(), Some(Slot(2)));
+        drop(guard);
+        assert_eq!([11, 12].map(|place| open().admit(&block(place, 1)[0]).is_ok()), [false, true]);
     }
 
     #[test]

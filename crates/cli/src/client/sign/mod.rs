@@ -31,6 +31,9 @@ pub struct Args {
     /// The id of the only cluster to sign for, as in the validator file.
     #[arg(long, value_name = "ID")]
     cluster: ClusterId,
+    /// How many lanes that cluster has.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=256))]
+    lanes: u64,
     /// The file that records the highest slot signed. It is made from the copy in KEY_FILE.slots,
     /// and without either the signer does not start [default: KEY_FILE.signed].
     #[arg(long, value_name = "FILE")]
@@ -61,7 +64,7 @@ pub async fn run(args: Args) -> Outcome {
     let key = read_key_file(&args.key_file)?;
     let record = args.record.clone().unwrap_or(default_record(&args.key_file));
     let records = Records::open(&args.key_file, key.public(), &record, args.cluster)?;
-    let mut guard = Guard::new(records, args.cluster, key.public());
+    let mut guard = Guard::new(records, args.cluster, args.lanes.try_into()?, key.public());
     let (started, log) = (SystemTime::now(), LogQueue::start(io::stderr()));
     let mut life = Life { started, has_connected: false, complaint: String::new(), log };
     loop {
@@ -90,10 +93,15 @@ fn may_pass(status: &Status) -> bool {
 async fn connect(args: &Args) -> Result<Client> {
     let client = args.node.open().await?;
     // A tunnel takes a connection at once, so only an answer shows that the wait for the node is over.
-    let cluster = client.status().await?.cluster;
+    let status = client.status().await?;
+    let (cluster, lanes) = (status.cluster, u64::from(status.lane_count()));
     ensure!(
         cluster == args.cluster,
         "the node is of cluster {cluster}, and --cluster names another"
+    );
+    ensure!(
+        lanes == args.lanes,
+        "the node's cluster has {lanes} lanes; if its validator file agrees, give --lanes {lanes}"
     );
     Ok(client)
 }
