@@ -301,6 +301,7 @@ impl From<NotCurrent> for proto::NotCurrent {
             NotCurrent::NoNewRoot => Self::NoNewRoot,
             NotCurrent::OldRoot => Self::OldRoot,
             NotCurrent::SlowClock => Self::SlowClock,
+            NotCurrent::NoLedger => Self::NoLedger,
             NotCurrent::Unknown | _ => Self::Unspecified,
         }
     }
@@ -313,6 +314,7 @@ pub(crate) fn not_current(number: i32) -> NotCurrent {
         Ok(proto::NotCurrent::NoNewRoot) => NotCurrent::NoNewRoot,
         Ok(proto::NotCurrent::OldRoot) => NotCurrent::OldRoot,
         Ok(proto::NotCurrent::SlowClock) => NotCurrent::SlowClock,
+        Ok(proto::NotCurrent::NoLedger) => NotCurrent::NoLedger,
         Ok(proto::NotCurrent::Unspecified) | Err(_) => NotCurrent::Unknown,
     }
 }

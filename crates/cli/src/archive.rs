@@ -41,10 +41,10 @@ pub fn run(command: Command) -> Outcome {
         }
         Command::Adopt { config } => {
             let config = NodeFile::read(&config)?.node()?;
-            let history = config.history.context("the config has no [history] table")?;
+            let history = config.history.as_ref().context("the config has no [history] table")?;
             // Unlike a store, a reader does not create a data folder that is absent.
-            let cluster = Reader::open(&config.data_dir)?.cluster();
-            Store::open(&config.data_dir, cluster)?.0.adopt_archive(&*history.archive)?
+            let cluster = Reader::open(config.folder()?)?.cluster();
+            Store::open(config.folder()?, cluster)?.0.adopt_archive(&*history.archive)?
         }
     };
     writeln!(Output, "{id}")?;

@@ -34,7 +34,10 @@ pub struct NodeFile {
     #[serde(default, deserialize_with = "remote_signer")]
     remote_signer: Option<RemoteSigner>,
     pub validator_file: PathBuf,
-    pub data_dir: PathBuf,
+    /// `false` runs the transport alone. That spares a team with its own store a second copy of each block, and the wait
+    /// for its sync. It must be said, so that a config which has lost its `data_dir` is refused. See journal/transport.md.
+    ledger: Option<bool>,
+    data_dir: Option<PathBuf>,
     #[serde(default, rename = "mount_file", deserialize_with = "refuse_mount_file")]
     _mount_file: (),
     bind: Option<SocketAddr>,
@@ -53,6 +56,7 @@ pub struct NodeFile {
     flood_filter_threads: Option<usize>,
     scrub_bytes_per_second: Option<u64>,
     cache_bytes: Option<usize>,
+    memory_bytes: Option<usize>,
     #[serde(default)]
     feed: FeedPolicy,
     start: Option<StartTable>,
@@ -144,8 +148,14 @@ impl NodeFile {
             Address::Unix(path) => Some(path),
             _ => None,
         });
-        let required = [&mut file.key_file, &mut file.validator_file, &mut file.data_dir];
-        let optional = [&mut file.signing_key_file, token_file, tls_certificate_file, tls_key_file];
+        let required = [&mut file.key_file, &mut file.validator_file];
+        let optional = [
+            &mut file.data_dir,
+            &mut file.signing_key_file,
+            token_file,
+            tls_certificate_file,
+            tls_key_file,
+        ];
         let optional = optional.into_iter().flatten();
         let epoch_file = file.start.as_mut().and_then(|start| start.epoch_file.as_mut());
         for relative in sockets.chain(required).chain(optional).chain(epoch_file) {
@@ -168,7 +178,16 @@ impl NodeFile {
     pub fn node(&self) -> Result<Config> {
         let cluster = read_validator_file(&self.validator_file).context("validator_file")?;
         let key = read_key_file(&self.key_file).context("key_file")?;
-        let mut config = Config::new(cluster, key, &self.data_dir);
+        let mut config = match (self.ledger.unwrap_or(true), &self.data_dir) {
+            (true, Some(folder)) => Config::new(cluster, key, folder),
+            (true, None) => {
+                bail!("give data_dir, or say `ledger = false` to run the transport alone")
+            }
+            (false, None) => Config::without_ledger(cluster, key),
+            (false, Some(_)) => {
+                bail!("with `ledger = false` nothing is stored, so remove data_dir")
+            }
+        };
         config.signer = match (&self.signing_key_file, &self.remote_signer) {
             (None, None) => None,
             (Some(file), None) => Some(Arc::new(read_key_file(file).context("signing_key_file")?)),
@@ -186,6 +205,7 @@ impl NodeFile {
         config.max_send_threads = self.max_send_threads.unwrap_or(config.max_send_threads);
         config.flood_filter_threads =
             self.flood_filter_threads.unwrap_or(config.flood_filter_threads);
+        config.memory_bytes = self.memory_bytes.unwrap_or(config.memory_bytes);
         config.cache_bytes = self.cache_bytes.unwrap_or(config.cache_bytes);
         config.scrub_bytes_per_second =
             self.scrub_bytes_per_second.unwrap_or(config.scrub_bytes_per_second);

@@ -53,6 +53,10 @@ pub struct Args {
     /// Give each validator a transport key, and leave its signing key to `kestrel sign`.
     #[arg(long)]
     remote_signers: bool,
+    // `NodeFile::ledger` has the gain, and why it is off. See journal/transport.md.
+    /// Run each node as a transport only, with no data folder. It delivers blocks from memory, and carries votes.
+    #[arg(long, conflicts_with = "followers")]
+    no_ledger: bool,
     /// The size of the largest block that the cluster allows, such as 8MB, 512KiB or 250000.
     #[arg(long, visible_alias = "block-size", default_value = "8MB", value_name = "SIZE")]
     max_block_bytes: Size,
@@ -85,9 +89,8 @@ pub fn run(args: Args) -> Outcome {
 
     let last = args.count() - 1;
     let config = |node| format!("--config {}", args.folder(node).join("node.toml").display());
-    confirm!(
-        "Wrote {dir}/validators.toml, and a key, token, config and data folder for each node."
-    );
+    let rest = if args.no_ledger { " and config" } else { ", config and data folder" };
+    confirm!("Wrote {dir}/validators.toml, and a key, token{rest} for each node.");
     confirm!("\nStart the nodes:\n");
     for node in 0..=last {
         let log = args.folder(node).join("log");
@@ -114,6 +117,13 @@ pub fn run(args: Args) -> Outcome {
     }
     confirm!("\nThen publish a file at one, and see it arrive at another:\n");
     confirm!("    kestrel status {} --wait 60", config(0));
+    if args.no_ledger {
+        let publish = format!("kestrel publish {} {dir}/validators.toml", config(0));
+        confirm!("    kestrel status {} --wait 60", config(last));
+        confirm!("    kestrel get {} $({publish})", config(last));
+        confirm!("\nA node that restarts needs `kestrel allow-signing` before it leads.");
+        return Ok(ExitCode::SUCCESS);
+    }
     confirm!("    kestrel publish {} {dir}/validators.toml", config(0));
     confirm!("    kestrel watch {} --from 0 --blocks 1 --quiet", config(last));
     confirm!(
@@ -167,14 +177,25 @@ impl Args {
         fs::create_dir_all(&self.dir)?;
         let validator_file = self.dir.join("validators.toml");
         fs::write(&validator_file, toml::to_string(validators)?)?;
-        NoRootNote::beside(&validator_file).write()?;
+        if !self.no_ledger {
+            NoRootNote::beside(&validator_file).write()?;
+        }
         let cluster = Cluster::new(validators.clone())?;
         for (node, keys) in (0..).zip(keys) {
             let (api, metrics) = (self.address(node), self.address(self.count() + node));
             let (folder, validator) =
                 (self.folder(node), keys.signing.as_ref().unwrap_or(&keys.own));
-            write_node(&folder, keys, &self.following(node), api, metrics)?;
-            Node::format(&Config::new(cluster.clone(), keys.own.clone(), folder.join("data")))?;
+            let ledger = if self.no_ledger { "ledger = false" } else { r#"data_dir = "data""# };
+            write_node(
+                &folder,
+                keys,
+                &format!("{ledger}\n{}", self.following(node)),
+                api,
+                metrics,
+            )?;
+            if !self.no_ledger {
+                Node::format(&Config::new(cluster.clone(), keys.own.clone(), folder.join("data")))?;
+            }
             LaunchNote::beside(&folder.join("node.key"), validator.public(), cluster.id())
                 .write()?;
         }
@@ -199,7 +220,7 @@ impl Args {
 fn write_node(
     folder: &Path,
     keys: &Keys,
-    following: &str,
+    role: &str,
     api: SocketAddr,
     metrics: SocketAddr,
 ) -> Result<()> {
@@ -218,8 +239,7 @@ fn write_node(
         r#"# Paths are relative to this file. docs/operations.md lists every key.
 key_file = "node.key"
 {signer}validator_file = "../validators.toml"
-data_dir = "data"
-{following}
+{role}
 [api]
 listen = ["{api}"]
 token_file = "api.token"

@@ -12,7 +12,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use kestrel_node::{ClusterId, Node, PublicKey, Slot};
+use kestrel_node::{ClusterId, PublicKey, Slot, Transport};
 
 const MARK: &str = "mark";
 const STAMP: &str = "stamp";
@@ -81,10 +81,8 @@ impl NoRootNote {
     }
 
     /// Removes the note as soon as `node` has a root. If a crash undoes that, the next process does it again.
-    pub async fn remove_at_first_root(&self, node: &Node) {
-        if !self.exists() {
-            return;
-        }
+    pub async fn remove_at_first_root(&self, node: &Transport) {
+        let Some(node) = node.ledger().ok().filter(|_| self.exists()) else { return };
         let Ok(status) = node.status().await else { return };
         if (status.root.is_some() || node.rooted_chain(Slot(0)).next().await.is_ok())
             && let Err(error) = fs::remove_file(&self.0)

@@ -23,7 +23,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let config = NodeFile::read(&args.config)?.node()?;
-    let mut migration = Migration::new(&config.data_dir);
+    let mut migration = Migration::new(config.folder()?);
     migration.archive = config.history.map(|it| (it.archive, it.local_limit_bytes));
     let folder = config.data_dir.display();
     let Some(report) = migration.run(crate::progress::lines("copied", "rooted blocks"))? else {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use kestrel_api::server::Signals;
-use kestrel_node::{Node, ScheduleKind, Slot, block_on};
+use kestrel_node::{Node, ScheduleKind, Slot, Transport, block_on};
 
 use crate::Outcome;
 use crate::client::sign::note_use_in_node;
@@ -28,7 +28,10 @@ pub fn run(args: Args) -> Outcome {
     let (config, api) = signals.exit_during(|| anyhow::Ok((file.node()?, file.api()?)))?;
     let (cluster, joins_late) = (config.cluster.id(), config.start.is_some());
     file.log.around(|| {
-        let node = signals.exit_during(|| Node::start(config))?;
+        let node = signals.exit_during(|| match config.folder() {
+            Ok(_) => Node::start(config).map(Transport::from),
+            Err(_) => Transport::start(config),
+        })?;
         let version = env!("CARGO_PKG_VERSION");
         // The node signs nothing until its API is served.
         if let Some(key_file) = file.own_signing_key_file() {
@@ -47,10 +50,14 @@ pub fn run(args: Args) -> Outcome {
 }
 
 /// Makes the calls that `kestrel init` has left for the first process, or says that a floor is needed.
-async fn launch(node: &Node, note: &LaunchNote, is_new_cluster: bool) -> Result<()> {
+async fn launch(node: &Transport, note: &LaunchNote, is_new_cluster: bool) -> Result<()> {
     let advice = || format!("cannot use up {}; remove it", note.path().display());
     let (is_launch, status) = (note.take().with_context(advice)?, node.status().await?);
-    if is_launch && is_new_cluster && status.root.is_none() {
+    if is_launch
+        && is_new_cluster
+        && status.root.is_none()
+        && let Ok(node) = node.ledger()
+    {
         node.set_last_root(None).await?;
     }
     // An engine that opens the slots gives the floor itself.

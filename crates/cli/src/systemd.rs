@@ -3,17 +3,17 @@
 //! The unit counts as started once the API listens. It cannot wait for the node to be ready, because that takes
 //! a call from the engine, whose own unit waits for this one.
 
-use kestrel_node::{Error, Event, Node};
+use kestrel_node::{Error, Event, Transport};
 use sd_notify::NotifyState;
 
 /// Keeps the unit's status line up to date, until the node stops.
-pub async fn report(node: Node) {
+pub async fn report(node: Transport) {
     notify(NotifyState::Ready);
     // A subscription that is cut off for being slow is made again.
     while follow(&node).await != Err(Error::Stopped) {}
 }
 
-async fn follow(node: &Node) -> Result<(), Error> {
+async fn follow(node: &Transport) -> Result<(), Error> {
     let mut changes = node.subscribe_to_health().await?;
     loop {
         let status = node.status().await?;

@@ -2,7 +2,7 @@
 //! validator file.
 
 use std::net::{IpAddr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use kestrel_shred::{BlockId, BlockRef, PublicKey, SecretKey, Slot};
 use kestrel_store::{Archive, Disk, OsDisk};
 
 use crate::clock::ClockOffset;
+use crate::error::StartError;
 use crate::hook::Hook;
 use crate::net::resolver::{TrustedUpstream, Upstream};
 use crate::signer::Signer;
@@ -52,7 +53,7 @@ impl From<BlockId> for Start {
     }
 }
 
-/// How to run a node. Make one with [`Config::new`], then change the fields that you need to.
+/// How to run a node. Make one with [`Config::new`] or [`Config::without_ledger`], then change the fields that you need to.
 #[non_exhaustive]
 pub struct Config {
     /// The cluster, as its validator file defines it. Later epochs come from the data folder.
@@ -69,6 +70,7 @@ pub struct Config {
     /// lives in a hardware module or on another machine. See `journal/keys.md`.
     pub signer: Option<Arc<dyn Signer>>,
     /// Where blocks are kept. [`Node::format`](crate::Node::format) makes it, and only one node can have it open.
+    /// It is empty if there is no ledger.
     pub data_dir: PathBuf,
     /// The UDP address to listen on. By default the node uses the port that the running epoch lists
     /// for it, on every interface, or only on the listed address if that is a loopback address.
@@ -128,7 +130,8 @@ pub struct Config {
     /// new block without a disk read. Make it about one and a half times the usual block size.
     pub cache_bytes: usize,
     /// How many bytes of the latest blocks stay in memory for the readers of
-    /// [deliveries](crate::Transport::deliveries). A full node keeps them only while it has such a reader.
+    /// [deliveries](crate::Transport::deliveries). Without a ledger, peers repair from them too, so keep at least 3 s
+    /// of blocks. A full node keeps them only while it has such a reader.
     pub memory_bytes: usize,
     /// Where a new node begins. By default it fetches the whole chain, from genesis.
     ///
@@ -182,6 +185,30 @@ impl Config {
             clock_offset: None,
             disk: None,
         }
+    }
+
+    /// A [transport](crate::Transport::start) with no data folder, and the default for everything else.
+    pub fn without_ledger(cluster: Cluster, key: SecretKey) -> Self {
+        Self::new(cluster, key, PathBuf::new())
+    }
+
+    /// The data folder, or else [`StartError::NoFolder`].
+    pub fn folder(&self) -> Result<&Path, StartError> {
+        Some(&*self.data_dir).filter(|it| *it != "").ok_or(StartError::NoFolder)
+    }
+
+    /// The name of a field that is set, and that only a ledger could heed.
+    pub(crate) fn setting_for_ledger(&self) -> Option<&'static str> {
+        let settings = [
+            ("data_dir", self.folder().is_ok()),
+            ("upstreams", !self.upstreams.is_empty()),
+            ("trusted_upstreams", !self.trusted_upstreams.is_empty()),
+            ("feed", self.feed != FeedPolicy::default()),
+            ("max_root_age", self.max_root_age.is_some()),
+            ("start", self.start.is_some()),
+            ("history", self.history.is_some()),
+        ];
+        settings.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
     }
 
     /// The key that names this validator.

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use kestrel_protocol::{BadCluster, OpenError, PublishError, RootError, VoteError};
+use kestrel_protocol::{BadCluster, FetchError, OpenError, PublishError, RootError, VoteError};
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 
 /// Why a node did not start.
@@ -36,6 +36,10 @@ pub enum StartError {
         "the validator file has {file} lanes, and the data folder was made for {folder}; a cluster's lanes cannot change, so correct the file or make a new folder (`kestrel format`)"
     )]
     OtherLanes { file: Lanes, folder: Lanes },
+    #[error("this needs a data folder, and the config is that of a transport without a ledger")]
+    NoFolder,
+    #[error("`{0}` needs the ledger; remove it from the config, or run a full node")]
+    NeedsLedger(&'static str),
     #[error("cannot listen on UDP {0}: {1}")]
     Bind(SocketAddr, io::Error),
     #[error("cannot start the node's threads: {0}")]
@@ -100,6 +104,12 @@ pub enum Error {
         "block {0} is complete, but was pruned or could not be read before the stream could give all of it"
     )]
     LeftOut(BlockRef),
+    #[error(transparent)]
+    Fetch(#[from] FetchError),
+    #[error("a full node serves peers from its own ledger, and asks its client for no block")]
+    HasLedger,
+    #[error("another caller now serves this node's blocks")]
+    Replaced,
     #[error("these are not the headers and the bytes of one whole block")]
     BadParts,
     #[error("the node has as many subscribers as it allows")]

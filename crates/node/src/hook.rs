@@ -7,8 +7,9 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use kestrel_protocol::{Event, Greeting, Protocol, Time, Transmit, ValidatorIndex};
+use kestrel_protocol::{Event, Greeting, Time, Transmit, ValidatorIndex};
 
+use crate::layers::Layers;
 use crate::net::outbox::{Datagram, Destination, Outbox};
 
 /// Intercepts the packets between a node and its socket. The default methods forward everything.
@@ -48,7 +49,7 @@ pub trait Hook: Send {
 /// A [`Hook`]'s access to the socket and to the protocol.
 pub struct Wire<'a> {
     pub(crate) now: Time,
-    pub(crate) protocol: &'a mut Protocol,
+    pub(crate) protocol: &'a mut Layers,
     pub(crate) outbox: &'a mut Outbox,
 }
 
@@ -60,7 +61,7 @@ impl Wire<'_> {
 
     /// The node's protocol. It has the cluster, and the keys with which to authenticate a packet as
     /// this node's.
-    pub fn protocol(&self) -> &Protocol {
+    pub fn protocol(&self) -> &Layers {
         self.protocol
     }
 

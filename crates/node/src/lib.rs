@@ -40,6 +40,11 @@
 //!
 //! The calls are `async`, and work on any runtime; from plain code, wrap them in [`block_on`].
 //!
+//! # Without a ledger
+//!
+//! If you have a store already, start a [`Transport`] instead. It needs no folder, delivers verified blocks from
+//! memory, and carries votes. A `Node` is a `Transport` with a ledger, and has all its calls.
+//!
 //! # Features
 //!
 //! Both features are off by default, and the `kestrel` command turns both on. They save CPU time and
@@ -67,7 +72,7 @@
 //!
 //! Each module imports only those before it: `net` moves datagrams, `disk` runs the store's
 //! threads, `signer` is the way to the signing key, `client` holds the commands and streams that callers use, `driver` is the packet
-//! thread, and `node` starts them all. `rig` runs the same code with no socket, thread or clock.
+//! thread, and `start` starts them all. `rig` runs the same code with no socket, thread or clock.
 
 mod block;
 mod client;
@@ -79,13 +84,16 @@ mod error;
 mod files;
 mod hook;
 mod joiner;
+mod layers;
 pub mod net;
 mod node;
 mod open;
 mod reply;
 #[doc(hidden)]
 pub mod rig;
+mod serving;
 mod signer;
+mod start;
 mod stats;
 mod status;
 mod transport;
@@ -119,10 +127,12 @@ pub use kestrel_shred::{
     SecretKey, SetId, SignRequest, Signature, Slot,
 };
 pub use kestrel_store as store;
+pub use layers::Layers;
 pub use net::listener::default_bind;
 pub use net::resolver::{BadTrustedUpstream, BadUpstream, TrustedUpstream, Upstream};
 pub use node::{Node, RootOutcome};
 pub use pollster::block_on;
+pub use serving::{BlockRequest, BlockRequests, MAX_OPEN_BLOCK_REQUESTS};
 pub use signer::{PendingSignature, Signer};
 pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, OutcomeStats, Stats};
 pub use status::{Fork, Forks, LaneStatus, Status, UNSERVED_ADVICE};

@@ -1,39 +1,21 @@
 //! The handle through which a client starts a node and calls it.
 
-use std::net::SocketAddr;
 use std::ops::Deref;
-use std::sync::Arc;
-use std::thread;
 
-use kestrel_protocol::{HeldProof, RootError, RootStatus, Uncached};
-use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
+use kestrel_protocol::{HeldProof, RootError, RootStatus};
+use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 use kestrel_store::{Recovery, RecoveryReport, Store};
-use tokio::sync::watch;
 
 use crate::client::block::BlockReader;
 use crate::client::block_range::BlockRange;
 use crate::client::byte_stream::ByteStream;
-use crate::client::command::{Command, RootKind};
-use crate::client::mailbox::{self, Mail, Mailer, StopOnDrop};
-use crate::client::numbering::{InSlots, View, blocks_of};
+use crate::client::command::{Command, LedgerCommand, RootKind};
+use crate::client::numbering::{InSlots, blocks_of};
 use crate::client::rooted_chain::RootedChain;
-use crate::clock::Clock;
 use crate::config::Config;
-use crate::disk::closing;
-use crate::disk::history::LargestBlock;
 use crate::disk::reads::Reads;
-use crate::disk::threads::{DiskOptions, DiskThreads};
-use crate::driver::Driver;
-use crate::driver::machine::Machine;
 use crate::error::{Error, StartError};
-use crate::files;
-use crate::net::flood_filter::FloodFilter;
-use crate::net::link_watch::LinkWatch;
-use crate::net::listener::{Listener, SocketOptions, default_bind, every_interface};
-use crate::net::outbox::Outbox;
-use crate::net::resolver::Resolver;
-use crate::open::{Opened, open};
-use crate::signer::{Signer, Signing};
+use crate::start;
 use crate::status::Forks;
 use crate::transport::Transport;
 
@@ -82,7 +64,7 @@ impl Node {
     /// may be on a disk that is not mounted yet, and the mount would hide what a new one had stored.
     pub fn format(config: &Config) -> Result<(), StartError> {
         let (id, lanes) = (config.cluster.id(), config.cluster.lanes());
-        Ok(Store::format_with_lanes(config.disk(), &config.data_dir, id, lanes)?)
+        Ok(Store::format_with_lanes(config.disk(), config.folder()?, id, lanes)?)
     }
 
     /// Rebuilds the config's data folder from its segments and its archive, and drops its signing floor.
@@ -93,7 +75,7 @@ impl Node {
         config: &Config,
         progress: impl FnMut(usize, usize),
     ) -> Result<RecoveryReport, StartError> {
-        let mut recovery = Recovery::open(config.disk(), &config.data_dir)?;
+        let mut recovery = Recovery::open(config.disk(), config.folder()?)?;
         let (found, expected) = (recovery.cluster(), config.cluster.id());
         if found != expected {
             return Err(kestrel_store::Error::OtherCluster { found, expected }.into());
@@ -109,87 +91,8 @@ impl Node {
     ///
     /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
     /// key that it shares with that validator.
-    pub fn start(mut config: Config) -> Result<Self, StartError> {
-        closing::wait_for(&config.data_dir);
-        let signer = config.signer();
-        let key = signer.public_key();
-        let mut clock = Clock::new(config.clock_offset.take());
-        let (seed, compute) = (u64::from_le_bytes(files::random()), Arc::new(Uncached));
-        let Opened { store, mut protocol } =
-            open(&config, key, seed, compute.clone(), || (clock.now(), clock.wall_offset()))?;
-
-        let bind = config.bind.or_else(|| default_bind(protocol.cluster(), &key, clock.now()));
-        let has_upstreams = !config.upstreams.is_empty() || !config.trusted_upstreams.is_empty();
-        let any_port = || has_upstreams.then(|| (every_interface(), 0).into());
-        let bind = bind.or_else(any_port).ok_or(StartError::Unlisted(key))?;
-        let resolver = Resolver::new(
-            config.upstreams,
-            config.trusted_upstreams,
-            config.public_ip,
-            &mut protocol,
-            clock.now(),
-        );
-        let options = SocketOptions {
-            buffer_bytes: config.socket_buffer_bytes,
-            offloads: config.offloads,
-            follows_epochs: config.bind.is_none(),
-        };
-        let listener =
-            Listener::bind(bind, options).map_err(|error| StartError::Bind(bind, error))?;
-        let (address, socket) = (listener.watch_address(), listener.socket.clone());
-
-        let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
-        let (signing, signer_queue) = Signing::new(signer, mailer.for_signer());
-        if config.signer.is_some() {
-            signer_queue.start().map_err(StartError::Threads)?;
-        }
-        let disk_mailer = mailer.clone();
-        let report = move |result| disk_mailer.post(Mail::Disk(result));
-        let options = DiskOptions {
-            folder: config.data_dir,
-            scrub_bytes_per_second: config.scrub_bytes_per_second,
-            history: config.history,
-            largest_block: LargestBlock::of(protocol.cluster()),
-        };
-        let disk =
-            DiskThreads::start(store, compute, options, report).map_err(StartError::Threads)?;
-        let reads = disk.reads();
-        let outbox = Outbox::new(socket.clone(), config.max_send_threads, config.turn);
-        let flood_filter = FloodFilter::new(socket, config.flood_filter_threads);
-        let (hook, link_watch) = (config.hook, LinkWatch::default());
-        let machine =
-            Machine { listener, clock, hook, flood_filter, outbox, link_watch, resolver, disk };
-        let driver = Driver::new(protocol, signing, machine, config.memory_bytes);
-        let (alive, running) = watch::channel(());
-        let packet_thread = thread::Builder::new().name("kestrel-packets".into());
-        let run = move || {
-            driver.run(mailbox, config.turn);
-            drop(alive);
-        };
-        packet_thread.spawn(run).map_err(StartError::Threads)?;
-        Ok(Self::new(key, config.cluster.lanes(), config.signer, address, mailer, reads, running))
-    }
-
-    pub(crate) fn new(
-        key: PublicKey,
-        lanes: Lanes,
-        signer: Option<Arc<dyn Signer>>,
-        address: watch::Receiver<SocketAddr>,
-        mailer: Mailer,
-        reads: Reads,
-        running: watch::Receiver<()>,
-    ) -> Self {
-        let stop_on_drop = Arc::new(StopOnDrop(mailer));
-        let transport = Transport {
-            key,
-            view: View::of_all(lanes),
-            signer,
-            address,
-            stop_on_drop,
-            reads: Some(reads.clone()),
-            running,
-        };
-        Self { transport, reads }
+    pub fn start(config: Config) -> Result<Self, StartError> {
+        start::with_ledger(config)
     }
 
     /// A handle for one lane of the same node, as [`Transport::lane`] gives. Its blocks, forks, rooted chain and
@@ -205,14 +108,14 @@ impl Node {
     /// A node may stop being ready, which [`Event::NotReady`](crate::Event::NotReady) and
     /// [`Transport::status`] report.
     pub async fn ready(&self) -> Result<(), Error> {
-        self.mailer().call(Command::AwaitReady).await
+        self.mailer().call(LedgerCommand::AwaitReady).await
     }
 
     /// Waits until the node is current: it is [ready](Self::ready), and its root is younger than
     /// [`Config::max_root_age`](crate::Config::max_root_age). No node is current while the chain has halted, so
     /// consensus must not wait for this.
     pub async fn current(&self) -> Result<(), Error> {
-        self.mailer().call(Command::AwaitCurrent).await
+        self.mailer().call(LedgerCommand::AwaitCurrent).await
     }
 
     /// Follows the rooted chain from the slot `from` on, or from the node's [start](Self::start_from) if
@@ -232,7 +135,7 @@ impl Node {
     /// you commit any result. If a block completes that the stream could not give whole, because it was
     /// pruned or unreadable first, the stream ends with [`Error::LeftOut`].
     pub async fn follow_bytes(&self) -> Result<ByteStream, Error> {
-        self.mailer().call(|reply| Command::FollowBytes(self.view, reply)).await
+        self.mailer().call(|reply| LedgerCommand::FollowBytes(self.view, reply)).await
     }
 
     /// Opens a completed block for reading. Without an `id`, this opens the slot's rooted block, or
@@ -250,7 +153,8 @@ impl Node {
             None => self.view.place(slot)?,
         };
         // This is asked first: a block that was absent before the root moved may be rooted after.
-        let standing = self.mailer().call(|reply| Command::GetStanding(slot, id, reply)).await?;
+        let standing =
+            self.mailer().call(|reply| LedgerCommand::GetStanding(slot, id, reply)).await?;
         BlockReader::open(&self.reads, self.lanes(), slot, id, standing).await
     }
 
@@ -278,7 +182,7 @@ impl Node {
     /// too, unless the node has the slot's epoch.
     pub async fn await_block(&self, id: BlockId) -> Result<BlockReader, Error> {
         let block = self.view.by_id(id)?;
-        self.mailer().call(|reply| Command::AwaitBlock(block, reply)).await?;
+        self.mailer().call(|reply| LedgerCommand::AwaitBlock(block, reply)).await?;
         self.block_by_id(id).await
     }
 
@@ -295,7 +199,7 @@ impl Node {
         id: BlockId,
     ) -> Result<Option<BlockReader>, Error> {
         self.open_slot(slot, leader).await?;
-        let wait = |reply| Command::AwaitProposal(id.into(), reply);
+        let wait = |reply| LedgerCommand::AwaitProposal(id.into(), reply);
         if id.slot() != self.view.place(slot)? || !self.mailer().call(wait).await? {
             return Ok(None);
         }
@@ -369,7 +273,7 @@ impl Node {
     /// This returns once the request is on disk. The blocks come newest first and cause no events;
     /// [`Status::start`] moves back with each.
     pub async fn fill_from(&self, slot: Slot) -> Result<(), Error> {
-        self.mailer().call(|reply| Command::FillFrom(slot, reply)).await
+        self.mailer().call(|reply| LedgerCommand::FillFrom(slot, reply)).await
     }
 
     async fn root(&self, cut: Vec<Option<BlockRef>>, kind: RootKind) -> Result<RootOutcome, Error> {
@@ -383,7 +287,8 @@ impl Node {
         kind: RootKind,
     ) -> Result<RootOutcome, Error> {
         let (status, writes) = loop {
-            match self.mailer().call(|reply| Command::SetRoot(cut.clone(), kind, reply)).await {
+            match self.mailer().call(|reply| LedgerCommand::SetRoot(cut.clone(), kind, reply)).await
+            {
                 // The protocol remembers only the end of each chain, and the store has the rest.
                 Err(refusal @ Error::Root(RootError::Backwards { asked, .. })) => {
                     let rooted = self.reads.start(move |it| Ok(it.rooted(asked.slot)?)).await?;
@@ -404,13 +309,13 @@ impl Node {
     /// A restart forgets the request.
     pub async fn fetch(&self, block: BlockRef) -> Result<(), Error> {
         let block = self.view.checked(block)?;
-        self.mailer().call(|reply| Command::Fetch(block, reply)).await
+        self.mailer().call(|reply| LedgerCommand::Fetch(block, reply)).await
     }
 
     /// The root, and the completed blocks above it.
     pub async fn forks(&self) -> Result<Forks, Error> {
         let lane = self.view.lane()?;
-        let mut forks = self.mailer().call(|reply| Command::GetForks(lane, reply)).await?;
+        let mut forks = self.mailer().call(|reply| LedgerCommand::GetForks(lane, reply)).await?;
         forks.root.renumber(self.lanes());
         forks.blocks.iter_mut().for_each(|fork| fork.info.renumber(self.lanes()));
         Ok(forks)

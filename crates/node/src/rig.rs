@@ -22,10 +22,13 @@ use crate::disk::reporter::Reporter;
 use crate::disk::steps::{self, Scrub};
 use crate::driver::core::{Core, Host};
 use crate::error::StartError;
+use crate::layers::Layers;
 use crate::node::Node;
 use crate::open::{Opened, open};
+use crate::serving::Serving;
 use crate::signer::{SignerQueue, Signing};
 use crate::stats::Stats;
+use crate::transport::Transport;
 
 const NO_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
@@ -69,14 +72,14 @@ struct Queues {
 }
 
 impl Host for Queues {
-    fn send(&mut self, _: Time, _: &mut Protocol, transmit: Transmit) {
+    fn send(&mut self, _: Time, _: &mut Layers, transmit: Transmit) {
         self.turn.packets.push(transmit);
     }
 
     /// With no socket there are no source addresses, so a stepped node neither follows nor is followed.
-    fn greet(&mut self, _: Time, _: &mut Protocol, _: SocketAddr, _: Greeting) {}
+    fn greet(&mut self, _: Time, _: &mut Layers, _: SocketAddr, _: Greeting) {}
 
-    fn observe(&mut self, _: Time, _: &mut Protocol, event: &Event) {
+    fn observe(&mut self, _: Time, _: &mut Layers, event: &Event) {
         self.turn.events.push(event.clone());
     }
 
@@ -98,6 +101,10 @@ impl Host for Queues {
 
     fn largest_block(&self) -> &LargestBlock {
         &self.largest_block
+    }
+
+    fn serving(&self) -> &Serving {
+        unreachable!("a stepped node has a ledger")
     }
 
     fn address(&self) -> SocketAddr {
@@ -151,15 +158,15 @@ impl SteppedNode {
         let (alive, running) = watch::channel(());
         let address = watch::channel(NO_ADDRESS).1;
         let (signing, signer_queue) = Signing::new(config.signer(), mailer.for_signer());
-        let node = Node::new(
+        let transport = Transport::new(
+            &config,
             key,
-            config.cluster.lanes(),
-            config.signer,
             address,
             mailer.clone(),
-            client_reads.clone(),
+            Some(client_reads.clone()),
             running,
         );
+        let node = Node { transport, reads: client_reads.clone() };
         let largest_block = LargestBlock::of(protocol.cluster());
         let mover =
             config.history.map(|history| Mover::new(&mut store, history, largest_block.clone()));
@@ -171,7 +178,13 @@ impl SteppedNode {
             largest_block,
         };
         let stepped = Self {
-            core: Core::new(protocol, signing, queues, now, config.memory_bytes),
+            core: Core::new(
+                Layers::Full(protocol.into()),
+                signing,
+                queues,
+                now,
+                config.memory_bytes,
+            ),
             mailbox,
             scrub: Scrub::new(store.reader(), config.scrub_bytes_per_second.max(1)),
             store,
@@ -269,7 +282,7 @@ impl SteppedNode {
 
     /// The node's protocol.
     pub fn protocol(&self) -> &Protocol {
-        &self.core.protocol
+        self.core.protocol.full().expect("a stepped node has a ledger")
     }
 
     /// A reader of the node's store.

@@ -7,8 +7,10 @@ use std::sync::{Arc, Weak};
 use std::{fmt, io, thread};
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::{Protocol, SignerFault};
+use kestrel_protocol::SignerFault;
 use kestrel_shred::{PublicKey, SecretKey, SignRequest, Signature, Slot, VerifiedHeader};
+
+use crate::layers::Layers;
 
 /// The most requests that may wait for the signer's thread. The largest block makes 257 with the
 /// default coding rule.
@@ -167,8 +169,8 @@ impl Signing {
     }
 
     /// Withdraws the requests of the blocks that have been given up.
-    pub(crate) fn withdraw_unwanted(&mut self, protocol: &Protocol) {
-        self.blocks.retain(|&slot, _| protocol.awaits_signer(slot));
+    pub(crate) fn withdraw_unwanted(&mut self, protocol: &Layers) {
+        self.blocks.retain(|&slot, _| protocol.broadcast().awaits_signer(slot));
     }
 }
 

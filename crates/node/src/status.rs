@@ -10,6 +10,7 @@ use kestrel_protocol::{
 use kestrel_shred::{BlockRef, ClusterId, Lane, PublicKey, Slot};
 
 use crate::client::numbering::{InSlots, View};
+use crate::layers::Layers;
 
 /// How many slots ahead a status searches for those that the node leads.
 const LEADER_SLOT_HORIZON: usize = 4096;
@@ -31,6 +32,9 @@ pub struct Status {
     pub key: PublicKey,
     /// The address to which its UDP socket is bound.
     pub address: SocketAddr,
+    /// Whether it has a ledger. Without one it has no root or tip, is never current, and is ready whenever it has the
+    /// running epoch and the transport key that is listed there.
+    pub has_ledger: bool,
     /// The id of its cluster.
     pub cluster: ClusterId,
     /// The time by its wall clock.
@@ -108,19 +112,25 @@ pub struct LaneStatus {
 impl Status {
     /// The status without its leader slots, which take too long to find on the packet thread.
     pub(crate) fn of(
-        protocol: &Protocol,
+        protocol: &Layers,
         view: View,
         key: PublicKey,
         address: SocketAddr,
         now: Time,
         wall_time: Time,
     ) -> Self {
-        let cluster = protocol.cluster();
+        let (cluster, broadcast, ledger) =
+            (protocol.cluster(), protocol.broadcast(), protocol.full());
         let epoch = cluster.epoch_at(now);
-        let lanes = Vec::from_iter(view.lanes.iter().map(|lane| LaneStatus {
-            root: protocol.root_of(lane).in_slots(view.lanes),
-            start: protocol.start_of(lane).map(|start| start.block).in_slots(view.lanes),
-            tip: protocol.tip_of(lane).in_slots(view.lanes),
+        let lanes = Vec::from_iter(view.lanes.iter().map(|lane| {
+            LaneStatus {
+                root: ledger.and_then(|it| it.root_of(lane)).in_slots(view.lanes),
+                start: ledger
+                    .and_then(|it| it.start_of(lane))
+                    .map(|start| start.block)
+                    .in_slots(view.lanes),
+                tip: ledger.and_then(|it| it.tip_of(lane)).in_slots(view.lanes),
+            }
         }));
         let latest = |end: fn(LaneStatus) -> Option<BlockRef>| {
             view.shown().filter_map(|lane| end(lanes[usize::from(lane.0)])).max()
@@ -128,19 +138,20 @@ impl Status {
         Self {
             key,
             address,
+            has_ledger: ledger.is_some(),
             cluster: cluster.id(),
             now: wall_time,
             clock: SlotClock { wall: WallOffset(0), ..*cluster.clock() },
             schedule: cluster.schedule().kind(),
             slot: cluster.schedule().running_slot(now),
             readiness: protocol.readiness(now),
-            currency: protocol.currency(now),
-            root_age: protocol.root_age(now),
-            max_root_age: protocol.max_root_age(),
-            disk_fault: protocol.has_disk_fault(),
-            signer_fault: protocol.signer_fault().cloned(),
-            signing_floor: protocol.signing_floor(),
-            unserved_slot: protocol.unserved_slot(now).in_slots(view.lanes),
+            currency: ledger.map_or(Err(NotCurrent::NoLedger), |it| it.currency(now)),
+            root_age: ledger.and_then(|it| it.root_age(now)),
+            max_root_age: ledger.map_or(Duration::ZERO, Protocol::max_root_age),
+            disk_fault: ledger.is_some_and(Protocol::has_disk_fault),
+            signer_fault: broadcast.signer_fault().cloned(),
+            signing_floor: ledger.map_or(broadcast.signing_floor(), Protocol::signing_floor),
+            unserved_slot: ledger.and_then(|it| it.unserved_slot(now)).in_slots(view.lanes),
             root: latest(|it| it.root),
             start: latest(|it| it.start),
             tip: latest(|it| it.tip),
@@ -148,11 +159,14 @@ impl Status {
             validators: epoch.members().len(),
             horizon: cluster.horizon(now),
             max_block_bytes: epoch.max_block_bytes(),
-            capacity_bytes_per_second: protocol.capacity_bytes_per_second(now),
-            capacity_measured: protocol.is_capacity_measured(now),
-            overloaded: protocol.is_overloaded(now),
+            capacity_bytes_per_second: broadcast.capacity_bytes_per_second(protocol, now),
+            capacity_measured: broadcast.is_capacity_measured(protocol, now),
+            overloaded: broadcast.is_overloaded(now),
             paths: protocol.paths().clone(),
-            feed: protocol.feed_status(),
+            feed: ledger.map_or(
+                FeedStatus { depth: Some(0), ..FeedStatus::default() },
+                Protocol::feed_status,
+            ),
             next_leader_slots: Vec::new(),
             next_leader_lanes: Vec::new(),
             lanes,

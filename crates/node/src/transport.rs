@@ -18,16 +18,21 @@ use crate::client::numbering::{InSlots, View, blocks_of};
 use crate::client::publisher::Publisher;
 use crate::client::subscription::Subscription;
 use crate::client::votes::Votes;
+use crate::config::Config;
 use crate::disk::reads::Reads;
-use crate::error::Error;
+use crate::error::{Error, StartError};
 use crate::node::Node;
 use crate::open::warn_of_bad_entries;
+use crate::serving::BlockRequests;
 use crate::signer::Signer;
+use crate::start;
 use crate::stats::Stats;
 use crate::status::Status;
 
-/// The part of a validator that sends and receives. Clones refer to the same one, which stops when the
-/// last clone is dropped.
+/// The part of a validator that sends and receives blocks and votes. It runs [alone](Self::start), or inside a [`Node`].
+/// Clones refer to the same one, which stops when the last clone is dropped.
+///
+/// Where a call says that it waits for the disk, a transport without a ledger does not, and forgets at a restart.
 ///
 /// Once it has stopped, every call fails with [`Error::Stopped`].
 #[derive(Clone)]
@@ -44,6 +49,26 @@ pub struct Transport {
 }
 
 impl Transport {
+    /// Starts a transport that has no ledger, from a [`Config::without_ledger`]. It touches no disk, and signs nothing
+    /// until it is [given a floor](Self::allow_signing_from). Only that floor keeps it from signing a slot
+    /// that an earlier process has signed. `docs/transport.md` says which other promises need the ledger.
+    pub fn start(config: Config) -> Result<Self, StartError> {
+        start::without_ledger(config)
+    }
+
+    pub(crate) fn new(
+        config: &Config,
+        key: PublicKey,
+        address: watch::Receiver<SocketAddr>,
+        mailer: Mailer,
+        reads: Option<Reads>,
+        running: watch::Receiver<()>,
+    ) -> Self {
+        let (view, signer) = (View::of_all(config.cluster.lanes()), config.signer.clone());
+        let stop_on_drop = Arc::new(StopOnDrop(mailer));
+        Self { key, view, signer, address, stop_on_drop, reads, running }
+    }
+
     /// The full node that this transport is a part of, or else [`Error::NoLedger`].
     pub fn ledger(&self) -> Result<Node, Error> {
         let reads = self.reads.clone().ok_or(Error::NoLedger)?;
@@ -176,7 +201,22 @@ impl Transport {
     /// stands in for it. So check the parent and the signer in [`Block::info`] before voting. A full node also
     /// stores the block, and fails as [`Node::await_block`] does.
     pub async fn fetch_block(&self, id: BlockId) -> Result<Block, Error> {
-        self.ledger()?.await_block(id).await?.into_block().await
+        if let Ok(node) = self.ledger() {
+            return node.await_block(id).await?.into_block().await;
+        }
+        let block = self.view.by_id(id)?;
+        self.mailer().call(|reply| Command::FetchBlock(block, reply)).await
+    }
+
+    /// Lets peers fetch from your own store the blocks that have left this node's memory. The requests are for
+    /// all lanes. Answer each within a second, in any order, with [blocks made from what you kept](Block::from_parts).
+    ///
+    /// A later call takes this one's place. A full node has its own store, and fails with [`Error::HasLedger`].
+    pub async fn block_requests(&self) -> Result<BlockRequests, Error> {
+        if self.reads.is_some() {
+            return Err(Error::HasLedger);
+        }
+        self.mailer().call(Command::ServeBlocks).await
     }
 
     /// Sends a vote to one validator, which may be this one. A *vote* is any message of up to
@@ -231,7 +271,7 @@ impl Transport {
     /// before `from`, because those can be reported after a later root. A proof or a missing slot
     /// may be reported twice. A proof that is damaged comes later, once the node has fetched it again.
     ///
-    /// A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
+    /// A replay needs the ledger. A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
         let from = from.map_or(Vec::new(), |slot| self.view.places(slot));
         self.mailer().call(|reply| Command::Subscribe(self.view, from, reply)).await

@@ -11,11 +11,16 @@
 
 mod protocol;
 
+pub use kestrel_broadcast::Broadcast;
 pub use kestrel_broadcast::leader::errors::{PublishError, SignerFault};
 pub use kestrel_broadcast::leader::forecast;
 pub use kestrel_broadcast::leader::led_slots::LedSlots;
 pub use kestrel_broadcast::policy::WATCH_BEFORE_SLOT;
 pub use kestrel_broadcast::relay::forward::packets_owed;
+pub use kestrel_broadcast::serve::{Asked, BlockSource, Reply};
+pub use kestrel_broadcast::standalone::{
+    Event as StandaloneEvent, Excerpt, FetchError, Standalone,
+};
 pub use kestrel_broadcast::tree::compute::TreeCompute;
 pub use kestrel_broadcast::tree::summary::FirstWaveSummary;
 pub use kestrel_broadcast::tree::{Child, Tree, WaveTrees, default_map, duty, fixed_map};
@@ -31,6 +36,7 @@ pub use kestrel_ledger::io::storage::{
 };
 pub use kestrel_ledger::readiness::default_max_root_age;
 pub use kestrel_link::Identity;
+pub use kestrel_link::Link;
 pub use kestrel_link::cluster::auth::{Authenticator, NodeKeys, PathKeys};
 pub use kestrel_link::cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,

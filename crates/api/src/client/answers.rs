@@ -165,6 +165,7 @@ pub struct NodeStatus {
     pub cluster: ClusterId,
     pub version: String,
     pub now: Time,
+    pub without_ledger: bool,
     pub slots_follow_consensus: bool,
     pub clock: SlotClock,
     pub max_block_bytes: usize,
@@ -244,6 +245,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
         };
         Ok(Self {
             key: PublicKey(name("key", &status.key)?),
+            without_ledger: status.without_ledger,
             address: status.address,
             cluster: ClusterId(name("cluster", &status.cluster)?),
             version: status.version,

@@ -2,7 +2,9 @@
 
 use bytes::BytesMut;
 use kestrel_node::{Block, BlockInfo, Delivery};
-use kestrel_shred::{BlockId, Slot};
+use kestrel_shred::{BlockId, Lane, Slot};
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
 
 use super::Client;
@@ -24,6 +26,13 @@ impl Client {
             Delivery::Block(block) => Ok(block),
             Delivery::Missed { .. } => Err(ended()),
         }
+    }
+
+    /// Lets peers fetch from the caller's own store, through a node that has no ledger.
+    pub async fn block_requests(&self) -> Result<BlockRequests, Status> {
+        let (answers, queue) = mpsc::channel(1);
+        let requests = self.stub().serve_blocks(self.request(ReceiverStream::new(queue))).await?;
+        Ok(BlockRequests { requests: requests.into_inner(), answers })
     }
 
     /// Reads the rooted blocks from slot `first` to slot `last`, or to the root if that is `None`.
@@ -67,6 +76,32 @@ impl Deliveries {
                 return block.map(Delivery::Block).map_err(|it| Status::internal(it.to_string()));
             }
         }
+    }
+}
+
+/// What peers ask of the caller's store, and the way to answer.
+#[derive(Debug)]
+pub struct BlockRequests {
+    requests: Streaming<proto::BlockRequest>,
+    answers: mpsc::Sender<proto::StoredBlocks>,
+}
+
+impl BlockRequests {
+    /// The next slot and lane whose blocks are wanted. Cancel-safe.
+    pub async fn next(&mut self) -> Result<(Slot, Lane), Status> {
+        let request = self.requests.message().await?.ok_or_else(ended)?;
+        Ok((Slot(request.slot), lane(request.lane)?))
+    }
+
+    /// Gives every block that the caller holds of a slot and lane. If the call has ended, [`Self::next`] says why.
+    pub async fn answer(&self, (slot, lane): (Slot, Lane), blocks: &[Block]) {
+        let stored = |block: &Block| proto::stored_blocks::Block {
+            headers: block.headers().into(),
+            data: block.to_vec().into(),
+        };
+        let request = Some(proto::BlockRequest { slot: slot.0, lane: lane.0.into() });
+        let blocks = blocks.iter().map(stored).collect();
+        let _ = self.answers.send(proto::StoredBlocks { request, blocks }).await;
     }
 }
 

@@ -38,7 +38,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 
 pub use self::answers::{Event, Forks, LaneStatus, NodeStatus, Piece, TimedEvent};
-pub use self::blocks::{BlockRange, Deliveries};
+pub use self::blocks::{BlockRange, BlockRequests, Deliveries};
 use self::connection::Connection;
 pub use self::streams::{BlockReader, ByteStream, Publisher, SignRequests, Subscription};
 pub use self::votes::Votes;

@@ -114,7 +114,8 @@ pub(super) fn page(status: &Status, stats: &Stats, peers: &PeerTable) -> String 
 }
 
 fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f64)> {
-    let slot_of = |block: Option<BlockRef>| block.map_or(-1.0, |block| block.slot.0 as f64);
+    let if_ledger = |value| if status.has_ledger { value } else { f64::NAN };
+    let slot_of = |block: Option<BlockRef>| if_ledger(block.map_or(-1.0, |it| it.slot.0 as f64));
     let slot = status.slot.map_or(-1.0, |slot| slot.0 as f64);
     let buffer = stats.network.receive_buffer_bytes as f64;
     vec![
@@ -125,8 +126,8 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ),
         (
             "current",
-            "1 while the node is ready and its root is recent.",
-            status.currency.is_ok().into(),
+            "1 while the node is ready and its root is recent; NaN without a ledger.",
+            if_ledger(status.currency.is_ok().into()),
         ),
         (
             "root_age_seconds",

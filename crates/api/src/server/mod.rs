@@ -14,6 +14,7 @@ mod monitor;
 mod options;
 mod refusal;
 mod remote_signer;
+mod remote_store;
 mod service;
 
 use std::convert::Infallible;

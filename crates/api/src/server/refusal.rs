@@ -48,7 +48,9 @@ fn code(error: &Error) -> Code {
         ) => Code::FailedPrecondition,
         Error::Epoch(BadCluster::TooManyWaiting) => Code::ResourceExhausted,
         Error::Epoch(_) | Error::BadParts => Code::InvalidArgument,
-        Error::Open(_) | Error::NoLedger => Code::FailedPrecondition,
+        Error::Open(_) | Error::NoLedger | Error::HasLedger => Code::FailedPrecondition,
+        Error::Replaced => Code::Aborted,
+        Error::Fetch(_) => Code::ResourceExhausted,
 
         Error::Vote(VoteError::TooLong(_)) => Code::InvalidArgument,
         Error::Vote(VoteError::OverShare(_)) => Code::ResourceExhausted,

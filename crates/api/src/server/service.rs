@@ -18,6 +18,7 @@ use super::events::block_parts;
 use super::options::Access;
 use super::refusal::{no_block, refusal};
 use super::remote_signer::RemoteSigner;
+use super::remote_store::RemoteStore;
 use super::{events, metrics};
 use crate::convert::{self, name, name_bytes, required};
 use crate::proto::publish_request::Part;
@@ -119,6 +120,7 @@ impl Turbine for Service {
     type GetBlocksStream = Items<proto::GetBlockResponse>;
     type StreamBlocksStream = Items<proto::BlockPart>;
     type FetchBlockStream = Items<proto::BlockPart>;
+    type ServeBlocksStream = Items<proto::BlockRequest>;
     type StreamVotesStream = Items<proto::Vote>;
     type SignStream = Items<proto::SignRequest>;
     type ListProofsStream = Items<proto::EquivocationProof>;
@@ -227,6 +229,15 @@ impl Turbine for Service {
         let id = BlockId(name("id", &self.change(request)?.id)?);
         let block = self.node.fetch_block(id).await.map_err(refusal)?;
         items(stream::iter(block_parts(Delivery::Block(block))).map(Ok))
+    }
+
+    async fn serve_blocks(
+        &self,
+        request: Request<Streaming<proto::StoredBlocks>>,
+    ) -> Answer<Self::ServeBlocksStream> {
+        let answers = self.change(request)?;
+        let requests = self.node.block_requests().await.map_err(refusal)?;
+        Ok(Response::new(RemoteStore::requests(answers, requests).boxed()))
     }
 
     async fn set_root(
@@ -376,6 +387,7 @@ impl Turbine for Service {
         let (status, stats, cluster) =
             tokio::try_join!(node.status(), node.stats(), node.cluster()).map_err(refusal)?;
         Ok(Response::new(proto::NodeStatus {
+            without_ledger: !status.has_ledger,
             key: name_bytes(status.key.0),
             cluster: name_bytes(status.cluster.0),
             unix_nanos: status.now.0,

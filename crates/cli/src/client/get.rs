@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use kestrel_api::{Client, Code, Status};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{BlockName, Connection, Deadline};
 use crate::Outcome;
@@ -22,7 +22,8 @@ pub struct Args {
     /// Write to this file.
     #[arg(short, long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// If the node lacks the block, wait this long for it to arrive.
+    /// If the node lacks the block, wait this long for it to arrive. A node without a ledger needs the block's whole
+    /// id, and asks its peers for 10 s unless this says otherwise.
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
     #[command(flatten)]
@@ -31,11 +32,17 @@ pub struct Args {
 
 const POLL: Duration = Duration::from_millis(50);
 
+const FETCH_SECONDS: u32 = 10;
+
 pub async fn run(args: Args) -> Outcome {
     let deadline = Deadline::after(args.wait);
     let client = deadline.call(args.node.open()).await?;
     let may_come = |why: &Status| matches!(why.code(), Code::NotFound | Code::Unavailable);
+    let status = deadline.call(client.status()).await?;
     let bytes = loop {
+        if status.without_ledger {
+            break fetch(&client, &args.block, args.wait.unwrap_or(FETCH_SECONDS)).await?;
+        }
         match read(&client, &args.block, deadline).await {
             Err(why) if may_come(&why) && deadline.has_time_left() => sleep(POLL).await,
             outcome => break outcome?,
@@ -59,4 +66,16 @@ async fn read(client: &Client, name: &BlockName, deadline: Deadline) -> Result<V
         bytes.extend_from_slice(&data);
     }
     Ok(bytes)
+}
+
+async fn fetch(client: &Client, name: &BlockName, seconds: u32) -> anyhow::Result<Vec<u8>> {
+    let id = match name {
+        BlockName::InSlot { id, .. } => id.parse().ok(),
+        BlockName::Id(id) => Some(*id),
+        BlockName::Latest => None,
+    };
+    let id = id.context("a node without a ledger finds a block only by its whole id")?;
+    let block = timeout(Duration::from_secs(seconds.max(1).into()), client.fetch_block(id)).await;
+    let why = format!("no peer has sent the block in {seconds} s; check its id, or raise --wait");
+    Ok(block.map_err(|_| Status::deadline_exceeded(why))??.to_vec())
 }

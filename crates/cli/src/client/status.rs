@@ -72,19 +72,26 @@ async fn ask(node: &Connection) -> anyhow::Result<NodeStatus> {
     Ok(node.open().await?.status().await?)
 }
 
-/// The [`state`] of a node with which nothing is wrong.
-pub(super) const HEALTHY: &str = "ready and current";
+/// The [`state`] of a node with which nothing is wrong, with a ledger and without.
+pub(super) const HEALTHY: [&str; 2] =
+    ["ready and current", "ready, as a transport without a ledger"];
 
 /// Whether the node is ready and current, and what is wrong with it.
 pub(super) fn state(status: &NodeStatus) -> String {
-    let stale = status.not_current.map(|why| format!("not current: {why}"));
+    let stale = status
+        .not_current
+        .filter(|_| !status.without_ledger)
+        .map(|why| format!("not current: {why}"));
     let state = match status {
         NodeStatus { disk_fault: true, .. } => "writes to the disk are failing".into(),
         NodeStatus { overloaded, not_ready: Some(why), .. } => {
             format!("not ready: {why}{}", if *overloaded { "; overloaded" } else { "" })
         }
         NodeStatus { signer_fault: None, overloaded: false, not_current: None, .. } => {
-            HEALTHY.into()
+            HEALTHY[0].into()
+        }
+        NodeStatus { signer_fault: None, overloaded: false, without_ledger: true, .. } => {
+            HEALTHY[1].into()
         }
         NodeStatus { signer_fault, overloaded, .. } => {
             let faults = [signer_fault.clone(), overloaded.then(|| "overloaded".into()), stale];
@@ -148,11 +155,17 @@ fn as_text(status: &NodeStatus) -> String {
         ("disk", disk_as_text(status)),
         ("version", status.version.clone()),
     ];
-    let lanes = status.lanes.iter().enumerate().filter(|_| status.lanes.len() > 1);
+    let lanes = status
+        .lanes
+        .iter()
+        .enumerate()
+        .filter(|_| status.lanes.len() > 1 && !status.without_ledger);
     let lanes = lanes.map(|(lane, it)| {
         format!("lane {lane:<3} root {}, tip {}\n", or_genesis(it.root), or_genesis(it.tip))
     });
-    rows.iter().map(|(label, value)| format!("{label:8} {value}\n")).chain(lanes).collect()
+    let needs_ledger = ["tip", "root", "start", "feed", "disk"];
+    let rows = rows.iter().filter(|row| !(status.without_ledger && needs_ledger.contains(&row.0)));
+    rows.map(|(label, value)| format!("{label:8} {value}\n")).chain(lanes).collect()
 }
 
 fn feed_as_text(feed: &FeedStatus) -> String {
@@ -208,6 +221,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         json!({ "root": root, "tip": tip, "start": start })
     });
     json!({
+        "without_ledger": status.without_ledger,
         "ready": status.ready,
         "not_ready": status.not_ready.map(|why| why.to_string()),
         "current": status.current,

@@ -17,7 +17,7 @@ pub struct Args {
     /// First replay what the node holds from this slot on.
     #[arg(long, value_name = "SLOT")]
     from: Option<u64>,
-    /// Stop after this many `complete` events.
+    /// Stop after this many `complete` events, or `verified` ones at a node without a ledger.
     #[arg(long, value_name = "N")]
     blocks: Option<u64>,
     /// Leave out `missing` events, which an idle cluster gives for every slot.
@@ -41,6 +41,7 @@ pub async fn run(args: Args) -> Outcome {
         match timed.event {
             Event::Missing(_) if args.quiet => continue,
             Event::Complete { .. } => completed += 1,
+            Event::Verified(_) if status.without_ledger => completed += 1,
             _ => {}
         }
         let line = if args.json {

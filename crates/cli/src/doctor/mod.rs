@@ -81,7 +81,7 @@ pub async fn run(args: Args) -> Outcome {
             false => Finding::Good("slots follow consensus, so clocks need not agree".into())
                 .tell("clock"),
         },
-        machine::disk(&config).tell("disk"),
+        config.folder().is_err() || machine::disk(&config).tell("disk"),
         config.history.as_ref().is_none_or(|it| archive(&config.data_dir, it).tell("archive")),
         peers.tell("peers"),
     ];

@@ -54,6 +54,17 @@ async fn the_commands_that_init_prints_for_remote_signers_work() {
 }
 
 #[tokio::test]
+async fn the_commands_that_init_prints_for_nodes_without_a_ledger_work() {
+    let init = format!("kestrel init net --nodes 2 --no-ledger --port {}", free_ports());
+    run(&format!("eval \"$({init} | grep '^    kestrel')\"")).await;
+}
+
+#[tokio::test]
+async fn the_transport_guide_works() {
+    follow(include_str!("../../../../docs/transport.md")).await;
+}
+
+#[tokio::test]
 async fn the_integration_guide_works() {
     follow(include_str!("../../../../docs/integration.md")).await;
 }

@@ -151,6 +151,8 @@ pub enum NotCurrent {
          follow consensus, or raise max_root_age_ms if finality is always this slow"
     )]
     OldRoot,
+    #[error("the node runs without a ledger, so only its client can tell whether it is behind")]
+    NoLedger,
     #[error("by the node's wall clock, the slot of its root has not begun; set the clock")]
     SlowClock,
     /// No node gives this reason. A client reads it in place of one that a later release added.

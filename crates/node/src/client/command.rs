@@ -6,6 +6,7 @@ use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Cluster, EpochSpec, PeerTable, RootStatus, Topic};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 
+use crate::block::Block;
 use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
 use crate::client::deliveries::Deliveries;
@@ -14,6 +15,7 @@ use crate::client::subscription::Subscription;
 use crate::client::votes::Votes;
 use crate::client::waiters::Attempt;
 use crate::reply::{Replier, Reply};
+use crate::serving::BlockRequests;
 use crate::stats::Stats;
 use crate::status::{Forks, Status};
 
@@ -27,12 +29,9 @@ pub(crate) enum RootKind {
     Last,
 }
 
-/// A client's call. The methods of [`Node`](crate::Node) and [`Publisher`](crate::Publisher) say
+/// A client's call. The methods of [`Transport`](crate::Transport) and [`Publisher`](crate::Publisher) say
 /// what each one means.
 pub(crate) enum Command {
-    /// Answered when the node is ready, which may be at once.
-    AwaitReady(Replier<()>),
-    AwaitCurrent(Replier<()>),
     /// `begun` is answered at once, and `outcome` when the block is sent and stored, or has failed.
     BeginBlock {
         attempt: Attempt,
@@ -48,23 +47,11 @@ pub(crate) enum Command {
     /// The lane of each of these places is replayed from there on.
     Subscribe(View, Vec<Slot>, Replier<Subscription>),
     SubscribeToHealth(Replier<Subscription>),
-    FollowBytes(View, Replier<ByteStream>),
     ReadDeliveries(View, Replier<Deliveries>),
-    /// Asks how to interpret what the store has for a slot, or for one version of it.
-    GetStanding(Slot, Option<BlockId>, Replier<Standing>),
-    /// This is answered at once, with one reply for each tip that is being written. For a start that must be
-    /// fetched, there is one for the request itself.
-    SetRoot(Vec<Option<BlockRef>>, RootKind, Replier<(RootStatus, Vec<Reply<()>>)>),
-    Fetch(BlockRef, Replier<()>),
     /// The block is the first rooted one from the slot on. The answer is `false` if that must first be read from the store.
     OpenSlot(Slot, PublicKey, Option<BlockInfo>, Replier<bool>),
-    /// Answered when the block is complete, or can no longer be rooted.
-    AwaitBlock(BlockRef, Replier<()>),
-    /// The answer is `false` if the block turns out to be larger than its epoch allows, or not its leader's.
-    AwaitProposal(BlockRef, Replier<bool>),
-    /// These two are answered when the instruction is on disk.
+    /// Answered when the floor is on disk, if there is one.
     AllowSigningFrom(Slot, Replier<()>),
-    FillFrom(Slot, Replier<()>),
     /// Answered when the epoch is on disk. The block is the epoch's first rooted one, if that has had to be
     /// looked up in the store.
     AddEpoch {
@@ -76,18 +63,48 @@ pub(crate) enum Command {
     SendVote(Option<PublicKey>, Topic, Bytes, Replier<()>),
     ReadVotes(Topic, Replier<Votes>),
     GetCluster(Replier<Arc<Cluster>>),
-    GetForks(Lane, Replier<Forks>),
     /// The status comes without its leader slots, which the caller works out from the cluster.
     GetStatus(PublicKey, View, Replier<(Status, Arc<Cluster>)>),
     GetPeers(Replier<PeerTable>),
     GetStats(Replier<Stats>),
     Stop,
+    /// These two are sent only to a transport without a ledger.
+    FetchBlock(BlockRef, Replier<Block>),
+    ServeBlocks(Replier<BlockRequests>),
+    Ledger(LedgerCommand),
+}
+
+/// A call that only a [`Node`](crate::Node) has.
+pub(crate) enum LedgerCommand {
+    /// Answered when the node is ready, which may be at once.
+    AwaitReady(Replier<()>),
+    AwaitCurrent(Replier<()>),
+    FollowBytes(View, Replier<ByteStream>),
+    /// Asks how to interpret what the store has for a slot, or for one version of it.
+    GetStanding(Slot, Option<BlockId>, Replier<Standing>),
+    /// This is answered at once, with one reply for each tip that is being written. For a start that must be
+    /// fetched, there is one for the request itself.
+    SetRoot(Vec<Option<BlockRef>>, RootKind, Replier<(RootStatus, Vec<Reply<()>>)>),
+    Fetch(BlockRef, Replier<()>),
+    /// Answered when the block is complete, or can no longer be rooted.
+    AwaitBlock(BlockRef, Replier<()>),
+    /// The answer is `false` if the block turns out to be larger than its epoch allows, or not its leader's.
+    AwaitProposal(BlockRef, Replier<bool>),
+    /// Answered when the request is on disk.
+    FillFrom(Slot, Replier<()>),
+    GetForks(Lane, Replier<Forks>),
+}
+
+impl From<LedgerCommand> for Command {
+    fn from(command: LedgerCommand) -> Self {
+        Self::Ledger(command)
+    }
 }
 
 impl Command {
     /// Whether it has the packet thread copy a table: the remembered events, the forks or the peers.
     pub(crate) fn is_costly(&self) -> bool {
         matches!(self, Self::Subscribe(_, from, _) if !from.is_empty())
-            || matches!(self, Self::GetForks(..) | Self::GetPeers(_))
+            || matches!(self, Self::Ledger(LedgerCommand::GetForks(..)) | Self::GetPeers(_))
     }
 }

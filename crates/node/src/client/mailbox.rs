@@ -28,6 +28,8 @@ pub(crate) enum Mail {
     /// A client's command, and the place in the mailbox that it holds until it has been handled.
     Command(Command, Option<OwnedSemaphorePermit>),
     Disk(DiskResult),
+    /// The answer to a peer, at a transport without a ledger.
+    Served(kestrel_protocol::Reply),
     Signer(Box<signer::Answer>),
 }
 
@@ -82,12 +84,12 @@ impl Mailer {
     }
 
     /// Posts the command that `command` makes around a replier, and waits for the reply.
-    pub(crate) async fn call<T>(
+    pub(crate) async fn call<T, C: Into<Command>>(
         &self,
-        command: impl FnOnce(Replier<T>) -> Command,
+        command: impl FnOnce(Replier<T>) -> C,
     ) -> Result<T, Error> {
         let (replier, reply) = Reply::new();
-        self.send(command(replier)).await;
+        self.send(command(replier).into()).await;
         reply.await
     }
 }

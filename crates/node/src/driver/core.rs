@@ -3,18 +3,18 @@
 //! A [`Core`] reaches the world only through its [`Host`], and is told the time. So the packet
 //! thread and a test rig in virtual time run the very same code.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use kestrel_protocol::{
-    Action, Event, Greeting, Protocol, Query, Time, Transmit, WallOffset, Write,
-};
-use kestrel_shred::{BlockInfo, SignRequest};
+use kestrel_protocol::{Event, Greeting, NotReady, Query, Time, Transmit, WallOffset, Write};
+use kestrel_shred::{BlockInfo, BlockRef, SignRequest};
 
 use super::log::EventLog;
 use super::unsynced::UnsyncedSets;
 use crate::block::Block;
 use crate::client::deliveries::BlockReaders;
 use crate::client::mailbox::Mail;
+use crate::layers::Layers;
 
 use crate::client::numbering::place_of;
 use crate::client::subscribers::{Subscribers, TimedEvent};
@@ -22,16 +22,18 @@ use crate::client::votes::VoteReaders;
 use crate::client::waiters::Waiters;
 use crate::disk::history::LargestBlock;
 use crate::disk::reads::Reads;
+use crate::reply::Replier;
+use crate::serving::Serving;
 use crate::signer::Signing;
 use crate::stats::Stats;
 
 /// The network and the disk threads, as a [`Core`] uses them. No method waits.
 pub(crate) trait Host {
     /// Queues a packet. The protocol is passed for the sake of a [`Hook`](crate::Hook).
-    fn send(&mut self, now: Time, protocol: &mut Protocol, transmit: Transmit);
-    fn greet(&mut self, now: Time, protocol: &mut Protocol, to: SocketAddr, greeting: Greeting);
+    fn send(&mut self, now: Time, protocol: &mut Layers, transmit: Transmit);
+    fn greet(&mut self, now: Time, protocol: &mut Layers, to: SocketAddr, greeting: Greeting);
     /// Sees each event before the clients do.
-    fn observe(&mut self, now: Time, protocol: &mut Protocol, event: &Event);
+    fn observe(&mut self, now: Time, protocol: &mut Layers, event: &Event);
     /// Queues a write. `awaited` says that a byte stream is waiting for it.
     fn write(&mut self, write: Write, awaited: bool);
     fn query(&mut self, query: Query);
@@ -40,6 +42,8 @@ pub(crate) trait Host {
     fn wake_archiver(&mut self);
     /// The size of block for which the archiver keeps room.
     fn largest_block(&self) -> &LargestBlock;
+    /// What answers peers in place of the disk, if there is no ledger.
+    fn serving(&self) -> &Serving;
     fn address(&self) -> SocketAddr;
     /// Adds what the host has counted.
     fn add_stats(&self, stats: &mut Stats);
@@ -47,7 +51,7 @@ pub(crate) trait Host {
 
 /// The protocol, and the clients' calls and subscriptions that depend on it.
 pub(crate) struct Core<H> {
-    pub(crate) protocol: Protocol,
+    pub(crate) protocol: Layers,
     /// When the current turn began, in monotonic time.
     pub(crate) now: Time,
     /// The wall clock's offset at that time.
@@ -56,7 +60,10 @@ pub(crate) struct Core<H> {
     pub(super) subscribers: Subscribers,
     pub(super) block_readers: BlockReaders,
     /// It is empty unless blocks have a reader.
-    unsynced: UnsyncedSets,
+    pub(super) unsynced: UnsyncedSets,
+    /// Without a ledger: the calls that wait for each block that is being fetched, and what clients were last told.
+    pub(super) fetches: BTreeMap<BlockRef, Vec<Replier<Block>>>,
+    pub(super) told_readiness: Result<(), NotReady>,
     pub(super) vote_readers: VoteReaders,
     pub(super) waiters: Waiters,
     log: EventLog,
@@ -71,7 +78,7 @@ pub(crate) struct Core<H> {
 
 impl<H: Host> Core<H> {
     pub(crate) fn new(
-        protocol: Protocol,
+        protocol: Layers,
         signing: Signing,
         host: H,
         now: Time,
@@ -85,6 +92,8 @@ impl<H: Host> Core<H> {
             subscribers: Subscribers::default(),
             block_readers: BlockReaders::new(memory_bytes),
             unsynced: UnsyncedSets::default(),
+            fetches: BTreeMap::new(),
+            told_readiness: Ok(()),
             vote_readers: VoteReaders::default(),
             waiters: Waiters::default(),
             log: EventLog::default(),
@@ -120,52 +129,51 @@ impl<H: Host> Core<H> {
     /// Carries out every action that the protocol has queued.
     pub(super) fn drain(&mut self) {
         loop {
-            while let Some((to, greeting)) = self.protocol.poll_greeting() {
+            while let Layers::Full(protocol) = &mut self.protocol
+                && let Some((to, greeting)) = protocol.poll_greeting()
+            {
                 self.host.greet(self.now, &mut self.protocol, to, greeting);
             }
             while let Some(transmit) = self.protocol.poll_transmit() {
                 self.host.send(self.now, &mut self.protocol, transmit);
             }
-            match self.protocol.poll_action() {
-                Some(Action::Event(event)) => self.handle_event(event),
-                Some(Action::Write(write)) => self.write(write),
-                Some(Action::Query(query)) => self.host.query(query),
-                Some(Action::Sign(request)) => self.sign(request),
-                None => break,
+            let has_acted = match self.protocol {
+                Layers::Full(_) => self.step_with_ledger(),
+                Layers::Transport(_) => self.step_without_ledger(),
+            };
+            if !has_acted {
+                break;
             }
         }
         while let Some(vote) = self.protocol.poll_vote() {
             self.vote_readers.deliver(&vote, self.protocol.cluster().keys().len());
         }
         self.signing.withdraw_unwanted(&self.protocol);
-        self.log.note_unserved(
-            self.now,
-            self.protocol.cluster().lanes(),
-            self.protocol.unserved_slot(self.now),
-        );
         self.log.note_paths(self.now, self.protocol.paths());
         self.log.note_readiness(self.now, self.protocol.readiness(self.now));
-        self.waiters.poll(&mut self.protocol, self.now);
-    }
-
-    fn write(&mut self, write: Write) {
-        if let Some(set) = write.set() {
-            let BlockReaders { queues, limit_bytes, .. } = &self.block_readers;
-            self.unsynced.keep(set, if queues.is_empty() { 0 } else { *limit_bytes });
+        match &mut self.protocol {
+            Layers::Full(protocol) => {
+                self.log.note_unserved(
+                    self.now,
+                    protocol.cluster().lanes(),
+                    protocol.unserved_slot(self.now),
+                );
+                self.waiters.poll(protocol, self.now);
+            }
+            Layers::Transport(_) => self.settle_without_ledger(),
         }
-        self.host.write(write, self.subscribers.wants_bytes())
     }
 
-    fn sign(&mut self, request: SignRequest) {
+    pub(super) fn sign(&mut self, request: SignRequest) {
         // The block may have been given up earlier in this turn.
-        if self.protocol.awaits_signer(request.header.slot)
+        if self.protocol.broadcast().awaits_signer(request.header.slot)
             && let Some(signed) = self.signing.request(request)
         {
             self.protocol.handle_signature(self.now, &request, Ok(signed));
         }
     }
 
-    fn handle_event(&mut self, event: Event) {
+    pub(super) fn handle_event(&mut self, event: Event) {
         let lanes = self.protocol.cluster().lanes();
         let lane = place_of(&event).map(|place| lanes.lane_of(place));
         if let Event::ProofMended(_) = event {
@@ -177,36 +185,35 @@ impl<H: Host> Core<H> {
                 replayed: true,
             });
         }
-        if let Event::Complete { info, .. } = event {
-            let (schedule, slot) = (self.protocol.cluster().schedule(), info.block.slot);
-            self.stats.time_completion(self.now, schedule.start(slot)..schedule.end(slot));
-        }
-        if let Event::Verified(info) = event {
-            self.handle_verified(info);
-        }
-        self.stats.outcomes.count(&event);
+        self.count(&event);
         self.log.note(self.now, lanes, &event);
         self.host.observe(self.now, &mut self.protocol, &event);
         self.waiters.observe(lanes, &event);
         self.subscribers.deliver(TimedEvent { at: self.wall_time(), lane, event, replayed: false });
     }
 
-    fn handle_verified(&mut self, info: BlockInfo) {
-        if self.protocol.me().is_some_and(|me| *self.protocol.cluster().key(me) == info.signer) {
+    pub(super) fn count(&mut self, event: &Event) {
+        if let Event::Complete { info, .. } = event {
+            let (schedule, slot) = (self.protocol.cluster().schedule(), info.block.slot);
+            self.stats.time_completion(self.now, schedule.start(slot)..schedule.end(slot));
+        }
+        self.stats.outcomes.count(event);
+    }
+
+    /// `block` is `None` if its bytes are not in memory.
+    pub(super) fn handle_verified(&mut self, info: BlockInfo, block: Option<Block>) {
+        if info.signer == self.protocol.env.public_key {
             self.waiters.note_signed(info.block);
         }
-        if !self.block_readers.queues.is_empty() {
-            let lanes = self.protocol.cluster().lanes();
-            let block =
-                self.unsynced.sets_of(info.block.id).map(|sets| Block { lanes, sets: sets.into() });
-            self.block_readers.deliver(lanes.lane_of(info.block.slot), info, block);
-        }
+        let lane = self.protocol.cluster().lanes().lane_of(info.block.slot);
+        self.block_readers.deliver(lane, info, block);
+        self.handle_event(Event::Verified(info));
     }
 
     pub(super) fn snapshot_stats(&self) -> Stats {
         let mut stats = self.stats.clone();
         stats.protocol = self.protocol.counters().clone();
-        stats.first_wave = self.protocol.latest_first_wave().cloned();
+        stats.first_wave = self.protocol.broadcast().latest_first_wave().cloned();
         (stats.subscribers, stats.subscribers_cut_off) = self.subscribers.counts();
         stats.votes_unread = self.vote_readers.unread;
         self.host.add_stats(&mut stats);

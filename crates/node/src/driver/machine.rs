@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{Event, Greeting, Protocol, Query, Time, Transmit, Write};
+use kestrel_protocol::{Event, Greeting, Query, Time, Transmit, Write};
 
 use super::core::Host;
 use crate::clock::Clock;
@@ -10,11 +10,13 @@ use crate::disk::history::LargestBlock;
 use crate::disk::reads::Reads;
 use crate::disk::threads::DiskThreads;
 use crate::hook::{Hook, Wire};
+use crate::layers::Layers;
 use crate::net::flood_filter::FloodFilter;
 use crate::net::link_watch::LinkWatch;
 use crate::net::listener::Listener;
 use crate::net::outbox::Outbox;
 use crate::net::resolver::Resolver;
+use crate::serving::Serving;
 use crate::stats::{NetworkStats, Stats};
 
 /// What the packet thread owns of the machine that it runs on.
@@ -26,18 +28,35 @@ pub(crate) struct Machine {
     /// Packets wait here until the end of the turn.
     pub(crate) outbox: Outbox,
     pub(crate) link_watch: LinkWatch,
-    pub(crate) resolver: Resolver,
-    pub(crate) disk: DiskThreads,
+    pub(crate) backing: Backing,
 }
+
+/// What stands behind the layers that a node runs.
+pub(crate) enum Backing {
+    Ledger { disk: Box<DiskThreads>, resolver: Box<Resolver> },
+    Memory(Serving),
+}
+
+const NO_DISK: &str = "only a ledger uses the disk";
 
 impl Machine {
     /// The test rig's hook and what it may touch; `None` in production.
     pub(super) fn hook_and_wire<'a>(
         &'a mut self,
         now: Time,
-        protocol: &'a mut Protocol,
+        protocol: &'a mut Layers,
     ) -> Option<(&'a mut dyn Hook, Wire<'a>)> {
         Some((self.hook.as_deref_mut()?, Wire { now, protocol, outbox: &mut self.outbox }))
+    }
+
+    fn disk(&self) -> &DiskThreads {
+        let Backing::Ledger { disk, .. } = &self.backing else { panic!("{NO_DISK}") };
+        disk
+    }
+
+    fn disk_mut(&mut self) -> &mut DiskThreads {
+        let Backing::Ledger { disk, .. } = &mut self.backing else { panic!("{NO_DISK}") };
+        disk
     }
 
     pub(super) fn hook_deadline(&self) -> Time {
@@ -46,44 +65,51 @@ impl Machine {
 }
 
 impl Host for Machine {
-    fn send(&mut self, now: Time, protocol: &mut Protocol, transmit: Transmit) {
+    fn send(&mut self, now: Time, protocol: &mut Layers, transmit: Transmit) {
         match self.hook_and_wire(now, protocol) {
             None => self.outbox.push_packet(protocol, transmit),
             Some((hook, mut wire)) => hook.outgoing(&mut wire, transmit),
         }
     }
 
-    fn greet(&mut self, now: Time, protocol: &mut Protocol, to: SocketAddr, greeting: Greeting) {
+    fn greet(&mut self, now: Time, protocol: &mut Layers, to: SocketAddr, greeting: Greeting) {
         match self.hook_and_wire(now, protocol) {
             None => self.outbox.push_greeting(to, greeting),
             Some((hook, mut wire)) => hook.outgoing_greeting(&mut wire, to, greeting),
         }
     }
 
-    fn observe(&mut self, now: Time, protocol: &mut Protocol, event: &Event) {
+    fn observe(&mut self, now: Time, protocol: &mut Layers, event: &Event) {
         if let Some((hook, mut wire)) = self.hook_and_wire(now, protocol) {
             hook.event(&mut wire, event);
         }
     }
 
     fn write(&mut self, write: Write, awaited: bool) {
-        self.disk.write(write, awaited);
+        self.disk_mut().write(write, awaited);
     }
 
     fn query(&mut self, query: Query) {
-        self.disk.query(query);
+        self.disk_mut().query(query);
     }
 
     fn reads(&self) -> Reads {
-        self.disk.reads()
+        self.disk().reads()
     }
 
     fn wake_archiver(&mut self) {
-        self.disk.wake_archiver();
+        self.disk_mut().wake_archiver();
     }
 
     fn largest_block(&self) -> &LargestBlock {
-        &self.disk.largest_block
+        &self.disk().largest_block
+    }
+
+    fn serving(&self) -> &Serving {
+        let Backing::Memory(serving) = &self.backing else {
+            panic!("a ledger serves from its disk")
+        };
+        serving
     }
 
     fn address(&self) -> SocketAddr {
@@ -103,8 +129,10 @@ impl Host for Machine {
             gro: self.listener.socket.has_gro(),
             ..self.outbox.stats()
         };
-        stats.disk.queued_writes = self.disk.queued_writes();
-        stats.history = self.disk.history();
+        if let Backing::Ledger { disk, .. } = &self.backing {
+            stats.disk.queued_writes = disk.queued_writes();
+            stats.history = disk.history();
+        }
         stats.clock_steps = self.clock.steps();
     }
 }

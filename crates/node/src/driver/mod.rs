@@ -10,17 +10,20 @@ mod log;
 pub(crate) mod machine;
 mod on_mail;
 mod unsynced;
+mod with_ledger;
+mod without_ledger;
 
 use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Greeting, Protocol, ValidatorIndex};
+use kestrel_protocol::{Counter, Greeting, ValidatorIndex};
 use kestrel_shred::Slot;
 
 use self::core::Core;
-use self::machine::Machine;
+use self::machine::{Backing, Machine};
 use crate::client::mailbox::Mailbox;
+use crate::layers::Layers;
 use crate::net::BATCH;
 use crate::net::link_watch::Sample;
 use crate::net::socket::{Inbox, Socket};
@@ -46,7 +49,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub(crate) fn new(
-        mut protocol: Protocol,
+        mut protocol: Layers,
         signing: Signing,
         mut machine: Machine,
         memory_bytes: usize,
@@ -103,7 +106,11 @@ impl Driver {
         self.watch_link();
         self.follow_addresses();
         let Core { protocol, host, .. } = &mut self.core;
-        host.resolver.poll(protocol, now, &host.listener.socket);
+        if let (Backing::Ledger { resolver, .. }, Layers::Full(it)) =
+            (&mut host.backing, &mut *protocol)
+        {
+            resolver.poll(it, now, &host.listener.socket);
+        }
         if host.listener.follow(protocol, now) {
             host.outbox.move_to(host.listener.socket.clone());
             host.flood_filter.move_to(host.listener.socket.clone());
@@ -118,8 +125,8 @@ impl Driver {
             let dropped = host.link_watch.dropped();
             host.link_watch.note(Sample {
                 at: *now,
-                expected_mbit: protocol.expected_link_mbit(*now),
-                is_overloaded: protocol.is_overloaded(*now),
+                expected_mbit: protocol.broadcast().expected_link_mbit(protocol, *now),
+                is_overloaded: protocol.broadcast().is_overloaded(*now),
                 bytes_received: stats.network.bytes_received + host.flood_filter.dropped().bytes,
                 bytes_sent: sending.bytes_sent,
                 socket_drops: host.listener.socket.overflows(),
@@ -177,15 +184,18 @@ impl Driver {
         for (&source, datagram) in arrived {
             count += 1;
             stats.network.bytes_received += datagram.len() as u64;
-            match Greeting::parse(datagram) {
-                Some(greeting) => protocol.receive_greeting(*now, source, greeting),
-                None => {
+            match (Greeting::parse(datagram), &mut *protocol) {
+                (Some(greeting), Layers::Full(it)) => it.receive_greeting(*now, source, greeting),
+                (Some(_), it) => it.out.count(Counter::PacketGuestRefused),
+                (None, _) => {
                     datagrams.push(datagram);
                     caller = Some(source);
                 }
             }
         }
-        caller.into_iter().for_each(|address| protocol.note_source_address(address));
+        if let (Some(address), Layers::Full(it)) = (caller, &mut *protocol) {
+            it.note_source_address(address);
+        }
         stats.network.packets_received += count as u64;
         match host.hook_and_wire(*now, protocol) {
             None => protocol.receive_datagrams(*now, &datagrams),

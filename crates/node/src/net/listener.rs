@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Cluster, Protocol, Time};
+use kestrel_protocol::{Cluster, Link, Time};
 use kestrel_shred::PublicKey;
 use tokio::sync::watch;
 
@@ -67,7 +67,7 @@ impl Listener {
     }
 
     /// Moves to the node's listed port, if that has changed. Returns whether there is a new socket.
-    pub(crate) fn follow(&mut self, protocol: &Protocol, now: Time) -> bool {
+    pub(crate) fn follow(&mut self, protocol: &Link, now: Time) -> bool {
         self.former.take_if(|(_, close_at)| Instant::now() >= *close_at);
         let Some(me) = protocol.me().filter(|_| self.options.follows_epochs) else { return false };
         let cluster = protocol.cluster();

@@ -15,8 +15,9 @@ use std::time::{Duration, Instant};
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, select_biased};
-use kestrel_protocol::{Greeting, MAX_DATAGRAM_BYTES, Packet, Protocol, Transmit, ValidatorIndex};
+use kestrel_protocol::{Greeting, MAX_DATAGRAM_BYTES, Packet, Transmit, ValidatorIndex};
 
+use crate::layers::Layers;
 use crate::net::message::{BATCH, GsoBatch};
 use crate::net::socket::Socket;
 use crate::stats::NetworkStats;
@@ -77,7 +78,7 @@ pub(crate) enum Destination {
 
 impl Destination {
     /// Where `peer` is; `None` if it is a guest that has been dropped.
-    pub(crate) fn of(protocol: &Protocol, peer: ValidatorIndex) -> Option<Self> {
+    pub(crate) fn of(protocol: &Layers, peer: ValidatorIndex) -> Option<Self> {
         match peer.is_guest() {
             true => protocol.guest_address(peer).map(Self::Address),
             false => Some(Self::Member(peer)),
@@ -296,7 +297,7 @@ impl Outbox {
     }
 
     /// Queues one of the protocol's packets until the next [`Self::flush`].
-    pub(crate) fn push_packet(&mut self, protocol: &Protocol, transmit: Transmit) {
+    pub(crate) fn push_packet(&mut self, protocol: &Layers, transmit: Transmit) {
         if let Some(peer) = Destination::of(protocol, transmit.to) {
             self.push(peer, Datagram::Packet(transmit.packet), transmit.is_bulk);
         }

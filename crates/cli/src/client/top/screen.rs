@@ -28,7 +28,7 @@ fn header(model: &Model) -> Vec<Line<'static>> {
     let state = match &model.failure {
         Some(why) => format!("NO ANSWER, so all this is old: {why}").red(),
         None => match status::state(status) {
-            state if state == status::HEALTHY => state.green(),
+            state if status::HEALTHY.contains(&&*state) => state.green(),
             state => state.red(),
         },
     };

@@ -1,0 +1,95 @@
+//! `kestrel node` without a ledger, through the API and the command.
+
+use kestrel_api::{Client, Code};
+use kestrel_node::{Block, BlockRef, Delivery, Slot};
+use rustix::process::Signal;
+
+use crate::devnet::{Devnet, patiently, random_bytes};
+
+async fn launch(count: u16) -> (Devnet, Vec<Client>) {
+    let options = format!("--nodes {count} --no-ledger --consensus-slots");
+    Devnet::with_options(count, &options).launch().await
+}
+
+/// Opens `slot` everywhere under the first node.
+async fn open(clients: &[Client], slot: u64) -> Slot {
+    let leader = clients[0].status().await.unwrap().key;
+    clients[0].allow_signing_from(Slot(0)).await.unwrap();
+    for client in clients {
+        client.open_slot(Slot(slot), leader).await.unwrap();
+    }
+    Slot(slot)
+}
+
+#[tokio::test]
+async fn after_every_node_is_killed_a_block_comes_back_from_what_a_client_kept() {
+    let (mut net, clients) = launch(2).await;
+    let (mut deliveries, bytes) = (clients[1].deliveries().await.unwrap(), random_bytes(8_000_000));
+    let name = clients[0].broadcast(open(&clients, 1).await, None, bytes.clone()).await.unwrap();
+    let Delivery::Block(block) = patiently(deliveries.next()).await.unwrap() else { panic!() };
+    assert_eq!(block.info().block, name);
+    let kept = [Block::from_parts(&block.headers(), block.to_vec()).unwrap()];
+
+    (0..2).for_each(|node| _ = net.signal(node, Signal::KILL));
+    let (net, clients) = net.launch().await;
+    let mut requests = clients[1].block_requests().await.unwrap();
+    let serve = async {
+        loop {
+            let request = requests.next().await.unwrap();
+            requests.answer(request, &kept).await;
+        }
+    };
+    let fetch = patiently(clients[0].fetch_block(name.id));
+    let fetched = tokio::select! { block = fetch => block.unwrap(), never = serve => never };
+    assert!(fetched.to_vec() == bytes);
+
+    let files = std::fs::read_dir(net.path("node-1")).unwrap();
+    let mut files = Vec::from_iter(files.map(|file| file.unwrap().file_name()));
+    files.sort();
+    assert_eq!(files, ["api.token", "log", "node.key", "node.toml"]);
+}
+
+#[tokio::test]
+async fn whatever_needs_the_ledger_says_so() {
+    let (net, clients) = launch(1).await;
+    let (client, block) = (&clients[0], BlockRef::made_up(Slot(1), 1));
+    let refusals = [
+        client.set_root(block).await.map(drop),
+        client.set_last_root(None).await.map(drop),
+        client.start_from(block).await.map(drop),
+        client.fill_from(Slot(0)).await,
+        client.fetch(block).await,
+        client.await_block(block.id).await.map(drop),
+        client.block_by_id(block.id).await.map(drop),
+        client.blocks(Slot(0), None).await.map(drop),
+        client.follow_bytes().await.map(drop),
+        client.forks().await.map(drop),
+        client.proofs(Slot(0)).await.map(drop),
+        client.subscribe(Some(Slot(0))).await.map(drop),
+    ];
+    for refusal in refusals.map(Result::unwrap_err) {
+        assert_eq!(refusal.code(), Code::FailedPrecondition);
+        assert!(refusal.message().contains("needs the ledger"), "{refusal}");
+    }
+    net.at(0, "status").says(0, "ready, as a transport without a ledger");
+    net.at(0, "forks").says(1, "needs the ledger");
+    net.at(0, "get 1").says(2, "only by its whole id");
+    net.at(0, &format!("get {} --wait 1", block.id)).says(1, "no peer has sent the block");
+    for command in ["format", "recover", "migrate"] {
+        net.at(0, command).says(2, "without a ledger");
+    }
+}
+
+#[test]
+fn a_config_must_choose_between_a_folder_and_no_ledger() {
+    let net = Devnet::with_options(1, "--nodes 1 --no-ledger");
+    let config = net.text("node-0/node.toml");
+    for (line, complaint) in [
+        ("", "give data_dir, or say `ledger = false`"),
+        ("ledger = false\ndata_dir = \"data\"", "remove data_dir"),
+        ("ledger = false\nfeed.anyone_up_to = 1", "`feed` needs the ledger"),
+    ] {
+        net.write("node-0/node.toml", config.replace("ledger = false", line));
+        net.at(0, "node").says(2, complaint);
+    }
+}

@@ -1,0 +1,156 @@
+//! The state machine that the packet thread drives: the whole protocol, or its transport alone.
+
+use std::net::SocketAddr;
+use std::ops::{Deref, DerefMut};
+
+use bytes::Bytes;
+use kestrel_protocol::{
+    Broadcast, Link, NotReady, PeerTable, Protocol, PublishError, SignerFault, Standalone, Time,
+    Topic, ValidatorIndex, VoteError, WallOffset,
+};
+use kestrel_shred::{BlockRef, PublicKey, SignRequest, Slot, VerifiedHeader};
+
+/// The layers that a node runs. Both kinds are built on a [`Link`], to which this dereferences, and a [`Broadcast`].
+pub enum Layers {
+    /// With a ledger.
+    Full(Box<Protocol>),
+    /// Without one.
+    Transport(Box<Standalone>),
+}
+
+/// Makes a call that both kinds have.
+macro_rules! either {
+    ($layers:ident.$method:ident($($argument:expr),*)) => {
+        match $layers {
+            Layers::Full(it) => it.$method($($argument),*),
+            Layers::Transport(it) => it.$method($($argument),*),
+        }
+    };
+}
+
+impl Deref for Layers {
+    type Target = Link;
+
+    fn deref(&self) -> &Link {
+        either!(self.link())
+    }
+}
+
+impl DerefMut for Layers {
+    fn deref_mut(&mut self) -> &mut Link {
+        either!(self.link_mut())
+    }
+}
+
+impl Layers {
+    /// The whole protocol, if there is a ledger.
+    pub fn full(&self) -> Option<&Protocol> {
+        match self {
+            Self::Full(protocol) => Some(protocol),
+            Self::Transport(_) => None,
+        }
+    }
+
+    /// The whole protocol, for work that only a [`Node`](crate::Node) or its disk can cause.
+    pub(crate) fn ledger(&mut self) -> &mut Protocol {
+        let Self::Full(protocol) = self else { panic!("a transport alone has no ledger") };
+        protocol
+    }
+
+    /// The transport, for work that only one without a ledger can cause.
+    pub(crate) fn alone(&mut self) -> &mut Standalone {
+        let Self::Transport(transport) = self else { panic!("the transport has a ledger") };
+        transport
+    }
+
+    /// Where a guest is; `None` if `peer` is not a guest, or no longer.
+    pub fn guest_address(&self, peer: ValidatorIndex) -> Option<SocketAddr> {
+        self.full()?.guest_address(peer)
+    }
+
+    pub(crate) fn broadcast(&self) -> &Broadcast {
+        either!(self.broadcast())
+    }
+
+    pub(crate) fn peers(&self, now: Time) -> PeerTable {
+        self.full().map_or_else(|| self.broadcast().peer_table(self, now), |it| it.peer_table(now))
+    }
+
+    /// A transport alone knows of no chain. It is ready whenever it can send and receive.
+    pub(crate) fn readiness(&self, now: Time) -> Result<(), NotReady> {
+        let listed = self.me().map(|me| *self.cluster().transport_key(me));
+        match self.full() {
+            Some(protocol) => protocol.readiness(now),
+            None if self.env.lacks_epoch_at(now) => Err(NotReady::NoEpoch),
+            None if listed.is_some_and(|key| key != self.keys().transport_key.public()) => {
+                Err(NotReady::WrongTransportKey)
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
+        either!(self.receive_datagrams(now, datagrams))
+    }
+
+    pub(crate) fn next_deadline(&self) -> Time {
+        either!(self.next_deadline())
+    }
+
+    pub(crate) fn tick(&mut self, now: Time) {
+        either!(self.tick(now))
+    }
+
+    pub(crate) fn set_wall_offset(&mut self, now: Time, wall: WallOffset) {
+        either!(self.set_wall_offset(now, wall))
+    }
+
+    pub(crate) fn allow_signing_from(&mut self, lowest: Slot) {
+        either!(self.allow_signing_from(lowest))
+    }
+
+    pub(crate) fn begin_block(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> Result<(), PublishError> {
+        either!(self.begin_block(now, slot, parent))
+    }
+
+    pub(crate) fn append_block(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        bytes: Bytes,
+    ) -> Result<(), PublishError> {
+        either!(self.append_block(now, slot, bytes))
+    }
+
+    pub(crate) fn finish_block(&mut self, now: Time, slot: Slot) -> Result<(), PublishError> {
+        either!(self.finish_block(now, slot))
+    }
+
+    pub(crate) fn abort_block(&mut self, slot: Slot) {
+        either!(self.abort_block(slot))
+    }
+
+    pub(crate) fn handle_signature(
+        &mut self,
+        now: Time,
+        request: &SignRequest,
+        answer: Result<VerifiedHeader, SignerFault>,
+    ) {
+        either!(self.handle_signature(now, request, answer))
+    }
+
+    pub(crate) fn send_vote(
+        &mut self,
+        now: Time,
+        to: Option<PublicKey>,
+        topic: Topic,
+        bytes: Bytes,
+    ) -> Result<(), VoteError> {
+        either!(self.send_vote(now, to, topic, bytes))
+    }
+}

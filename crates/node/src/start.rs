@@ -1,0 +1,127 @@
+//! Starting a node, with a ledger or without. The two differ only in their layers and in what backs those.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::{io, thread};
+
+use kestrel_protocol::{Identity, NodeKeys, Standalone, Uncached};
+use kestrel_shred::PublicKey;
+use tokio::sync::watch;
+
+use crate::client::mailbox::{self, Mail, Mailer};
+use crate::clock::Clock;
+use crate::config::Config;
+use crate::disk::closing;
+use crate::disk::history::LargestBlock;
+use crate::disk::threads::{DiskOptions, DiskThreads};
+use crate::driver::Driver;
+use crate::driver::machine::{Backing, Machine};
+use crate::error::StartError;
+use crate::files;
+use crate::layers::Layers;
+use crate::net::flood_filter::FloodFilter;
+use crate::net::link_watch::LinkWatch;
+use crate::net::listener::{Listener, SocketOptions, default_bind, every_interface};
+use crate::net::outbox::Outbox;
+use crate::net::resolver::Resolver;
+use crate::node::Node;
+use crate::open::{Opened, open};
+use crate::serving::Serving;
+use crate::signer::Signing;
+use crate::transport::Transport;
+
+pub(crate) fn with_ledger(mut config: Config) -> Result<Node, StartError> {
+    closing::wait_for(config.folder()?);
+    let (key, mut clock) = (config.validator_key(), Clock::new(config.clock_offset.take()));
+    let (seed, compute) = (u64::from_le_bytes(files::random()), Arc::new(Uncached));
+    let Opened { store, mut protocol } =
+        open(&config, key, seed, compute.clone(), || (clock.now(), clock.wall_offset()))?;
+
+    let (upstreams, trusted) = (config.upstreams.clone(), config.trusted_upstreams.clone());
+    let resolver = Resolver::new(upstreams, trusted, config.public_ip, &mut protocol, clock.now());
+    let options = DiskOptions {
+        folder: config.data_dir.clone(),
+        scrub_bytes_per_second: config.scrub_bytes_per_second,
+        history: config.history.take(),
+        largest_block: LargestBlock::of(protocol.cluster()),
+    };
+    let transport = launch(config, key, clock, Layers::Full(protocol.into()), |mailer| {
+        let report = move |result| mailer.post(Mail::Disk(result));
+        let disk = DiskThreads::start(store, compute, options, report)?;
+        Ok(Backing::Ledger { disk: disk.into(), resolver: resolver.into() })
+    })?;
+    Ok(transport.ledger().expect("it was given one"))
+}
+
+pub(crate) fn without_ledger(mut config: Config) -> Result<Transport, StartError> {
+    if let Some(setting) = config.setting_for_ledger() {
+        return Err(StartError::NeedsLedger(setting));
+    }
+    kestrel_shred::warm_up();
+    let (key, mut clock) = (config.validator_key(), Clock::new(config.clock_offset.take()));
+    let keys = NodeKeys { key, transport_key: config.key.clone() };
+    let identity = Identity { keys, seed: u64::from_le_bytes(files::random()) };
+    let now = clock.now();
+    let cluster = Arc::new(config.cluster.clone().with_wall_offset(clock.wall_offset()));
+    let mut alone =
+        Standalone::new(cluster.clone(), identity, Arc::new(Uncached), now, config.memory_bytes);
+    alone.link_mut().declare_link(config.link_mbit);
+    launch(config, key, clock, Layers::Transport(alone.into()), |mailer| {
+        Serving::start(&cluster, move |reply| mailer.post(Mail::Served(reply))).map(Backing::Memory)
+    })
+}
+
+/// Binds the socket, has `back` start the threads behind the layers, and starts the packet thread.
+fn launch(
+    mut config: Config,
+    key: PublicKey,
+    mut clock: Clock,
+    layers: Layers,
+    back: impl FnOnce(Mailer) -> io::Result<Backing>,
+) -> Result<Transport, StartError> {
+    let listed = default_bind(layers.cluster(), &key, clock.now());
+    let listener = listen(&config, key, listed)?;
+    let (address, socket) = (listener.watch_address(), listener.socket.clone());
+
+    let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
+    let (signing, signer_queue) = Signing::new(config.signer(), mailer.for_signer());
+    if config.signer.is_some() {
+        signer_queue.start().map_err(StartError::Threads)?;
+    }
+    let backing = back(mailer.clone()).map_err(StartError::Threads)?;
+    let reads = match &backing {
+        Backing::Ledger { disk, .. } => Some(disk.reads()),
+        Backing::Memory(_) => None,
+    };
+    let outbox = Outbox::new(socket.clone(), config.max_send_threads, config.turn);
+    let flood_filter = FloodFilter::new(socket, config.flood_filter_threads);
+    let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
+    let machine = Machine { listener, clock, hook, flood_filter, outbox, link_watch, backing };
+    let driver = Driver::new(layers, signing, machine, config.memory_bytes);
+    let (alive, running) = watch::channel(());
+    let run = move || {
+        driver.run(mailbox, config.turn);
+        drop(alive);
+    };
+    thread::Builder::new()
+        .name("kestrel-packets".into())
+        .spawn(run)
+        .map_err(StartError::Threads)?;
+    Ok(Transport::new(&config, key, address, mailer, reads, running))
+}
+
+fn listen(
+    config: &Config,
+    key: PublicKey,
+    listed: Option<SocketAddr>,
+) -> Result<Listener, StartError> {
+    let has_upstreams = !config.upstreams.is_empty() || !config.trusted_upstreams.is_empty();
+    let any_port = || has_upstreams.then(|| (every_interface(), 0).into());
+    let bind = config.bind.or(listed).or_else(any_port).ok_or(StartError::Unlisted(key))?;
+    let options = SocketOptions {
+        buffer_bytes: config.socket_buffer_bytes,
+        offloads: config.offloads,
+        follows_epochs: config.bind.is_none(),
+    };
+    Listener::bind(bind, options).map_err(|error| StartError::Bind(bind, error))
+}
