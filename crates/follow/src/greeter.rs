@@ -60,9 +60,9 @@ struct Hello {
 
 /// The callers' rates of `Hello`s bound both maps.
 #[derive(Default)]
-pub struct Greeter {
+pub(crate) struct Greeter {
     /// Where peers see this node, as far as it knows.
-    pub own_addresses: Vec<SocketAddr>,
+    pub(crate) own_addresses: Vec<SocketAddr>,
     /// By their challenges.
     hellos: BTreeMap<u64, Hello>,
     /// When each guest was last sent a `Join`. It keeps this node as a guest for [`GUEST_LEASE`].
@@ -70,12 +70,12 @@ pub struct Greeter {
 }
 
 impl Greeter {
-    pub fn has(&self, peer: ValidatorIndex) -> bool {
+    pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {
         self.joined.contains_key(&peer)
     }
 
     /// The guests that have lately been greeted.
-    pub fn all(&self) -> impl Iterator<Item = ValidatorIndex> {
+    pub(crate) fn all(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.joined.keys().copied()
     }
 

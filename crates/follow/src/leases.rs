@@ -46,7 +46,7 @@ struct Lease {
 }
 
 #[derive(Default)]
-pub struct Leases {
+pub(crate) struct Leases {
     policy: FeedPolicy,
     /// One entry for each path of a listed key, or of one of the `unlisted`.
     leases: BTreeMap<ValidatorIndex, Lease>,
@@ -66,7 +66,7 @@ impl Leases {
         *self = Self { policy, ..Self::default() };
     }
 
-    pub fn has(&self, peer: ValidatorIndex) -> bool {
+    pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {
         self.leases.contains_key(&peer) || self.visitors.contains_key(&peer)
     }
 
@@ -81,7 +81,7 @@ impl Leases {
     }
 
     /// The followers, for the operator.
-    pub fn rows(&self, now: Time, guests: &Guests) -> Vec<GuestRow> {
+    pub(crate) fn rows(&self, now: Time, guests: &Guests) -> Vec<GuestRow> {
         let rows = self.leases.iter().map(|(&peer, lease)| GuestRow {
             key: Some(lease.key),
             address: guests.get(peer).map(|guest| guest.address),
@@ -95,7 +95,7 @@ impl Leases {
     }
 
     /// What this node would send of full blocks with every feed in use; `None` if it feeds nobody.
-    pub fn most_traffic(&self, env: &Env) -> Option<Rate> {
+    pub(crate) fn most_traffic(&self, env: &Env) -> Option<Rate> {
         let feeds = self.policy.keys.len().max(self.policy.anyone_up_to);
         let own = if env.is_member() { LEADING_IN_FEEDS } else { 0.0 };
         (feeds > 0).then(|| feed::full_rate(env).times(feeds as f64 + own))
@@ -221,20 +221,20 @@ impl Leases {
     }
 
     /// Queues a verified set for every follower that is being fed.
-    pub fn push(&mut self, env: &Env, out: &mut Outputs, coded: &Arc<CodedSet>) {
+    pub(crate) fn push(&mut self, env: &Env, out: &mut Outputs, coded: &Arc<CodedSet>) {
         for lease in self.leases.values_mut().filter(|lease| lease.fed_since.is_some()) {
             lease.feed.push(env, out, coded);
             self.send_at = Some(env.now);
         }
     }
 
-    pub fn wake_at(&self) -> Time {
+    pub(crate) fn wake_at(&self) -> Time {
         self.send_at.unwrap_or(Time::NEVER)
     }
 
     /// Sends the followers one shred each, in turn, for as long as the link has nothing better to do.
     /// A follower that asks for many shreds of each set therefore delays only itself.
-    pub fn send(&mut self, env: &Env, out: &mut Outputs) {
+    pub(crate) fn send(&mut self, env: &Env, out: &mut Outputs) {
         self.end_lapsed_feeds(env.now);
         let mut turns =
             Vec::from_iter(self.leases.iter_mut().filter(|(_, it)| !it.feed.is_empty()));

@@ -15,45 +15,53 @@
 //! | module | end | what it decides |
 //! | --- | --- | --- |
 //! | `admission` | upstream | which greetings make a guest |
-//! | [`leases`] | upstream | who stays a guest, and who is fed |
+//! | `leases` | upstream | who stays a guest, and who is fed |
 //! | `feed` | upstream | how many shreds of each set a follower is sent, and when |
-//! | [`greeter`] | follower | which cookies make a guest |
-//! | [`upstreams`] | follower | whom to greet, and whose feed to take |
-//! | [`reception`] | follower | how much of the feed arrives, and what it has missed |
-//! | [`trust`] | follower | which roots and epochs of a trusted upstream count |
+//! | `greeter` | follower | which cookies make a guest |
+//! | `upstreams` | follower | whom to greet, and whose feed to take |
+//! | `reception` | follower | how much of the feed arrives, and what it has missed |
+//! | `trust` | follower | which roots and epochs of a trusted upstream count |
 //! | `stand_ins` | any node | whom else to greet, when repair has stalled |
 
 #![allow(missing_docs, reason = "most items are public only for the layers above")]
 
 mod admission;
 mod feed;
-pub mod greeter;
-pub mod leases;
-pub mod reception;
+mod greeter;
+mod leases;
+mod on_packet;
+mod on_trust;
+mod reception;
 mod stand_ins;
-pub mod trust;
-pub mod upstreams;
+mod timers;
+mod trust;
+mod upstreams;
 
+use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 use std::net::SocketAddr;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
+use kestrel_link::peer_table::PeerTable;
+use kestrel_link::time::Time;
 use kestrel_link::wire::greeting::{Greeting, GreetingStep};
-use kestrel_link::wire::lease::{Follow, MAX_DEPTH};
+use kestrel_link::wire::lease::{self, MAX_DEPTH};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::PairKey;
+use kestrel_link::{Identity, Link};
 use kestrel_shred::{PublicKey, Secret, SecretKey};
 use siphasher::sip::SipHasher24;
 
 use self::admission::Admission;
 use self::greeter::Greeter;
 use self::leases::Leases;
+pub use self::on_trust::Told;
 use self::stand_ins::StandIns;
 use self::trust::Trust;
+pub use self::upstreams::UPSTREAM_PATHS;
 use self::upstreams::Upstreams;
-use kestrel_broadcast::fetch::Sought;
 use kestrel_link::io::outputs::Outputs;
 
 /// Whom a node feeds. The default is nobody.
@@ -95,11 +103,11 @@ pub struct FeedStatus {
 }
 
 /// What both ends need for a greeting.
-pub struct Secrets {
+struct Secrets {
     /// The transport key.
-    pub key: SecretKey,
+    key: SecretKey,
     /// Known to this process alone. Cookies and challenges are MACs under it.
-    pub mac_key: Secret<16>,
+    mac_key: Secret<16>,
 }
 
 impl Secrets {
@@ -115,20 +123,34 @@ impl Secrets {
 }
 
 /// Both ends: this node as an upstream, and as a follower.
-pub struct Following {
+pub struct Follow {
     secrets: Secrets,
     admission: Admission,
-    pub leases: Leases,
-    pub upstreams: Upstreams,
-    pub greeter: Greeter,
-    pub trust: Trust,
+    leases: Leases,
+    upstreams: Upstreams,
+    greeter: Greeter,
+    trust: Trust,
     stand_ins: StandIns,
+    told: VecDeque<Told>,
 }
 
-impl Following {
-    pub fn new(secrets: Secrets) -> Self {
+impl Follow {
+    pub fn new(identity: &Identity) -> Self {
+        let secrets = Secrets {
+            key: identity.keys.transport_key.clone(),
+            mac_key: identity.secret("kestrel turbine v4 greetings"),
+        };
         let (admission, leases, upstreams, greeter, trust, stand_ins) = Default::default();
-        Self { secrets, admission, leases, upstreams, greeter, trust, stand_ins }
+        Self {
+            secrets,
+            admission,
+            leases,
+            upstreams,
+            greeter,
+            trust,
+            stand_ins,
+            told: VecDeque::new(),
+        }
     }
 
     pub fn set_policy(&mut self, env: &Env, policy: FeedPolicy) {
@@ -136,7 +158,7 @@ impl Following {
         self.leases.set_policy(policy);
     }
 
-    pub fn handle_greeting(
+    fn handle_greeting(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -162,12 +184,12 @@ impl Following {
         self.stand_ins.note_caller(env.now, out, (&self.secrets, &self.greeter), address);
     }
 
-    pub fn handle_follow(
+    fn handle_follow(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         from: ValidatorIndex,
-        (nonce, follow): (Nonce, Follow),
+        (nonce, follow): (Nonce, lease::Follow),
     ) -> Result<(), DropReason> {
         // A member that follows is as far from the validators as any follower.
         let fed = if out.is_following() { self.upstreams.depth(env.now) } else { self.depth(env) };
@@ -186,24 +208,6 @@ impl Following {
         self.upstreams.depth(env.now).or(env.is_member().then_some(0))
     }
 
-    pub fn ask_upstreams(&mut self, env: &Env, out: &mut Outputs) {
-        let is_fed = |key: &PublicKey| self.leases.fed().any(|(_, fed)| fed == key);
-        self.upstreams.tick(env, out, (&self.secrets, &mut self.greeter), is_fed);
-    }
-
-    /// Greets the stand-ins that are `sought`, drops the followers that have gone silent, and returns the
-    /// guests that are no longer needed.
-    pub fn sweep(&mut self, env: &Env, out: &mut Outputs, sought: Sought) -> Vec<ValidatorIndex> {
-        self.greeter.sweep(env.now, out);
-        self.stand_ins.greet(env, out, &self.secrets, (&mut self.greeter, &self.upstreams), sought);
-        self.admission.sweep(env);
-        self.leases.sweep(env.now);
-        out.fed = self.leases.fed().map(|(peer, _)| peer).collect();
-        out.guests().dismiss(|guest| {
-            self.leases.has(guest) || self.upstreams.has(guest) || self.greeter.has(guest)
-        })
-    }
-
     pub fn status(&self, env: &Env, out: &Outputs) -> FeedStatus {
         let feeder = self.upstreams.feeder().and_then(|peer| out.guests().get(peer));
         let depth = self.depth(env);
@@ -215,6 +219,20 @@ impl Following {
             feeding: self.leases.fed().map(|(_, &key)| key).collect(),
             followers: self.leases.len(),
             refusal: self.trust.refusal(env.now),
+        }
+    }
+
+    /// Adds the upstreams and the followers to the table of the `members`.
+    pub fn add_guests(&self, link: &Link, now: Time, members: PeerTable) -> PeerTable {
+        let (env, guests, upstreams) = (&link.env, link.out.guests(), &self.upstreams);
+        PeerTable {
+            upstreams: upstreams.rows(now, guests),
+            followers: self.leases.rows(now, guests),
+            delivery_percent: match env.me.and_then(|me| env.cluster.epoch_at(now).member(me)) {
+                Some(_) => members.delivery_percent,
+                None => upstreams.measured_delivery_percent(now),
+            },
+            ..members
         }
     }
 }

@@ -53,7 +53,7 @@ struct Sources {
 }
 
 /// Its maps have entries only for slots that are live or new, and for sets whose signatures have been checked.
-pub struct Reception {
+pub(crate) struct Reception {
     /// The round trip to the feeder, if there is one.
     pub(crate) overtaking_time: Option<Duration>,
     counting: BTreeMap<(Slot, u16), Arrivals>,
@@ -108,7 +108,7 @@ impl Reception {
     }
 
     /// Notes a verified shred that the feeder has pushed, whether or not it was needed.
-    pub fn note_fed(&mut self, env: &Env, header: &Header, index: u8) {
+    pub(crate) fn note_fed(&mut self, env: &Env, header: &Header, index: u8) {
         let (now, slot) = (env.now, header.slot);
         self.is_on_trial = false;
         if !env.schedule().live(slot).contains(&now) {
@@ -123,7 +123,7 @@ impl Reception {
     }
 
     /// Notes the tip with which an upstream has answered a poll that was sent `at` that time.
-    pub fn note_tip(&mut self, at: Time, from: ValidatorIndex, tip: Option<Slot>) {
+    pub(crate) fn note_tip(&mut self, at: Time, from: ValidatorIndex, tip: Option<Slot>) {
         self.tips.retain(|&(polled, ..)| at < polled + NEW_FOR);
         self.tips.push_back((at, from, tip));
     }
@@ -216,7 +216,11 @@ impl Reception {
     }
 
     /// How far the feed has got with those of `slots` that it has anything to say of.
-    pub fn progress(&self, env: &Env, slots: impl Iterator<Item = Slot>) -> BTreeMap<Slot, Fed> {
+    pub(crate) fn progress(
+        &self,
+        env: &Env,
+        slots: impl Iterator<Item = Slot>,
+    ) -> BTreeMap<Slot, Fed> {
         let fed = |slot| Fed {
             passed_at: self.passed_at(env, slot),
             reached_set: self.reached.get(&slot).map(|&(_, number)| number),
@@ -229,13 +233,13 @@ impl Reception {
         self.overtaking_time.unwrap_or_default().max(LEAST_OVERTAKING_TIME)
     }
 
-    pub fn wake_at(&self) -> Time {
+    pub(crate) fn wake_at(&self) -> Time {
         let delay = self.overtaking_time() + BATCH_PERIOD;
         self.leading.front().map_or(Time::NEVER, |&(at, ..)| at + delay)
     }
 
     /// Notes the sets that have by now overtaken the earlier ones, and counts those that have all come.
-    pub fn tick(&mut self, now: Time) {
+    pub(crate) fn tick(&mut self, now: Time) {
         let begun_by = now - self.overtaking_time();
         while let Some((_, slot, number)) = self.leading.pop_front_if(|(at, ..)| *at <= begun_by) {
             let (_, reached) = self.reached.entry(slot).or_insert((now, number));
@@ -250,7 +254,7 @@ impl Reception {
     }
 
     /// Forgets the slots that `doomed` picks.
-    pub fn forget(&mut self, now: Time, doomed: impl Fn(Slot) -> bool) {
+    pub(crate) fn forget(&mut self, now: Time, doomed: impl Fn(Slot) -> bool) {
         self.reached.retain(|&slot, _| !doomed(slot));
         self.sources.retain(|&slot, it| !doomed(slot) || now < it.since + NEW_FOR);
     }

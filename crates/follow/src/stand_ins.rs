@@ -39,7 +39,7 @@ struct Unanswered {
 
 /// Each call of [`Self::greet`] greets the upstreams and at most three more addresses.
 #[derive(Default)]
-pub struct StandIns {
+pub(crate) struct StandIns {
     seeks_anyone: bool,
     /// The latest address from which a datagram came, if that is still to be greeted.
     caller: Option<SocketAddr>,

@@ -27,11 +27,11 @@ const MAX_OPEN: usize = 32;
 const REFUSAL_LIFETIME: Duration = ms(5000);
 
 #[derive(Default)]
-pub struct Trust {
+pub(crate) struct Trust {
     /// One entry for each trusted upstream that is a guest.
     sources: BTreeMap<ValidatorIndex, Source>,
     /// The latest root that the node has taken.
-    pub taken: Option<BlockRef>,
+    pub(crate) taken: Option<BlockRef>,
     /// Why it last refused a root or an epoch, and when.
     refusal: Option<(Time, String)>,
     ask_at: Option<Time>,
@@ -56,15 +56,15 @@ struct Fetch {
 
 impl Trust {
     /// Notes that the node trusts an upstream.
-    pub fn begin(&mut self, now: Time) {
+    pub(crate) fn begin(&mut self, now: Time) {
         self.ask_at = Some(now);
     }
 
-    pub fn wake_at(&self) -> Time {
+    pub(crate) fn wake_at(&self) -> Time {
         self.ask_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn ask(
+    pub(crate) fn ask(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -80,14 +80,24 @@ impl Trust {
     }
 
     /// Closes the request that has this nonce, and the earlier ones, whose answers would be out of date.
-    pub fn answered(&mut self, from: ValidatorIndex, nonce: Nonce) -> Result<(), DropReason> {
+    pub(crate) fn answered(
+        &mut self,
+        from: ValidatorIndex,
+        nonce: Nonce,
+    ) -> Result<(), DropReason> {
         let open = &mut self.sources.get_mut(&from).ok_or(DropReason::Unsolicited)?.open;
         open.truncate(open.iter().position(|&it| it == nonce).ok_or(DropReason::Unsolicited)?);
         Ok(())
     }
 
     /// Asks for the next parts of an epoch that `from` has named, in place of any other.
-    pub fn fetch(&mut self, env: &Env, out: &mut Outputs, from: ValidatorIndex, name: EpochName) {
+    pub(crate) fn fetch(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        name: EpochName,
+    ) {
         let Some(source) = self.sources.get_mut(&from) else { return };
         if source
             .fetched
@@ -119,7 +129,7 @@ impl Trust {
     }
 
     /// Keeps a part of the epoch that is being fetched, and returns the epoch if that was the last.
-    pub fn add_part(
+    pub(crate) fn add_part(
         &mut self,
         now: Time,
         from: ValidatorIndex,
@@ -144,7 +154,7 @@ impl Trust {
         }))
     }
 
-    pub fn note_refusal(&mut self, now: Time, why: impl ToString) {
+    pub(crate) fn note_refusal(&mut self, now: Time, why: impl ToString) {
         self.refusal = Some((now, why.to_string()));
     }
 
@@ -153,7 +163,7 @@ impl Trust {
         self.refusal.clone().filter(|(at, _)| now < *at + 2 * REFUSAL_LIFETIME).map(|(_, why)| why)
     }
 
-    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.sources.remove(&peer);
     }
 }

@@ -172,7 +172,7 @@ impl Upstream {
 }
 
 #[derive(Default)]
-pub struct Upstreams {
+pub(crate) struct Upstreams {
     /// In the operator's order. `feeder` and `successor` are places in this list.
     named: Vec<Upstream>,
     feeder: Option<usize>,
@@ -182,30 +182,30 @@ pub struct Upstreams {
     supplier: Option<ValidatorIndex>,
     /// With the time at which it was chosen.
     successor: Option<(usize, Time)>,
-    pub reception: Reception,
+    pub(crate) reception: Reception,
     /// When the node last had a live feed, or needed none.
     fed_at: Time,
     wake_at: Option<Time>,
 }
 
 impl Upstreams {
-    pub fn add(&mut self, env: &Env, out: &mut Outputs, pinned: Option<PublicKey>) -> usize {
+    pub(crate) fn add(&mut self, env: &Env, out: &mut Outputs, pinned: Option<PublicKey>) -> usize {
         self.named.push(Upstream { pinned, ..Upstream::default() });
         self.list_for_requests(env, out);
         self.wake_at = Some(env.now);
         self.named.len() - 1
     }
 
-    pub fn trust(&mut self, number: usize) {
+    pub(crate) fn trust(&mut self, number: usize) {
         self.named[number].is_trusted = true;
     }
 
-    pub fn is_trusted(&self, number: usize) -> bool {
+    pub(crate) fn is_trusted(&self, number: usize) -> bool {
         self.named[number].is_trusted
     }
 
     /// The trusted upstreams that answer.
-    pub fn trusted(&self, now: Time) -> impl Iterator<Item = ValidatorIndex> {
+    pub(crate) fn trusted(&self, now: Time) -> impl Iterator<Item = ValidatorIndex> {
         let answering =
             self.named.iter().filter(move |it| it.is_trusted && it.live_offer(now).is_some());
         answering
@@ -213,7 +213,7 @@ impl Upstreams {
             .map(|(peer, _)| peer)
     }
 
-    pub fn locate(&mut self, now: Time, number: usize, mut addresses: Vec<SocketAddr>) {
+    pub(crate) fn locate(&mut self, now: Time, number: usize, mut addresses: Vec<SocketAddr>) {
         addresses.truncate(UPSTREAM_PATHS);
         let upstream = &mut self.named[number];
         if upstream.addresses != addresses {
@@ -222,7 +222,7 @@ impl Upstreams {
         }
     }
 
-    pub fn has(&self, peer: ValidatorIndex) -> bool {
+    pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {
         self.named.iter().any(|upstream| upstream.peer() == Some(peer))
     }
 
@@ -230,7 +230,7 @@ impl Upstreams {
         self.named.iter().enumerate().flat_map(|(number, it)| it.destinations(number))
     }
 
-    pub fn is_silent(&self, now: Time, number: usize) -> bool {
+    pub(crate) fn is_silent(&self, now: Time, number: usize) -> bool {
         self.named[number].live_offer(now).is_none()
     }
 
@@ -238,7 +238,7 @@ impl Upstreams {
         self.named.iter().filter(move |it| it.live_offer(now).is_some()).filter_map(Upstream::peer)
     }
 
-    pub fn feeder(&self) -> Option<ValidatorIndex> {
+    pub(crate) fn feeder(&self) -> Option<ValidatorIndex> {
         self.named[self.feeder?].peer()
     }
 
@@ -257,13 +257,13 @@ impl Upstreams {
     }
 
     /// The share of its feed that reaches this node, if it has a feed and has measured that.
-    pub fn measured_delivery_percent(&self, now: Time) -> Option<u8> {
+    pub(crate) fn measured_delivery_percent(&self, now: Time) -> Option<u8> {
         let is_known = self.depth(now).is_some() && self.reception.is_measured();
         is_known.then(|| self.reception.delivery_percent())
     }
 
     /// The upstreams, for the operator.
-    pub fn rows(&self, now: Time, guests: &Guests) -> Vec<GuestRow> {
+    pub(crate) fn rows(&self, now: Time, guests: &Guests) -> Vec<GuestRow> {
         let rows = self.named.iter().enumerate().map(|(number, upstream)| {
             let guest = upstream.peer().and_then(|peer| guests.get(peer));
             GuestRow {
@@ -276,7 +276,7 @@ impl Upstreams {
         rows.collect()
     }
 
-    pub fn wake_at(&self) -> Time {
+    pub(crate) fn wake_at(&self) -> Time {
         self.wake_at.unwrap_or(Time::NEVER)
     }
 
@@ -310,7 +310,7 @@ impl Upstreams {
     }
 
     /// Takes the answer to a `Follow`.
-    pub fn handle_offer(
+    pub(crate) fn handle_offer(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -351,7 +351,7 @@ impl Upstreams {
     }
 
     /// Notes that a block of `slot` is complete, and avoids a feeder that has been withholding.
-    pub fn note_block(&mut self, env: &Env, out: &mut Outputs, slot: Slot) {
+    pub(crate) fn note_block(&mut self, env: &Env, out: &mut Outputs, slot: Slot) {
         let Some(feeder) = self.feeder else { return };
         match self.reception.shows_withholding(slot) {
             Some(true) => self.avoid_feeder(env, out, slot),
@@ -365,7 +365,7 @@ impl Upstreams {
     }
 
     /// Notes that a shred of `slot` was needed, and avoids a feeder that has sent none of an overdue block.
-    pub fn note_useful(
+    pub(crate) fn note_useful(
         &mut self,
         env: &Env,
         out: &mut Outputs,

@@ -2,16 +2,22 @@
 //!
 //! | module | what it holds |
 //! | --- | --- |
-//! | [`io`] | actions, events and errors, and the store's contract |
-//! | [`chain`] | completed blocks: forks, the root, pruning, and reports of missing slots |
-//! | [`equivocation`] | keeping and spreading proofs that a leader signed two versions of a slot |
-//! | [`sync`] | which blocks to fetch: parents, the way to a root, and damaged ones |
-//! | [`readiness`] | whether the node holds the named roots, and whether they are recent |
+//! | `io` | actions, events and errors, and the store's contract |
+//! | `chain` | completed blocks: forks, the root, pruning, and reports of missing slots |
+//! | `equivocation` | keeping and spreading proofs that a leader signed two versions of a slot |
+//! | `sync` | which blocks to fetch: parents, the way to a root, and damaged ones |
+//! | `readiness` | whether the node holds the named roots, and whether they are recent |
+//! | `ledger` | [`Ledger`], which hands each input to those parts |
 
 #![allow(missing_docs, reason = "most items are public only for the layers above")]
 
-pub mod chain;
-pub mod equivocation;
+mod chain;
+mod equivocation;
 pub mod io;
-pub mod readiness;
-pub mod sync;
+mod ledger;
+mod readiness;
+mod sync;
+
+pub use equivocation::leaders::HeldProof;
+pub use ledger::{Ledger, Naming};
+pub use readiness::default_max_root_age;

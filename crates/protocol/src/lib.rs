@@ -24,9 +24,10 @@ pub use kestrel_broadcast::standalone::{
 pub use kestrel_broadcast::tree::compute::TreeCompute;
 pub use kestrel_broadcast::tree::summary::FirstWaveSummary;
 pub use kestrel_broadcast::tree::{Child, Tree, WaveTrees, default_map, duty, fixed_map};
-pub use kestrel_follow::upstreams::UPSTREAM_PATHS;
+pub use kestrel_follow::UPSTREAM_PATHS;
 pub use kestrel_follow::{FeedPolicy, FeedStatus};
-pub use kestrel_ledger::equivocation::leaders::HeldProof;
+pub use kestrel_ledger::HeldProof;
+pub use kestrel_ledger::default_max_root_age;
 pub use kestrel_ledger::io::action::{Action, Event};
 pub use kestrel_ledger::io::errors::{NotCurrent, NotReady, RootError, RootStatus, StartError};
 pub use kestrel_ledger::io::query::{Answer, Query};
@@ -34,7 +35,6 @@ pub use kestrel_ledger::io::storage::{
     Dropped, Instructions, KEPT_WITNESSES, Recovered, RootedSigner, StoreReader, Unreadable, Write,
     WriteFailed,
 };
-pub use kestrel_ledger::readiness::default_max_root_age;
 pub use kestrel_link::Identity;
 pub use kestrel_link::Link;
 pub use kestrel_link::cluster::auth::{Authenticator, NodeKeys, PathKeys};

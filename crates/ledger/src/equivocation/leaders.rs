@@ -7,7 +7,6 @@
 use kestrel_link::cluster::Cluster;
 use kestrel_shred::{EquivocationProof, PublicKey, Slot};
 
-use crate::io::action::Event;
 use crate::io::storage::{RootedSigner, StoreReader, Unreadable};
 
 /// What the store knows of who led a slot.
@@ -54,11 +53,5 @@ impl std::ops::Deref for HeldProof {
 
     fn deref(&self) -> &EquivocationProof {
         &self.proof
-    }
-}
-
-impl From<HeldProof> for Event {
-    fn from(HeldProof { proof, leader_confirmed }: HeldProof) -> Self {
-        if leader_confirmed { Self::Equivocation(proof) } else { Self::UnconfirmedProof(proof) }
     }
 }

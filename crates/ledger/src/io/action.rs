@@ -117,3 +117,9 @@ impl From<Dropped> for Event {
         }
     }
 }
+
+impl From<HeldProof> for Event {
+    fn from(HeldProof { proof, leader_confirmed }: HeldProof) -> Self {
+        if leader_confirmed { Self::Equivocation(proof) } else { Self::UnconfirmedProof(proof) }
+    }
+}

@@ -164,18 +164,8 @@ impl Protocol {
 
     /// What this node knows of its peers. The call takes time in proportion to their number.
     pub fn peer_table(&self, now: Time) -> PeerTable {
-        let (env, guests, upstreams) =
-            (&self.link.env, self.link.out.guests(), &self.following.upstreams);
-        let members = self.broadcast.peer_table(&self.link, now);
-        PeerTable {
-            upstreams: upstreams.rows(now, guests),
-            followers: self.following.leases.rows(now, guests),
-            delivery_percent: match env.me.and_then(|me| env.cluster.epoch_at(now).member(me)) {
-                Some(_) => members.delivery_percent,
-                None => upstreams.measured_delivery_percent(now),
-            },
-            unanswered_polls: self.status_poller.silences(now),
-            ..members
-        }
+        let unanswered_polls = self.ledger.unanswered_polls(now);
+        let members = PeerTable { unanswered_polls, ..self.broadcast.peer_table(&self.link, now) };
+        self.follow.add_guests(&self.link, now, members)
     }
 }

@@ -1,5 +1,4 @@
-//! The calls for publishing. The ledger adds to the broadcast's checks that the node is ready, that the disk has room,
-//! and that the floor never falls across a restart (S3).
+//! The calls for publishing.
 
 use bytes::Bytes;
 use kestrel_broadcast::leader::errors::{PublishError, SignerFault};
@@ -7,19 +6,15 @@ use kestrel_link::time::Time;
 use kestrel_shred::{BlockRef, SignRequest, Slot, VerifiedHeader};
 
 use crate::protocol::Protocol;
+
 impl Protocol {
     /// Takes the client's word that this validator has never signed `lowest` or any later slot, and
     /// may have signed any earlier one. Each process needs this before it signs. The floor never falls
     /// below one that was given before. A block of an earlier slot that is not fully signed yet ends in
     /// [`Event::PublishFailed`](crate::Event::PublishFailed).
     pub fn allow_signing_from(&mut self, lowest: Slot) {
-        let stored = &mut self.records.instructions.signing_floor;
-        if lowest > stored.unwrap_or_default() {
-            *stored = Some(lowest);
-        }
-        self.broadcast.allow_signing_from(&self.link, stored.unwrap_or_default());
+        self.ledger.allow_signing_from(&self.link, &mut self.broadcast, lowest);
         self.take_outputs();
-        self.records.write_next(&mut self.out);
     }
 
     /// The highest floor that the node has been given; `None` until this process has been given one.
@@ -37,20 +32,9 @@ impl Protocol {
         parent: Option<BlockRef>,
     ) -> Result<(), PublishError> {
         self.advance_to(now);
-        self.broadcast.check_leader(&self.link, slot)?;
-        if !self.readiness.may_lead() {
-            return Err(PublishError::NotReady);
-        }
-        self.broadcast.check_block(&self.link, slot, parent)?;
-        if !self
-            .write_queue
-            .has_room_to_lead(&self.link.env, self.broadcast.unpermitted_bytes(&self.link))
-        {
-            return Err(PublishError::Backlog);
-        }
-        let begun = self.broadcast.begin(&mut self.link, slot, parent);
+        let result = self.ledger.begin_block(&mut self.link, &mut self.broadcast, slot, parent);
         self.take_outputs();
-        begun
+        result
     }
 
     /// Adds bytes to an open block. Going over the limit on its size aborts it.

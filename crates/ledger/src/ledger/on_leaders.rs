@@ -6,59 +6,50 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use kestrel_broadcast::Broadcast;
 use kestrel_broadcast::fetch::Trust;
-use kestrel_ledger::io::storage::Dropped;
+use kestrel_link::Link;
 use kestrel_link::cluster::epoch::EpochSpec;
 use kestrel_link::cluster::opening::OpenError;
 use kestrel_link::cluster::{BadCluster, Cluster};
-use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, Lane, PublicKey, Slot};
 
-use crate::protocol::Protocol;
+use crate::io::storage::Dropped;
+use crate::ledger::Ledger;
 
-impl Protocol {
-    /// Puts a validator set in force or extends a known one, unless the rooted chain contradicts it.
-    ///
-    /// [`Event::Voided`](crate::Event::Voided) names each block that was taken by its id, and that the epoch
-    /// rules out. After those, [`Event::EpochAdded`](crate::Event::EpochAdded) says that the epoch is on disk.
-    ///
-    /// An epoch that begins before [`Cluster::kept_from`] changes nothing, and causes no event.
-    pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
-        self.add_old_epoch(now, spec, None)
-    }
-
-    /// The same, for an epoch that was refused with [`BadCluster::EpochUnchecked`], because the
-    /// protocol remembers only the end of the rooted chain. `stored` is the first block of the
-    /// store's chain that is in the slot which that refusal names, or later.
+impl Ledger {
+    /// Puts a validator set in force unless the rooted chain contradicts it, and returns the places that it has
+    /// gained. `stored` is the first block of the store's chain from those on, if memory does not reach that far back.
     pub fn add_old_epoch(
         &mut self,
-        now: Time,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
         spec: EpochSpec,
         stored: Option<BlockInfo>,
-    ) -> Result<(), BadCluster> {
-        self.advance_to(now);
-        if spec.first_slot < self.link.env.cluster.kept_from() {
-            return Ok(());
+    ) -> Result<Option<RangeInclusive<Slot>>, BadCluster> {
+        if spec.first_slot < link.env.cluster.kept_from() {
+            return Ok(None);
         }
-        let cluster = self.link.env.cluster.with_epoch(spec.clone())?;
+        let cluster = link.env.cluster.with_epoch(spec.clone())?;
         // The call may be a repeat from before an extension.
         let spec = cluster.epoch_of_slot(spec.first_slot).spec().clone();
         if !self.records.has_room_for(&spec) {
             return Err(BadCluster::TooManyWaiting);
         }
-        match self.link.env.cluster.gained_by(&spec) {
+        let gained = link.env.cluster.gained_by(&spec);
+        match gained.clone() {
             None => self.records.add_epoch(spec),
             Some(gained) => {
                 self.check_final_blocks(&cluster, *gained.start(), stored)?;
-                self.broadcast.enter_epoch(&mut self.link, cluster, gained.clone());
-                self.enter_epoch(spec, gained);
+                broadcast.enter_epoch(link, cluster, gained.clone());
+                self.enter_epoch(link, broadcast, spec, gained);
             }
         }
         self.records.write_next(&mut self.out);
-        Ok(())
+        Ok(gained)
     }
 
-    /// Whether the epoch that [`add_epoch`](Self::add_epoch) left with these slots is still on its way to the disk.
+    /// Whether the epoch that `add_epoch` left with these slots is still on its way to the disk.
     pub fn is_saving_epoch(&self, slots: RangeInclusive<Slot>) -> bool {
         self.records.is_saving_epoch(&slots)
     }
@@ -92,48 +83,45 @@ impl Protocol {
     }
 
     /// Follows an epoch that has just `gained` these slots, and has it saved.
-    fn enter_epoch(&mut self, spec: EpochSpec, gained: RangeInclusive<Slot>) {
-        self.following.upstreams.reception.forget(self.link.env.now, |slot| gained.contains(&slot));
-        self.void_usurpers(gained.clone());
+    fn enter_epoch(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        spec: EpochSpec,
+        gained: RangeInclusive<Slot>,
+    ) {
+        self.void_usurpers(link, broadcast, gained.clone());
         self.records.add_epoch(spec);
-        self.update_readiness();
-        self.broadcast.release_waiting(&mut self.link, gained);
-        self.take_outputs();
+        self.update_readiness(link);
+        broadcast.release_waiting(link, gained);
     }
 
     /// Forgets the epochs that are far behind the durable root, and then the keys that only those listed (D9).
-    pub(super) fn forget_old_epochs(&mut self) {
+    pub(super) fn forget_old_epochs(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
         if let Some(root) = self.root()
-            && let Some(first) = self.broadcast.forget_old_epochs(&mut self.link, root.slot)
+            && let Some(first) = broadcast.forget_old_epochs(link, root.slot)
         {
             self.records.forget_epochs_before(first);
         }
     }
 
-    /// Starts `slot` at this node, and names its leader. Repeating a call changes nothing, and nor does
-    /// opening a slot whose epoch has been forgotten.
-    pub fn open_slot(&mut self, now: Time, slot: Slot, leader: PublicKey) -> Result<(), OpenError> {
-        self.open_old_slot(now, slot, leader, None)
-    }
-
     /// Whether an opening of `slot` needs the store, because the protocol remembers only the end of the rooted chain.
-    pub fn is_old_slot(&self, slot: Slot) -> bool {
-        self.link.env.schedule().is_opened_by_client()
-            && !self.link.env.cluster.has_forgotten(slot)
+    pub fn is_old_slot(&self, link: &Link, slot: Slot) -> bool {
+        link.env.schedule().is_opened_by_client()
+            && !link.env.cluster.has_forgotten(slot)
             && self.forks.is_long_final(slot)
     }
 
-    /// Opens a slot that may be [old](Self::is_old_slot). `stored` is the first block of the store's chain
-    /// that is in that slot or later.
+    /// Opens a slot that may be old.
     pub fn open_old_slot(
         &mut self,
-        now: Time,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
         slot: Slot,
         leader: PublicKey,
         stored: Option<BlockInfo>,
     ) -> Result<(), OpenError> {
-        self.advance_to(now);
-        let cluster = &self.link.env.cluster;
+        let cluster = &link.env.cluster;
         let known = cluster.signer(slot).copied();
         let rooted = stored
             .or_else(|| self.final_blocks_from(cluster.lanes().lane_of(slot), slot).next())
@@ -144,24 +132,28 @@ impl Protocol {
         } else if let Some(info) = rooted.filter(|info| info.signer != leader) {
             return Err(OpenError::OtherSigner { slot, signer: info.signer });
         }
-        let is_new = self.broadcast.open_slot(&mut self.link, slot, leader)?;
+        let is_new = broadcast.open_slot(link, slot, leader)?;
         if known.is_none() {
-            self.void_usurpers(slot..=slot);
+            self.void_usurpers(link, broadcast, slot..=slot);
         }
         if is_new {
-            self.deadlines.note_opened(&self.link.env, &mut self.out, &self.forks, slot, stored);
-            self.note_leader(slot);
+            self.deadlines.note_opened(&link.env, &mut self.out, &self.forks, slot, stored);
+            self.note_leader(link, slot);
         }
-        self.update_readiness();
-        self.broadcast.release_waiting(&mut self.link, slot..=slot);
-        self.take_outputs();
+        self.update_readiness(link);
+        broadcast.release_waiting(link, slot..=slot);
         Ok(())
     }
 
     /// Voids whatever the node has of these slots that is ruled out. A named root outweighs an opening,
     /// but no epoch.
-    pub(super) fn void_usurpers(&mut self, slots: RangeInclusive<Slot>) {
-        let (env, assembly) = (&self.link.env, &self.broadcast.ingest.assembly);
+    pub(super) fn void_usurpers(
+        &mut self,
+        link: &Link,
+        broadcast: &mut Broadcast,
+        slots: RangeInclusive<Slot>,
+    ) {
+        let (env, assembly) = (&link.env, &broadcast.ingest.assembly);
         // A block on its way to the disk must be gone before the epoch is there, or a restart would find it.
         let coming = assembly
             .blocks_being_written(|block| slots.contains(&block.slot) && self.forks.lacks(block));
@@ -180,23 +172,23 @@ impl Protocol {
         let unfinished = assembly.slots().filter(|&slot| slots.contains(&slot) && is_usurped(slot));
         let emptied = BTreeSet::from_iter(unfinished.chain(blocks.iter().map(|it| it.block.slot)));
 
-        self.broadcast.forget_slots(|slot| emptied.contains(&slot));
+        broadcast.forget_slots(|slot| emptied.contains(&slot));
         if !blocks.is_empty() {
-            self.void_blocks(&blocks);
+            self.void_blocks(broadcast, &blocks);
         }
         for slot in emptied {
             if self.forks.versions(slot) == 0 && !self.forks.is_final(slot) {
                 self.deadlines.unsettle(slot);
             }
         }
-        self.judge_versions(slots);
+        self.judge_versions(link, broadcast, slots);
         self.records.write_next(&mut self.out);
     }
 
-    fn void_blocks(&mut self, blocks: &[BlockInfo]) {
+    fn void_blocks(&mut self, broadcast: &mut Broadcast, blocks: &[BlockInfo]) {
         for &BlockInfo { block, .. } in blocks {
             self.wants.remove(block);
-            self.broadcast.lose(block);
+            broadcast.lose(block);
             if !self.records.is_voiding(block) {
                 self.records.add_voided([Dropped::Voided(block)]);
             }

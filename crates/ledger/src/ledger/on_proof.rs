@@ -2,43 +2,44 @@
 
 use std::ops::RangeInclusive;
 
+use kestrel_broadcast::Broadcast;
 use kestrel_broadcast::evidence::OLD_AFTER;
 use kestrel_broadcast::evidence::spread::push;
-use kestrel_ledger::equivocation::leaders::{HeldProof, StoredLeader};
-use kestrel_ledger::equivocation::{Accusation, Source};
-use kestrel_ledger::io::query::{Lookup, Query};
-use kestrel_ledger::io::storage::Unreadable;
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::DropReason;
-use kestrel_link::time::Time;
 use kestrel_shred::{EquivocationProof, PublicKey, Slot};
 
-use crate::protocol::Protocol;
+use crate::equivocation::leaders::{HeldProof, StoredLeader};
+use crate::equivocation::{Accusation, Source};
+use crate::io::query::{Lookup, Query};
+use crate::io::storage::Unreadable;
+use crate::ledger::Ledger;
 
 /// A start asks the store about this many slots at a time, so that other queries can come between.
 const LEADERS_PER_QUERY: usize = 256;
 
-impl Protocol {
+impl Ledger {
     /// The confirmed leader of `slot`, by what is in memory and what is `stored`.
     pub(super) fn leader_by(
         &self,
+        link: &Link,
         slot: Slot,
         stored: StoredLeader,
     ) -> Result<Option<PublicKey>, Unreadable> {
         let remembered = self.forks.rooted_at(slot).map(|info| info.signer);
         let rooted = if self.forks.is_long_final(slot) { stored.rooted } else { Ok(remembered) };
-        StoredLeader { rooted, ..stored }.with(&self.link.env.cluster, slot)
+        StoredLeader { rooted, ..stored }.with(&link.env.cluster, slot)
     }
 
     /// The confirmed leader of `slot`, if the node can tell without its store.
-    pub(super) fn known_leader(&self, slot: Slot) -> Option<PublicKey> {
-        self.leader_by(slot, StoredLeader::UNASKED).unwrap_or_default()
+    pub(super) fn known_leader(&self, link: &Link, slot: Slot) -> Option<PublicKey> {
+        self.leader_by(link, slot, StoredLeader::UNASKED).unwrap_or_default()
     }
 
     /// Whether any epoch that the node holds gives `key` stake.
-    fn has_stake(&self, key: PublicKey) -> bool {
-        let cluster = &self.link.env.cluster;
+    fn has_stake(&self, link: &Link, key: PublicKey) -> bool {
+        let cluster = &link.env.cluster;
         let Some(index) = cluster.index_of(&key) else { return false };
         cluster.epochs().iter().any(|it| it.member(index).is_some_and(|member| member.stake > 0))
     }
@@ -46,34 +47,36 @@ impl Protocol {
     /// Adopts a proof against the slot's leader or, if that is not known, against any key with stake (E2).
     pub(super) fn consider(
         &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
         source: Source,
         proof: EquivocationProof,
         stored: StoredLeader,
     ) -> Result<(), DropReason> {
-        let (slot, signer, schedule) = (proof.slot(), proof.signer(), self.link.env.schedule());
+        let (slot, signer, schedule) = (proof.slot(), proof.signer(), link.env.schedule());
         // If the store cannot tell now, the proof is offered or made again.
-        let leader = self.leader_by(slot, stored).or(Err(DropReason::NoEpoch))?;
+        let leader = self.leader_by(link, slot, stored).or(Err(DropReason::NoEpoch))?;
         if self.equivocations.holds((slot, signer)) {
             return Ok(());
         } else if leader.is_some_and(|leader| leader != signer) {
             return Err(DropReason::NotLeader);
-        } else if leader.is_none() && source != Source::Own && !self.has_stake(signer) {
+        } else if leader.is_none() && source != Source::Own && !self.has_stake(link, signer) {
             return Err(DropReason::NoEpoch);
         }
         let is_rooted =
             matches!(stored.rooted, Ok(Some(_))) || self.forks.rooted_at(slot).is_some();
-        let is_old = self.link.env.now >= schedule.live(slot).end + OLD_AFTER;
+        let is_old = link.env.now >= schedule.live(slot).end + OLD_AFTER;
         let is_rationed = (is_old && source != Source::Own)
             || (schedule.may_be_gap(slot) && !is_rooted)
             || leader.is_none();
-        let needs_note = !is_rooted && stored.noted != leader && self.may_forget_leaders();
-        let Self { link: Link { env, out, signatures, .. }, equivocations, .. } = self;
+        let needs_note = !is_rooted && stored.noted != leader && self.may_forget_leaders(link);
+        let (Link { env, out, signatures, .. }, equivocations) = (link, &mut self.equivocations);
         equivocations.check(env, out, signatures, source, &proof, is_rationed)?;
         if source != Source::Broadcast {
             push(env, out, &proof);
         }
         if leader.is_some() {
-            self.broadcast.have_proof(slot);
+            broadcast.have_proof(slot);
         }
         equivocations.unnoted.extend(needs_note.then_some((slot, signer)));
         equivocations.adopt(
@@ -88,18 +91,21 @@ impl Protocol {
     /// Handles a proof of which a peer has sent both halves.
     pub(super) fn handle_proof(
         &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
         from: ValidatorIndex,
         proof: EquivocationProof,
     ) -> Result<(), DropReason> {
-        match self.known_leader(proof.slot()) {
+        match self.known_leader(link, proof.slot()) {
             _ if self.equivocations.holds((proof.slot(), proof.signer())) => Ok(()),
-            Some(_) => self.consider(Source::Peer(from), proof, StoredLeader::UNASKED),
+            Some(_) => {
+                self.consider(link, broadcast, Source::Peer(from), proof, StoredLeader::UNASKED)
+            }
             None => {
                 // A proof that is refused here is offered again.
-                let ticket = self
-                    .broadcast
+                let ticket = broadcast
                     .server
-                    .admit_proof(&self.link.env, &self.link.out, from)
+                    .admit_proof(&link.env, &link.out, from)
                     .ok_or(DropReason::OverBudget)?;
                 self.out.query(Query::for_peer(ticket, Lookup::Leader(proof)));
                 Ok(())
@@ -108,22 +114,27 @@ impl Protocol {
     }
 
     /// Has the store keep who leads `slot`, unless its rooted block says that.
-    pub(super) fn note_leader(&mut self, slot: Slot) {
+    pub(super) fn note_leader(&mut self, link: &Link, slot: Slot) {
         if self.forks.rooted_at(slot).is_none()
-            && let Some(&leader) = self.link.env.cluster.signer(slot)
+            && let Some(&leader) = link.env.cluster.signer(slot)
         {
             self.write_queue.offer_note(&mut self.out, slot, leader);
         }
     }
 
     /// Takes in the proofs that a start has found, and asks the store about the leaders that only it may know.
-    pub(super) fn recall_proofs(&mut self, proofs: Vec<Accusation>) {
+    pub(super) fn recall_proofs(
+        &mut self,
+        link: &Link,
+        broadcast: &mut Broadcast,
+        proofs: Vec<Accusation>,
+    ) {
         let mut unknown = Vec::new();
         for (slot, signer) in proofs {
-            let leader = self.known_leader(slot);
+            let leader = self.known_leader(link, slot);
             self.equivocations.insert((slot, signer), leader == Some(signer));
             if leader == Some(signer) {
-                self.broadcast.have_proof(slot);
+                broadcast.have_proof(slot);
             }
             unknown.extend(leader.is_none().then_some(slot));
         }
@@ -132,61 +143,63 @@ impl Protocol {
         }
     }
 
-    pub(super) fn handle_recalled_leaders(&mut self, leaders: Vec<(Slot, StoredLeader)>) {
+    pub(super) fn handle_recalled_leaders(
+        &mut self,
+        link: &Link,
+        leaders: Vec<(Slot, StoredLeader)>,
+    ) {
         for (slot, stored) in leaders {
-            if let Ok(Some(leader)) = self.leader_by(slot, stored) {
+            if let Ok(Some(leader)) = self.leader_by(link, slot, stored) {
                 self.equivocations.recall_confirmed((slot, leader));
             }
         }
     }
 
     /// Has the store look again at the unconfirmed proofs of these slots whose signers now seem to have led.
-    pub(super) fn confirm_proofs(&mut self, slots: RangeInclusive<Slot>) {
+    pub(super) fn confirm_proofs(&mut self, link: &Link, slots: RangeInclusive<Slot>) {
         for (slot, signer) in self.equivocations.in_slots(slots) {
-            let known = self.known_leader(slot);
+            let known = self.known_leader(link, slot);
             if known.is_some_and(|leader| leader != signer) {
                 self.equivocations.note_other_leader((slot, signer));
-            } else if known.or(self.link.env.signer(slot).ok()) == Some(signer) {
+            } else if known.or(link.env.signer(slot).ok()) == Some(signer) {
                 self.equivocations.review(&mut self.out, (slot, signer));
             }
         }
     }
 
-    pub(super) fn handle_review(&mut self, read: Option<(EquivocationProof, StoredLeader)>) {
+    pub(super) fn handle_review(
+        &mut self,
+        link: &Link,
+        read: Option<(EquivocationProof, StoredLeader)>,
+    ) {
         let held = read.and_then(|(proof, stored)| {
-            let leader = self.leader_by(proof.slot(), stored).ok()?;
+            let leader = self.leader_by(link, proof.slot(), stored).ok()?;
             Some(HeldProof { leader_confirmed: leader == Some(proof.signer()), proof })
         });
         self.equivocations.end_review(&mut self.out, held);
     }
 
-    /// Adopts a proof again, from a peer or from the versions that are held, since the store
-    /// has found it damaged. [`Event::ProofMended`](crate::Event::ProofMended) follows.
-    pub fn handle_damaged_proof(&mut self, now: Time, slot: Slot, signer: PublicKey) {
-        self.advance_to(now);
+    /// Adopts a proof again, from a peer or from the versions that are held, since the store has found it damaged.
+    pub fn handle_damaged_proof(&mut self, broadcast: &Broadcast, slot: Slot, signer: PublicKey) {
         self.equivocations.note_damaged((slot, signer));
-        self.compare(slot, 0);
+        self.compare(broadcast, slot, 0);
     }
 
     /// Sends one proof in turn to a peer, if this node has no stake. Nobody polls such a node for the
     /// proofs that it alone has (E3).
-    pub(super) fn pass_up_proof(&mut self) {
-        let member = self
-            .link
-            .env
-            .me
-            .and_then(|me| self.link.env.cluster.epoch_at(self.link.env.now).member(me));
+    pub(super) fn pass_up_proof(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
+        let member = link.env.me.and_then(|me| link.env.cluster.epoch_at(link.env.now).member(me));
         if member.is_none_or(|it| it.stake == 0)
-            && let Some((slot, signer)) = self.equivocations.next_turn(&mut self.link.out)
-            && let Some(peer) = self.link.out.any_peer(&self.link.env)
+            && let Some((slot, signer)) = self.equivocations.next_turn(&mut link.out)
+            && let Some(peer) = link.out.any_peer(&link.env)
         {
-            let ticket = self.broadcast.server.admit_unasked(&self.link.out, peer);
+            let ticket = broadcast.server.admit_unasked(&link.out, peer);
             self.out.look_up(ticket, Lookup::Proof(slot, signer));
         }
     }
 
     /// Whether who led a slot is known only for as long as its opening or its epoch is remembered.
-    pub(super) fn may_forget_leaders(&self) -> bool {
-        self.link.env.schedule().is_opened_by_client() || !self.link.env.cluster.is_fixed()
+    pub(super) fn may_forget_leaders(&self, link: &Link) -> bool {
+        link.env.schedule().is_opened_by_client() || !link.env.cluster.is_fixed()
     }
 }

@@ -1,14 +1,16 @@
 //! The calls that name or read a *cut*, which is one tip for each lane.
 
+use kestrel_broadcast::Broadcast;
+use kestrel_link::Link;
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, BlockRef, Lane, Slot};
 
-use crate::protocol::Protocol;
-use crate::{RootError, RootStatus};
+use crate::io::errors::{RootError, RootStatus};
+use crate::ledger::Ledger;
 
 /// What is known of the blocks that are named as a root.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Naming {
+pub enum Naming {
     /// The client says now that they are final.
     Root,
     /// The client also says that no later block is.
@@ -21,64 +23,41 @@ pub(super) enum Naming {
     Relayed(Option<Time>),
 }
 
-impl Protocol {
-    /// Finalizes one tip for each lane. `None` says that no block of its lane is final yet. If any tip is
-    /// refused, none is taken. The status is that of the tip that has got least far.
-    pub fn set_cut(
+impl Ledger {
+    /// Takes one tip for each lane, or none if any is refused.
+    pub fn name_cut(
         &mut self,
-        now: Time,
-        cut: &[Option<BlockRef>],
-    ) -> Result<RootStatus, RootError> {
-        self.name_cut(now, cut, Naming::Root)
-    }
-
-    /// Like [`set_last_root`](Self::set_last_root), for a cut.
-    pub fn set_last_cut(
-        &mut self,
-        now: Time,
-        cut: &[Option<BlockRef>],
-    ) -> Result<RootStatus, RootError> {
-        self.name_cut(now, cut, Naming::LastRoot)
-    }
-
-    /// Like [`start_from`](Self::start_from), for a cut.
-    pub fn start_from_cut(
-        &mut self,
-        now: Time,
-        cut: &[Option<BlockRef>],
-    ) -> Result<RootStatus, RootError> {
-        self.name_cut(now, cut, Naming::Start)
-    }
-
-    pub(super) fn name_cut(
-        &mut self,
-        now: Time,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
         cut: &[Option<BlockRef>],
         naming: Naming,
     ) -> Result<RootStatus, RootError> {
-        self.advance_to(now);
-        RootError::check_cut(self.link.env.lanes(), cut)?;
+        RootError::check_cut(link.env.lanes(), cut)?;
         self.name_tips(
-            &Vec::from_iter(self.link.env.lanes().iter().zip(cut.iter().copied())),
+            link,
+            broadcast,
+            &Vec::from_iter(link.env.lanes().iter().zip(cut.iter().copied())),
             naming,
         )
     }
 
     pub(super) fn name_tips(
         &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
         tips: &[(Lane, Option<BlockRef>)],
         naming: Naming,
     ) -> Result<RootStatus, RootError> {
         let judged: Result<Vec<_>, _> =
-            tips.iter().map(|&(lane, tip)| self.judge_tip(lane, tip, naming)).collect();
+            tips.iter().map(|&(lane, tip)| self.judge_tip(link, lane, tip, naming)).collect();
         let status = judged.map(|statuses| {
             tips.iter()
                 .zip(&statuses)
-                .for_each(|(&(lane, tip), &status)| self.take_tip(lane, tip, naming, status));
+                .for_each(|(&(lane, tip), &status)| self.take_tip(link, lane, tip, naming, status));
             statuses.into_iter().max().expect("there is a lane")
         });
         if status == Ok(RootStatus::Fetching) {
-            self.broadcast.fetcher.hasten_round(self.link.env.now);
+            broadcast.fetcher.hasten_round(link.env.now);
         }
         if status.is_ok() && naming.is_start() {
             self.records.write_next(&mut self.out);
@@ -86,13 +65,14 @@ impl Protocol {
         if status.is_ok_and(|it| it != RootStatus::Rooted) {
             self.finality.write_next(&mut self.out, &self.forks);
         }
-        self.follow_roots();
-        self.update_readiness();
+        self.follow_roots(link, broadcast);
+        self.update_readiness(link);
         status
     }
 
     fn judge_tip(
         &mut self,
+        link: &Link,
         lane: Lane,
         tip: Option<BlockRef>,
         naming: Naming,
@@ -104,31 +84,38 @@ impl Protocol {
             false => self.finality[lane].judge(&self.forks[lane], tip)?,
         };
         if status != RootStatus::Rooted {
-            self.finality[lane].check_time(&self.link.env, tip)?;
+            self.finality[lane].check_time(&link.env, tip)?;
         }
         Ok(status)
     }
 
-    fn take_tip(&mut self, lane: Lane, tip: Option<BlockRef>, naming: Naming, status: RootStatus) {
+    fn take_tip(
+        &mut self,
+        link: &Link,
+        lane: Lane,
+        tip: Option<BlockRef>,
+        naming: Naming,
+        status: RootStatus,
+    ) {
         if naming.is_start() && !self.lane_has_root(lane) {
             if let Some(replaced) = self.forks[lane].await_start(tip).filter(|&it| Some(it) != tip)
             {
                 self.finality[lane].refuse(&mut self.out, replaced);
             }
-            self.instruct_start(lane, tip);
+            self.instruct_start(link, lane, tip);
         }
         let (forks, finality) = (&self.forks[lane], &mut self.finality[lane]);
         if let Some(tip) = tip.filter(|_| status != RootStatus::Rooted) {
-            finality.accept(&self.link.env, forks, tip);
+            finality.accept(&link.env, forks, tip);
         }
         // A client that names an ancestor of the root is behind the node, and tells it nothing.
         if naming == Naming::RecalledStart || tip < forks.root() {
             return;
         }
-        let at = self.readiness.roots[lane].time_of_call(self.link.env.now);
+        let at = self.readiness.roots[lane].time_of_call(link.env.now);
         let dated = match naming {
             Naming::Relayed(dated) => dated,
-            Naming::Root | Naming::Start if self.link.env.schedule().is_opened_by_client() => None,
+            Naming::Root | Naming::Start if link.env.schedule().is_opened_by_client() => None,
             _ => Some(at),
         };
         self.readiness.roots[lane].note(forks, tip, at, dated);
@@ -157,7 +144,7 @@ impl Protocol {
         self.forks[lane].start()
     }
 
-    /// The slot of a lane's start, whether that is awaited or rooted. It is 0 unless the node joins late.
+    /// The slot of a lane's start, whether that is awaited or rooted.
     pub fn start_slot_of(&self, lane: Lane) -> Slot {
         self.forks[lane].start_slot()
     }

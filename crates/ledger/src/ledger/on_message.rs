@@ -1,53 +1,42 @@
 //! The way of a message that the broadcast has passed up, and of the store's answers to peers.
 
-use kestrel_ledger::equivocation::Source;
-use kestrel_ledger::io::query::{Answer, Found, Lookup, Query};
-use kestrel_ledger::sync::wants::Reason;
+use kestrel_broadcast::Broadcast;
+use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::DropReason;
-use kestrel_link::time::{Time, ms};
+use kestrel_link::time::ms;
 use kestrel_link::wire::message::{Digests, Message, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::protocol::Protocol;
+use crate::equivocation::Source;
+use crate::io::query::{Answer, Found, Lookup, Query};
+use crate::ledger::Ledger;
+use crate::sync::wants::Reason;
 
 /// How long repair tries to fetch a block that only a peer's tip has named.
 const HINT_LIFETIME: std::time::Duration = ms(5000);
 
-impl Protocol {
-    pub(super) fn handle_message(
+impl Ledger {
+    /// Takes a poll or its answer.
+    pub fn handle_message(
         &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
         from: ValidatorIndex,
         message: Message,
     ) -> Result<(), DropReason> {
-        let (env, out) = (&self.link.env, &mut self.link.out);
         match message {
             Message::Request(nonce, Request::Status { from: first, proofs }) => {
-                self.ask_back(from, &proofs);
-                self.answer_poll(from, nonce, first, proofs)?;
+                self.ask_back(link, broadcast, from, &proofs);
+                self.answer_poll(link, broadcast, from, nonce, first, proofs)?;
             }
-            Message::Follow(nonce, follow) => {
-                self.following.handle_follow(env, out, from, (nonce, follow))?;
-            }
-            Message::Offer(nonce, offer) => {
-                let feeder = self.following.upstreams.feeder();
-                self.following.upstreams.handle_offer(env, out, from, (nonce, offer))?;
-                if self.following.upstreams.feeder() != feeder {
-                    // What the old feed has not brought is due for repair now (F6).
-                    self.broadcast.fetcher.schedule_round(env.now);
-                }
-            }
-            Message::AskDecided(nonce) => self.tell_decided(from, nonce)?,
-            Message::Decided(nonce, decided) => self.handle_decided(from, nonce, decided)?,
-            Message::AskEpoch(nonce, ask) => self.tell_epoch(from, nonce, ask)?,
-            Message::EpochPart(_, part) => self.handle_epoch_part(from, part)?,
             Message::Tip(_, Some(tip), ..) if !tip.is_consistent() => {
                 return Err(DropReason::Malformed);
             }
             Message::Tip(nonce, tip, digests) => {
-                self.handle_tip(from, nonce, tip, digests)?;
-                self.link.out.note_heard(&self.link.env, from, nonce.time());
+                self.handle_tip(link, broadcast, from, nonce, tip, digests)?;
+                link.out.note_heard(&link.env, from, nonce.time());
             }
             _ => return Err(DropReason::Unsolicited),
         }
@@ -56,11 +45,17 @@ impl Protocol {
 
     /// Asks a peer that this node never polls for the proofs that the peer has `listed`, if this node lacks any (E3).
     /// The peer does poll this node, and so does not ask back in its turn.
-    fn ask_back(&mut self, peer: ValidatorIndex, listed: &[Slot]) {
-        let (env, out, start) = (&self.link.env, &mut self.link.out, self.forks.earliest_start());
+    fn ask_back(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        peer: ValidatorIndex,
+        listed: &[Slot],
+    ) {
+        let (env, out, start) = (&link.env, &mut link.out, self.forks.earliest_start());
         if out.is_usual(env, peer)
             || listed.is_empty()
-            || !self.broadcast.server.admit_asking_back(env, peer)
+            || !broadcast.server.admit_asking_back(env, peer)
         {
             return;
         }
@@ -74,23 +69,25 @@ impl Protocol {
     /// Sends `peer` this node's tip, and the proofs from slot `first` on that the peer has not `listed`.
     fn answer_poll(
         &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
         peer: ValidatorIndex,
         nonce: Nonce,
         first: Slot,
         listed: Vec<Slot>,
     ) -> Result<(), DropReason> {
-        let (env, out) = (&self.link.env, &mut self.link.out);
+        let (env, out) = (&link.env, &mut link.out);
         // The peer may fetch this tip, so do not name a block that cannot be served.
         let last = env.schedule().latest_possible(env.now);
         // An answer has room for one tip, so the lanes take turns.
         self.told_lane =
-            self.link.env.lanes().iter().find(|&it| it > self.told_lane).unwrap_or_default();
+            link.env.lanes().iter().find(|&it| it > self.told_lane).unwrap_or_default();
         let tip = self.forks[self.told_lane].undamaged_tip(last, self.wants.damaged());
         out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(tip)));
         // Looking for the proofs that the peer lacks is work too, and is done only if one can be sent.
-        if self.broadcast.server.may_read(env, out, peer) {
+        if broadcast.server.may_read(env, out, peer) {
             for (slot, signer) in self.equivocations.offer(out, first, listed) {
-                let ticket = self.broadcast.server.admit_read(env, out, peer, 0, 0)?;
+                let ticket = broadcast.server.admit_read(env, out, peer, 0, 0)?;
                 self.out.query(Query::for_peer(ticket, Lookup::Proof(slot, signer)));
             }
         }
@@ -99,12 +96,14 @@ impl Protocol {
 
     fn handle_tip(
         &mut self,
+        link: &Link,
+        broadcast: &mut Broadcast,
         from: ValidatorIndex,
         nonce: Nonce,
         tip: Option<BlockRef>,
         digests: Digests,
     ) -> Result<(), DropReason> {
-        let (now, schedule) = (self.link.env.now, self.link.env.schedule().clone());
+        let (now, schedule) = (link.env.now, link.env.schedule().clone());
         let own = tip.and_then(|it| self.forks[it.slot].tip_up_to(schedule.latest_possible(now)));
         let [tip_slot, own_slot] = [tip, own].map(|block| block.map(|block| block.slot));
         // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
@@ -113,24 +112,19 @@ impl Protocol {
         if !self.status_poller.answered(now, from, nonce, tip_slot) {
             return Err(DropReason::Unsolicited);
         }
-        self.readiness.note_digests(&self.link.env, from, digests);
-        self.update_readiness();
-        self.broadcast.fetcher.timed(from, now - nonce.time());
-        if from.is_guest() {
-            let tip = tip.map(|tip| tip.slot);
-            self.following.upstreams.reception.note_tip(nonce.time(), from, tip);
-        }
+        self.readiness.note_digests(&link.env, from, digests);
+        self.update_readiness(link);
+        broadcast.fetcher.timed(from, now - nonce.time());
         if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {
             // The peer can make a proof from a shred of the other version.
-            let ticket = self.broadcast.server.admit_unasked(&self.link.out, from);
+            let ticket = broadcast.server.admit_unasked(&link.out, from);
             self.out.look_up(ticket, Lookup::Rival(tip));
         }
         let is_wanted = tip_slot > own_slot;
-        let can_check =
-            |slot| now >= schedule.live(slot).start && self.link.env.signer(slot).is_ok();
+        let can_check = |slot| now >= schedule.live(slot).start && link.env.signer(slot).is_ok();
         if let Some(tip) = tip.filter(|tip| is_wanted && can_check(tip.slot)) {
             self.wants.chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
-            self.broadcast.fetcher.schedule_round(now);
+            broadcast.fetcher.schedule_round(now);
         }
         Ok(())
     }
@@ -141,27 +135,30 @@ impl Protocol {
         !is_held && self.has_stored_version(block.slot) && !self.equivocations.has(block.slot)
     }
 
-    /// Handles the answer to an [`Action::Query`](crate::Action::Query).
-    pub fn handle_answer(&mut self, now: Time, answer: Answer) {
-        self.advance_to(now);
-        let peer = answer.ticket.map(|ticket| self.broadcast.server.take_back(ticket));
+    /// Handles the answer to an `Action::Query`.
+    pub fn handle_answer(&mut self, link: &mut Link, broadcast: &mut Broadcast, answer: Answer) {
+        let peer = answer.ticket.map(|ticket| broadcast.server.take_back(ticket));
         match answer.found {
-            Found::Served(reply) => {
-                self.broadcast.server.send_reply(&self.link.env, &mut self.link.out, reply)
-            }
+            Found::Served(reply) => broadcast.server.send_reply(&link.env, &mut link.out, reply),
             Found::Reply(bodies) => {
                 let peer = peer.expect("a reply is for a peer");
-                bodies.into_iter().for_each(|b| self.link.out.send(&self.link.env, peer, b))
+                bodies.into_iter().for_each(|b| link.out.send(&link.env, peer, b))
             }
             // The packet has had its outcome counted, and a forgery is charged to the peer.
             Found::Proof(Some((proof, leader))) => {
-                _ = self.consider(peer.map_or(Source::Own, Source::Peer), proof, leader)
+                _ = self.consider(
+                    link,
+                    broadcast,
+                    peer.map_or(Source::Own, Source::Peer),
+                    proof,
+                    leader,
+                )
             }
             Found::Proof(None) => {}
-            Found::Review(read) => self.handle_review(read),
-            Found::Leaders(leaders) => self.handle_recalled_leaders(leaders),
-            Found::Versions(comparison) => self.handle_comparison(comparison),
-            Found::LastWitnessed(slot) => self.handle_older_witness(slot),
+            Found::Review(read) => self.handle_review(link, read),
+            Found::Leaders(leaders) => self.handle_recalled_leaders(link, leaders),
+            Found::Versions(comparison) => self.handle_comparison(link, broadcast, comparison),
+            Found::LastWitnessed(slot) => self.handle_older_witness(broadcast, slot),
         }
     }
 }

@@ -3,54 +3,57 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use kestrel_broadcast::Broadcast;
 use kestrel_broadcast::Stray;
 use kestrel_broadcast::evidence::spread::{SHOWN_TO, show_headers};
-use kestrel_ledger::equivocation::Source;
-use kestrel_ledger::equivocation::comparison::Comparison;
-use kestrel_ledger::io::query::{Lookup, Query};
+use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_shred::{BlockRef, Shred, SignedHeader, Slot, Witness};
 
-use crate::protocol::Protocol;
+use crate::equivocation::Source;
+use crate::equivocation::comparison::Comparison;
+use crate::io::query::{Lookup, Query};
+use crate::ledger::Ledger;
 
 /// Comparing what peers send with the store.
-impl Protocol {
-    pub(super) fn handle_stray(&mut self, from: ValidatorIndex, stray: Stray) {
+impl Ledger {
+    pub(super) fn handle_stray(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        from: ValidatorIndex,
+        stray: Stray,
+    ) {
         let (header, lookup) = match stray {
             // The packet has had its outcome counted, and a forgery is charged to the peer.
             Stray::Proof(proof) => {
-                _ = self.handle_proof(from, proof);
+                _ = self.handle_proof(link, broadcast, from, proof);
                 return;
             }
-            Stray::Half(half) if self.may_conflict_with_store(half.header()) => {
+            Stray::Half(half) if self.may_conflict_with_store(link, half.header()) => {
                 (*half.header(), Lookup::Conflict(half))
             }
             Stray::Half(_) => return,
             Stray::Headers(mut headers) => {
                 headers.retain(|it| !self.has_held_end(it));
-                if !headers.iter().any(|header| self.may_conflict_with_store(header)) {
+                if !headers.iter().any(|header| self.may_conflict_with_store(link, header)) {
                     return;
                 }
                 (headers[0], Lookup::Shown(headers[0].slot, headers))
             }
         };
         let is_shown = matches!(lookup, Lookup::Shown(..));
-        let ticket = self.broadcast.server.admit_comparison(
-            &self.link.env,
-            &mut self.link.out,
-            from,
-            &header,
-            is_shown,
-        );
+        let ticket =
+            broadcast.server.admit_comparison(&link.env, &mut link.out, from, &header, is_shown);
         self.out.look_up(ticket, lookup);
     }
 
     /// Keeps a shred that the broadcast has shown on.
-    pub(super) fn keep_shown(&mut self, shred: Shred) {
+    pub(super) fn keep_shown(&mut self, broadcast: &Broadcast, shred: Shred) {
         let slot = shred.signed_header().slot;
         self.witnesses.keep(&mut self.out, Witness::Shred(shred));
         if self.has_stored_version(slot) {
-            self.compare(slot, 0);
+            self.compare(broadcast, slot, 0);
         }
     }
 
@@ -62,11 +65,11 @@ impl Protocol {
     }
 
     /// Whether comparing `header` with the store might give a proof that the node would adopt.
-    fn may_conflict_with_store(&self, header: &SignedHeader) -> bool {
+    fn may_conflict_with_store(&self, link: &Link, header: &SignedHeader) -> bool {
         let slot = header.slot;
         self.has_stored_version(slot)
             && !self.equivocations.has(slot)
-            && self.known_leader(slot).is_none_or(|leader| leader == header.signer)
+            && self.known_leader(link, slot).is_none_or(|leader| leader == header.signer)
     }
 
     /// Whether `header` ends a block that this node holds or has lately held.
@@ -83,13 +86,17 @@ impl Protocol {
 }
 
 /// Comparing the versions that this node has.
-impl Protocol {
+impl Ledger {
     /// Has the store keep the header of a set that is about to enter memory, and the whole `shred` if the set is
     /// the first of its version to come, or its last.
-    pub(super) fn keep_witness(&mut self, shred: Shred, begins_version: bool) {
+    pub(super) fn keep_witness(
+        &mut self,
+        broadcast: &Broadcast,
+        shred: Shred,
+        begins_version: bool,
+    ) {
         let header = *shred.signed_header();
-        if self.wants.is_refetching(header.slot)
-            && self.broadcast.fetcher.trust(header.id()).is_named()
+        if self.wants.is_refetching(header.slot) && broadcast.fetcher.trust(header.id()).is_named()
         {
             // The block has had its witnesses, or is rooted as soon as it is whole.
             return;
@@ -106,51 +113,61 @@ impl Protocol {
 
     /// Compares a block that has just been completed with any other version, and shows it to a few peers
     /// unless it has been shown on already. The slot's age does not matter, since the leader also chooses when its versions complete.
-    pub(super) fn compare_completed(&mut self, block: BlockRef) {
-        if self.may_have_rivals(block.slot) {
-            self.compare(block.slot, SHOWN_TO);
+    pub(super) fn compare_completed(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        block: BlockRef,
+    ) {
+        if self.may_have_rivals(broadcast, block.slot) {
+            self.compare(broadcast, block.slot, SHOWN_TO);
         } else if !self.equivocations.has(block.slot) {
-            self.broadcast.show(&mut self.link, block);
+            broadcast.show(link, block);
         }
     }
 
     /// Compares a slot that has a version of which only witnesses are left, and then shows it to this many `peers`.
-    pub(super) fn compare_witnessed(&mut self, slot: Slot, peers: usize) {
+    pub(super) fn compare_witnessed(&mut self, broadcast: &Broadcast, slot: Slot, peers: usize) {
         self.versions.note_witness(slot);
-        self.compare(slot, peers);
+        self.compare(broadcast, slot, peers);
     }
 
     /// Judges the proofs and the versions of these slots again, since their leaders may have become known.
-    pub(super) fn judge_versions(&mut self, slots: RangeInclusive<Slot>) {
-        self.confirm_proofs(slots.clone());
+    pub(super) fn judge_versions(
+        &mut self,
+        link: &Link,
+        broadcast: &Broadcast,
+        slots: RangeInclusive<Slot>,
+    ) {
+        self.confirm_proofs(link, slots.clone());
         let held = self.forks.in_slots(slots.clone()).map(|info| info.block.slot);
-        let in_memory = self.broadcast.ingest.assembly.slots().filter(|slot| slots.contains(slot));
+        let in_memory = broadcast.ingest.assembly.slots().filter(|slot| slots.contains(slot));
         let witnessed = self.versions.witnessed(slots.clone());
         for slot in BTreeSet::from_iter(held.chain(in_memory).chain(witnessed)) {
-            if self.may_have_rivals(slot) {
-                self.compare(slot, 0);
+            if self.may_have_rivals(broadcast, slot) {
+                self.compare(broadcast, slot, 0);
             }
         }
     }
 
     /// Compares the slots that have left memory unfinished, and gives one of the latest witnesses and one of the
     /// older ones their turns.
-    pub(super) fn sweep_versions(&mut self) {
+    pub(super) fn sweep_versions(&mut self, broadcast: &Broadcast) {
         self.witnesses.sweep(&mut self.out);
         if let Some(slot) = self.versions.next_turn(|slot| self.equivocations.has(slot)) {
-            self.compare(slot, 1);
+            self.compare(broadcast, slot, 1);
         }
         self.versions.begin_older_turn(&mut self.out);
     }
 
-    pub(super) fn handle_older_witness(&mut self, slot: Option<Slot>) {
+    pub(super) fn handle_older_witness(&mut self, broadcast: &Broadcast, slot: Option<Slot>) {
         self.versions.end_older_turn(slot);
-        slot.into_iter().for_each(|slot| self.compare(slot, 1));
+        slot.into_iter().for_each(|slot| self.compare(broadcast, slot, 1));
     }
 
     /// Whether the node may have seen more than one version of `slot`.
-    fn may_have_rivals(&self, slot: Slot) -> bool {
-        let mut headers = Vec::from_iter(self.broadcast.witnesses(slot).map(Shred::signed_header));
+    fn may_have_rivals(&self, broadcast: &Broadcast, slot: Slot) -> bool {
+        let mut headers = Vec::from_iter(broadcast.witnesses(slot).map(Shred::signed_header));
         headers.sort_by_key(|header| (header.signer, header.number));
         let versions =
             headers.chunk_by(|one, next| one.signer == next.signer && one.conflict(next).is_none());
@@ -161,22 +178,27 @@ impl Protocol {
     }
 
     /// Gives the store the next slot that is due, with the witnesses of it that the store may lack.
-    fn compare_next(&mut self) {
+    fn compare_next(&mut self, broadcast: &Broadcast) {
         if let Some(slot) = self.versions.begin_comparison() {
-            let in_memory = self.broadcast.witnesses(slot).cloned().map(Witness::Shred);
+            let in_memory = broadcast.witnesses(slot).cloned().map(Witness::Shred);
             let witnesses = in_memory.chain(self.witnesses.failed(slot).cloned()).collect();
             self.out.query(Query::own(Lookup::Versions(slot, witnesses)));
         }
     }
 
-    pub(super) fn compare(&mut self, slot: Slot, peers: usize) {
+    pub(super) fn compare(&mut self, broadcast: &Broadcast, slot: Slot, peers: usize) {
         if !self.equivocations.has(slot) {
             self.versions.compare(slot, peers);
-            self.compare_next();
+            self.compare_next(broadcast);
         }
     }
 
-    pub(super) fn handle_comparison(&mut self, comparison: Comparison) {
+    pub(super) fn handle_comparison(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        comparison: Comparison,
+    ) {
         let Comparison { slot, leader: stored, proofs, mut run_ends } = comparison;
         let rooted_signer = stored.rooted.unwrap_or_default();
         if rooted_signer.is_some_and(|signer| proofs.iter().all(|it| it.signer() != signer)) {
@@ -186,19 +208,19 @@ impl Protocol {
         let peers = self.versions.end_comparison();
         for proof in proofs {
             // A proof that is refused now is made again when its witness has its turn.
-            _ = self.consider(Source::Own, proof, stored);
+            _ = self.consider(link, broadcast, Source::Own, proof, stored);
         }
-        let accused = self.leader_by(slot, stored).unwrap_or_default();
+        let accused = self.leader_by(link, slot, stored).unwrap_or_default();
         if stored.rooted == Ok(None)
             && stored.noted != accused
             && run_ends.iter().any(|it| Some(it.signer) == accused)
             && self.forks.versions(slot) == 0
-            && self.may_forget_leaders()
+            && self.may_forget_leaders(link)
         {
-            self.note_leader(slot);
+            self.note_leader(link, slot);
         }
         run_ends.retain(|header| accused.is_none_or(|key| key == header.signer));
-        show_headers(&self.link.env, &mut self.link.out, run_ends, peers);
-        self.compare_next();
+        show_headers(&link.env, &mut link.out, run_ends, peers);
+        self.compare_next(broadcast);
     }
 }

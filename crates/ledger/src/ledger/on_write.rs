@@ -3,97 +3,108 @@
 
 use std::collections::BTreeSet;
 
+use kestrel_broadcast::Broadcast;
 use kestrel_broadcast::evidence::spread::SHOWN_TO;
-use kestrel_ledger::chain::bulk_queue::BulkRule;
-use kestrel_ledger::chain::forks::Trace;
-use kestrel_ledger::io::action::Event;
-use kestrel_ledger::io::storage::{Dropped, Write, WriteFailed};
-use kestrel_ledger::sync::wants::Reason;
+use kestrel_link::Link;
 use kestrel_link::io::counters::Counter;
-use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, BlockRef, Header, PerLane, Set, Slot};
 
-use crate::protocol::Protocol;
+use crate::chain::bulk_queue::BulkRule;
+use crate::chain::forks::Trace;
+use crate::io::action::Event;
+use crate::io::storage::{Dropped, Write, WriteFailed};
+use crate::ledger::Ledger;
+use crate::sync::wants::Reason;
 
-impl Protocol {
+impl Ledger {
     /// Stores a whole set, if there is room for it.
-    pub(super) fn offer_set(&mut self, set: Set) {
-        let (header, unrecorded) = (*set.header(), self.broadcast.unpermitted_bytes(&self.link));
-        let is_taken = match self.is_bulk(&header) {
+    pub(super) fn offer_set(&mut self, link: &mut Link, broadcast: &mut Broadcast, set: Set) {
+        let (header, unrecorded) = (*set.header(), broadcast.unpermitted_bytes(link));
+        let is_taken = match self.is_bulk(link, broadcast, &header) {
             true => self.write_queue.bulk.offer(&mut self.out, &self.forks, set),
-            false => self.write_queue.offer(&self.link.env, &mut self.out, set, unrecorded),
+            false => self.write_queue.offer(&link.env, &mut self.out, set, unrecorded),
         };
         if !is_taken {
-            self.link.out.count(Counter::UnstoredSets);
-            self.broadcast.ingest.assembly.decline_set(header.slot, header.number, header.id());
+            link.out.count(Counter::UnstoredSets);
+            broadcast.ingest.assembly.decline_set(header.slot, header.number, header.id());
         }
     }
 
     /// Stores the whole blocks of `slot` that have had to wait.
-    fn store_blocks(&mut self, slot: Slot) {
-        for info in Vec::from_iter(self.broadcast.ingest.assembly.unclaimed(slot)) {
-            self.store_block(info);
+    fn store_blocks(&mut self, link: &Link, broadcast: &mut Broadcast, slot: Slot) {
+        for info in Vec::from_iter(broadcast.ingest.assembly.unclaimed(slot)) {
+            self.store_block(link, broadcast, info);
         }
     }
 
     /// Stores a whole block. One that is being voided must wait, or the voiding would remove its new copy. So must one
     /// whose sets the store may yet put off.
-    pub(super) fn store_block(&mut self, info @ BlockInfo { block, .. }: BlockInfo) {
+    pub(super) fn store_block(
+        &mut self,
+        link: &Link,
+        broadcast: &mut Broadcast,
+        info @ BlockInfo { block, .. }: BlockInfo,
+    ) {
         let is_needed = (self.forks.lacks(block) && !self.finality.is_closing(block.slot))
             || self.wants.reason(block) >= Some(Reason::Fill);
         if is_needed
             && !self.records.is_voiding(block)
             && !self.write_queue.bulk.has(block.slot)
-            && let Some(sets) = self.broadcast.claim(block)
+            && let Some(sets) = broadcast.claim(block)
         {
-            if self.forks.lacks(block) && !self.link.env.rules_out(&info) {
+            if self.forks.lacks(block) && !link.env.rules_out(&info) {
                 self.out.emit(Event::Verified(info));
             }
             self.out.write(Write::Block(info, sets));
         }
     }
 
-    pub(super) fn bulk_rule(&self) -> BulkRule {
-        let named =
-            PerLane::new(self.link.env.lanes(), |lane| self.finality[lane].latest_waiting());
+    pub(super) fn bulk_rule(&self, link: &Link) -> BulkRule {
+        let named = PerLane::new(link.env.lanes(), |lane| self.finality[lane].latest_waiting());
         BulkRule { named, is_stuck: self.write_queue.bulk.is_stuck }
     }
 
     /// Whether a set can wait for room (D8).
-    fn is_bulk(&self, header: &Header) -> bool {
-        let (slot, assembly) = (header.slot, &self.broadcast.ingest.assembly);
+    fn is_bulk(&self, link: &Link, broadcast: &Broadcast, header: &Header) -> bool {
+        let (slot, assembly) = (header.slot, &broadcast.ingest.assembly);
         assembly.find(slot, Some(header.number), header.id()).is_none_or(|it| it.repaired)
             && self
-                .bulk_rule()
-                .age(&self.link.env, assembly, &self.forks, &self.wants, slot)
+                .bulk_rule(link)
+                .age(&link.env, assembly, &self.forks, &self.wants, slot)
                 .is_some()
             && !self.write_queue.is_reserved_for(header.id())
     }
 
-    /// Takes back the set of a [`Write::BulkSet`] for which the store has no room now, in place of that write's
-    /// result. This is no fault, and the set is offered again. The store `is_stuck` if its archive fails.
-    pub fn handle_no_room(&mut self, now: Time, set: Set, is_stuck: bool) {
-        self.advance_to(now);
+    /// Takes back the set of a [`Write::BulkSet`] for which the store has no room now, in place of that write's result.
+    pub fn handle_no_room(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        set: Set,
+        is_stuck: bool,
+    ) {
+        let now = link.env.now;
         self.write_queue.bulk.is_stuck = is_stuck;
-        if self.is_bulk(set.header()) {
+        if self.is_bulk(link, broadcast, set.header()) {
             self.write_queue.bulk.put_off(now, &self.forks, set);
         } else {
             self.write_queue.bulk.finish(&mut self.out, &set);
             let slot = set.header().slot;
-            self.offer_set(set);
-            self.store_blocks(slot);
+            self.offer_set(link, broadcast, set);
+            self.store_blocks(link, broadcast, slot);
         }
     }
 
-    /// Handles the result of an [`Action::Write`](crate::Action::Write).
+    /// Handles the result of an `Action::Write`.
     pub fn handle_write_result(
         &mut self,
-        now: Time,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
         write: Write,
         result: Result<(), WriteFailed>,
     ) {
-        self.advance_to(now);
-        let (env, out) = (&self.link.env, &mut self.out);
+        let now = link.env.now;
+        let (env, out) = (&link.env, &mut self.out);
         let had_bulk_room = self.write_queue.bulk.has_room();
         // Pruning a block can remove sets that an unfinished version shares with it. Such versions
         // share a parent, so the unfinished one has lost too, and a failure to store it is no disk
@@ -106,28 +117,30 @@ impl Protocol {
         }
         self.witnesses.handle_write_result(out, &write, result);
         match (write, result) {
-            (Write::Set(set) | Write::FinalSet(set), Ok(())) => self.set_stored(set.header()),
+            (Write::Set(set) | Write::FinalSet(set), Ok(())) => {
+                self.set_stored(broadcast, set.header())
+            }
             (Write::BulkSet(set), Ok(())) => {
-                self.set_stored(set.header());
-                self.store_blocks(set.header().slot);
+                self.set_stored(broadcast, set.header());
+                self.store_blocks(link, broadcast, set.header().slot);
                 if had_bulk_room != self.write_queue.bulk.has_room() {
-                    self.broadcast.fetcher.schedule_round(now);
+                    broadcast.fetcher.schedule_round(now);
                 }
             }
             (Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set), Err(_)) => {
                 let header = set.header();
-                self.link.out.count(Counter::UnstoredSets);
-                self.broadcast.ingest.assembly.reset_set(header.slot, header.number, header.id());
+                link.out.count(Counter::UnstoredSets);
+                broadcast.ingest.assembly.reset_set(header.slot, header.number, header.id());
             }
-            (Write::Block(info, _), Ok(())) => self.completed(info),
+            (Write::Block(info, _), Ok(())) => self.completed(link, broadcast, info),
             (Write::Block(info, sets), Err(_)) => {
                 (0..).zip(sets).for_each(|(n, id)| {
-                    self.broadcast.ingest.assembly.reset_set(info.block.slot, n, id)
+                    broadcast.ingest.assembly.reset_set(info.block.slot, n, id)
                 });
                 self.wants.chain(&self.forks, info.block, Reason::Ancestor);
             }
-            (Write::Root(path), Ok(())) => self.rooted(&path),
-            (Write::Start(start), Ok(())) => self.started(&start),
+            (Write::Root(path), Ok(())) => self.rooted(link, broadcast, &path),
+            (Write::Start(start), Ok(())) => self.started(link, broadcast, &start),
             (Write::Root(_) | Write::Start(_), Err(_)) => self.finality.root_failed(),
             (Write::Drop(dropped), _) if matches!(dropped[..], [Dropped::Pruned(_), ..]) => {
                 let losers = Vec::from_iter(dropped.iter().filter_map(Dropped::block));
@@ -135,7 +148,7 @@ impl Protocol {
                 for block in losers.into_iter().filter(|_| result.is_ok()) {
                     self.wants.remove(block);
                     self.out.emit(Event::Pruned(block));
-                    self.compare_witnessed(block.slot, SHOWN_TO);
+                    self.compare_witnessed(broadcast, block.slot, SHOWN_TO);
                 }
             }
             (Write::Witness(_) | Write::Sync, _) => {}
@@ -143,17 +156,17 @@ impl Protocol {
             (Write::NoteLeader(slot, _), _) => self.equivocations.leader_noted(out, slot),
             (Write::Proof(proof), _) => {
                 self.equivocations.handle_write_result(out, proof, result);
-                self.broadcast.fetcher.schedule_round(now);
+                broadcast.fetcher.schedule_round(now);
             }
-            (Write::Lead(slot), _) => self.broadcast.permit(&self.link, slot, result.is_ok()),
+            (Write::Lead(slot), _) => broadcast.permit(link, slot, result.is_ok()),
             (Write::Extend(parent), _) => {
                 self.is_extending = false;
                 if let Some(info) = self.forks.held_before_start(parent).filter(|_| result.is_ok())
                 {
-                    self.filled(info);
+                    self.filled(link, broadcast, info);
                 }
             }
-            (Write::Drop(dropped), Ok(())) => self.voiding_done(dropped),
+            (Write::Drop(dropped), Ok(())) => self.voiding_done(link, broadcast, dropped),
             (
                 record @ (Write::Drop(_)
                 | Write::Instructions(_)
@@ -167,39 +180,43 @@ impl Protocol {
             (Write::Discard(_), _) => {}
             (Write::Trial(_), _) => {}
         }
-        self.take_outputs();
     }
 
-    fn set_stored(&mut self, header: &Header) {
+    fn set_stored(&mut self, broadcast: &mut Broadcast, header: &Header) {
         if !self.wants.is_refetching(header.slot) {
-            for (number, set) in self.broadcast.ingest.assembly.stored(header, header.id()) {
+            for (number, set) in broadcast.ingest.assembly.stored(header, header.id()) {
                 self.out.emit(Event::SetAvailable { slot: header.slot, number, set });
             }
         }
     }
 
     /// Tells the client what the store has voided, and stores what had to wait for that.
-    fn voiding_done(&mut self, dropped: Vec<Dropped>) {
+    fn voiding_done(&mut self, link: &Link, broadcast: &mut Broadcast, dropped: Vec<Dropped>) {
         self.records.handle_write_result(&mut self.out, Write::Drop(dropped.clone()), Ok(()));
         let blocks = dropped.iter().filter_map(Dropped::block);
         for slot in BTreeSet::from_iter(blocks.map(|block| block.slot)) {
-            self.deadlines.note_voided(&self.link.env, &mut self.out, &self.forks, slot);
-            self.compare_witnessed(slot, 0);
-            self.store_blocks(slot);
+            self.deadlines.note_voided(&link.env, &mut self.out, &self.forks, slot);
+            self.compare_witnessed(broadcast, slot, 0);
+            self.store_blocks(link, broadcast, slot);
         }
     }
 
     /// Adds a block that the store has made durable to the forks, and tells the client.
-    pub(super) fn completed(&mut self, info: BlockInfo) {
+    pub(super) fn completed(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        info: BlockInfo,
+    ) {
         if self.records.is_voiding(info.block) {
             // The voiding follows this write, and removes the block again.
             return;
         }
         let reason = self.wants.remove(info.block);
         if self.forks[info.block.slot].parent_of_start() == Some(info.block) {
-            return self.filled(info);
+            return self.filled(link, broadcast, info);
         }
-        let (block, env, out) = (info.block, &self.link.env, &mut self.out);
+        let (block, env, out) = (info.block, &link.env, &mut self.out);
         // A block can be written more than once, and may have been rooted between the writes (D2,
         // I6).
         if reason >= Some(Reason::Fill) || self.forks.keeps(block) {
@@ -213,49 +230,44 @@ impl Protocol {
             // The root that covered the block was given up. Its sets must be forgotten too, or it could
             // never be fetched again.
             self.records.add_voided([Dropped::Voided(block)]);
-            return self.void_usurpers(block.slot..=block.slot);
+            return self.void_usurpers(link, broadcast, block.slot..=block.slot);
         }
         self.deadlines.settle(block.slot);
-        if !self.broadcast.ingest.assembly.was_repaired(block)
+        if !broadcast.ingest.assembly.was_repaired(block)
             && Some(env.cluster.leader(block.slot)) != env.me
         {
             self.deadlines.note_broadcast(env, out, &self.forks, block.slot);
         }
-        let repaired = self.broadcast.ingest.assembly.was_repaired(block);
-        let later_wave = self.broadcast.ingest.assembly.needed_later_wave(block);
+        let repaired = broadcast.ingest.assembly.was_repaired(block);
+        let later_wave = broadcast.ingest.assembly.needed_later_wave(block);
         out.emit(Event::Complete { info, repaired, later_wave });
-        self.following.upstreams.note_block(env, &mut self.link.out, block.slot);
-        self.broadcast.have(&self.link, info);
+        broadcast.have(link, info);
         self.forks.insert(info).into_iter().for_each(|block| out.emit(Event::Connected(block)));
-        self.compare_completed(block);
+        self.compare_completed(link, broadcast, block);
 
         let inherited = reason.filter(|&it| it == Reason::Asked).unwrap_or(Reason::Ancestor);
         match self.wants.chain(&self.forks, block, inherited) {
             // The way to a root is fetched forwards.
             Trace::Connected if self.finality[block.slot].latest_waiting().is_none() => {}
-            Trace::Connected | Trace::Lacks(_) => {
-                self.broadcast.fetcher.schedule_round(self.link.env.now)
-            }
+            Trace::Connected | Trace::Lacks(_) => broadcast.fetcher.schedule_round(link.env.now),
             Trace::Lost => {
                 self.finality[block.slot].refuse_lost(&mut self.out, &self.forks[block.slot])
             }
         }
         self.finality.write_next(&mut self.out, &self.forks);
-        self.update_readiness();
+        self.update_readiness(link);
     }
 
-    /// Fetches a held block again, since the store has found it damaged (D3). The client is not
-    /// told of the block a second time.
-    pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
-        self.advance_to(now);
+    /// Fetches a held block again, since the store has found it damaged (D3).
+    pub fn handle_damage(&mut self, link: &Link, broadcast: &mut Broadcast, block: BlockRef) {
+        let now = link.env.now;
         if self.forks.keeps(block) && self.wants.add(block, Reason::Damaged) {
-            self.broadcast.forget_slots(|slot| slot == block.slot);
-            self.broadcast.fetcher.schedule_round(now);
-            self.take_outputs();
+            broadcast.forget_slots(|slot| slot == block.slot);
+            broadcast.fetcher.schedule_round(now);
         }
     }
 
-    /// Whether `block` has been [found damaged](Self::handle_damage), and is not stored again yet.
+    /// Whether `block` has been found damaged, and is not stored again yet.
     pub fn is_mending(&self, block: BlockRef) -> bool {
         self.wants.reason(block) == Some(Reason::Damaged)
     }

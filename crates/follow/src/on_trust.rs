@@ -1,0 +1,157 @@
+//! A trusted upstream in the place of a consensus client: what an upstream tells, and what its follower takes (F8).
+
+use kestrel_link::Link;
+use kestrel_link::cluster::epoch::{EpochSpec, ValidatorIndex};
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::time::Time;
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::trust::{
+    AskEpoch, Decided, EPOCHS_PER_MESSAGE, EpochName, EpochPart, UpstreamRoot,
+};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::Follow;
+
+/// This many parts of an epoch take as much of a follower's budget as one probe.
+const PARTS_PER_PROBE: usize = 8;
+
+/// What a trusted upstream has decided. The node is to take it as if its own client had given it.
+pub enum Told {
+    Epoch(EpochSpec),
+    /// The root, or that there is none, and from when its age counts if the upstream can tell.
+    Root(Option<BlockRef>, Option<Time>),
+}
+
+impl Follow {
+    /// Takes the roots and epochs of the upstream with this `number` from now on.
+    pub fn trust_upstream(&mut self, now: Time, number: usize) {
+        self.upstreams.trust(number);
+        self.trust.begin(now);
+    }
+
+    /// The next thing that a trusted upstream has decided. Drain these after each message.
+    pub fn poll(&mut self) -> Option<Told> {
+        self.told.pop_front()
+    }
+
+    /// Notes that the node has taken a root that it was [told](Told::Root).
+    pub fn note_taken(&mut self, root: Option<BlockRef>) {
+        self.trust.taken = root;
+    }
+
+    /// Notes for the operator why the node has refused what it was [told](Told).
+    pub fn note_refusal(&mut self, now: Time, why: impl ToString) {
+        self.trust.note_refusal(now, why);
+    }
+
+    /// Takes one probe's worth from the budget of `peer`, which must be one of this node's followers.
+    fn admit_follower(&mut self, link: &mut Link, peer: ValidatorIndex) -> Result<(), DropReason> {
+        self.leases.has(peer).then_some(()).ok_or(DropReason::Unsolicited)?;
+        link.admit_probe(peer).then_some(()).ok_or(DropReason::OverBudget)
+    }
+
+    /// Tells a follower this node's `root`, and its epochs from that of the root `on_disk` on.
+    pub fn tell_decided(
+        &mut self,
+        link: &mut Link,
+        to: ValidatorIndex,
+        nonce: Nonce,
+        root: UpstreamRoot,
+        on_disk: Option<BlockRef>,
+    ) -> Result<(), DropReason> {
+        self.admit_follower(link, to)?;
+        let from = link.env.lanes().slot_of(on_disk.map_or(Slot(0), |root| root.slot));
+        let names = link.env.cluster.epochs().iter().map(|epoch| {
+            let EpochSpec { first_slot, last_slot, .. } = *epoch.spec();
+            EpochName { first_slot, last_slot, digest: epoch.short_digest() }
+        });
+        let epochs = names.filter(|it| it.last_slot >= from).take(EPOCHS_PER_MESSAGE).collect();
+        link.out.send_message(&link.env, to, &Message::Decided(nonce, Decided { root, epochs }));
+        Ok(())
+    }
+
+    /// Sends a follower the parts of an epoch that it has asked for.
+    pub(super) fn tell_epoch(
+        &mut self,
+        link: &mut Link,
+        to: ValidatorIndex,
+        nonce: Nonce,
+        ask: AskEpoch,
+    ) -> Result<(), DropReason> {
+        let epoch = link.env.cluster.epoch_of_slot(ask.first_slot).clone();
+        let numbers = ask.parts().filter(|_| epoch.spec().first_slot == ask.first_slot);
+        for (sent, number) in numbers.enumerate() {
+            if sent % PARTS_PER_PROBE == 0 {
+                self.admit_follower(link, to)?;
+            }
+            let Some(part) = EpochPart::of(epoch.spec(), epoch.short_digest(), number) else {
+                break;
+            };
+            link.out.send_message(&link.env, to, &Message::EpochPart(nonce, part));
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_decided(
+        &mut self,
+        link: &mut Link,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        decided: Decided,
+    ) -> Result<(), DropReason> {
+        self.trust.answered(from, nonce)?;
+        self.take_next_epoch(link, from, &decided.epochs);
+        match decided.root {
+            UpstreamRoot::Unknown => {}
+            UpstreamRoot::Genesis => self.take_root(None, None),
+            UpstreamRoot::Block(root, age) => {
+                self.take_root(Some(root), age.map(|age| nonce.time() - age))
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_epoch_part(
+        &mut self,
+        link: &Link,
+        from: ValidatorIndex,
+        part: EpochPart,
+    ) -> Result<(), DropReason> {
+        let digest = part.digest;
+        if let Some(spec) = self.trust.add_part(link.env.now, from, part)? {
+            // The upstream may have lost its disk between two parts, and been given its list in another order.
+            let trial = link.env.cluster.with_epoch(spec.clone());
+            if trial.is_ok_and(|it| it.epoch_of_slot(spec.first_slot).short_digest() != digest) {
+                return Err(DropReason::Malformed);
+            }
+            self.told.push_back(Told::Epoch(spec));
+        }
+        Ok(())
+    }
+
+    /// Extends or fetches the first of an upstream's epochs that goes beyond this node's.
+    fn take_next_epoch(&mut self, link: &mut Link, from: ValidatorIndex, names: &[EpochName]) {
+        let cluster = link.env.cluster.clone();
+        let is_news = |name: &&EpochName| {
+            name.first_slot >= cluster.kept_from() && !cluster.governs_slot(name.last_slot)
+        };
+        let Some(&name) = names.iter().find(is_news) else { return };
+        let own = cluster.epoch_of_slot(name.first_slot);
+        if (own.spec().first_slot, own.short_digest()) == (name.first_slot, name.digest) {
+            self.told.push_back(Told::Epoch(EpochSpec {
+                last_slot: name.last_slot,
+                ..own.spec().clone()
+            }));
+        } else {
+            self.trust.fetch(&link.env, &mut link.out, from, name);
+        }
+    }
+
+    /// Gives a root out once, and none before it, since upstreams hear of a root at different times.
+    fn take_root(&mut self, root: Option<BlockRef>, dated: Option<Time>) {
+        if root > self.trust.taken || self.trust.taken.is_none() {
+            self.told.push_back(Told::Root(root, dated));
+        }
+    }
+}

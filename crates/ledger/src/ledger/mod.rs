@@ -1,0 +1,224 @@
+//! The ledger as one state machine. [`Ledger`] owns the parts, and each module follows the input that it is named
+//! after.
+
+mod on_clock;
+mod on_cut;
+mod on_evidence;
+mod on_leaders;
+mod on_message;
+mod on_output;
+mod on_proof;
+mod on_publish;
+mod on_readiness;
+mod on_root;
+mod on_write;
+mod timers;
+
+use std::mem::take;
+use std::sync::Arc;
+
+use kestrel_broadcast::Broadcast;
+use kestrel_link::Link;
+use kestrel_link::cluster::Cluster;
+use kestrel_link::time::Time;
+use kestrel_shred::{BlockId, BlockInfo, BlockRef, Lane, PublicKey, Slot};
+
+use crate::chain::deadlines::Deadlines;
+use crate::chain::finality::Finality;
+use crate::chain::forks::{Forks, Trace};
+use crate::chain::records::Records;
+use crate::chain::write_queue::WriteQueue;
+use crate::equivocation::Equivocations;
+use crate::equivocation::versions::Versions;
+use crate::equivocation::witnesses::WitnessLog;
+use crate::io::action::Action;
+use crate::io::actions::Actions;
+use crate::io::errors::StartError;
+use crate::io::storage::{Dropped, Recovered};
+use crate::readiness::Readiness;
+use crate::sync::mending::Mending;
+use crate::sync::status::StatusPoller;
+use crate::sync::wants::{Reason, Wants};
+
+pub use self::on_cut::Naming;
+
+/// What one node keeps of the blocks that its broadcast brings: forks, roots, evidence and readiness.
+///
+/// Give it each [`Output`](kestrel_broadcast::Output) of the broadcast, and drain [`poll_action`](Self::poll_action).
+/// Any call that borrows the broadcast mutably can make that give out more. The time is the link's.
+pub struct Ledger {
+    out: Actions,
+    /// The blocks that this node has sent and is still writing, each with when its slot was forgotten. They are
+    /// those of a few seconds.
+    unstored: Vec<(BlockRef, Time)>,
+    write_queue: WriteQueue,
+    deadlines: Deadlines,
+    forks: Forks,
+    finality: Finality,
+    records: Records,
+    /// Whether the store is extending the chain backwards by a block that it holds.
+    is_extending: bool,
+    equivocations: Equivocations,
+    versions: Versions,
+    witnesses: WitnessLog,
+    wants: Wants,
+    mending: Mending,
+    status_poller: StatusPoller,
+    /// The lane whose tip went into the latest answer to a poll.
+    told_lane: Lane,
+    readiness: Readiness,
+}
+
+impl Ledger {
+    /// The cluster with the epochs that the store holds, for the link to start from.
+    pub fn cluster_after(
+        mut cluster: Arc<Cluster>,
+        recovered: &Recovered,
+    ) -> Result<Arc<Cluster>, StartError> {
+        let last_file = recovered.instructions.file_digest.filter(|_| holds_blocks(recovered));
+        if last_file.is_some_and(|digest| digest != cluster.file_digest) {
+            return Err(StartError::OtherLeaders);
+        }
+        // The simulator's nodes share one cluster for as long as none changes it.
+        if !(recovered.epochs.is_empty() && recovered.lost_epochs.is_empty()) {
+            let stored = cluster.with_stored_epochs(&recovered.epochs)?;
+            cluster = Arc::new(stored.with_lost_epochs(&recovered.lost_epochs)?);
+        }
+        if recovered.epochs_kept_from > cluster.kept_from() {
+            cluster = Arc::new(cluster.keeping_epochs_from(recovered.epochs_kept_from));
+        }
+        Ok(cluster)
+    }
+
+    /// Takes up what the store holds, and tells the broadcast of it.
+    pub fn new(link: &mut Link, broadcast: &mut Broadcast, mut recovered: Recovered) -> Self {
+        if holds_blocks(&recovered) {
+            link.note_earlier_process();
+        }
+        broadcast.recall_led(recovered.led.clone());
+        recovered.blocks.iter().for_each(|&info| broadcast.have(link, info));
+        let mut this = Self {
+            unstored: Vec::new(),
+            write_queue: WriteQueue::default(),
+            deadlines: Deadlines::new(&link.env, &recovered),
+            forks: Forks::new(&recovered, link.env.lanes()),
+            finality: Finality::new(link.env.lanes()),
+            records: Records::new(&recovered),
+            is_extending: false,
+            equivocations: Equivocations::default(),
+            versions: Versions::new(take(&mut recovered.witnessed)),
+            witnesses: WitnessLog::default(),
+            wants: Wants::default(),
+            mending: Mending::default(),
+            told_lane: Lane(0),
+            status_poller: StatusPoller::new(&link.env, &mut link.out),
+            readiness: Readiness::new(&link.env),
+            out: Actions::default(),
+        };
+        this.resume(link, broadcast);
+        this.recall_proofs(link, broadcast, recovered.proofs);
+        this
+    }
+
+    /// Finishes whatever a crash may have interrupted.
+    fn resume(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
+        self.resume_roots(link);
+        // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
+        self.forget_old_epochs(link, broadcast);
+        self.note_first_known_slot(link, broadcast);
+        self.records.instructions.file_digest = Some(link.env.cluster.file_digest);
+        self.void_usurpers(link, broadcast, Slot(0)..=Slot(u64::MAX));
+        self.want_lacking_parents();
+        self.resume_starts(link, broadcast);
+        self.follow_roots(link, broadcast);
+    }
+
+    fn want_lacking_parents(&mut self) {
+        for parent in self.forks.iter().filter_map(|(info, _)| info.parent) {
+            if self.forks.lacks(parent) {
+                self.wants.add(parent, Reason::Ancestor);
+            }
+        }
+    }
+
+    /// The next event, write, query or request for a signature.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.out.next_action()
+    }
+
+    /// Whether everything is on disk that `allow_signing_from`, `start_from` and `fill_from` have been told.
+    pub fn has_saved_instructions(&self) -> bool {
+        self.records.has_saved_instructions()
+    }
+
+    /// Whether a block that the store does not hold may be reported as not existing (D6).
+    pub fn can_deny(&self, link: &Link, now: Time, slot: Slot, id: Option<BlockId>) -> bool {
+        let has_lost = |id| self.forks.trace(BlockRef { slot, id }) == Trace::Lost;
+        self.readiness(link, now).is_ok() && (self.forks.is_final(slot) || id.is_some_and(has_lost))
+    }
+
+    /// The slots that have begun or are about to, and that the client is still to be told are complete, invalid or
+    /// missing.
+    pub fn undecided_slots(&self, link: &Link, now: Time) -> impl Iterator<Item = Slot> {
+        let last = self.reporting_schedule(link).clock().latest_live(now).unwrap_or_default();
+        self.deadlines.pending(now, last).filter(|&slot| !self.forks.is_final(slot))
+    }
+
+    /// The key that must have signed a stored block of `slot`, or the one with this `id`, for it to count without being
+    /// rooted.
+    pub fn required_signer(
+        &self,
+        link: &Link,
+        slot: Slot,
+        id: Option<BlockId>,
+    ) -> Option<PublicKey> {
+        let leader = link.env.signer(slot).ok()?;
+        let mut held =
+            self.forks.in_slots(slot..=slot).filter(|it| id.is_none_or(|id| id == it.block.id));
+        held.all(|it| it.signer == leader).then_some(leader)
+    }
+
+    /// What has been voided and no longer counts, although the store has not confirmed that yet.
+    pub fn voided(&self) -> &[Dropped] {
+        self.records.voided()
+    }
+
+    /// Whether writes are failing.
+    pub fn has_disk_fault(&self) -> bool {
+        self.write_queue.has_fault()
+    }
+
+    /// The durable root.
+    pub fn root(&self) -> Option<BlockRef> {
+        self.forks.latest_root()
+    }
+
+    /// The latest connected block of any lane.
+    pub fn tip(&self) -> Option<BlockRef> {
+        self.forks.latest_tip()
+    }
+
+    /// The completed blocks above the root, by lane and then by slot, and whether each is connected.
+    pub fn forks(&self) -> impl Iterator<Item = (BlockInfo, bool)> {
+        self.forks.iter()
+    }
+
+    /// Whether `block` is complete, and above the root.
+    pub fn holds(&self, block: BlockRef) -> bool {
+        self.forks.holds(block)
+    }
+
+    /// What is known of the [root](Self::root).
+    pub fn root_info(&self) -> Option<BlockInfo> {
+        self.forks.first_rooted_from(self.root()?.slot)
+    }
+
+    /// How many of the latest polls are unanswered.
+    pub fn unanswered_polls(&self, now: Time) -> usize {
+        self.status_poller.silences(now)
+    }
+}
+
+fn holds_blocks(recovered: &Recovered) -> bool {
+    recovered.root().is_some() || !recovered.blocks.is_empty()
+}

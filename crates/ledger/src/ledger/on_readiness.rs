@@ -1,0 +1,74 @@
+//! The calls that say whether the node is ready, and whether it is current (D4).
+
+use std::time::Duration;
+
+use kestrel_link::Link;
+use kestrel_link::time::Time;
+use kestrel_link::wire::trust::UpstreamRoot;
+
+use crate::io::errors::{NotCurrent, NotReady};
+use crate::ledger::Ledger;
+
+impl Ledger {
+    /// Whether the node is ready, or else why not.
+    pub fn readiness(&self, link: &Link, now: Time) -> Result<(), NotReady> {
+        // The last epoch may have ended since the last tick.
+        self.readiness.ready().and(if link.env.lacks_epoch_at(now) {
+            Err(NotReady::NoEpoch)
+        } else {
+            Ok(())
+        })
+    }
+
+    /// Whether the node is current, or else why not.
+    pub fn currency(&self, now: Time) -> Result<(), NotCurrent> {
+        self.readiness.current(now)
+    }
+
+    /// The time since the root was first named or, on the clock, since its slot began if that is longer.
+    pub fn root_age(&self, now: Time) -> Option<Duration> {
+        self.readiness.root_age(now)
+    }
+
+    /// The age of its root at which the node stops being current.
+    pub fn max_root_age(&self) -> Duration {
+        self.readiness.max_root_age
+    }
+
+    /// Replaces the default for that age.
+    pub fn set_max_root_age(&mut self, age: Duration) {
+        self.readiness.max_root_age = age;
+    }
+
+    pub(super) fn update_readiness(&mut self, link: &Link) {
+        // Upstreams know a follower by the key that it greets them with, whatever any epoch has listed.
+        // A member with the wrong key follows too, because it hears no other, but it cannot lead.
+        let me = link.env.me.filter(|_| link.env.is_member() || !link.out.is_following());
+        let listed = me.map(|me| *link.env.cluster.transport_key(me));
+        let has_wrong_key = listed.is_some_and(|key| key != link.keys().transport_key.public());
+        let lacking = self.finality.lacking_roots(&self.forks);
+        let upstreams = link.out.upstreams.as_ref().map(Vec::len);
+        self.readiness.update(
+            &link.env,
+            &mut self.out,
+            &self.forks,
+            lacking,
+            upstreams,
+            has_wrong_key,
+        );
+    }
+
+    /// What a follower that trusts this node is told of its root (F8).
+    pub fn root_for_followers(&self, now: Time) -> UpstreamRoot {
+        match self.root() {
+            _ if !self.readiness.stands_by_root(now) => UpstreamRoot::Unknown,
+            None => UpstreamRoot::Genesis,
+            Some(root) => UpstreamRoot::Block(root, self.root_age(now)),
+        }
+    }
+
+    /// Notes that the root is expected from a trusted upstream.
+    pub fn await_upstream(&mut self) {
+        self.readiness.await_upstream();
+    }
+}

@@ -1,0 +1,213 @@
+//! The calls that name a block: rooting it, starting the chain at it, fetching it and waiting for it.
+//! Filling in the blocks before the start is here too (D7).
+
+use kestrel_broadcast::Broadcast;
+use kestrel_link::Link;
+use kestrel_link::time::Time;
+use kestrel_shred::{BlockInfo, BlockRef, Lane, Slot};
+
+use crate::io::action::Event;
+use crate::io::storage::Write;
+use crate::ledger::Ledger;
+use crate::ledger::on_cut::Naming;
+use crate::sync::wants::Reason;
+
+impl Ledger {
+    /// Starts at a named root instead, if its ancestors have shown that the awaited start is not among
+    /// them. A mistyped start would otherwise hold up every root (D7).
+    pub(super) fn replace_false_start(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
+        for lane in link.env.lanes().iter() {
+            if let Some(root) = self.finality[lane].trail.passes_start.take() {
+                self.recall_start_of_lane(link, broadcast, root);
+            }
+        }
+    }
+
+    /// Only a clock that has been set back can refuse the start, and the client then names it again.
+    fn recall_start_of_lane(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        start: BlockRef,
+    ) {
+        _ = self.name_tips(
+            link,
+            broadcast,
+            &[(link.env.lanes().lane_of(start.slot), Some(start))],
+            Naming::RecalledStart,
+        );
+    }
+
+    /// Prunes what has lost to the stored roots.
+    pub(super) fn resume_roots(&mut self, link: &Link) {
+        for lane in link.env.lanes().iter() {
+            // The first root may have reached the disk before the instruction. Filling in must not move where the node joined.
+            let first_rooted = self.forks[lane].start().map(|info| info.block);
+            self.instruct_start(link, lane, self.instructed_start(link, lane).max(first_rooted));
+            self.finality.rooted(&link.env, &mut self.out, &mut self.forks, lane, &[]);
+        }
+    }
+
+    /// Awaits the stored starts again.
+    pub(super) fn resume_starts(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
+        for start in self.records.instructions.starts.clone() {
+            if self.forks[start.slot].root().is_none() {
+                self.recall_start_of_lane(link, broadcast, start);
+            }
+        }
+    }
+
+    fn instructed_start(&self, link: &Link, lane: Lane) -> Option<BlockRef> {
+        self.records
+            .instructions
+            .starts
+            .iter()
+            .copied()
+            .find(|it| link.env.lanes().lane_of(it.slot) == lane)
+    }
+
+    pub(super) fn instruct_start(&mut self, link: &Link, lane: Lane, start: Option<BlockRef>) {
+        let starts = &mut self.records.instructions.starts;
+        starts.retain(|it| link.env.lanes().lane_of(it.slot) != lane);
+        starts.extend(start);
+        starts.sort();
+    }
+
+    /// Whether the node has a root, or is writing its first.
+    pub fn has_root(&self, link: &Link) -> bool {
+        link.env.lanes().iter().any(|lane| self.lane_has_root(lane))
+    }
+
+    pub(super) fn lane_has_root(&self, lane: Lane) -> bool {
+        self.forks[lane].root().is_some()
+            || self.finality[lane].promised(&self.forks[lane]).is_some()
+    }
+
+    /// Fetches this version and its ancestors, however many other versions of their slots are held.
+    pub fn fetch(&mut self, broadcast: &mut Broadcast, now: Time, block: BlockRef) {
+        self.wants.chain(&self.forks, block, Reason::Asked);
+        broadcast.fetcher.schedule_round(now);
+    }
+
+    /// Fetches this one block if the trees do not bring it, for as long as the call is repeated every few seconds.
+    pub fn await_block(&mut self, broadcast: &mut Broadcast, now: Time, block: BlockRef) -> bool {
+        self.wants.note_proposal(block);
+        let is_lacking = self.forks.lacks(block);
+        if is_lacking && self.wants.wait_for(now, block) {
+            broadcast.fetcher.hasten_round(now);
+        }
+        !is_lacking
+    }
+
+    /// Fetches the rooted blocks from `slot` on that are before this node's start, newest first.
+    pub fn fill_from(&mut self, link: &Link, broadcast: &mut Broadcast, slot: Slot) {
+        self.records.instructions.fill_from = Some(slot);
+        self.records.write_next(&mut self.out);
+        self.fill_next(link, broadcast);
+    }
+
+    /// Tells the schedule how far consensus has got, by its roots.
+    pub(super) fn follow_roots(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
+        let (now, lanes) = (link.env.now, link.env.lanes());
+        for lane in lanes.iter() {
+            let root = self.forks[lane].root().map(|root| lanes.slot_of(root.slot));
+            let named = self.finality[lane].latest_waiting().map(|it| lanes.slot_of(it));
+            link.env.change_openings(lane, |openings| openings.follow_roots(now, root, named));
+            broadcast.forget_below(lanes.place(root.map_or(Slot(0), Slot::next), lane));
+        }
+        self.note_first_known_slot(link, broadcast);
+    }
+
+    /// The earliest start that the client named, if every lane has one.
+    /// Filling in moves the chain's first block back, but brings no epochs.
+    pub(super) fn joined_at(&self, link: &Link) -> Slot {
+        let starts = &self.records.instructions.starts;
+        let earliest = starts.first().filter(|_| starts.len() == link.env.lanes().count());
+        earliest.map_or(Slot(0), |start| start.slot).max(self.forks.earliest_start())
+    }
+
+    pub(super) fn note_first_known_slot(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
+        let kept_from = link.env.lanes().first_place(link.env.cluster.kept_from());
+        link.env.first_known_slot = self.joined_at(link).max(kept_from);
+        let now = link.env.now;
+        broadcast.advance_to(link, now);
+    }
+
+    /// Moves the root along the paths, one lane after another, that the store has made durable.
+    pub(super) fn rooted(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        paths: &[BlockRef],
+    ) {
+        let lanes = link.env.lanes();
+        for path in paths.chunk_by(|a, b| lanes.lane_of(a.slot) == lanes.lane_of(b.slot)) {
+            let root = path.last().expect("a root was written").slot;
+            self.deadlines.pass_root(&link.env, &mut self.out, &self.forks, root);
+            self.finality.rooted(
+                &link.env,
+                &mut self.out,
+                &mut self.forks,
+                lanes.lane_of(root),
+                path,
+            );
+            self.readiness.roots[root].note_rooted(path);
+            if self.finality[root].latest_waiting().is_some() {
+                broadcast.fetcher.schedule_round(link.env.now);
+            }
+        }
+        self.finality.write_next(&mut self.out, &self.forks);
+        self.follow_roots(link, broadcast);
+        paths
+            .iter()
+            .for_each(|block| self.judge_versions(link, broadcast, block.slot..=block.slot));
+        let latest = paths.iter().max().expect("a root was written");
+        broadcast.note_reached(link, latest.slot);
+        self.update_readiness(link);
+        self.fill_next(link, broadcast);
+    }
+
+    /// Begins the rooted chains of their lanes with these blocks, which the store has made durable.
+    pub(super) fn started(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        starts: &[BlockRef],
+    ) {
+        let connected = starts.iter().flat_map(|&start| self.forks[start.slot].start_at(start));
+        connected.for_each(|block| self.out.emit(Event::Connected(block)));
+        self.rooted(link, broadcast, starts);
+    }
+
+    /// Begins the rooted chain with the start's parent, which the store has made durable.
+    pub(super) fn filled(&mut self, link: &mut Link, broadcast: &mut Broadcast, parent: BlockInfo) {
+        self.deadlines.settle(parent.block.slot);
+        let losers = self.forks[parent.block.slot].extend_backwards(parent);
+        self.finality.prune(&link.env, &mut self.out, &self.forks, losers);
+        self.follow_roots(link, broadcast);
+        self.equivocations.review(&mut self.out, (parent.block.slot, parent.signer));
+        self.judge_versions(link, broadcast, parent.block.slot..=parent.block.slot);
+        self.fill_next(link, broadcast);
+    }
+
+    /// Adds the start's parent to the chain if it is held, and otherwise fetches it if the client
+    /// has asked for that. One block at a time for each lane bounds what filling in can take
+    /// from the running slots.
+    pub(super) fn fill_next(&mut self, link: &Link, broadcast: &mut Broadcast) {
+        link.env.lanes().iter().for_each(|lane| self.fill_next_of(link, broadcast, lane));
+    }
+
+    fn fill_next_of(&mut self, link: &Link, broadcast: &mut Broadcast, lane: Lane) {
+        let Some(parent) = self.forks[lane].parent_of_start() else { return };
+        let slot = link.env.lanes().slot_of(parent.slot);
+        let is_asked = self.records.instructions.fill_from.is_some_and(|from| from <= slot);
+        if self.forks.held_before_start(parent).is_some() {
+            if !std::mem::replace(&mut self.is_extending, true) {
+                self.out.write(Write::Extend(parent));
+            }
+        } else if is_asked && self.wants.add(parent, Reason::Fill) {
+            broadcast.forget_slots(|slot| slot == parent.slot);
+            broadcast.fetcher.schedule_round(link.env.now);
+        }
+    }
+}

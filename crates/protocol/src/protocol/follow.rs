@@ -1,0 +1,123 @@
+//! The calls for followers and their upstreams.
+
+use std::net::SocketAddr;
+
+use kestrel_follow::{FeedPolicy, FeedStatus, Told};
+use kestrel_ledger::Naming;
+use kestrel_link::cluster::BadCluster;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::time::Time;
+use kestrel_link::wire::greeting::Greeting;
+use kestrel_shred::{PublicKey, Slot};
+
+use crate::protocol::Protocol;
+
+impl Protocol {
+    /// Names an upstream, through which the node follows whenever no running epoch lists it, or it hears from
+    /// no other member. It is also asked for any block that the members do not send. If `pinned` is given, only that key is accepted. Returns the upstream's number,
+    /// which counts from 0.
+    pub fn add_upstream(&mut self, now: Time, pinned: Option<PublicKey>) -> usize {
+        self.advance_to(now);
+        self.follow.add_upstream(&mut self.link, pinned)
+    }
+
+    /// Gives the addresses to which an upstream's name resolves. The first of them to answer is used.
+    ///
+    /// # Panics
+    /// If [`add_upstream`](Self::add_upstream) has not returned `number`.
+    pub fn locate_upstream(&mut self, now: Time, number: usize, addresses: Vec<SocketAddr>) {
+        self.follow.locate_upstream(now, number, addresses);
+    }
+
+    /// Gives the addresses at which upstreams see this node, as far as they are known. Port 0 stands for any, and
+    /// the first 8 count. A stranger that copies the node's greetings cannot keep an upstream's traffic from them (F1).
+    pub fn locate_self(&mut self, addresses: Vec<SocketAddr>) {
+        self.follow.locate_self(addresses);
+    }
+
+    /// Whether the node needs this upstream and has no answer from it, so that its name should be
+    /// resolved again.
+    ///
+    /// # Panics
+    /// If [`add_upstream`](Self::add_upstream) has not returned `number`.
+    pub fn misses_upstream(&self, now: Time, number: usize) -> bool {
+        self.follow.misses_upstream(&self.link, &self.broadcast, now, number)
+    }
+
+    /// Says whom this node feeds. Any followers that it has must greet it again.
+    pub fn set_feed_policy(&mut self, policy: FeedPolicy) {
+        self.follow.set_policy(&self.link.env, policy);
+    }
+
+    /// The Mbit/s that full blocks would take with every feed in use, and those that the link has, if
+    /// that is less. A member's own blocks are included, as if it led every slot.
+    pub fn feeds_exceed_link(&self) -> Option<(u64, u64)> {
+        self.follow.feeds_exceed_link(&self.link)
+    }
+
+    /// Whose feed this node has, and whom it feeds.
+    pub fn feed_status(&self) -> FeedStatus {
+        self.follow.status(&self.link.env, &self.link.out)
+    }
+
+    /// Takes a datagram that [`Greeting::parse`] has accepted, with its source address.
+    pub fn receive_greeting(&mut self, now: Time, from: SocketAddr, greeting: Greeting) {
+        self.advance_to(now);
+        self.follow.receive_greeting(&mut self.link, from, greeting);
+    }
+
+    /// Notes where a datagram that is no greeting came from. A node that can get a block from nobody that
+    /// it knows of greets such addresses (T5). One datagram of each batch is enough.
+    pub fn note_source_address(&mut self, address: SocketAddr) {
+        self.follow.note_caller(&self.link.env, &self.link.out, address);
+    }
+
+    /// The slot of a block that the client has named or the store needs, if no peer has sent it for 10 s.
+    pub fn unserved_slot(&self, now: Time) -> Option<Slot> {
+        self.broadcast.fetcher.search().unserved(now)
+    }
+
+    /// The next greeting to send, and where to. Drain these along with
+    /// [`poll_transmit`](Self::poll_transmit), and send them first.
+    pub fn poll_greeting(&mut self) -> Option<(SocketAddr, Greeting)> {
+        self.link.out.next_greeting()
+    }
+
+    /// Where a guest is; `None` if `peer` is not a guest, or no longer.
+    pub fn guest_address(&self, peer: ValidatorIndex) -> Option<SocketAddr> {
+        peer.is_guest()
+            .then(|| self.link.out.guests().get(peer))
+            .flatten()
+            .map(|guest| guest.address)
+    }
+
+    /// Like [`add_upstream`](Self::add_upstream), and the node also takes that upstream's roots and epochs as if its
+    /// own client had given them. It does so whether or not it follows at the time.
+    pub fn add_trusted_upstream(&mut self, now: Time, key: PublicKey) -> usize {
+        let number = self.add_upstream(now, Some(key));
+        self.follow.trust_upstream(now, number);
+        self.ledger.await_upstream();
+        number
+    }
+
+    /// Gives the ledger what trusted upstreams have decided (F8).
+    pub(super) fn take_told(&mut self) {
+        let now = self.link.env.now;
+        while let Some(told) = self.follow.poll() {
+            match told {
+                // The upstream has compared the epoch with its stored chain, so the blocks in memory are enough here.
+                Told::Epoch(spec) => match self.add_old_epoch(now, spec, self.ledger.root_info()) {
+                    Ok(()) | Err(BadCluster::TooManyWaiting) => {}
+                    Err(refusal) => self.follow.note_refusal(now, refusal),
+                },
+                Told::Root(root, _) if root < self.root() => {}
+                Told::Root(root, dated) => {
+                    match self.name_cut(now, &[root], Naming::Relayed(dated)) {
+                        Ok(_) => self.follow.note_taken(root),
+                        Err(refusal) => self.follow.note_refusal(now, refusal),
+                    }
+                }
+            }
+        }
+    }
+}
