@@ -43,6 +43,22 @@ fn memory_the_folder_and_the_work_of_an_epoch_and_of_a_start_do_not_grow_with_th
     assert!(is_flat(|it| it.bytes_allocated_for_an_epoch, 0));
 }
 
+// Bug 436.
+#[test]
+fn a_wait_for_readiness_ends_although_the_lacking_epoch_comes_in_the_same_turn() {
+    let (validators, genesis_ms) = (vec![validator(0)], 1_800_000_000_000);
+    let mut file = ValidatorFile::new(ClusterId([9; 32]), genesis_ms, validators.clone());
+    file.last_slot = Some(Slot(9));
+    let mut ledger = Ledger::of(file);
+    let handle = ledger.handle.clone();
+    ledger.call(handle.set_last_root(None)).unwrap();
+    ledger.call(handle.ready()).unwrap();
+    // The process is paused until its epoch has ended.
+    ledger.now = ledger.now + Duration::from_secs(10);
+    let epoch = handle.add_epoch(EpochSpec::new(Slot(10)..=Slot(9999), validators));
+    assert_eq!(ledger.call(futures_util::future::join(handle.ready(), epoch)), (Ok(()), Ok(())));
+}
+
 #[derive(Debug)]
 #[expect(dead_code, reason = "the times are only printed")]
 struct Costs {
@@ -113,11 +129,15 @@ fn start(config: impl Fn() -> Config, now: Time) -> (Node, SteppedNode) {
 
 impl Ledger {
     fn new() -> Self {
-        let (validators, disk) =
-            (Vec::from_iter((0..MEMBERS).map(validator)), FrailDisk::default());
-        let mut file = ValidatorFile::new(ClusterId([9; 32]), 0, validators.clone());
+        let mut file =
+            ValidatorFile::new(ClusterId([9; 32]), 0, (0..MEMBERS).map(validator).collect());
         file.last_slot = Some(Slot(0));
         file.schedule = ScheduleKind::Consensus;
+        Self::of(file)
+    }
+
+    fn of(file: ValidatorFile) -> Self {
+        let (validators, disk) = (file.validators.clone(), FrailDisk::default());
         let (cluster, mounted) = (Cluster::new(file).unwrap(), disk.clone());
         let config = Box::new(move || {
             let mut config = Config::new(cluster.clone(), key(0), "/data");

@@ -129,6 +129,9 @@ impl Waiters {
     pub(crate) fn poll(&mut self, protocol: &mut Protocol, now: Time) {
         self.calls.retain(|(_, replier)| !replier.is_closed());
         let is_over = |call| match call {
+            // A lapse that ends within one turn causes no event.
+            Awaited::Ready => protocol.readiness(now).is_ok(),
+            Awaited::Current => protocol.currency(now).is_ok(),
             Awaited::InstructionsSaved => protocol.has_saved_instructions(),
             Awaited::EpochSaved(first, last) => !protocol.is_saving_epoch(first..=last),
             Awaited::Block(block) => protocol.await_block(now, block),
