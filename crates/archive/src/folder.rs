@@ -4,7 +4,7 @@
 //! open folder. So no part of a write can land in the empty directory that an unmount leaves behind.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -14,6 +14,9 @@ use bytes::Bytes;
 use kestrel_store::Archive;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
 use rustix::io::Errno;
+
+/// How much of an object is read back at a time.
+const READ_BYTES: usize = 64 << 10;
 
 /// The folder is open only while it is in use, so that it can be unmounted between uses.
 #[derive(Debug)]
@@ -36,6 +39,14 @@ impl Archive for Folder {
         self.open()?.get(name, range)
     }
 
+    fn put_from(&self, name: &str, len: u64, object: &mut dyn BufRead) -> io::Result<()> {
+        self.open()?.put_from(name, len, object)
+    }
+
+    fn get_into(&self, name: &str, len: u64, sink: &mut dyn Write) -> io::Result<()> {
+        self.open()?.get_into(name, len, sink)
+    }
+
     fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         self.open()?.list(prefix)
     }
@@ -53,11 +64,37 @@ impl OpenFolder {
         Ok(openat(&self.0, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
     }
 
-    fn write_and_rename(&self, scratch: &str, name: &str, object: &[u8]) -> io::Result<()> {
+    fn write_and_rename(
+        &self,
+        scratch: &str,
+        name: &str,
+        object: &mut dyn BufRead,
+    ) -> io::Result<()> {
         let mut file = self.open(scratch, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
-        file.write_all(object)?;
+        while let part @ [_, ..] = object.fill_buf()? {
+            let len = file.write_all(part).map(|()| part.len())?;
+            object.consume(len);
+        }
         file.sync_all()?;
         Ok(renameat(&self.0, scratch, &self.0, name)?)
+    }
+
+    /// Reads an object if it is there, and makes sure that it is durable.
+    fn read<T>(
+        &self,
+        name: &str,
+        read: impl FnOnce(&File) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        let file = match self.open(name, OFlags::RDONLY) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let got = read(&file).map_err(|cause| self.explain(cause))?;
+        // An operator may just have copied the object, or the node that wrote it may have been killed
+        // before it synced the name.
+        file.sync_data().map_err(|cause| self.explain(cause))?;
+        self.sync_names(name)?;
+        Ok(Some(got))
     }
 
     /// Marks a failure of the medium as such. The store then reads the identity to learn whether the
@@ -82,6 +119,10 @@ impl OpenFolder {
 
 impl Archive for OpenFolder {
     fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
+        self.put_from(name, object.len() as u64, &mut &object[..])
+    }
+
+    fn put_from(&self, name: &str, _len: u64, object: &mut dyn BufRead) -> io::Result<()> {
         for dir in directories(name) {
             match mkdirat(&self.0, dir, Mode::from_raw_mode(0o777)) {
                 Ok(()) | Err(Errno::EXIST) => {}
@@ -90,7 +131,7 @@ impl Archive for OpenFolder {
         }
         // Other nodes may be writing the same object.
         let scratch = format!("{name}#{:016x}", getrandom::u64().map_err(io::Error::other)?);
-        self.write_and_rename(&scratch, name, &object).inspect_err(|_| {
+        self.write_and_rename(&scratch, name, object).inspect_err(|_| {
             // If this fails too, the file only wastes space.
             let _ = unlinkat(&self.0, &scratch, AtFlags::empty());
         })?;
@@ -98,18 +139,17 @@ impl Archive for OpenFolder {
     }
 
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
-        let file = match self.open(name, OFlags::RDONLY) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            file => file?,
-        };
-        let len = file.metadata()?.len().min(range.end).saturating_sub(range.start);
-        let mut bytes = vec![0; len as usize];
-        file.read_exact_at(&mut bytes, range.start).map_err(|cause| self.explain(cause))?;
-        // An operator may just have copied the object, or the node that wrote it may have been killed
-        // before it synced the name.
-        file.sync_data().map_err(|cause| self.explain(cause))?;
-        self.sync_names(name)?;
-        Ok(Some(bytes.into()))
+        self.read(name, |file| {
+            let len = file.metadata()?.len().min(range.end).saturating_sub(range.start);
+            let mut bytes = vec![0; len as usize];
+            file.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
+        })
+    }
+
+    fn get_into(&self, name: &str, len: u64, sink: &mut dyn Write) -> io::Result<()> {
+        let copy =
+            |file: &File| io::copy(&mut BufReader::with_capacity(READ_BYTES, file.take(len)), sink);
+        self.read(name, copy).map(drop)
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<String>> {

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 pub use kestrel_store::{Archive, archive_id, init_archive};
 pub use object_store;
 use object_store::aws::AmazonS3Builder;
@@ -99,16 +100,8 @@ impl Archive for Remote {
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
         let path = Path::from(name);
         self.wait(async {
-            match self.store.get_range(&path, range.clone()).await {
-                Ok(bytes) => Ok(Some(bytes)),
-                // Only the body of the answer tells an absent bucket from an absent object.
-                Err(error @ object_store::Error::NotFound { .. }) => {
-                    if error.to_string().contains("<Code>NoSuchBucket<") {
-                        Err(error)
-                    } else {
-                        Ok(None)
-                    }
-                }
+            match if_found(self.store.get_range(&path, range.clone()).await) {
+                got @ (Ok(_) | Err(object_store::Error::NotFound { .. })) => got,
                 // A range that begins past the end is refused, with no error of its own kind.
                 Err(error) => match self.store.head(&path).await {
                     Ok(object) if object.size <= range.start => Ok(Some(Bytes::new())),
@@ -116,6 +109,19 @@ impl Archive for Remote {
                 },
             }
         })
+    }
+
+    fn get_into(&self, name: &str, mut len: u64, sink: &mut dyn io::Write) -> io::Result<()> {
+        let opened = self.wait(async { if_found(self.store.get(&Path::from(name)).await) })?;
+        let Some(mut parts) = opened.map(|it| it.into_stream()) else { return Ok(()) };
+        while len > 0
+            && let Some(part) = self.wait(parts.try_next())?
+        {
+            let part = &part[..len.min(part.len() as u64) as usize];
+            sink.write_all(part)?;
+            len -= part.len() as u64;
+        }
+        Ok(())
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
@@ -126,6 +132,18 @@ impl Archive for Remote {
             names.extend(self.list(directory.as_ref())?);
         }
         Ok(names)
+    }
+}
+
+/// Only the body of the answer tells an absent bucket from an absent object.
+fn if_found<T>(got: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match got {
+        Err(error @ object_store::Error::NotFound { .. })
+            if !error.to_string().contains("<Code>NoSuchBucket<") =>
+        {
+            Ok(None)
+        }
+        got => got.map(Some),
     }
 }
 
@@ -164,6 +182,26 @@ mod tests {
                 (Vec::from_iter(names), archive.list("b")?),
                 (vec!["a/b".into(), "a/c/d".into()], vec![])
             );
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn an_object_is_streamed_both_ways_and_is_not_stored_if_its_source_fails() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let object = Vec::from_iter((0..300_000_u32).map(|it| (it % 251) as u8));
+        for archive in [folder(dir.path())?, from_store(Arc::new(InMemory::new()))?] {
+            let read = |len| {
+                let mut bytes = Vec::new();
+                archive.get_into("a/b", len, &mut bytes).map(|()| bytes)
+            };
+            let unreadable = BufReader::new(std::fs::File::open(dir.path())?);
+            assert!(
+                archive.put_from("a/b", 9, &mut io::Read::chain(&object[..], unreadable)).is_err()
+            );
+            assert!(read(9)?.is_empty() && archive.list("a")?.is_empty());
+            archive.put_from("a/b", 300_000, &mut &object[..])?;
+            assert!(read(400_000)? == object && read(100_000)? == object[..100_000]);
         }
         Ok(())
     }

@@ -16,7 +16,8 @@ use crate::archive::link::{ArchiveCounts, ArchiveLink, Visit};
 use crate::archive::object::{Note, Object};
 use crate::archive::packing::{Packed, pack};
 use crate::archive::tally::{Tally, size_of_segment};
-use crate::error::Result;
+use crate::archive::upload::CHANGED;
+use crate::error::{Error, Result};
 use crate::format::folder::Name;
 use crate::format::record::Record;
 use crate::io::archive::Archive;
@@ -26,8 +27,8 @@ use crate::write::limit::{DiskSpace, Limit};
 use crate::write::stage::Writer;
 use crate::write::store::Store;
 
-/// A segment of 8 MiB takes three calls, so at 100 ms a call each thread moves at most 28 MB/s. Each
-/// holds one segment in memory, and more of them would take a busy node over its bound.
+/// A segment of 8 MiB takes three calls, so at 100 ms a call each thread moves at most 28 MB/s. For S3
+/// each holds one segment in memory, and more of them would take a busy node over its bound.
 const THREADS: usize = 4;
 
 /// The most segments that share the five calls with which a step checks the archive.
@@ -174,7 +175,11 @@ impl Archiver {
     fn move_segments(&self, due: &[u32], kept: &mut BTreeMap<u32, Instant>) -> Result<bool> {
         let (visit, note) = (self.link.visit()?, Note::latest(&self.reader.shared));
         let note = Note { archive: Some(visit.check(note)?), ..note };
-        let store = |&segment: &u32| self.store(&visit, segment, kept.contains_key(&segment));
+        let try_once = |segment| self.store(&visit, segment, kept.contains_key(&segment));
+        let store = |&segment: &u32| match try_once(segment) {
+            Err(Error::Io { cause, .. }) if cause.kind() == CHANGED => try_once(segment),
+            stored => stored,
+        };
         let results =
             map_until_failure(due, if visit.wants_threads() { THREADS } else { 1 }, store);
         let failure = results.iter().find_map(|result| result.as_ref().err().cloned());
@@ -207,7 +212,7 @@ impl Archiver {
             Some(object) if object == packed.object && was_kept && !object.is_sound => Ok(packed),
             // The file may have been damaged since it was stored.
             Some(object) if object.is_sound && visit.holds(&object)? => {
-                Ok(Packed { object, damaged: Vec::new(), ..packed })
+                Ok(Packed { object, damaged: <_>::default(), ..packed })
             }
             _ => visit.store(&packed.object, bytes).map(|()| packed),
         }

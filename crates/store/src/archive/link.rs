@@ -10,12 +10,10 @@ use parking_lot::Mutex;
 use crate::archive::downloads::Downloads;
 use crate::archive::identity::{ArchiveId, WrongArchive, archive_id};
 use crate::archive::object::{self, Note, Object, ObjectId};
+use crate::archive::upload::Upload;
 use crate::error::{Error, Result};
 use crate::format::folder::Folder;
 use crate::io::archive::Archive;
-
-/// The most bytes of an object that one call reads back. That is more than a usual segment.
-const READ_BACK_BYTES: usize = 10 << 20;
 
 /// What has been done with the archive since the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -102,29 +100,33 @@ impl Visit<'_> {
 
     /// Whether the archive has the very bytes of this object.
     pub fn holds(&self, object: &Object) -> Result<bool> {
-        let (name, mut hasher) = (object.id.name(&self.link.prefix), blake3::Hasher::new());
-        for start in (0..object.size()).step_by(READ_BACK_BYTES) {
-            let end = object.size().min(start + READ_BACK_BYTES as u64);
-            let Some(part) = self.get(&name, start..end)? else { return Ok(false) };
-            hasher.update(&part);
-        }
-        Ok(object::digest(hasher.finalize()) == object.id.digest)
+        let name = object.id.name(&self.link.prefix);
+        let digest = self.unless_bad_sector(|| {
+            let mut hasher = blake3::Hasher::new();
+            self.archive.get_into(&name, object.size(), &mut hasher)?;
+            Ok(object::digest(hasher.finalize()))
+        })?;
+        Ok(digest == Some(object.id.digest))
     }
 
     /// Makes the archive hold an object, and reads it back. One that is there is not written again, since it
     /// may be all that another copy of the folder has left, and a write can go wrong.
-    pub fn store(&self, object: &Object, bytes: Bytes) -> Result<()> {
+    pub fn store(&self, object: &Object, mut bytes: Upload) -> Result<()> {
         if self.holds(object)? {
             return Ok(());
         }
-        self.put(&object.id.name(&self.link.prefix), bytes)?;
+        let put =
+            self.archive.put_from(&object.id.name(&self.link.prefix), object.size(), &mut bytes);
+        put.map_err(|cause| bytes.failure.unwrap_or_else(|| self.link.failed(cause)))?;
         self.link.counts.lock().uploads += 1;
         let differs = || io::Error::other("it does not return the segment that it was given");
         self.holds(object)?.then_some(()).ok_or_else(|| self.link.failed(differs()))
     }
 
     pub fn write_receipt(&self, id: ObjectId) -> Result<()> {
-        self.put(&id.receipt(&self.link.prefix), Bytes::from_static(b"verified\n"))
+        let put =
+            self.archive.put(&id.receipt(&self.link.prefix), Bytes::from_static(b"verified\n"));
+        put.map_err(|cause| self.link.failed(cause))
     }
 
     /// The objects of this folder, and of any copies of it.
@@ -135,22 +137,24 @@ impl Visit<'_> {
     }
 
     /// An object with a bad sector in `range` gives no bytes, and so fails its checks like any other damaged
-    /// object. A drive that cannot read the identity either is down.
+    /// object.
     fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        let got = self.unless_bad_sector(|| self.archive.get(name, range.clone()))?;
+        Ok(got.unwrap_or(Some(Bytes::new())))
+    }
+
+    /// A drive that cannot read the identity either has no bad sector, but is down.
+    fn unless_bad_sector<T>(&self, read: impl Fn() -> io::Result<T>) -> Result<Option<T>> {
         let is_bad_sector = |cause: &io::Error| {
             cause.kind() == io::ErrorKind::InvalidData && archive_id(&*self.archive).is_ok()
         };
         // The drive may have come back between the first try and the read of the identity.
         for _ in 0..2 {
-            match self.archive.get(name, range.clone()) {
+            match read() {
                 Err(cause) if is_bad_sector(&cause) => {}
-                got => return got.map_err(|cause| self.link.failed(cause)),
+                got => return got.map(Some).map_err(|cause| self.link.failed(cause)),
             }
         }
-        Ok(Some(Bytes::new()))
-    }
-
-    fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.archive.put(name, bytes).map_err(|cause| self.link.failed(cause))
+        Ok(None)
     }
 }

@@ -13,3 +13,4 @@ pub mod reading;
 mod rediscovery;
 pub mod serving;
 mod tally;
+mod upload;

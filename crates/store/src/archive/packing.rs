@@ -1,18 +1,16 @@
 //! Making a segment's object, and checking the blocks in it on the way.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
-use bytes::Bytes;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::archive::object::{self, Object, ObjectId, Row};
-use crate::error::{Error, Result};
+use crate::archive::upload::{PART_BYTES, Patched, Upload};
+use crate::error::Result;
 use crate::format::folder::Name;
 use crate::format::frame::Cursor;
-use crate::format::record::Record;
+use crate::format::record::{Record, StoredSet};
 use crate::format::segment::Source;
-use crate::io::buffer::{HUGE_PAGE, PAGE};
 use crate::io::disk::Access;
 use crate::read::reader::Reader;
 use crate::read::replay::{Frames, ReadAhead};
@@ -20,33 +18,42 @@ use crate::read::replay::{Frames, ReadAhead};
 /// The most suspects that fit an entry of the index. With so many, only a segment that can be read whole is sound.
 const MOST_SUSPECTS: usize = 128;
 
+/// Where only records are wanted, a read serves several small frames, and takes in little of a large one.
+const RECORDS_AHEAD: usize = 32 << 10;
+
 /// A segment as it is on the disk now.
 pub struct Packed {
     pub object: Object,
     /// How many held blocks end in it.
     pub blocks: usize,
     /// The held blocks that are damaged in it.
-    pub damaged: Vec<BlockRef>,
+    pub damaged: BTreeSet<BlockRef>,
     /// Whether some pages could not be read, so that the object may be worse than the file.
     pub has_unread_pages: bool,
 }
 
 /// Returns the object's bytes too. The `suspects` are those of its earlier object, since the later segments
 /// that would name them may have moved.
-pub fn pack(reader: &Reader, segment: u32, suspects: &[Slot]) -> Result<(Packed, Bytes)> {
+pub fn pack<'a>(
+    reader: &'a Reader,
+    segment: u32,
+    suspects: &[Slot],
+) -> Result<(Packed, Upload<'a>)> {
     let shared = &reader.shared;
     // This comes first, since a block may claim the set at any moment, in a frame that is searched below.
     let loose = Vec::from_iter(shared.loose.lock().values().map(|set| set.stored));
     let loose = loose.iter().filter(|set| set.at.segment == segment).map(|set| set.header.slot);
-    let (bytes, has_unread_pages) = read(reader, segment)?;
-    let copy = InMemory(bytes.into());
-    let (rows, is_whole) = held_manifests(reader, &copy, segment)?;
+    let size = shared.folder.with(Name::Segment(segment), Access::Read, |file| file.size())?;
+    let patched = Patched::new(reader);
+    let (rows, is_whole) = held_manifests(reader, &patched, segment)?;
+    let (mut hasher, mut damaged) = hash_and_check(&patched, segment, size, &rows)?;
+    let (len, has_unread_pages) = (hasher.count() as u32, patched.has_unread_pages());
 
     // A block may end in a later segment than its first sets, which is nearly always the next.
     let last = shared.head.lock().synced.segment;
     let mut later = Vec::new();
     for number in segment + 1..=if has_unread_pages { last } else { segment + 1 } {
-        match held_manifests(reader, &ReadAhead::new(&shared.folder), number) {
+        match held_manifests(reader, &shared.folder, number) {
             Err(error) if has_unread_pages => return Err(error),
             found => later.extend(found.unwrap_or_default().0),
         }
@@ -56,63 +63,72 @@ pub fn pack(reader: &Reader, segment: u32, suspects: &[Slot]) -> Result<(Packed,
             later.push((link.frame.offset, reader.with_archive().manifest(link)?));
         }
     }
-    let is_damaged = |(_, manifest): &&Row| {
-        let mut sets = manifest.sets.iter().filter(|set| set.at.segment == segment);
-        sets.any(|set| set.check(copy.slice(set.range())).is_none())
-    };
-    let damaged = rows.iter().chain(&later).filter(is_damaged);
-    let damaged = Vec::from_iter(damaged.map(|(_, manifest)| manifest.info.block));
+    let mut damaged_later = BTreeSet::new();
+    for (block, set) in sets_in(segment, &later) {
+        if set.check(patched.read_at(segment, set.range())?).is_none() {
+            damaged_later.insert(block);
+        }
+    }
+    damaged.extend(&damaged_later);
     let unlisted =
         suspects.iter().copied().filter(|_| has_unread_pages && suspects.len() == MOST_SUSPECTS);
-    let suspects = later.iter().filter(is_damaged).map(|(_, manifest)| manifest.info.block.slot);
+    let suspects = damaged_later.iter().map(|block| block.slot);
     let suspects =
         BTreeSet::from_iter(suspects.chain(loose.filter(|_| has_unread_pages)).chain(unlisted));
     let suspects = Vec::from_iter(suspects.into_iter().take(MOST_SUSPECTS));
     let is_sound = damaged.is_empty() && suspects.is_empty() && (is_whole || !has_unread_pages);
 
-    let (len, mut bytes) = (copy.0.len() as u32, Vec::from(copy.0));
+    let mut bytes = Vec::new();
     let tables = object::tables(&rows).into_iter().map(|(last_frame, table)| {
-        bytes.reserve_exact(table.len());
-        bytes.extend(table);
-        (last_frame, bytes.len() as u64)
+        bytes.extend(&table);
+        (last_frame, hasher.update(&table).count())
     });
     let tables = tables.collect();
-    let id = ObjectId { segment, len, digest: object::digest(blake3::hash(&bytes)) };
+    let id = ObjectId { segment, len, digest: object::digest(hasher.finalize()) };
     let object = Object { id, tables, is_sound, suspects };
-    Ok((Packed { object, blocks: rows.len(), damaged, has_unread_pages }, bytes.into()))
+    let upload = Upload::new(reader, id, bytes.into());
+    Ok((Packed { object, blocks: rows.len(), damaged, has_unread_pages }, upload))
 }
 
-/// A segment's bytes, and whether it has pages that a working drive cannot read. Those are taken from its
-/// earlier object, which the new one will replace, or else are zeros.
-fn read(reader: &Reader, segment: u32) -> Result<(Vec<u8>, bool)> {
-    let (folder, tiers) = (&reader.shared.folder, reader.with_archive().source);
-    let size = folder.with(Name::Segment(segment), Access::Read, |file| file.size())?;
-    let (mut bytes, mut has_unread_pages) = (Vec::with_capacity(size as usize), false);
-    for start in (0..size).step_by(HUGE_PAGE) {
-        let part = start..size.min(start + HUGE_PAGE as u64);
-        if let Ok(part) = folder.read_at(segment, part.clone()) {
-            bytes.extend_from_slice(&part);
-            continue;
-        }
-        for start in part.step_by(PAGE) {
-            let read = || folder.read_at(segment, start..start + PAGE as u64);
-            let page = read().map(Ok).or_else(|_| folder.check_drive().map(|()| read()))?;
-            has_unread_pages |= page.is_err();
-            match page.or_else(|_| tiers.read_at(segment, start..start + PAGE as u64)) {
-                Ok(page) => bytes.extend_from_slice(&page),
-                Err(Error::Io { .. }) => {}
-                Err(error) => return Err(error),
-            }
-            bytes.resize(size.min(start + PAGE as u64) as usize, 0);
-        }
+fn sets_in(segment: u32, rows: &[Row]) -> impl Iterator<Item = (BlockRef, &StoredSet)> {
+    let sets = rows.iter().flat_map(|(_, it)| it.sets.iter().map(|set| (it.info.block, set)));
+    sets.filter(move |(_, set)| set.at.segment == segment)
+}
+
+/// Reads a segment once. Returns its hash so far, and the blocks of `rows` that are damaged in those very bytes.
+fn hash_and_check(
+    source: &dyn Source,
+    segment: u32,
+    size: u64,
+    rows: &[Row],
+) -> Result<(blake3::Hasher, BTreeSet<BlockRef>)> {
+    let (mut hasher, mut damaged) = (blake3::Hasher::new(), BTreeSet::new());
+    let mut sets = Vec::from_iter(sets_in(segment, rows));
+    sets.sort_by_key(|(_, set)| set.at);
+    let (mut sets, mut start) = (&sets[..], 0);
+    while start < size {
+        // A part ends between two sets.
+        let least = start + PART_BYTES as u64;
+        let (within, later) = sets.split_at(sets.partition_point(|it| it.1.range().start < least));
+        let end = within.iter().map(|(_, set)| set.range().end).fold(least, u64::max);
+        let part = source.read_at(segment, start..end)?;
+        hasher.update(&part);
+        let check = |set: &StoredSet| {
+            let data = part.get(set.range().start.checked_sub(start)? as usize..)?;
+            set.check(part.slice_ref(data.get(..set.header.len as usize)?))
+        };
+        damaged.extend(within.iter().filter(|(_, set)| check(set).is_none()).map(|it| it.0));
+        (sets, start) = (later, end);
     }
-    Ok((bytes, has_unread_pages))
+    damaged.extend(sets.iter().map(|&(block, _)| block));
+    Ok((hasher, damaged))
 }
 
 /// The manifests by which held blocks are read from a segment, and whether no frame is lacking before its seal.
 fn held_manifests(reader: &Reader, source: &dyn Source, segment: u32) -> Result<(Vec<Row>, bool)> {
     let (mut rows, mut end, mut has_gap) = (Vec::new(), Cursor::first_of(segment), false);
-    for frame in Frames::new(&reader.shared.folder, source, segment) {
+    for frame in Frames::new(&reader.shared.folder, &ReadAhead::by(source, RECORDS_AHEAD), segment)
+    {
         let frame = frame?;
         has_gap |= !frame.follows(end);
         end = end.past(frame.shape);
@@ -128,21 +144,4 @@ fn held_manifests(reader: &Reader, source: &dyn Source, segment: u32) -> Result<
         }
     }
     Ok((rows, false))
-}
-
-/// One whole segment.
-#[derive(Debug)]
-struct InMemory(Bytes);
-
-impl InMemory {
-    fn slice(&self, range: Range<u64>) -> Bytes {
-        let [start, end] = [range.start, range.end].map(|at| self.0.len().min(at as usize));
-        self.0.slice(start..end)
-    }
-}
-
-impl Source for InMemory {
-    fn read_at(&self, _: u32, range: Range<u64>) -> Result<Bytes> {
-        Ok(self.slice(range))
-    }
 }

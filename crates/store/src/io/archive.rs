@@ -7,6 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+/// The most bytes that [`Archive::get_into`] asks for at once. That is more than a usual segment.
+const GET_BYTES: usize = 10 << 20;
+
 /// A place that keeps named objects, and that several nodes may use at once.
 ///
 /// The store checks everything that it reads from an archive. It relies on the archive only to keep
@@ -22,6 +25,26 @@ pub trait Archive: Debug + Send + Sync {
     /// An error of the kind `InvalidData` says that the object is there, and that the medium cannot read
     /// it. The store takes that for damage if it lasts while the archive's identity can be read.
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>>;
+
+    /// Like [`put`](Self::put), for the `len` bytes that `object` gives. Nothing is stored if reading it to
+    /// its end fails. Implement this if the archive need not have a whole object in memory.
+    fn put_from(&self, name: &str, len: u64, object: &mut dyn io::BufRead) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(len as usize);
+        object.read_to_end(&mut bytes)?;
+        self.put(name, bytes.into())
+    }
+
+    /// Like [`get`](Self::get), but writes what the object has of its first `len` bytes to `sink`. An absent
+    /// object has none. Implement this if the archive need not have them all in memory.
+    fn get_into(&self, name: &str, len: u64, sink: &mut dyn io::Write) -> io::Result<()> {
+        for start in (0..len).step_by(GET_BYTES) {
+            let Some(part) = self.get(name, start..len.min(start + GET_BYTES as u64))? else {
+                break;
+            };
+            sink.write_all(&part)?;
+        }
+        Ok(())
+    }
 
     /// The whole names of the objects under the directory `prefix`, at any depth and in any order. Only
     /// `kestrel recover` calls this, and it refuses an archive that cannot.

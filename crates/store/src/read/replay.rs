@@ -228,23 +228,31 @@ impl Iterator for Frames<'_> {
 #[derive(Debug)]
 pub struct ReadAhead<'a> {
     source: &'a dyn Source,
-    /// The segment, the offset and the bytes of the last read. There are no bytes if it failed.
-    window: Mutex<Option<(u32, u64, Option<Bytes>)>>,
+    len: u64,
+    window: Mutex<Option<Window>>,
 }
+
+/// The segment, the range and the bytes of the last read. There are no bytes if it failed.
+type Window = (u32, Range<u64>, Option<Bytes>);
 
 impl<'a> ReadAhead<'a> {
     pub fn new(source: &'a dyn Source) -> Self {
-        Self { source, window: Mutex::default() }
+        Self::by(source, HUGE_PAGE)
+    }
+
+    pub fn by(source: &'a dyn Source, len: usize) -> Self {
+        Self { source, len: len as u64, window: Mutex::default() }
     }
 }
 
 impl Source for ReadAhead<'_> {
     fn read_at(&self, segment: u32, range: Range<u64>) -> Result<Bytes> {
-        let (mut window, len) = (self.window.lock(), HUGE_PAGE as u64);
-        window.take_if(|it| it.0 != segment || range.start < it.1 || it.1 + len < range.end);
-        let ahead = || self.source.read_at(segment, range.start..range.end.max(range.start + len));
-        match window.get_or_insert_with(|| (segment, range.start, ahead().ok())) {
-            (_, start, Some(bytes)) => {
+        let mut window = self.window.lock();
+        window.take_if(|it| it.0 != segment || range.start < it.1.start || it.1.end < range.end);
+        let ahead = range.start..range.end.max(range.start + self.len);
+        let read = || (segment, ahead.clone(), self.source.read_at(segment, ahead).ok());
+        match window.get_or_insert_with(read) {
+            (_, Range { start, .. }, Some(bytes)) => {
                 let within = |offset: u64| ((offset - *start) as usize).min(bytes.len());
                 Ok(bytes.slice(within(range.start)..within(range.end)))
             }

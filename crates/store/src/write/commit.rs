@@ -78,8 +78,13 @@ impl Log {
         let shown =
             if matches!(rank, Rank::Archiving | Rank::Freeing) { 0 } else { self.shown.len() };
         let end = self.appender.end_with(data, records + shown + UNASKED_RECORD_BYTES);
-        let reserve = self.reserve.left_by(rank, &self.shared.state.lock());
-        self.appender.allocate(end + reserve)
+        let [whole, least] =
+            [Rank::Ordinary, rank].map(|it| self.reserve.left_by(it, &self.shared.state.lock()));
+        // The reserve is drawn on only once the disk has no more to give.
+        match self.appender.allocate(end + whole) {
+            Err(_) if least < whole => self.appender.allocate(end + least),
+            allocated => allocated,
+        }
     }
 
     /// Stages all these records in one frame, or else none of them.

@@ -21,7 +21,7 @@ use crate::format::head::Head;
 use crate::format::record::Record;
 use crate::format::segment::{self, Position, Source, Tag};
 use crate::io::buffer::PAGE;
-use crate::io::disk::{Access, Disk};
+use crate::io::disk::{Access, Disk, DiskFile};
 use crate::read::reader::Reader;
 use crate::read::replay::{Frame, Frames, ReadAhead, cut_at_torn_epoch};
 use crate::read::shared::Shared;
@@ -29,6 +29,7 @@ use crate::state::State;
 use crate::write::keeper::Keeper;
 use crate::write::opening;
 use crate::write::restate::restate;
+use crate::write::room::{Rank, Reserve};
 
 /// A checkpoint lists every fork, and after a gap in the chain every block is one. So a checkpoint is left out
 /// until a segment has been read for each so many forks.
@@ -111,8 +112,14 @@ impl Recovery {
         shared.state.lock().lost.extend(lost.map(|(_, &number)| number));
         let end = self.account_for_absent(&local)?;
         segment::create(folder, end, Tag::NONE)?;
-        self.checkpoint(end)?;
+        // The seal has freed the reserve. Without this part of it, a full disk could never be emptied.
+        let reserve = Reserve::default().left_by(Rank::Freeing, &shared.state.lock());
         let synced = Position::first_of(end);
+        let allocate = |file: &dyn DiskFile| {
+            file.allocate(synced.range(reserve as usize)).and_then(|()| file.sync())
+        };
+        folder.with(Name::Segment(end), Access::Update, allocate)?;
+        self.checkpoint(end)?;
         self.set_head(Head { synced, checkpointed: end, is_recovering: false })?;
         let (root, state) = (self.reader.root(), shared.state.lock());
         let incomplete = state.lost.iter().map(|&it| folder.path_of(Name::Segment(it))).collect();

@@ -94,3 +94,13 @@ fn a_full_disk_keeps_each_witness_that_it_has_confirmed_and_refuses_the_others()
         (0..).zip(kept).all(|(slot, is_kept)| !is_kept || reader.witnesses(Slot(slot)).len() == 1)
     );
 }
+
+// Bug 438.
+#[test]
+fn signed_slots_do_not_use_up_the_reserve_while_the_disk_has_room() {
+    let mut frail = Frail::new();
+    let lead = |frail: &mut Frail, slot| frail.store.apply(&[Write::Lead(Slot(slot))])[0].is_ok();
+    assert!((0..100).all(|slot| lead(&mut frail, slot)));
+    frail.disk.machine().is_full = true;
+    assert!((100..108).all(|slot| lead(&mut frail, slot)));
+}

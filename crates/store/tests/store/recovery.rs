@@ -22,10 +22,16 @@ fn try_recover(
 /// The store that opens after a recovery and a power cut.
 #[track_caller]
 pub fn recover(image: Image) -> (Frail, RecoveryReport) {
+    let (image, report) = recovered_image(image);
+    (Frail::open(image), report)
+}
+
+#[track_caller]
+pub fn recovered_image(image: Image) -> (Image, RecoveryReport) {
     let disk = FrailDisk::new(image);
     let report = try_recover(&disk, |_, _| ()).unwrap();
     let image = disk.machine().image.after_power_cut(0);
-    (Frail::open(image), report)
+    (image, report)
 }
 
 #[track_caller]

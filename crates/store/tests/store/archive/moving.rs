@@ -1,10 +1,13 @@
 //! Segments move until the rest fit, and no local copy goes before the archive's is known to be right.
 
-use std::sync::Arc;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
-use kestrel_store::{DiskSpace, Error};
-use kestrel_testkit::{ArchiveFault, FrailArchive};
+use bytes::Bytes;
+use kestrel_store::{Archive, DiskSpace, Error};
+use kestrel_testkit::{ArchiveFault, FrailArchive, FrailDisk};
 
 use super::{Hooked, LIMIT, Rig, history};
 use crate::blocks::{Block, SET, apply, chain, prune, store_rooted};
@@ -132,6 +135,18 @@ fn a_disk_that_is_full_after_a_power_cut_can_still_be_emptied() {
     let rig = Rig::holding(&history()).restart();
     let used = rig.frail.image().bytes_under("/data".as_ref());
     rig.frail.disk.machine().capacity = Some(used);
+    rig.settle();
+    assert!(rig.local_bytes() <= LIMIT);
+}
+
+// Bug 437.
+#[test]
+fn a_disk_that_is_full_after_a_recovery_can_still_be_emptied() {
+    let image = crate::recovery::recovered_image(Rig::holding(&history()).frail.image()).0;
+    let (used, disk) = (image.bytes_under("/data".as_ref()), FrailDisk::new(image));
+    disk.machine().capacity = Some(used);
+    let (store, recovered) = crate::folders::try_open(&disk).unwrap();
+    let rig = Rig::on(Frail { disk, store, recovered }, &FrailArchive::new(1), LIMIT);
     rig.settle();
     assert!(rig.local_bytes() <= LIMIT);
 }
@@ -269,4 +284,64 @@ fn blocks_move_at_100_megabytes_a_second_to_an_archive_that_takes_100_ms_a_call(
     let rate = archiver.counts().moved_blocks as f64 * 0.25 / began.elapsed().as_secs_f64();
     println!("{rate:.0} MB/s");
     assert!(rate >= 100.0);
+}
+
+/// An archive that takes objects as streams, and calls a function with the size of each part.
+struct Streaming<F>(FrailArchive, F);
+
+impl<F: Fn(usize) + Send + Sync> Archive for Streaming<F> {
+    fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
+        self.put_from(name, 0, &mut &object[..])
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        self.0.get(name, range).inspect(|got| got.iter().for_each(|it| self.1(it.len())))
+    }
+
+    fn put_from(&self, name: &str, _: u64, object: &mut dyn io::BufRead) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        while let part @ [_, ..] = object.fill_buf()? {
+            let len = part.len();
+            bytes.extend(part);
+            object.consume(len);
+            self.1(len);
+        }
+        self.0.put(name, bytes.into())
+    }
+
+    fn get_into(&self, name: &str, len: u64, sink: &mut dyn io::Write) -> io::Result<()> {
+        self.0.get_into(name, len, sink)
+    }
+}
+
+impl<F> std::fmt::Debug for Streaming<F> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Streaming")
+    }
+}
+
+// Bug 349.
+#[test]
+fn a_segment_moves_in_small_parts_and_under_its_true_name_although_it_changes_meanwhile() {
+    let (mut frail, blocks) = (Frail::new(), history());
+    frail.store.set_segment_bytes(2 << 20);
+    store_rooted(&mut frail.store, &blocks);
+    let (file, range) = frail.store.reader().locate(blocks[10].info.block).unwrap().remove(0);
+    let (disk, shelf, once) = (frail.disk.clone(), FrailArchive::new(1), Once::new());
+    let archive = Streaming(shelf.clone(), move |len| {
+        assert!(len <= 256 << 10, "{len} bytes are in memory at once");
+        if len > 100_000 {
+            let image = &mut disk.machine().image;
+            once.call_once(|| Decay::Flipped.strike(image, &file, range.start as usize));
+        }
+    });
+    let archiver = frail.store.archive_to(Arc::new(archive), LIMIT);
+    while archiver.step().unwrap() {}
+    assert_eq!(frail.store.reader().take_damaged(), [blocks[10].info.block]);
+    let objects = shelf.shelf().objects.clone();
+    let segments = Vec::from_iter(objects.iter().filter(|(_, bytes)| bytes.len() > 1000));
+    assert!(!segments.is_empty());
+    for (name, bytes) in segments {
+        assert!(name.ends_with(&blake3::hash(bytes).to_hex()[..32]), "{name}");
+    }
 }
