@@ -151,6 +151,16 @@ impl<H: Host> Core<H> {
         let stored =
             writes.iter().zip(results).filter_map(|(write, it)| write.set().filter(|_| it.is_ok()));
         self.stored_bytes += stored.map(|set| set.data().len() + COMMIT_BYTES).sum::<usize>();
+        // Filling in, pruning or a run of proofs makes many commits that no set accounts for.
+        let is_commit = |it: &Write| {
+            matches!(
+                it,
+                Write::Extend(_) | Write::Drop(_) | Write::Proof(_) | Write::NoteLeader(..)
+            )
+        };
+        let has_committed =
+            writes.iter().zip(results).any(|(write, it)| is_commit(write) && it.is_ok());
+        self.stored_bytes += usize::from(has_committed) * COMMIT_BYTES;
         let is_full =
             results.iter().any(|it| matches!(it, Err(kestrel_store::Error::NoRoom { .. })));
         let enough = if is_full { 1 } else { self.protocol.cluster().largest_block_bytes() };

@@ -169,7 +169,11 @@ impl Archiver {
         let is_due = || self.reader.shared.state.lock().due.is_some();
         let Some(writer) = self.writer.upgrade().filter(|_| is_due()) else { return false };
         let keeper = writer.lock().log.keeper.clone();
-        keeper.tidy().is_ok()
+        match keeper.tidy() {
+            // Nothing else can free the disk now.
+            Err(error) if error.is_full_disk() => writer.lock().log.tidy_with_reserve().is_ok(),
+            tidied => tidied.is_ok(),
+        }
     }
 
     fn move_segments(&self, due: &[u32], kept: &mut BTreeMap<u32, Instant>) -> Result<bool> {

@@ -110,6 +110,12 @@ impl Appender {
         Ok(())
     }
 
+    /// Gives back the space from offset `end` on, which is beyond the next frame.
+    pub fn shrink_to(&mut self, end: u64) -> Result<()> {
+        self.allocated = self.allocated.min(end);
+        self.with_file(|file| if file.size()? > end { file.truncate(end) } else { Ok(()) })
+    }
+
     /// Adds the bytes of a set to the next frame, and says where they will be.
     pub fn push_data(&mut self, bytes: &[u8]) -> Position {
         let place = self.place_for(bytes.len());

@@ -159,6 +159,17 @@ impl Log {
         if unmovable < UNMOVABLE_SEGMENTS { Ok(()) } else { Err(error) }
     }
 
+    /// Lends the keeper all of the reserve but the archiver's part.
+    pub fn tidy_with_reserve(&mut self) -> Result<()> {
+        let kept = self.reserve.left_by(Rank::Freeing, &self.shared.state.lock());
+        let (end, room) = (self.appender.end_with(0, 0), self.appender.room());
+        let tidied = self.appender.shrink_to(end + kept).and_then(|()| self.keeper.tidy());
+        // If a checkpoint has taken some of it, the moves that follow make up for that.
+        _ = self.appender.allocate(end + room);
+        self.appender.close();
+        tidied
+    }
+
     /// A loose set that no staged block claims.
     pub fn unclaimed(&self, slot: Slot, id: SetId) -> Option<StoredSet> {
         let stored = self.shared.loose.lock().get(&(slot, id))?.stored;

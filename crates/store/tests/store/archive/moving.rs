@@ -139,6 +139,19 @@ fn a_disk_that_is_full_after_a_power_cut_can_still_be_emptied() {
     assert!(rig.local_bytes() <= LIMIT);
 }
 
+// Bug 439.
+#[test]
+fn a_disk_that_has_filled_before_the_keeper_could_write_a_checkpoint_can_still_be_emptied() {
+    let mut rig = Rig::holding(&[]);
+    let _idle = rig.frail.store.keeper();
+    rig.root(&history());
+    let used = rig.frail.image().bytes_under("/data".as_ref());
+    rig.frail.disk.machine().capacity = Some(used);
+    rig.settle();
+    assert!(rig.local_bytes() <= LIMIT);
+    rig.restart().assert_reads(&history());
+}
+
 // Bug 437.
 #[test]
 fn a_disk_that_is_full_after_a_recovery_can_still_be_emptied() {
