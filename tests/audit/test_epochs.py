@@ -11,7 +11,7 @@ from nacl.signing import SigningKey
 from harness import sleep_until, wait_for
 from harness.api import pb
 from harness.cluster import each
-from harness.layout import PAGE, bytes_in, frames, stored_epochs
+from harness.layout import bytes_in, stored_epochs
 from harness.steps import open_slot, publish
 from spec import wire
 
@@ -89,13 +89,7 @@ def test_no_validators_own_entry_has_an_epoch_refused_or_harms_another(make_clus
     assert [node.status().stake for node in cluster.nodes] == stakes
 
 
-# Every commit leaves two pages in the log, so the 300 that add these epochs take 2.5 MB.
-STAYS_IN_THE_LOG = pytest.mark.xfail(reason="Bug 370.", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize(
-    "what", ["memory", "all_but_two_pages_a_frame", pytest.param("folder", marks=STAYS_IN_THE_LOG)]
-)
+@pytest.mark.parametrize("what", ["memory", "folder"])
 def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_cluster, what):
     """Each epoch has 500 more members without stake. The newcomer is given only the last."""
     cluster = make_cluster([1000] * 3, schedule="consensus", coding="32:32", last_slot=0)
@@ -121,8 +115,6 @@ def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_clust
         wait_until_forgotten()
         status = Path(f"/proc/{peer.process.pid}/status").read_text()
         stored = bytes_in(peer.data.rglob("*"))
-        if what == "all_but_two_pages_a_frame":
-            stored -= 2 * PAGE * sum(1 for _ in frames(peer.data))
         return epoch, 1024 * int(re.search(r"RssAnon:\s*(\d+)", status)[1]), stored
 
     _, memory, stored = advance(range(1, 101))

@@ -9,7 +9,7 @@ import pytest
 
 from checker.record import slot_of, unname
 from harness import KESTREL, sleep_until, wait_for
-from harness.layout import ENTRY, PAGE, Place, flip, frames, segments, stored_blocks
+from harness.layout import ENTRY, PAGE, Place, all_frames, flip, frames, segments, stored_blocks
 from harness.ledger import Ledger
 from spec import wire
 
@@ -41,7 +41,7 @@ def test_damage_to_the_index_and_one_copy_of_each_record_loses_nothing(make_clus
     node = node_with_a_chain_and_a_proof(make_cluster)
 
     def damage():
-        log = list(frames(node.data))
+        log = all_frames(node.data)
         tables = {fields[0] for frame in log for kind, fields in frame.records if kind == ENTRY}
         assert b"\3" in tables, "no frame has the proof"
         pages = [page for frame in log for page in frame.pages]

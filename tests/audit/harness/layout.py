@@ -14,7 +14,7 @@ from checker.record import name
 from spec.shreds import Header
 
 PAGE = 4096
-BLOCK, MENDED, EPOCH, FORGET_EPOCHS, ENTRY = 2, 3, 10, 11, 12
+BLOCK, MENDED, EPOCH, FORGET_EPOCHS, ENTRY, FOLDED = 2, 3, 10, 11, 12, 20
 _SHAPE = struct.Struct("<IIIIQQI")
 
 
@@ -51,7 +51,7 @@ def segments(data: Path) -> list[Path]:
 
 
 def frames(data: Path) -> Iterator[Frame]:
-    """The whole frames of the segments that are in the folder."""
+    """The whole frames of the segments that are in the folder, unless they are holes by now."""
     for file in segments(data):
         found: dict[tuple[int, int], dict[int, bytes]] = {}
         for payload in _sound_pages(data, file):
@@ -65,10 +65,22 @@ def frames(data: Path) -> Iterator[Frame]:
                     yield Frame(pages, list(_records(b"".join(parts[n] for n in range(count)))))
 
 
+def all_frames(data: Path) -> list[Frame]:
+    """The same in order with the folded ones, which have no pages."""
+    found: dict[tuple[Path, int], Frame] = {}
+    for frame in frames(data):
+        file, offset, _ = frame.pages[0]
+        found[file, offset] = frame
+        for kind, fields in frame.records:
+            if kind == FOLDED:
+                found[file, _number(fields[0][:4])] = Frame([], list(_records(fields[1])))
+    return [found[place] for place in sorted(found)]
+
+
 def stored_blocks(data: Path) -> dict[str, list[Place]]:
     """Where each block that was ever recorded has, or had, the bytes of its sets."""
     blocks = {}
-    for frame in frames(data):
+    for frame in all_frames(data):
         for kind, fields in frame.records:
             if kind in (BLOCK, MENDED):
                 places = []
@@ -83,7 +95,7 @@ def stored_blocks(data: Path) -> dict[str, list[Place]]:
 def stored_epochs(data: Path) -> list[int]:
     """The first slots of the epochs that the folder's segments have, and have not forgotten."""
     slots: set[int] = set()
-    for frame in frames(data):
+    for frame in all_frames(data):
         for kind, fields in frame.records:
             if kind == EPOCH:
                 slots.add(_number(fields[0]))
@@ -189,7 +201,7 @@ def _fork(stream: io.BytesIO) -> bytes:
 _FIELDS: dict[int, list[int | Callable[[io.BytesIO], Any]]] = {
     1: [12], 2: [_sets], 3: [_sets], 4: [40], 5: [40], 6: [40], 7: [8, 1, 40], 8: [8], 9: [_string],
     10: [8, 12, 4, _optional_string], 11: [8], 12: [1, 8, 1, 32, _string], 13: [4, _string], 14: [8],
-    15: [_fork], 17: [_ranges], 18: [40], 19: [4],
+    15: [_fork], 17: [_ranges], 18: [40], 19: [4], 20: [32, _string],
 }  # fmt: skip
 
 

@@ -8,8 +8,9 @@ use crate::error::{Error, Result};
 use crate::format::checkpoint::Checkpoint;
 use crate::format::codec::Codec;
 use crate::format::epoch::{self, StoredEpoch};
+use crate::format::fold::Unfolder;
 use crate::format::folder::Name;
-use crate::format::frame::{self, Found};
+use crate::format::frame::Found;
 use crate::format::identity::Identity;
 use crate::format::record::Record;
 use crate::format::segment::Position;
@@ -88,10 +89,11 @@ impl Round {
     pub fn step(&mut self, shared: &Shared, flaws: &mut Vec<Flaw>) -> u64 {
         let Some((name, from)) = self.left.pop() else { return 0 };
         let (mut pages, mut epochs, mut found) = (Vec::new(), Vec::new(), Vec::new());
+        let mut unfolder = Unfolder::default();
         let next = match name {
             Name::Segment(segment) => {
                 let at = Position { segment, offset: from };
-                frame_pages(shared, at, &mut pages, &mut epochs, &mut found)
+                frame_pages(shared, &mut unfolder, at, &mut pages, &mut epochs, &mut found)
             }
             _ => page_count(shared, name).map(|count| {
                 let numbers = from..count.min(from + STEP);
@@ -103,6 +105,14 @@ impl Round {
         };
         self.left.extend(next.iter().flatten().map(|&next| (name, next)));
         found.extend(next.err().map(Flaw::from));
+        let mut checked = pages.len();
+        if let Name::Segment(segment) = name {
+            // Holes are made only after a fold, so in this order none passes for damage.
+            let (folder, key) = (&shared.folder, shared.folder.key(name));
+            let lacks_copy = |copies: &_| compare(shared, name, &[*copies], Access::Read).is_err();
+            let at = |copies: &[u64; 2]| Position { segment, offset: copies[0] as u32 };
+            pages.retain(|it| lacks_copy(it) && !unfolder.is_folded(folder, &key, at(it)));
+        }
         if let Err(flaw) = compare(shared, name, &pages, Access::Read) {
             // A checkpoint that has just been replaced may have another length.
             let is_same = name != Name::Checkpoint
@@ -119,12 +129,12 @@ impl Round {
         }
         for epoch in epochs.iter().filter(|it| keeps(shared, it)) {
             found.extend(self.check_epoch(shared, name, epoch));
-            pages.extend(epoch.copies());
+            checked += epoch.copies().count();
         }
         if is_in_use(shared, name) {
             flaws.append(&mut found);
         }
-        (2 * PAGE * pages.len()) as u64
+        (2 * PAGE * checked) as u64
     }
 
     fn check_epoch(&self, shared: &Shared, name: Name, epoch: &StoredEpoch) -> Option<Flaw> {
@@ -173,6 +183,7 @@ fn page_count(shared: &Shared, name: Name) -> Result<u32> {
 /// Lists the record pages and epochs of a few durable frames from `at` on, or at offset 0 the label. Returns where to go on.
 fn frame_pages(
     shared: &Shared,
+    unfolder: &mut Unfolder,
     mut at: Position,
     pages: &mut Vec<[u64; 2]>,
     epochs: &mut Vec<StoredEpoch>,
@@ -188,7 +199,7 @@ fn frame_pages(
         if at >= synced {
             return Ok(None);
         }
-        at.offset = match frame::read(folder, &folder.key(name), at)? {
+        at.offset = match unfolder.read(folder, &folder.key(name), at)? {
             Found::Frame(shape, records) => {
                 pages.extend(shape.copies());
                 let records = Record::decode_all(&records).unwrap_or_default();

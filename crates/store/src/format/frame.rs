@@ -32,7 +32,7 @@ const MOST_UNREADABLE: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
     /// Where the frame begins.
-    offset: u32,
+    pub offset: u32,
     data_pages: u32,
     record_pages: u32,
     /// The segment had been synced up to this offset when the frame was written.
@@ -84,7 +84,7 @@ pub fn finish(
     records: &[u8],
     after: Cursor,
     synced: u32,
-) -> Cursor {
+) -> Shape {
     buffer.resize(buffer.len().next_multiple_of(PAGE));
     let hash = blake3::Hasher::new().update(&after.stamp.to_le_bytes()).update(records).finalize();
     let shape = Shape {
@@ -102,7 +102,7 @@ pub fn finish(
     buffer[..PAGE].copy_from_slice(&pages[0]);
     buffer.push(pages[1..].as_flattened());
     buffer.push(pages.as_flattened());
-    after.past(shape)
+    shape
 }
 
 /// The part of its frame's records that a sound record page has.

@@ -4,6 +4,7 @@ pub mod checkpoint;
 pub mod codec;
 pub mod entry;
 pub mod epoch;
+pub mod fold;
 pub mod folder;
 pub mod frame;
 pub mod head;

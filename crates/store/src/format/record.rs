@@ -12,6 +12,7 @@ use kestrel_shred::{BlockRef, Set, SetId, SignedHeader, Slot};
 use crate::format::codec::{Codec, fields, via};
 use crate::format::entry::Key;
 use crate::format::epoch::StoredEpoch;
+use crate::format::fold::Folded;
 use crate::format::page::checksum;
 use crate::format::segment::{Extent, Position, Tag};
 
@@ -78,6 +79,8 @@ records! {
     18 Start(block: BlockRef),
     /// A recovery has found that this segment was absent, or had lost records.
     19 Lost(segment: u32),
+    /// A copy of an earlier frame, whose own record pages go back to the disk.
+    20 Folded(copy: Folded),
 }
 
 impl Record {

@@ -10,8 +10,9 @@ use kestrel_shred::{BlockRef, CodedSet, Set, SetId, Slot};
 
 use crate::error::{Error, Result};
 use crate::format::codec::Codec;
+use crate::format::fold::Unfolder;
 use crate::format::folder::Name;
-use crate::format::frame::{self, Found};
+use crate::format::frame::Found;
 use crate::format::record::{Link, Manifest, Record, StoredSet};
 use crate::format::segment::Position;
 use crate::read::reader::Reader;
@@ -74,7 +75,7 @@ impl Reader {
     /// Reads a manifest from its segment, and keeps the others of its frame, which are often wanted next.
     pub(crate) fn read_manifest(&self, Link { info, frame }: Link) -> Result<Arc<Manifest>> {
         let key = self.shared.folder.key(Name::Segment(frame.segment));
-        let found = frame::read(&*self.source, &key, frame).map(|found| {
+        let found = Unfolder::default().read(&*self.source, &key, frame).map(|found| {
             let Found::Frame(_, records) = found else { return None };
             let mut wanted = None;
             for record in Record::decode_all(&records)? {

@@ -16,8 +16,9 @@ use crate::format::checkpoint::Checkpoint;
 use crate::format::codec::Codec;
 use crate::format::entry::{ALL_SLOTS, Table};
 use crate::format::epoch::StoredEpoch;
+use crate::format::fold::Unfolder;
 use crate::format::folder::{Folder, INDEX, Name, SEGMENTS};
-use crate::format::frame::{self, Cursor, Found, Shape};
+use crate::format::frame::{Cursor, Found, Shape};
 use crate::format::head::Head;
 use crate::format::record::{Record, StoredSet};
 use crate::format::segment::{Position, Source};
@@ -187,11 +188,13 @@ pub struct Frames<'a> {
     pub at: Position,
     /// How far any page so far has said that the log was synced.
     pub synced: Position,
+    unfolder: Unfolder,
 }
 
 impl<'a> Frames<'a> {
     pub fn new(folder: &'a Folder, source: &'a dyn Source, segment: u32) -> Self {
-        Self { folder, source, at: Position::first_of(segment), synced: Position::default() }
+        let (synced, unfolder) = Default::default();
+        Self { folder, source, at: Position::first_of(segment), synced, unfolder }
     }
 
     fn step(&mut self, next: u32, synced: u32) {
@@ -207,7 +210,7 @@ impl Iterator for Frames<'_> {
         let name = Name::Segment(self.at.segment);
         loop {
             let at = self.at;
-            match frame::read(self.source, &self.folder.key(name), at) {
+            match self.unfolder.read(self.source, &self.folder.key(name), at) {
                 Ok(Found::Frame(shape, records)) => {
                     self.step(shape.end(), shape.synced);
                     let frame =

@@ -56,6 +56,7 @@ impl State {
     pub fn apply(&mut self, frame: Position, record: Record) {
         match record {
             Record::Unclaimed(pages) => _ = self.unclaimed.insert(pages),
+            Record::Folded(copy) => self.unclaimed.extend(copy.pages(frame.segment)),
             Record::Block(manifest) => {
                 let fork = self.claim(frame, &manifest);
                 self.add_fork(fork);

@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind};
 
 use crate::error::{At, Error, Result};
+use crate::format::fold::{Folded, REACH};
 use crate::format::folder::{Folder, Name};
 use crate::format::frame::{self, Cursor};
 use crate::format::segment::Position;
@@ -18,6 +19,12 @@ const ALIGNED_SET_BYTES: usize = 4 * PAGE;
 /// A commit that has come to this size is expected to double, but to grow by no more than the second.
 const LARGE_COMMIT: u64 = 512 << 10;
 const MOST_AHEAD: u64 = 8 << 20;
+
+/// A frame with at most so many bytes of records is worth folding.
+const SMALL_FRAME_BYTES: usize = PAGE / 2;
+
+/// So many small frames are folded at once, unless their segment or their reach ends first.
+const FRAMES_PER_FOLD: usize = 16;
 
 pub struct Appender {
     folder: Folder,
@@ -36,6 +43,10 @@ pub struct Appender {
     /// The next frame so far: a blank page and the bytes of its sets; and its records.
     data: Buffer,
     records: Vec<u8>,
+    /// The small frames that this process has written to the segment, and has not folded.
+    small: Vec<Folded>,
+    /// Whether others are folded into the next frame, which therefore stays as it is.
+    has_folds: bool,
 }
 
 impl Appender {
@@ -53,6 +64,8 @@ impl Appender {
             dirty,
             data,
             records: Vec::new(),
+            small: Vec::new(),
+            has_folds: false,
         }
     }
 
@@ -139,11 +152,27 @@ impl Appender {
         self.records.extend_from_slice(encoded);
     }
 
+    /// The durable frames that are due to be folded into the next one.
+    pub fn take_folds(&mut self, ends_segment: bool) -> Vec<Folded> {
+        let next = self.end.at.offset;
+        self.small.retain(|it| next - it.shape.offset <= REACH);
+        let is_far = self.small.first().is_some_and(|it| next - it.shape.offset > REACH / 2);
+        let is_due = ends_segment || is_far || self.small.len() >= FRAMES_PER_FOLD;
+        let goes = |it: &mut Folded| is_due && it.shape.offset < self.synced.at.offset;
+        let folds = Vec::from_iter(self.small.extract_if(.., goes));
+        self.has_folds |= !folds.is_empty();
+        folds
+    }
+
     /// Writes the next frame. If this fails, [give up](Self::give_up).
     pub fn write(&mut self) -> Result<()> {
         let (at, key) = (self.end.at, self.folder.key(Name::Segment(self.end.at.segment)));
         let mut frame = std::mem::take(&mut self.data);
-        self.end = frame::finish(&mut frame, &key, &self.records, self.end, self.synced.at.offset);
+        let shape = frame::finish(&mut frame, &key, &self.records, self.end, self.synced.at.offset);
+        self.end = self.end.past(shape);
+        if self.records.len() <= SMALL_FRAME_BYTES && !self.has_folds {
+            self.small.push(Folded { shape, records: self.records.clone().into() });
+        }
         let written = self.with_file(|file| file.write_at(&frame, at.offset.into()));
         self.data = frame;
         self.clear();
@@ -161,6 +190,7 @@ impl Appender {
     pub fn give_up(&mut self) {
         self.dirty = self.dirty.max(self.end.at.offset.into());
         self.end = self.synced;
+        self.small.retain(|it| it.shape.offset < self.end.at.offset);
         // A sync that fails may lose the segment's length too.
         self.allocated = self.end.at.offset.into();
         self.clear();
@@ -171,6 +201,7 @@ impl Appender {
     fn clear(&mut self) {
         self.data.resize(PAGE);
         self.records.clear();
+        self.has_folds = false;
     }
 
     fn erase(&mut self) -> Result<()> {
@@ -195,6 +226,7 @@ impl Appender {
         // A failure only wastes space.
         let _ = self.with_file(|file| file.truncate(offset.into()));
         self.end = Cursor::first_of(segment + 1);
+        self.small.clear();
         (self.synced, self.allocated, self.file) = (self.end, allocated, None);
     }
 

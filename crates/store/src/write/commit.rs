@@ -223,6 +223,11 @@ impl Log {
         } else {
             self.make_room(Rank::Archiving, 0, 0).inspect_err(|_| self.give_up())?;
         }
+        let folds = self.appender.take_folds(self.is_segment_full());
+        if !folds.is_empty() {
+            // A failure only wastes space.
+            _ = self.stage(Rank::Ordinary, folds.into_iter().map(Record::Folded).collect());
+        }
         // While no next segment can be made, this one grows on.
         let next = self.is_segment_full().then(|| self.prepare_next().ok()).flatten();
         if let Some((tag, _)) = next {

@@ -16,6 +16,7 @@ use crate::format::run::Run;
 use crate::format::segment::{self, Extent, Tag};
 use crate::io::disk::Access;
 use crate::read::shared::Shared;
+use crate::state::State;
 use crate::state::index::Entries;
 
 /// A run of this many pages is not merged again. That bounds the work of a checkpoint, and ten million
@@ -105,8 +106,10 @@ impl Keeper {
     fn free(&self) -> Result<()> {
         let shared = &*self.0.shared;
         let mut state = shared.state.lock();
-        let first_local = state.archived.before;
-        state.unclaimed.retain(|pages| pages.start.segment >= first_local && pages.len > 0);
+        let State { unclaimed, archived, lost, .. } = &mut *state;
+        // A recovery may have put a seal where a segment's lost pages were.
+        let is_there = |segment| segment >= archived.before && !lost.contains(&segment);
+        unclaimed.retain(|pages| is_there(pages.start.segment) && pages.len > 0);
         let loose =
             BTreeSet::from_iter(shared.loose.lock().values().filter_map(|it| it.stored.extent()));
         let unused = Vec::from_iter(state.unclaimed.difference(&loose).copied());

@@ -76,7 +76,7 @@ fn no_local_copy_goes_until_the_archive_has_given_back_the_right_bytes() {
 
 #[test]
 fn a_power_cut_at_any_step_of_a_move_loses_nothing_and_the_move_is_finished_later() {
-    let blocks = &history()[..16];
+    let blocks = &history()[..20];
     let rig = Rig::holding(blocks);
     rig.frail.disk.machine().history = Some(Vec::new());
     rig.settle();
