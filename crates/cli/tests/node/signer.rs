@@ -385,3 +385,24 @@ async fn a_signer_for_another_cluster_is_refused_and_leaves_the_right_one_connec
     assert_eq!(wrong.0.wait().unwrap().code(), Some(2));
     pair.publish(1, 0).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_migrated_signer_refuses_what_its_old_record_or_its_operator_calls_signed() {
+    for (elsewhere, highest) in [("none", 5), ("3", 5), ("8", 8)] {
+        let pair = Pair::launch().await;
+        std::fs::remove_dir_all(pair.net.path("node-0/signing.key.slots")).unwrap();
+        let migrate =
+            format!("migrate --signer node-0/signing.key --cluster {}", pair.file.cluster);
+        let told = format!("{migrate} --signed-elsewhere {elsewhere}");
+        pair.net.run(&told).says(2, "--record");
+        pair.net.write("node-0/signing.key.signed", format!("{:<20}\n", 5));
+        pair.net.run(&pair.sign_command(0)).says(2, "kestrel migrate --signer");
+        pair.net.run(&migrate).says(2, "--signed-elsewhere");
+        for _ in 0..2 {
+            pair.net.run(&told).says(0, &format!("after {highest}."));
+        }
+        let _signer = pair.start_signer(0).await;
+        pair.publish(highest, 0).await.unwrap_err();
+        pair.publish(highest + 1, 0).await.unwrap();
+    }
+}

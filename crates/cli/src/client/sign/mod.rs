@@ -15,7 +15,7 @@ use kestrel_node::{ClusterId, SecretKey, read_key_file};
 
 use self::guard::Guard;
 use self::records::{Records, default_record};
-pub use self::records::{note_new_key, note_use_in_node};
+pub use self::records::{migrate_record, note_new_key, note_use_in_node};
 use super::Connection;
 use crate::Outcome;
 use crate::log_queue::LogQueue;

@@ -58,6 +58,40 @@ pub fn note_use_in_node(key_file: &Path, key: PublicKey, cluster: ClusterId) -> 
     })
 }
 
+/// Gives a key from a release that had only the signer's own record its shared one. Nodes of that release left
+/// no note of signing, so the operator must say what the key has signed `elsewhere`. Returns the highest slot.
+pub fn migrate_record(
+    key_file: &Path,
+    key: PublicKey,
+    own_path: Option<PathBuf>,
+    cluster: ClusterId,
+    elsewhere: Option<Slot>,
+) -> Result<Option<Slot>> {
+    let own_path = own_path.unwrap_or(default_record(key_file));
+    let own = Record::open(&own_path)?.with_context(|| {
+        format!("{} is absent: name the signer's record with --record", name(&own_path))
+    })?;
+    // That release left the record empty until it first signed.
+    let is_unused = own.file.metadata()?.len() == 0 && !slots_dir(key_file).exists();
+    let highest = if is_unused { elsewhere } else { own.read()?.max(elsewhere) };
+    let slots = slots_dir(key_file);
+    if !slots.exists() {
+        // An empty directory would say that the key has never signed, so it gets its name last.
+        let scratch = slots.with_added_extension(format!("new-{}", std::process::id()));
+        let dir = scratch.join(key.to_string());
+        let shared = dir.join(cluster.to_string());
+        let make = || {
+            fs::create_dir_all(&dir)?;
+            create(&shared, highest).and_then(|()| sync_name(&shared))?;
+            fs::rename(&scratch, &slots).and_then(|()| sync_name(&slots))
+        };
+        make().with_context(|| name(&slots))?;
+    }
+    own.write(highest)?;
+    drop(own);
+    Ok(Records::open(key_file, key, &own_path, cluster)?.highest())
+}
+
 pub(super) fn default_record(key_file: &Path) -> PathBuf {
     key_file.with_added_extension("signed")
 }
@@ -106,7 +140,7 @@ impl Records {
             dir.is_dir(),
             "{} is absent, so a node may have signed with this key and left no note: stop any other \
              signer of the key, make that directory, and open {}: {REMEDY}; if the key's path is \
-             read-only, write that line to {} instead",
+             read-only, write that line to {} instead. After an upgrade, `kestrel migrate --signer` does this",
             dir.display(),
             shared_path.display(),
             own_path.display()
