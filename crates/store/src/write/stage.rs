@@ -28,8 +28,9 @@ const WAITING_BYTES: usize = 256 << 10;
 /// The most bytes of witnesses and notes that may wait for a commit.
 const SHOWN_BYTES: usize = 1 << 20;
 
-/// What the commits that claim and root a block will add to its sets, unless they are shared.
+/// What the commits that claim and root a block will add to its sets, unless they are shared; and once they are folded.
 const COMMITS_OF_A_BLOCK: u64 = 4 * crate::io::buffer::PAGE as u64;
+const FOLDED_COMMITS: u64 = COMMITS_OF_A_BLOCK / 2;
 
 /// When a write that has been accepted may be acknowledged.
 #[derive(PartialEq)]
@@ -178,7 +179,7 @@ impl Writer {
         let (end, end_with_set) = (appender.end_with(0, 0), appender.end_with(set.data().len(), 0));
         let loose = reader.shared.loose.lock().values().filter(|it| it.stored.header.last).count();
         let more = end_with_set - end
-            + u64::from(set.header().last) * (loose as u64 + 1) * COMMITS_OF_A_BLOCK;
+            + u64::from(set.header().last) * (COMMITS_OF_A_BLOCK + loose as u64 * FOLDED_COMMITS);
         let mut limit = limit.lock();
         let local_bytes = limit.local_bytes(end);
         match limit.admits(reader.shared.folder.disk.now(), local_bytes, more, is_history) {

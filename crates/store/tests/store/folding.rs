@@ -21,7 +21,7 @@ fn slow_chain(blocks: &[Block]) -> Frail {
 }
 
 fn unreadable(frail: &Frail, blocks: &[Block]) -> usize {
-    assert!(frail.recovered.root >= blocks.last().map(|it| it.info.block));
+    assert!(frail.recovered.root() >= blocks.last().map(|it| it.info.block));
     assert!(blocks.iter().all(|it| frail.recovered.led.contains(it.info.block.slot)));
     let read = |it: &Block| frail.store.reader().read_block(it.info.block);
     blocks.iter().filter(|it| !read(it).is_ok_and(|bytes| bytes == it.bytes)).count()
