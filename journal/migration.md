@@ -28,7 +28,7 @@ named after the count of the old state's saves, so a copy is thrown away if the 
 - Notes of leaders that rested on a guess, and the marks on proofs. Every proof comes over.
 - The root at which each block was dropped. All count as dropped at the last root, so a replay may repeat them.
 - The digests of epochs whose files were lost. Such an epoch is now a gap, in which the node takes nothing.
-- Signers' records, whose format has not changed. A signer of `cfd07c8` still needs its operator to say what the key has signed, since
+- Signers' records, whose format has not changed. For a signer of `cfd07c8`, `kestrel migrate --signer` must be told what the key has signed elsewhere, since
   nodes of that release left no note of it.
 
 ## Checks
