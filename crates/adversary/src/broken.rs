@@ -5,7 +5,7 @@ use kestrel_protocol::{Body, RelayMapId, Route, WaveTrees, default_map};
 use kestrel_scenario::time::Micros;
 use kestrel_shred::{CodedSet, Header, PAYLOAD_BYTES};
 
-use crate::timetable::{Plot, Sends};
+use crate::plot::{Plot, Sends};
 
 /// How many nodes are shown each bad set. Each costs the leader a whole copy of the block.
 const SHOWN_NODES: usize = 4;

@@ -5,7 +5,7 @@ use kestrel_protocol::{Body, Message, RelayMapId, Route, default_map};
 use kestrel_scenario::time::{MILLI, Micros};
 use kestrel_shred::CodedSet;
 
-use crate::timetable::{Plot, Sends};
+use crate::plot::{Plot, Sends};
 
 /// A trickle begins this long before its slot, which is about when the slot becomes live. It then
 /// begins this many sets, this far apart.

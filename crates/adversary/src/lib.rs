@@ -25,6 +25,7 @@ mod lie;
 mod mislead;
 mod noise;
 mod outbox;
+mod plot;
 #[cfg(test)]
 mod tests;
 mod timetable;

@@ -9,7 +9,7 @@ use kestrel_node::Error;
 use kestrel_shred::BlockRef;
 
 use crate::clients::client::{Client, Naming};
-use crate::clients::consensus::clients;
+use crate::clients::proposals::clients;
 use crate::plan::{LIMIT_SLACK_BYTES, ms};
 use crate::story::{Checked, Failure, Weight, require};
 use crate::world::World;

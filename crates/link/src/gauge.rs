@@ -18,7 +18,6 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 
-use crate::io::outputs::IP_UDP_BYTES;
 use crate::policy::{
     CALM_DOUBLING_TIME, DOUBLING_TIME, FULL_FOR, LEAST_SHARE_OF_DECLARED, STANDING_QUEUE,
     UNKNOWN_ROUND_TRIP, USABLE_SHARE,
@@ -26,6 +25,7 @@ use crate::policy::{
 use crate::rate_limiter::Rate;
 use crate::time::{Time, ms};
 use crate::wire::nonce::Nonce;
+use crate::wire::packet::IP_UDP_BYTES;
 
 /// How many peers a lap probes.
 pub const PANEL: usize = 8;

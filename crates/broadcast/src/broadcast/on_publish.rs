@@ -5,9 +5,9 @@ use kestrel_link::io::env::Env;
 use kestrel_shred::{BlockRef, SignRequest, Slot, VerifiedHeader};
 
 use crate::broadcast::Broadcast;
-use crate::leader::Led;
 use crate::leader::errors::{PublishError, SignerFault};
 use crate::leader::led_slots::LedSlots;
+use crate::leader::notice::Led;
 use crate::leader::notice::Notice;
 use crate::output::Output;
 use crate::tree::summary::FirstWaveSummary;

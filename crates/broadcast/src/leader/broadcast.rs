@@ -10,7 +10,7 @@ use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::status::Status;
 use kestrel_shred::{PAYLOAD_BYTES, SecretKey, Slot};
 
-use super::Led;
+use super::notice::Led;
 use super::outlook::Outlook;
 use super::publication::{Feed, Publication};
 use super::routing::FirstWavePlan;

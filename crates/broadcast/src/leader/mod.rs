@@ -32,7 +32,6 @@ mod throttle;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -42,18 +41,15 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::status::Status;
-use kestrel_shred::{
-    BlockRef, CodedSet, Header, SecretKey, Slot, UnsignedShredder, VerifiedHeader,
-};
+use kestrel_shred::{BlockRef, Header, SecretKey, Slot, UnsignedShredder, VerifiedHeader};
 
 use self::broadcast::{Broadcast, Shared};
 use self::outlook::RecentBlocks;
 use self::publication::{Feed, Publication};
 use self::send::announcement::Announcement;
 use self::turns::Turns;
-use crate::feedback::outcome::SlotOutcome;
 use crate::leader::errors::{PublishError, SignerFault};
-use crate::leader::notice::Notice;
+use crate::leader::notice::{Led, Notice};
 use crate::policy::{SEND_BY, WAVES_END_AFTER};
 use crate::relay::maps::RelayMaps;
 
@@ -73,19 +69,6 @@ const _: () = assert!(BEGIN_BY.as_millis() + SIGNER_PATIENCE.as_millis() < SEND_
 /// No block is begun while those of ended slots have this many bytes unsent, or a largest block's if
 /// that is more. It would be late too, and each such block stays in memory until it is given up.
 const BACKLOG_BYTES: usize = 8_000_000;
-
-/// What one tick of the leader has produced for the rest of the node.
-#[derive(Default)]
-pub struct Led {
-    /// The slots for which it has asked the signer.
-    pub requested: Vec<Slot>,
-    /// The sets that have been signed.
-    pub signed: Vec<Arc<CodedSet>>,
-    /// The outcomes of its slots whose waves have ended.
-    pub outcomes: Vec<SlotOutcome>,
-    /// The blocks that it sent, and whose slots it has now forgotten.
-    pub forgotten: Vec<BlockRef>,
-}
 
 pub struct Leader {
     /// The transport key. The signing key stays with the signer.

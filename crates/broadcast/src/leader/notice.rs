@@ -1,5 +1,7 @@
 //! What the leader tells the rest of the node, and asks of it.
 
+use crate::feedback::outcome::SlotOutcome;
+use kestrel_shred::CodedSet;
 use std::sync::Arc;
 
 use kestrel_shred::{BlockRef, SignRequest, Slot};
@@ -16,4 +18,17 @@ pub enum Notice {
     Sent(BlockRef),
     /// The slot's block will not be finished.
     Failed(Slot, PublishError),
+}
+
+/// What one tick of the leader has produced for the rest of the node.
+#[derive(Default)]
+pub struct Led {
+    /// The slots for which it has asked the signer.
+    pub requested: Vec<Slot>,
+    /// The sets that have been signed.
+    pub signed: Vec<Arc<CodedSet>>,
+    /// The outcomes of its slots whose waves have ended.
+    pub outcomes: Vec<SlotOutcome>,
+    /// The blocks that it sent, and whose slots it has now forgotten.
+    pub forgotten: Vec<BlockRef>,
 }

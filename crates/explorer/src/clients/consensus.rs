@@ -2,12 +2,11 @@
 
 use std::rc::Rc;
 
-use bytes::Bytes;
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::Slot;
 
-use crate::clients::client::Client;
+use crate::clients::proposals::{candidates, clients};
 use crate::clients::{engine, rogue};
-use crate::plan::{KEEPER, ROUND_BITS, ms};
+use crate::plan::{ROUND_BITS, ms};
 use crate::story::Weight;
 use crate::world::World;
 
@@ -60,51 +59,4 @@ fn finalize(world: &Rc<World>) -> bool {
     ledger.chain.extend(path.into_iter().map(|block| (block.slot, block)));
     clients(world).for_each(|it| it.spawn(async move |it| engine::finalize(&it, block).await));
     true
-}
-
-/// The blocks that may be finalized: the keeper holds them, and so on back to the finalized chain.
-fn candidates(world: &World) -> Vec<BlockRef> {
-    let (ledger, keeper) = (world.ledger.borrow(), world.nodes[KEEPER].model.borrow());
-    let mut candidates = Vec::new();
-    for &block in keeper.stored.forks.iter().filter(|it| Some(it.slot) <= world.slot.get()) {
-        let parent = ledger.parent(block);
-        let follows = parent == ledger.tip() || parent.is_some_and(|it| candidates.contains(&it));
-        if follows && keeper.must_hold(&ledger, block) {
-            candidates.push(block);
-        }
-    }
-    candidates
-}
-
-/// A parent for a block of `slot`: usually the latest candidate, and sometimes one that forks.
-pub fn choose_parent(world: &World, slot: Slot) -> Option<BlockRef> {
-    let finalized = world.ledger.borrow().chain.range(..slot).next_back().map(|(_, &it)| it);
-    let earlier = candidates(world).into_iter().filter(|block| block.slot < slot).map(Some);
-    let parents = Vec::from_iter([finalized].into_iter().chain(earlier));
-    if world.chance(0.15) { world.pick(parents)? } else { *parents.last()? }
-}
-
-/// The bytes of a new block: a few, or up to a few sets.
-pub fn new_bytes(world: &World) -> Bytes {
-    let set_bytes = world.plan.cluster().settings().coding.set_bytes() as u64;
-    let len = match world.draw(0..=9) {
-        0 => set_bytes,
-        1..=3 => world.draw(8..=5 * set_bytes / 2),
-        _ => world.draw(8..=200),
-    };
-    let mut bytes = vec![0; len as usize];
-    world.rng.borrow_mut().fill(&mut bytes);
-    bytes.into()
-}
-
-/// Tells the engines of a proposal, as a vote would. Some of them wait for its block.
-pub fn propose(world: &Rc<World>, block: BlockRef) {
-    for client in clients(world).filter(|client| client.me == KEEPER || world.chance(0.4)) {
-        client.spawn(async move |client| engine::await_proposal(&client, block).await);
-    }
-}
-
-/// A client of each node that is up.
-pub fn clients(world: &Rc<World>) -> impl Iterator<Item = Client> {
-    (0..world.plan.nodes).filter_map(|node| Client::of(world, node))
 }

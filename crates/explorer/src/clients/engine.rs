@@ -5,25 +5,21 @@ use kestrel_node::Error;
 use kestrel_protocol::PublishError;
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::clients::client::{Client, Naming};
-use crate::clients::{consensus, stray_calls};
+use crate::clients::client::Client;
+use crate::clients::proposals;
 use crate::model::subscriber::{Cursor, next_event};
 use crate::plan::{KEEPER, ms};
 
-/// Starts the engine of a process that has just started.
-pub fn start(client: &Client) {
-    client.spawn(async |client| subscribe(&client).await);
-    client.spawn(async |client| stray_calls::run(&client).await);
-    client.spawn(async |client| {
-        lag(&client, 0.3).await;
-        if let Some(slot) = client.world.slot.get().filter(|_| !client.world.plan.is_clock()) {
-            client.spawn(async move |client| enter(&client, slot).await);
-        }
-        loop {
-            catch_up(&client).await;
-            client.world.sleep_ms(100..=400).await;
-        }
-    });
+/// Runs the engine of a process that has just started.
+pub async fn run(client: Client) {
+    lag(&client, 0.3).await;
+    if let Some(slot) = client.world.slot.get().filter(|_| !client.world.plan.is_clock()) {
+        client.spawn(async move |client| enter(&client, slot).await);
+    }
+    loop {
+        catch_up(&client).await;
+        client.world.sleep_ms(100..=400).await;
+    }
 }
 
 /// Waits for a moment, or with this probability for seconds.
@@ -88,7 +84,7 @@ async fn join(client: &Client) {
     if !client.model().has_epoch_of(&world.plan, start.slot) {
         client.add_epoch(world.plan.epoch_of(start.slot)).await;
     }
-    let start = if world.mishap(0.25) { stray_calls::misname(client, start) } else { start };
+    let start = if world.mishap(0.25) { proposals::misname(client, start) } else { start };
     if client.start_from(start).await.is_ok() && world.chance(0.5) {
         client.fill_from(Slot(0)).await;
     }
@@ -120,21 +116,14 @@ pub async fn enter(client: &Client, slot: Slot) {
 
 pub async fn lead(client: &Client, slot: Slot) {
     let world = &client.world;
-    let (parent, bytes) = (consensus::choose_parent(world, slot), consensus::new_bytes(world));
+    let (parent, bytes) = (proposals::choose_parent(world, slot), proposals::new_bytes(world));
     let version = world.ledger.borrow_mut().make(client.me, slot, parent, bytes);
     let patience = ms(if world.mishap(0.05) { world.draw(0..=30) } else { 1_000_000 });
     match world.tasks.within(patience, client.publish(&version)).await {
-        Some(Ok(block)) => consensus::propose(world, block),
+        Some(Ok(block)) => proposals::propose(world, block),
         Some(Err(Error::Publish(PublishError::NoSigningFloor))) => give_floor(client).await,
         _ => {}
     }
-}
-
-/// Waits for a proposed block, as an engine does before it votes.
-pub async fn await_proposal(client: &Client, block: BlockRef) {
-    let world = &client.world;
-    let patience = ms(if world.mishap(0.3) { 1_000_000 } else { world.draw(50..=2000) });
-    world.tasks.within(patience, client.read(block, Naming::Awaited)).await;
 }
 
 /// Names a root that has just been finalized.
@@ -154,7 +143,7 @@ pub async fn finalize(client: &Client, block: BlockRef) {
 }
 
 /// Follows the node's events, and resumes from the last root whenever it has lost them.
-async fn subscribe(client: &Client) {
+pub async fn subscribe(client: &Client) {
     let world = &client.world;
     loop {
         lag(client, 0.5).await;

@@ -7,5 +7,13 @@
 pub mod client;
 pub mod consensus;
 pub mod engine;
+pub mod proposals;
 pub mod rogue;
 pub mod stray_calls;
+
+/// Starts all who call a process that has just started.
+pub fn start(client: &client::Client) {
+    client.spawn(async |client| engine::subscribe(&client).await);
+    client.spawn(async |client| stray_calls::run(&client).await);
+    client.spawn(engine::run);
+}

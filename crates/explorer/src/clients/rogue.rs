@@ -6,7 +6,7 @@ use std::rc::Rc;
 use kestrel_protocol::{Body, Message, Nonce, Packet, RelayMapId, Request, Route, ValidatorIndex};
 use kestrel_shred::{CodedSet, SetId, Shred, Slot};
 
-use crate::clients::consensus::{choose_parent, new_bytes, propose};
+use crate::clients::proposals::{choose_parent, new_bytes, propose};
 use crate::model::ledger::Version;
 use crate::plan::ms;
 use crate::story::Weight;

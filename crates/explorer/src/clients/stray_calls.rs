@@ -8,6 +8,7 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::clients::client::{Client, Naming};
 use crate::clients::engine;
+use crate::clients::proposals::{made_up, misname};
 use crate::model::reads::check_piece;
 use crate::model::subscriber::{Cursor, next_event};
 use crate::plan::{KEEPER, ms};
@@ -124,21 +125,6 @@ async fn change(client: &Client) {
 fn any_block(client: &Client) -> Option<BlockRef> {
     let reach = if client.world.chance(0.5) { 8 } else { usize::MAX };
     client.world.pick(client.ledger().versions.keys().rev().take(reach).copied())
-}
-
-/// A block of the same slot that does not exist.
-fn made_up(client: &Client, mut block: BlockRef) -> BlockRef {
-    client.world.rng.borrow_mut().fill(&mut block.id.0[..8]);
-    block
-}
-
-/// A name for a block that does not exist: it has a made-up id, or the wrong slot.
-pub fn misname(client: &Client, block: BlockRef) -> BlockRef {
-    match client.world.draw(0..=4) {
-        0 => BlockRef { slot: block.slot.next(), ..block },
-        1 => BlockRef { slot: Slot(u64::MAX), ..block },
-        _ => made_up(client, block),
-    }
 }
 
 /// Names an old root again, or a block that has lost to this node's root, or no block at all.

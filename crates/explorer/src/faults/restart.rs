@@ -10,7 +10,6 @@ use kestrel_testkit::Image;
 
 use super::{draw_end, fail_one_read, wait_until};
 use crate::clients::client::Client;
-use crate::clients::engine;
 use crate::model::node::Stored;
 use crate::model::subscriber::Subscriber;
 use crate::plan::{KEEPER, ms};
@@ -321,5 +320,5 @@ fn check_start(world: &Rc<World>, node: usize, start: Option<Start>) {
         }
     }
     world.check(node, |model, ledger| model.restart(ledger, stepped.protocol(), &stepped.reader()));
-    engine::start(&Client::of(world, node).expect("it has started"));
+    crate::clients::start(&Client::of(world, node).expect("it has started"));
 }

@@ -3,20 +3,20 @@
 //! The MAC has no nonce, so there is no nonce that a restart could repeat. A replayed packet is
 //! therefore authentic, and every handler must be safe against seeing a packet again.
 
-use std::hash::Hasher;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use kestrel_shred::{PublicKey, Secret, SecretKey};
 use rustc_hash::FxHashMap;
-use siphasher::sip::SipHasher24;
 
 use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::{Guests, Precedence};
+pub use crate::cluster::path_keys::PathKeys;
+use crate::cluster::path_keys::{mac, tag};
 use crate::time::Time;
 use crate::wire::greeting::{Greeting, GreetingStep};
-use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey, WIRE_VERSION};
+use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey};
 
 /// A packet names its sender by a prefix of its transport key. If several members share that, this
 /// many of them are tried for one packet, besides those known to hold their secret keys. The limit is
@@ -204,78 +204,4 @@ impl Authenticator {
             found.inspect(|&member| known.push(member))
         })
     }
-}
-
-/// The MAC of a packet. It covers the sender's prefix, so a packet cannot be reflected back at its
-/// sender.
-fn tag(key: &PairKey, sender: KeyPrefix, body: &Body) -> u64 {
-    mac(key, sender, body.covered(), body.kind())
-}
-
-/// One end's keys for one path between a follower and an upstream (F1).
-#[derive(Clone)]
-pub struct PathKeys {
-    key: PairKey,
-    /// What each end's packets name as their sender. A key's prefix would not tell its paths apart.
-    own: KeyPrefix,
-    pub peer: KeyPrefix,
-}
-
-impl PathKeys {
-    /// The follower's end. `pair_key` is the [`guest_pair_key`](crate::cluster::guests::guest_pair_key) of the two.
-    pub fn new(pair_key: &PairKey, follower: &PublicKey, upstream: &PublicKey, path: u64) -> Self {
-        let material = [&follower.0[..], &upstream.0, &path.to_le_bytes(), pair_key.expose()];
-        let senders = Secret::<16>::derive("kestrel turbine v4 path senders", &material);
-        let [own, peer] =
-            [0, 1].map(|end| KeyPrefix(u64::from_le_bytes(senders.expose().as_chunks().0[end])));
-        Self { key: Secret::derive("kestrel turbine v4 path key", &material), own, peer }
-    }
-
-    /// The keys of the other end.
-    pub fn reversed(self) -> Self {
-        Self { key: self.key, own: self.peer, peer: self.own }
-    }
-
-    /// The packet that carries `body` to the other end.
-    pub fn seal(&self, body: Body) -> Packet {
-        Packet { sender: self.own, tag: tag(&self.key, self.own, &body), body }
-    }
-
-    /// The `Join` with which this end, the holder of `key`, returns a `Cookie`.
-    pub fn join(&self, key: PublicKey, cookie: &Greeting) -> Greeting {
-        let words = [cookie.serial, cookie.challenge, cookie.cookie].map(u64::to_le_bytes);
-        let tag = mac(&self.key, self.own, words.as_flattened(), GREETING);
-        Greeting { step: GreetingStep::Join, key, tag, signature: [0; 64], ..*cookie }
-    }
-
-    /// Adds to `join` a tag for each of the first 8 of the follower's `own` addresses. Port 0 stands for any.
-    pub fn bind(&self, mut join: Greeting, own: &[SocketAddr]) -> Greeting {
-        let tags = Vec::from_iter(own.iter().map(|&address| self.address_tag(&join, address)));
-        join.signature.as_chunks_mut().0.iter_mut().zip(tags).for_each(|(place, tag)| *place = tag);
-        join
-    }
-
-    /// Whether the follower has made `join` for `source` as an address of its own.
-    pub fn is_bound(&self, join: &Greeting, source: SocketAddr) -> bool {
-        let tags = [source, SocketAddr::new(source.ip(), 0)].map(|it| self.address_tag(join, it));
-        join.signature.as_chunks().0.iter().any(|tag| tags.contains(tag))
-    }
-
-    fn address_tag(&self, join: &Greeting, address: SocketAddr) -> [u8; 8] {
-        let words = [join.serial, join.challenge, join.cookie].map(u64::to_le_bytes);
-        let ip = match address.ip() {
-            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
-            IpAddr::V6(ip) => ip,
-        };
-        let covered = [words.as_flattened(), &ip.octets(), &address.port().to_le_bytes()].concat();
-        mac(&self.key, self.own, &covered, GREETING).to_le_bytes()
-    }
-}
-
-fn mac(key: &PairKey, sender: KeyPrefix, covered: &[u8], kind: u8) -> u64 {
-    let mut mac = SipHasher24::new_with_key(key.expose());
-    mac.write(&sender.0.to_le_bytes());
-    mac.write(covered);
-    mac.write(&[WIRE_VERSION, kind]);
-    mac.finish()
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use kestrel_shred::PublicKey;
 
-use crate::cluster::ValidatorFile;
+use crate::cluster::file::ValidatorFile;
 
 /// The digest of the validator file, apart from its first epoch.
 pub(super) fn of_settings(file: &ValidatorFile) -> u64 {

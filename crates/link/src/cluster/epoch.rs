@@ -1,15 +1,15 @@
 //! One validator set: who is in it, with what stake, and who leads each slot.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 
 use kestrel_shred::{ClusterId, Lane, PublicKey, Slot};
-use serde::{Deserialize, Serialize};
 
 use crate::cluster::digests;
+pub use crate::cluster::leaders::seed;
 use crate::cluster::leaders::{Draw, Rota};
+pub use crate::cluster::spec::{BadEntry, EpochDigest, EpochSpec, Validator};
 use crate::wire::feedback::LANDMARKS;
 
 /// What a validator that declares no link is taken to be able to send, in Mbit/s. It paces itself to
@@ -27,189 +27,6 @@ impl ValidatorIndex {
     /// The index as a `usize`, for indexing a table.
     pub fn get(self) -> usize {
         self.0 as usize
-    }
-}
-
-/// One entry of a validator set.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Validator {
-    /// The validator's identity, which signs its blocks.
-    pub key: PublicKey,
-    /// The key that authenticates its packets and signs its relay maps, if that is not `key`.
-    ///
-    /// With one, the key that can equivocate need not be on the node, and a stolen transport key
-    /// can be replaced. That gain is not one that was measured. It is off because it is a second
-    /// key to keep. Give one to a validator that has a separate signer. See `journal/keys.md`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub transport_key: Option<PublicKey>,
-    /// The validator's stake. A member without stake gets every block, and never
-    /// leads or relays.
-    pub stake: u64,
-    /// Where the validator receives UDP.
-    pub address: SocketAddr,
-    /// The capacity of the validator's link in each direction, in Mbit/s; 0 for no limit. Relay duty
-    /// is then capped as for 10 Gbit/s.
-    ///
-    /// Declaring it keeps relay duty within the link. The gain of that alone was not measured. It
-    /// is off because only the operator knows the link. Declare it for any link that is slower than
-    /// 10 Gbit/s. See `journal/real-paths.md`.
-    #[serde(default)]
-    pub link_mbit: u32,
-}
-
-impl Validator {
-    /// An entry with one key, and with no limit on its link.
-    pub fn new(key: PublicKey, stake: u64, address: SocketAddr) -> Self {
-        Self { key, transport_key: None, stake, address, link_mbit: 0 }
-    }
-
-    /// The key that authenticates its packets and signs its relay maps.
-    pub fn transport_key(&self) -> PublicKey {
-        self.transport_key.unwrap_or(self.key)
-    }
-}
-
-/// A validator set as consensus gives it, for the slots from `first_slot` to `last_slot`. No two
-/// epochs share a slot, so none ever changes a leader.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct EpochSpec {
-    /// The first slot that it governs.
-    pub first_slot: Slot,
-    /// The last slot that it is certain to govern. A node accepts nothing unasked for later slots
-    /// until it is given their epoch, or this one again with a later end. An end never moves back.
-    #[serde(default = "EpochSpec::no_end")]
-    pub last_slot: Slot,
-    /// Its members. Their order matters only [if a key is repeated](BadEntry::RepeatedKey), or if
-    /// they keep their lanes. A file
-    /// may list them as the validator file does.
-    #[serde(alias = "validator")]
-    pub validators: Vec<Validator>,
-    /// The leaders of the slots from `first_slot` on, as a list that repeats. A slot takes one for each
-    /// lane. If the list is empty, leaders are drawn by stake.
-    #[serde(default)]
-    pub leaders: Vec<PublicKey>,
-    /// The largest block of its slots, up to [`MAX_BLOCK_BYTES`](crate::cluster::MAX_BLOCK_BYTES). Without
-    /// one, the validator file's value holds, whatever the epoch before has said.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub max_block_bytes: Option<usize>,
-}
-
-/// Something wrong with one entry of a validator set, and what every node makes of it.
-///
-/// Validators write their own entries, so none of these is a reason to refuse an epoch. Only the
-/// validator file, which is checked before there is a ledger to halt, is refused for them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[non_exhaustive]
-pub enum BadEntry {
-    /// Only the key's first entry with stake counts.
-    #[error("the key {0} is listed twice")]
-    RepeatedKey(PublicKey),
-    /// Whoever is not at that address counts as down.
-    #[error("the address {0} is listed twice")]
-    RepeatedAddress(SocketAddr),
-    /// Whoever lacks its secret counts as down.
-    #[error("the transport key {0} is listed twice")]
-    RepeatedTransportKey(PublicKey),
-    /// The member counts as down, whichever of its keys it is.
-    #[error("{0} is not a usable Ed25519 public key")]
-    UnusableKey(PublicKey),
-}
-
-/// Identifies one epoch exactly, so that a node which has lost the epoch can recognize it when it
-/// is given again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct EpochDigest {
-    /// The epoch's first slot.
-    pub first_slot: Slot,
-    /// A hash of its members, leaders and largest block.
-    pub hash: [u8; 16],
-}
-
-impl EpochSpec {
-    /// The `last_slot` of a fixed set, and of an epoch that was read without one. A node
-    /// [refuses](crate::cluster::BadCluster::NoEnd) such an epoch.
-    pub const NO_END: Slot = Slot(u64::MAX);
-
-    fn no_end() -> Slot {
-        Self::NO_END
-    }
-
-    /// An epoch of these slots that lists no leaders, and has the validator file's largest block.
-    pub fn new(slots: RangeInclusive<Slot>, validators: Vec<Validator>) -> Self {
-        let (first_slot, last_slot) = slots.into_inner();
-        Self { first_slot, last_slot, validators, leaders: Vec::new(), max_block_bytes: None }
-    }
-
-    /// The slots that it governs.
-    pub fn slots(&self) -> RangeInclusive<Slot> {
-        self.first_slot..=self.last_slot
-    }
-
-    /// Whether `other` is this epoch, whatever end it names.
-    pub(super) fn is_same_as(&self, other: &Self) -> bool {
-        let Self { first_slot, last_slot: _, validators, leaders, max_block_bytes } = other;
-        (&self.first_slot, &self.validators, &self.leaders, &self.max_block_bytes)
-            == (first_slot, validators, leaders, max_block_bytes)
-    }
-
-    /// The epoch's digest, which stays the same when the epoch is extended.
-    pub fn digest(&self) -> EpochDigest {
-        self.digest_with_end(Self::NO_END)
-    }
-
-    /// Whether a stored `digest` is this epoch's. Those that earlier releases stored cover the end too.
-    pub(super) fn has_digest(&self, digest: EpochDigest) -> bool {
-        digest == self.digest() || digest == self.digest_with_end(self.last_slot)
-    }
-
-    fn digest_with_end(&self, end: Slot) -> EpochDigest {
-        let mut hasher = blake3::Hasher::new_derive_key("kestrel turbine v1 epoch");
-        hasher.update(&end.0.to_le_bytes());
-        hasher.update(&(self.validators.len() as u64).to_le_bytes());
-        for Validator { key, transport_key, stake, address, link_mbit } in &self.validators {
-            hasher.update(&key.0).update(&stake.to_le_bytes()).update(&link_mbit.to_le_bytes());
-            hasher.update(address.to_string().as_bytes()).update(&[transport_key.is_some().into()]);
-            transport_key.iter().for_each(|key| _ = hasher.update(&key.0));
-        }
-        self.leaders.iter().for_each(|key| _ = hasher.update(&key.0));
-        self.max_block_bytes.iter().for_each(|&it| _ = hasher.update(&(it as u64).to_le_bytes()));
-        let hash = hasher.finalize().as_bytes().as_chunks().0[0];
-        EpochDigest { first_slot: self.first_slot, hash }
-    }
-
-    /// What is wrong with the epoch's entries, for warning an operator.
-    pub fn bad_entries(&self) -> Vec<BadEntry> {
-        let (mut keys, mut addresses, mut bad) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-        let mut transport_keys = BTreeSet::new();
-        for validator @ &Validator { key, transport_key, address, .. } in &self.validators {
-            if !keys.insert(key) {
-                bad.push(BadEntry::RepeatedKey(key));
-            } else if let Some(key) =
-                [key].into_iter().chain(transport_key).find(|it| !it.is_usable())
-            {
-                bad.push(BadEntry::UnusableKey(key));
-            } else if !transport_keys.insert(validator.transport_key()) {
-                bad.push(BadEntry::RepeatedTransportKey(validator.transport_key()));
-            } else if !addresses.insert(address) {
-                bad.push(BadEntry::RepeatedAddress(address));
-            }
-        }
-        bad
-    }
-
-    /// The entry that counts for each key: its first with stake, or else its first. Picking by the
-    /// size of the stake would let a large validator take the place of any smaller one.
-    pub(super) fn entries(&self) -> impl Iterator<Item = &Validator> {
-        let mut entries = BTreeMap::new();
-        for validator in &self.validators {
-            let entry = entries.entry(validator.key).or_insert(validator);
-            if entry.stake == 0 && validator.stake > 0 {
-                *entry = validator;
-            }
-        }
-        entries.into_values()
     }
 }
 
@@ -484,10 +301,4 @@ pub fn weighted_quantile<T: Ord + Copy>(
         parts * so_far >= total
     };
     weighted.into_iter().find(reaches).map(|(value, _)| value)
-}
-
-/// A number that every node computes alike, and that no leader can influence.
-pub fn seed(purpose: &str, cluster: ClusterId, slot: Slot) -> u128 {
-    let hash = blake3::derive_key(purpose, &[&cluster.0[..], &slot.0.to_le_bytes()].concat());
-    u128::from_le_bytes(hash.as_chunks().0[0])
 }

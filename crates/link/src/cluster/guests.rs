@@ -19,8 +19,8 @@ use std::sync::{Arc, RwLock};
 use kestrel_shred::{ClusterId, PublicKey, Secret, SecretKey};
 use rustc_hash::FxHashMap;
 
-use crate::cluster::auth::PathKeys;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::path_keys::PathKeys;
 use crate::wire::packet::{KeyPrefix, PairKey};
 
 const FIRST_GUEST: u32 = 1 << 31;

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 
 use kestrel_shred::{ClusterId, Lane, Lanes, PublicKey, Slot};
 
-use crate::cluster::epoch::{EpochSpec, seed};
+use crate::cluster::spec::EpochSpec;
 
 /// The draws of so many terms are remembered, but of no more than `REMEMBERED_DRAWS` lanes in all. A leader is
 /// looked up several times for each shred.
@@ -147,6 +147,12 @@ impl Draw {
         }
         rank_at(start + seed("kestrel turbine v1 leader", cluster, place) % (end - start))
     }
+}
+
+/// A number that every node computes alike, and that no leader can influence.
+pub fn seed(purpose: &str, cluster: ClusterId, slot: Slot) -> u128 {
+    let hash = blake3::derive_key(purpose, &[&cluster.0[..], &slot.0.to_le_bytes()].concat());
+    u128::from_le_bytes(hash.as_chunks().0[0])
 }
 
 fn total(stake_so_far: &[u128]) -> u128 {

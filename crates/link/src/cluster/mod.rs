@@ -4,11 +4,14 @@ pub mod auth;
 mod digests;
 mod directory;
 pub mod epoch;
+mod file;
 pub mod guests;
 pub mod horizon;
 mod leaders;
 pub mod opening;
+mod path_keys;
 pub mod settings;
+mod spec;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -16,13 +19,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kestrel_shred::{BlockInfo, BlockRef, ClusterId, Header, Lane, Lanes, PublicKey, Slot};
-use serde::{Deserialize, Serialize};
 
 use crate::cluster::directory::Directory;
-use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, Validator, ValidatorIndex};
+use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, ValidatorIndex};
+pub use crate::cluster::file::ValidatorFile;
 use crate::cluster::leaders::Rota;
 use crate::cluster::settings::{BadSettings, Settings};
-use crate::schedule::{Schedule, ScheduleKind};
+use crate::schedule::Schedule;
 use crate::time::{SlotClock, Time, WallOffset, ms};
 use crate::wire::message::Digests;
 use crate::wire::packet::KeyPrefix;
@@ -45,96 +48,6 @@ pub const MAX_VALIDATORS: usize = 1 << 16;
 /// How long packets are still accepted from a validator that has left, so that its last blocks can
 /// be finished.
 const REMOVED_VALIDATOR_GRACE: std::time::Duration = ms(60_000);
-
-/// The file that defines a cluster. Every node must be given the same one.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ValidatorFile {
-    /// Distinguishes this cluster from all others. Every signature covers it.
-    pub cluster: ClusterId,
-    /// What opens the slots: the wall clock, or each node's consensus engine.
-    #[serde(default, skip_serializing_if = "ScheduleKind::is_clock")]
-    pub schedule: ScheduleKind,
-    /// When slot 0 starts, in milliseconds since the Unix epoch. It is not used if slots follow
-    /// consensus.
-    pub genesis_unix_ms: u64,
-    /// The length of a slot, in milliseconds. If slots follow consensus, it is the time that the
-    /// largest block may take to send, and slots may be far shorter or longer.
-    #[serde(default = "ValidatorFile::default_slot_ms")]
-    pub slot_ms: u32,
-    /// How many validators lead each slot at once, from 1 to 256. Each lane has a chain of its own.
-    ///
-    /// The default is one, which is what a ledger with a single chain needs. Set it if several validators
-    /// propose at once, as in a DAG. It cannot change once the cluster has started. See `journal/lanes.md`.
-    #[serde(default, skip_serializing_if = "Lanes::is_one")]
-    pub lanes: Lanes,
-    /// How many slots in a row a leader keeps its lane. With 0, the validators with stake take the lanes in the
-    /// order in which they are listed, and keep them for the whole epoch.
-    #[serde(default = "ValidatorFile::default_slots_per_leader", skip_serializing_if = "is_one")]
-    pub slots_per_leader: u64,
-    /// The largest block, up to [`MAX_BLOCK_BYTES`], in every epoch that names none of its own.
-    #[serde(default = "ValidatorFile::default_max_block_bytes")]
-    pub max_block_bytes: usize,
-    /// The last slot of the first validator set, as [`EpochSpec::last_slot`]. Without one the set is
-    /// *fixed*: it governs every slot, and the cluster takes no epochs.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub last_slot: Option<Slot>,
-    /// The leaders of the slots from 0 on, as a list that repeats. A slot takes one for each lane.
-    /// If the list is empty, leaders are
-    /// drawn by stake; or, if slots follow consensus, they are not known until the client names them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub leaders: Vec<PublicKey>,
-    /// The protocol's settings, such as the fanout and the coding rule.
-    #[serde(default, deserialize_with = "Settings::deserialize_table")]
-    pub protocol: Settings,
-    /// The first validator set.
-    #[serde(rename = "validator")]
-    pub validators: Vec<Validator>,
-}
-
-impl ValidatorFile {
-    /// A file with the default slot length, block size and settings.
-    pub fn new(cluster: ClusterId, genesis_unix_ms: u64, validators: Vec<Validator>) -> Self {
-        Self {
-            cluster,
-            schedule: ScheduleKind::Clock,
-            genesis_unix_ms,
-            slot_ms: Self::default_slot_ms(),
-            lanes: Lanes::ONE,
-            slots_per_leader: Self::default_slots_per_leader(),
-            max_block_bytes: Self::default_max_block_bytes(),
-            last_slot: None,
-            leaders: Vec::new(),
-            protocol: Settings::default(),
-            validators,
-        }
-    }
-
-    /// The same for a cluster whose slots follow consensus, and which therefore has no genesis time.
-    pub fn following_consensus(cluster: ClusterId, validators: Vec<Validator>) -> Self {
-        Self { schedule: ScheduleKind::Consensus, ..Self::new(cluster, 0, validators) }
-    }
-
-    fn rota(&self) -> Rota {
-        Rota { lanes: self.lanes, slots_per_leader: self.slots_per_leader }
-    }
-
-    fn default_slots_per_leader() -> u64 {
-        1
-    }
-
-    fn default_slot_ms() -> u32 {
-        400
-    }
-
-    fn default_max_block_bytes() -> usize {
-        8_000_000
-    }
-}
-
-fn is_one(number: &u64) -> bool {
-    *number == 1
-}
 
 /// Why a validator file or an epoch cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

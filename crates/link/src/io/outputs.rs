@@ -25,11 +25,9 @@ use crate::wire::greeting::Greeting;
 use crate::wire::lease::Offer;
 use crate::wire::message::{Flow, Message, Probe};
 use crate::wire::nonce::Nonce;
+pub use crate::wire::packet::IP_UDP_BYTES;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Packet, PairKey};
 use crate::wire::peer_clocks::PeerClocks;
-
-/// What IPv4 and UDP add to each datagram.
-pub const IP_UDP_BYTES: usize = 28;
 
 /// A packet to send now. The protocol has already paced it.
 #[derive(Clone, Debug)]

@@ -6,6 +6,7 @@ use bytes::{Buf, BufMut};
 use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 
 use crate::wire::feedback::Report;
+use crate::wire::fields::{array, slot};
 use crate::wire::lease::{Follow, Offer};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::{Body, Route};
@@ -417,14 +418,6 @@ impl Request {
             _ => return None,
         })
     }
-}
-
-pub(super) fn array<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
-    rest.split_off(..N)?.try_into().ok()
-}
-
-pub(super) fn slot(rest: &mut &[u8]) -> Option<Slot> {
-    array(rest).map(u64::from_le_bytes).map(Slot)
 }
 
 /// As many whole items as there are, unless that is more than `most`.

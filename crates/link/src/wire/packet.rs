@@ -9,6 +9,9 @@ use crate::wire::relay_map::RelayMapId;
 /// No datagram is longer, so none is fragmented by an MTU of 1,460 over IPv4, or 1,480 over IPv6.
 pub const MAX_DATAGRAM_BYTES: usize = 1432;
 
+/// What IPv4 and UDP add to each datagram.
+pub const IP_UDP_BYTES: usize = 28;
+
 /// The length of the envelope: version, kind, sender and tag.
 pub const ENVELOPE_BYTES: usize = 18;
 

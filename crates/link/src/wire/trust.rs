@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut};
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 
 use crate::cluster::epoch::{EpochSpec, Validator};
-use crate::wire::message::{array, slot};
+use crate::wire::fields::{array, slot};
 
 /// The most epochs that one [`Decided`] lists.
 pub const EPOCHS_PER_MESSAGE: usize = 48;
