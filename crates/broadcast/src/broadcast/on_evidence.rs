@@ -11,7 +11,7 @@ use kestrel_shred::{BlockRef, EquivocationProof, Half, SetId, Shred, SignedHeade
 
 use crate::broadcast::Broadcast;
 use crate::evidence::OLD_AFTER;
-use crate::evidence::spread::{SHOWN_TO, push, show, show_headers};
+use crate::evidence::spread::{SHOWN_TO, push, show};
 use crate::output::{Output, Stray};
 
 impl Broadcast {
@@ -27,7 +27,7 @@ impl Broadcast {
             && !self.evidence.proven.contains(&block.slot)
             && let Some(last) = self.ingest.assembly.find(block.slot, None, block.id.into())
         {
-            show_headers(&link.env, &mut link.out, vec![*last.header], SHOWN_TO);
+            self.evidence.completed.add(&link.env, &mut link.out, *last.header);
         }
     }
 
@@ -132,22 +132,25 @@ impl Broadcast {
         from: ValidatorIndex,
         shown: Shown,
     ) -> Result<(), DropReason> {
-        let answer = match shown {
+        let answers = match shown {
             Shown::Half(header, set) => {
                 let half = self.evidence.halves.add_header(link.env.now, from, header, set);
                 return half.map_or(Ok(()), |half| self.handle_half(link, from, &half));
             }
-            Shown::Lacking(set) => self.witness_of(set),
-            Shown::Headers(headers) => self.compare_shown(link, from, headers),
+            Shown::Lacking(set) => Vec::from_iter(self.witness_of(set)),
+            Shown::Headers(headers) => {
+                let slots = headers.chunk_by(|one, next| one.slot == next.slot);
+                slots.filter_map(|headers| self.compare_shown(link, from, headers.into())).collect()
+            }
         };
-        if let Some(shred) = answer {
+        for shred in answers {
             self.server.send_evidence(&link.env, &mut link.out, from, shred);
         }
         Ok(())
     }
 
-    /// Returns a shred in memory that conflicts with one of these headers. Only the peer has a shred of its own
-    /// version, so it is the peer that makes the proof.
+    /// Returns a shred in memory that conflicts with one of these headers, which are of one slot.
+    /// Only the peer has a shred of its own version, so it is the peer that makes the proof.
     fn compare_shown(
         &mut self,
         link: &mut Link,

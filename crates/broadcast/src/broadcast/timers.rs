@@ -33,6 +33,7 @@ enum Timer {
     Pushes,
     Ingest,
     Judge,
+    Showing,
     Fetch,
     Link,
     Sweep,
@@ -81,6 +82,7 @@ impl Broadcast {
             Timer::Ingest => self.ingest.wake_at(),
             Timer::Judge => self.feedback.judge.wake_at(&link.env),
             Timer::Gauge => link.out.gauge.wake_at().max(link.env.now),
+            Timer::Showing => self.evidence.completed.wake_at(),
             Timer::Fetch => self.fetcher.wake_at(),
             Timer::Link => link.wake_at(),
             Timer::Sweep => self.sweep_at,
@@ -115,6 +117,7 @@ impl Broadcast {
                 self.feedback.judge_due(env, out, &self.ingest.assembly, &mut self.relay_maps)
             }
             Timer::Gauge => self.tick_gauge(link),
+            Timer::Showing => self.evidence.completed.show(env, out),
             Timer::Fetch => {
                 self.fetcher.tick(env, out, &self.ingest.assembly);
                 self.use_covered_sets(link);

@@ -15,6 +15,7 @@ use kestrel_link::time::ms;
 use kestrel_shred::{Shred, Slot};
 
 use self::halves::Halves;
+use self::spread::Completed;
 
 /// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
 /// all its past slots at once, so old proofs must be rationed, as must those of slots that may be gaps in
@@ -28,6 +29,7 @@ const SHOWN_ON_FOR: Duration = ms(15_000);
 #[derive(Default)]
 pub(crate) struct Evidence {
     pub(crate) halves: Halves,
+    pub(crate) completed: Completed,
     /// A verified last shred that a peer has shown, for each recent slot that is no gap.
     pub(crate) shown: BTreeMap<Slot, Shred>,
     /// The recent slots against whose leaders this node has pushed a proof.

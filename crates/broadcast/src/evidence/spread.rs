@@ -1,8 +1,11 @@
 //! Whom a node sends its proofs, and shows its versions.
 
+use std::time::Duration;
+
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
+use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::Body;
 use kestrel_link::wire::shown::{SHOWN_PER_MESSAGE, Shown};
@@ -24,6 +27,35 @@ const PUSHES_TO_FOLLOWER: usize = 3;
 /// How many peers a version is shown to. One that every node shows on reaches 98% of them.
 pub const SHOWN_TO: usize = 4;
 
+/// The headers of blocks that complete within this time share a message, so that many small blocks cost few packets.
+const SHOWING_PAUSE: Duration = ms(100);
+
+/// The last headers of the completed blocks that are still to be shown.
+#[derive(Default)]
+pub(crate) struct Completed {
+    /// They are fewer than fill a message.
+    headers: Vec<SignedHeader>,
+    pause_ends: Time,
+}
+
+impl Completed {
+    pub(crate) fn add(&mut self, env: &Env, out: &mut Outputs, last: SignedHeader) {
+        self.headers.push(last);
+        if self.headers.len() == SHOWN_PER_MESSAGE || env.now >= self.pause_ends {
+            self.show(env, out);
+        }
+    }
+
+    pub(crate) fn wake_at(&self) -> Time {
+        if self.headers.is_empty() { Time::NEVER } else { self.pause_ends }
+    }
+
+    pub(crate) fn show(&mut self, env: &Env, out: &mut Outputs) {
+        self.pause_ends = env.now + SHOWING_PAUSE;
+        show_headers(env, out, std::mem::take(&mut self.headers), SHOWN_TO);
+    }
+}
+
 /// Sends a new proof to enough peers for it to reach everyone (E1).
 pub fn push(env: &Env, out: &mut Outputs, proof: &EquivocationProof) {
     // In a small cluster, one push to each peer could easily all be lost, so peers get several.
@@ -42,7 +74,7 @@ pub fn show(env: &Env, out: &mut Outputs, evidence: Body, peers: usize) {
     }
 }
 
-/// Shows headers of one slot. If they do not fit one message, it has the first and some of the others.
+/// Shows headers. If they do not fit one message, it has the first and some of the others.
 pub fn show_headers(env: &Env, out: &mut Outputs, mut headers: Vec<SignedHeader>, peers: usize) {
     if peers > 0
         && let [_, others @ ..] = &mut headers[..]

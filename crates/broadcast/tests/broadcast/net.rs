@@ -12,7 +12,9 @@ use kestrel_link::cluster::epoch::Validator;
 use kestrel_link::cluster::{Cluster, ValidatorFile};
 use kestrel_link::io::compute::Uncached;
 use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::{Body, Route};
+use kestrel_link::wire::shown::Shown;
 use kestrel_shred::{
     BlockId, BlockRef, ClusterId, CodedSet, SecretKey, Set, SetId, Shredder, SignedHeader, Slot,
 };
@@ -66,6 +68,8 @@ pub struct Node {
     pub store: Store,
     /// Whether its packets reach anyone, and anyone's reach it.
     pub linked: bool,
+    /// How many messages with headers it has sent.
+    pub showings: usize,
 }
 
 impl Node {
@@ -132,7 +136,7 @@ impl Net {
             self.now,
             self.memory_bytes,
         );
-        Node { core, events: Vec::new(), store: Store::default(), linked: true }
+        Node { core, events: Vec::new(), store: Store::default(), linked: true, showings: 0 }
     }
 
     pub fn run(&mut self, millis: u64) {
@@ -178,6 +182,9 @@ impl Net {
             }
         }
         while let Some(sent) = self.nodes[number].core.link_mut().poll_transmit() {
+            let is_showing = matches!(&sent.packet.body, Body::Message(bytes)
+                if matches!(Message::parse(bytes), Ok(Message::Shown(Shown::Headers(_)))));
+            self.nodes[number].showings += usize::from(is_showing);
             let receiver = self.nodes[number].core.link().cluster().key(sent.to);
             let to =
                 self.nodes.iter().position(|it| it.core.link().keys().key == *receiver).unwrap();

@@ -1,5 +1,6 @@
 //! The link and the broadcast make a usable node by themselves.
 
+use kestrel_broadcast::evidence::spread::SHOWN_TO;
 use kestrel_broadcast::leader::errors::PublishError;
 use kestrel_broadcast::standalone::{Event, FetchError};
 use kestrel_link::cluster::ValidatorFile;
@@ -202,5 +203,22 @@ fn the_leaders_of_all_lanes_send_at_once() {
     net.run(1000);
     for node in &net.nodes {
         assert!(blocks.iter().all(|&it| node.has_delivered(it, &bytes(50_000, it.slot.0), 1)));
+    }
+}
+
+#[test]
+fn versions_meet_although_their_headers_share_a_few_messages() {
+    let mut net = Net::new(ValidatorFile { slot_ms: 50, ..file(5) }, AMPLE);
+    net.run_to_slot(10);
+    // The first header goes alone, the next fourteen fill two messages, and the last five wait for the timer.
+    for slot in 0..20 {
+        net.slip(slot, b"one", &[1]);
+        net.slip(slot, b"other", &[2]);
+    }
+    net.run(1000);
+    assert_eq!(net.nodes[1].showings, 4 * SHOWN_TO);
+    for node in &net.nodes {
+        let proofs = node.events.iter().filter(|it| matches!(it, Event::Equivocation(_)));
+        assert_eq!(proofs.count(), 20);
     }
 }

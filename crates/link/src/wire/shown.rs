@@ -6,10 +6,10 @@ use kestrel_shred::{SetId, SignedHeader};
 /// The most headers that fit one [`Shown::Headers`].
 pub const SHOWN_PER_MESSAGE: usize = 7;
 
-/// What one node shows another of a slot.
+/// What one node shows another.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Shown {
-    /// I have these sets, which are all of one slot. If you have one that conflicts, send me your half of the proof.
+    /// I have these sets. If you have one that conflicts, send me your half of the proof.
     Headers(Vec<SignedHeader>),
     /// This header and my next shred of this set are half of a proof.
     Half(Box<SignedHeader>, SetId),
@@ -45,11 +45,7 @@ impl Shown {
         let header = |bytes| SignedHeader::from_signed_bytes(bytes).ok();
         match (word, bytes.as_chunks()) {
             (HEADERS, (headers, [])) if (1..=SHOWN_PER_MESSAGE).contains(&headers.len()) => {
-                let headers = headers.iter().map(header).collect::<Option<Vec<_>>>()?;
-                headers
-                    .iter()
-                    .all(|it| it.slot == headers[0].slot)
-                    .then_some(Self::Headers(headers))
+                headers.iter().map(header).collect::<Option<_>>().map(Self::Headers)
             }
             (HALF, ([one], set)) => {
                 Some(Self::Half(Box::new(header(one)?), SetId(set.try_into().ok()?)))
