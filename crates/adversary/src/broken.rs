@@ -1,7 +1,7 @@
 //! A leader that sends shreds down its trees which make no valid block: they are badly coded, or
 //! they stop half way.
 
-use kestrel_protocol::{Body, RelayMapId, Route, WaveTrees, default_map};
+use kestrel_protocol::{Body, Heads, Layout, RelayMapId, Route, WaveTrees, default_map};
 use kestrel_scenario::time::Micros;
 use kestrel_shred::{CodedSet, Header, PAYLOAD_BYTES};
 
@@ -51,9 +51,15 @@ pub(crate) fn bad_sets_one_by_one(plot: &Plot, start: Micros) -> Sends {
 fn down_the_trees(plot: &Plot, sets: &[CodedSet], start: Micros) -> Sends {
     let (cluster, slot, id) = (&plot.cluster, plot.scripted.slot, RelayMapId::DEFAULT);
     let trees = WaveTrees::new(cluster, slot, id, &default_map(cluster, slot));
+    let heads = cluster.uses_stripes().then(|| {
+        Heads::anywhere(Layout::new(cluster, cluster.epoch(slot)).into(), cluster.leader(slot))
+    });
     let count: usize = sets.iter().map(|set| set.header().shape.total()).sum();
     let times = (0..).map(|sent| start + plot.script.time_of(1.0) * sent / count as Micros);
     let sends = times.zip(sets.iter().flat_map(CodedSet::shreds)).map(|(at, shred)| {
+        if let Some((head, body)) = heads.as_ref().and_then(|it| it.hand_over(&shred, 0)) {
+            return (at, head.get(), body);
+        }
         let head = trees.tree(shred.signed_header().number, shred.index()).head();
         (at, head.get(), Body::Shred(Route::Tree(id), shred.into()))
     });

@@ -10,12 +10,15 @@
 //! The jam goes as a first wave, which relays hold back least. If the jammer needs that wave to
 //! [frame](crate::frame) the richest relays, the jam goes as laps. Their maps are fixed, so it can
 //! only send every shred under each of them.
+//!
+//! With stripes there is no map to sign. The jammer hands every member the shreds of the stripes that the
+//! next leader carries, to be spread twice or sent as a lap.
 
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Assignment, Body, Cluster, MAX_DATAGRAM_BYTES, RelayMap, RelayMapId, Route, WaveShape,
-    WaveTrees, fixed_map,
+    Assignment, Body, Cluster, Errand, Layout, MAX_DATAGRAM_BYTES, RelayMap, RelayMapId, Route,
+    StripeSet, WaveShape, WaveTrees, fixed_map,
 };
 use kestrel_scenario::link::OVERHEAD_BYTES;
 use kestrel_scenario::scenario::Jam;
@@ -48,6 +51,7 @@ enum Way {
     /// This node has been signed a first wave of which it is the only head.
     Head(usize),
     Lap(RelayMapId, Box<WaveTrees>),
+    Errand(usize, Errand),
 }
 
 pub(crate) struct Jammer {
@@ -115,14 +119,16 @@ impl Jammer {
             let (round, head) = (packet / self.ways.len(), packet % self.ways.len());
             let place = (head * self.shreds.len() / self.ways.len() + round) % self.shreds.len();
             let shred = &self.shreds[place];
-            let (id, to) = match &self.ways[head] {
-                &Way::Head(node) => (RelayMapId::FIRST_WAVE, node),
-                Way::Lap(id, trees) => {
-                    (*id, trees.tree(shred.signed_header().number, shred.index()).head().get())
-                }
+            let (route, to) = match &self.ways[head] {
+                &Way::Head(node) => (Route::FIRST_WAVE, node),
+                &Way::Errand(node, errand) => (Route::Head(errand), node),
+                Way::Lap(id, trees) => (
+                    Route::Tree(*id),
+                    trees.tree(shred.signed_header().number, shred.index()).head().get(),
+                ),
             };
             if to != self.scripted.leader {
-                out.seal(to, Body::Shred(Route::Tree(id), shred.clone()));
+                out.seal(to, Body::Shred(route, shred.clone()));
             }
         }
         (self.sent, self.next_tick) = (self.sent + due, now + MILLI);
@@ -145,6 +151,22 @@ impl Jammer {
         let (epoch, jammer) = (self.cluster.epoch(slot), self.scripted.leader);
         let (members, next_leader) =
             (epoch.members(), self.cluster.leader(script.scenario.slot_after(slot)));
+        if self.cluster.uses_stripes() {
+            let layout = Layout::new(&self.cluster, epoch);
+            let seats = epoch.rank(next_leader).map_or(StripeSet::NONE, |rank| layout.seats(rank));
+            let is_aimed = |it: &Shred| {
+                seats.contains(layout.stripe((slot, it.signed_header().number, it.index())))
+            };
+            if self.shreds.iter().any(is_aimed) {
+                self.shreds.retain(is_aimed);
+            }
+            let errand = if self.jam.frame {
+                Errand::Lap
+            } else {
+                Errand::Spread { twice: true, echo: false }
+            };
+            return self.ways.extend(members.iter().map(|it| Way::Errand(it.index.get(), errand)));
+        }
         let first_victim = members.len() - members.len() * VICTIM_PERCENT / 100;
         let is_victim = |rank: usize| rank >= first_victim || members[rank].index == next_leader;
         let others = (0..members.len()).filter(|&rank| members[rank].index.get() != jammer);

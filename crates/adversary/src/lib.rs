@@ -157,7 +157,7 @@ impl Adversary {
             body if self.hoarders.iter().any(|cheat| cheat.hides(to, body)) => {}
             body if self.jammers.iter().any(|cheat| cheat.hides(body)) => {}
             body if self.timetables.iter().any(|cheat| cheat.hides(body)) => {}
-            Body::Shred(route @ Route::Tree(_), shred) if leads(shred) => {
+            Body::Shred(route @ (Route::Tree(_) | Route::Head(_)), shred) if leads(shred) => {
                 let slot = shred.signed_header().slot;
                 match self.equivocators.iter_mut().find(|cheat| cheat.slot() == slot) {
                     Some(cheat) => cheat.pass(now, to, *route, shred, &mut self.outbox),

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use kestrel_protocol::{Body, Cluster, Message, Probe, Report, Status, ValidatorIndex};
+use kestrel_protocol::{Body, Cluster, Message, Probe, Report, Status, StripeSet, ValidatorIndex};
 use kestrel_scenario::script::{Script, ScriptedFault};
 use kestrel_scenario::time::{MILLI, Micros, NEVER, Span};
 use kestrel_shred::Slot;
@@ -75,6 +75,10 @@ impl Liar {
             _ if !self.span.contains(now.max(0)) => return false,
             Ok(Message::Alive(nonce, challenge, Some(_))) => {
                 out.seal(to, Message::Alive(nonce, challenge, self.report(now)).encode())
+            }
+            Ok(Message::Wish(nonce, mut wish)) => {
+                wish.stripes.iter_mut().for_each(|(_, stripes)| *stripes = StripeSet::ALL);
+                out.seal(to, Message::Wish(nonce, wish).encode())
             }
             Ok(Message::Status(_)) if now < self.claim_at => {}
             Ok(Message::Status(Status { until, .. })) => {

@@ -66,7 +66,11 @@ impl Misleader {
                 let report = Report { delivery_percent: Some(0), suspects, ..true_report };
                 Some(Message::Alive(nonce, challenge, Some(report)).encode())
             }
-            (FaultKind::Stall { delay_ms, hold }, Ok(Message::Alive(..))) => {
+            (FaultKind::Complain {}, Ok(Message::Grant(nonce, mut grant))) => {
+                grant.report.delivery_percent = Some(0);
+                Some(Message::Grant(nonce, grant).encode())
+            }
+            (FaultKind::Stall { delay_ms, hold }, Ok(Message::Alive(..) | Message::Grant(..))) => {
                 let release = self.release_for(now, to).filter(|_| hold);
                 self.held[to] += usize::from(release.is_some());
                 if release.is_none() || self.held[to].is_multiple_of(ONE_IN) {

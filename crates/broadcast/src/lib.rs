@@ -17,6 +17,7 @@ pub mod relay;
 pub mod relay_record;
 pub mod serve;
 pub mod standalone;
+pub mod stripes;
 pub mod tree;
 
 pub use broadcast::Broadcast;

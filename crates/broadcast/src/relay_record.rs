@@ -81,6 +81,11 @@ impl RelayRecord {
         }
     }
 
+    /// Notes a first wave that this node has sent by stripes. Only its leader knows its rate.
+    pub(crate) fn note_own_first_wave(&mut self, summary: FirstWaveSummary) {
+        self.latest_first_wave = Some(summary);
+    }
+
     /// Notes, by rank, whom this node has demoted for the first wave of `slot`.
     pub(crate) fn note_demotions(&mut self, env: &Env, slot: Slot, demoted: &[bool]) {
         let members = env.cluster.epoch(slot).members().iter().zip(demoted);

@@ -210,8 +210,10 @@ impl Link {
         let mut message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
         self.freshness.admit(env, out, from, &message)?;
         out.clocks.come_back(env, from, &mut message);
-        if matches!(message, Message::Probe(..) | Message::PathProbe(..) | Message::Follow(..))
-            && !self.admit_probe(from)
+        if matches!(
+            message,
+            Message::Probe(..) | Message::Wish(..) | Message::PathProbe(..) | Message::Follow(..)
+        ) && !self.admit_probe(from)
         {
             return Err(DropReason::OverBudget);
         }

@@ -120,6 +120,15 @@ impl Watched {
     }
 }
 
+/// How the probes of one peer stand.
+#[derive(Clone, Copy, Default)]
+pub struct Reach {
+    pub round_trip: Option<Duration>,
+    /// How many it has been sent since its last answer.
+    pub unanswered: u32,
+    pub probed_at: Time,
+}
+
 /// What the probes have shown of one member.
 #[derive(Clone, Copy)]
 pub struct Observation<'a> {
@@ -245,7 +254,7 @@ impl Peers {
     }
 
     /// The challenge of the probe to `peer` that has this nonce.
-    pub(crate) fn challenge(&self, peer: ValidatorIndex, nonce: Nonce) -> u64 {
+    pub fn challenge(&self, peer: ValidatorIndex, nonce: Nonce) -> u64 {
         self.mac((peer.0, self.addresses[peer.get()].generation, nonce.0))
     }
 
@@ -349,6 +358,14 @@ impl Peers {
         let round_trip_loss = self.first_probes_lost + 1.0 / f64::from(self.loss_samples);
         (self.loss_samples >= FEWEST_LOSS_SAMPLES)
             .then(|| 1.0 - (1.0 - round_trip_loss.min(1.0)).sqrt())
+    }
+
+    pub fn reach(&self, peer: ValidatorIndex) -> Reach {
+        self.watched.get(&peer).map_or_else(Reach::default, |it| Reach {
+            round_trip: it.round_trips.iter().min().copied(),
+            unanswered: it.unanswered.map_or(0, |(_, probes)| probes),
+            probed_at: it.probed_at,
+        })
     }
 
     pub fn round_trip(&self, peer: ValidatorIndex) -> Option<Duration> {

@@ -21,6 +21,8 @@ pub use kestrel_broadcast::serve::{Asked, BlockSource, Reply};
 pub use kestrel_broadcast::standalone::{
     Event as StandaloneEvent, Excerpt, FetchError, Standalone,
 };
+pub use kestrel_broadcast::stripes::heads::Heads;
+pub use kestrel_broadcast::stripes::layout::Layout;
 pub use kestrel_broadcast::tree::compute::TreeCompute;
 pub use kestrel_broadcast::tree::summary::FirstWaveSummary;
 pub use kestrel_broadcast::tree::{Child, Tree, WaveTrees, default_map, duty, fixed_map};
@@ -73,6 +75,7 @@ pub use kestrel_link::wire::relay_map::{
 pub use kestrel_link::wire::shown::Shown;
 pub use kestrel_link::wire::shred_bitmap::ShredBitmap;
 pub use kestrel_link::wire::status::{BlockStatus, Need, Status};
+pub use kestrel_link::wire::stripes::{Errand, Grant, Hint, STRIPES, StripeSet, Wish};
 pub use kestrel_link::wire::trust::{AskEpoch, Decided, EpochName, EpochPart, UpstreamRoot};
 pub use kestrel_link::wire::vote::{MAX_VOTE_BYTES, Topic, VoteBody};
 pub use kestrel_shred::BlockInfo;

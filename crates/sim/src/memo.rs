@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    Cluster, Compute, NodeKeys, PairKey, RelayMap, RelayMapId, TreeCompute, Uncached,
-    ValidatorIndex, WaveTrees,
+    Cluster, Compute, Epoch, Layout, NodeKeys, PairKey, RelayMap, RelayMapId, TreeCompute,
+    Uncached, ValidatorIndex, WaveTrees,
 };
 use kestrel_scenario::digest::Digest;
 use kestrel_shred::{
@@ -40,6 +40,7 @@ pub(crate) struct Memo {
     encoded: Table<(SetId, Address), (Bytes, Coded)>,
     /// By the first slot of the epoch and the leader too, since a node may not have been given them.
     trees: Table<(Slot, Slot, PublicKey, usize, RelayMap), Arc<WaveTrees>>,
+    stripes: Table<u64, Arc<Layout>>,
     pair_keys: Table<usize, Arc<[PairKey]>>,
     digests: Table<Vec<Address>, (Arc<[Bytes]>, Digest)>,
     /// Whether each header that a node has stored is rightly signed.
@@ -86,6 +87,11 @@ impl Meter {
 }
 
 impl TreeCompute for Meter {
+    fn stripes(&self, cluster: &Cluster, epoch: &Epoch) -> Arc<Layout> {
+        self.charge(rates::TREES, cluster.keys().len());
+        self.memo.stripes.get(epoch.short_digest(), || Uncached.stripes(cluster, epoch))
+    }
+
     fn trees(
         &self,
         cluster: &Cluster,

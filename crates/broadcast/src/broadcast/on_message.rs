@@ -41,6 +41,15 @@ impl Broadcast {
                 is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
                 out.note_heard(env, from, nonce.time());
             }
+            Message::Wish(nonce, wish) => {
+                out.note_asked(env, from);
+                let report = self.feedback.brief_report(env, out);
+                self.relay_maps.stripes.handle_wish(env, out, from, (nonce, wish), report);
+            }
+            Message::Grant(nonce, grant) => {
+                self.relay_maps.stripes.handle_grant(env, out, from, (nonce, grant))?;
+                out.note_heard(env, from, nonce.time());
+            }
             Message::Status(status) => {
                 let is_echo = self.leader.handle_status(env.now, from, &status);
                 let is_from_ward = self.partners.handle_status(env, &mut out.rng, from, &status);

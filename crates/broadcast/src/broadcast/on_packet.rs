@@ -238,6 +238,9 @@ impl Broadcast {
             return false;
         };
         set.note_arrival(route, index);
+        if env.cluster.uses_stripes() && matches!(route, Route::Tree(_) | Route::Head(_)) {
+            return !self.relay_maps.stripes.may_owe(env, route, shred.place());
+        }
         let needs_no_relay =
             |wave| self.relay.needs_no_relay(env, &mut self.relay_maps, wave, (number, index));
         // Whoever gives the tail has the block, even if the shred is of no use.
@@ -303,10 +306,12 @@ impl Broadcast {
         shred: &VerifiedShred,
     ) {
         let header = shred.signed_header();
-        let Some(wave @ (slot, id)) = route.wave(header.slot) else { return };
-        if link.env.signer(slot).is_err() || link.env.is_usurper(header.slot, header.signer) {
+        if link.env.signer(header.slot) != Ok(header.signer) {
             return;
+        } else if link.env.cluster.uses_stripes() {
+            return self.relay_maps.stripes.relay(&link.env, &mut link.out, from, route, shred);
         }
+        let Some(wave @ (slot, id)) = route.wave(header.slot) else { return };
         match self.relay.owes(
             &link.env,
             &mut self.relay_maps,
@@ -360,7 +365,8 @@ impl Broadcast {
             let first_wave_sufficed = set.arrived.count() >= header.shape.data();
             self.relay.relay_rebuilt(env, out, &mut self.relay_maps, coded, first_wave_sufficed);
         }
-        if set.is_some_and(|set| !set.repaired) {
+        if let Some(set) = set.filter(|set| !set.repaired) {
+            self.relay_maps.stripes.note_rebuilt(env, header, &set.arrived);
             self.partners.pushes.keep(env, coded);
         }
         let first_wave = self.relay.first_wave_id(env, &mut self.relay_maps, header.slot);

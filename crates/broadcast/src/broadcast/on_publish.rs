@@ -169,6 +169,11 @@ impl Broadcast {
                 self.relay_maps.record.note_first_wave(env, &trees);
                 Output::FirstWave(FirstWaveSummary::new(&env.cluster, &trees, env.me))
             }
+            Notice::Striped(slot, shreds) => {
+                let summary = self.relay_maps.stripes.summary(env, slot, shreds);
+                self.relay_maps.record.note_own_first_wave(summary.clone());
+                Output::FirstWave(summary)
+            }
             Notice::Sent(block) => Output::Sent(block),
             Notice::Failed(slot, why) => Output::Failed(slot, why),
         }));

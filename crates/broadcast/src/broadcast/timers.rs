@@ -26,7 +26,9 @@ const STARVED_BYTES: usize = 48_000_000;
 #[derive(Clone, Copy, VariantArray)]
 enum Timer {
     Probing,
+    Wishes,
     Leader,
+    Stripes,
     Relay,
     Circle,
     Statuses,
@@ -49,8 +51,12 @@ impl Broadcast {
         if now - self.next_deadline(link) > MOST_LATENESS {
             self.limit_memory(link);
         }
-        let sends_due =
-            self.leader.wake_at().min(self.relay.wake_at()).min(self.partners.pushes.wake_at());
+        let sends_due = self
+            .leader
+            .wake_at()
+            .min(self.relay.wake_at())
+            .min(self.relay_maps.stripes.send_at())
+            .min(self.partners.pushes.wake_at());
         link.env.lateness = (now - sends_due).min(MOST_LATENESS);
         link.send_urgent();
         for &timer in Timer::VARIANTS {
@@ -76,6 +82,8 @@ impl Broadcast {
             Timer::Probing => self.feedback.probing.wake_at(),
             Timer::Leader => self.leader.wake_at(),
             Timer::Relay => self.relay.wake_at(),
+            Timer::Stripes => self.relay_maps.stripes.send_at(),
+            Timer::Wishes => self.relay_maps.stripes.probe_at(&link.env),
             Timer::Circle => self.partners.circle.wake_at(),
             Timer::Statuses => self.partners.statuses.wake_at(&link.env),
             Timer::Pushes => self.partners.pushes.wake_at(),
@@ -99,6 +107,11 @@ impl Broadcast {
                 }
             }
             Timer::Leader => self.lead(link),
+            Timer::Stripes => self.relay_maps.stripes.send(env, out),
+            Timer::Wishes => {
+                let suspects = self.feedback.suspects.all(env.now).collect();
+                self.relay_maps.stripes.probe(env, out, &self.ingest.assembly, suspects);
+            }
             Timer::Relay => self.relay.tick(env, out, &mut self.relay_maps),
             Timer::Circle => self.partners.circle.tick(env, out),
             Timer::Statuses => {

@@ -59,6 +59,14 @@ impl Feedback {
         let epoch = env.cluster.epoch(slot);
         Report {
             position: probing::position(env, &out.peers, epoch),
+            suspects: self.suspects.ranks(env.now, epoch),
+            ..self.brief_report(env, out)
+        }
+    }
+
+    /// The same without the position and the suspects, which only relay maps need.
+    pub fn brief_report(&self, env: &Env, out: &Outputs) -> Report {
+        Report {
             carries: out.gauge.limit(env.now).map_or(RateCode::NONE, RateCode::of),
             is_full: out.gauge.is_full(env.now),
             has_overflowed: out.gauge.has_overflowed(env.now),
@@ -67,7 +75,7 @@ impl Feedback {
                 .service
                 .delivery_percent(env.now)
                 .filter(|_| !out.gauge.is_full(env.now)),
-            suspects: self.suspects.ranks(env.now, epoch),
+            ..Report::default()
         }
     }
 

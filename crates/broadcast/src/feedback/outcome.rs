@@ -15,6 +15,7 @@ use kestrel_shred::{PAYLOAD_BYTES, Slot};
 use crate::ingest::assembly::{Assembly, SetState};
 use crate::policy::{JUDGE_AFTER, UNKNOWN_ROUND_TRIP};
 use crate::relay::maps::RelayMaps;
+use crate::stripes::Stripes;
 use crate::tree::WaveTrees;
 
 /// Judging costs a search of the tree for each shred, so a large block's sets are sampled.
@@ -122,9 +123,29 @@ impl Judge {
             slot,
             is_whole: sets.iter().all(|set| set.is_whole()),
             useful_bytes: Some(sets.iter().map(useful_shreds).sum::<usize>() * PAYLOAD_BYTES),
-            owed: trees.map_or(Vec::new(), |(trees, me)| shreds_owed(trees, me, &sets)),
+            owed: match trees {
+                Some((trees, me)) => shreds_owed(trees, me, &sets),
+                None if is_in_turn && env.cluster.uses_stripes() => {
+                    stripes_owed(env, &maps.stripes, &sets)
+                }
+                None => Vec::new(),
+            },
         })
     }
+}
+
+/// Nothing says how many shreds a leader sent by stripes, but it sent all those before the last that came.
+fn stripes_owed(env: &Env, stripes: &Stripes, sets: &[&SetState]) -> Vec<Owed> {
+    let sample = sets.iter().step_by(sets.len().div_ceil(MOST_SETS_JUDGED));
+    let owed = sample.flat_map(|set| {
+        let last = (0..=u8::MAX).rfind(|&it| set.arrived.contains(it)).unwrap_or(0);
+        (0..last).map(move |index| Owed {
+            head: None,
+            relay: stripes.debtor(env, (set.header.slot, set.header.number, index)),
+            has_arrived: set.arrived.contains(index),
+        })
+    });
+    owed.collect()
 }
 
 fn shreds_owed(trees: &WaveTrees, me: ValidatorIndex, sets: &[&SetState]) -> Vec<Owed> {

@@ -79,7 +79,7 @@ impl Probing {
 
     /// Returns whether the slot is this node's, and was not being watched.
     fn watch_if_own(&mut self, env: &Env, slot: Slot) -> bool {
-        let is_own = env.cluster.settings().relay_maps && env.signer(slot) == Ok(env.public_key);
+        let is_own = announces_maps(env) && env.signer(slot) == Ok(env.public_key);
         let Err(place) = self.own_slots.binary_search(&slot) else { return false };
         if is_own {
             self.own_slots.insert(place, slot);
@@ -113,7 +113,7 @@ impl Probing {
         let running = env.cluster.epoch_at(env.now);
         let has_stake = env.me.and_then(|me| running.member(me)).is_some_and(|me| me.stake > 0);
         let may_lead_unannounced =
-            has_stake && env.cluster.settings().relay_maps && !env.cluster.lists_leaders(running);
+            has_stake && announces_maps(env) && !env.cluster.lists_leaders(running);
         // The epoch of the latest slot is watched, since the first waves of earlier slots are
         // planned already.
         if let Some(&slot) = self
@@ -135,7 +135,9 @@ impl Probing {
         // A member that follows asks only its upstreams for anything else. Without these probes, members
         // that all began to follow in one outage would never hear each other again.
         let seeks_members = env.is_member() && round.out.is_following();
-        if (env.cluster.settings().uses_zones() && env.me.is_some()) || seeks_members {
+        if (announces_maps(env) && env.cluster.settings().zones && env.me.is_some())
+            || seeks_members
+        {
             [env.now, env.now + LOOK_AHEAD]
                 .into_iter()
                 .for_each(|at| round.find_position(env.cluster.epoch_at(at)));
@@ -143,6 +145,10 @@ impl Probing {
         round.time_panel();
         self.wake_at = round.wake_at.max(env.now + GRAIN);
     }
+}
+
+fn announces_maps(env: &Env) -> bool {
+    env.cluster.settings().relay_maps && !env.cluster.uses_stripes()
 }
 
 /// One pass over the peers that may be due a probe.

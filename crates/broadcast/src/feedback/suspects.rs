@@ -45,10 +45,12 @@ impl Score {
         self.scaled(shreds / self.expected.max(shreds))
     }
 
-    /// Adds one slot's score, and returns whether the relay has now failed.
-    fn add(&mut self, slot: Self) -> bool {
-        let (past, slot) =
-            (self.at_most(MOST_SHREDS_FROM_THE_PAST), slot.at_most(MOST_SHREDS_FROM_ONE_SLOT));
+    /// Adds the score of one of a slot's `lanes`, and returns whether the relay has now failed.
+    fn add(&mut self, slot: Self, lanes: usize) -> bool {
+        let (past, slot) = (
+            self.at_most(MOST_SHREDS_FROM_THE_PAST),
+            slot.at_most(MOST_SHREDS_FROM_ONE_SLOT / lanes as f32),
+        );
         *self = Self {
             expected: past.expected + slot.expected,
             delivered: past.delivered + slot.delivered,
@@ -94,7 +96,7 @@ impl Suspects {
         for (debtor @ (validator, _), in_slot) in in_this_slot {
             let (score, changed) = self.scores.entry(debtor).or_default();
             *changed = env.now;
-            if score.add(in_slot) {
+            if score.add(in_slot, env.cluster.lanes().count()) {
                 self.scores.remove(&debtor);
                 // The time differs from relay to relay, so that a group of withholders is not let
                 // back at once.
@@ -114,9 +116,13 @@ impl Suspects {
         self.until.get(&peer).is_some_and(|&until| now < until)
     }
 
+    /// The relays that have lately failed this node, in order.
+    pub fn all(&self, now: Time) -> impl Iterator<Item = ValidatorIndex> {
+        self.until.iter().filter(move |(_, until)| now < **until).map(|(&relay, _)| relay)
+    }
+
     /// The ranks in `epoch` of the relays that have lately failed this node.
     pub(crate) fn ranks(&self, now: Time, epoch: &Epoch) -> Bitmap {
-        let current = self.until.iter().filter(|(_, until)| now < **until);
-        current.filter_map(|(&relay, _)| epoch.rank(relay)).collect()
+        self.all(now).filter_map(|relay| epoch.rank(relay)).collect()
     }
 }

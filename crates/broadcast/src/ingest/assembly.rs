@@ -85,7 +85,7 @@ impl SetState {
 
     /// Notes that a shred has come, whether or not the set has a use for it.
     pub fn note_arrival(&mut self, route: Route, index: u8) {
-        if matches!(route, Route::Tree(id) if !id.is_later_wave()) {
+        if matches!(route, Route::Tree(_) | Route::Head(_)) && !route.is_later_wave() {
             self.arrived.insert(index);
         }
     }

@@ -82,6 +82,10 @@ pub(crate) fn vet(
     packet: &UnhashedBarePacket,
 ) -> Result<Verdict, DropReason> {
     let place = packet.shred.place;
+    if env.cluster.uses_stripes() {
+        let is_expected = maps.stripes.expects(env, from, (place.slot, place.number, place.index));
+        return is_expected.then_some(Verdict::FromParent).ok_or(DropReason::ShredNotFromParent);
+    }
     // Under two maps a garbler would be the parent for twice as many indices.
     let is_superseded = packet.map == RelayMapId::DEFAULT
         && maps.trees(env, place.slot, RelayMapId::FIRST_WAVE).is_some();

@@ -14,6 +14,7 @@ use super::notice::Led;
 use super::outlook::Outlook;
 use super::publication::{Feed, Publication};
 use super::routing::FirstWavePlan;
+use super::routing::striped::StripedPlan;
 use super::send::announcement::Announcement;
 use super::send::first_wave::FirstWave;
 use super::send::laps::Laps;
@@ -53,8 +54,7 @@ pub(super) struct Broadcast {
 }
 
 impl Broadcast {
-    /// Plans the first wave of `slot`, and queues the announcement of its relay map. `is_second` says that
-    /// this process has planned the slot before.
+    /// Plans the first wave of `slot`. `is_second` says that this process has planned the slot before.
     pub(super) fn new(
         env: &Env,
         out: &mut Outputs,
@@ -63,6 +63,28 @@ impl Broadcast {
         is_second: bool,
         shared: &mut Shared,
     ) -> Self {
+        let throttle = Throttle::new(env, out, slot, outlook);
+        let first_wave = match env.cluster.uses_stripes() {
+            true => FirstWave::striped(
+                slot,
+                StripedPlan::new(env, out, &shared.maps.stripes, slot, (outlook, &throttle.links)),
+            ),
+            false => Self::announce(env, out, slot, &throttle, is_second, shared),
+        };
+        let laps = Laps::new(env, &first_wave);
+        Self { slot, stage: Stage::FirstWave, first_wave, laps, throttle }
+    }
+
+    /// Plans a first wave that goes by a relay map, and queues the announcement of that.
+    fn announce(
+        env: &Env,
+        out: &mut Outputs,
+        slot: Slot,
+        throttle: &Throttle,
+        is_second: bool,
+        shared: &mut Shared,
+    ) -> FirstWave {
+        let outlook = throttle.outlook;
         // Validators that get two maps under one id relay none of the wave (R4). So the default map is used if one
         // may have been announced: by an earlier plan, or by the predecessor of a process that started this late.
         let may_have_announced = is_second
@@ -72,7 +94,6 @@ impl Broadcast {
             || outlook.likely_bytes >= Announcement::expected_bytes(env, slot);
         let may_announce =
             env.cluster.settings().relay_maps && is_worthwhile && !may_have_announced;
-        let throttle = Throttle::new(env, out, slot, outlook);
         let (plan, id, announcement) = match out.peers.loss().filter(|_| may_announce) {
             None => (FirstWavePlan::without_measurements(env, slot), RelayMapId::DEFAULT, None),
             Some(loss) => {
@@ -88,9 +109,7 @@ impl Broadcast {
                 (plan, RelayMapId::FIRST_WAVE, Some(Announcement::new(env, slot, parts)))
             }
         };
-        let first_wave = FirstWave::new(env, &*shared.maps.compute, slot, id, &plan, announcement);
-        let laps = Laps::new(env, &first_wave);
-        Self { slot, stage: Stage::FirstWave, first_wave, laps, throttle }
+        FirstWave::new(env, &*shared.maps.compute, slot, id, &plan, announcement)
     }
 
     /// Whether its laps should go before the leader's next first wave.
@@ -214,7 +233,16 @@ impl Broadcast {
                 return go_on.into_iter().chain(code_more).min();
             }
             let waiting = (publication.waiting_sets(env), publication.feed == Feed::Open);
+            if let Some(plan) = self.first_wave.striped_plan() {
+                plan.choose_heads(
+                    env,
+                    out,
+                    &shared.maps.stripes,
+                    (self.throttle.outlook, &self.throttle.links),
+                );
+            }
             self.first_wave.push(env, out, &sets, waiting, shared.is_link_short);
+            self.first_wave.expect_back(env, out, &mut shared.maps.stripes);
             led.signed.extend(sets);
         }
     }

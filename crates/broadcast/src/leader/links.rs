@@ -16,10 +16,11 @@ use kestrel_shred::Slot;
 
 use super::routing::rate::{MEAN_PACKET_BYTES, shreds_for_loss};
 use crate::policy::{MINORITY, STANDING_QUEUE};
+use crate::stripes::layout::has_carriers;
 use crate::tree::pace::{self, USABLE_SHARE};
 
 /// Even if duty is as even as it gets, the busiest members send this many copies of the stream.
-const EVEN_DUTY: f64 = 9.0 / 8.0;
+pub(super) const EVEN_DUTY: f64 = 9.0 / 8.0;
 
 #[derive(Clone)]
 pub struct Links {
@@ -90,6 +91,15 @@ impl Links {
         let relayed = shreds_per_second(relayed.unwrap_or(common), MEAN_PACKET_BYTES)
             * USABLE_SHARE
             / EVEN_DUTY;
+        // Carriers refuse what is beyond the part of a link that lanes are given.
+        let relayed = match env.cluster.lanes().count() > 1
+            && has_carriers(&env.cluster, env.cluster.epoch(slot))
+        {
+            true => relayed.min(
+                shreds_per_second(pace::common_link(&env.cluster, slot), MEAN_PACKET_BYTES) / 3.0,
+            ),
+            false => relayed,
+        };
         let led = led.map_or(relayed, |own| shreds_per_second(own, MAX_DATAGRAM_BYTES));
         let set_bytes = env.cluster.settings().coding.set_bytes() as f64;
         let spare = pace::spare_on(common, &env.cluster, slot);

@@ -13,7 +13,7 @@ use kestrel_link::peers::Observation;
 use kestrel_link::time::Time;
 use kestrel_link::wire::packet::KeyPrefix;
 use kestrel_link::wire::status::{Need, Status};
-use kestrel_shred::{Header, Slot};
+use kestrel_shred::{Header, PublicKey, Slot};
 
 use super::PARTNERS;
 use super::statuses::{QUIET_PERIOD, STATUS_PERIOD};
@@ -41,7 +41,7 @@ fn panel_seed(cluster: &Cluster, slot: Slot) -> u64 {
 }
 
 /// Whether `member` is on the near panel of a first wave, which a head is with a chance in proportion to its duty.
-pub(super) fn is_on_near_panel(
+pub(crate) fn is_on_near_panel(
     cluster: &Cluster,
     trees: &WaveTrees,
     member: ValidatorIndex,
@@ -54,8 +54,18 @@ pub(super) fn is_on_near_panel(
 
 /// The seats of the world panel of `slot`. A member may have several.
 pub(super) fn world_panel(cluster: &Cluster, slot: Slot) -> impl Iterator<Item = ValidatorIndex> {
-    let epoch = cluster.epoch(slot);
-    let seed = panel_seed(cluster, slot);
+    cluster
+        .signer(slot)
+        .into_iter()
+        .flat_map(move |leader| world_panel_of(cluster.epoch(slot), leader))
+}
+
+/// The same for any slot that `leader` leads in `epoch`.
+pub(crate) fn world_panel_of(
+    epoch: &Epoch,
+    leader: &PublicKey,
+) -> impl Iterator<Item = ValidatorIndex> {
+    let seed = epoch.short_digest() ^ KeyPrefix::from(leader).0;
     (0..SEATS / 2).flat_map(move |pair| {
         let [high, low, key] = [0, 1, 2].map(|nth| split_mix(seed, 3 * pair + nth));
         let by_keys = epoch.staked()[scale(key, epoch.staked().len())].index;
@@ -89,32 +99,36 @@ pub(crate) struct Echo {
     detours: [Duration; 2],
     /// What queues and handling add to the way of a set and of its echo.
     allowance: Duration,
+    /// The detour of a first wave that goes by stripes, which the near panel does not show.
+    by_stripes: Option<Duration>,
     /// When the panels were last observed, and when the block's first set left.
     now: Time,
     began: Time,
 }
 
 impl Echo {
-    pub(crate) fn new(cluster: &Cluster, first_wave: &WaveTrees) -> Self {
+    pub(crate) fn new(
+        cluster: &Cluster,
+        slot: Slot,
+        near: Vec<ValidatorIndex>,
+        by_stripes: Option<Duration>,
+    ) -> Self {
         let seat = |member| {
-            (member != first_wave.leader()).then_some(Seat {
+            (member != cluster.leader(slot)).then_some(Seat {
                 member,
                 heard: None,
                 round_trip: None,
             })
         };
-        let members = cluster.epoch(first_wave.slot()).staked().iter().map(|it| it.index);
-        let near = members
-            .filter(|&it| is_on_near_panel(cluster, first_wave, it))
-            .filter_map(seat)
-            .collect();
-        let world = world_panel(cluster, first_wave.slot()).filter_map(seat).collect();
+        let near = near.into_iter().filter_map(seat).collect();
+        let world = world_panel(cluster, slot).filter_map(seat).collect();
         Self {
-            slot: first_wave.slot(),
-            patience: period(cluster, first_wave.slot()) * MISSED_ECHOES,
+            slot,
+            patience: period(cluster, slot) * MISSED_ECHOES,
             panels: [near, world],
             detours: Default::default(),
             allowance: HANDLING_TIME,
+            by_stripes,
             now: Time(0),
             began: Time::NEVER,
         }
@@ -150,6 +164,9 @@ impl Echo {
             }
             *detour = quantile(panel.iter().filter_map(|seat| seat.round_trip).collect(), 3, 4);
         }
+        if let Some(detour) = self.by_stripes {
+            self.detours[Way::FirstWave as usize] = detour;
+        }
         // A set makes three hops and its echo one, and each may wait in a queue. The last resort has no time for that.
         self.allowance = HANDLING_TIME
             + if is_last_resort { Duration::ZERO } else { 4 * quantile(queues, 1, 2) };
@@ -157,8 +174,9 @@ impl Echo {
 
     /// Whether the first wave's trees are a much shorter way than a lap.
     pub(crate) fn are_heads_near(&self) -> bool {
-        self.detours[Way::FirstWave as usize]
-            <= self.allowance.max(self.detours[Way::Lap as usize] / 2)
+        self.by_stripes.is_some()
+            || self.detours[Way::FirstWave as usize]
+                <= self.allowance.max(self.detours[Way::Lap as usize] / 2)
     }
 
     /// Whether any status has come.

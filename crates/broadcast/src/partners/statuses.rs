@@ -146,7 +146,9 @@ fn leader_to_echo(
     let is_near = maps
         .trees(env, slot, first_wave)
         .is_some_and(|it| echo::is_on_near_panel(&env.cluster, it, me));
-    let has_seat = is_near || echo::world_panel(&env.cluster, slot).any(|it| it == me);
+    let has_seat = is_near
+        || maps.stripes.is_on_near_panel(slot)
+        || echo::world_panel(&env.cluster, slot).any(|it| it == me);
     (me != leader && has_seat).then_some(leader)
 }
 

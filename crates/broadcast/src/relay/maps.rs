@@ -24,6 +24,7 @@ use kestrel_link::wire::relay_map::{RelayMap, RelayMapId, RelayMapPart};
 use kestrel_shred::Slot;
 
 use crate::relay_record::RelayRecord;
+use crate::stripes::Stripes;
 use crate::tree::compute::TreeCompute;
 use crate::tree::{WaveTrees, fixed_map};
 
@@ -72,6 +73,8 @@ impl KnownMap {
 
 /// Holds at most [`RelayMapId::COUNT`] maps for each live slot.
 pub struct RelayMaps {
+    /// These take the place of the maps, if the cluster uses them.
+    pub stripes: Stripes,
     pub(crate) compute: Arc<dyn TreeCompute>,
     pub record: RelayRecord,
     maps: BTreeMap<(Slot, RelayMapId), KnownMap>,
@@ -79,7 +82,12 @@ pub struct RelayMaps {
 
 impl RelayMaps {
     pub fn new(compute: Arc<dyn TreeCompute>) -> Self {
-        Self { compute, record: RelayRecord::default(), maps: BTreeMap::new() }
+        Self {
+            stripes: Stripes::new(compute.clone()),
+            compute,
+            record: RelayRecord::default(),
+            maps: BTreeMap::new(),
+        }
     }
 
     /// Takes one part of a map (R4). Returns whether that has made the map whole.
@@ -97,7 +105,8 @@ impl RelayMaps {
         }
         let (number, count) = (usize::from(part.number), usize::from(part.count));
         let most_parts = env.cluster.epoch(part.slot).members().len().div_ceil(MEMBERS_PER_PART);
-        if env.now >= live.end || count > most_parts || part.id != RelayMapId::FIRST_WAVE {
+        let is_signed = part.id == RelayMapId::FIRST_WAVE && !env.cluster.uses_stripes();
+        if env.now >= live.end || count > most_parts || !is_signed {
             return Err(DropReason::Unsolicited);
         }
         if let Some(contest) = self.maps.get_mut(&name).and_then(|map| map.contest.as_mut()) {
@@ -174,6 +183,7 @@ impl RelayMaps {
     /// Forgets the slots that `doomed` picks.
     pub fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.maps.retain(|&(slot, _), _| !doomed(slot));
+        self.stripes.forget(doomed);
     }
 }
 

@@ -21,7 +21,8 @@ use self::duty::{Duty, ONE, Zone};
 
 /// Steps, from one index to the next, of the head's point, the relays' offset and the leaves'
 /// rotation. They spread a set's trees evenly, so no node gets a run of them by chance.
-const STEPS: [u64; 3] = [0x9e37_79b9_7f4a_7c15, 0x6a09_e667_f3bc_c909, 0xbb67_ae85_84ca_a73b];
+pub(crate) const STEPS: [u64; 3] =
+    [0x9e37_79b9_7f4a_7c15, 0x6a09_e667_f3bc_c909, 0xbb67_ae85_84ca_a73b];
 
 /// The map with id [`RelayMapId::DEFAULT`]: one zone, in which every member may do any duty, and
 /// every shred is sent.

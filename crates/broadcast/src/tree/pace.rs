@@ -42,7 +42,7 @@ pub fn time_for_a_batch(cluster: &Cluster, slot: Slot) -> Duration {
 
 /// The capacity of an ordinary validator's link, which no slot may exceed while it is running.
 pub fn common_link(cluster: &Cluster, slot: Slot) -> Rate {
-    let fastest = nominal_stream(cluster, slot).times(3.0).max(FASTEST_USEFUL_LINK);
+    let fastest = full_blocks(cluster, slot).times(3.0).max(FASTEST_USEFUL_LINK);
     let declared = cluster.epoch(slot).common_link_mbit();
     declared.map_or(fastest, |mbit| Rate::mbit(mbit.into()).min(fastest))
 }
@@ -65,7 +65,17 @@ pub(crate) fn spare_capacity(cluster: &Cluster, slot: Slot) -> Rate {
     Rate(spare_rate(cluster, slot).0 + common_link(cluster, slot).times(1.0 - USABLE_SHARE).0)
 }
 
-fn nominal_stream(cluster: &Cluster, slot: Slot) -> Rate {
-    let bits = stream_bits_per_slot(cluster.epoch(slot));
+/// The part of an ordinary link that is set aside for first waves. Lanes are uneven and seldom all full, so they are
+/// given no more than a third of it together, whatever the limit on one block.
+pub(crate) fn nominal_stream(cluster: &Cluster, slot: Slot) -> Rate {
+    match cluster.lanes().count() {
+        1 => full_blocks(cluster, slot),
+        _ => Rate(common_link(cluster, slot).0 / 3).min(full_blocks(cluster, slot)),
+    }
+}
+
+/// The rate of every shred of the largest block in every lane.
+fn full_blocks(cluster: &Cluster, slot: Slot) -> Rate {
+    let bits = stream_bits_per_slot(cluster.epoch(slot)) * cluster.lanes().count() as u64;
     Rate(bits).times(1.0 / cluster.clock().slot_len.as_secs_f64())
 }

@@ -11,7 +11,7 @@ use crate::cluster::file::ValidatorFile;
 pub(super) fn of_settings(file: &ValidatorFile) -> u64 {
     let (settings, is_clock) = (&file.protocol, file.schedule.is_clock());
     let values = [
-        u64::from(!is_clock),
+        u64::from(!is_clock) | u64::from(settings.uses_stripes(file.lanes)) << 1,
         if is_clock { file.genesis_unix_ms } else { 0 },
         file.slot_ms.into(),
         file.max_block_bytes as u64,

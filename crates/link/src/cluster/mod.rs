@@ -393,6 +393,11 @@ impl Cluster {
         &self.settings
     }
 
+    /// Whether first waves go by stripes, and not by relay maps.
+    pub fn uses_stripes(&self) -> bool {
+        self.settings.uses_stripes(self.lanes())
+    }
+
     /// What a node with this `tip` tells its peers of its settings and its epoch (D10).
     pub fn digests(&self, tip: Option<BlockRef>) -> Digests {
         let epoch = tip.filter(|tip| self.governs(tip.slot)).map(|tip| self.epoch(tip.slot));

@@ -1,6 +1,6 @@
 //! The protocol's settings. They are part of the validator file, so that every node agrees on them.
 
-use kestrel_shred::CodingRule;
+use kestrel_shred::{CodingRule, Lanes};
 use serde::{Deserialize, Serialize};
 
 /// The `[protocol]` table of a validator file or a scenario.
@@ -29,6 +29,15 @@ pub struct Settings {
     pub relay_rebuilt: bool,
     /// Whether shreds are sent twice to their heads and relays when the network is lossy.
     pub second_copy: bool,
+    /// Whether first waves go by stripes, which cost nothing for each block, and not by relay maps. All nodes must agree
+    /// on it. Unless it is set, they do if there are several lanes.
+    ///
+    /// With one lane they keep a leader from aiming relays at a victim, and among 500 validators the busiest sent 1,800
+    /// control packets a second, against 6,800. They are off there because the p99 was 210 ms, against 202, and a
+    /// block that a crash struck took up to 60 ms longer. Turn them on if hostile leaders matter more than that, or
+    /// slots are short. See `journal/shared-map.md`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stripes: Option<bool>,
     /// Whether a leader probes the validators and announces a relay map. Without one, the first wave
     /// sends every shred down trees that are drawn by stake alone.
     pub relay_maps: bool,
@@ -71,6 +80,7 @@ impl Default for Settings {
             bare_shreds: true,
             relay_rebuilt: true,
             second_copy: true,
+            stripes: None,
             relay_maps: true,
             zones: true,
             later_waves: true,
@@ -148,6 +158,11 @@ impl Settings {
     pub fn uses_relays(&self, members: usize) -> bool {
         const MOST_SERVED_BY_HEADS: usize = 128;
         members - 1 > (self.fanout as usize).min(MOST_SERVED_BY_HEADS)
+    }
+
+    /// Whether a cluster with these `lanes` uses stripes.
+    pub fn uses_stripes(&self, lanes: Lanes) -> bool {
+        self.stripes.unwrap_or(lanes.count() > 1)
     }
 
     /// Whether the first wave's recipients are sorted into zones.

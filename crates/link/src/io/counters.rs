@@ -78,6 +78,10 @@ pub enum Counter {
     RelayedRebuiltShreds,
     /// Shreds that this node owed and gave up, because its link or the slot's budget had no room.
     UnrelayedShreds,
+    /// Shreds that this node did not send on as a head, because their leader was over its budget.
+    ErrandsRefused,
+    /// Wishes for stripes that this node's link had no room for.
+    WishesRefused,
     /// Statuses sent to partners, and as an echo to leaders.
     StatusesSent,
     /// Shreds pushed to members that have this node as a partner.

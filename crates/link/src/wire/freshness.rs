@@ -102,6 +102,7 @@ impl Freshness {
         let (Message::Request(nonce, _)
         | Message::Vote(nonce, _)
         | Message::Probe(nonce, _)
+        | Message::Wish(nonce, _)
         | Message::Follow(nonce, _)
         | Message::AskDecided(nonce)
         | Message::AskEpoch(nonce, _)

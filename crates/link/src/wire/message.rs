@@ -15,6 +15,7 @@ use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shown::Shown;
 use crate::wire::shred_bitmap::ShredBitmap;
 use crate::wire::status::Status;
+use crate::wire::stripes::{Grant, Wish};
 use crate::wire::trust::{AskEpoch, Decided, EpochPart};
 use crate::wire::vote::VoteBody;
 
@@ -35,6 +36,10 @@ pub enum Message {
     RelayMap(RelayMapPart),
     /// What the sender lacks of the blocks under way. It goes to its partners, and as an echo to leaders.
     Status(Status),
+    /// A probe that says which stripes the sender wants.
+    Wish(Nonce, Wish),
+    /// The answer.
+    Grant(Nonce, Grant),
     /// A request.
     Request(Nonce, Request),
     /// I do not have that, or am too busy. Ask someone else.
@@ -141,6 +146,8 @@ const DECIDED: u8 = 23;
 const ASK_EPOCH: u8 = 24;
 const EPOCH_PART: u8 = 25;
 const STATUS: u8 = 30;
+const WISH: u8 = 35;
+const GRANT: u8 = 36;
 const PATH_PROBE: u8 = 40;
 const PATH_ECHO: u8 = 41;
 const VOTE: u8 = 50;
@@ -168,7 +175,9 @@ pub enum Flow {
 impl Body {
     pub fn flow(&self) -> Flow {
         match self {
-            Self::Shred(Route::Tree(_) | Route::Push, _) | Self::Bare(..) => Flow::AmongMembers,
+            Self::Shred(Route::Tree(_) | Route::Head(_) | Route::Push, _) | Self::Bare(..) => {
+                Flow::AmongMembers
+            }
             Self::Shred(Route::Repair, _) => Flow::Answer,
             Self::Shred(Route::Evidence, _) => Flow::Evidence,
             Self::Shred(Route::Feed, _) => Flow::Feed,
@@ -196,6 +205,16 @@ impl Message {
             Self::Status(status) => {
                 let mut out = vec![STATUS];
                 status.write_to(&mut out);
+                out
+            }
+            Self::Wish(nonce, wish) => {
+                let mut out = start(WISH, nonce.0);
+                wish.write_to(&mut out);
+                out
+            }
+            Self::Grant(nonce, grant) => {
+                let mut out = start(GRANT, nonce.0);
+                grant.write_to(&mut out);
                 out
             }
             Self::Follow(nonce, follow) => {
@@ -288,8 +307,8 @@ impl Message {
     /// The nonce of an encoded probe, request, vote or `Follow`.
     pub(crate) fn asking_nonce(bytes: &[u8]) -> Option<Nonce> {
         let (&kind, mut rest) = bytes.split_first()?;
-        let asks =
-            matches!(kind, PROBE | ASK_RELAY_MAP | VOTE) || Self::flow(bytes) == Flow::Request;
+        let asks = matches!(kind, PROBE | WISH | ASK_RELAY_MAP | VOTE)
+            || Self::flow(bytes) == Flow::Request;
         rest.try_get_u64_le().ok().filter(|_| asks).map(Nonce)
     }
 
@@ -337,6 +356,8 @@ impl Message {
             SHOWN => Self::Shown(Shown::read(word, take(rest))?),
             NOTHING => Self::Nothing(nonce),
             CLOCK => Self::Clock(nonce, Nonce(rest.try_get_u64_le().ok()?)),
+            WISH => Self::Wish(nonce, Wish::read(rest)?),
+            GRANT => Self::Grant(nonce, Grant::read(take(rest))?),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
             OFFER => Self::Offer(nonce, Offer::read(rest)?),
             ASK_DECIDED => Self::AskDecided(nonce),

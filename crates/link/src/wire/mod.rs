@@ -14,5 +14,6 @@ pub mod relay_map;
 pub mod shown;
 pub mod shred_bitmap;
 pub mod status;
+pub mod stripes;
 pub mod trust;
 pub mod vote;

@@ -5,6 +5,7 @@ use bytes::{BufMut, Bytes};
 use kestrel_shred::{BareShred, PublicKey, Secret, Shred, Slot, Unhashed, UnhashedBare};
 
 use crate::wire::relay_map::RelayMapId;
+use crate::wire::stripes::Errand;
 
 /// No datagram is longer, so none is fragmented by an MTU of 1,460 over IPv4, or 1,480 over IPv6.
 pub const MAX_DATAGRAM_BYTES: usize = 1432;
@@ -29,6 +30,8 @@ const FEED: u8 = 0x23;
 /// This kind has no envelope: see [`Greeting`](crate::wire::greeting::Greeting).
 pub(crate) const GREETING: u8 = 0x24;
 const PUSH: u8 = 0x25;
+/// The errand's code is added to this.
+const TO_HEAD: u8 = 0x28;
 const BARE_IN_TREE: u8 = 0x30;
 
 /// The key that two peers share, under which the packets between them are tagged.
@@ -57,9 +60,14 @@ pub enum Route {
     Feed,
     /// A partner pushes it to a member whose status lacks it.
     Push,
+    /// Its leader hands it to a head, where the cluster uses stripes.
+    Head(Errand),
 }
 
 impl Route {
+    /// The route of a first wave under its leader's map, or from its head on where the cluster uses stripes.
+    pub const FIRST_WAVE: Self = Self::Tree(RelayMapId::FIRST_WAVE);
+
     /// The route of the first lap. A node uses a whole shred that comes by it from any member.
     pub const LATER_WAVE: Self = Self::Tree(RelayMapId::later_wave(0));
 
@@ -67,7 +75,7 @@ impl Route {
     pub fn wave(self, slot: Slot) -> Option<(Slot, RelayMapId)> {
         match self {
             Self::Tree(id) => Some((slot, id)),
-            Self::Repair | Self::Evidence | Self::Feed | Self::Push => None,
+            Self::Repair | Self::Evidence | Self::Feed | Self::Push | Self::Head(_) => None,
         }
     }
 
@@ -78,7 +86,8 @@ impl Route {
 
     /// Whether the shred makes up for the first wave unasked: in a lap, or from a partner.
     pub fn is_later_wave(self) -> bool {
-        self == Self::Push || matches!(self, Self::Tree(id) if id.is_later_wave())
+        matches!(self, Self::Push | Self::Head(Errand::Lap))
+            || matches!(self, Self::Tree(id) if id.is_later_wave())
     }
 }
 
@@ -106,7 +115,7 @@ impl Body {
 
     /// Whether it is a shred on its way down a tree.
     pub(crate) fn is_in_wave(&self) -> bool {
-        matches!(self, Self::Bare(..) | Self::Shred(Route::Tree(_), _))
+        matches!(self, Self::Bare(..) | Self::Shred(Route::Tree(_) | Route::Head(_), _))
     }
 
     /// The bytes that the hop's MAC covers. They depend on every byte of the body.
@@ -127,6 +136,7 @@ impl Body {
             Self::Shred(Route::Evidence, _) => EVIDENCE,
             Self::Shred(Route::Feed, _) => FEED,
             Self::Shred(Route::Push, _) => PUSH,
+            Self::Shred(Route::Head(errand), _) => TO_HEAD + errand.code(),
             Self::Message(_) => MESSAGE,
         }
     }
@@ -205,6 +215,9 @@ impl<'a> UnhashedPacket<'a> {
             EVIDENCE => whole(Route::Evidence),
             FEED => whole(Route::Feed),
             PUSH => whole(Route::Push),
+            TO_HEAD..BARE_IN_TREE => {
+                Errand::from_code(kind - TO_HEAD).map(Route::Head).and_then(whole)
+            }
 
             BARE_IN_TREE.. => RelayMapId::new(kind - BARE_IN_TREE).and_then(bare),
             WHOLE_IN_TREE.. => {

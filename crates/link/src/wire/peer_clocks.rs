@@ -56,6 +56,7 @@ impl PeerClocks {
     /// before a step of either clock then matches no request, and counts as lost.
     pub fn come_back(&mut self, env: &Env, from: ValidatorIndex, message: &mut Message) {
         let (Message::Alive(nonce, ..)
+        | Message::Grant(nonce, _)
         | Message::Nothing(nonce)
         | Message::Headers(nonce, ..)
         | Message::Offer(nonce, _)

@@ -95,7 +95,7 @@ fn no_relay_sends_a_shred_to_a_node_twice_in_one_wave() {
             }
             Route::Repair => panic!("nobody lacks a block"),
             Route::Feed => panic!("there are no followers"),
-            Route::Push => {}
+            Route::Push | Route::Head(_) => {}
         }
     }
     assert!(shown.iter().all(|peers| peers.len() == 4), "{shown:?}");

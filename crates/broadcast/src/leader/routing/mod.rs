@@ -10,6 +10,7 @@
 
 mod layout;
 pub(super) mod rate;
+pub(super) mod striped;
 mod votes;
 mod zones;
 

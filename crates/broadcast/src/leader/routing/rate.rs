@@ -62,6 +62,14 @@ pub(in crate::leader) fn to_full_margin(settings: &Settings, planned: usize) -> 
     enough_shreds(data, data as f64 / planned as f64, margin) / planned as f64
 }
 
+/// The shreds for a set with `data` data shreds, if a full one gets `planned`. Luck evens out less in a short set, and
+/// it is a block's last, so it has the full margin.
+pub(in crate::leader) fn for_a_set(settings: &Settings, planned: f64, data: usize) -> f64 {
+    let full = settings.coding.full().data();
+    let enough = |data| enough_shreds(data, (full as f64 / planned).min(1.0), MARGIN);
+    (planned * (enough(data) / enough(full))).round()
+}
+
 /// The shreds of each full set that make up for this `loss` on each hop, and for nothing else.
 pub(in crate::leader) fn shreds_for_loss(env: &Env, loss: f64) -> f64 {
     let settings = env.cluster.settings();

@@ -11,9 +11,8 @@ use kestrel_link::time::Time;
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::CodedSet;
 
+use super::routes::Routes;
 use crate::policy::STANDING_QUEUE;
-use crate::relay::forward::packets_owed;
-use crate::tree::WaveTrees;
 
 /// The shreds that may leave at once, ahead of the pace: a full set and a short one.
 const BURST_SHREDS: u32 = 320;
@@ -39,7 +38,7 @@ struct Batch {
 /// One wave's trees, and the shreds that wait to go down them.
 pub(in crate::leader) struct Wave {
     pub(super) id: RelayMapId,
-    pub(super) trees: Arc<WaveTrees>,
+    pub(super) routes: Routes,
     /// Each shred that starts a tree is charged this much, since everyone downstream must carry it.
     pub(super) time_per_shred: Duration,
     batches: VecDeque<Batch>,
@@ -47,8 +46,8 @@ pub(in crate::leader) struct Wave {
 
 impl Wave {
     /// A wave whose map its recipients know, or are told by an announcement.
-    pub(super) fn new(id: RelayMapId, trees: Arc<WaveTrees>, time_per_shred: Duration) -> Self {
-        Self { id, trees, time_per_shred, batches: VecDeque::new() }
+    pub(super) fn new(id: RelayMapId, routes: Routes, time_per_shred: Duration) -> Self {
+        Self { id, routes, time_per_shred, batches: VecDeque::new() }
     }
 
     pub(super) fn push(&mut self, runs: Vec<Run>, is_twice: bool) {
@@ -110,15 +109,7 @@ impl Wave {
         let row = batch.sent % batch.rows;
         for run in batch.runs.iter().filter(|run| row < run.count) {
             let shred = run.set.shred(((run.first + row) % run.set.header().shape.total()) as u8);
-            for (head, body) in packets_owed(
-                env.cluster.settings(),
-                &self.trees,
-                self.id,
-                self.trees.leader(),
-                &shred,
-            ) {
-                out.send(env, head, body);
-            }
+            self.routes.start(env, self.id, &shred, |head, body| out.send(env, head, body));
         }
         batch.sent += 1;
     }

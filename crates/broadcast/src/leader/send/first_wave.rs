@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_link::cluster::epoch::weighted_quantile;
+use kestrel_link::cluster::epoch::{ValidatorIndex, weighted_quantile};
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
@@ -15,15 +15,19 @@ use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_link::wire::relay_map::RelayMapId;
-use kestrel_shred::{CodedSet, Shape, Slot};
+use kestrel_shred::{CodedSet, Shape, Slot, VerifiedShred};
 
 use super::announcement::Announcement;
 use super::batch::{Run, Wave};
+use super::routes::Routes;
 use crate::leader::links::Links;
 use crate::leader::notice::Notice;
 use crate::leader::routing::FirstWavePlan;
 use crate::leader::routing::rate::{self, MEAN_PACKET_BYTES};
+use crate::leader::routing::striped::StripedPlan;
+use crate::partners::echo::is_on_near_panel;
 use crate::policy::{PARTNERS_TAKE, SEND_BY};
+use crate::stripes::Stripes;
 use crate::tree::WaveTrees;
 use crate::tree::compute::TreeCompute;
 use crate::tree::duty::ONE;
@@ -34,6 +38,9 @@ const LONGEST_DELAY_FOR_SECOND_COPIES: Duration = ms(10);
 
 /// The last sets get as many extra shreds as they had spare ones, and at least this share of the data.
 const LEAST_TAIL_EXTRA: f64 = 0.2;
+
+/// A small block is all tail, so with stripes the extra shreds add at most this share to the whole first wave.
+const MOST_TAIL_EXTRA: f64 = 0.12;
 
 /// One part in this many of the duty may be with links that are slower than the pace.
 const DUTY_THAT_MAY_QUEUE: u128 = 5;
@@ -48,6 +55,7 @@ pub(in crate::leader) struct SentSet {
 }
 
 pub(in crate::leader) struct FirstWave {
+    pub(in crate::leader) slot: Slot,
     wave: Wave,
     announcement: Option<Announcement>,
     twice_to_head: bool,
@@ -70,7 +78,8 @@ impl FirstWave {
         let trees = compute.trees(&env.cluster, slot, id, &plan.map);
         let FirstWavePlan { twice_to_head, loss, .. } = *plan;
         Self {
-            wave: Wave::new(id, trees, Duration::ZERO),
+            slot,
+            wave: Wave::new(id, Routes::Trees(trees), Duration::ZERO),
             announcement,
             twice_to_head,
             loss,
@@ -79,12 +88,53 @@ impl FirstWave {
         }
     }
 
-    pub(super) fn id(&self) -> RelayMapId {
-        self.wave.id
+    /// A wave that goes by stripes.
+    pub(in crate::leader) fn striped(slot: Slot, plan: StripedPlan) -> Self {
+        Self {
+            slot,
+            announcement: None,
+            twice_to_head: plan.twice,
+            loss: plan.loss,
+            own_limit: None,
+            sets: Vec::new(),
+            wave: Wave::new(
+                RelayMapId::FIRST_WAVE,
+                Routes::Stripes(Box::new(plan)),
+                Duration::ZERO,
+            ),
+        }
     }
 
-    pub(in crate::leader) fn trees(&self) -> &WaveTrees {
-        &self.wave.trees
+    /// The plan of a wave that goes by stripes.
+    pub(in crate::leader) fn striped_plan(&mut self) -> Option<&mut StripedPlan> {
+        match &mut self.wave.routes {
+            Routes::Stripes(plan) => Some(plan),
+            Routes::Trees(_) => None,
+        }
+    }
+
+    /// The heads that send the leader an echo.
+    pub(super) fn near_panel(&self, env: &Env) -> Vec<ValidatorIndex> {
+        match &self.wave.routes {
+            Routes::Stripes(plan) => plan.heads.panel().to_vec(),
+            Routes::Trees(trees) => {
+                let members = env.cluster.epoch(self.slot).staked().iter().map(|it| it.index);
+                members.filter(|&it| is_on_near_panel(&env.cluster, trees, it)).collect()
+            }
+        }
+    }
+
+    /// How long a shred takes to come back to the leader, if the wave goes by stripes.
+    pub(super) fn detour(&self) -> Option<Duration> {
+        match &self.wave.routes {
+            Routes::Stripes(plan) => Some(plan.detour + plan.heads.round_trip()),
+            Routes::Trees(_) => None,
+        }
+    }
+
+    /// Sends one more shred at once, the way that the wave's own went.
+    pub(super) fn top_up(&self, env: &Env, out: &mut Outputs, shred: &VerifiedShred) {
+        self.wave.routes.start(env, self.wave.id, shred, |head, body| out.send(env, head, body));
     }
 
     /// Whether signed sets are still leaving.
@@ -94,7 +144,10 @@ impl FirstWave {
 
     /// Tells the client the wave's rate and zones.
     pub(in crate::leader) fn report(&self) -> Notice {
-        Notice::FirstWave(self.wave.trees.clone())
+        match &self.wave.routes {
+            Routes::Trees(trees) => Notice::FirstWave(trees.clone()),
+            Routes::Stripes(plan) => Notice::Striped(self.slot, plan.shreds_per_set),
+        }
     }
 
     /// Sets the pace for the next sets of a block that is likely to have this many `bytes`. It is `boost` times what
@@ -106,17 +159,21 @@ impl FirstWave {
         bytes: usize,
         boost: f64,
     ) {
-        let trees = &self.wave.trees;
-        let time_per_shred = |links| fastest_pace(env, trees, links).time_for(MEAN_PACKET_BYTES);
+        let time_per_shred = |links| {
+            let pace = match &self.wave.routes {
+                Routes::Trees(trees) => fastest_pace(env, trees, links),
+                Routes::Stripes(plan) => plan.fastest_pace(env, links, bytes),
+            };
+            pace.time_for(MEAN_PACKET_BYTES)
+        };
         // A leader that has measured nothing goes by what it would believe of any such member.
-        let rank = env.cluster.epoch(trees.slot()).rank(trees.leader());
+        let rank = env.cluster.epoch(self.slot).rank(env.cluster.leader(self.slot));
         self.own_limit = links.own.or_else(|| links.reported[rank?].rate());
         let own = self.own_limit.map_or(Duration::ZERO, |own| own.time_for(MAX_DATAGRAM_BYTES));
         // No measurement may slow a block down so much that it has to be given up.
-        let shreds =
-            env.cluster.settings().coding.sets(bytes) * usize::from(trees.shape().shreds_per_set);
+        let shreds = env.cluster.settings().coding.sets(bytes) * self.wave.routes.shreds_per_set();
         let measured = time_per_shred(links).max(own).min(SEND_BY * 3 / 4 / shreds.max(1) as u32);
-        let declared = time_per_shred(&Links::declared(env, trees.slot(), self.loss));
+        let declared = time_per_shred(&Links::declared(env, self.slot, self.loss));
         self.wave.time_per_shred = measured.div_f64(boost).max(declared);
     }
 
@@ -129,7 +186,7 @@ impl FirstWave {
         (waiting, is_open): (usize, bool),
         is_link_short: bool,
     ) {
-        let planned = usize::from(self.wave.trees.shape().shreds_per_set);
+        let planned = self.wave.routes.shreds_per_set();
         // If the leader's own link is what holds up the block or a later wave, recovery shreds make up
         // for the first hop's losses in less time than second copies do.
         let link = self.own_limit.into_iter().fold(out.link_rate(env), Rate::min);
@@ -140,14 +197,21 @@ impl FirstWave {
             self.twice_to_head && !is_link_short && delay <= LONGEST_DELAY_FOR_SECOND_COPIES;
         let make_up = if self.twice_to_head && !is_twice { 1.0 + self.loss } else { 1.0 };
 
-        let is_awaited =
-            !is_open || env.now + PARTNERS_TAKE >= env.schedule().end(self.wave.trees.slot());
+        let is_awaited = !is_open || env.now + PARTNERS_TAKE >= env.schedule().end(self.slot);
         let make_up = make_up
             * if is_awaited { rate::to_full_margin(env.cluster.settings(), planned) } else { 1.0 };
 
         let runs = Vec::from_iter(sets.iter().map(|set| {
-            let certain = self.wave.trees.first_wave_indices(set.header()).count();
-            let count = ((certain as f64 * make_up) as usize).min(set.header().shape.total());
+            let shape = set.header().shape;
+            let wanted = match &self.wave.routes {
+                Routes::Trees(trees) => {
+                    trees.first_wave_indices(set.header()).count() as f64 * make_up
+                }
+                Routes::Stripes(_) => {
+                    rate::for_a_set(env.cluster.settings(), planned as f64 * make_up, shape.data())
+                }
+            };
+            let count = (wanted as usize).min(shape.total());
             self.sets.push(SentSet {
                 coded: set.clone(),
                 indices_sent: count,
@@ -161,8 +225,26 @@ impl FirstWave {
         }
     }
 
+    /// Has `stripes` look out for the sets that have just been queued.
+    pub(in crate::leader) fn expect_back(&self, env: &Env, out: &Outputs, stripes: &mut Stripes) {
+        let Routes::Stripes(plan) = &self.wave.routes else { return };
+        let queued = self.sets.iter().filter(|set| set.sent_at == Time::NEVER);
+        let each =
+            self.wave.time_per_shred.max(2 * out.link_rate(env).time_for(MAX_DATAGRAM_BYTES));
+        let sent_by =
+            env.now + each * queued.clone().map(|set| set.indices_sent as u32).sum::<u32>();
+        queued.for_each(|set| {
+            plan.expect_back(stripes, (set.coded.header(), set.indices_sent), sent_by)
+        });
+    }
+
     fn queue_tail(&mut self, env: &Env, out: &mut Outputs) {
         let tail = ms(env.cluster.settings().tail_ms.into());
+        let recent = self.sets.iter().filter(|set| env.now < set.sent_at + tail).count();
+        let most_for_each_sent = match self.wave.routes {
+            Routes::Trees(_) => f64::INFINITY,
+            Routes::Stripes(_) => MOST_TAIL_EXTRA * self.sets.len() as f64 / recent as f64,
+        };
         let recent = self
             .sets
             .iter_mut()
@@ -170,7 +252,7 @@ impl FirstWave {
             .take_while(|set| !tail.is_zero() && env.now < set.sent_at + tail);
         let runs = Vec::from_iter(recent.map(|set| {
             let (shape, first) = (set.coded.header().shape, set.indices_sent);
-            let count = tail_extra(shape, first);
+            let count = tail_extra(shape, first).min((first as f64 * most_for_each_sent) as usize);
             set.indices_sent += count;
             Run { set: set.coded.clone(), first, count }
         }));

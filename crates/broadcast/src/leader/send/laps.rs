@@ -68,8 +68,13 @@ pub(in crate::leader) struct Laps {
 impl Laps {
     pub(in crate::leader) fn new(env: &Env, first_wave: &FirstWave) -> Self {
         Self {
-            slot: first_wave.trees().slot(),
-            echo: Echo::new(&env.cluster, first_wave.trees()),
+            slot: first_wave.slot,
+            echo: Echo::new(
+                &env.cluster,
+                first_wave.slot,
+                first_wave.near_panel(env),
+                first_wave.detour(),
+            ),
             extras: Vec::new(),
             delivery: None,
             queues: Default::default(),
@@ -220,7 +225,7 @@ impl Laps {
         env: &Env,
         out: &mut Outputs,
         maps: &mut RelayMaps,
-        first_wave: &FirstWave,
+        first_wave: &mut FirstWave,
         lap: usize,
     ) {
         let Some(Run { number, indices }) = self.queues[lap].pop_front() else { return };
@@ -231,11 +236,16 @@ impl Laps {
             (indices.len() > 1).then_some(Run { number, indices: indices.start + 1..indices.end }),
         );
 
+        out.count(if lap == 0 { Counter::TopUpShreds } else { Counter::LapShreds });
         let (id, trees) = if lap == 0 {
-            out.count(Counter::TopUpShreds);
-            (first_wave.id(), Some(first_wave.trees()))
+            return first_wave.top_up(env, out, &shred);
+        } else if let Some(plan) = first_wave.striped_plan() {
+            return plan
+                .heads
+                .hand_over(&shred, lap)
+                .into_iter()
+                .for_each(|(head, body)| out.send(env, head, body));
         } else {
-            out.count(Counter::LapShreds);
             let id = self.map_for(env, maps, lap, (number as u16, shred.index()));
             (id, maps.trees(env, self.slot, id).map(|it| &**it))
         };

@@ -4,3 +4,4 @@ pub(super) mod announcement;
 pub(super) mod batch;
 pub(super) mod first_wave;
 pub(super) mod laps;
+mod routes;

@@ -1,0 +1,161 @@
+//! The heads to which a leader hands the shreds of one block. Nobody else needs to know who they are.
+//!
+//! Distant heads make shreds cross an ocean twice. Few heads make them queue, and leave much to make up for if one
+//! fails. So a leader takes its nearest members, as many as make the sum of those three delays least.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::peers::Peers;
+use kestrel_link::policy::UNKNOWN_ROUND_TRIP;
+use kestrel_link::time::ms;
+use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
+use kestrel_link::wire::stripes::{Errand, STRIPES};
+use kestrel_shred::{Header, VerifiedShred};
+
+use super::forward::HEAD_BURST;
+use super::layout::Layout;
+use super::watch::TRIES;
+use crate::policy::{FULLEST_LINK, STREAM_QUEUES_ONE_IN};
+use crate::tree::{STEPS, split_mix};
+
+/// How many of the nearest heads are asked for an echo.
+const NEAR_PANEL: usize = 16;
+
+/// A choice of heads is charged this delay, divided by their number if their shares are equal.
+const COST_OF_FEW_HEADS: Duration = ms(600);
+
+/// What the heads of a block must carry.
+#[derive(Clone, Copy)]
+pub struct Load {
+    /// The shreds of its first wave.
+    pub shreds: usize,
+    /// Whether they all leave at once, and not over the length of the slot.
+    pub comes_whole: bool,
+    /// Whether heads send each twice to the carriers.
+    pub twice: bool,
+}
+
+/// The members that a leader takes to be up, the nearest first.
+pub struct Heads {
+    layout: Arc<Layout>,
+    /// Each with its share of the duty, added to the shares of those before it.
+    members: Vec<(ValidatorIndex, f64)>,
+    /// How many of them are heads of the first wave. All are heads of laps.
+    near: usize,
+    /// The round trip to the farthest of those, with the wait that is expected there.
+    round_trip: Duration,
+    twice: bool,
+    panel: Vec<ValidatorIndex>,
+}
+
+impl Heads {
+    /// Heads from the whole world, for a leader that knows nothing of its peers.
+    pub fn anywhere(layout: Arc<Layout>, leader: ValidatorIndex) -> Self {
+        let shares = layout.everyone().iter().zip(0..).map(|(&it, rank)| (it, layout.share(rank)));
+        let members = running_sums(shares.filter(|&(it, share)| it != leader && share > 0.0));
+
+        Self {
+            layout,
+            near: members.len(),
+            members,
+            twice: true,
+            round_trip: UNKNOWN_ROUND_TRIP,
+            panel: Vec::new(),
+        }
+    }
+
+    /// Chooses the heads afresh. `carried` says, by rank, what part of its share each member can take.
+    pub fn choose(&mut self, env: &Env, peers: &Peers, carried: impl Fn(usize) -> f64, load: Load) {
+        let usable = self.layout.everyone().iter().zip(0..).filter_map(|(&member, rank)| {
+            let (reach, share) = (peers.reach(member), self.layout.share(rank) * carried(rank));
+            // Doing without a head costs little, so it is doubted sooner than a feeder is.
+            let is_up = reach.unanswered <= TRIES / 2;
+            (is_up && share > 0.0 && Some(member) != env.me)
+                .then(|| (reach.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP), member, share))
+        });
+        let mut usable = Vec::from_iter(usable);
+        self.twice = load.twice;
+        // If hardly anyone answers, it is this node that was cut off.
+        if 4 * usable.len() >= self.members.len().max(1) {
+            usable.sort_by_key(|it| it.0);
+            self.members = running_sums(usable.iter().map(|&(_, member, share)| (member, share)));
+            let mut squares = 0.0;
+            let delays =
+                usable.iter().zip(&self.members).map(|(&(detour, _, share), &(_, sum))| {
+                    squares += share * share;
+                    detour.as_secs_f64()
+                        + self.queueing(env, load, sum)
+                        + COST_OF_FEW_HEADS.as_secs_f64() * squares / (sum * sum)
+                });
+            self.near = delays.zip(1..).min_by(|a, b| a.0.total_cmp(&b.0)).map_or(1, |it| it.1);
+            self.round_trip = usable[self.near - 1].0
+                + Duration::from_secs_f64(
+                    self.queueing(env, load, self.members[self.near - 1].1).min(1.0),
+                );
+        }
+        if self.panel.is_empty() {
+            self.panel.extend(self.members[..self.near].iter().take(NEAR_PANEL).map(|it| it.0));
+        }
+    }
+
+    /// How many seconds the end of the block would wait at heads that have this `share` of all duty.
+    fn queueing(&self, env: &Env, load: Load, share: f64) -> f64 {
+        let copies = if load.twice && !self.layout.is_direct() { 2 } else { 1 };
+        let bytes = load.shreds * copies * MAX_DATAGRAM_BYTES / STRIPES;
+        let time = self.layout.seat_rate().time_for(bytes).as_secs_f64() / share;
+        let (parts, allowed) = match load.comes_whole {
+            true => (1, HEAD_BURST),
+            false => (STREAM_QUEUES_ONE_IN, env.cluster.clock().slot_len),
+        };
+        // Heads refuse what is beyond their budgets, which is worse than any detour.
+        let excess = (time / (allowed.as_secs_f64() * FULLEST_LINK) - 1.0).max(0.0);
+        time / parts as f64 + excess
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The heads that are asked for an echo.
+    pub fn panel(&self) -> &[ValidatorIndex] {
+        &self.panel
+    }
+
+    /// The packet that starts `shred` on its way in `lap`, where 0 is the first wave; `None` if nobody can be its head.
+    pub fn hand_over(&self, shred: &VerifiedShred, lap: usize) -> Option<(ValidatorIndex, Body)> {
+        let head = self.head_of(shred.signed_header(), shred.index(), lap)?;
+        let errand = match lap {
+            0 => Errand::Spread { twice: self.twice, echo: self.panel.contains(&head) },
+            _ => Errand::Lap,
+        };
+        Some((head, Body::Shred(Route::Head(errand), shred.clone().into())))
+    }
+
+    /// A head has a budget for each stripe. So the draws are spread evenly along each stripe, as well as across them.
+    pub fn head_of(&self, header: &Header, index: u8, lap: usize) -> Option<ValidatorIndex> {
+        let stripe = self.layout.stripe((header.slot, header.number, index));
+        let row = u64::from(index) / STRIPES as u64;
+        let draw = split_mix(header.slot.0, lap as u64)
+            .wrapping_add(STEPS[2].wrapping_mul(stripe as u64))
+            .wrapping_add(STEPS[0].wrapping_mul(header.number.into()))
+            .wrapping_add(STEPS[1].wrapping_mul(row));
+        let heads = if lap == 0 { &self.members[..self.near] } else { &self.members };
+        let point = heads.last()?.1 * (draw as f64 / u64::MAX as f64);
+        Some(heads[heads.partition_point(|it| it.1 < point)].0)
+    }
+}
+
+fn running_sums(shares: impl Iterator<Item = (ValidatorIndex, f64)>) -> Vec<(ValidatorIndex, f64)> {
+    let add = |sum: &mut f64, (member, share)| {
+        *sum += share;
+        Some((member, *sum))
+    };
+    shares.scan(0.0, add).collect()
+}

@@ -1,0 +1,251 @@
+//! The first wave without relay maps. Nothing is signed, sent or laid out for a block, so any number of leaders can
+//! send at once.
+//!
+//! ```text
+//! leader ──► any near head ──► every carrier of the shred's stripe ──► the leaves that asked that carrier
+//!        its own choice     fixed by the epoch                     their own choice
+//! ```
+//!
+//! | module | its part |
+//! | --- | --- |
+//! | `layout` | the carriers of each stripe, and each member's share of the duty |
+//! | `heads` | a leader's choice of heads |
+//! | `returns` | how it finds those that fail |
+//! | `feeders` | a leaf's choice of carriers |
+//! | `leaves` | a carrier's list of those who chose it |
+//! | `wishes` | the messages by which a choice is told, which are also the probes |
+//! | `watch` | whom to probe next |
+//! | `forward` | sending shreds on, within a `budget` |
+
+mod budget;
+mod feeders;
+pub(crate) mod forward;
+pub mod heads;
+pub mod layout;
+mod leaves;
+mod returns;
+mod watch;
+mod wishes;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::{Epoch, ValidatorIndex};
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::policy::{UNKNOWN_ROUND_TRIP, USABLE_SHARE};
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::packet::Route;
+use kestrel_link::wire::shred_bitmap::ShredBitmap;
+use kestrel_link::wire::stripes::{Errand, STRIPES};
+use kestrel_shred::{Header, Slot, VerifiedShred};
+
+use self::feeders::Feeders;
+use self::forward::{Duty, Forwarder};
+use self::layout::Layout;
+use self::leaves::Leaves;
+use self::returns::Returns;
+use self::watch::Watch;
+use crate::tree::compute::TreeCompute;
+use crate::tree::summary::FirstWaveSummary;
+
+/// A wish stands for this long, in which its sender repeats it about three times.
+const WISH_LIFETIME: Duration = ms(15_000);
+
+/// This node's part in an epoch that lists it.
+struct Part {
+    digest: u64,
+    layout: Arc<Layout>,
+    rank: usize,
+    feeders: Feeders,
+    leaves: Leaves,
+    /// By rank: the latest `head_percent` of each member.
+    head_percents: Vec<u8>,
+    used_at: Time,
+}
+
+/// A node's part in the stripes: as a leaf, a carrier and a head.
+pub struct Stripes {
+    compute: Arc<dyn TreeCompute>,
+    /// For the running epoch, the next if it is near, and those of other live slots.
+    parts: Vec<Part>,
+    forwarder: Forwarder,
+    watch: Watch,
+    returns: Returns,
+    probe_at: Time,
+    /// The members that have lately failed to deliver, in order.
+    shunned: Vec<ValidatorIndex>,
+    /// The live slots whose leaders have asked this node for an echo.
+    echoed: BTreeSet<Slot>,
+}
+
+impl Stripes {
+    pub fn new(compute: Arc<dyn TreeCompute>) -> Self {
+        let (parts, forwarder, watch, returns, probe_at, shunned, echoed) = Default::default();
+        Self { compute, parts, forwarder, watch, returns, probe_at, shunned, echoed }
+    }
+
+    fn find(&self, epoch: &Epoch) -> Option<&Part> {
+        self.parts.iter().find(|it| it.digest == epoch.short_digest())
+    }
+
+    /// Where in `parts` that of `epoch` is, which is made if need be.
+    fn enter(&mut self, env: &Env, epoch: &Epoch) -> Option<usize> {
+        let (digest, rank) = (epoch.short_digest(), epoch.rank(env.me?)?);
+        let place = self.parts.iter().position(|it| it.digest == digest).unwrap_or_else(|| {
+            let layout = self.compute.stripes(&env.cluster, epoch);
+            let feeders = Feeders::new(layout.clone(), rank);
+            let leaves = Leaves::new(layout.clone(), rank, env.link_rate.times(USABLE_SHARE));
+            self.parts.push(Part {
+                digest,
+                head_percents: vec![100; epoch.members().len()],
+                layout,
+                rank,
+                feeders,
+                leaves,
+                used_at: env.now,
+            });
+            self.parts.len() - 1
+        });
+        self.parts[place].used_at = env.now;
+        Some(place)
+    }
+
+    /// The layout of the epoch of `slot`.
+    pub(crate) fn layout(&self, env: &Env, slot: Slot) -> Arc<Layout> {
+        let epoch = env.cluster.epoch(slot);
+        self.find(epoch)
+            .map_or_else(|| self.compute.stripes(&env.cluster, epoch), |it| it.layout.clone())
+    }
+
+    /// Describes a first wave of this node that has this many shreds of each full set. Stripes count as one zone.
+    pub fn summary(&self, env: &Env, slot: Slot, shreds_per_set: usize) -> FirstWaveSummary {
+        let epoch = env.cluster.epoch(slot);
+
+        FirstWaveSummary {
+            slot,
+            shreds_per_set,
+            data_shreds_per_set: env.cluster.settings().coding.full().data(),
+            zone_sizes: vec![epoch.members().len() - 1],
+            own_zone: None,
+            has_duty: false,
+        }
+    }
+
+    /// The round trip within which the feeders of nearly all stripes lie. A shred that starts here takes about that
+    /// long to reach this node's neighbours.
+    pub(crate) fn feeders_round_trip(&self, env: &Env, slot: Slot) -> Duration {
+        self.find(env.cluster.epoch(slot)).map_or(UNKNOWN_ROUND_TRIP, |part| {
+            let mut all: [_; STRIPES] = std::array::from_fn(|it| part.feeders.round_trip(it));
+            all.sort_unstable();
+            all[STRIPES * 7 / 8].min(UNKNOWN_ROUND_TRIP)
+        })
+    }
+
+    /// The part of its share as a head that the member of `rank` should be given: what it has room for, or none if it has
+    /// lately failed to deliver.
+    pub(crate) fn fitness(&self, epoch: &Epoch, rank: usize) -> f64 {
+        let Some((part, member)) = self.find(epoch).zip(epoch.members().get(rank)) else {
+            return 1.0;
+        };
+        match self.returns.has_failed(member.index)
+            || self.shunned.binary_search(&member.index).is_ok()
+        {
+            true => 0.0,
+            false => f64::from(part.head_percents[rank]) / 100.0,
+        }
+    }
+
+    /// Notes the `heads` of the shreds of one of this node's own sets, which should be back `by` then.
+    pub(crate) fn expect_back(&mut self, by: Time, header: Header, heads: Vec<ValidatorIndex>) {
+        self.returns.expect(by, header, heads);
+    }
+
+    /// Notes which shreds had `arrived` by the stripes when a set was rebuilt.
+    pub fn note_rebuilt(&mut self, env: &Env, header: &Header, arrived: &ShredBitmap) {
+        let digest = env.cluster.epoch(header.slot).short_digest();
+        let Some(part) = self.parts.iter_mut().find(|it| it.digest == digest) else { return };
+        let stripe = |index| part.layout.stripe((header.slot, header.number, index));
+        let owed = header.shape.indices().take(header.shape.data()).map(stripe).collect();
+        let heard = header.shape.indices().filter(|&it| arrived.contains(it)).map(stripe).collect();
+        part.feeders.note_set(owed, heard);
+    }
+
+    /// Whether the leader of `slot` has asked this node for an echo.
+    pub(crate) fn is_on_near_panel(&self, slot: Slot) -> bool {
+        self.echoed.contains(&slot)
+    }
+
+    /// The carrier that owed this node the shred at `place`, if it had been chosen when the slot began.
+    pub(crate) fn debtor(&self, env: &Env, place: (Slot, u16, u8)) -> Option<ValidatorIndex> {
+        let part = self.find(env.cluster.epoch(place.0))?;
+        let (feeder, since) = part.feeders.of(part.layout.stripe(place))?;
+        (since <= env.schedule().start(place.0)).then_some(feeder)
+    }
+
+    /// Whether `from` has reason to send this node the shred at `place` bare.
+    pub(crate) fn expects(&self, env: &Env, from: ValidatorIndex, place: (Slot, u16, u8)) -> bool {
+        let epoch = env.cluster.epoch(place.0);
+        self.find(epoch).is_some_and(|Part { layout, feeders, .. }| match layout.is_direct() {
+            true => epoch.rank(from).is_some_and(|rank| layout.share(rank) > 0.0),
+            false => feeders.expects(from, layout.stripe(place)),
+        })
+    }
+
+    /// Whether this node may have to send on a whole shred at `place` that has come by `route`.
+    pub fn may_owe(&self, env: &Env, route: Route, place: (Slot, u16, u8)) -> bool {
+        let is_carried = |part: &Part| part.leaves.of(part.layout.stripe(place)).is_some();
+        match route {
+            Route::Head(errand) => !self.forwarder.has_sent(errand.into(), place),
+            Route::FIRST_WAVE => {
+                self.find(env.cluster.epoch(place.0)).is_none_or(is_carried)
+                    && !self.forwarder.has_sent(Duty::Carrier, place)
+            }
+            _ => false,
+        }
+    }
+
+    /// Sends on a shred of its slot's leader, as far as this node owes that. Only the leader can make a node a head.
+    pub fn relay(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        route: Route,
+        shred: &VerifiedShred,
+    ) {
+        let (slot, number) = (shred.signed_header().slot, shred.signed_header().number);
+        let errand = match route {
+            _ if !env.schedule().live(slot).contains(&env.now) => return,
+            Route::Head(errand) if from == env.cluster.leader(slot) => Some(errand),
+            Route::FIRST_WAVE => None,
+            _ => return,
+        };
+        let Some(place) = self.enter(env, env.cluster.epoch(slot)) else { return };
+        let Part { layout, rank, leaves, .. } = &self.parts[place];
+        let (stripe, share) = (layout.stripe((slot, number, shred.index())), layout.share(*rank));
+        if let Some(errand) = errand.filter(|_| share > 0.0) {
+            self.echoed.extend(matches!(errand, Errand::Spread { echo: true, .. }).then_some(slot));
+            self.forwarder.head(env, out, (layout, share), (stripe, errand), shred);
+        }
+        if let Some(leaves) = leaves.of(stripe).filter(|_| errand != Some(Errand::Lap)) {
+            self.forwarder.carry(env, out, layout, (stripe, leaves), shred);
+        }
+    }
+
+    /// When shreds that wait for the link are to go on.
+    pub fn send_at(&self) -> Time {
+        self.forwarder.wake_at()
+    }
+
+    pub fn send(&mut self, env: &Env, out: &mut Outputs) {
+        self.forwarder.tick(env, out);
+    }
+
+    /// Forgets the slots that `doomed` picks.
+    pub fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+        self.forwarder.forget(&doomed);
+        self.echoed.retain(|&slot| !doomed(slot));
+    }
+}

@@ -1,0 +1,63 @@
+# The first wave for many leaders: stripes, and no map at all
+
+## The problem
+
+A leader probed every member closely, collected their reports, and signed and sent a relay map for each slot. Among 1,000 nodes the busiest sent 10,900 control
+packets a second for one block every 400 ms. Sixteen lanes among 2,000 have 320 blocks a second, and as many leaders if each keeps its lane for one slot. Every node
+would also lay out 320 sets of trees a second. And since the leader said who relays to whom, it could aim the relays at a victim (bugs 110, 111 and 191).
+
+## The options
+
+| option | cost for each block | why it was taken or left |
+| --- | --- | --- |
+| a standing map for each leader | none, but 3 N packets for each leader's term | With one slot for each leader it saves nothing, and a leader can still sign several. Not built. |
+| positions in the epoch, and one derived map | none | It needs the operator or consensus to supply positions, and a fixed set has no way to. Not built. |
+| one map for all, signed by a member that is drawn every few seconds | none, but about 5 N packets for each map | A hostile maker would spoil honest leaders' blocks, which nobody can today. It could sign several, and two maps overlap at each change, so the causes of 111 and 191 stay. Not built. |
+| positions by gossip, and each node derives the map | none | Two nodes that differ in one position differ in their cells, and nothing tells them so. Not built. |
+| the epoch alone, without geography | none | Modelled: a p99 of 245 to 292 ms, or 203 to 226 with near heads. |
+| **stripes: carriers by the epoch, heads chosen by the leader, feeders by the leaf** | none | Built. [The manual](../docs/stripes.md) describes it. |
+
+The idea is that geography matters only at the two ends of a shred's way, and each end can be chosen by the one node that stands there. So nothing has to be shared.
+
+## A static model
+
+It adds up one-way delays on the measured round trips and stakes, with no loss, queue or processor. A node has a block when the share `q` of the stripes has come:
+0.7 is about a block's tail today, and 0.85 a margin of three deviations. Each cell is the p99 over all pairs, and then the mean of the blocks' p99s, for 600 leaders drawn by stake.
+
+| nodes, carriers, `q` | one packet | ideal zones | no geography | near heads only | **nearest carrier** | own feeders as heads | two feeders for far stripes | a feeder on the likely way |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2,000, 45, 0.7 | 139 / 128 | 151 / 132 | 245 / 215 | 203 / 159 | **157 / 133** | 156 / 134 | 156 / 132 | 156 / 131 |
+| 2,000, 45, 0.85 | | 151 / 133 | 292 / 269 | 226 / 197 | **161 / 143** | 163 / 144 | 158 / 136 | 167 / 133 |
+| 2,000, 90, 0.85 | | | | | 158 / 136 | 157 / 136 | 157 / 133 | 151 / 132 |
+| 500, 23, 0.85 | 136 / 127 | 159 / 132 | 285 / 269 | 221 / 192 | **171 / 156** | 170 / 156 | 166 / 143 | 174 / 135 |
+| 150, 13, 0.85 | 135 / 123 | 166 / 131 | 302 / 274 | 244 / 203 | 184 / 158 | 181 / 161 | 178 / 139 | 183 / 137 |
+| 600 spread evenly, 25, 0.85 | 188 / 154 | 189 / 155 | 425 / 393 | 345 / 311 | **205 / 169** | 214 / 175 | 199 / 166 | 196 / 160 |
+
+So stripes cost 6 to 10 ms among 2,000 nodes, and more among few. Up to 200 there are therefore no carriers, which also saves their second copies.
+
+## What each change gave
+
+These are single runs on seeds 1 and 2, while tuning. Recovery changed under them, so compare only within a row.
+
+| change | before | after |
+| --- | --- | --- |
+| the echo waits for the way through the leader's feeders | `promise`, 500 nodes: wire 1.96, p99 202 | 1.75, but 297: the needless laps had hidden dead heads |
+| a leader sees which of its shreds come back; leaves probe a silent feeder at once; a lap is charged once and not for each seat (not measured apart) | p99 297, 3,139 shreds refused | 183 and 47, but wire 1.96, in laps |
+| top-ups in place of laps, since the heads are chosen afresh anyway | wire 1.96 | 1.66, but p99 246 |
+| a rota that passes over a member which was just probed, and smaller budgets at heads (not measured apart) | p99 246 | 210 |
+| twice the carriers | 300 calm nodes: a European leader's p99 160, a remote one's 168, wire 1.68 | 143, 196, 1.77. **Left out** |
+| half as many again | 1,000 nodes and a crash: p99 206, wire 1.58 | 223, 1.60. **Left out** |
+| 0.6 times the room for leaves | 300 calm nodes: p99 165 | 176. **Left out** |
+| 2.5 times the room for leaves | `sixteen-lanes`, 400 nodes: p99 197 | 191. **Left out**: it is safe only if carriers shed leaves when the stream grows |
+| 2.5 times the penalty for few heads | the same: 191 | 214. **Left out** |
+| a tail of 4% of the block and 1.4 times the carriers, against 8% | `sixteen-lanes`, 600 nodes: p99 207, wire 1.67 | 242, 1.68. The tail is now 12%, which uses the bytes that the aim allows |
+
+A carrier tells leaders how much room it has left as a head. That was added when a trace showed eight nodes with both duties holding shreds for up to 177 ms. Its gain by itself was not measured.
+
+## What failed, and wrong guesses
+
+- **Probing alone finds dead heads too slowly.** At 50 probes a second and 150 heads it takes seconds. Probing faster around a slot would have been today's design again. The leader's own shreds, coming back, cost nothing.
+- **A rota that waited for its last member to be due** never ended, since a doubted feeder was always probed just before. Wishes then lapsed after 15 s. No scenario ran long enough to show it; a test of restarts did.
+- **Three shreds of room for each leader at each head** multiplied with the leaders. It is now two shreds for all, and one for each.
+- **Admitting a part of a shred by chance** would bound a burst exactly. It was not built, since a leader that kept every head's budget full could then make the heads drop most honest shreds.
+- **Relaying what a carrier has rebuilt** (R3) is gone, because nothing says how many shreds a leader sent. Its cost was not measured by itself.
