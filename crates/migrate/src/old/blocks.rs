@@ -8,7 +8,7 @@ use kestrel_protocol::{BlockInfo, Write};
 use kestrel_shred::{BlockRef, CodedSet, Header, Set, SetId, SignedHeader, Slot};
 use kestrel_store::Archive;
 
-use super::OldFolder;
+use super::folder::OldFolder;
 use crate::error::Result;
 use crate::files;
 

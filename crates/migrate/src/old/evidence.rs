@@ -7,7 +7,7 @@ use bytes::Buf;
 use kestrel_protocol::Dropped;
 use kestrel_shred::{BlockId, BlockRef, EquivocationProof, PublicKey, Shred, Slot};
 
-use super::OldFolder;
+use super::folder::OldFolder;
 use crate::error::Result;
 use crate::files::{self, PAGE};
 

@@ -7,7 +7,7 @@ use kestrel_protocol::{EpochSpec, Instructions, LedSlots};
 use kestrel_shred::{BlockId, BlockRef, Slot};
 use serde::Deserialize;
 
-use super::OldFolder;
+use super::folder::OldFolder;
 use crate::error::{Error, Result};
 use crate::files::{self, PAGE};
 

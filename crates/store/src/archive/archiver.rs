@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::archive::identity::ArchiveId;
 use crate::archive::link::{ArchiveCounts, ArchiveLink, Visit};
-use crate::archive::object::{Note, Object};
+use crate::archive::object::Note;
 use crate::archive::packing::{Packed, pack};
 use crate::archive::tally::{Tally, size_of_segment};
 use crate::archive::upload::CHANGED;
@@ -97,7 +97,7 @@ impl Archiver {
 
     /// Checks that the archive answers, and is the folder's own.
     pub fn check(&self) -> Result<()> {
-        self.link.visit()?.check(Note::latest(&self.reader.shared)).map(drop)
+        self.link.visit()?.check(self.reader.shared.note()).map(drop)
     }
 
     /// The space that the folder's segments take, without the reserve. This never waits for a step.
@@ -177,7 +177,7 @@ impl Archiver {
     }
 
     fn move_segments(&self, due: &[u32], kept: &mut BTreeMap<u32, Instant>) -> Result<bool> {
-        let (visit, note) = (self.link.visit()?, Note::latest(&self.reader.shared));
+        let (visit, note) = (self.link.visit()?, self.reader.shared.note());
         let note = Note { archive: Some(visit.check(note)?), ..note };
         let try_once = |segment| self.store(&visit, segment, kept.contains_key(&segment));
         let store = |&segment: &u32| match try_once(segment) {
@@ -209,7 +209,7 @@ impl Archiver {
 
     /// Makes the archive hold a segment. A leftover that `was_kept` is still damaged more often than not.
     fn store(&self, visit: &Visit, segment: u32, was_kept: bool) -> Result<Packed> {
-        let earlier = Object::find(&self.reader.shared, segment)?;
+        let earlier = self.reader.shared.object(segment)?;
         let suspects = earlier.as_ref().map_or(&[][..], |object| &object.suspects);
         let (packed, bytes) = pack(&self.reader, segment, suspects)?;
         match earlier {
@@ -233,7 +233,7 @@ impl Archiver {
         let mut records = Vec::new();
         visit.check(note)?;
         for Packed { object, .. } in stored {
-            if Object::find(&self.reader.shared, object.id.segment)?.as_ref() != Some(object)
+            if self.reader.shared.object(object.id.segment)?.as_ref() != Some(object)
                 || object.id.segment >= self.moved_before()
             {
                 records.push(object.record());

@@ -2,12 +2,9 @@
 //!
 //! Only an operator gives an archive its identity, so a mistyped path or an empty mount point is not taken for one.
 
-use std::{fmt, io};
+use std::fmt;
 
 use bytes::Bytes;
-
-use crate::error::{Error, Result};
-use crate::io::archive::Archive;
 
 /// The random name that an archive is given when it is made. A copy of the archive has the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +48,6 @@ pub enum WrongArchive {
 
 const NAME: &str = "identity";
 const PREFIX: &str = "kestrel archive ";
-const MAX_BYTES: u64 = 256;
 
 impl ArchiveId {
     /// The name of the object that holds an archive's identity.
@@ -62,34 +58,8 @@ impl ArchiveId {
         (NAME, format!("{PREFIX}{self}\n").into())
     }
 
-    fn from_object(object: &[u8]) -> Option<Self> {
+    pub(super) fn from_object(object: &[u8]) -> Option<Self> {
         let digits = str::from_utf8(object).ok()?.strip_prefix(PREFIX)?.trim_end();
         u128::from_str_radix(digits, 16).ok().map(Self)
     }
-}
-
-/// Reads an archive's identity.
-pub fn archive_id(archive: &dyn Archive) -> Result<ArchiveId> {
-    let object = archive.get(NAME, 0..MAX_BYTES).map_err(failed)?;
-    Ok(object.as_deref().and_then(ArchiveId::from_object).ok_or(WrongArchive::NoIdentity)?)
-}
-
-/// Makes an archive by giving it a random identity, unless it has one, and returns the identity.
-///
-/// Call this once, on an operator's order. A program that called it at every start would make an
-/// archive of an empty mount point.
-pub fn init_archive(archive: &dyn Archive) -> Result<ArchiveId> {
-    if let Some(object) = archive.get(NAME, 0..MAX_BYTES).map_err(failed)? {
-        let foreign = || failed(io::Error::other(format!("its `{NAME}` is not an archive's")));
-        return ArchiveId::from_object(&object).ok_or_else(foreign);
-    }
-    let mut random = [0; 16];
-    getrandom::fill(&mut random).map_err(|cause| failed(io::Error::other(cause)))?;
-    let (name, object) = ArchiveId(u128::from_le_bytes(random)).to_object();
-    archive.put(name, object).map_err(failed)?;
-    archive_id(archive)
-}
-
-fn failed(cause: io::Error) -> Error {
-    Error::Archive(cause.into())
 }

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::archive::downloads::Downloads;
-use crate::archive::identity::{ArchiveId, WrongArchive, archive_id};
+use crate::archive::identity::{ArchiveId, WrongArchive};
+use crate::archive::init::archive_id;
 use crate::archive::object::{self, Note, Object, ObjectId};
-use crate::archive::upload::Upload;
 use crate::error::{Error, Result};
 use crate::format::folder::Folder;
 use crate::io::archive::Archive;
@@ -111,13 +111,14 @@ impl Visit<'_> {
 
     /// Makes the archive hold an object, and reads it back. One that is there is not written again, since it
     /// may be all that another copy of the folder has left, and a write can go wrong.
-    pub fn store(&self, object: &Object, mut bytes: Upload) -> Result<()> {
+    pub fn store(&self, object: &Object, mut bytes: impl io::BufRead) -> Result<()> {
         if self.holds(object)? {
             return Ok(());
         }
         let put =
             self.archive.put_from(&object.id.name(&self.link.prefix), object.size(), &mut bytes);
-        put.map_err(|cause| bytes.failure.unwrap_or_else(|| self.link.failed(cause)))?;
+        // A failure to read the segment is no fault of the archive.
+        put.map_err(|cause| cause.downcast().unwrap_or_else(|cause| self.link.failed(cause)))?;
         self.link.counts.lock().uploads += 1;
         let differs = || io::Error::other("it does not return the segment that it was given");
         self.holds(object)?.then_some(()).ok_or_else(|| self.link.failed(differs()))

@@ -6,6 +6,7 @@
 pub mod archiver;
 mod downloads;
 pub mod identity;
+pub mod init;
 pub mod link;
 mod object;
 mod packing;

@@ -10,14 +10,11 @@ use std::sync::Arc;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::archive::identity::ArchiveId;
-use crate::error::Result;
 use crate::format::codec::{Codec, fields, via};
 use crate::format::entry::{Key, Table};
 use crate::format::folder::Folder;
 use crate::format::page::checksum;
 use crate::format::record::{Archived, Manifest, Record};
-use crate::read::lookup::Want;
-use crate::read::shared::Shared;
 
 /// A table ends with the frame that takes it beyond this size.
 const TABLE_BYTES: usize = 128 << 10;
@@ -84,13 +81,8 @@ pub struct Object {
 fields!(Object: id, tables, is_sound, suspects);
 
 impl Object {
-    fn key(segment: u32) -> Key {
+    pub fn key(segment: u32) -> Key {
         Table::Segments.key(Slot(segment.into()), [0; 32])
-    }
-
-    pub fn find(shared: &Shared, segment: u32) -> Result<Option<Self>> {
-        let entry = shared.entries(Self::key(segment)..=Self::key(segment), Want::ALL)?.pop();
-        Ok(entry.and_then(|(_, value)| Self::decode(&value)))
     }
 
     pub fn record(&self) -> Record {
@@ -155,10 +147,6 @@ via!(ArchiveId, [u8; 16], |it| it.0.to_le_bytes(), |it| Some(Self(u128::from_le_
 impl Note {
     pub fn of(archived: &Archived) -> Self {
         Self::decode(&archived.note).unwrap_or_default()
-    }
-
-    pub fn latest(shared: &Shared) -> Self {
-        Self::of(&shared.state.lock().archived)
     }
 
     pub fn archived(self, before: u32) -> Archived {

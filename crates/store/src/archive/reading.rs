@@ -11,11 +11,26 @@ use crate::archive::downloads::{Content, Part};
 use crate::archive::link::ArchiveLink;
 use crate::archive::object::{self, Note, Object};
 use crate::error::{Error, Result};
+use crate::format::codec::Codec;
 use crate::format::record::{Link, Manifest};
 use crate::format::segment::Source;
 use crate::io::archive::Archive;
-use crate::read::reader::Reader;
+use crate::read::lookup::Want;
+use crate::read::reader::{Reader, Segments};
 use crate::read::shared::Shared;
+
+impl Shared {
+    /// The index's entry for a segment that has moved.
+    pub(super) fn object(&self, segment: u32) -> Result<Option<Object>> {
+        let entry = self.entries(Object::key(segment)..=Object::key(segment), Want::ALL)?.pop();
+        Ok(entry.and_then(|(_, value)| Object::decode(&value)))
+    }
+
+    /// The note of the latest move.
+    pub(super) fn note(&self) -> Note {
+        Note::of(&self.state.lock().archived)
+    }
+}
 
 /// What a reader waits for. All but the first are for peers, which ask for a set at a time, and so read whole
 /// chunks that are kept.
@@ -40,7 +55,7 @@ impl Tiers {
     /// Downloads a part unless it is kept, and counts so many of its `bytes` as read.
     pub fn download(&self, part: &Part, bytes: u64) -> Result<Content> {
         self.link.downloads.take_or_download(self.shared.folder.disk.now(), part, bytes, || {
-            let note = Note::latest(&self.shared);
+            let note = self.shared.note();
             let bytes = self.link.visit()?.read(note, part.object, part.range.clone())?;
             Ok(match part.is_table() {
                 true => Content::Table(object::read_table(&bytes).unwrap_or_default().into()),
@@ -78,7 +93,7 @@ impl Tiers {
 
     pub fn moved(&self, segment: u32) -> Result<Option<Object>> {
         let has_moved = segment < self.shared.state.lock().archived.before;
-        if has_moved { Object::find(&self.shared, segment) } else { Ok(None) }
+        if has_moved { self.shared.object(segment) } else { Ok(None) }
     }
 
     fn read_chunks(&self, object: &Object, range: Range<u64>) -> Result<Bytes> {
@@ -101,17 +116,17 @@ impl Source for Tiers {
         if local.as_ref().is_ok_and(|bytes| !bytes.is_empty()) {
             return local;
         }
-        let Some(object) = Object::find(&self.shared, segment)? else { return local };
+        let Some(object) = self.shared.object(segment)? else { return local };
         let range = range.start..range.end.min(object.id.len.into());
         match self.patience {
             _ if range.is_empty() => Ok(Bytes::new()),
-            Patience::ExactRanges => {
-                self.link.visit()?.read(Note::latest(&self.shared), object.id, range)
-            }
+            Patience::ExactRanges => self.link.visit()?.read(self.shared.note(), object.id, range),
             _ => self.read_chunks(&object, range),
         }
     }
+}
 
+impl Segments for Tiers {
     fn reaches_archive(&self) -> bool {
         true
     }
@@ -158,7 +173,7 @@ impl Reader {
     /// Every rooted block before this slot has moved to the archive, but for those that have been filled in
     /// or mended since. It is 0 if none has.
     pub fn archived_before(&self) -> Slot {
-        Note::latest(&self.shared).before_slot
+        self.shared.note().before_slot
     }
 
     /// The same, unless nothing at all has moved to the archive.
@@ -171,7 +186,7 @@ impl Reader {
     /// archive with an identity passes.
     pub fn check_archive(&self, archive: Arc<dyn Archive>) -> Result<()> {
         let link = ArchiveLink::new(archive, &self.shared.folder);
-        link.visit()?.check(Note::latest(&self.shared)).map(drop)
+        link.visit()?.check(self.shared.note()).map(drop)
     }
 
     /// A block's sets, [wherever they are](Self::with_archive).

@@ -29,7 +29,7 @@ impl Recovery {
         local.retain(|&number| Frames::new(folder, folder, number).next().is_some());
         let latest = self.latest_move(&local);
         let id = visit.check(Note::of(&latest))?;
-        let note = Note { archive: Some(id), ..Note::latest(&shared) };
+        let note = Note { archive: Some(id), ..shared.note() };
         let before = shared.state.lock().archived.before;
         shared.state.lock().archived = note.archived(before);
         self.reader = self.reader.with_archive();
@@ -72,7 +72,7 @@ impl Recovery {
         let mut read_from = self.segments.end;
         for rivals in listed.chunk_by(|a, b| a.segment == b.segment).rev() {
             let segment = rivals[0].segment;
-            if Object::find(shared, segment)?.is_some() {
+            if shared.object(segment)?.is_some() {
                 continue;
             }
             let (next, mut vouched, mut possible) = (self.label_of(segment + 1)?, None, None);
@@ -108,8 +108,7 @@ impl Recovery {
     /// The tag in an object's seal, which ends its last page.
     fn seal_of(&self, visit: &Visit, id: ObjectId) -> Result<Option<Tag>> {
         let (shared, end) = (&self.reader.shared, u64::from(id.len));
-        let page =
-            visit.read(Note::latest(shared), id, end.saturating_sub(PAGE as u64)..end.max(1))?;
+        let page = visit.read(shared.note(), id, end.saturating_sub(PAGE as u64)..end.max(1))?;
         let records = frame::records_in(&shared.folder.key(Name::Segment(id.segment)), &page);
         let len = Record::Seal(Tag::NONE).encode().len();
         Ok(match records.and_then(|it| Record::decode(it.rchunks(len).next()?)) {

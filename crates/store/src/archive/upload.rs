@@ -69,14 +69,12 @@ pub struct Upload<'a> {
     tables: Option<Bytes>,
     hasher: blake3::Hasher,
     part: Bytes,
-    /// Why a read has failed, which is no fault of the archive.
-    pub failure: Option<Error>,
 }
 
 impl<'a> Upload<'a> {
     pub fn new(reader: &'a Reader, id: ObjectId, tables: Bytes) -> Self {
-        let (source, (offset, hasher, part, failure)) = (Patched::new(reader), Default::default());
-        Self { source, id, offset, tables: Some(tables), hasher, part, failure }
+        let (source, (offset, hasher, part)) = (Patched::new(reader), Default::default());
+        Self { source, id, offset, tables: Some(tables), hasher, part }
     }
 
     fn next_part(&mut self) -> Result<Bytes> {
@@ -104,8 +102,7 @@ pub const CHANGED: io::ErrorKind = io::ErrorKind::Interrupted;
 impl BufRead for Upload<'_> {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
         if self.part.is_empty() {
-            let part = self.next_part().inspect_err(|error| self.failure = Some(error.clone()));
-            self.part = part.map_err(io::Error::other)?;
+            self.part = self.next_part().map_err(io::Error::other)?;
         }
         Ok(&self.part)
     }

@@ -3,12 +3,9 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use kestrel_protocol::BlockInfo;
-use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
+use kestrel_shred::{Lane, Slot};
 
-use crate::format::codec::{Codec, fields, via};
-use crate::format::record::Link;
-use crate::format::segment::Position;
+use crate::format::codec::{fields, via};
 
 /// What an entry is, which says what its id and its value are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,28 +58,3 @@ impl Key {
 }
 
 pub type Entry = (Key, Bytes);
-
-/// A link without what its key says. A block's id has its slot in it.
-struct LinkValue {
-    parent: Option<BlockId>,
-    len: u32,
-    signer: PublicKey,
-    frame: Position,
-}
-fields!(LinkValue: parent, len, signer, frame);
-
-impl Link {
-    pub fn entry(&self, lanes: Lanes) -> Entry {
-        let BlockInfo { block, parent, len, signer } = self.info;
-        let value = LinkValue { parent: parent.map(|it| it.id), len, signer, frame: self.frame };
-        let key = Table::Chain.key(block.slot, block.id.0).in_lane(lanes.lane_of(block.slot));
-        (key, Bytes::copy_from_slice(&value.encode()))
-    }
-
-    pub fn from_entry((key, value): &Entry) -> Option<Self> {
-        let LinkValue { parent, len, signer, frame } = LinkValue::decode(value)?;
-        let (block, parent) =
-            (BlockRef { slot: key.slot, id: BlockId(key.id) }, parent.map(Into::into));
-        Some(Self { info: BlockInfo { block, parent, len, signer }, frame })
-    }
-}

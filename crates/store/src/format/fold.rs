@@ -4,34 +4,15 @@
 //! A folded frame keeps its position, its stamp and its sets. Readers therefore see the same frames before,
 //! while and after the holes are made.
 
-use bytes::Bytes;
-
 use crate::error::Result;
-use crate::format::codec::{Codec, fields};
-use crate::format::frame::{self, Found, Shape};
+use crate::format::codec::Codec;
+use crate::format::frame::{self, Found};
 use crate::format::page::PageKey;
-use crate::format::record::Record;
-use crate::format::segment::{Extent, Position, Source};
-use crate::io::buffer::PAGE;
+use crate::format::record::{Folded, Record};
+use crate::format::segment::{Position, Source};
 
 /// A frame is folded only into one of its segment that begins at most this far after it.
 pub const REACH: u32 = 2 << 20;
-
-/// A copy of a durable frame's records.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Folded {
-    pub shape: Shape,
-    pub records: Bytes,
-}
-fields!(Folded: shape, records);
-
-impl Folded {
-    /// The pages that the copy makes needless.
-    pub fn pages(&self, segment: u32) -> impl Iterator<Item = Extent> {
-        let start = move |offset| Position { segment, offset: offset as u32 };
-        self.shape.copies().flatten().map(move |at| Extent { start: start(at), len: PAGE as u32 })
-    }
-}
 
 /// Reads the frames of one segment, folded or not. It keeps the copies that it has last found.
 #[derive(Default)]

@@ -7,14 +7,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Dropped, Instructions, LedSlots};
-use kestrel_shred::{BlockRef, Set, SetId, SignedHeader, Slot};
+use kestrel_shred::{BlockId, BlockRef, Lanes, PublicKey, Set, SetId, SignedHeader, Slot};
 
 use crate::format::codec::{Codec, fields, via};
-use crate::format::entry::Key;
+use crate::format::entry::{Entry, Key, Table};
 use crate::format::epoch::StoredEpoch;
-use crate::format::fold::Folded;
+use crate::format::frame::Shape;
 use crate::format::page::checksum;
 use crate::format::segment::{Extent, Position, Tag};
+use crate::io::buffer::PAGE;
 
 macro_rules! records {
     ($($(#[$doc:meta])* $kind:literal $name:ident $(($($field:ident: $type:ty),+))?,)+) => {
@@ -148,6 +149,31 @@ pub struct Link {
 }
 fields!(Link: info, frame);
 
+/// A link without what its key says. A block's id has its slot in it.
+struct LinkValue {
+    parent: Option<BlockId>,
+    len: u32,
+    signer: PublicKey,
+    frame: Position,
+}
+fields!(LinkValue: parent, len, signer, frame);
+
+impl Link {
+    pub fn entry(&self, lanes: Lanes) -> Entry {
+        let BlockInfo { block, parent, len, signer } = self.info;
+        let value = LinkValue { parent: parent.map(|it| it.id), len, signer, frame: self.frame };
+        let key = Table::Chain.key(block.slot, block.id.0).in_lane(lanes.lane_of(block.slot));
+        (key, Bytes::copy_from_slice(&value.encode()))
+    }
+
+    pub fn from_entry((key, value): &Entry) -> Option<Self> {
+        let LinkValue { parent, len, signer, frame } = LinkValue::decode(value)?;
+        let (block, parent) =
+            (BlockRef { slot: key.slot, id: BlockId(key.id) }, parent.map(Into::into));
+        Some(Self { info: BlockInfo { block, parent, len, signer }, frame })
+    }
+}
+
 /// A block that may yet be dropped.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Fork {
@@ -199,3 +225,19 @@ pub struct Archived {
     pub note: Bytes,
 }
 fields!(Archived: before, note);
+
+/// A copy of a durable frame's records.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Folded {
+    pub shape: Shape,
+    pub records: Bytes,
+}
+fields!(Folded: shape, records);
+
+impl Folded {
+    /// The pages that the copy makes needless.
+    pub fn pages(&self, segment: u32) -> impl Iterator<Item = Extent> {
+        let start = move |offset| Position { segment, offset: offset as u32 };
+        self.shape.copies().flatten().map(move |at| Extent { start: start(at), len: PAGE as u32 })
+    }
+}

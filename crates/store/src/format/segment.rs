@@ -6,7 +6,6 @@
 
 use std::fmt::Debug;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_shred::ClusterId;
@@ -15,7 +14,6 @@ use crate::error::{FORMAT, Result};
 use crate::format::codec::{Codec, fields};
 use crate::format::folder::{Folder, Name};
 use crate::format::page::PageKey;
-use crate::format::record::{Link, Manifest};
 use crate::io::buffer::PAGE;
 
 /// A byte of the log. Positions are ordered as they were written.
@@ -68,16 +66,6 @@ pub trait Source: Debug + Send + Sync {
     ///
     /// [`Error::Io`]: crate::Error::Io
     fn read_at(&self, segment: u32, range: Range<u64>) -> Result<Bytes>;
-
-    /// Whether this also has the segments that have moved to the archive.
-    fn reaches_archive(&self) -> bool {
-        false
-    }
-
-    /// A block's manifest, if there is a quicker way to it than reading its frame.
-    fn manifest(&self, _link: Link) -> Result<Option<Arc<Manifest>>> {
-        Ok(None)
-    }
 }
 
 impl Source for Folder {

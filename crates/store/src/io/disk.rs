@@ -1,22 +1,14 @@
-//! The file operations that the store needs, and the operating system's version of them.
+//! The file operations that the store needs.
 //!
 //! The store assumes only what POSIX promises. A power cut may lose any part of what was written
 //! since a file's last sync, and any name that was changed since its directory's last sync.
 
 use std::fmt::Debug;
-use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
-
-use rustix::fs::{CWD, FallocateFlags, Mode, OFlags, fallocate, openat};
-use rustix::io::{Errno, retry_on_intr};
-
-use crate::io::pinned::PinnedDir;
 
 /// What a file is opened for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +21,7 @@ pub enum Access {
     Update,
 }
 
-/// A file system. Tests and fault injectors supply their own, or wrap [`OsDisk`].
+/// A file system. Tests and fault injectors supply their own, or wrap [`OsDisk`](crate::OsDisk).
 ///
 /// The store opens a file anew for each batch of writes. So a test can imitate a disk that takes none by
 /// refusing every access but [`Access::Read`].
@@ -91,134 +83,4 @@ pub trait DiskFile: Send {
     /// Makes the contents durable. If this fails, the unsynced writes may be lost even if a later
     /// sync succeeds.
     fn sync(&self) -> io::Result<()>;
-}
-
-/// The real file system. It bypasses the page cache wherever that is possible.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct OsDisk;
-
-impl Disk for OsDisk {
-    fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
-        open_file(CWD, path, access)
-    }
-
-    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
-    }
-
-    fn create_dir(&self, dir: &Path) -> io::Result<()> {
-        fs::create_dir(dir)
-    }
-
-    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        File::open(dir)?.sync_all()
-    }
-
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::rename(from, to)
-    }
-
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
-    }
-
-    fn remove_dir(&self, dir: &Path) -> io::Result<()> {
-        fs::remove_dir(dir)
-    }
-
-    fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>> {
-        let dir = File::open(dir)?;
-        dir.try_lock()?;
-        Ok(Box::new(dir))
-    }
-
-    fn pinned(&self, dir: &Path) -> io::Result<Option<Arc<dyn Disk>>> {
-        Ok(Some(Arc::new(PinnedDir::open(dir)?)))
-    }
-}
-
-#[cfg(target_os = "linux")]
-const DIRECT: Option<OFlags> = Some(OFlags::DIRECT);
-
-#[cfg(not(target_os = "linux"))]
-const DIRECT: Option<OFlags> = None;
-
-/// Opens a real file, which a relative path names from `dir`.
-pub fn open_file(dir: impl AsFd, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
-    let flags = match access {
-        Access::Read => OFlags::CLOEXEC | OFlags::RDONLY,
-        Access::Write => OFlags::CLOEXEC | OFlags::RDWR | OFlags::CREATE,
-        Access::Update => OFlags::CLOEXEC | OFlags::RDWR,
-    };
-    let open = |flags| retry_on_intr(|| openat(&dir, path, flags, Mode::from_raw_mode(0o666)));
-    Ok(Box::new(match DIRECT.map(|direct| open(flags | direct)) {
-        None | Some(Err(Errno::INVAL)) => OsFile { file: open(flags)?.into(), cached: true },
-        Some(file) => OsFile { file: file?.into(), cached: false },
-    }))
-}
-
-/// Linux keeps the pages that it has failed to write, and a later process would read them. This is
-/// only advice, so opening a store does not rely on it.
-#[cfg(target_os = "linux")]
-fn drop_cached_pages(file: &File) {
-    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
-}
-
-#[cfg(not(target_os = "linux"))]
-fn drop_cached_pages(_: &File) {}
-
-struct OsFile {
-    file: File,
-    /// Whether writes go through the page cache.
-    cached: bool,
-}
-
-impl DiskFile for OsFile {
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
-    }
-
-    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
-    }
-
-    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)?;
-        // Sync at once, for two reasons. Cached bytes would otherwise all be flushed at the end of
-        // the block, which delays it. And the kernel may forget a failed write-back once this file
-        // is closed.
-        if self.cached { self.sync() } else { Ok(()) }
-    }
-
-    fn truncate(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)
-    }
-
-    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
-        let len = range.end - range.start;
-        match retry_on_intr(|| fallocate(&self.file, FallocateFlags::empty(), range.start, len)) {
-            // Such a file system cannot promise space.
-            Err(Errno::OPNOTSUPP) => self.file.set_len(range.end.max(self.size()?)),
-            result => Ok(result?),
-        }
-    }
-
-    #[cfg(target_os = "linux")]
-    fn punch(&self, range: Range<u64>) -> io::Result<()> {
-        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        Ok(retry_on_intr(|| fallocate(&self.file, hole, range.start, range.end - range.start))?)
-    }
-
-    #[cfg(not(target_os = "linux"))]
-    fn punch(&self, _: Range<u64>) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    fn allocated(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.blocks() * 512)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().inspect_err(|_| drop_cached_pages(&self.file))
-    }
 }

@@ -3,4 +3,6 @@
 pub mod archive;
 pub mod buffer;
 pub mod disk;
+pub mod os_disk;
+mod os_file;
 pub mod pinned;

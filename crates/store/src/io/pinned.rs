@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
 
 use crate::error::if_found;
-use crate::io::disk::{Access, Disk, DiskFile, open_file};
+use crate::io::disk::{Access, Disk, DiskFile};
+use crate::io::os_file::open_file;
 
 const DIRECTORY: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 

@@ -17,9 +17,10 @@ use crate::error::{Error, Result};
 use crate::format::codec::Codec;
 use crate::format::entry::{ALL_SLOTS, Key, Table};
 use crate::format::folder::{Folder, INDEX};
-use crate::format::record::Link;
+use crate::format::record::{Link, Manifest};
 use crate::format::segment::Source;
-use crate::io::disk::{Disk, OsDisk};
+use crate::io::disk::Disk;
+use crate::io::os_disk::OsDisk;
 use crate::read::lookup::Want;
 use crate::read::replay::Replayed;
 use crate::read::shared::Shared;
@@ -31,6 +32,21 @@ const WALK_BLOCKS: usize = 1024;
 /// changed them between two reads.
 const UNLOCKED_TRIES: usize = 5;
 
+/// Where a reader's segments are.
+pub trait Segments: Source {
+    /// Whether this also has the segments that have moved to the archive.
+    fn reaches_archive(&self) -> bool {
+        false
+    }
+
+    /// A block's manifest, if there is a quicker way to it than reading its frame.
+    fn manifest(&self, _link: Link) -> Result<Option<Arc<Manifest>>> {
+        Ok(None)
+    }
+}
+
+impl Segments for Folder {}
+
 /// A cheap, cloneable handle for reading. Its calls may wait for the disk.
 ///
 /// Every byte that it returns has passed its checksum, or has never left memory. A block is visible
@@ -38,7 +54,7 @@ const UNLOCKED_TRIES: usize = 5;
 #[derive(Clone, Debug)]
 pub struct Reader {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) source: Arc<dyn Source>,
+    pub(crate) source: Arc<dyn Segments>,
 }
 
 impl Reader {

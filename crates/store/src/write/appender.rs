@@ -6,9 +6,10 @@
 use std::io::{self, ErrorKind};
 
 use crate::error::{At, Error, Result};
-use crate::format::fold::{Folded, REACH};
+use crate::format::fold::REACH;
 use crate::format::folder::{Folder, Name};
 use crate::format::frame::{self, Cursor};
+use crate::format::record::Folded;
 use crate::format::segment::Position;
 use crate::io::buffer::{Buffer, HUGE_PAGE, PAGE};
 use crate::io::disk::{Access, DiskFile};

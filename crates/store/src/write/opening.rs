@@ -8,12 +8,14 @@ use kestrel_shred::{ClusterId, Lanes};
 
 use crate::error::{At, Error, FORMAT, Result};
 use crate::format::checkpoint::Checkpoint;
+use crate::format::codec::Codec;
 use crate::format::epoch;
 use crate::format::folder::{self, Folder, INDEX, Name, SEGMENTS};
 use crate::format::frame::Cursor;
 use crate::format::head::Head;
 use crate::format::identity::Identity;
 use crate::format::page::PageKey;
+use crate::format::record::Record;
 use crate::format::segment::{self, Tag};
 use crate::io::buffer::{self, Buffer, HUGE_PAGE, PAGE};
 use crate::io::disk::{Access, Disk, DiskFile};
@@ -123,4 +125,22 @@ pub fn appender(folder: &Folder, end: Cursor) -> Result<Appender> {
             parts.filter(|part| !buffer::read(file, part.clone()).is_ok_and(is_blank)).last();
         Ok(Appender::new(folder.clone(), end, dirty.map_or(0, |part| part.end)))
     })
+}
+
+/// Ends a segment at `end` with these records and a seal. One without a frame is made anew.
+pub fn seal(folder: &Folder, end: Cursor, records: impl IntoIterator<Item = Record>) -> Result<()> {
+    let name = Name::Segment(end.at.segment);
+    if folder.read(name, end.at.range(PAGE))?.is_empty() && end == Cursor::first_of(end.at.segment)
+    {
+        segment::create(folder, end.at.segment, Tag::NONE)?;
+    }
+    let mut appender = appender(folder, end)?;
+    records
+        .into_iter()
+        .chain([Record::Seal(Tag::NONE)])
+        .for_each(|record| appender.push_records(&record.encode()));
+    appender.allocate(appender.end_with(0, 0))?;
+    appender.write()?;
+    appender.sync()?;
+    folder.with(name, Access::Update, |file| file.truncate(appender.end().offset.into()))
 }

@@ -14,7 +14,6 @@ use kestrel_shred::{BlockRef, ClusterId, Slot};
 
 use crate::error::{Error, Result};
 use crate::format::checkpoint::Checkpoint;
-use crate::format::codec::Codec;
 use crate::format::folder::{Folder, INDEX, Name, SEGMENTS};
 use crate::format::frame::Cursor;
 use crate::format::head::Head;
@@ -27,7 +26,7 @@ use crate::read::replay::{Frame, Frames, ReadAhead, cut_at_torn_epoch};
 use crate::read::shared::Shared;
 use crate::state::State;
 use crate::write::keeper::Keeper;
-use crate::write::opening;
+use crate::write::opening::{self, seal};
 use crate::write::restate::restate;
 use crate::write::room::{Rank, Reserve};
 
@@ -288,28 +287,6 @@ fn path_to(state: &State, block: BlockRef) -> Option<Vec<BlockRef>> {
             .filter(|_| root.is_some() || !state.instructions.starts.contains(&info.block));
     }
     Some(path)
-}
-
-/// Ends a segment at `end` with these records and a seal. One without a frame is made anew.
-pub(super) fn seal(
-    folder: &Folder,
-    end: Cursor,
-    records: impl IntoIterator<Item = Record>,
-) -> Result<()> {
-    let name = Name::Segment(end.at.segment);
-    if folder.read(name, end.at.range(PAGE))?.is_empty() && end == Cursor::first_of(end.at.segment)
-    {
-        segment::create(folder, end.at.segment, Tag::NONE)?;
-    }
-    let mut appender = opening::appender(folder, end)?;
-    records
-        .into_iter()
-        .chain([Record::Seal(Tag::NONE)])
-        .for_each(|record| appender.push_records(&record.encode()));
-    appender.allocate(appender.end_with(0, 0))?;
-    appender.write()?;
-    appender.sync()?;
-    folder.with(name, Access::Update, |file| file.truncate(appender.end().offset.into()))
 }
 
 /// A source in which a page that stays unreadable on a working drive is lost, and no reason to stop.

@@ -18,7 +18,7 @@ use crate::read::lookup::Want;
 use crate::read::reader::Reader;
 use crate::read::shared::Shared;
 use crate::state::State;
-use crate::write::recover::seal;
+use crate::write::opening::seal;
 
 /// A segment is sealed once it has so many bytes of records, which take twice that on the disk.
 const SEGMENT_BYTES: usize = 2 << 20;

@@ -1,0 +1,99 @@
+//! The operating system's [`DiskFile`].
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+
+use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate, openat};
+use rustix::io::{Errno, retry_on_intr};
+
+use crate::io::disk::{Access, DiskFile};
+
+#[cfg(target_os = "linux")]
+const DIRECT: Option<OFlags> = Some(OFlags::DIRECT);
+
+#[cfg(not(target_os = "linux"))]
+const DIRECT: Option<OFlags> = None;
+
+/// Opens a real file, which a relative path names from `dir`.
+pub fn open_file(dir: impl AsFd, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
+    let flags = match access {
+        Access::Read => OFlags::CLOEXEC | OFlags::RDONLY,
+        Access::Write => OFlags::CLOEXEC | OFlags::RDWR | OFlags::CREATE,
+        Access::Update => OFlags::CLOEXEC | OFlags::RDWR,
+    };
+    let open = |flags| retry_on_intr(|| openat(&dir, path, flags, Mode::from_raw_mode(0o666)));
+    Ok(Box::new(match DIRECT.map(|direct| open(flags | direct)) {
+        None | Some(Err(Errno::INVAL)) => OsFile { file: open(flags)?.into(), cached: true },
+        Some(file) => OsFile { file: file?.into(), cached: false },
+    }))
+}
+
+/// Linux keeps the pages that it has failed to write, and a later process would read them. This is
+/// only advice, so opening a store does not rely on it.
+#[cfg(target_os = "linux")]
+fn drop_cached_pages(file: &File) {
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
+#[cfg(not(target_os = "linux"))]
+fn drop_cached_pages(_: &File) {}
+
+struct OsFile {
+    file: File,
+    /// Whether writes go through the page cache.
+    cached: bool,
+}
+
+impl DiskFile for OsFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)?;
+        // Sync at once, for two reasons. Cached bytes would otherwise all be flushed at the end of
+        // the block, which delays it. And the kernel may forget a failed write-back once this file
+        // is closed.
+        if self.cached { self.sync() } else { Ok(()) }
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size)
+    }
+
+    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        let len = range.end - range.start;
+        match retry_on_intr(|| fallocate(&self.file, FallocateFlags::empty(), range.start, len)) {
+            // Such a file system cannot promise space.
+            Err(Errno::OPNOTSUPP) => self.file.set_len(range.end.max(self.size()?)),
+            result => Ok(result?),
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(retry_on_intr(|| fallocate(&self.file, hole, range.start, range.end - range.start))?)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn punch(&self, _: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn allocated(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.blocks() * 512)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().inspect_err(|_| drop_cached_pages(&self.file))
+    }
+}
