@@ -66,6 +66,14 @@ A lane that stops would have filled the checkpoint with its notes. The first cur
 them. Seed 17 of the store's random faults found that wrong: a start may seal the same segment again, so a seal must not depend on the one
 before. They now leave at the first seal.
 
+## Trusted upstreams
+
+A cut of 256 lanes takes eight datagrams. A follower takes it only when all have come, which at 15% loss is one answer in four, or
+almost three a second. Taking each part alone would have saved a cut in pieces.
+
+The test for that found bug 420, which is older than lanes. A follower did not fetch an epoch for 5 s after one with the same digest, and
+epochs with the same members have the same digest. So shorter epochs outran it.
+
 ## A test that was wrong
 
 Run 22 of `through_random_faults_a_node_roots_only_final_blocks_and_is_never_ready_without_them` first left a loser on the disk. A trace

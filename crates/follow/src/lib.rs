@@ -59,6 +59,7 @@ use self::greeter::Greeter;
 use self::leases::Leases;
 pub use self::on_trust::Told;
 use self::stand_ins::StandIns;
+pub use self::trust::Tips;
 use self::trust::Trust;
 pub use self::upstreams::UPSTREAM_PATHS;
 use self::upstreams::Upstreams;

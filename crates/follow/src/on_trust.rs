@@ -7,11 +7,13 @@ use kestrel_link::time::Time;
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::trust::{
-    AskEpoch, Decided, EPOCHS_PER_MESSAGE, EpochName, EpochPart, UpstreamRoot,
+    AskEpoch, Decided, EPOCHS_BESIDE_TIPS, EPOCHS_PER_MESSAGE, EpochName, EpochPart,
+    TIPS_PER_MESSAGE, UpstreamRoot,
 };
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lane, Slot};
 
 use crate::Follow;
+use crate::trust::Tips;
 
 /// This many parts of an epoch take as much of a follower's budget as one probe.
 const PARTS_PER_PROBE: usize = 8;
@@ -19,8 +21,8 @@ const PARTS_PER_PROBE: usize = 8;
 /// What a trusted upstream has decided. The node is to take it as if its own client had given it.
 pub enum Told {
     Epoch(EpochSpec),
-    /// The root, or that there is none, and from when its age counts if the upstream can tell.
-    Root(Option<BlockRef>, Option<Time>),
+    /// The tips of its root that are news, and from when their age counts if the upstream can tell.
+    Root(Tips, Option<Time>),
 }
 
 impl Follow {
@@ -36,8 +38,8 @@ impl Follow {
     }
 
     /// Notes that the node has taken a root that it was [told](Told::Root).
-    pub fn note_taken(&mut self, root: Option<BlockRef>) {
-        self.trust.taken = root;
+    pub fn note_taken(&mut self, tips: Tips) {
+        self.trust.taken.extend(tips.into_iter().filter_map(|(lane, tip)| Some((lane, tip?))));
     }
 
     /// Notes for the operator why the node has refused what it was [told](Told).
@@ -66,8 +68,24 @@ impl Follow {
             let EpochSpec { first_slot, last_slot, .. } = *epoch.spec();
             EpochName { first_slot, last_slot, digest: epoch.short_digest() }
         });
-        let epochs = names.filter(|it| it.last_slot >= from).take(EPOCHS_PER_MESSAGE).collect();
-        link.out.send_message(&link.env, to, &Message::Decided(nonce, Decided { root, epochs }));
+        let (parts, most_epochs) = match root {
+            UpstreamRoot::Tips(_, cut, age) => {
+                let firsts = link.env.lanes().iter().step_by(TIPS_PER_MESSAGE);
+                let parts = firsts.zip(cut.chunks(TIPS_PER_MESSAGE));
+                (
+                    parts
+                        .map(|(first, tips)| UpstreamRoot::Tips(first, tips.into(), age))
+                        .collect(),
+                    EPOCHS_BESIDE_TIPS,
+                )
+            }
+            root => (vec![root], EPOCHS_PER_MESSAGE),
+        };
+        let epochs = Vec::from_iter(names.filter(|it| it.last_slot >= from).take(most_epochs));
+        for root in parts {
+            let decided = Decided { root, epochs: epochs.clone() };
+            link.out.send_message(&link.env, to, &Message::Decided(nonce, decided));
+        }
         Ok(())
     }
 
@@ -100,15 +118,25 @@ impl Follow {
         nonce: Nonce,
         decided: Decided,
     ) -> Result<(), DropReason> {
+        let (mut tips, age) = match decided.root {
+            UpstreamRoot::Unknown => (Vec::new(), None),
+            UpstreamRoot::Genesis | UpstreamRoot::Block(..) if !link.env.lanes().is_one() => {
+                return Err(DropReason::Malformed);
+            }
+            UpstreamRoot::Genesis => (vec![(Lane(0), None)], None),
+            UpstreamRoot::Block(root, age) => (vec![(Lane(0), Some(root))], age),
+            UpstreamRoot::Tips(first, tips, age) => {
+                match self.trust.add_tips(&link.env, from, nonce, first, tips)? {
+                    Some(cut) => (cut, age),
+                    None => return Ok(()),
+                }
+            }
+        };
         self.trust.answered(from, nonce)?;
         self.take_next_epoch(link, from, &decided.epochs);
-        match decided.root {
-            UpstreamRoot::Unknown => {}
-            UpstreamRoot::Genesis => self.take_root(None, None),
-            UpstreamRoot::Block(root, age) => {
-                self.take_root(Some(root), age.map(|age| nonce.time() - age))
-            }
-        }
+        // A tip is given out once, and none before it, since upstreams hear of a root at different times.
+        tips.retain(|(lane, tip)| self.trust.taken.get(lane).is_none_or(|&it| *tip > Some(it)));
+        self.told.push_back(Told::Root(tips, age.map(|age| nonce.time() - age)));
         Ok(())
     }
 
@@ -145,13 +173,6 @@ impl Follow {
             }));
         } else {
             self.trust.fetch(&link.env, &mut link.out, from, name);
-        }
-    }
-
-    /// Gives a root out once, and none before it, since upstreams hear of a root at different times.
-    fn take_root(&mut self, root: Option<BlockRef>, dated: Option<Time>) {
-        if root > self.trust.taken || self.trust.taken.is_none() {
-            self.told.push_back(Told::Root(root, dated));
         }
     }
 }

@@ -13,7 +13,7 @@ use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::trust::{AskEpoch, EpochName, EpochPart};
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockRef, Lane};
 
 use kestrel_link::io::outputs::Outputs;
 
@@ -26,12 +26,15 @@ const MAX_OPEN: usize = 32;
 /// An epoch that this node has refused is not fetched again for this long.
 const REFUSAL_LIFETIME: Duration = ms(5000);
 
+/// The last final block of each of some lanes, if it has one.
+pub type Tips = Vec<(Lane, Option<BlockRef>)>;
+
 #[derive(Default)]
 pub(crate) struct Trust {
     /// One entry for each trusted upstream that is a guest.
     sources: BTreeMap<ValidatorIndex, Source>,
-    /// The latest root that the node has taken.
-    pub(crate) taken: Option<BlockRef>,
+    /// The latest tip that the node has taken in each lane.
+    pub(crate) taken: BTreeMap<Lane, BlockRef>,
     /// Why it last refused a root or an epoch, and when.
     refusal: Option<(Time, String)>,
     ask_at: Option<Time>,
@@ -41,8 +44,10 @@ pub(crate) struct Trust {
 struct Source {
     open: VecDeque<Nonce>,
     fetch: Option<Fetch>,
-    /// The digest of the last epoch that came whole from it, and when that came.
-    fetched: Option<(u64, Time)>,
+    /// The tips that have come in answer to one request, until there is one for each lane.
+    cut: Option<(Nonce, BTreeMap<Lane, Option<BlockRef>>)>,
+    /// The last epoch that came whole from it, and when. Epochs with the same members have the same digest.
+    fetched: Option<(EpochName, Time)>,
 }
 
 /// An epoch on its way from one upstream, whose word on its size is trusted too.
@@ -90,6 +95,29 @@ impl Trust {
         Ok(())
     }
 
+    /// Adds the tips of the lanes from `first` on to an answer, and returns its cut if that is now whole.
+    pub fn add_tips(
+        &mut self,
+        env: &Env,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        first: Lane,
+        tips: Vec<Option<BlockRef>>,
+    ) -> Result<Option<Tips>, DropReason> {
+        let source = self.sources.get_mut(&from).filter(|it| it.open.contains(&nonce));
+        let (cut, lanes) = (&mut source.ok_or(DropReason::Unsolicited)?.cut, env.lanes());
+        let tips = Tips::from_iter(lanes.iter().skip(first.0.into()).zip(tips));
+        if tips.iter().any(|&(lane, tip)| tip.is_some_and(|it| lanes.lane_of(it.slot) != lane)) {
+            return Err(DropReason::Malformed);
+        }
+        cut.take_if(|(asked, _)| asked.time() < nonce.time());
+        let (asked, known) = cut.get_or_insert((nonce, BTreeMap::new()));
+        known.extend(tips.into_iter().filter(|_| *asked == nonce));
+        Ok(cut
+            .take_if(|(_, known)| known.len() == lanes.count())
+            .map(|(_, all)| Tips::from_iter(all)))
+    }
+
     /// Asks for the next parts of an epoch that `from` has named, in place of any other.
     pub(crate) fn fetch(
         &mut self,
@@ -99,10 +127,10 @@ impl Trust {
         name: EpochName,
     ) {
         let Some(source) = self.sources.get_mut(&from) else { return };
-        if source
-            .fetched
-            .is_some_and(|(digest, at)| digest == name.digest && env.now < at + REFUSAL_LIFETIME)
-        {
+        if source.fetched.is_some_and(|(it, at)| {
+            (it.first_slot, it.digest) == (name.first_slot, name.digest)
+                && env.now < at + REFUSAL_LIFETIME
+        }) {
             return;
         }
         source
@@ -146,7 +174,7 @@ impl Trust {
         let Some(fetch) = source.fetch.take_if(|it| it.parts.len() == part.count as usize) else {
             return Ok(None);
         };
-        source.fetched = Some((part.digest, now));
+        source.fetched = Some((fetch.name, now));
         Ok(fetch.parts.into_values().reduce(|mut whole, part| {
             whole.validators.extend(part.validators);
             whole.leaders.extend(part.leaders);

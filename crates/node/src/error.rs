@@ -29,10 +29,6 @@ pub enum StartError {
     )]
     MaxRootAge(std::time::Duration),
     #[error(
-        "a trusted upstream cannot give a root of several lanes yet; list it under `upstreams`, and name the roots at this node"
-    )]
-    Lanes,
-    #[error(
         "the validator file has {file} lanes, and the data folder was made for {folder}; a cluster's lanes cannot change, so correct the file or make a new folder (`kestrel format`)"
     )]
     OtherLanes { file: Lanes, folder: Lanes },

@@ -31,9 +31,7 @@ pub(crate) fn open(
     if config.max_root_age.is_some_and(|age| age <= slot_len) {
         return Err(StartError::MaxRootAge(slot_len));
     }
-    if !config.cluster.lanes().is_one() && !config.trusted_upstreams.is_empty() {
-        return Err(StartError::Lanes);
-    }
+
     let data_dir = &config.data_dir;
     if config.disk.is_none() {
         // The folder may just have been moved or restored, and opening it syncs only the latest blocks.

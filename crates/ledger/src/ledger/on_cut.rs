@@ -41,7 +41,8 @@ impl Ledger {
         )
     }
 
-    pub(super) fn name_tips(
+    /// The same for some of the lanes. Each tip must be a well-formed name in its own lane.
+    pub fn name_tips(
         &mut self,
         link: &mut Link,
         broadcast: &mut Broadcast,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kestrel_link::Link;
 use kestrel_link::time::Time;
 use kestrel_link::wire::trust::UpstreamRoot;
+use kestrel_shred::Lane;
 
 use crate::io::errors::{NotCurrent, NotReady};
 use crate::ledger::Ledger;
@@ -62,6 +63,9 @@ impl Ledger {
     pub fn root_for_followers(&self, now: Time) -> UpstreamRoot {
         match self.root() {
             _ if !self.readiness.stands_by_root(now) => UpstreamRoot::Unknown,
+            _ if !self.forks.lanes().is_one() => {
+                UpstreamRoot::Tips(Lane(0), self.cut(), self.root_age(now))
+            }
             None => UpstreamRoot::Genesis,
             Some(root) => UpstreamRoot::Block(root, self.root_age(now)),
         }

@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 
 use crate::cluster::epoch::{EpochSpec, Validator};
 use crate::wire::fields::{array, slot};
 
 /// The most epochs that one [`Decided`] lists.
 pub const EPOCHS_PER_MESSAGE: usize = 48;
+
+/// The most tips in one [`UpstreamRoot::Tips`], and the most epochs that fit beside them.
+pub const TIPS_PER_MESSAGE: usize = 32;
+pub const EPOCHS_BESIDE_TIPS: usize = 12;
 
 /// How many validators, or else how many leaders, one [`EpochPart`] holds.
 const VALIDATORS_PER_PART: usize = 8;
@@ -25,7 +29,7 @@ pub struct Decided {
 }
 
 /// What an upstream says of its root.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum UpstreamRoot {
     /// It is not ready, so the root on its disk may be an old one.
     Unknown,
@@ -33,6 +37,8 @@ pub enum UpstreamRoot {
     Genesis,
     /// Its root, and that root's age if it can tell, to the millisecond.
     Block(BlockRef, Option<Duration>),
+    /// Its root in a cluster with several lanes: the tips of the lanes from this one on, and the age of the whole cut.
+    Tips(Lane, Vec<Option<BlockRef>>, Option<Duration>),
 }
 
 /// Names an epoch, with its end so far.
@@ -78,7 +84,12 @@ impl Decided {
             UpstreamRoot::Block(root, age) => {
                 out.put_u8(2);
                 out.put_slice(&root.id.0);
-                out.put_u64_le(age.map_or(u64::MAX, |age| age.as_millis() as u64));
+                put_age(out, age);
+            }
+            UpstreamRoot::Tips(first, ref tips, age) => {
+                out.put_slice(&[3, first.0, tips.len() as u8]);
+                tips.iter().for_each(|tip| out.put_slice(&tip.map_or([0; 32], |tip| tip.id.0)));
+                put_age(out, age);
             }
         }
         for epoch in &self.epochs {
@@ -92,9 +103,12 @@ impl Decided {
         let root = match rest.try_get_u8().ok()? {
             0 => UpstreamRoot::Unknown,
             1 => UpstreamRoot::Genesis,
-            2 => {
-                let (id, age) = (BlockId(array(rest)?), rest.try_get_u64_le().ok()?);
-                UpstreamRoot::Block(id.into(), (age < u64::MAX).then(|| Duration::from_millis(age)))
+            2 => UpstreamRoot::Block(BlockId(array(rest)?).into(), take_age(rest)?),
+            3 => {
+                let [first, count] = array(rest)?;
+                let tip = |id| (id != [0; 32]).then(|| BlockId(id).into());
+                let tips = (0..count).map(|_| array(rest).map(tip)).collect::<Option<_>>()?;
+                UpstreamRoot::Tips(Lane(first), tips, take_age(rest)?)
             }
             _ => return None,
         };
@@ -105,6 +119,15 @@ impl Decided {
         }
         Some(Self { root, epochs })
     }
+}
+
+fn put_age(out: &mut Vec<u8>, age: Option<Duration>) {
+    out.put_u64_le(age.map_or(u64::MAX, |age| age.as_millis() as u64));
+}
+
+fn take_age(rest: &mut &[u8]) -> Option<Option<Duration>> {
+    let age = rest.try_get_u64_le().ok()?;
+    Some((age < u64::MAX).then(|| Duration::from_millis(age)))
 }
 
 impl AskEpoch {

@@ -110,10 +110,20 @@ impl Protocol {
                     Ok(()) | Err(BadCluster::TooManyWaiting) => {}
                     Err(refusal) => self.follow.note_refusal(now, refusal),
                 },
-                Told::Root(root, _) if root < self.root() => {}
-                Told::Root(root, dated) => {
-                    match self.name_cut(now, &[root], Naming::Relayed(dated)) {
-                        Ok(_) => self.follow.note_taken(root),
+                Told::Root(mut tips, dated) => {
+                    tips.retain(|&(lane, tip)| tip >= self.root_of(lane));
+                    if tips.is_empty() {
+                        continue;
+                    }
+                    let named = self.ledger.name_tips(
+                        &mut self.link,
+                        &mut self.broadcast,
+                        &tips,
+                        Naming::Relayed(dated),
+                    );
+                    self.take_outputs();
+                    match named {
+                        Ok(_) => self.follow.note_taken(tips),
                         Err(refusal) => self.follow.note_refusal(now, refusal),
                     }
                 }

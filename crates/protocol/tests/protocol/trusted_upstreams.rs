@@ -4,7 +4,7 @@ use kestrel_protocol::{
     Decided, EpochSpec, Event, FeedPolicy, Message, NotCurrent, NotReady, ScheduleKind,
     UpstreamRoot, Validator, ValidatorFile,
 };
-use kestrel_shred::Slot;
+use kestrel_shred::{Lanes, Slot};
 
 use crate::currency::{SCHEDULES, VALIDATORS, finalize, net_of, net_on};
 use crate::fitness::ONE_LAPSE;
@@ -37,7 +37,7 @@ fn follower(net: &mut Net, trusted: &[usize]) -> usize {
         (0..VALIDATORS).for_each(|validator| feed_anyone(net, validator));
     }
     net.add_node();
-    start(net, node, Disk::default(), trusted);
+    start(net, node, Disk::with_lanes(net.cluster.lanes()), trusted);
     node
 }
 
@@ -304,4 +304,70 @@ fn a_follower_says_why_it_refuses_its_upstreams_epoch_and_seldom_fetches_it_agai
         .into_iter()
         .filter(|it| matches!(message(&it.body), Some(Message::AskEpoch(..))));
     assert!(asks.count() <= 6);
+}
+
+#[test]
+fn two_tiers_take_whole_cuts_and_epochs_however_many_messages_a_cut_needs() {
+    for count in [3, 256] {
+        let lanes = Lanes::new(count).unwrap();
+        let file = ValidatorFile {
+            lanes,
+            slots_per_leader: 0,
+            leaders: Vec::new(),
+            ..file([1; VALIDATORS])
+        };
+        let (mut net, mut cut) = (Net::new(ending(9, file.clone())), vec![None; lanes.count()]);
+        for first in (10..300).step_by(10) {
+            give_validators(
+                &mut net,
+                &EpochSpec::new(Slot(first)..=Slot(first + 9), file.validators.clone()),
+            );
+        }
+        net.loss = 0.15;
+        let tiers = tiers(&mut net, 2);
+        for slot in 0..40 {
+            for lane in if slot < 5 { 0..3 } else { 1..3 } {
+                cut[lane] = Some(net.publish(slot * count + lane as u64, cut[lane], b"a batch"));
+            }
+            net.run(390);
+            (0..VALIDATORS)
+                .for_each(|node| _ = net.with(node, |it, now| it.set_cut(now, &cut)).unwrap());
+        }
+        net.run(10_000);
+        for node in tiers {
+            assert_eq!((net.nodes[node].disk.cut(), net.readiness(node)), (cut.clone(), Ok(())));
+            assert!(net.nodes[node].saw(&Event::Current));
+        }
+    }
+}
+
+#[test]
+fn a_cut_of_which_one_part_never_comes_makes_no_follower_ready() {
+    let mut net =
+        Net::new(ValidatorFile { lanes: Lanes::new(40).unwrap(), ..file([1; VALIDATORS]) });
+    let node = follower(&mut net, &[UPSTREAM]);
+    net.meddler = Box::new(|_, _, body| match message(&body) {
+        Some(Message::Decided(_, Decided { root: UpstreamRoot::Tips(first, ..), .. }))
+            if first.0 > 0 =>
+        {
+            None
+        }
+        _ => Some(body),
+    });
+    net.run(5000);
+    assert_eq!(net.readiness(node), Err(NotReady::NoUpstreamRoot));
+    net.meddler = Box::new(|_, _, body| Some(body));
+    net.run(1000);
+    assert_eq!(net.readiness(node), Ok(()));
+}
+
+// Bug 420.
+#[test]
+fn epochs_with_the_same_members_are_taken_without_a_pause() {
+    let mut net = with_epochs(ScheduleKind::Clock);
+    let epochs = Vec::from_iter((30..40).map(|slot| epoch(slot, slot, 2)));
+    epochs.iter().for_each(|spec| give_validators(&mut net, spec));
+    let node = follower(&mut net, &[UPSTREAM]);
+    net.run(4000);
+    assert!(epochs.iter().all(|spec| holds(&net, node, spec)));
 }
