@@ -173,6 +173,11 @@ pub enum Flow {
 }
 
 impl Body {
+    /// Whether it is a [`Message::Vote`].
+    pub fn is_vote(&self) -> bool {
+        matches!(self, Self::Message(bytes) if bytes.starts_with(&[VOTE]))
+    }
+
     pub fn flow(&self) -> Flow {
         match self {
             Self::Shred(Route::Tree(_) | Route::Head(_) | Route::Push, _) | Self::Bare(..) => {
@@ -297,11 +302,6 @@ impl Message {
     /// The slot of an encoded message that is a part of a relay map.
     pub fn relay_map_slot(bytes: &[u8]) -> Option<Slot> {
         slot(&mut bytes.strip_prefix(&[RELAY_MAP])?)
-    }
-
-    /// Whether an encoded message is a vote.
-    pub(crate) fn is_vote(bytes: &[u8]) -> bool {
-        bytes.starts_with(&[VOTE])
     }
 
     /// The nonce of an encoded probe, request, vote or `Follow`.

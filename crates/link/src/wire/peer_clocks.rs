@@ -42,7 +42,7 @@ impl PeerClocks {
         let Some(own) = Message::asking_nonce(bytes) else { return body };
         let nonce = self.convert(env, to, own);
         self.unanswered.insert((to, nonce), bytes.clone());
-        self.sent[usize::from(Message::is_vote(bytes))].push_back((env.now, (to, nonce)));
+        self.sent[usize::from(body.is_vote())].push_back((env.now, (to, nonce)));
         self.sweep(env.now);
         if nonce == own { body } else { Message::with_nonce(bytes, nonce) }
     }

@@ -2,8 +2,8 @@
 //!
 //! The packet thread sends them itself as long as that is quick. If there are too many, or the
 //! socket buffer is full, it hands them in *chunks* to send threads, which start when first needed.
-//! Every datagram is either sent or counted as lost. Datagrams may leave in any order, but those
-//! that the protocol marks as bulk go after the urgent ones.
+//! Every datagram is either sent or counted as lost. Datagrams may leave in any order, but votes
+//! go first, and those that the protocol marks as bulk go last.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -38,7 +38,13 @@ const MAX_BACKLOG_BYTES: usize = 4 << 20;
 
 /// Only a full socket lets more than that wait: the link is slower than it is declared to be. Beyond this many
 /// bytes a lane's datagrams are dropped, the bulk lane's first, as a router would drop them.
-const MAX_QUEUED_BYTES: [usize; 2] = [24 << 20, 16 << 20];
+const MAX_QUEUED_BYTES: [usize; LANES] = [32 << 20, 24 << 20, 16 << 20];
+
+/// The lanes, in the order in which they are sent.
+const VOTES: usize = 0;
+const URGENT: usize = 1;
+const BULK: usize = 2;
+const LANES: usize = 3;
 
 /// Another send thread is started when this many chunks are waiting for each running one.
 const CHUNKS_PER_THREAD: usize = 2;
@@ -215,10 +221,15 @@ impl BatchSender {
         sizes().sum()
     }
 
-    /// The main loop of a send thread. It takes a bulk chunk only when no urgent one is waiting.
-    fn serve(mut self, [urgent, bulk]: [Receiver<Chunk>; 2]) {
-        let next =
-            || select_biased! { recv(urgent) -> chunk => chunk, recv(bulk) -> chunk => chunk };
+    /// The main loop of a send thread. It takes a lane's chunk only when no earlier lane has one.
+    fn serve(mut self, [votes, urgent, bulk]: [Receiver<Chunk>; LANES]) {
+        let next = || {
+            select_biased! {
+                recv(votes) -> chunk => chunk,
+                recv(urgent) -> chunk => chunk,
+                recv(bulk) -> chunk => chunk,
+            }
+        };
         while let Ok((chunk, addresses)) = next() {
             self.counters.backlog.fetch_sub(bytes_of(&chunk), Relaxed);
             let mut done = self.send(&chunk, &addresses);
@@ -234,7 +245,7 @@ impl BatchSender {
     }
 }
 
-/// The urgent datagrams, or the bulk ones: those of this turn, and those that wait for a send
+/// The votes, the urgent datagrams or the bulk ones: those of this turn, and those that wait for a send
 /// thread.
 struct Lane {
     datagrams: Vec<QueuedDatagram>,
@@ -253,8 +264,7 @@ impl Lane {
 pub(crate) struct Outbox {
     /// The driver updates these when the epoch changes.
     pub(crate) addresses: Addresses,
-    /// The urgent lane, then the bulk lane.
-    lanes: [Lane; 2],
+    lanes: [Lane; LANES],
     sender: BatchSender,
     /// The most GSO batches of a lane that the packet thread sends itself in one turn.
     inline_limit: usize,
@@ -268,7 +278,7 @@ impl Outbox {
             GSO_BATCHES_PER_CHUNK.max(turn.div_duration_f64(TIME_PER_GSO_BATCH) as usize);
         Self {
             addresses: Arc::new([]),
-            lanes: [MAX_QUEUED_CHUNKS; 2].map(Lane::new),
+            lanes: [MAX_QUEUED_CHUNKS; LANES].map(Lane::new),
             sender: BatchSender { socket, counters: Arc::default(), staging: Vec::new() },
             inline_limit: if max_threads == 0 { usize::MAX } else { inline_limit },
             threads: Vec::new(),
@@ -292,8 +302,13 @@ impl Outbox {
 
     /// Queues a datagram until the next [`Self::flush`].
     pub(crate) fn push(&mut self, peer: Destination, datagram: Datagram, is_bulk: bool) {
+        let lane = match &datagram {
+            Datagram::Packet(packet) if packet.body.is_vote() => VOTES,
+            _ if is_bulk => BULK,
+            _ => URGENT,
+        };
         let queued = QueuedDatagram { peer, len: datagram.len() as u32, datagram };
-        self.lanes[usize::from(is_bulk)].datagrams.push(queued);
+        self.lanes[lane].datagrams.push(queued);
     }
 
     /// Queues one of the protocol's packets until the next [`Self::flush`].
@@ -310,7 +325,7 @@ impl Outbox {
     /// Sends every queued datagram, or hands it to the send threads. Returns whether any was handed
     /// over.
     pub(crate) fn flush(&mut self) -> bool {
-        self.flush_lane(0) | self.flush_lane(1)
+        self.flush_lane(VOTES) | self.flush_lane(URGENT) | self.flush_lane(BULK)
     }
 
     fn flush_lane(&mut self, lane: usize) -> bool {
@@ -386,13 +401,14 @@ impl Drop for Outbox {
     /// Waits for the send threads, so that the port is free afterwards.
     fn drop(&mut self) {
         self.lanes.iter().flat_map(|lane| lane.chunks.try_iter()).for_each(drop);
-        self.lanes = [0; 2].map(Lane::new);
+        self.lanes = [0; LANES].map(Lane::new);
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use kestrel_protocol::{KeyPrefix, Message, Nonce, Topic, VoteBody};
     use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
     use super::*;
@@ -413,7 +429,7 @@ mod tests {
             (0..4000).for_each(|_| outbox.push(to, Datagram::Raw(datagram.clone()), false));
             outbox.flush();
         }
-        let waiting: usize = outbox.lanes[0].chunks.try_iter().map(|it| bytes_of(&it.0)).sum();
+        let waiting: usize = outbox.lanes[URGENT].chunks.try_iter().map(|it| bytes_of(&it.0)).sum();
         assert!(waiting <= 7_000_000, "{waiting} bytes wait");
         assert_eq!(outbox.stats().bytes_sent as usize + waiting, 20_000 * 1400);
     }
@@ -426,11 +442,25 @@ mod tests {
         let (peer, bytes) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1000]));
         let queued = |_| QueuedDatagram { peer, len: 1000, datagram: Datagram::Raw(bytes.clone()) };
         // A socket on loopback is never full, so this leaves out the attempt to send.
-        for lane in [1, 0] {
+        for lane in [BULK, URGENT] {
             (0..100).for_each(|_| outbox.enqueue(lane, (0..1000).map(queued).collect()));
         }
-        assert_eq!(outbox.lanes.each_ref().map(|lane| lane.chunks.len()), [9, 17], "MB wait");
+        assert_eq!(outbox.lanes.each_ref().map(|lane| lane.chunks.len()), [0, 9, 17], "MB wait");
         assert_eq!(outbox.sender.counters.dropped.load(Relaxed), (200 - 26) * 1000);
+    }
+
+    #[test]
+    fn a_vote_passes_the_shreds_that_wait_for_a_send_thread() {
+        let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 1, Duration::ZERO));
+        outbox.addresses = [peer.address()].into();
+        outbox.threads.push(thread::spawn(|| ()));
+        let (to, shred) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1400]));
+        (0..2000).for_each(|_| outbox.push(to, Datagram::Raw(shred.clone()), false));
+        let vote = Message::Vote(Nonce(0), VoteBody { topic: Topic(0), bytes: "yes".into() });
+        let vote = Packet { sender: KeyPrefix(0), tag: 0, body: vote.encode() };
+        outbox.push(to, Datagram::Packet(vote.clone()), false);
+        outbox.flush();
+        assert_eq!(outbox.stats().bytes_sent, vote.wire_len() as u64);
     }
 
     /// Sends `each` datagrams to every one of `count` peers in one turn, and checks what they get.
