@@ -6,6 +6,7 @@ use kestrel_protocol::{HeldProof, RootError, RootStatus};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 use kestrel_store::{Recovery, RecoveryReport, Store};
 
+use crate::block::Block;
 use crate::client::block::BlockReader;
 use crate::client::block_range::BlockRange;
 use crate::client::byte_stream::ByteStream;
@@ -15,7 +16,6 @@ use crate::client::rooted_chain::RootedChain;
 use crate::config::Config;
 use crate::disk::reads::Reads;
 use crate::error::{Error, StartError};
-use crate::start;
 use crate::status::Forks;
 use crate::transport::Transport;
 
@@ -57,6 +57,28 @@ impl From<Node> for Transport {
     }
 }
 
+/// The calls that go through the ledger if there is one.
+impl Transport {
+    /// The full node that this transport is a part of, or else [`Error::NoLedger`].
+    pub fn ledger(&self) -> Result<Node, Error> {
+        let reads = self.reads.clone().ok_or(Error::NoLedger)?;
+        Ok(Node { transport: self.clone(), reads })
+    }
+
+    /// Waits for the block with this id, and asks the peers for it if it does not come by itself.
+    ///
+    /// Nothing shows that an id was made up, so give the call a deadline. While the slot's leader is unknown, the id
+    /// stands in for it. So check the parent and the signer in [`Block::info`] before voting. A full node also
+    /// stores the block, and fails as [`Node::await_block`] does.
+    pub async fn fetch_block(&self, id: BlockId) -> Result<Block, Error> {
+        if let Ok(node) = self.ledger() {
+            return node.await_block(id).await?.into_block().await;
+        }
+        let block = self.view.by_id(id)?;
+        self.mailer().call(|reply| Command::FetchBlock(block, reply)).await
+    }
+}
+
 impl Node {
     /// Makes the config's data folder, and fails if there is one already.
     ///
@@ -84,15 +106,6 @@ impl Node {
             recovery.set_archive(history.archive.clone())?;
         }
         Ok(recovery.run(progress)?)
-    }
-
-    /// Opens the data folder that [`format`](Self::format) has made, binds the socket and starts the node's
-    /// threads. The node signs nothing until it is [given a floor](Transport::allow_signing_from).
-    ///
-    /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
-    /// key that it shares with that validator.
-    pub fn start(config: Config) -> Result<Self, StartError> {
-        start::with_ledger(config)
     }
 
     /// A handle for one lane of the same node, as [`Transport::lane`] gives. Its blocks, forks, rooted chain and
@@ -271,7 +284,7 @@ impl Node {
     /// start. Their ids vouch for them, so no earlier epoch is needed.
     ///
     /// This returns once the request is on disk. The blocks come newest first and cause no events;
-    /// [`Status::start`] moves back with each.
+    /// [`Status::start`](crate::Status::start) moves back with each.
     pub async fn fill_from(&self, slot: Slot) -> Result<(), Error> {
         self.mailer().call(|reply| LedgerCommand::FillFrom(slot, reply)).await
     }

@@ -30,7 +30,27 @@ use crate::serving::Serving;
 use crate::signer::Signing;
 use crate::transport::Transport;
 
-pub(crate) fn with_ledger(mut config: Config) -> Result<Node, StartError> {
+impl Node {
+    /// Opens the data folder that [`format`](Self::format) has made, binds the socket and starts the node's
+    /// threads. The node signs nothing until it is [given a floor](Transport::allow_signing_from).
+    ///
+    /// This blocks for about 40 µs for each validator in the cluster, while the node derives the
+    /// key that it shares with that validator.
+    pub fn start(config: Config) -> Result<Self, StartError> {
+        with_ledger(config)
+    }
+}
+
+impl Transport {
+    /// Starts a transport that has no ledger, from a [`Config::without_ledger`]. It touches no disk, and signs nothing
+    /// until it is [given a floor](Self::allow_signing_from). Only that floor keeps it from signing a slot
+    /// that an earlier process has signed. `docs/transport.md` says which other promises need the ledger.
+    pub fn start(config: Config) -> Result<Self, StartError> {
+        without_ledger(config)
+    }
+}
+
+fn with_ledger(mut config: Config) -> Result<Node, StartError> {
     closing::wait_for(config.folder()?);
     let (key, mut clock) = (config.validator_key(), Clock::new(config.clock_offset.take()));
     let (seed, compute) = (u64::from_le_bytes(files::random()), Arc::new(Uncached));
@@ -53,7 +73,7 @@ pub(crate) fn with_ledger(mut config: Config) -> Result<Node, StartError> {
     Ok(transport.ledger().expect("it was given one"))
 }
 
-pub(crate) fn without_ledger(mut config: Config) -> Result<Transport, StartError> {
+fn without_ledger(mut config: Config) -> Result<Transport, StartError> {
     if let Some(setting) = config.setting_for_ledger() {
         return Err(StartError::NeedsLedger(setting));
     }

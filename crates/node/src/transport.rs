@@ -1,4 +1,4 @@
-//! The calls that need no ledger. A [`Node`] has them too.
+//! The calls that need no ledger. A [`Node`](crate::Node) has them too.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -10,7 +10,6 @@ use kestrel_protocol::{
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 use tokio::sync::watch;
 
-use crate::block::Block;
 use crate::client::command::Command;
 use crate::client::deliveries::Deliveries;
 use crate::client::mailbox::{Mailer, StopOnDrop};
@@ -20,16 +19,14 @@ use crate::client::subscription::Subscription;
 use crate::client::votes::Votes;
 use crate::config::Config;
 use crate::disk::reads::Reads;
-use crate::error::{Error, StartError};
-use crate::node::Node;
+use crate::error::Error;
 use crate::open::warn_of_bad_entries;
 use crate::serving::BlockRequests;
 use crate::signer::Signer;
-use crate::start;
 use crate::stats::Stats;
 use crate::status::Status;
 
-/// The part of a validator that sends and receives blocks and votes. It runs [alone](Self::start), or inside a [`Node`].
+/// The part of a validator that sends and receives blocks and votes. It runs [alone](Self::start), or inside a [`Node`](crate::Node).
 /// Clones refer to the same one, which stops when the last clone is dropped.
 ///
 /// Where a call says that it waits for the disk, a transport without a ledger does not, and forgets at a restart.
@@ -49,13 +46,6 @@ pub struct Transport {
 }
 
 impl Transport {
-    /// Starts a transport that has no ledger, from a [`Config::without_ledger`]. It touches no disk, and signs nothing
-    /// until it is [given a floor](Self::allow_signing_from). Only that floor keeps it from signing a slot
-    /// that an earlier process has signed. `docs/transport.md` says which other promises need the ledger.
-    pub fn start(config: Config) -> Result<Self, StartError> {
-        start::without_ledger(config)
-    }
-
     pub(crate) fn new(
         config: &Config,
         key: PublicKey,
@@ -67,12 +57,6 @@ impl Transport {
         let (view, signer) = (View::of_all(config.cluster.lanes()), config.signer.clone());
         let stop_on_drop = Arc::new(StopOnDrop(mailer));
         Self { key, view, signer, address, stop_on_drop, reads, running }
-    }
-
-    /// The full node that this transport is a part of, or else [`Error::NoLedger`].
-    pub fn ledger(&self) -> Result<Node, Error> {
-        let reads = self.reads.clone().ok_or(Error::NoLedger)?;
-        Ok(Node { transport: self.clone(), reads })
     }
 
     /// How many lanes the cluster has.
@@ -90,7 +74,7 @@ impl Transport {
     ///
     /// The stop itself makes one more write, of the witnesses of unfinished blocks, and waits only a
     /// second for that. On a slower disk the folder stays locked until that write ends, and
-    /// [`Node::start`] waits for it.
+    /// [`Node::start`](crate::Node::start) waits for it.
     pub async fn shutdown(&self) {
         self.mailer().send_now(Command::Stop);
         self.stopped().await;
@@ -131,8 +115,7 @@ impl Transport {
         if open(None).await? {
             return Ok(());
         }
-        let stored =
-            self.ledger()?.reads.start(move |it| Ok(it.lane_chain(slot, 1)?.pop())).await?;
+        let stored = self.reads()?.start(move |it| Ok(it.lane_chain(slot, 1)?.pop())).await?;
         open(Some(stored.ok_or(Error::NotYetKnown(slot))?)).await.map(drop)
     }
 
@@ -195,21 +178,8 @@ impl Transport {
         self.mailer().call(|reply| Command::ReadDeliveries(self.view, reply)).await
     }
 
-    /// Waits for the block with this id, and asks the peers for it if it does not come by itself.
-    ///
-    /// Nothing shows that an id was made up, so give the call a deadline. While the slot's leader is unknown, the id
-    /// stands in for it. So check the parent and the signer in [`Block::info`] before voting. A full node also
-    /// stores the block, and fails as [`Node::await_block`] does.
-    pub async fn fetch_block(&self, id: BlockId) -> Result<Block, Error> {
-        if let Ok(node) = self.ledger() {
-            return node.await_block(id).await?.into_block().await;
-        }
-        let block = self.view.by_id(id)?;
-        self.mailer().call(|reply| Command::FetchBlock(block, reply)).await
-    }
-
     /// Lets peers fetch from your own store the blocks that have left this node's memory. The requests are for
-    /// all lanes. Answer each within a second, in any order, with [blocks made from what you kept](Block::from_parts).
+    /// all lanes. Answer each within a second, in any order, with [blocks made from what you kept](crate::Block::from_parts).
     ///
     /// A later call takes this one's place. A full node has its own store, and fails with [`Error::HasLedger`].
     pub async fn block_requests(&self) -> Result<BlockRequests, Error> {
@@ -257,7 +227,7 @@ impl Transport {
     }
 
     /// Subscribes to the node's events. The events about single sets are left out;
-    /// [`Node::follow_bytes`] is for those.
+    /// [`Node::follow_bytes`](crate::Node::follow_bytes) is for those.
     ///
     /// If `from` is given, the subscription first replays the events of that slot and all later
     /// ones, with no gap before the live events. The latest 2,048 events are replayed exactly.
@@ -348,7 +318,11 @@ impl Transport {
     }
 
     async fn first_rooted_from(&self, slot: Slot) -> Result<Option<BlockInfo>, Error> {
-        self.ledger()?.reads.start(move |it| Ok(it.chain(slot.., 1)?.pop())).await
+        self.reads()?.start(move |it| Ok(it.chain(slot.., 1)?.pop())).await
+    }
+
+    fn reads(&self) -> Result<&Reads, Error> {
+        self.reads.as_ref().ok_or(Error::NoLedger)
     }
 
     pub(crate) fn mailer(&self) -> &Mailer {

@@ -1,51 +1,14 @@
-//! The client's calls that give whole blocks.
+//! The client's ends of the calls that give whole blocks.
 
 use bytes::BytesMut;
 use kestrel_node::{Block, BlockInfo, Delivery};
-use kestrel_shred::{BlockId, Lane, Slot};
+use kestrel_shred::{Lane, Slot};
 use tokio::sync::mpsc;
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
 
-use super::Client;
 use super::streams::ended;
-use crate::convert::{lane, name_bytes, required};
+use crate::convert::{lane, required};
 use crate::proto;
-
-impl Client {
-    /// Reads each block that the node verifies from now on, from its memory.
-    pub async fn deliveries(&self) -> Result<Deliveries, Status> {
-        let request = self.request(proto::StreamBlocksRequest { lane: self.lane });
-        Ok(Deliveries::new(self.stub().stream_blocks(request).await?.into_inner()))
-    }
-
-    /// Waits for the block with this id. The node asks its peers for it if need be.
-    pub async fn fetch_block(&self, id: BlockId) -> Result<Block, Status> {
-        let request = self.request(proto::FetchBlockRequest { id: name_bytes(id.0) });
-        match Deliveries::new(self.stub().fetch_block(request).await?.into_inner()).next().await? {
-            Delivery::Block(block) => Ok(block),
-            Delivery::Missed { .. } => Err(ended()),
-        }
-    }
-
-    /// Lets peers fetch from the caller's own store, through a node that has no ledger.
-    pub async fn block_requests(&self) -> Result<BlockRequests, Status> {
-        let (answers, queue) = mpsc::channel(1);
-        let requests = self.stub().serve_blocks(self.request(ReceiverStream::new(queue))).await?;
-        Ok(BlockRequests { requests: requests.into_inner(), answers })
-    }
-
-    /// Reads the rooted blocks from slot `first` to slot `last`, or to the root if that is `None`.
-    pub async fn blocks(&self, first: Slot, last: Option<Slot>) -> Result<BlockRange, Status> {
-        let range = proto::GetBlocksRequest {
-            first_slot: first.0,
-            last_slot: last.map(|it| it.0),
-            lane: self.lane,
-        };
-        let messages = self.stub().get_blocks(self.request(range)).await?.into_inner();
-        Ok(BlockRange { messages, begun: None })
-    }
-}
 
 /// The blocks that a node verifies.
 #[derive(Debug)]
@@ -56,7 +19,7 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
-    fn new(parts: Streaming<proto::BlockPart>) -> Self {
+    pub(super) fn new(parts: Streaming<proto::BlockPart>) -> Self {
         Self { parts, begun: None }
     }
 
@@ -82,8 +45,8 @@ impl Deliveries {
 /// What peers ask of the caller's store, and the way to answer.
 #[derive(Debug)]
 pub struct BlockRequests {
-    requests: Streaming<proto::BlockRequest>,
-    answers: mpsc::Sender<proto::StoredBlocks>,
+    pub(super) requests: Streaming<proto::BlockRequest>,
+    pub(super) answers: mpsc::Sender<proto::StoredBlocks>,
 }
 
 impl BlockRequests {
@@ -113,6 +76,10 @@ pub struct BlockRange {
 }
 
 impl BlockRange {
+    pub(super) fn new(messages: Streaming<proto::GetBlockResponse>) -> Self {
+        Self { messages, begun: None }
+    }
+
     /// The next block and its bytes; `None` once the whole range has been given. Cancel-safe.
     pub async fn next(&mut self) -> Result<Option<(BlockInfo, Vec<u8>)>, Status> {
         while let Some(proto::GetBlockResponse { info, data, .. }) = self.messages.message().await?

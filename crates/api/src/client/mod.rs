@@ -23,16 +23,18 @@ mod answers;
 mod blocks;
 mod connection;
 mod streams;
-mod votes;
 
 use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use kestrel_node::{Block, Delivery, Topic};
 use kestrel_protocol::{BlockInfo, EpochSpec, HeldProof, PeerTable};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 use tokio::net::lookup_host;
+use tokio::sync::mpsc;
 use tokio_stream::StreamExt;
+use tokio_stream::wrappers::ReceiverStream;
 use tonic::codegen::http::uri::Authority;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
@@ -40,8 +42,7 @@ use tonic::{Request, Status};
 pub use self::answers::{Event, Forks, LaneStatus, NodeStatus, Piece, TimedEvent};
 pub use self::blocks::{BlockRange, BlockRequests, Deliveries};
 use self::connection::Connection;
-pub use self::streams::{BlockReader, ByteStream, Publisher, SignRequests, Subscription};
-pub use self::votes::Votes;
+pub use self::streams::{BlockReader, ByteStream, Publisher, SignRequests, Subscription, Votes};
 use crate::convert::{keys, name_bytes};
 use crate::proto;
 use crate::proto::turbine_client::TurbineClient;
@@ -240,6 +241,67 @@ impl Client {
         let request =
             self.request(proto::GetBlockRequest { lane: self.lane, slot: Some(slot.0), id });
         BlockReader::open(self.stub().get_block(request).await?.into_inner()).await
+    }
+
+    /// Reads each block that the node verifies from now on, from its memory.
+    pub async fn deliveries(&self) -> Result<Deliveries, Status> {
+        let request = self.request(proto::StreamBlocksRequest { lane: self.lane });
+        Ok(Deliveries::new(self.stub().stream_blocks(request).await?.into_inner()))
+    }
+
+    /// Waits for the block with this id. The node asks its peers for it if need be.
+    pub async fn fetch_block(&self, id: BlockId) -> Result<Block, Status> {
+        let request = self.request(proto::FetchBlockRequest { id: name_bytes(id.0) });
+        match Deliveries::new(self.stub().fetch_block(request).await?.into_inner()).next().await? {
+            Delivery::Block(block) => Ok(block),
+            Delivery::Missed { .. } => Err(streams::ended()),
+        }
+    }
+
+    /// Lets peers fetch from the caller's own store, through a node that has no ledger.
+    pub async fn block_requests(&self) -> Result<BlockRequests, Status> {
+        let (answers, queue) = mpsc::channel(1);
+        let requests = self.stub().serve_blocks(self.request(ReceiverStream::new(queue))).await?;
+        Ok(BlockRequests { requests: requests.into_inner(), answers })
+    }
+
+    /// Reads the rooted blocks from slot `first` to slot `last`, or to the root if that is `None`.
+    pub async fn blocks(&self, first: Slot, last: Option<Slot>) -> Result<BlockRange, Status> {
+        let range = proto::GetBlocksRequest {
+            first_slot: first.0,
+            last_slot: last.map(|it| it.0),
+            lane: self.lane,
+        };
+        let messages = self.stub().get_blocks(self.request(range)).await?.into_inner();
+        Ok(BlockRange::new(messages))
+    }
+
+    /// Sends a small message to one member. It may be lost, and is delivered at most once.
+    pub async fn send_vote(
+        &self,
+        to: PublicKey,
+        topic: Topic,
+        bytes: impl Into<Bytes>,
+    ) -> Result<(), Status> {
+        let (to, data) = (Some(name_bytes(to.0)), bytes.into());
+        let request = self.request(proto::SendVoteRequest { to, topic: topic.0, data });
+        self.stub().send_vote(request).await.map(drop)
+    }
+
+    /// The same, to every other member.
+    pub async fn send_vote_to_all(
+        &self,
+        topic: Topic,
+        bytes: impl Into<Bytes>,
+    ) -> Result<(), Status> {
+        let message = proto::SendVoteRequest { to: None, topic: topic.0, data: bytes.into() };
+        self.stub().send_vote(self.request(message)).await.map(drop)
+    }
+
+    /// Reads the votes of `topic` that arrive from now on.
+    pub async fn votes(&self, topic: Topic) -> Result<Votes, Status> {
+        let request = self.request(proto::StreamVotesRequest { topic: topic.0 });
+        Ok(Votes(self.stub().stream_votes(request).await?.into_inner()))
     }
 
     /// Finalizes a block. True if it is durably rooted; false if it must be fetched first. An id alone

@@ -3,6 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
+use kestrel_node::Vote;
 use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, Lane, PublicKey, SignRequest, Signature, Slot};
 use tokio::sync::mpsc;
@@ -119,6 +120,17 @@ pub struct ByteStream(pub(super) Streaming<proto::VerifiedBytes>);
 impl ByteStream {
     /// The next set's bytes. Cancel-safe.
     pub async fn next(&mut self) -> Result<Piece, Status> {
+        self.0.message().await?.ok_or_else(ended)?.try_into()
+    }
+}
+
+/// The votes of one topic.
+#[derive(Debug)]
+pub struct Votes(pub(super) Streaming<proto::Vote>);
+
+impl Votes {
+    /// The next vote. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Vote, Status> {
         self.0.message().await?.ok_or_else(ended)?.try_into()
     }
 }

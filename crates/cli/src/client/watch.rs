@@ -101,6 +101,7 @@ fn as_text(timed: &TimedEvent, lanes: Lanes, clock: Option<SlotClock>) -> String
             }
             detail + if *repaired { ", repaired" } else { "" }
         }
+        Event::Verified(info) => format!(", {} bytes, with the id {}", info.len, info.block.id),
         Event::Equivocation(proof) => format!(": {}", super::proofs::finding(proof, true)),
         Event::UnconfirmedProof(proof) => format!(": {}", super::proofs::finding(proof, false)),
         Event::FirstWave(wave) => format!(": {}", first_wave::as_text(wave)),

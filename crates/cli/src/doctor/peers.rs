@@ -119,7 +119,11 @@ async fn cannot_bind(file: &NodeFile, bind: SocketAddr, error: io::Error) -> Fin
     match status_of_running_node(file).await {
         Some(status) => Finding::Unknown(format!(
             "the node is running and {}; stop it to probe each peer from its port",
-            if status.current { "is current" } else { "is not current" }
+            match status.current {
+                _ if status.without_ledger => "has no ledger",
+                true => "is current",
+                false => "is not current",
+            }
         )),
         None => Finding::Failure(
             format!("cannot listen on UDP {bind}: {error}"),

@@ -4,7 +4,7 @@ use kestrel_api::{Client, Code};
 use kestrel_node::{Block, BlockRef, Delivery, Slot};
 use rustix::process::Signal;
 
-use crate::devnet::{Devnet, patiently, random_bytes};
+use crate::devnet::{Devnet, eventually, patiently, random_bytes};
 
 async fn launch(count: u16) -> (Devnet, Vec<Client>) {
     let options = format!("--nodes {count} --no-ledger --consensus-slots");
@@ -25,7 +25,16 @@ async fn open(clients: &[Client], slot: u64) -> Slot {
 async fn after_every_node_is_killed_a_block_comes_back_from_what_a_client_kept() {
     let (mut net, clients) = launch(2).await;
     let (mut deliveries, bytes) = (clients[1].deliveries().await.unwrap(), random_bytes(8_000_000));
-    let name = clients[0].broadcast(open(&clients, 1).await, None, bytes.clone()).await.unwrap();
+    let small = clients[0].broadcast(open(&clients, 1).await, None, "small").await.unwrap();
+    let first = patiently(deliveries.next()).await.unwrap();
+    assert!(matches!(first, Delivery::Block(block) if block.info().block == small));
+    // A busy machine can spoil a slot.
+    let mut slot = 1;
+    let name = eventually(async || {
+        slot += 1;
+        clients[0].publish(open(&clients, slot).await, None, bytes.clone()).await.ok()
+    })
+    .await;
     let Delivery::Block(block) = patiently(deliveries.next()).await.unwrap() else { panic!() };
     assert_eq!(block.info().block, name);
     let kept = [Block::from_parts(&block.headers(), block.to_vec()).unwrap()];

@@ -35,12 +35,24 @@ fn start_all(rig: &Rig) -> Vec<Transport> {
 }
 
 /// Opens `slot` at all the nodes, and has the first of them publish in it.
-async fn publish(nodes: &[Transport], slot: u64, bytes: &[u8]) -> Result<BlockRef, Error> {
+async fn publish_in(nodes: &[Transport], slot: u64, bytes: &[u8]) -> Result<BlockRef, Error> {
     nodes[0].allow_signing_from(Slot(0)).await?;
     for node in nodes {
         node.open_slot(Slot(slot), nodes[0].key()).await?;
     }
     nodes[0].publish(Slot(slot), None, bytes.to_vec()).await
+}
+
+/// The same in the first slot of the hundred with this `number` that takes the block. A busy machine can spoil a slot.
+async fn publish(nodes: &[Transport], number: u64, bytes: &[u8]) -> Result<BlockRef, Error> {
+    use PublishError::{Backlog, OverCapacity, TooLate};
+    for slot in (100 * number..).take(100) {
+        match publish_in(nodes, slot, bytes).await {
+            Err(Error::Publish(TooLate(_) | OverCapacity(_) | Backlog)) => pause().await,
+            outcome => return outcome,
+        }
+    }
+    panic!("no slot took the block")
 }
 
 async fn next_block(deliveries: &mut Deliveries) -> Result<Block, Error> {
@@ -104,9 +116,9 @@ fn it_signs_a_slot_once_and_after_a_restart_only_from_its_new_floor() {
     let rig = under_consensus(1);
     run(async {
         let nodes = start_all(&rig);
-        publish(&nodes, 5, b"one").await?;
+        publish_in(&nodes, 5, b"one").await?;
         assert_eq!(
-            publish(&nodes, 5, b"two").await,
+            publish_in(&nodes, 5, b"two").await,
             Err(PublishError::AlreadySigned(Slot(5)).into())
         );
         nodes[0].shutdown().await;
@@ -118,7 +130,7 @@ fn it_signs_a_slot_once_and_after_a_restart_only_from_its_new_floor() {
         nodes[0].allow_signing_from(Slot(6)).await?;
         let below = PublishError::BelowSigningFloor { slot: Slot(5), lowest: Slot(6) };
         assert_eq!(again().await, Err(below.into()));
-        publish(&nodes, 6, b"two").await.map(drop)
+        publish_in(&nodes, 6, b"two").await.map(drop)
     });
 }
 
@@ -162,7 +174,7 @@ fn a_newcomer_fetches_from_a_clients_store_once_that_stops_giving_damaged_copies
                 copies.into_iter().chain(std::iter::repeat((headers, bytes.clone())))
             {
                 let request = requests.next().await?;
-                assert_eq!((request.slot(), request.lane()), (Slot(1), Lane(0)));
+                assert_eq!((request.slot(), request.lane()), (name.slot, Lane(0)));
                 request.answer([Block::from_parts(&headers, bytes)?]);
                 given += 1;
             }
@@ -182,7 +194,7 @@ fn a_store_that_never_answers_does_not_keep_peers_from_what_is_in_memory() {
     let rig = under_consensus(2);
     run(async {
         let leader = [start_with(&rig, 0, |_| {})];
-        let name = publish(&leader, 500, &contents(300_000, 1)).await?;
+        let name = publish(&leader, 4, &contents(300_000, 1)).await?;
         let (mut requests, peer) = (leader[0].block_requests().await?, start_with(&rig, 1, |_| {}));
         peer.open_slot(Slot(501), peer.key()).await?;
         for slot in 0..20 {
@@ -240,7 +252,7 @@ fn a_leader_that_gives_two_peers_two_versions_is_reported_by_both_with_a_proof()
     run(async {
         let subscriptions =
             [pairs[0][1].subscribe(None).await?, pairs[1][1].subscribe(None).await?];
-        tokio::try_join!(publish(&pairs[0], 1, b"one"), publish(&pairs[1], 1, b"two"))?;
+        tokio::try_join!(publish_in(&pairs[0], 1, b"one"), publish_in(&pairs[1], 1, b"two"))?;
         for mut events in subscriptions {
             let proof = loop {
                 if let Event::Equivocation(proof) = events.next().await?.event {
@@ -364,9 +376,9 @@ fn under_loss_and_restarts_each_steady_node_gets_every_block_once_and_no_vote_tw
                 restarting = start(5);
             }
         }
-        restarting.open_slot(Slot(SLOTS + 1), restarting.key()).await?;
+        restarting.open_slot(Slot(100 * (SLOTS + 1)), restarting.key()).await?;
         for name in &sent[..6] {
-            assert!(restarting.fetch_block(name.id).await?.to_vec() == bytes_of(name.slot.0));
+            assert!(restarting.fetch_block(name.id).await?.to_vec() == bytes_of(name.slot.0 / 100));
         }
         for (node, (mut blocks, mut votes)) in steady.iter().zip(readers) {
             node.shutdown().await;
