@@ -81,4 +81,19 @@ The old store's `archive.rs`, `archive_identity.rs`, `freeing.rs` and `lost_stat
 
 The rates above are with six threads. Starved nodes with an archive then reached 161 to 172 MB, against a bound of 160 (bug 349), also while no peer was catching up.
 That was not traced, but each thread holds 8 MiB. The bound is a promise and the rate only an aim, so there are now four. By proportion that is about 77 MB/s at 100 ms a call, which has not been measured.
-Uploading a segment in parts would give both.
+
+## Streaming (bug 349)
+
+A move now reads a segment twice, 256 KiB at a time: once for its name and its damage, and once for the upload. It reads the object back in parts too. A prune can change the file between the two reads,
+so the upload withholds its end unless the hash fits. A folder archive never has a whole segment in memory. A write to S3 still has, since S3's smallest part is 5 MiB of a segment's 8.
+
+The audit's `smaller_than_the_chain[clock]` ran on both versions in turn, in the dev build, while other work took the load from about 40 to over 90 on 32 cores.
+
+| most resident memory | before | after |
+| --- | --- | --- |
+| first pair | 128 MB | 117 MB |
+| second pair | 152 MB | failed: the node did not catch up in 60 s |
+| third pair | failed: the chain did not grow in 60 s | failed: the machine's disk was full |
+
+In all three failures, leaders refused blocks as over capacity. So one pair shows the gain, and the rest is arithmetic: the four threads held at least 32 MiB, and now hold about 1 MiB beside their read buffers.
+The rate of moves was not measured again.

@@ -133,8 +133,7 @@ fn a_disk_that_fills_long_before_its_limit_or_during_an_outage_can_still_be_empt
 #[test]
 fn a_disk_that_is_full_after_a_power_cut_can_still_be_emptied() {
     let rig = Rig::holding(&history()).restart();
-    let used = rig.frail.image().bytes_under("/data".as_ref());
-    rig.frail.disk.machine().capacity = Some(used);
+    rig.frail.disk.machine().is_full = true;
     rig.settle();
     assert!(rig.local_bytes() <= LIMIT);
 }
@@ -143,8 +142,12 @@ fn a_disk_that_is_full_after_a_power_cut_can_still_be_emptied() {
 #[test]
 fn a_disk_that_has_filled_before_the_keeper_could_write_a_checkpoint_can_still_be_emptied() {
     let mut rig = Rig::holding(&[]);
-    let _idle = rig.frail.store.keeper();
+    let keeper = rig.frail.store.keeper();
     rig.root(&history());
+    // Others take the space of the holes that the keeper makes.
+    rig.frail.disk.machine().is_full = true;
+    keeper.step().unwrap_err();
+    rig.frail.disk.machine().is_full = false;
     let used = rig.frail.image().bytes_under("/data".as_ref());
     rig.frail.disk.machine().capacity = Some(used);
     rig.settle();
