@@ -43,3 +43,6 @@ With `memory_bytes` at 20 MB, the processes stayed at 52 to 61 MB through 3,600 
 
 **The worst gap was the last row.** Until its client opens a slot, a node cannot tell that an old slot is over, so each fetch waited 1.3 s for the trees. A client that walks back a chain with slots of 400 ms would never catch up.
 Once a later slot was open, a fetch took 10 ms for 10 kB.
+
+Now the parent of a block that had to be asked for is fetched at once. A restarted node that had opened no slot walked back 60 blocks in 3.0 s: 1.3 s for the first, and then a median of 55 ms for 2 MB and 11 ms for 10 kB.
+Asking at once for every block was not tried, since engines fetch each proposal by its id while the trees are still bringing it, and that would send most blocks twice. So the first fetch still waits.

@@ -40,6 +40,8 @@ pub struct Standalone {
     broadcast: Broadcast,
     memory: Memory,
     fetching: BTreeSet<BlockRef>,
+    /// The parents of the latest [`MAX_FETCHES`] blocks that had to be asked for. The trees will not bring those either.
+    overdue: VecDeque<BlockRef>,
     /// The blocks that have left memory while their slots were recent. They still count as held, or the trees
     /// could deliver them again.
     evicted: Vec<BlockRef>,
@@ -65,6 +67,7 @@ impl Standalone {
             link,
             memory: Memory::new(memory_bytes),
             fetching: BTreeSet::new(),
+            overdue: VecDeque::new(),
             evicted: Vec::new(),
             invalid: BTreeSet::new(),
             events: VecDeque::new(),
@@ -228,7 +231,10 @@ impl Standalone {
         }
         self.fetching.insert(block);
         self.collect_evicted_sets_again(block.slot);
-        self.broadcast.fetcher.want(now, Want::new(block, Trust::Asked, Class::Live, now));
+        let want = Want::new(block, Trust::Asked, Class::Live, now);
+        self.broadcast
+            .fetcher
+            .want(now, Want { is_overdue: self.overdue.contains(&block), ..want });
         Ok(())
     }
 
@@ -312,6 +318,10 @@ impl Standalone {
             let (repaired, later_wave) =
                 (assembly.was_repaired(block), assembly.needed_later_wave(block));
             self.events.push_back(Event::Complete { info, sets, repaired, later_wave });
+            if let Some(parent) = info.parent.filter(|_| repaired) {
+                self.overdue.truncate(MAX_FETCHES - 1);
+                self.overdue.push_front(parent);
+            }
         }
         self.evicted.retain(|&it| it != block);
         self.cancel(block);

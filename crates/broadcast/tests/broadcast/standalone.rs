@@ -222,3 +222,25 @@ fn versions_meet_although_their_headers_share_a_few_messages() {
         assert_eq!(proofs.count(), 20);
     }
 }
+
+#[test]
+fn a_node_that_has_opened_no_slot_walks_back_a_chain_without_waiting_for_the_trees_each_time() {
+    let file = ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file(3) };
+    let (mut net, mut chain) = (Net::new(file, AMPLE), Vec::new());
+    net.nodes[2].linked = false;
+    for slot in (1..=5).map(Slot) {
+        for node in &mut net.nodes[..2] {
+            node.core.open_slot(net.now, slot, key(0).public()).unwrap();
+        }
+        net.nodes[0].core.begin_block(net.now, slot, chain.last().copied()).unwrap();
+        net.nodes[0].core.finish_block(net.now, slot).unwrap();
+        chain.push(net.sent(0, slot.0));
+    }
+    net.run(10_000);
+    net.nodes[2] = net.boot(2);
+    for (depth, &block) in chain.iter().rev().enumerate() {
+        net.nodes[2].core.fetch(net.now, block).unwrap();
+        net.run(if depth == 0 { 2000 } else { 300 });
+        assert!(net.nodes[2].has_delivered(block, b"", 1), "at depth {depth}");
+    }
+}
