@@ -1,4 +1,20 @@
 //! Kestrel Turbine's broadcast: sets, trees, relaying, recovery and leading. It knows no disk, fork or root.
+//!
+//! [`Broadcast`] is the state machine, and gives [`Output`] to whatever holds the blocks. [`Standalone`] is a whole node
+//! that holds them in memory. To follow a shred, read `broadcast/on_packet.rs` from the top.
+//!
+//! | module | what it holds |
+//! | --- | --- |
+//! | `policy` | the constants of the control loop |
+//! | `tree` | who relays which shred to whom |
+//! | `relay` | sending shreds on down their trees |
+//! | `ingest` | collecting shreds into sets, and sets into blocks |
+//! | `feedback`, `relay_record` | probing, judging each slot, and what a node tells the leaders and its operator |
+//! | `partners` | telling a few peers what this node lacks, and pushing them what they lack |
+//! | `leader` | signing and sending this node's own blocks |
+//! | `fetch`, `serve` | asking peers for what the trees did not bring, and answering them |
+//! | `evidence` | proving that a leader has signed two versions of a recent slot |
+//! | `held` | what the layer above has said that it holds |
 
 #![allow(missing_docs, reason = "most items are public only for the layers above")]
 #![allow(rustdoc::private_intra_doc_links, reason = "each folder lists its private modules too")]

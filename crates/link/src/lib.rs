@@ -1,4 +1,18 @@
 //! Kestrel Turbine's lowest layer: members, keys, addresses, time, formats and pacing. It has no sockets or clock.
+//!
+//! Every layer above reads [`Link::env`], and sends through [`Link::out`].
+//!
+//! | module | what it holds |
+//! | --- | --- |
+//! | `time`, `rate_limiter` | monotonic time, the slot clock, and the one rate limiter |
+//! | `schedule` | when each slot is: by the wall clock, or as consensus opens it |
+//! | `wire` | the formats of packets and messages, and the refusal of replays |
+//! | `cluster` | the validators, their epochs and settings, and the authentication of each hop |
+//! | `peers`, `peer_table` | what probes have shown of each peer, and what the operator is told of that |
+//! | `gauge`, `paths`, `policy` | measuring what this node carries, and whether full-size datagrams pass |
+//! | `io` | what the layers read, send and count |
+//! | `signature_budget` | checking leaders' signatures, within a budget of failures for each peer |
+//! | `votes` | the client's small messages between members |
 
 #![allow(missing_docs, reason = "most items are public only for the layers above")]
 

@@ -6,8 +6,7 @@
 //! It joins four layers: `kestrel-link`, `kestrel-broadcast`, and above those `kestrel-ledger` and
 //! `kestrel-follow`, which do not know each other.
 //!
-//! To follow a shred from the socket to the disk, start at `protocol/on_packet.rs`, and go on to
-//! `protocol/on_write.rs`.
+//! `docs/architecture.md` follows a shred through them.
 
 mod protocol;
 
