@@ -44,6 +44,11 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [confirmed-leaders](confirmed-leaders.md) | Why does a proof not say who led? |
 | [witnesses](witnesses.md) | Why is every header logged, and what does that cost? |
 | [one-chain-of-roots](one-chain-of-roots.md) | Which of many named roots is fetched? |
+| [layers](layers.md) | How was the protocol divided into four crates, and what became of each coupling? |
+| [fetching-and-syncing](fetching-and-syncing.md) | How is fetching a live block kept apart from syncing a chain? |
+| [lanes](lanes.md) | How are lanes numbered, led and rooted? |
+| [shared-map](shared-map.md) | How can a first wave find near relays, with nothing signed or sent for a block? |
+| [votes](votes.md) | How are votes kept from replays, and ahead of shreds? |
 | [narrow-paths](narrow-paths.md) | How is a path that loses long packets told from a lossy one? |
 
 ## The node
@@ -63,6 +68,8 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [the-store-sets-the-pace](the-store-sets-the-pace.md) | Why does the store, and not the protocol, budget the disk? |
 | [migration](migration.md) | How do old folders come over whole? |
 | [format-and-floor](format-and-floor.md) | Why does only a command make a folder, and why does every process need a floor? |
+| [folding](folding.md) | How do small commits give their pages back? |
+| [transport](transport.md) | How does one driver run a node with a ledger and without? |
 | [dead-neighbours](dead-neighbours.md) | Why is a full sending socket replaced? |
 
 ## Testing and measuring

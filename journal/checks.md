@@ -159,3 +159,13 @@ The model now allows those two errors for such a slot, under the same conditions
 
 Several of the first five searches' failures were met by changing the script or the checker, and one such change (`d5610f6`) hid bug 46. In 98002483, the stand-in consensus gave a leader on an empty disk no time to search for
 the versions of three equivocated slots. [The journal](checks.md) lists the excuses that have since been taken out, and those that are left.
+
+## Two races in the audit
+
+CI failed at `1e09b006` on two trials that had passed here. Neither was a fault of the node.
+
+- The watcher of an archive listed a folder while the test was wiping it. A folder that is gone now has no segments.
+- `one_slow_queue` ends by checking that the leader's buffer was ever full. In 5 runs of 18 it was not, probably because the slow peer's probes were late and the leader stopped using it.
+  The trial now slows long datagrams until the buffer is full, and then makes the same fault as before, with the same checks. It passed 40 runs of 40.
+
+A few passes say little of a trial that fails one time in four. Run a new trial of real processes some dozens of times.
