@@ -1,0 +1,55 @@
+//! Live blocks and catching up each have their share of repair's pace (T2).
+
+use kestrel_protocol::{Body, Route};
+use kestrel_shred::BlockRef;
+
+use crate::net::*;
+use crate::traffic::shred_in;
+
+const LAGGARD: usize = 7;
+
+/// A node on a slow link has half a minute of catching up before it, and gets new blocks only by asking.
+fn far_behind() -> (Net, Vec<BlockRef>) {
+    let mut net = Net::new(with_links(8, 20));
+    let chain = net.chain(0..100, 250_000);
+    net.run(6000);
+    net.restart(LAGGARD, Disk::default());
+    net.meddler = Box::new(|_, to, body| match body {
+        Body::Shred(Route::Repair, _) => Some(body),
+        _ => (to != LAGGARD || shred_in(&body).is_none()).then_some(body),
+    });
+    net.set_root(LAGGARD, chain[99]);
+    net.run(5000);
+    (net, chain)
+}
+
+fn publish_and_await(net: &mut Net, chain: &mut Vec<BlockRef>, len: usize) {
+    let slot = net.cluster.clock().next_after(net.now).0;
+    let block = net.publish(slot, chain.last().copied(), &bytes(len, slot));
+    net.with(LAGGARD, |it, now| it.await_block(now, block));
+    chain.push(block);
+}
+
+fn completed(net: &Net, blocks: &[BlockRef]) -> usize {
+    blocks.iter().filter(|&&block| net.nodes[LAGGARD].completed(block).is_some()).count()
+}
+
+#[test]
+fn an_awaited_live_block_does_not_wait_for_catching_up() {
+    let (mut net, mut chain) = far_behind();
+    publish_and_await(&mut net, &mut chain, 100_000);
+    net.run(3000);
+    assert_eq!(completed(&net, &chain[100..]), 1);
+    assert!(completed(&net, &chain[..100]) < 50);
+}
+
+#[test]
+fn more_live_blocks_than_the_pace_can_carry_do_not_stop_catching_up() {
+    let (mut net, mut chain) = far_behind();
+    (0..5).for_each(|_| publish_and_await(&mut net, &mut chain, 400_000));
+    let before = completed(&net, &chain[..100]);
+    (0..25).for_each(|_| publish_and_await(&mut net, &mut chain, 400_000));
+    // Half the pace is 625 kB of datagrams a second, which is 16 such blocks in these 10 s.
+    let gained = completed(&net, &chain[..100]) - before;
+    assert!(gained >= 8, "{gained} blocks");
+}
