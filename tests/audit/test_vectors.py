@@ -110,6 +110,7 @@ def test_messages_match():
         "alive_at_0_35_unknown_900_ms": (wire.ALIVE, NONCE, CHALLENGE + report),
         "ask_shreds": (wire.ASK_SHREDS, NONCE, wire.ask_shreds(*PARENT, wire.bits(b"\5" * 32), 7)),
         "ask_headers": (wire.ASK_HEADERS, NONCE, block + wire.u64(1)),
+        "ask_any_tail": (70, NONCE, wire.u64(3) + b"\5" * 32),
         "ask_tail": (wire.ASK_TAIL, NONCE, wire.u64(3)),
         "ask_status": (wire.ASK_STATUS, NONCE, wire.u64(1, 2, 4)),
         "shown_header_of_the_block_x": (wire.SHOWN, 0, signed),

@@ -209,7 +209,7 @@ impl Fetcher {
     }
 
     pub fn asks_for_tail(&self, slot: Slot) -> bool {
-        self.requests.is_open(RequestKey::Tail(slot))
+        self.requests.asks_for_tail(slot)
     }
 
     /// Notes that `from` has given the tail of `slot`, which this node had. Returns whether that shows the

@@ -110,11 +110,16 @@ pub(super) enum RequestKey {
     Shreds(Slot, SetId),
     Headers(Slot, SetId),
     Tail(Slot),
+    /// The first and the last place of a group.
+    AnyTail(Slot, Slot),
 }
 
 impl RequestKey {
     pub(super) fn slot(self) -> Slot {
-        let (Self::Shreds(slot, _) | Self::Headers(slot, _) | Self::Tail(slot)) = self;
+        let (Self::Shreds(slot, _)
+        | Self::Headers(slot, _)
+        | Self::Tail(slot)
+        | Self::AnyTail(slot, _)) = self;
         slot
     }
 }
@@ -194,6 +199,12 @@ impl Requests {
         self.attempts.contains_key(&key)
     }
 
+    pub(super) fn asks_for_tail(&self, slot: Slot) -> bool {
+        let group = self.attempts.range(..=RequestKey::AnyTail(slot, Slot(u64::MAX))).next_back();
+        self.is_open(RequestKey::Tail(slot))
+            || matches!(group, Some((&RequestKey::AnyTail(_, last), _)) if slot <= last)
+    }
+
     pub(super) fn trust(&self, key: RequestKey) -> Trust {
         self.attempts.get(&key).map_or(Trust::Hearsay, |attempt| attempt.trust)
     }
@@ -257,6 +268,7 @@ impl Requests {
                 (slot, HEADERS_PER_ANSWER / HEADERS_PER_MESSAGE, HEDGE)
             }
             Request::Tail(slot)
+            | Request::AnyTail(slot, _)
             | Request::RelayMap(slot, _)
             | Request::Status { from: slot, .. } => (slot, 1, HEDGE),
         };
@@ -282,7 +294,7 @@ impl Requests {
         };
         self.pace.charge(env.now, cost * asked.len().saturating_sub(hedge) as u32);
         // A slot that has no block is no reason to look further.
-        if !matches!(key, RequestKey::Tail(_)) {
+        if !matches!(key, RequestKey::Tail(_) | RequestKey::AnyTail(..)) {
             let outsiders = self.outsiders(env, out, slot, cost, asked.is_empty(), &mut attempt);
             self.pace.charge(env.now, cost * outsiders.len() as u32);
             asked.extend(outsiders);
@@ -491,7 +503,8 @@ impl Requests {
     }
 
     pub(super) fn forget_tails(&mut self) {
-        self.attempts.retain(|key, _| !matches!(key, RequestKey::Tail(_)));
+        self.attempts
+            .retain(|key, _| !matches!(key, RequestKey::Tail(_) | RequestKey::AnyTail(..)));
     }
 
     pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {

@@ -32,7 +32,7 @@ pub const WINDOW: usize = 192;
 pub(super) const REFUSALS_FOR_SKIPPED: u32 = 6;
 
 /// While a long slot runs, or the trees still deliver, the block may yet come. So those refusals count for only this long.
-const EARLY_TAIL_PAUSE: Duration = ms(400);
+const TAIL_PERIOD: Duration = ms(400);
 
 /// The passes of a round, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,6 +73,8 @@ pub(super) struct Round<'a> {
     window: usize,
     steps: usize,
     pass: Pass,
+    /// The overdue places of which no shred has come, as far as this pass has got.
+    unseen: Vec<Slot>,
     /// Whether a walk has stopped at a hopeless set.
     held_back: bool,
     wake_at: Time,
@@ -98,6 +100,7 @@ impl<'a> Round<'a> {
             window: WINDOW / 2,
             steps: steps_per_round(timing.env),
             pass: Pass::Live,
+            unseen: Vec::new(),
             held_back: false,
             wake_at: Time::NEVER,
         }
@@ -150,7 +153,7 @@ impl<'a> Round<'a> {
         let next_end = schedule.end(next).clamp(now, now + 2 * self.env.cluster.clock().slot_len);
         self.wake_at = self.wake_at.min(next_end + delay);
         if self.env.cluster.clock().has_long_slots() {
-            self.wake_at = self.wake_at.min(now + delay.max(EARLY_TAIL_PAUSE));
+            self.wake_at = self.wake_at.min(now + delay.max(TAIL_PERIOD));
         }
         for slot in schedule.live_slots(now) {
             let class = self.plan.places.get(&slot).copied().unwrap_or(Some(Class::Live));
@@ -159,6 +162,7 @@ impl<'a> Round<'a> {
                 self.place(slot);
             }
         }
+        self.look_for_unseen_blocks();
         self.blocks(|trust| !trust.is_named());
     }
 
@@ -191,13 +195,57 @@ impl<'a> Round<'a> {
             let visited = start.and_then(|start| self.walk(start, Terms::of_place(slot)));
             return self.sets_before(slot, visited.unwrap_or(reached));
         }
-        let latest = assembly.sets(slot).next_back().map(|set| set.header);
-        let refused = self.requests.refusals(RequestKey::Tail(slot)) >= REFUSALS_FOR_SKIPPED
-            && !fed.is_behind;
-        if latest.map_or(!refused && !self.env.is_idle(), |header| !header.last) {
-            self.pursue(RequestKey::Tail(slot), Trust::Hearsay, Request::Tail(slot));
+        match assembly.sets(slot).next_back() {
+            Some(latest) if latest.header.last => {}
+            Some(_) => self.pursue(RequestKey::Tail(slot), Trust::Hearsay, Request::Tail(slot)),
+            None => self.unseen.push(slot),
         }
         self.sets_before(slot, u16::MAX);
+    }
+
+    /// Finds out whether the overdue places of which no shred has come have blocks. Most have none, and with lanes or
+    /// short slots they are many. So one request asks about a whole group, until one of its blocks has needed repair.
+    fn look_for_unseen_blocks(&mut self) {
+        let (unseen, size) = (std::mem::take(&mut self.unseen), self.places_per_group());
+        if self.env.is_idle() {
+            return;
+        }
+        for places in unseen.chunk_by(|one, next| one.0 / size == next.0 / size) {
+            let first = Slot(places[0].0 / size * size);
+            let last = Slot(first.0.saturating_add(size - 1));
+            let was_repaired =
+                |it| self.assembly.sets(Slot(it)).next_back().is_some_and(|set| set.repaired);
+            if size == 1 || (first.0..=last.0).any(was_repaired) {
+                places.iter().for_each(|&it| {
+                    self.ask_until_refused(RequestKey::Tail(it), Request::Tail(it))
+                });
+            } else if self.has_come(self.env.schedule().end(last) + self.timing.delay()) {
+                let mut offsets = ShredBitmap::default();
+                places.iter().for_each(|place| _ = offsets.insert((place.0 - first.0) as u8));
+                self.ask_until_refused(
+                    RequestKey::AnyTail(first, last),
+                    Request::AnyTail(first, offsets),
+                );
+            }
+        }
+    }
+
+    /// A group waits for its last place to end, so it spans at most [`TAIL_PERIOD`]. Only the clock says when that
+    /// will be, and a follower goes by its feed.
+    fn places_per_group(&self) -> u64 {
+        if self.timing.is_following || self.env.schedule().is_opened_by_client() {
+            return 1;
+        }
+        let slots = TAIL_PERIOD.div_duration_f64(self.env.cluster.clock().slot_len) as u64;
+        (slots.max(1) * self.env.lanes().count() as u64).min(1 << u8::BITS)
+    }
+
+    fn ask_until_refused(&mut self, key: RequestKey, request: Request) {
+        if self.requests.refusals(key) < REFUSALS_FOR_SKIPPED
+            || self.timing.fed(key.slot()).is_behind
+        {
+            self.pursue(key, Trust::Hearsay, request);
+        }
     }
 
     /// Finds out whether the block of `slot` has passed this node by while it still waits for the trees: in a long
@@ -229,7 +277,7 @@ impl<'a> Round<'a> {
     fn ask_for_tail_in_turns(&mut self, slot: Slot) {
         let key = RequestKey::Tail(slot);
         if self.requests.refusals(key) >= REFUSALS_FOR_SKIPPED
-            && let Some(again) = self.requests.rest(self.env.now, key, EARLY_TAIL_PAUSE)
+            && let Some(again) = self.requests.rest(self.env.now, key, TAIL_PERIOD)
         {
             self.wake_at = self.wake_at.min(again);
         } else {

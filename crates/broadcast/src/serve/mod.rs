@@ -20,7 +20,7 @@ use kestrel_link::time::ms;
 use kestrel_link::wire::message::{Message, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
-use kestrel_shred::{Header, Shred, SignedHeader};
+use kestrel_shred::{Header, Shred, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::asked::HEADERS_PER_ANSWER;
@@ -210,7 +210,15 @@ impl Server {
             Request::Tail(slot) if blocks.is_forgotten(slot) || has_outlasted_trees(slot) => {
                 (slot, Wanted::Tail, MAX_DATAGRAM_BYTES, 0)
             }
-            Request::Tail(_) => {
+            Request::AnyTail(first, offsets)
+                if let Some(slot) = (0..=u8::MAX)
+                    .filter(|&offset| offsets.contains(offset))
+                    .filter_map(|offset| first.0.checked_add(offset.into()).map(Slot))
+                    .find(|&it| !blocks.in_slot(it).is_empty() && has_outlasted_trees(it)) =>
+            {
+                (slot, Wanted::Tail, MAX_DATAGRAM_BYTES, 0)
+            }
+            Request::Tail(_) | Request::AnyTail(..) => {
                 out.send_message(env, peer, &Message::Nothing(nonce));
                 return Ok(None);
             }

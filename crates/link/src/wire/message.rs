@@ -115,6 +115,8 @@ pub enum Request {
     },
     /// One shred from the last set of a completed block of this slot, which gives the block's id.
     Tail(Slot),
+    /// The same for any one of several places: this one plus each number in the bitmap.
+    AnyTail(Slot, ShredBitmap),
     /// The peer's tip, and proofs of equivocation that the asker lacks.
     Status {
         /// Where `proofs` starts.
@@ -132,6 +134,7 @@ const RELAY_MAP: u8 = 3;
 const ASK_SHREDS: u8 = 4;
 const ASK_HEADERS: u8 = 5;
 const ASK_TAIL: u8 = 6;
+const ASK_ANY_TAIL: u8 = 70;
 const ASK_STATUS: u8 = 7;
 const NOTHING: u8 = 8;
 const HEADERS: u8 = 9;
@@ -323,7 +326,8 @@ impl Message {
     fn flow(bytes: &[u8]) -> Flow {
         match bytes.first().copied() {
             Some(
-                ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_STATUS | FOLLOW | ASK_DECIDED | ASK_EPOCH,
+                ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_ANY_TAIL | ASK_STATUS | FOLLOW
+                | ASK_DECIDED | ASK_EPOCH,
             ) => Flow::Request,
             Some(NOTHING | HEADERS | TIP | OFFER | DECIDED | EPOCH_PART | CLOCK) => Flow::Answer,
             Some(SHOWN) => Flow::Evidence,
@@ -395,6 +399,7 @@ impl Request {
             Self::Shreds { slot, .. } => (ASK_SHREDS, slot),
             Self::Headers { slot, .. } => (ASK_HEADERS, slot),
             Self::Tail(slot) => (ASK_TAIL, slot),
+            Self::AnyTail(first, _) => (ASK_ANY_TAIL, first),
             Self::Status { from, .. } => (ASK_STATUS, from),
             Self::RelayMap(slot, _) => (ASK_RELAY_MAP, slot),
         };
@@ -411,6 +416,7 @@ impl Request {
                 out.put_u64_le(oldest.0);
             }
             Self::Tail(_) => {}
+            Self::AnyTail(_, offsets) => out.put_slice(&offsets.0),
             Self::RelayMap(_, number) => out.put_u8(number.get() as u8),
             Self::Status { proofs, .. } => proofs.iter().for_each(|slot| out.put_u64_le(slot.0)),
         }
@@ -430,6 +436,7 @@ impl Request {
                 Self::Headers { slot: first, set: SetId(array(rest)?), oldest: slot(rest)? }
             }
             ASK_TAIL => Self::Tail(first),
+            ASK_ANY_TAIL => Self::AnyTail(first, ShredBitmap(array(rest)?)),
             ASK_RELAY_MAP => Self::RelayMap(first, RelayMapId::new(rest.try_get_u8().ok()?)?),
             ASK_STATUS => {
                 let slots = list(rest, PROOF_SLOTS_PER_MESSAGE)?.iter();

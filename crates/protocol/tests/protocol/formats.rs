@@ -152,6 +152,7 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ("alive_at_0_35_unknown_900_ms", Message::Alive(NONCE, challenge, Some(report))),
         ("ask_shreds", ask(Request::Shreds { slot, set, held: ShredBitmap([5; 32]), count: 7 })),
         ("ask_headers", ask(Request::Headers { slot, set, oldest: Slot(1) })),
+        ("ask_any_tail", ask(Request::AnyTail(slot, ShredBitmap([5; 32])))),
         ("ask_tail", ask(Request::Tail(slot))),
         ("ask_status", ask(Request::Status { from: Slot(1), proofs: vec![Slot(2), Slot(4)] })),
         ("shown_header_of_the_block_x", Message::Shown(Shown::Headers(vec![signed]))),
