@@ -23,8 +23,8 @@ use kestrel_link::wire::greeting::Greeting;
 use kestrel_link::wire::packet::PairKey;
 use kestrel_shred::PublicKey;
 
-use crate::Secrets;
 use crate::leases::Leases;
+use crate::secrets::Secrets;
 use kestrel_link::io::outputs::Outputs;
 
 /// A cookie is good in the period in which it was made, and in the next.

@@ -21,8 +21,8 @@ use kestrel_link::time::Time;
 use kestrel_link::wire::greeting::Greeting;
 use kestrel_shred::PublicKey;
 
-use crate::Secrets;
 use crate::leases::GUEST_LEASE;
+use crate::secrets::Secrets;
 use kestrel_link::io::outputs::Outputs;
 
 /// How long a `Hello` waits for cookies.

@@ -17,7 +17,8 @@ use kestrel_link::wire::lease::{FeedPlace, Follow, Offer};
 use kestrel_shred::{CodedSet, PublicKey};
 
 use crate::feed::{self, Feed};
-use crate::{FeedPolicy, Secrets};
+use crate::policy::FeedPolicy;
+use crate::secrets::Secrets;
 use kestrel_link::io::outputs::Outputs;
 
 /// A feed stops this long after the last fresh echo.

@@ -31,14 +31,15 @@ mod greeter;
 mod leases;
 mod on_packet;
 mod on_trust;
+mod policy;
 mod reception;
+mod secrets;
 mod stand_ins;
 mod timers;
 mod trust;
 mod upstreams;
 
 use std::collections::VecDeque;
-use std::hash::{Hash, Hasher};
 use std::net::SocketAddr;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -49,41 +50,21 @@ use kestrel_link::time::Time;
 use kestrel_link::wire::greeting::{Greeting, GreetingStep};
 use kestrel_link::wire::lease::{self, MAX_DEPTH};
 use kestrel_link::wire::nonce::Nonce;
-use kestrel_link::wire::packet::PairKey;
 use kestrel_link::{Identity, Link};
-use kestrel_shred::{PublicKey, Secret, SecretKey};
-use siphasher::sip::SipHasher24;
+use kestrel_shred::PublicKey;
 
 use self::admission::Admission;
 use self::greeter::Greeter;
 use self::leases::Leases;
 pub use self::on_trust::Told;
+pub use self::policy::FeedPolicy;
+use self::secrets::Secrets;
 use self::stand_ins::StandIns;
 pub use self::trust::Tips;
 use self::trust::Trust;
 pub use self::upstreams::UPSTREAM_PATHS;
 use self::upstreams::Upstreams;
 use kestrel_link::io::outputs::Outputs;
-
-/// Whom a node feeds. The default is nobody.
-///
-/// Followers are named by their transport keys.
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct FeedPolicy {
-    /// The followers that are always fed. They displace others if need be.
-    ///
-    /// Feeds bring blocks to nodes that no epoch lists: 300 followers had 99.7% or more of their
-    /// blocks within 1 s. Nobody is fed by default because each feed of full blocks takes 260
-    /// Mbit/s. List the followers that you trust and have the link for. See `journal/followers.md`.
-    pub keys: Vec<PublicKey>,
-    /// Any other follower is fed while the node has fewer feeds than this in all.
-    ///
-    /// This lets followers join without being listed; its gain over a list was not measured. It is
-    /// 0 because keys are free, so one attacker can take every open place. Raise it on a follower
-    /// that serves the public, rather than on a validator. See `journal/followers.md`.
-    pub anyone_up_to: usize,
-}
 
 /// A node's place among the followers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -101,26 +82,6 @@ pub struct FeedStatus {
     pub followers: usize,
     /// Why it refuses a root or an epoch of an upstream that it trusts.
     pub refusal: Option<String>,
-}
-
-/// What both ends need for a greeting.
-struct Secrets {
-    /// The transport key.
-    key: SecretKey,
-    /// Known to this process alone. Cookies and challenges are MACs under it.
-    mac_key: Secret<16>,
-}
-
-impl Secrets {
-    fn mac(&self, value: impl Hash) -> u64 {
-        let mut mac = SipHasher24::new_with_key(self.mac_key.expose());
-        value.hash(&mut mac);
-        mac.finish()
-    }
-
-    fn pair_key(&self, env: &Env, peer: PublicKey) -> PairKey {
-        env.compute.guest_pair_key(env.cluster.id(), &self.key, &peer)
-    }
 }
 
 /// Both ends: this node as an upstream, and as a follower.

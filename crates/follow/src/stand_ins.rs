@@ -16,8 +16,8 @@ use std::time::Duration;
 use kestrel_link::io::env::Env;
 use kestrel_link::time::{Time, ms};
 
-use crate::Secrets;
 use crate::greeter::{Destination, Greeter};
+use crate::secrets::Secrets;
 use crate::upstreams::Upstreams;
 use kestrel_broadcast::fetch::Sought;
 use kestrel_link::io::outputs::Outputs;

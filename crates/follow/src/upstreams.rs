@@ -25,9 +25,9 @@ use kestrel_link::wire::message::Message;
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::{PublicKey, Slot};
 
-use crate::Secrets;
 use crate::greeter::{Destination, Greeter};
 use crate::reception::Reception;
+use crate::secrets::Secrets;
 
 /// How often an upstream is asked, and how often if it is only a standby of a node that is well fed.
 const PERIOD: Duration = ms(100);
