@@ -31,6 +31,9 @@ Half the pace is kept for live blocks, and either class takes what the other lea
 
 The second row was the first design (`2e665d8c`), and failed a test of followers. The wrong guess was that asking about an empty slot costs nothing. On a slow link it took half the pace.
 
+A second wrong guess was to call a block bulk whenever the store does, which is once a root is named over it. Newer blocks then overtook the one that had waited longest.
+With 50 followers and a tenth of the feeders withholding, the longest wait on the worst of 24 seeds was 3.5 s. With the slot's own liveness deciding, it was 3.05 s. The mean of those longest waits was then 1.99 s, and 2.04 s at `1e09b006`.
+
 ## Catching up is as fast
 
 One of 12 nodes came back on an empty disk, at 15% loss. The figures are simulated seconds until it had the root that the others had at its return.

@@ -89,12 +89,16 @@ impl Planner<'_> {
         Plan { wants, places, blocking, renew_at: None }
     }
 
-    /// The class of the sets of `slot`, and whether the store has room for them.
+    /// The class of the sets of `slot`, and whether the store has room for them. A live slot stays in its class when
+    /// a root is named over it, or later blocks would overtake the one that has waited longest.
     fn class(&self, slot: Slot) -> (Class, bool) {
         let age = self.bulk_rule.age(self.env, self.assembly, self.forks, self.wants, slot);
         let has_room =
             matches!(self.room, Room::Live { bulk } if age.is_none_or(|it| bulk[it as usize]));
-        (if age.is_some() { Class::Bulk } else { Class::Live }, has_room)
+        let schedule = self.env.schedule();
+        let is_live =
+            schedule.start(slot) != Time::NEVER && schedule.live(slot).contains(&self.env.now);
+        (if age.is_some() && !is_live { Class::Bulk } else { Class::Live }, has_room)
     }
 
     /// An equivocated slot is left out, since only the version that the chain needs is worth fetching, and that is
