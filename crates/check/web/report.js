@@ -225,7 +225,7 @@ function chunks(items, size) {
 function heatRows(indices) {
   const groups = new Map([["", []]]);
   for (const index of indices) {
-    const faults = nodes[index].faults.map(([kind, first]) => `${kind} at ${first}`).join(" + ");
+    const faults = nodes[index].faults.map(([kind, first]) => `${kind} at ${columnName(first)}`).join(" + ");
     if (!groups.has(faults)) groups.set(faults, []);
     groups.get(faults).push(index);
   }

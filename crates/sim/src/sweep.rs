@@ -18,6 +18,8 @@ use crate::{NODES_FOR_A_THREAD, Options, SimError};
 /// and their shreds are shared by all nodes.
 const BYTES_FOR_A_NODE: u64 = 2_000_000;
 const BYTES_FOR_A_BLOCK_BYTE: u64 = 6;
+/// What each further lane adds to a node, fitted to a run of 2,000 nodes and 16 lanes.
+const BYTES_FOR_A_LANE: u64 = 500_000;
 
 /// What all the runs together may use.
 #[derive(Clone, Copy, Debug)]
@@ -41,8 +43,9 @@ impl Resources {
 fn memory_needed(scenario: &Scenario) -> u64 {
     let sizes = &scenario.blocks.size.0;
     let mean_size = sizes.iter().map(|size| size.0).sum::<u64>() / sizes.len() as u64;
-    BYTES_FOR_A_NODE * scenario.node_count() as u64
-        + BYTES_FOR_A_BLOCK_BYTE * mean_size * scenario.slots * u64::from(scenario.lanes.count)
+    let lanes = u64::from(scenario.lanes.count);
+    (BYTES_FOR_A_NODE + BYTES_FOR_A_LANE * (lanes - 1)) * scenario.node_count() as u64
+        + BYTES_FOR_A_BLOCK_BYTE * mean_size * scenario.slots * lanes
 }
 
 /// Simulates and checks each scenario. `finished` is given each report as it comes, with the index

@@ -1,0 +1,57 @@
+# What a simulated node is charged
+
+**The problem.** The simulator's rates were the design's floor: what bare system calls, coding and hashing cost. At 20 MB/s that did not
+matter, since no node was near its limit. At 80 and 200 MB/s it decides the result. For an 8 MB block the old rates charged the median node
+32 ms, where a real one spends 73.
+
+## The measurements
+
+The first two rows are from `kestrel bench --no-rate --slots 8` at `1e09b006`, under `perf record -e cpu-clock`, with the samples counted by
+thread. That was one run, on an EPYC virtual machine at a load of about 50. The third row is an earlier measurement at `8f3efd57`, whose figures
+for the first two were 77, and 185 + 610. Times are CPU ms for each 8 MB block, of the packet thread + the send threads.
+
+| node | packets in | packets out | measured | old rates | new rates |
+| --- | --- | --- | --- | --- | --- |
+| median stake, 20 MB/s | 10,100 | 3,458 | 66 + 7 = 73 | 32 | 64 |
+| most stake, 20 MB/s, while it serves repair | 12,957 | 146,871 | 173 + 617 = 790 | 280 | 146 + 617 = 763 |
+| median stake, 80 MB/s | 10,100 | 7,600 | 55 + 29 = 84 | 39 | 84 |
+
+| rate, in µs | old | new | from |
+| --- | --- | --- | --- |
+| receiving a packet | 1.5 | 3.6 | the packet thread's time, less the other items |
+| choosing and sealing a packet | | 0.6 | the same: the two kinds of node give two equations |
+| sending | 1.7 a packet | 3.4 a batch, and 0.8 a packet | the send threads' 4.2 for single packets, and 1.0 each in batches of 16 |
+| coding a shred | 0.45 | 0.8 | `leader_ms`, 13.1 |
+| laying out trees, for a validator | 0.1 | 0.2 | `tree_ms`, 0.3 to 0.7 |
+| rebuilding, for a shred; a signature | 0.55; 40 | the same | the benchmark's floor: 0.59 to 0.64; 41 to 62 |
+
+The disk's rates stay: 2 ms a sync and 4 ms for 8 MB. The real write thread took 5 to 8 ms of CPU for a block, and on a quiet machine the p99 from the last
+packet to `Complete` is 5 to 8 ms. So the model has no tail, and is a few milliseconds too kind there.
+
+## Two changes of shape
+
+**Batches.** A real node joins the packets of one length that it has for one peer in a turn, and the kernel's cost is mostly for the batch. A flat
+rate could not reward a design that sends several shreds to one leaf at once. The packet thread sends up to 100 batches itself, and otherwise hands all
+of them over, as the real one does. The real node decides that for urgent and bulk packets separately, and the model for both together.
+
+**Cores.** Four cores gave four send threads and the packet thread, which is five cores' work. The send threads now get the other three. No number of
+cores makes receiving faster, since the real node has one packet thread.
+
+## What is still left out
+
+Timers cost nothing, and a message costs what a shred does. So a scan over every live block is free in virtual time, though it would hold up a real
+node. It shows only in the simulator's own profile, which is how [two such scans](fast-simulator.md) were found. The model is 12% too kind to a lightly
+loaded node, which pays for sleeping and waking.
+
+## Why the new rates are not in force yet
+
+The model above is written and runs, on the branch `sim-costs`. Under it `sixteen-lanes` passed at full size, with a p99 of 187 ms. But five of the
+simulator's tests failed, in a run that left out the random searches. Two of them were failing under the old rates too. The others are:
+
+- `an_overloaded_node_is_on_time_for_the_first_block_after_its_fault`. Its `cpu_share = 0.0075` left a node half of what it needs, and now leaves under a
+  quarter. The nodes were still on time afterwards, but at least one of the two never said that it was overloaded. That is the node's fault (bug 430), so the test stays.
+- `a_whole_block_takes_longer_on_one_core_or_under_a_limit_on_packets` expects more cores to help among 20 nodes. A real node sends so few batches from
+  its packet thread, and so does the new model: the median wait is 43 ms on one core and on four. Among 120 nodes it is 49 and 40. Here the test is wrong.
+- `a_node_that_its_leader_cannot_reach_is_on_time_on_every_seed` searches for a seed that shows bug 171. Its failure was not examined.
+
+Until the rates change, a simulated node carries about twice the stream that a real one does.
