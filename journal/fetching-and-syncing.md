@@ -33,6 +33,7 @@ The second row was the first design (`2e665d8c`), and failed a test of followers
 
 A second wrong guess was to call a block bulk whenever the store does, which is once a root is named over it. Newer blocks then overtook the one that had waited longest.
 With 50 followers and a tenth of the feeders withholding, the longest wait on the worst of 24 seeds was 3.5 s. With the slot's own liveness deciding, it was 3.05 s. The mean of those longest waits was then 1.99 s, and 2.04 s at `1e09b006`.
+So that test, whose limit is 3 s, has no slack on its own seed: it measured 2.96 s after unrelated changes. The late follower seems to be held by what one upstream may serve.
 
 ## Catching up is as fast
 
@@ -45,7 +46,7 @@ One of 12 nodes came back on an empty disk, at 15% loss. The figures are simulat
 | 50 blocks of 500 kB, 50 Mbit/s | 30 | 17.68 | 18.22 |
 | the same, until it had a root ten slots later | 30 | 19.05 | 19.17 |
 
-One seed differs from itself by about 1 s in the last two rows. The third row's 3% is probably the partly heard live blocks, which now come first: the gap closes once the goal includes them.
+On one seed, the two versions differ by about 1 s either way in the last two rows. The third row's 3% is probably the partly heard live blocks, which now come first: the gap closes once the goal includes them.
 
 Moving the glue into `Ledger` and `Follow` changed nothing. The events and counters of `consensus-slots`, `forks-and-restarts`, `followers-killed`, `long-cut` and `small-ledger`,
 scaled down and on one seed each, were the same byte for byte: 180,000 events in all.

@@ -38,7 +38,7 @@ impl From<BadCluster> for StartError {
 pub enum RootStatus {
     /// The block is on the rooted chain already.
     Rooted,
-    /// The root is being written, and [`Event::Rooted`](crate::Event::Rooted) follows. A write that
+    /// The root is being written, and [`Event::Rooted`](crate::io::action::Event::Rooted) follows. A write that
     /// fails is tried again until it succeeds.
     Writing,
     /// The block or one of its ancestors is being fetched. After that, the block is either rooted

@@ -94,7 +94,7 @@ impl Protocol {
     /// [`Event::Voided`](crate::Event::Voided) names each block that was taken by its id, and that the epoch
     /// rules out. After those, [`Event::EpochAdded`](crate::Event::EpochAdded) says that the epoch is on disk.
     ///
-    /// An epoch that begins before [`Cluster::kept_from`] changes nothing, and causes no event.
+    /// An epoch that begins before [`Cluster::kept_from`](crate::Cluster::kept_from) changes nothing, and causes no event.
     pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
         self.add_old_epoch(now, spec, None)
     }

@@ -54,7 +54,7 @@ impl Protocol {
         self.broadcast.finish(&self.link, slot).map(|()| self.tick(now))
     }
 
-    /// Handles the answer to an [`Action::Sign`]. A failure ends the block in
+    /// Handles the answer to an [`Action::Sign`](crate::Action::Sign). A failure ends the block in
     /// [`Event::PublishFailed`](crate::Event::PublishFailed). The slot cannot be begun again, since a
     /// signer that seems to have failed may have signed.
     pub fn handle_signature(
