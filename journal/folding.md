@@ -33,6 +33,8 @@ Repeating all earlier records in every commit was considered first. It would mak
 
 Holes were made in the empty segment that a recovery puts in a lost one's place, and hit its seal. That could happen before too. The keeper now leaves such segments alone.
 
+The search for a copy crosses blocks' bytes. Two unreadable sectors there were taken to hide a frame, and the node did not start (bug 440, explorer seed 964003448). They now count only if no copy is found.
+
 With a limit of 100 kB, catching up on 500 tiny blocks took 13 s where its test allows 10, since one block got room at each try. Other work was merged meanwhile, so the fold may not be the cause.
 The store had counted 16 KiB of future commits for each waiting block. It now counts half of that for all but the latest.
 

@@ -6,7 +6,7 @@
 
 use crate::error::Result;
 use crate::format::codec::Codec;
-use crate::format::frame::{self, Found};
+use crate::format::frame::{self, Found, Pages};
 use crate::format::page::PageKey;
 use crate::format::record::{Folded, Record};
 use crate::format::segment::{Position, Source};
@@ -23,14 +23,19 @@ impl Unfolder {
         if let Some(found) = self.kept(at) {
             return Ok(found);
         }
-        Ok(match frame::read(source, key, at)? {
-            gap @ Found::Gap { next, .. } => self.search(source, key, at, next)?.unwrap_or(gap),
-            found => found,
-        })
+        let mut pages = Pages::new(source, key, at.segment);
+        match frame::read(&mut pages, at)? {
+            frame @ Found::Frame(..) => Ok(frame),
+            gap @ Found::Gap { next, .. } => {
+                self.search(&mut pages, at, next)?.map_or_else(|| pages.absent(gap), Ok)
+            }
+            Found::End => pages.absent(Found::End),
+        }
     }
 
     pub fn is_folded(&mut self, source: &dyn Source, key: &PageKey, at: Position) -> bool {
-        self.kept(at).is_some() || matches!(self.search(source, key, at, at.offset), Ok(Some(_)))
+        let mut pages = Pages::new(source, key, at.segment);
+        self.kept(at).is_some() || matches!(self.search(&mut pages, at, at.offset), Ok(Some(_)))
     }
 
     fn kept(&self, at: Position) -> Option<Found> {
@@ -41,13 +46,12 @@ impl Unfolder {
     /// Looks for a copy of the frame at `at`, in the frames from `offset` on.
     fn search(
         &mut self,
-        source: &dyn Source,
-        key: &PageKey,
+        pages: &mut Pages,
         at: Position,
         mut offset: u32,
     ) -> Result<Option<Found>> {
         while offset - at.offset <= REACH {
-            offset = match frame::read(source, key, Position { offset, ..at })? {
+            offset = match frame::read(pages, Position { offset, ..at })? {
                 Found::Frame(shape, records) => {
                     let records = Record::decode_all(&records).unwrap_or_default().into_iter();
                     self.0 = Vec::from_iter(records.filter_map(|record| match record {

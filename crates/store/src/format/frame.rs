@@ -139,14 +139,13 @@ pub enum Found {
     End,
 }
 
-/// Reads the records of the frame at `at`. It is an error if pages that cannot be read may hide it.
-pub fn read(source: &dyn Source, key: &PageKey, at: Position) -> Result<Found> {
-    let mut pages = Pages::new(source, key, at.segment);
+/// Reads the records of the frame at `at`. If there is none, [`Pages::absent`] says whether that is certain.
+pub fn read(pages: &mut Pages, at: Position) -> Result<Found> {
     let Some((shape, number, part)) = pages.search(at.offset)? else {
-        return pages.absent(Found::End);
+        return Ok(Found::End);
     };
     if shape.offset != at.offset {
-        return pages.absent(Found::Gap { next: shape.offset, synced: shape.synced });
+        return Ok(Found::Gap { next: shape.offset, synced: shape.synced });
     }
     let mut parts = vec![None; shape.record_pages as usize];
     parts[number as usize] = Some(part);
@@ -163,7 +162,7 @@ pub fn read(source: &dyn Source, key: &PageKey, at: Position) -> Result<Found> {
     }
     match parts.into_iter().collect::<Option<Vec<_>>>() {
         Some(parts) => Ok(Found::Frame(shape, parts.concat())),
-        None => pages.absent(Found::Gap { next: shape.end(), synced: shape.synced }),
+        None => Ok(Found::Gap { next: shape.end(), synced: shape.synced }),
     }
 }
 

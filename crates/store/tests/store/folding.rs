@@ -85,3 +85,16 @@ fn a_frame_that_a_failed_commit_has_given_up_is_not_folded() {
     assert!((17..32).contains(&confirmed.len()));
     assert_eq!(Frail::open(frail.image()).recovered.led.ranges(), confirmed);
 }
+
+// Bug 440.
+#[test]
+fn unreadable_sectors_in_several_blocks_do_not_hide_the_folded_frames_around_them() {
+    let blocks = chain(0..10, None, 100);
+    let whole = slow_chain(&blocks);
+    let mut image = whole.image();
+    for block in &blocks[1..4] {
+        let (file, range) = whole.store.reader().locate(block.info.block).unwrap().remove(0);
+        Decay::Unreadable.strike(&mut image, &file, range.start as usize);
+    }
+    assert_eq!(unreadable(&Frail::open(image), &blocks), 3);
+}
