@@ -57,7 +57,14 @@ pub(crate) const FULLEST_LINK: f64 = 0.7;
 /// Tuned (`five-sites`): of a block that is streamed, about one part in this many is in a link's queue at its end.
 pub(crate) const STREAM_QUEUES_ONE_IN: usize = 8;
 
-// The echo, and laps.
+// Partners, the echo, and laps.
+
+/// Bound: if a fifth of the members withhold, one node in 400,000 has only such partners. With six it is one in 16,000.
+pub const PARTNERS: usize = 8;
+/// Tuned (`ambush`): the time between two statuses while a block is arriving.
+pub const STATUS_PERIOD: Duration = ms(25);
+/// Tuned (`promise`): the same at other times, when a status can only show that the node has missed a block altogether.
+pub const QUIET_PERIOD: Duration = ms(100);
 
 /// Bound: a block is promised within this time of the end of its first wave.
 pub const PROMISED_WITHIN: Duration = ms(1000);

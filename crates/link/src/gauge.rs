@@ -35,7 +35,7 @@ const BYTES_PER_PROBE: u64 = 128 << 10;
 const LAP: Duration = PROBE_SPACING.saturating_mul(PANEL as u32);
 /// A queue is to be gone in this time, and no rate is an average over much more.
 const DRAIN_TIME: Duration = LAP.saturating_mul(4);
-/// Once a measurement is old or clearly too low, the node is taken to carry this many times what it has carried without a queue.
+/// Once a measurement is old, the node is taken to carry this many times what it has carried without a queue.
 const HEADROOM: f64 = 1.25;
 
 /// The bytes that the node has handled since it started.
@@ -253,7 +253,12 @@ impl Gauge {
                 // The node has carried clearly more than it was thought to.
                 self.full_until = now;
             }
-            let shown = if self.is_full(now) { rate } else { rate.times(HEADROOM) };
+            let shown = match self.is_full(now) {
+                true => rate,
+                // Leaders use under two thirds of a limit, so one that is too low must rise by more than that leaves free.
+                false if rate > limit => rate.times(2.0),
+                false => rate.times(HEADROOM),
+            };
             self.seen = Some(Seen { rate: limit.max(shown), at: now });
         }
     }

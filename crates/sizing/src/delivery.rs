@@ -12,7 +12,7 @@
 //! Laps go on while half of the nodes are short, and partners then spread the set from those that have it, one hop in
 //! each round. A node none of whose partners pushes is *stranded*: laps may end before it has had enough.
 
-use kestrel_protocol::forecast::{PARTNERS, Wave};
+use kestrel_protocol::forecast::{MAPS_PER_LAP, PARTNERS, Wave, lap_for};
 use kestrel_protocol::{Cluster, duty::ONE};
 
 use crate::odds::{any_of, either, falls_short, more_than, normal_values};
@@ -255,6 +255,9 @@ fn sets<'a>(
     let lacks_room =
         forecast.first_wave.twice_to_head != traffic::sends_twice_to_heads(cluster, forecast);
     let make_up = if lacks_room { 1.0 + loss } else { 1.0 };
+    // At best the honest nodes are each other's nearest, and the withholders' own echo draws whole laps.
+    let is_at_best = waves == waves.at_best();
+    let honest = sample.receivers().saturating_sub(1) as f64 / candidates(sample).max(1) as f64;
     let push_rounds = match waves {
         Waves::All(rounds) | Waves::LaterOnly(rounds) if has_partners(cluster) => rounds as usize,
         _ => 0,
@@ -264,10 +267,20 @@ fn sets<'a>(
         let mut next_index = ((planned as f64 * make_up) as usize).min(shape.total());
         let first_wave_shreds = if matches!(waves, Waves::LaterOnly(_)) { 0 } else { next_index };
         let mut laps = vec![Lack { one: 1.0, two: 1.0 }; shape.total()];
-        for wave in forecast.laps.iter().filter(|_| waves != Waves::First) {
+        let mut wanted = 0;
+        for (nth, wave) in forecast.laps.iter().enumerate().filter(|_| waves != Waves::First) {
+            // A lap is sized by what the echo still lacks, and for the promised loss, so a worse one leaves it short.
+            if nth % MAPS_PER_LAP == 0 {
+                let (first, later) = laps.split_at(first_wave_shreds);
+                let first =
+                    first.iter().map(|it| it.after(first_wave.sending(Receiver::Leaf, 0.0)));
+                let held: f64 = first.chain(later.iter().copied()).map(|it| 1.0 - it.one).sum();
+                let echoed = if cluster.settings().acknowledge && !is_at_best { held } else { 0.0 };
+                wanted = lap_for(shape, 1.0 - echoed / shape.data() as f64) / MAPS_PER_LAP;
+            }
             let sending =
                 Path::new(sample, wave, loss, wave.twice_to_head).sending(Receiver::Leaf, 0.0);
-            let shreds = wave.shreds[kind];
+            let shreds = wave.shreds[kind].min(wanted);
             for index in next_index..next_index + shreds {
                 let lack = &mut laps[index % shape.total()];
                 *lack = lack.after(sending);
@@ -282,8 +295,7 @@ fn sets<'a>(
             laps,
             rebuild_rounds,
             push_rounds,
-            partner_works: sample.receivers().saturating_sub(1) as f64
-                / candidates(sample).max(1) as f64,
+            partner_works: if is_at_best { 1.0 } else { honest },
             hop: 1.0 - loss,
         };
         (set, forecast.sets[kind].count)
@@ -337,6 +349,7 @@ pub(crate) fn outcome(cluster: &Cluster, sample: &Sample, loss: f64, waves: Wave
         }
     }
     let needs_partners = match waves {
+        _ if waves == waves.at_best() => 0.0,
         Waves::All(_) if has_partners(cluster) => {
             outcome(cluster, sample, loss, Waves::First).short_share
         }

@@ -187,7 +187,11 @@ impl Broadcast {
             return None;
         }
         self.throttle.review(env, out, shared.turns, &mut self.first_wave);
-        let pace = (&mut *shared.spare_capacity_pace, self.throttle.links.spare_time_per_shred);
+        let Throttle { links, outlook, .. } = &self.throttle;
+        let pace = (
+            &mut *shared.spare_capacity_pace,
+            links.time_per_extra_shred(env, outlook.likely_bytes),
+        );
         let go_on = self.laps.tick(env, out, shared.maps, pace, &mut self.first_wave);
         if go_on.is_none() && self.stage == Stage::Laps {
             led.outcomes.extend(self.laps.outcome(&self.first_wave.sets));

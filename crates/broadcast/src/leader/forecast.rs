@@ -23,12 +23,13 @@ use super::routing::FirstWavePlan;
 use super::routing::rate::to_full_margin;
 use super::send::first_wave::tail_extra;
 use super::send::laps::lap_size;
-pub use crate::partners::PARTNERS;
+pub use crate::policy::PARTNERS;
 use crate::policy::{LAST_RESORT_AFTER, PARTNERS_TAKE};
 use crate::relay::forward::whole_shred_spacing;
+pub use crate::tree::MAPS_PER_LAP;
 use crate::tree::certain_shreds;
 use crate::tree::duty::Duty;
-use crate::tree::{LAPS, MAPS_PER_LAP, lap_map};
+use crate::tree::{LAPS, lap_map};
 
 /// What the leader is supposed to know when it plans its waves.
 #[derive(Clone, Copy, Debug)]

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::Member;
+use kestrel_link::gauge::left_beside;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs};
 use kestrel_link::rate_limiter::Rate;
@@ -112,6 +113,19 @@ impl Links {
             capacity: relayed.min(led) * set_bytes / shreds_for_loss(env, loss),
             is_full: false,
         }
+    }
+
+    /// The pace of top-ups and laps beside blocks of this many `bytes`. Measured links have only what those leave, but
+    /// a block that has had them for several slots has wasted them unless it is finished.
+    pub(super) fn time_per_extra_shred(&self, env: &Env, bytes: usize) -> Duration {
+        let Some(median) = self.median.filter(|_| !self.is_far_exceeded_by(env, bytes)) else {
+            return self.spare_time_per_shred;
+        };
+        let stream =
+            median.times(USABLE_SHARE * bytes as f64 / self.bytes_per_slot(env).max(1) as f64);
+        left_beside(median, stream)
+            .time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES)
+            .max(self.spare_time_per_shred)
     }
 
     /// Whether the members would show a queue if they had one, and the median member shows none.

@@ -5,9 +5,10 @@
 //! who is up, which takes no positions from anyone and keeps those addresses confirmed (T4).
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use super::statuses::QUIET_PERIOD;
+use crate::policy::{PARTNERS, QUIET_PERIOD};
 
 use kestrel_link::cluster::epoch::{Epoch, ValidatorIndex};
 use kestrel_link::io::env::Env;
@@ -21,16 +22,14 @@ use crate::tree::{scale, split_mix};
 
 /// A circle has about this many members with stake, so a region with a twentieth of the members has a few in it.
 const CIRCLE: usize = 64;
-/// How many partners a node chooses.
-pub const PARTNERS: usize = 8;
 /// How often a partner is probed, and a peer that has fallen silent.
 const PROBE_PERIOD: Duration = ms(500);
 /// How often the rest of the circle is probed, and the partners are chosen afresh.
 const CIRCLE_PERIOD: Duration = ms(8000);
 /// A peer is down once this many probes in a row have failed. At the promised loss, one run in 170 does so by chance.
 const TRIES: u32 = 4;
-/// After this many, which take nearly a minute, its address lapses (T4).
-const TRIES_WHILE_SILENT: u32 = 100;
+/// It is silent after many more, or heavy loss would draw blind pushes to everyone. At the end its address lapses (T4).
+const SILENT: Range<u32> = 3 * TRIES..108;
 
 #[derive(Default)]
 struct Peer {
@@ -54,12 +53,17 @@ impl Peer {
 
     /// Whether nothing is heard from it any more, although it may still be sent shreds.
     fn is_silent(&self, now: Time) -> bool {
-        self.is_down() && self.tries <= TRIES_WHILE_SILENT && self.overdue_at <= Some(now)
+        // The statuses that a ward has failed to send are evidence enough beside the first few probes.
+        let is_sure =
+            self.overdue_at.map_or(self.tries >= SILENT.start, |at| at <= now && self.is_down());
+        is_sure && self.tries < SILENT.end
     }
 
     fn is_probe_due(&self, now: Time, is_partner: bool) -> bool {
         let pause = if self.overdue_at.is_some_and(|at| (at <= now) != self.is_down()) {
             // Its statuses and its answers disagree. It may have chosen another partner, fallen silent, or come back.
+            Duration::ZERO
+        } else if self.is_down() && self.tries < SILENT.start {
             Duration::ZERO
         } else if !self.is_down() && self.tries > 0 {
             self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + PROBE_PERIOD / TRIES

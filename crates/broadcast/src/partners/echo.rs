@@ -15,9 +15,7 @@ use kestrel_link::wire::packet::KeyPrefix;
 use kestrel_link::wire::status::{Need, Status};
 use kestrel_shred::{Header, PublicKey, Slot};
 
-use super::PARTNERS;
-use super::statuses::{QUIET_PERIOD, STATUS_PERIOD};
-use crate::policy::{HANDLING_TIME, UNKNOWN_ROUND_TRIP};
+use crate::policy::{HANDLING_TIME, PARTNERS, QUIET_PERIOD, STATUS_PERIOD, UNKNOWN_ROUND_TRIP};
 use crate::tree::duty::ONE;
 use crate::tree::{WaveTrees, scale, split_mix};
 

@@ -23,7 +23,6 @@ use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::status::Status;
 
 use self::circle::Circle;
-pub use self::circle::PARTNERS;
 use self::pushes::Pushes;
 use self::statuses::Statuses;
 

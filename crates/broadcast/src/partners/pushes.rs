@@ -26,8 +26,7 @@ use kestrel_link::wire::status::{Need, Status};
 use kestrel_shred::{CodedSet, PAYLOAD_BYTES, Slot, VerifiedShred};
 
 use super::circle::Circle;
-use super::statuses::QUIET_PERIOD;
-use crate::policy::{PROMISED_WITHIN, SEND_BY, UNKNOWN_ROUND_TRIP};
+use crate::policy::{PROMISED_WITHIN, QUIET_PERIOD, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::tree::pace;
 
 /// How much longer than the direct hop a set may take to reach a ward by itself.
@@ -88,9 +87,7 @@ impl Push {
     /// then all send the same ones.
     fn next_shred(&mut self, now: Time, rng: &mut fastrand::Rng, set: &CodedSet) -> VerifiedShred {
         let shape = set.header().shape;
-        let unsent =
-            || shape.indices().filter(|&it| !self.held.contains(it) && !self.sent.contains(it));
-        let index = unsent().nth(rng.usize(..unsent().count().max(1)));
+        let index = self.held.draw_outside(&self.sent, shape.total(), rng);
         let index = index.unwrap_or_else(|| rng.usize(..shape.total()) as u8);
         self.sent.insert(index);
         (self.owed, self.since) = (self.owed - 1, now);

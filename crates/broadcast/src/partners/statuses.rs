@@ -3,7 +3,6 @@
 //! One status covers every block, and is sent at a fixed rate. Nothing confirms it, since the next says it all again.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::gauge::left_beside;
@@ -11,7 +10,7 @@ use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs};
 use kestrel_link::rate_limiter::Rate;
-use kestrel_link::time::{Time, ms};
+use kestrel_link::time::Time;
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::status::{BlockStatus, Need, Status};
 use kestrel_shred::Slot;
@@ -19,15 +18,10 @@ use kestrel_shred::Slot;
 use super::circle::{Circle, Partner};
 use super::echo::{self, MISSED_ECHOES};
 use crate::ingest::assembly::{Assembly, SetState, Stage};
-use crate::policy::{PROMISED_WITHIN, SEND_BY};
+use crate::policy::{PROMISED_WITHIN, QUIET_PERIOD, SEND_BY, STATUS_PERIOD};
 use crate::relay::Relay;
 use crate::relay::maps::RelayMaps;
 use crate::tree::pace::USABLE_SHARE;
-
-/// The time between two statuses while a block is arriving.
-pub(super) const STATUS_PERIOD: Duration = ms(25);
-/// The same at other times, when a status can only show that the node has missed a block altogether.
-pub(super) const QUIET_PERIOD: Duration = ms(100);
 
 #[derive(Default)]
 pub struct Statuses {

@@ -38,7 +38,7 @@ pub fn default_map(cluster: &Cluster, slot: Slot) -> RelayMap {
 
 /// The most laps of one set, and the maps that each lap has.
 pub(crate) const LAPS: usize = RelayMapId::LATER_WAVES / MAPS_PER_LAP;
-pub(crate) const MAPS_PER_LAP: usize = 2;
+pub const MAPS_PER_LAP: usize = 2;
 
 /// The map with this id, if nobody chooses it. That is so for all but the first wave's.
 pub fn fixed_map(cluster: &Cluster, slot: Slot, id: RelayMapId) -> Option<RelayMap> {

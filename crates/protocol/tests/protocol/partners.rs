@@ -294,6 +294,15 @@ fn unfinished_blocks_of_other_slots_do_not_crowd_the_running_ones_out_of_a_statu
     assert_eq!([0, 9, 3990, 3999].map(|slot| read.need(Slot(slot), 0)), [None; 4]);
 }
 
+#[test]
+fn heavy_loss_is_seldom_taken_for_silence() {
+    let mut net = Net::new(partnered(40, 40));
+    net.loss = 0.4;
+    net.chain(0..20, 128_000);
+    let blind: u64 = net.nodes.iter().map(|it| it.count(Counter::BlindShreds)).sum();
+    assert!(blind < 39 * 20 * 125 / 2, "{blind} shreds were pushed blindly");
+}
+
 fn need() -> impl Strategy<Value = Need> {
     any::<(u8, Option<[u8; 32]>)>()
         .prop_map(|(shreds, held)| Need { shreds, held: held.map(ShredBitmap) })

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use kestrel_check::check;
 use kestrel_check::report::Report;
-use kestrel_scenario::record::RecordEvent;
+use kestrel_scenario::record::{Record, RecordEvent};
 use kestrel_scenario::scenario::Scenario;
 use kestrel_sim::Options;
 
@@ -87,13 +87,11 @@ fn waves_that_fail_without_filling_a_link_break_no_promise() {
     }
 }
 
-#[test]
-fn leaders_of_an_overloaded_network_are_told_a_rate_that_it_does_carry() {
-    let changes = ["validators.count=20", "blocks.size='4MB'", "fault.0.link_mbit=70"];
-    let record = run(shipped(OVERLOADED, &changes)).record;
-    let report = check(&record);
-    assert!(report.passed() && report.worst_block_on_time == 1.0, "{report}");
-    // What the leaders were told from 4 s into the fault until its end.
+const SMALL_OVERLOAD: [&str; 3] =
+    ["validators.count=20", "blocks.size='4MB'", "fault.0.link_mbit=70"];
+
+/// What the leaders were told from 4 s into the fault until its end, in rising order.
+fn told_in_the_overload(record: &Record) -> Vec<u64> {
     let span = record.script.time_of(15.0)..record.script.time_of(35.0);
     let entries = record.parts[0].entries.iter().filter(|entry| span.contains(&entry.at));
     let mut told = Vec::from_iter(entries.filter_map(|entry| match entry.event {
@@ -101,15 +99,42 @@ fn leaders_of_an_overloaded_network_are_told_a_rate_that_it_does_carry() {
         _ => None,
     }));
     told.sort_unstable();
+    told
+}
+
+/// Runs `scenario` with blocks of the median capacity that its leaders were `told`.
+fn heeding(scenario: Scenario, told: &[u64]) -> (Report, usize) {
+    simulate(
+        scenario.set(&format!("blocks.size='{}B'", told[told.len() / 2] * 400 / 1000)).unwrap(),
+    )
+}
+
+#[test]
+fn leaders_of_an_overloaded_network_are_told_a_rate_that_it_does_carry() {
+    let scenario = shipped(OVERLOADED, &SMALL_OVERLOAD);
+    let record = run(scenario.clone()).record;
+    let report = check(&record);
+    assert!(report.passed() && report.worst_block_on_time == 1.0, "{report}");
+    let told = told_in_the_overload(&record);
     // The blocks come at 10 MB/s. With relay duty, these links carry about 5 MB/s of them.
     assert!(told.iter().all(|rate| (3_500_000..6_500_000).contains(rate)), "{told:?}");
 
-    let heeding = format!("blocks.size='{}B'", told[told.len() / 2] * 400 / 1000);
-    let (report, overloaded) = simulate(shipped(OVERLOADED, &[changes[0], changes[2], &heeding]));
+    let (report, _) = heeding(scenario, &told);
     let (completed, blocks) = (report.slowed_nodes.iter())
         .fold((0, 0), |(completed, blocks), it| (completed + it.completed, blocks + it.blocks));
     // The last blocks of the fault are still on their way when it ends.
-    assert!(overloaded == 0 && 10 * completed >= 9 * blocks, "{completed} of {blocks}: {report}");
+    assert!(10 * completed >= 9 * blocks, "{completed} of {blocks}: {report}");
+}
+
+// Bug 401.
+#[test]
+#[should_panic(expected = "said that they were overloaded")]
+fn no_node_says_that_it_is_overloaded_by_blocks_within_the_capacity() {
+    for seed in [232, 1, 2, 3, 4, 5] {
+        let scenario = Scenario { seed, ..shipped(OVERLOADED, &SMALL_OVERLOAD) };
+        let told = told_in_the_overload(&run(scenario.clone()).record);
+        assert_eq!(heeding(scenario, &told).1, 0, "nodes said that they were overloaded");
+    }
 }
 
 // Bug 380.

@@ -130,9 +130,7 @@ fn a_member_that_must_tell_its_clock_after_a_cut_is_on_time() {
     assert_on_time(include_str!("first-block-after-a-cut.toml"), []);
 }
 
-// Bug 249.
 #[test]
-#[should_panic(expected = "a block was late")]
 fn a_member_that_must_tell_its_clock_after_a_cut_is_on_time_however_far_away_it_is() {
     let file = include_str!("first-block-after-a-cut.toml");
     assert_on_time(&file.replace("\"150ms\"", "\"200ms\""), 1..=20);
