@@ -367,8 +367,8 @@ impl Broadcast {
         }
         if let Some(set) = set.filter(|set| !set.repaired) {
             self.relay_maps.stripes.note_rebuilt(env, header, &set.arrived);
-            self.partners.pushes.keep(env, coded);
         }
+        self.partners.pushes.keep(env, coded);
         let first_wave = self.relay.first_wave_id(env, &mut self.relay_maps, header.slot);
         if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave).cloned() {
             self.relay_maps.record.note_first_wave(env, &trees);

@@ -91,7 +91,7 @@ pub struct Circle {
     drawn_for: Option<u64>,
     peers: BTreeMap<ValidatorIndex, Peer>,
     partners: Vec<Partner>,
-    /// Among how many answering peers they were chosen, and when.
+    /// Among how many peers they were chosen, and when.
     chosen: (usize, Time),
     wake_at: Time,
 }
@@ -134,17 +134,17 @@ impl Circle {
             self.draw(env, epoch);
         }
         // Round trips waver, so choosing at every tick would keep breaking off pushes.
-        let answering =
-            self.peers.values().filter(|it| it.round_trip.is_some() && !it.is_down()).count();
+        let known = self.candidates().count();
+        let up = self.candidates().filter(|(_, it)| !it.is_down()).count();
         let has_lost_one =
             self.partners.iter().any(|it| self.peers.get(&it.index).is_none_or(Peer::is_down));
         if has_lost_one
-            || self.partners.is_empty()
-            || answering > self.chosen.0
+            || self.partners.len() < up.min(PARTNERS)
+            || known > self.chosen.0
             || env.now >= self.chosen.1 + CIRCLE_PERIOD
         {
             self.choose();
-            self.chosen = (answering, env.now);
+            self.chosen = (known, env.now);
         }
         for (&index, peer) in &mut self.peers {
             let is_partner = self.partners.iter().any(|it| it.index == index);
@@ -202,26 +202,36 @@ impl Circle {
         }
     }
 
+    /// The peers with stake that have ever answered.
+    fn candidates(&self) -> impl Iterator<Item = (&ValidatorIndex, &Peer)> {
+        self.peers.iter().filter(|(_, it)| it.stake > 0 && it.round_trip.is_some())
+    }
+
     /// Near partners answer soonest, and farther ones still have a block when a whole region lacks it. The last is the
-    /// richest, whose place cheap keys cannot take.
+    /// richest, whose place cheap keys cannot take. A peer that is down yields its place to the next, and moves no other.
     fn choose(&mut self) {
-        let mut rest = Vec::from_iter(
-            self.peers.iter().filter(|(_, it)| it.stake > 0 && it.round_trip.is_some()),
-        );
+        let mut all = Vec::from_iter(self.candidates());
+        all.sort_by_key(|(_, it)| it.round_trip);
         // If nobody answers, the fault is probably this node's own.
-        if rest.iter().any(|(_, it)| !it.is_down()) {
-            rest.retain(|(_, it)| !it.is_down());
-        }
-        let round_trip = |peer: &Peer| peer.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
-        rest.sort_by_key(|(_, it)| round_trip(it));
-        let count = rest.len();
+        let is_any_up = all.iter().any(|(_, it)| !it.is_down());
+        let count = all.len();
         let places: [_; PARTNERS - 1] =
-            [count * 5 / 6, count * 2 / 3, count / 2, count / 3, count / 8, 1, 0].map(Some);
-        self.partners.clear();
-        for place in places.into_iter().chain([None]).take(count) {
-            let richest = || (0..rest.len()).rev().max_by_key(|&at| rest[at].1.stake).unwrap_or(0);
-            let (&index, peer) = rest.remove(place.unwrap_or_else(richest).min(rest.len() - 1));
-            self.partners.push(Partner { index, round_trip: round_trip(peer), helped_at: Time(0) });
+            [0, 1, count / 8, count / 3, count / 2, count * 2 / 3, count * 5 / 6].map(Some);
+        let mut partners = Vec::<Partner>::new();
+        for place in places.into_iter().chain([None]) {
+            let (nearer, farther) = all.split_at(place.unwrap_or(0).min(count));
+            let mut free = farther.iter().chain(nearer).filter(|&&(&index, peer)| {
+                !(is_any_up && peer.is_down()) && partners.iter().all(|it| it.index != index)
+            });
+            let chosen = if place.is_some() {
+                free.next()
+            } else {
+                free.rev().max_by_key(|(_, it)| it.stake)
+            };
+            partners.extend(chosen.and_then(|&(&index, peer)| {
+                Some(Partner { index, round_trip: peer.round_trip?, helped_at: Time(0) })
+            }));
         }
+        self.partners = partners;
     }
 }
