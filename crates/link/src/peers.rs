@@ -225,8 +225,8 @@ impl Peers {
         if now < address.confirmed_until {
             let must_probe = now + RENEWAL_LEAD >= address.confirmed_until
                 && address.challenge_if_due(now, self.slow_challenge_period);
-            if must_probe {
-                // Unless this is answered, the address has had the part of its allowance that draws no challenge.
+            if must_probe && body.is_in_wave() {
+                // Unless this is answered, the stream has used the part of its allowance that draws no challenge.
                 let unchallenged = self.allowance_bytes / CHALLENGES_IN_ALLOWANCE;
                 address.used_bytes = address.used_bytes.max(unchallenged as u32);
             }

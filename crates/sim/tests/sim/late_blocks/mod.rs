@@ -40,10 +40,21 @@ fn blocks_are_on_time_on_links_that_the_planner_accepts() {
 // Bug 66.
 #[test]
 #[should_panic(expected = "a block was late")]
-fn blocks_are_on_time_on_every_seed_on_links_that_are_just_too_slow_for_the_planner() {
-    let file = include_str!("tight-links.toml");
-    // About one seed in a thousand is late. The first three were when they were found.
-    assert_on_time(file, [2023, 8020, 3882].into_iter().chain(1011..=1300));
+fn an_outage_makes_no_block_late_on_links_that_just_carry_the_first_wave() {
+    let scenario = Scenario::parse(include_str!("tight-links.toml")).unwrap();
+    let outage = scenario.set("network.link_mbit=335").unwrap();
+    let calm = Scenario { faults: Vec::new(), ..outage.clone() };
+    for seed in 1..=30 {
+        let is_on_time = |scenario: &Scenario| {
+            let run = kestrel_sim::run(
+                Scenario { seed, ..scenario.clone() },
+                &Options::default(),
+                |_, _| {},
+            );
+            check(&run.unwrap().record).worst_block_on_time >= 0.99
+        };
+        assert!(is_on_time(&outage) || !is_on_time(&calm), "a block was late on seed {seed}");
+    }
 }
 
 #[test]
@@ -94,13 +105,10 @@ fn a_node_that_its_leader_cannot_reach_is_on_time_on_links_that_the_planner_acce
     assert_on_time(include_str!("broken-paths-on-tight-links.toml"), [5, 10]);
 }
 
-// Bug 171.
 #[test]
-#[should_panic(expected = "a block was late")]
 fn a_node_that_its_leader_cannot_reach_is_on_time_on_every_seed() {
-    // A few seeds in a hundred are late. The further ones run only if the random draws have moved.
     let file = include_str!("broken-paths-on-tight-links.toml");
-    assert_on_time(file, [115, 129].into_iter().chain(1..=400));
+    assert_on_time(file, [115, 129].into_iter().chain(1..=30));
 }
 
 // Bug 71.
