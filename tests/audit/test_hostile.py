@@ -327,7 +327,9 @@ def test_one_header_under_many_signatures_is_one_version(make_cluster):
 
 def test_a_map_that_the_leader_did_not_sign_is_not_taken(make_cluster):
     cluster = make_cluster([1000] * 4, rogue=True, leaders=[0, 3]).start()
-    rogue, relay_map = cluster.rogue, maps.RelayMap(3, maps.Shape(2, 0), b"\xc1\x01\x01\xc1")
+    # The other leader must not announce a map of its own.
+    cluster.nodes[0].kill()
+    rogue, relay_map = cluster.rogue, maps.RelayMap(1, maps.Shape(2, 0), b"\xc1\x01\x01\xc1")
     slots = cluster.next_slot(cluster.nodes[0], 0.8), rogue.next_slot()
     rogue.wait_live(max(slots))
     answers = []
@@ -335,7 +337,7 @@ def test_a_map_that_the_leader_did_not_sign_is_not_taken(make_cluster):
         (part,) = maps.sign_map(cluster.rules.id, rogue.key, slot, relay_map)
         rogue.say(1, wire.RELAY_MAP, slot, bytes(part))
         nonce = rogue.nonce()
-        rogue.say(1, wire.ASK_RELAY_MAP, nonce, wire.u64(slot) + b"\3")
+        rogue.say(1, wire.ASK_RELAY_MAP, nonce, wire.u64(slot) + b"\1")
 
         def answer():
             refused = rogue.messages_heard(wire.NOTHING, nonce)
