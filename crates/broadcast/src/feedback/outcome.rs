@@ -21,6 +21,9 @@ use crate::tree::WaveTrees;
 /// Judging costs a search of the tree for each shred, so a large block's sets are sampled.
 const MOST_SETS_JUDGED: usize = 24;
 
+/// Slots fall due nearly in order, so only this many of the hundreds that may wait with lanes are looked at.
+const OLDEST_LOOKED_AT: usize = 16;
+
 /// One shred that this node should have been sent.
 pub(crate) struct Owed {
     /// Those who had to pass it on, leaving out the leader and this node.
@@ -88,7 +91,7 @@ impl Judge {
             let end_by_wave = seen + env.cluster.clock().slot_len - UNKNOWN_ROUND_TRIP / 2;
             (env.schedule().end(slot).max(end_by_wave) + JUDGE_AFTER, slot)
         };
-        self.waiting.iter().map(due).min()
+        self.waiting.iter().take(OLDEST_LOOKED_AT).map(due).min()
     }
 
     /// Forgets the slots that `doomed` picks.
