@@ -110,7 +110,7 @@ impl Broadcast {
             Timer::Stripes => self.relay_maps.stripes.send(env, out),
             Timer::Wishes => {
                 let suspects = self.feedback.suspects.all(env.now).collect();
-                self.relay_maps.stripes.probe(env, out, &self.ingest.assembly, suspects);
+                self.relay_maps.stripes.probe(env, out, &self.ingest, suspects);
             }
             Timer::Relay => self.relay.tick(env, out, &mut self.relay_maps),
             Timer::Circle => self.partners.circle.tick(env, out),

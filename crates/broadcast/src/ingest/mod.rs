@@ -149,6 +149,11 @@ impl Ingest {
         if self.park(env, awaited, from, packet) { Ok(None) } else { Err(DropReason::OverBudget) }
     }
 
+    /// Whether any relay has lately been found to garble shreds.
+    pub(crate) fn knows_garblers(&self) -> bool {
+        self.vetting.has_bans()
+    }
+
     /// Has the packets vetted that were taken out of a set which failed its check.
     pub fn recheck(&mut self, now: Time, unvetted: Vec<Packet>) {
         self.vetting.set_failed(now);

@@ -179,7 +179,9 @@ impl Feeders {
             let (tie, reach) = (self.ties.get(&carrier), peers.reach(carrier));
             let is_full =
                 tie.is_some_and(|it| now < it.refused_until && !it.granted.contains(stripe));
-            let luck = scale(split_mix(self.rank as u64, carrier.0.into()), 1000) as u32;
+            let luck =
+                scale(split_mix((self.rank * STRIPES + stripe) as u64, carrier.0.into()), 1000)
+                    as u32;
             let handicap = match self.is_chosen(carrier, stripe) {
                 true => Duration::ZERO,
                 false => NEARLY_EQUAL / 2,

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
@@ -16,6 +17,7 @@ use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_link::wire::stripes::{Errand, STRIPES};
 use kestrel_shred::{BareShred, Slot, VerifiedShred};
+use rustc_hash::FxHashSet;
 
 use super::budget::{Claim, FairBudget};
 use super::layout::{Layout, Recipients};
@@ -52,6 +54,8 @@ impl From<Errand> for Duty {
 /// One shred on its way to its recipients.
 struct Job {
     body: Body,
+    /// The same shred, for those who want no bare ones.
+    whole: VerifiedShred,
     to: Recipients,
     /// The packets that have yet to leave. Second copies follow all the first.
     packets: std::ops::Range<usize>,
@@ -69,12 +73,21 @@ pub(super) struct Forwarder {
     /// The urgent queues and the others, one for each leader. Those of a kind take turns, and none is empty.
     queues: [VecDeque<(Claim, VecDeque<Job>)>; 2],
     waiting: usize,
+    /// The members that have asked for whole shreds only.
+    only_whole: FxHashSet<ValidatorIndex>,
     go_on: Option<Time>,
 }
 
 impl Forwarder {
     pub(super) fn wake_at(&self) -> Time {
         self.go_on.unwrap_or(Time::NEVER)
+    }
+
+    pub(super) fn send_only_whole(&mut self, to: ValidatorIndex, only_whole: bool) {
+        match only_whole {
+            true => self.only_whole.insert(to),
+            false => self.only_whole.remove(&to),
+        };
     }
 
     pub(super) fn has_sent(&self, duty: Duty, (slot, number, index): (Slot, u16, u8)) -> bool {
@@ -109,7 +122,7 @@ impl Forwarder {
             return out.count(Counter::UnrelayedShreds);
         }
         budget.charge(env.now, claim, cost);
-        self.queue(env, out, claim, body, leaves, 1);
+        self.queue(env, out, claim, (shred, body), leaves, 1);
     }
 
     /// Does the `errand` on which its leader has sent `shred`, as a head that has this `share` of all duty.
@@ -148,7 +161,7 @@ impl Forwarder {
             return out.count(Counter::ErrandsRefused);
         }
         charged.iter_mut().for_each(|it| it.charge(env.now, claim, cost));
-        self.queue(env, out, claim, body, to, copies);
+        self.queue(env, out, claim, (shred, body), to, copies);
     }
 
     fn queue(
@@ -156,7 +169,7 @@ impl Forwarder {
         env: &Env,
         out: &mut Outputs,
         claim: Claim,
-        body: Body,
+        (shred, body): (&VerifiedShred, Body),
         to: &Recipients,
         copies: usize,
     ) {
@@ -164,7 +177,7 @@ impl Forwarder {
         // Starting anywhere spreads the wait for the link, and any run of losses, over the recipients.
         let first = out.rng.usize(..=to.len());
         let packets = first..first + copies * to.len();
-        let job = Job { body, to: to.clone(), packets, since: env.now };
+        let job = Job { body, whole: shred.clone(), to: to.clone(), packets, since: env.now };
         let queues = &mut self.queues[usize::from(!claim.is_urgent)];
         match queues.iter_mut().find(|it| it.0 == claim) {
             Some((_, jobs)) => jobs.push_back(job),
@@ -200,10 +213,16 @@ impl Forwarder {
                 }
                 let to = job.to[job.packets.start % job.to.len()];
                 job.packets.start += 1;
+                let body = match &job.body {
+                    Body::Bare(..) if self.only_whole.contains(&to) => {
+                        Body::Shred(Route::FIRST_WAVE, job.whole.clone().into())
+                    }
+                    body => body.clone(),
+                };
                 match is_urgent {
                     _ if Some(to) == env.me => {}
-                    true => out.send(env, to, job.body.clone()),
-                    false => out.send_bulk(env, to, job.body.clone()),
+                    true => out.send(env, to, body),
+                    false => out.send_bulk(env, to, body),
                 }
             }
             out.count_many(Counter::UnrelayedShreds, usize::from(!job.packets.is_empty()));

@@ -128,7 +128,24 @@ impl Heads {
         &self.panel
     }
 
-    /// The packet that starts `shred` on its way in `lap`, where 0 is the first wave; `None` if nobody can be its head.
+    /// Gives `send` the packets that start `shred` on its way in `lap`, where 0 is the first wave. A leader that has
+    /// all the stake has no heads, and serves everyone itself.
+    pub fn start(
+        &self,
+        env: &Env,
+        (shred, lap): (&VerifiedShred, usize),
+        mut send: impl FnMut(ValidatorIndex, Body),
+    ) {
+        if let Some((head, body)) = self.hand_over(shred, lap) {
+            return send(head, body);
+        }
+        let route = if lap == 0 { Route::FIRST_WAVE } else { Route::LATER_WAVE };
+        for &member in self.layout.everyone().iter().filter(|&&it| Some(it) != env.me) {
+            send(member, Body::Shred(route, shred.clone().into()));
+        }
+    }
+
+    /// The packet that hands `shred` to its head in `lap`; `None` if nobody can be its head.
     pub fn hand_over(&self, shred: &VerifiedShred, lap: usize) -> Option<(ValidatorIndex, Body)> {
         let head = self.head_of(shred.signed_header(), shred.index(), lap)?;
         let errand = match lap {

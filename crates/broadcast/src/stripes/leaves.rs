@@ -5,14 +5,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::rate_limiter::Rate;
-use kestrel_link::time::Time;
+use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::stripes::{STRIPES, StripeSet};
 
-use super::WISH_LIFETIME;
 use super::layout::{Layout, Recipients};
+
+/// A wish stands for this long, in which its sender repeats it about three times.
+pub(super) const WISH_LIFETIME: Duration = ms(15_000);
 
 pub(super) struct Leaves {
     layout: Arc<Layout>,

@@ -35,7 +35,7 @@ use kestrel_link::cluster::epoch::{Epoch, ValidatorIndex};
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::policy::{UNKNOWN_ROUND_TRIP, USABLE_SHARE};
-use kestrel_link::time::{Time, ms};
+use kestrel_link::time::Time;
 use kestrel_link::wire::packet::Route;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_link::wire::stripes::{Errand, STRIPES};
@@ -49,9 +49,6 @@ use self::returns::Returns;
 use self::watch::Watch;
 use crate::tree::compute::TreeCompute;
 use crate::tree::summary::FirstWaveSummary;
-
-/// A wish stands for this long, in which its sender repeats it about three times.
-const WISH_LIFETIME: Duration = ms(15_000);
 
 /// This node's part in an epoch that lists it.
 struct Part {
@@ -74,6 +71,8 @@ pub struct Stripes {
     watch: Watch,
     returns: Returns,
     probe_at: Time,
+    /// Whether this node asks for whole shreds only.
+    only_whole: bool,
     /// The members that have lately failed to deliver, in order.
     shunned: Vec<ValidatorIndex>,
     /// The live slots whose leaders have asked this node for an echo.
@@ -83,7 +82,17 @@ pub struct Stripes {
 impl Stripes {
     pub fn new(compute: Arc<dyn TreeCompute>) -> Self {
         let (parts, forwarder, watch, returns, probe_at, shunned, echoed) = Default::default();
-        Self { compute, parts, forwarder, watch, returns, probe_at, shunned, echoed }
+        Self {
+            compute,
+            only_whole: false,
+            parts,
+            forwarder,
+            watch,
+            returns,
+            probe_at,
+            shunned,
+            echoed,
+        }
     }
 
     fn find(&self, epoch: &Epoch) -> Option<&Part> {

@@ -48,7 +48,7 @@ pub(super) struct Watch {
 impl Watch {
     /// Has `peer` probed out of turn, after those that wait already.
     pub(super) fn look_at(&mut self, peer: ValidatorIndex) {
-        if !self.awaited.contains_key(&peer) && !self.out_of_turn.contains(&peer) {
+        if !self.out_of_turn.contains(&peer) {
             self.out_of_turn.push_back(peer);
         }
     }
@@ -85,11 +85,15 @@ impl Watch {
         self.rotas[rota as usize] = members;
     }
 
-    /// The next member of `rota` that is worth a probe.
-    pub(super) fn next(&mut self, now: Time, peers: &Peers, rota: Rota) -> Option<ValidatorIndex> {
-        let is_due = |peer: &_| {
-            now >= peers.reach(*peer).probed_at + LEAST_GAP && !self.awaited.contains_key(peer)
-        };
+    /// The next member of `rota` that has not been probed `since` then.
+    pub(super) fn next(
+        &mut self,
+        since: Time,
+        peers: &Peers,
+        rota: Rota,
+    ) -> Option<ValidatorIndex> {
+        let is_due =
+            |peer: &_| peers.reach(*peer).probed_at <= since && !self.awaited.contains_key(peer);
         std::iter::from_fn(|| self.rotas[rota as usize].pop()).find(is_due)
     }
 

@@ -19,9 +19,10 @@ use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::stripes::{Grant, Hint, STRIPES, StripeSet, Wish};
 
 use super::feeders::NEARLY_EQUAL;
+use super::leaves::WISH_LIFETIME;
 use super::watch::{LEAST_GAP, ROUND, Rota, TRIES, is_down};
-use super::{Part, Stripes, WISH_LIFETIME};
-use crate::ingest::assembly::Assembly;
+use super::{Part, Stripes};
+use crate::ingest::Ingest;
 use crate::partners::echo;
 
 /// Feeders are chosen for a coming epoch from this long before it starts.
@@ -40,15 +41,21 @@ impl Stripes {
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        assembly: &Assembly,
+        ingest: &Ingest,
         suspects: Vec<ValidatorIndex>,
     ) {
-        self.returns.check(env.now, assembly);
+        self.returns.check(env.now, &ingest.assembly);
         self.probe_at = env.now + ROUND;
         self.parts.retain(|it| env.now < it.used_at + WISH_LIFETIME);
         self.parts.iter_mut().for_each(|it| it.leaves.sweep(env.now));
         let current = self.current(env);
         let Some(&first) = current.first() else { return };
+        // Where heads serve everyone, any member may send any bare shred, and so garble most of a set.
+        if std::mem::replace(&mut self.only_whole, ingest.knows_garblers()) != self.only_whole {
+            let Part { layout, feeders, .. } = &self.parts[first];
+            let heads = layout.everyone().iter().copied().filter(|_| layout.is_direct());
+            feeders.chosen().chain(heads).for_each(|it| self.watch.look_at(it));
+        }
         let has_other_suspects = std::mem::replace(&mut self.shunned, suspects) != self.shunned;
         for &place in &current {
             let Part { layout, feeders, .. } = &mut self.parts[place];
@@ -71,12 +78,13 @@ impl Stripes {
         for peer in self.watch.out_of_turn(env.now) {
             self.send_wish(env, out, &current, peer);
         }
+        let gap = if env.is_idle() { WISH_LIFETIME / 4 } else { LEAST_GAP };
         for rota in self.watch.turns().into_iter().filter(|&it| it != Rota::Heads || !env.is_idle())
         {
             if self.watch.has_run_out(rota) {
                 self.watch.refill(rota, members_of(env, out, &self.parts[first], rota));
             }
-            if let Some(peer) = self.watch.next(env.now, &out.peers, rota) {
+            if let Some(peer) = self.watch.next(env.now - gap, &out.peers, rota) {
                 self.send_wish(env, out, &current, peer);
             }
         }
@@ -100,7 +108,11 @@ impl Stripes {
             (part.digest, part.feeders.ask(env.now, to))
         });
         let nonce = out.nonce(env);
-        let wish = Wish { challenge: out.peers.challenge(to, nonce), stripes: stripes.collect() };
+        let wish = Wish {
+            challenge: out.peers.challenge(to, nonce),
+            stripes: stripes.collect(),
+            only_whole: self.only_whole,
+        };
         out.answer_at_any_address(env, to, &Message::Wish(nonce, wish));
         out.peers.note_probe(to, nonce, Some(env.cluster.epoch_at(env.now).spec().first_slot));
         self.watch.note_probe(to, out.peers.reach(to));
@@ -128,6 +140,7 @@ impl Stripes {
         report: Report,
     ) {
         let mut grant = Grant { challenge: wish.challenge, report, ..Grant::default() };
+        self.forwarder.send_only_whole(from, wish.only_whole);
         self.current(env);
         for (digest, wanted) in wish.stripes {
             let Some(part) = self.parts.iter_mut().find(|it| it.digest == digest) else { continue };

@@ -124,16 +124,23 @@ pub struct Wish {
     pub challenge: u64,
     /// The stripes that are wanted.
     pub stripes: StripesByEpoch,
+    /// Whether the sender wants no bare shreds, because it has lately been sent garbled ones.
+    pub only_whole: bool,
 }
 
 impl Wish {
     pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
         out.put_u64_le(self.challenge);
         write_stripes(&self.stripes, out);
+        out.put_u8(self.only_whole.into());
     }
 
     pub(crate) fn read(rest: &mut &[u8]) -> Option<Self> {
-        Some(Self { challenge: rest.try_get_u64_le().ok()?, stripes: read_stripes(rest)? })
+        Some(Self {
+            challenge: rest.try_get_u64_le().ok()?,
+            stripes: read_stripes(rest)?,
+            only_whole: rest.try_get_u8().ok().filter(|&it| it <= 1)? == 1,
+        })
     }
 }
 

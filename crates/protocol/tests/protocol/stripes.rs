@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kestrel_protocol::{
-    Body, Cluster, EpochSpec, Errand, Event, Layout, Message, Route, STRIPES, StripeSet,
-    ValidatorFile,
+    Body, Cluster, EpochSpec, Errand, Event, Layout, Message, RelayMapId, Route, STRIPES,
+    StripeSet, ValidatorFile,
 };
-use kestrel_shred::{BlockRef, Lanes, Slot};
+use kestrel_shred::{BareShred, BlockRef, Lanes, Slot};
 
+use crate::bare_shreds::garbled;
 use crate::net::{Net, Sent, bytes, ending, file, key, ms, onward, validator, with_links};
 use crate::traffic::{message, wave_shred};
 
@@ -160,6 +161,37 @@ fn members_that_wish_for_every_stripe_fill_no_carriers_link_and_starve_nobody() 
     for carrier in 0..NODES {
         assert!(bare(&sent).filter(|it| it.from == carrier).count() < 3 * one_copy);
     }
+}
+
+#[test]
+fn a_leader_with_all_the_stake_serves_the_members_itself() {
+    for members in [3, 12] {
+        let mut net = Net::new(striped(file((0..members).map(|it| u64::from(it == 0)))));
+        let (block, _) = broadcast(&mut net, 0);
+        assert!(net.nodes[1..].iter().all(|it| it.first_wave_sufficed(block)));
+    }
+}
+
+#[test]
+fn members_that_take_turns_at_forging_every_bare_shred_spoil_only_one_first_wave() {
+    const FORGERS: Range<usize> = 17..20;
+    let mut file = striped(with_links(FORGERS.end, 1000));
+    file.protocol.fanout = 200;
+    let mut net = Net::new(file);
+    let mut spoiled = Vec::new();
+    for (forger, slot) in FORGERS.zip([0, 5, 10]) {
+        net.run_to_slot(slot);
+        for shred in net.shred(slot, None, &bytes(600_000, slot)).iter().flat_map(|it| it.shreds())
+        {
+            let forged = garbled(Body::Bare(RelayMapId::FIRST_WAVE, BareShred::from(&shred)));
+            (1..FORGERS.start).for_each(|victim| net.inject(forger, victim, forged.clone()));
+        }
+        let (block, _) = broadcast(&mut net, slot);
+        net.run(700);
+        assert_eq!(late(&net, block, 1..FORGERS.start), [0; 0]);
+        spoiled.push(!net.nodes[1..FORGERS.start].iter().all(|it| it.first_wave_sufficed(block)));
+    }
+    assert_eq!(spoiled, [true, false, false]);
 }
 
 /// Four lanes, which the nodes 0 to 3 keep, on links of 125 Mbit/s.

@@ -240,11 +240,7 @@ impl Laps {
         let (id, trees) = if lap == 0 {
             return first_wave.top_up(env, out, &shred);
         } else if let Some(plan) = first_wave.striped_plan() {
-            return plan
-                .heads
-                .hand_over(&shred, lap)
-                .into_iter()
-                .for_each(|(head, body)| out.send(env, head, body));
+            return plan.heads.start(env, (&shred, lap), |to, body| out.send(env, to, body));
         } else {
             let id = self.map_for(env, maps, lap, (number as u16, shred.index()));
             (id, maps.trees(env, self.slot, id).map(|it| &**it))

@@ -41,9 +41,7 @@ impl Routes {
                 packets_owed(env.cluster.settings(), trees, id, trees.leader(), shred)
                     .for_each(|(head, body)| send(head, body))
             }
-            Self::Stripes(plan) => {
-                plan.heads.hand_over(shred, 0).into_iter().for_each(|(head, body)| send(head, body))
-            }
+            Self::Stripes(plan) => plan.heads.start(env, (shred, 0), send),
         }
     }
 }
