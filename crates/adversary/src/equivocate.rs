@@ -108,9 +108,13 @@ impl Equivocator {
             }
             _ if !is_first => {}
             EquivocationStyle::Split | EquivocationStyle::Interleave => {}
-            EquivocationStyle::Victim => {
-                self.send_later_versions(now, self.victim, (route, place), Some(shred), out)
-            }
+            EquivocationStyle::Victim => self.send_later_versions(
+                now,
+                self.victim,
+                (for_victim(route), place),
+                Some(shred),
+                out,
+            ),
             EquivocationStyle::Late => {
                 self.postponed.push_back((now + LATE_VERSION, head, route, place))
             }
@@ -148,7 +152,8 @@ impl Equivocator {
             for set in self.script.shredder(&self.scripted).sets(&bytes) {
                 let header = set.header();
                 let is_short = header.shape.data() < self.script.settings.coding.full().data();
-                let certain = header.shape.data() + usize::from(is_short) * FEWEST_SPARE;
+                let has_map = !self.script.settings.uses_stripes(self.script.lanes());
+                let certain = header.shape.data() + usize::from(is_short && has_map) * FEWEST_SPARE;
                 let indices = header.shape.indices().take(certain).filter(|_| header.last);
                 self.unsent.extend(indices.map(|index| (header.number, index)));
                 ids.push(header.id());
@@ -203,11 +208,16 @@ impl Equivocator {
             // loss takes all of it.
             let ends = hidden.take(lacking).flat_map(|version| version.sets.iter().rev().take(2));
             for shred in ends.flat_map(CodedSet::shreds) {
-                out.seal(self.victim, Body::Shred(route, shred.into()));
+                out.seal(self.victim, Body::Shred(for_victim(route), shred.into()));
             }
         }
         out.cheated.push_back(self.slot());
     }
+}
+
+/// The victim is not to be made the head of what only it is shown.
+fn for_victim(route: Route) -> Route {
+    if matches!(route, Route::Head(_)) { Route::FIRST_WAVE } else { route }
 }
 
 /// Whether a fault may keep `node` from passing on what it is sent `now`.

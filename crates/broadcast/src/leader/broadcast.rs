@@ -246,6 +246,9 @@ impl Broadcast {
                 );
             }
             self.first_wave.push(env, out, &sets, waiting, shared.is_link_short);
+            if self.first_wave.seat_panel(sets.len()) {
+                self.laps.echo = self.first_wave.echo(env);
+            }
             self.first_wave.expect_back(env, out, &mut shared.maps.stripes);
             led.signed.extend(sets);
         }

@@ -96,8 +96,19 @@ impl Heads {
                     self.queueing(env, load, self.members[self.near - 1].1).min(1.0),
                 );
         }
-        if self.panel.is_empty() {
-            self.panel.extend(self.members[..self.near].iter().take(NEAR_PANEL).map(|it| it.0));
+    }
+
+    /// Chooses the panel among the heads of the `count` shreds of a block's first set, since only a shred can ask for
+    /// an echo. A tiny block has none, because one or two lost shreds would outvote the rest.
+    pub fn seat_panel(&mut self, header: &Header, count: usize) {
+        let used = Vec::from_iter(
+            header.shape.indices().take(count).filter_map(|it| self.head_of(header, it, 0)),
+        );
+        let nearest =
+            self.members[..self.near].iter().map(|it| it.0).filter(|it| used.contains(it));
+        self.panel = nearest.take(NEAR_PANEL).collect();
+        if 2 * self.panel.len() < NEAR_PANEL.min(self.near) {
+            self.panel.clear();
         }
     }
 

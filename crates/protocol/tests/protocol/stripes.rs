@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kestrel_protocol::{
-    Body, Cluster, EpochSpec, Errand, Event, Layout, Message, RelayMapId, Route, STRIPES,
+    Body, Cluster, Counter, EpochSpec, Errand, Event, Layout, Message, RelayMapId, Route, STRIPES,
     StripeSet, ValidatorFile,
 };
 use kestrel_shred::{BareShred, BlockRef, Lanes, Slot};
@@ -270,6 +270,18 @@ fn a_leader_sends_no_map_and_probes_no_more_than_any_other_member() {
         wishes[sent.from] += usize::from(matches!(message, Some(Message::Wish(..))));
     }
     assert!(wishes.iter().all(|it| (50..=200).contains(it)), "{wishes:?} in 2 s");
+}
+
+#[test]
+fn blocks_too_small_to_reach_many_heads_draw_no_lap() {
+    let mut net = four_lanes(8);
+    (0..8).for_each(|place| _ = net.publish(place, None, &bytes(place as usize * 1000, place)));
+    net.run(1500);
+    assert!(
+        net.nodes
+            .iter()
+            .all(|it| it.count(Counter::LapShreds) + it.count(Counter::TopUpShreds) == 0)
+    );
 }
 
 #[test]

@@ -25,7 +25,7 @@ use crate::leader::notice::Notice;
 use crate::leader::routing::FirstWavePlan;
 use crate::leader::routing::rate::{self, MEAN_PACKET_BYTES};
 use crate::leader::routing::striped::StripedPlan;
-use crate::partners::echo::is_on_near_panel;
+use crate::partners::echo::{Echo, is_on_near_panel};
 use crate::policy::{PARTNERS_TAKE, SEND_BY};
 use crate::stripes::Stripes;
 use crate::tree::WaveTrees;
@@ -113,8 +113,24 @@ impl FirstWave {
         }
     }
 
+    /// Chooses the near panel, if the wave goes by stripes and the `queued` sets are its first. Returns whether it has.
+    pub(in crate::leader) fn seat_panel(&mut self, queued: usize) -> bool {
+        match &mut self.wave.routes {
+            Routes::Stripes(plan) if self.sets.len() == queued => {
+                plan.heads.seat_panel(self.sets[0].coded.header(), self.sets[0].indices_sent);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// The wave's echo, before anything has been heard.
+    pub(in crate::leader) fn echo(&self, env: &Env) -> Echo {
+        Echo::new(&env.cluster, self.slot, self.near_panel(env), self.detour())
+    }
+
     /// The heads that send the leader an echo.
-    pub(super) fn near_panel(&self, env: &Env) -> Vec<ValidatorIndex> {
+    fn near_panel(&self, env: &Env) -> Vec<ValidatorIndex> {
         match &self.wave.routes {
             Routes::Stripes(plan) => plan.heads.panel().to_vec(),
             Routes::Trees(trees) => {
@@ -125,7 +141,7 @@ impl FirstWave {
     }
 
     /// How long a shred takes to come back to the leader, if the wave goes by stripes.
-    pub(super) fn detour(&self) -> Option<Duration> {
+    fn detour(&self) -> Option<Duration> {
         match &self.wave.routes {
             Routes::Stripes(plan) => Some(plan.detour + plan.heads.round_trip()),
             Routes::Trees(_) => None,

@@ -69,12 +69,7 @@ impl Laps {
     pub(in crate::leader) fn new(env: &Env, first_wave: &FirstWave) -> Self {
         Self {
             slot: first_wave.slot,
-            echo: Echo::new(
-                &env.cluster,
-                first_wave.slot,
-                first_wave.near_panel(env),
-                first_wave.detour(),
-            ),
+            echo: first_wave.echo(env),
             extras: Vec::new(),
             delivery: None,
             queues: Default::default(),
