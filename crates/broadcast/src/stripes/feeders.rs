@@ -184,6 +184,8 @@ impl Feeders {
                     as u32;
             let handicap = match self.is_chosen(carrier, stripe) {
                 true => Duration::ZERO,
+                // One that has been passed over before must be clearly nearer, whatever its luck.
+                false if peers.is_measured(carrier) => NEARLY_EQUAL * 7 / 4,
                 false => NEARLY_EQUAL / 2,
             };
             let round_trip = reach.round_trip.unwrap_or(LONGEST_ROUND_TRIP);
