@@ -35,6 +35,36 @@ It adds up one-way delays on the measured round trips and stakes, with no loss, 
 
 So stripes cost 6 to 10 ms among 2,000 nodes, and more among few. Up to 200 there are therefore no carriers, which also saves their second copies.
 
+## Results
+
+All are single simulated runs. Seeds 1 and 2 were tuned on, and the others were not. The machine was too busy for more at full size.
+None of them has the last change, which keeps jitter from moving a leaf.
+
+| scenario | nodes, slots, seed | p99 / one packet | wire | |
+| --- | --- | --- | --- | --- |
+| `sixteen-lanes`, before the tail rose from 8% to 12%, with fitted costs for the processor | 2,000, 40, 601 | **187** / 139 | **1.74** | Every pair was on time. The worst lane took 235, and the worst region 246. |
+| `quiet-lanes` | 300, 12, 31 | 173 / 130 | 1.79 | 950 control packets a second. The wire was 2.23 while tiny blocks drew laps. |
+| `hostile-lanes` | 220, 24, 31 | 261 / 122 | 1.66 | No block was late, but the run is unproven: the equivocator did not report ten of its twelve slots. That is mended. |
+| `hostile-lanes`, without carriers | 30, 20, 32 | **620** / 135 | 3.74 | It passed. The jammers fill the budgets, which there are most of a link. |
+| `all-propose` | 150, 4, 31 | **932** / 134 | 2.07 | **12 of 544 blocks were late.** With blocks a third as large, none was, but the p99 was still 692. No budget refused a shred. |
+| `promise`, by relay maps and then by stripes | 500, 6, 1 | 202, 210 / 139 | 1.61, 1.65 | The busiest node sent 6,835 control packets a second, and 1,824. Blocks that a fault struck took 18 to 57 ms longer by stripes, and the others no longer. |
+
+**The aim for control traffic is missed.** The full run of `sixteen-lanes` had 2,400 packets a second from the mean node. Of those, 1,192 showed headers, which have since been batched.
+Wishes and grants were 587, where about 250 were planned. Among 2,000 nodes with one lane and tiny blocks they were 308. The rest is probably the search for feeders after two crashes in two seconds, but that was not traced.
+
+## What is left before relay maps can go
+
+Stripes have not won for one lane, so both first waves are in the code, and bugs 111 and 191 are open there.
+
+1. **The p99.** A remote region lacks some stripes, and a crash is noticed later. The likely cure for the first is to let a remote node ask the heads for a seat, within a bound for each stripe.
+2. **The tests.** With stripes forced on at `ac817f06`, 854 of 914 quick tests of the protocol passed. Five of the failures showed faults, which were then worked on: a leader with all the stake, forged bare shreds,
+   garblers among few carriers, and an idle cluster's probes. Most of the rest test maps, zones, gears or R3. Two of `congestion` and one of `overload` were not traced.
+3. **The tools.** The planner, the bench, the fuzzed node, the vectors and the audit's second implementation know only relay maps, and the random search does not draw stripes.
+4. **Batches.** A carrier keeps its leaves across lanes, and at 80 MB/s has about two shreds a millisecond for each. Holding them for 4 ms would make that eight. Neither was measured.
+5. **Fewer hops.** A carrier takes a shred from anyone, so a leader can already be its own head, or serve the next leader, without a new format.
+
+Then `relay/`, most of `tree/` and of `leader/routing/`, the announcement, the landmarks and the close probing can be deleted.
+
 ## What each change gave
 
 These are single runs on seeds 1 and 2, while tuning. Recovery changed under them, so compare only within a row.
