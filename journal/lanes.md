@@ -79,3 +79,12 @@ epochs with the same members have the same digest. So shorter epochs outran it.
 Run 22 of `through_random_faults_a_node_roots_only_final_blocks_and_is_never_ready_without_them` first left a loser on the disk. A trace
 showed that `Net::unstall` had applied a later root before a block that was queued earlier, which no store may do. The test now applies
 stalled writes in order. Its seeds, faults and checks are the same. Nobody else has checked that change yet.
+
+## Two runs on real processes, which both failed
+
+Six processes ran four lanes of 200 ms for ten minutes, at 15% loss, with a kill, an empty disk and an equivocating lane. The machine had
+far more work than cores. One run was before stripes, and one after.
+
+In both, one leader was refused its first two slots as already over. The cause is not known. The script built on those blocks, so that lane
+was never rooted, and durability was unproven. About one pair in a thousand took over 1 s. Integrity, equivocation and immutability held in the
+first run. They were unproven in the second, since the equivocator did not always cheat. Most nodes grew from 43 to 60 MB, and the largest took 91 MB.
