@@ -140,7 +140,7 @@ pub enum FaultKind {
         outsider: bool,
     },
     /// The followers claim that none of their feed arrives, and ask their upstreams for whole sets all the
-    /// time. They also send them the acknowledgements, reports and shreds that only members may.
+    /// time. They also send them the statuses, reports and shreds that only members may.
     Leech {
         /// The total packets a second that each picked follower sends.
         #[serde(default = "default_pps")]
@@ -174,7 +174,7 @@ pub enum FaultKind {
     /// finishes none.
     Trickle {},
     /// The leader names a made-up parent in the previous slot, and sends everyone that slot's honest
-    /// shreds as if they were an ancestor wave.
+    /// shreds as if they were repair.
     Mislabel {},
     /// The leader gives its block to the next leader alone, and serves it to nobody else.
     Hoard {},

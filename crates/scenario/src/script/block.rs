@@ -76,7 +76,7 @@ pub enum Cheat {
     /// The leader sends one shred of each set to every node, the sets far apart in time.
     Trickle,
     /// The leader's small block has a made-up parent in the previous slot, whose honest shreds the
-    /// leader sends as an ancestor wave.
+    /// leader sends as repair.
     Mislabel,
     /// The leader gives the block to one node, and serves it to no other.
     Hoard {
