@@ -34,7 +34,12 @@ One choice remains. If the segment after an object is lost, and the folder has n
 | 437 | A recovery's seal freed the reserve, and a full disk then had no room for the archiver's record. | The recovery sets that room aside. |
 | 438 | Notes and signed slots drew on the reserve while the disk had room. | Every write first tries to leave all of it. |
 | 439 | Writes filled the disk before a lagging keeper had covered their segments. | A checkpoint may take the reserve if nothing else can move. One that is larger than what is left of the reserve still needs room made by hand. |
+| 441 | A recovery failed if the log ended at an unreadable sector. | It overwrites that sector with the seal. |
 | | Filling in made 37 commits during one rest of the archiver. | Commits without sets count towards waking it. |
+
+At `1e09b006`, 5 of 2,400 fresh seeds failed, from 960,000,000 on. After the first fixes 9 of 3,000 did, from 961,000,000 on, and 7 of the same once losers were pruned at once.
+With all but the fixes of 440 and 441, 2 of 7,600 failed, from 964,000,000 on, over five successive builds. Those two were bug 441 and [bug 440](../folding.md#what-failed), and neither lost data.
+The aim of 20,000 clean seeds on one build is not reached.
 
 ## Changes to the explorer's model
 

@@ -130,8 +130,9 @@ pub fn appender(folder: &Folder, end: Cursor) -> Result<Appender> {
 /// Ends a segment at `end` with these records and a seal. One without a frame is made anew.
 pub fn seal(folder: &Folder, end: Cursor, records: impl IntoIterator<Item = Record>) -> Result<()> {
     let name = Name::Segment(end.at.segment);
-    if folder.read(name, end.at.range(PAGE))?.is_empty() && end == Cursor::first_of(end.at.segment)
-    {
+    // A page that cannot be read is there, and the appender overwrites it.
+    let is_bare = || folder.read(name, end.at.range(PAGE)).is_ok_and(|page| page.is_empty());
+    if end == Cursor::first_of(end.at.segment) && is_bare() {
         segment::create(folder, end.at.segment, Tag::NONE)?;
     }
     let mut appender = appender(folder, end)?;

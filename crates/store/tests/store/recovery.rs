@@ -182,6 +182,20 @@ fn a_recovery_that_is_cut_short_at_any_step_still_names_every_loss_and_keeps_the
     }
 }
 
+// Bug 441.
+#[test]
+fn a_recovery_seals_a_log_that_ends_at_an_unreadable_sector() {
+    let mut frail = Frail::new();
+    (0..2).for_each(|slot| apply(&mut frail.store, &[Write::Lead(Slot(slot))]));
+    let mut image = frail.image();
+    let segment = &segments(&image)[0];
+    image.edit(segment, |bytes| bytes.truncate(5 * 4096));
+    image.spoil(segment, 4 * 4096);
+    let (frail, report) = recover(image);
+    assert_eq!(frail.recovered.led.ranges(), [Slot(0)..=Slot(0)]);
+    assert_eq!(report.incomplete, std::slice::from_ref(segment));
+}
+
 #[test]
 fn an_older_copy_of_the_last_segment_is_refused_and_never_passes_for_the_signing_record() {
     let mut frail = Frail::new();
