@@ -8,6 +8,7 @@
 //! | `policy` | the constants of the control loop |
 //! | `tree` | who relays which shred to whom |
 //! | `relay` | sending shreds on down their trees |
+//! | `stripes` | both of those where there are several lanes |
 //! | `ingest` | collecting shreds into sets, and sets into blocks |
 //! | `feedback`, `relay_record` | probing, judging each slot, and what a node tells the leaders and its operator |
 //! | `partners` | telling a few peers what this node lacks, and pushing them what they lack |
@@ -21,16 +22,16 @@
 
 mod broadcast;
 pub mod evidence;
-pub mod feedback;
+mod feedback;
 pub mod fetch;
 mod held;
 pub mod ingest;
 pub mod leader;
 mod output;
-pub mod partners;
+mod partners;
 pub mod policy;
 pub mod relay;
-pub mod relay_record;
+mod relay_record;
 pub mod serve;
 pub mod standalone;
 pub mod stripes;

@@ -10,9 +10,9 @@
 //! | [`assembly`] | the sets of each slot, until they make a block |
 
 pub mod assembly;
-pub mod parked;
-pub mod partial_set;
-pub mod unopened;
+pub(crate) mod parked;
+pub(crate) mod partial_set;
+pub(crate) mod unopened;
 mod vetting;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -40,21 +40,21 @@ const JUMPED_SLOT_COST: Duration = ms(100);
 const JUMPED_SLOT_BURST: Duration = ms(25_600);
 
 /// What the rest of the node knows of a set whose first shred has come.
-pub struct Standing {
+pub(crate) struct Standing {
     /// Whether it keeps the coding rule, and the limit on its block's size.
-    pub is_within_rule: bool,
+    pub(crate) is_within_rule: bool,
     /// Whether the node knew the set's id beforehand, or is fetching its block.
-    pub is_expected: bool,
+    pub(crate) is_expected: bool,
     /// Whether the store may hold a block of its slot.
-    pub is_slot_stored: bool,
+    pub(crate) is_slot_stored: bool,
     /// Whether it conflicts with a set in memory, unless the proof of that was refused.
-    pub has_rival: Result<bool, DropReason>,
+    pub(crate) has_rival: Result<bool, DropReason>,
 }
 
 #[derive(Default)]
 pub struct Ingest {
     pub assembly: Assembly,
-    pub unopened: Unopened,
+    pub(crate) unopened: Unopened,
     parked: Parked,
     vetting: Vetting,
     jumped_slots: RateLimiter,
@@ -65,7 +65,7 @@ pub struct Ingest {
 impl Ingest {
     /// Decides whether a new set may enter (I2). Unasked, a node takes only sets of live slots that
     /// fit with those it has, which bounds both its memory and its signature checks.
-    pub fn check_new_set(
+    pub(crate) fn check_new_set(
         &self,
         env: &Env,
         header: &SignedHeader,
@@ -90,7 +90,7 @@ impl Ingest {
     }
 
     /// Decides whether a verified set that the client has not asked for may be the first of its slot (I2).
-    pub fn ration_gaps(&mut self, env: &Env, slot: Slot) -> Result<(), DropReason> {
+    pub(crate) fn ration_gaps(&mut self, env: &Env, slot: Slot) -> Result<(), DropReason> {
         let is_admitted = !env.schedule().is_jumped(slot)
             || self.assembly.sets(slot).next().is_some()
             || self.jumped_slots.admit(env.now, JUMPED_SLOT_COST, JUMPED_SLOT_BURST);
@@ -98,7 +98,7 @@ impl Ingest {
     }
 
     /// Deals with a bare shred without authenticating it, if that can do no harm (I7).
-    pub fn insert_unvetted(
+    pub(crate) fn insert_unvetted(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -112,7 +112,7 @@ impl Ingest {
 
     /// Vets an authentic bare shred, and adds it to its set. Returns `None` if the shred has been
     /// parked, because its header, or the relay map that it must be vetted by, is not known yet.
-    pub fn insert_authentic(
+    pub(crate) fn insert_authentic(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -155,14 +155,14 @@ impl Ingest {
     }
 
     /// Has the packets vetted that were taken out of a set which failed its check.
-    pub fn recheck(&mut self, now: Time, unvetted: Vec<Packet>) {
+    pub(crate) fn recheck(&mut self, now: Time, unvetted: Vec<Packet>) {
         self.vetting.set_failed(now);
         self.to_handle_again.extend(unvetted);
     }
 
     /// Refuses the bare shreds of these relays for a while, and drops those that they have sent.
     /// Returns the sets that may be sound without them.
-    pub fn ban(&mut self, now: Time, garblers: Vec<ValidatorIndex>) -> Vec<Header> {
+    pub(crate) fn ban(&mut self, now: Time, garblers: Vec<ValidatorIndex>) -> Vec<Header> {
         if garblers.is_empty() {
             return Vec::new();
         }
@@ -172,7 +172,7 @@ impl Ingest {
     }
 
     /// Keeps `packet` until `awaited` comes, and returns whether there was room for it.
-    pub fn park(
+    pub(crate) fn park(
         &mut self,
         env: &Env,
         awaited: Awaited,
@@ -183,25 +183,25 @@ impl Ingest {
     }
 
     /// Sets free the packets that have waited for `awaited`.
-    pub fn release(&mut self, awaited: Awaited) {
+    pub(crate) fn release(&mut self, awaited: Awaited) {
         self.to_handle_again.extend(self.parked.release(awaited));
     }
 
     /// The next packet that has been set free, or that must be vetted.
-    pub fn next_to_handle_again(&mut self) -> Option<Packet> {
+    pub(crate) fn next_to_handle_again(&mut self) -> Option<Packet> {
         self.to_handle_again.pop_front()
     }
 
-    pub fn wake_at(&self) -> Time {
+    pub(crate) fn wake_at(&self) -> Time {
         self.parked.wake_at()
     }
 
     /// Asks for the relay maps that packets wait for.
-    pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
         self.parked.tick(env, out);
     }
 
-    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         // Strangers decide how many guests are dropped, and no guest's bare shred is ever kept as vetted.
         if !peer.is_guest() {
             self.assembly.purge(&[peer]);
@@ -213,7 +213,7 @@ impl Ingest {
 
     /// Drops the packets, the bans and the slots that have expired. See [`Assembly::sweep`] for the
     /// slots that stay.
-    pub fn sweep(&mut self, env: &Env, pinned: &BTreeSet<Slot>) -> Vec<Slot> {
+    pub(crate) fn sweep(&mut self, env: &Env, pinned: &BTreeSet<Slot>) -> Vec<Slot> {
         self.parked.sweep(env.now);
         self.vetting.sweep(env.now);
         self.assembly.sweep(env, pinned)

@@ -29,7 +29,7 @@ const ASK_PERIOD: Duration = ms(40);
 
 /// What a packet waits for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Awaited {
+pub(crate) enum Awaited {
     RelayMap(Slot, RelayMapId),
     Header(SetId),
 }

@@ -24,7 +24,7 @@ const FEWEST_PLACES: usize = 4096;
 type Identity = (Slot, ValidatorIndex, u64);
 
 /// A packet that has waited, and its sender.
-pub type Kept = (ValidatorIndex, Packet);
+pub(crate) type Kept = (ValidatorIndex, Packet);
 
 #[derive(Clone)]
 struct Waiting {
@@ -34,7 +34,7 @@ struct Waiting {
 }
 
 #[derive(Default)]
-pub struct Unopened {
+pub(crate) struct Unopened {
     packets: BTreeMap<Identity, Waiting>,
     /// The slot and MAC of each packet of each sender that has any, by arrival.
     queues: FxHashMap<ValidatorIndex, BTreeMap<u64, (Slot, u64)>>,
@@ -45,7 +45,13 @@ pub struct Unopened {
 
 impl Unopened {
     /// Keeps `packet`. Returns whether that has dropped a packet: itself as a copy, or another to make room.
-    pub fn keep(&mut self, env: &Env, from: ValidatorIndex, slot: Slot, packet: Packet) -> bool {
+    pub(crate) fn keep(
+        &mut self,
+        env: &Env,
+        from: ValidatorIndex,
+        slot: Slot,
+        packet: Packet,
+    ) -> bool {
         let (arrival, tag) = (self.arrivals, packet.tag);
         let Entry::Vacant(place) = self.packets.entry((slot, from, tag)) else {
             return true;
@@ -63,7 +69,7 @@ impl Unopened {
     }
 
     /// Takes out the packets of the slots that `picked` picks among `slots`, in the order in which to handle them.
-    pub fn release(
+    pub(crate) fn release(
         &mut self,
         slots: RangeInclusive<Slot>,
         mut picked: impl FnMut(Slot) -> bool,
@@ -83,7 +89,7 @@ impl Unopened {
 
     /// Copies of the shreds of the sets of `slot` that `picked` picks. The shreds themselves stay, because this
     /// node may owe them to others once their slot is opened.
-    pub fn copy_sets(&self, slot: Slot, mut picked: impl FnMut(SetId) -> bool) -> Vec<Kept> {
+    pub(crate) fn copy_sets(&self, slot: Slot, mut picked: impl FnMut(SetId) -> bool) -> Vec<Kept> {
         let mut is_picked = |packet: &Packet| match &packet.body {
             Body::Shred(_, shred) => picked(shred.signed_header().id()),
             Body::Bare(_, shred) => picked(shred.place().set),

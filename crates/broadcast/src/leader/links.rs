@@ -24,7 +24,7 @@ use crate::tree::pace::{self, USABLE_SHARE};
 pub(super) const EVEN_DUTY: f64 = 9.0 / 8.0;
 
 #[derive(Clone)]
-pub struct Links {
+pub(crate) struct Links {
     /// By rank: what each member has lately said that it carries, as far as that is believed.
     pub(super) reported: Vec<RateCode>,
     /// What this node and the median member have measured, if that is below the declared common link.
@@ -35,13 +35,13 @@ pub struct Links {
     /// The pace at which it may be sent whole shreds beside the running slot's first wave.
     pub(super) spare_time_per_shred: Duration,
     /// The bytes of blocks a second that this node can get to everyone.
-    pub capacity: f64,
+    pub(crate) capacity: f64,
     /// Whether whoever sets that figure has lately been full.
-    pub is_full: bool,
+    pub(crate) is_full: bool,
 }
 
 impl Links {
-    pub fn new(env: &Env, out: &Outputs, now: Time, slot: Slot) -> Self {
+    pub(crate) fn new(env: &Env, out: &Outputs, now: Time, slot: Slot) -> Self {
         let epoch = env.cluster.epoch(slot);
         let reports =
             Vec::from_iter(epoch.members().iter().map(|it| out.peers.fresh_report(now, it.index)));
@@ -139,7 +139,7 @@ impl Links {
     }
 
     /// Whether a measurement, and not the declared links, decides the capacity.
-    pub fn is_limited(&self) -> bool {
+    pub(crate) fn is_limited(&self) -> bool {
         self.own.or(self.median).is_some()
     }
 

@@ -22,8 +22,8 @@ pub mod errors;
 pub mod forecast;
 pub(crate) mod guard;
 pub mod led_slots;
-pub mod links;
-pub mod notice;
+pub(crate) mod links;
+pub(crate) mod notice;
 mod outlook;
 mod publication;
 mod routing;
@@ -70,7 +70,7 @@ const _: () = assert!(BEGIN_BY.as_millis() + SIGNER_PATIENCE.as_millis() < SEND_
 /// that is more. It would be late too, and each such block stays in memory until it is given up.
 const BACKLOG_BYTES: usize = 8_000_000;
 
-pub struct Leader {
+pub(crate) struct Leader {
     /// The transport key. The signing key stays with the signer.
     key: SecretKey,
     /// A slot stays in both maps until it is too late to begin it again.
@@ -81,18 +81,18 @@ pub struct Leader {
     first_wave_pace: RateLimiter,
     spare_capacity_pace: RateLimiter,
     recent_blocks: RecentBlocks,
-    pub turns: Turns,
+    pub(crate) turns: Turns,
     send_at: Time,
     /// When the latest tick ran, and when it had been due.
     latest_tick: (Time, Time),
     /// Why the signer last failed, unless it has signed in time since.
     signer_fault: Option<SignerFault>,
     /// The caller takes these after each call.
-    pub notices: Vec<Notice>,
+    pub(crate) notices: Vec<Notice>,
 }
 
 impl Leader {
-    pub fn new(key: SecretKey) -> Self {
+    pub(crate) fn new(key: SecretKey) -> Self {
         Self {
             key,
             publications: BTreeMap::new(),
@@ -109,17 +109,17 @@ impl Leader {
         }
     }
 
-    pub fn wake_at(&self) -> Time {
+    pub(crate) fn wake_at(&self) -> Time {
         self.send_at
     }
 
     /// The slots whose signed sets are still leaving in the first wave.
-    pub fn sending(&self) -> impl Iterator<Item = Slot> {
+    pub(crate) fn sending(&self) -> impl Iterator<Item = Slot> {
         self.broadcasts.iter().filter(|(_, it)| it.is_sending()).map(|(&slot, _)| slot)
     }
 
     /// Opens a block. Nothing of it is signed until the slot has its [permit](Self::permit).
-    pub fn begin(
+    pub(crate) fn begin(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -167,7 +167,7 @@ impl Leader {
 
     /// The bytes of the blocks that wait for the disk to record their slots. One that is still open may
     /// grow to the largest size.
-    pub fn unrecorded_bytes(&self, env: &Env) -> usize {
+    pub(crate) fn unrecorded_bytes(&self, env: &Env) -> usize {
         let waiting =
             self.publications.iter().filter(|(_, it)| !it.is_recorded && it.feed != Feed::Over);
         let bytes = |(&slot, it): (_, &Publication)| match it.feed {
@@ -178,14 +178,14 @@ impl Leader {
     }
 
     /// The memory that this node's own blocks take.
-    pub fn held_bytes(&self) -> usize {
+    pub(crate) fn held_bytes(&self) -> usize {
         let unsent = self.publications.values().map(Publication::held_bytes);
         unsent.chain(self.broadcasts.values().map(Broadcast::held_bytes)).sum()
     }
 
     /// Ends the laps of blocks whose first waves are over, the oldest first, until this node's own blocks
     /// take no more than `room`. Repair serves those who still lack them.
-    pub fn shrink_to(&mut self, room: usize) {
+    pub(crate) fn shrink_to(&mut self, room: usize) {
         let mut held = self.held_bytes();
         for broadcast in self.broadcasts.values_mut() {
             if held > room {
@@ -202,7 +202,12 @@ impl Leader {
         publication.ok_or(PublishError::NotOpen(slot))
     }
 
-    pub fn append(&mut self, env: &Env, slot: Slot, bytes: &[u8]) -> Result<(), PublishError> {
+    pub(crate) fn append(
+        &mut self,
+        env: &Env,
+        slot: Slot,
+        bytes: &[u8],
+    ) -> Result<(), PublishError> {
         let (publication, limit) = (self.open(env, slot)?, env.cluster.max_block_bytes(slot));
         if publication.len + bytes.len() > limit {
             self.abort(slot);
@@ -212,12 +217,12 @@ impl Leader {
         Ok(())
     }
 
-    pub fn finish(&mut self, env: &Env, slot: Slot) -> Result<(), PublishError> {
+    pub(crate) fn finish(&mut self, env: &Env, slot: Slot) -> Result<(), PublishError> {
         self.open(env, slot).map(|publication| publication.feed = Feed::Closed)
     }
 
     /// Gives up a block that is still open. If the signer was not asked, the slot is free again.
-    pub fn abort(&mut self, slot: Slot) {
+    pub(crate) fn abort(&mut self, slot: Slot) {
         match self.publications.get_mut(&slot).filter(|it| it.feed == Feed::Open) {
             Some(open) if open.may_have_signed() => _ = open.give_up(),
             Some(_) => drop(self.publications.remove(&slot)),
@@ -226,7 +231,7 @@ impl Leader {
     }
 
     /// Gives up the blocks below a new signing floor that still have a set to be signed (S3).
-    pub fn raise_floor(&mut self, lowest: Slot) {
+    pub(crate) fn raise_floor(&mut self, lowest: Slot) {
         self.give_up_below(lowest, |it| {
             matches!(it.feed, Feed::Open | Feed::Closed | Feed::Requested)
         });
@@ -243,7 +248,7 @@ impl Leader {
     }
 
     /// Lets the block of `slot` be signed, or fails it because the slot could not be recorded.
-    pub fn permit(&mut self, env: &Env, slot: Slot, is_allowed: bool) {
+    pub(crate) fn permit(&mut self, env: &Env, slot: Slot, is_allowed: bool) {
         let Some(publication) = self.publications.get_mut(&slot).filter(|it| !it.is_recorded)
         else {
             return;
@@ -258,7 +263,7 @@ impl Leader {
 
     /// Takes the signer's answer for `header`. An answer for a block that has been given up is dropped.
     /// Returns whether that was the last signature that the block was waiting for.
-    pub fn handle_signature(
+    pub(crate) fn handle_signature(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -292,41 +297,46 @@ impl Leader {
         self.notices.push(Notice::Failed(slot, PublishError::Signer(slot, fault)));
     }
 
-    pub fn signer_fault(&self) -> Option<&SignerFault> {
+    pub(crate) fn signer_fault(&self) -> Option<&SignerFault> {
         self.signer_fault.as_ref()
     }
 
-    pub fn awaits_signer(&self, slot: Slot) -> bool {
+    pub(crate) fn awaits_signer(&self, slot: Slot) -> bool {
         self.publications.get(&slot).is_some_and(Publication::awaits_signer)
     }
 
     /// Takes a status, and returns whether it is part of the echo of one of this node's blocks.
-    pub fn handle_status(&mut self, now: Time, from: ValidatorIndex, status: &Status) -> bool {
+    pub(crate) fn handle_status(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        status: &Status,
+    ) -> bool {
         self.broadcasts
             .values_mut()
             .fold(false, |is_echo, it| it.note_status(now, from, status) | is_echo)
     }
 
     /// Notes a block that has been completed here, whoever led it.
-    pub fn note_block(&mut self, env: &Env, slot: Slot, bytes: usize) {
+    pub(crate) fn note_block(&mut self, env: &Env, slot: Slot, bytes: usize) {
         self.recent_blocks.note(env, slot, bytes);
     }
 
     /// The wall clock has stepped. A block whose slot now lies too far ahead was begun by a wrong
     /// clock, and must not be signed when that slot really comes.
-    pub fn follow_clock(&mut self, env: &Env, out: &mut Outputs) {
+    pub(crate) fn follow_clock(&mut self, env: &Env, out: &mut Outputs) {
         let is_premature = |slot| env.now < env.schedule().live(slot).start;
         self.drop_slots(env, out, is_premature, PublishError::TooEarly);
         self.send_at = env.now;
     }
 
     /// Gives up the slots before `first`, whose epochs have been forgotten.
-    pub fn forget_before(&mut self, env: &Env, out: &mut Outputs, first: Slot) {
+    pub(crate) fn forget_before(&mut self, env: &Env, out: &mut Outputs, first: Slot) {
         self.drop_slots(env, out, |slot| slot < first, PublishError::TooLate);
     }
 
     /// Has the leader look at its slots again, since one has been opened or has come near.
-    pub fn wake(&mut self, now: Time) {
+    pub(crate) fn wake(&mut self, now: Time) {
         self.send_at = now;
     }
 
@@ -376,7 +386,7 @@ impl Leader {
     }
 
     /// Plans, codes and sends whatever is due. `own_slots` are the coming slots that this node leads.
-    pub fn tick(
+    pub(crate) fn tick(
         &mut self,
         env: &Env,
         out: &mut Outputs,

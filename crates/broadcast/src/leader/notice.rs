@@ -1,15 +1,14 @@
 //! What the leader tells the rest of the node, and asks of it.
 
-use crate::feedback::outcome::SlotOutcome;
-use kestrel_shred::CodedSet;
 use std::sync::Arc;
 
-use kestrel_shred::{BlockRef, SignRequest, Slot};
+use kestrel_shred::{BlockRef, CodedSet, SignRequest, Slot};
 
 use super::errors::PublishError;
+use crate::feedback::outcome::SlotOutcome;
 use crate::tree::WaveTrees;
 
-pub enum Notice {
+pub(crate) enum Notice {
     /// The signer is to sign this.
     Sign(SignRequest),
     /// The first wave of a block has gone down these trees. `Sent` follows at once.
@@ -24,13 +23,13 @@ pub enum Notice {
 
 /// What one tick of the leader has produced for the rest of the node.
 #[derive(Default)]
-pub struct Led {
+pub(crate) struct Led {
     /// The slots for which it has asked the signer.
-    pub requested: Vec<Slot>,
+    pub(crate) requested: Vec<Slot>,
     /// The sets that have been signed.
-    pub signed: Vec<Arc<CodedSet>>,
+    pub(crate) signed: Vec<Arc<CodedSet>>,
     /// The outcomes of its slots whose waves have ended.
-    pub outcomes: Vec<SlotOutcome>,
+    pub(crate) outcomes: Vec<SlotOutcome>,
     /// The blocks that it sent, and whose slots it has now forgotten.
-    pub forgotten: Vec<BlockRef>,
+    pub(crate) forgotten: Vec<BlockRef>,
 }

@@ -74,14 +74,14 @@ impl KnownMap {
 /// Holds at most [`RelayMapId::COUNT`] maps for each live slot.
 pub struct RelayMaps {
     /// These take the place of the maps, if the cluster uses them.
-    pub stripes: Stripes,
+    pub(crate) stripes: Stripes,
     pub(crate) compute: Arc<dyn TreeCompute>,
-    pub record: RelayRecord,
+    pub(crate) record: RelayRecord,
     maps: BTreeMap<(Slot, RelayMapId), KnownMap>,
 }
 
 impl RelayMaps {
-    pub fn new(compute: Arc<dyn TreeCompute>) -> Self {
+    pub(crate) fn new(compute: Arc<dyn TreeCompute>) -> Self {
         Self {
             stripes: Stripes::new(compute.clone()),
             compute,
@@ -91,7 +91,7 @@ impl RelayMaps {
     }
 
     /// Takes one part of a map (R4). Returns whether that has made the map whole.
-    pub fn learn(
+    pub(crate) fn learn(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -156,12 +156,17 @@ impl RelayMaps {
     }
 
     /// The parts of a map that this node has.
-    pub fn parts(&self, slot: Slot, id: RelayMapId) -> impl Iterator<Item = &RelayMapPart> {
+    pub(crate) fn parts(&self, slot: Slot, id: RelayMapId) -> impl Iterator<Item = &RelayMapPart> {
         self.maps.get(&(slot, id)).into_iter().flat_map(|map| map.parts.iter().flatten())
     }
 
     /// The trees of a wave, if its slot is live and its map is whole and well formed.
-    pub fn trees(&mut self, env: &Env, slot: Slot, id: RelayMapId) -> Option<&Arc<WaveTrees>> {
+    pub(crate) fn trees(
+        &mut self,
+        env: &Env,
+        slot: Slot,
+        id: RelayMapId,
+    ) -> Option<&Arc<WaveTrees>> {
         let is_fixed = id != RelayMapId::FIRST_WAVE;
         let is_live = || env.schedule().live(slot).contains(&env.now) && env.signer(slot).is_ok();
         let known = match is_fixed && !self.maps.contains_key(&(slot, id)) && is_live() {
@@ -181,7 +186,7 @@ impl RelayMaps {
     }
 
     /// Forgets the slots that `doomed` picks.
-    pub fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+    pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.maps.retain(|&(slot, _), _| !doomed(slot));
         self.stripes.forget(doomed);
     }

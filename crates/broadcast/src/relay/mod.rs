@@ -5,7 +5,7 @@
 //! node send more than its duty, or send in a loop. [`queue`] decides when the packets leave.
 
 pub mod forward;
-pub mod maps;
+pub(crate) mod maps;
 pub(crate) mod queue;
 mod recipients;
 
@@ -35,7 +35,7 @@ const MAX_WAITING: usize = 16_384;
 const SHREDS_BETWEEN_COMPARISONS: usize = 256;
 
 /// A shred names a relay map that this node does not have.
-pub struct UnknownMap;
+pub(crate) struct UnknownMap;
 
 #[derive(Default)]
 struct WaveRelay {
@@ -100,7 +100,7 @@ impl SlotRelay {
 }
 
 /// What has been relayed in the live slots, and what is waiting to be.
-pub struct Relay {
+pub(crate) struct Relay {
     slots: BTreeMap<Slot, SlotRelay>,
     /// At most one entry for each live slot, or two for each validator.
     inflows: BTreeMap<Account, Inflow>,
@@ -109,7 +109,7 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn new(compute: Arc<dyn TreeCompute>) -> Self {
+    pub(crate) fn new(compute: Arc<dyn TreeCompute>) -> Self {
         Self {
             slots: BTreeMap::new(),
             inflows: BTreeMap::new(),
@@ -120,7 +120,7 @@ impl Relay {
 
     /// Whether this node must send on the shred at `index` of set `number`, which has just come from
     /// `from` in this wave.
-    pub fn owes(
+    pub(crate) fn owes(
         &mut self,
         env: &Env,
         maps: &mut RelayMaps,
@@ -143,7 +143,7 @@ impl Relay {
     }
 
     /// Whether it is certain that this node need not send on the shred at this place in this wave.
-    pub fn needs_no_relay(
+    pub(crate) fn needs_no_relay(
         &self,
         env: &Env,
         maps: &mut RelayMaps,
@@ -156,7 +156,7 @@ impl Relay {
     }
 
     /// Sends on a shred that this node [owes](Self::owes) in this wave.
-    pub fn relay(
+    pub(crate) fn relay(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -189,7 +189,7 @@ impl Relay {
 
     /// The map under which the first wave of `slot` is being sent, as far as this node can tell.
     /// Anyone can label a shred with the default map, so that counts only if no other is known.
-    pub fn first_wave_id(&self, env: &Env, maps: &mut RelayMaps, slot: Slot) -> RelayMapId {
+    pub(crate) fn first_wave_id(&self, env: &Env, maps: &mut RelayMaps, slot: Slot) -> RelayMapId {
         let uses_default_map = self.slots.get(&slot).is_some_and(|state| state.uses_default_map);
         match maps.trees(env, slot, RelayMapId::FIRST_WAVE) {
             None if uses_default_map => RelayMapId::DEFAULT,
@@ -199,7 +199,7 @@ impl Relay {
 
     /// Sends the first wave's shreds of a rebuilt set that this node owed and never got (R3). This
     /// is what stops loss from compounding with depth.
-    pub fn relay_rebuilt(
+    pub(crate) fn relay_rebuilt(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -259,12 +259,12 @@ impl Relay {
         }
     }
 
-    pub fn wake_at(&self) -> Time {
+    pub(crate) fn wake_at(&self) -> Time {
         self.wake_at
     }
 
     /// Sends what has waited for the link: first waves before later ones, and old slots before new.
-    pub fn tick(&mut self, env: &Env, out: &mut Outputs, maps: &mut RelayMaps) {
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, maps: &mut RelayMaps) {
         self.wake_at = Time::NEVER;
         let Some(me) = env.me else { return };
         let waves = self.slots.iter_mut().flat_map(|(&slot, state)| {
@@ -290,13 +290,13 @@ impl Relay {
         }
     }
 
-    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.inflows
             .retain(|it, _| !matches!(*it, Account::Leader { leader, .. } if leader == peer));
     }
 
     /// Forgets the slots that `doomed` picks.
-    pub fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
+    pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.slots.retain(|&slot, _| !doomed(slot));
         self.inflows.retain(|account, _| !matches!(*account, Account::Slot(slot) if doomed(slot)));
     }

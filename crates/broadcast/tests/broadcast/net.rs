@@ -24,17 +24,17 @@ const GENESIS_MS: u64 = 1_700_000_000_000;
 pub const AMPLE: usize = 1 << 30;
 
 pub fn key(node: usize) -> SecretKey {
-    SecretKey::from_seed([node as u8 + 1; 32])
+    SecretKey::from_seed(blake3::hash(&(node as u64).to_le_bytes()).into())
 }
 
-pub fn validators(nodes: impl IntoIterator<Item = usize>) -> Vec<Validator> {
-    let address = |node| ([127, 0, 0, 1], 1000 + node as u16).into();
-    nodes.into_iter().map(|node| Validator::new(key(node).public(), 1, address(node))).collect()
+pub fn validator(node: usize, stake: u64) -> Validator {
+    Validator::new(key(node).public(), stake, ([127, 0, 0, 1], 1000 + node as u16).into())
 }
 
 /// A file in which node 0 leads every slot.
-pub fn file(count: usize) -> ValidatorFile {
-    let file = ValidatorFile::new(ClusterId([7; 32]), GENESIS_MS, validators(0..count));
+pub fn file(stakes: impl IntoIterator<Item = u64>) -> ValidatorFile {
+    let validators = stakes.into_iter().enumerate().map(|(node, stake)| validator(node, stake));
+    let file = ValidatorFile::new(ClusterId([7; 32]), GENESIS_MS, validators.collect());
     ValidatorFile { leaders: vec![key(0).public()], ..file }
 }
 

@@ -9,10 +9,10 @@ use kestrel_link::cluster::opening::OpenError;
 use kestrel_link::schedule::ScheduleKind;
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
-use crate::net::{AMPLE, Net, bytes, file, key, validators};
+use crate::net::{AMPLE, Net, bytes, file, key, validator};
 
 fn started(count: usize, memory_bytes: usize) -> Net {
-    let mut net = Net::new(file(count), memory_bytes);
+    let mut net = Net::new(file(vec![1; count]), memory_bytes);
     net.run_to_slot(1);
     net
 }
@@ -157,13 +157,13 @@ fn a_version_is_fetched_whole_after_one_with_the_same_first_set_has_left_memory(
 
 #[test]
 fn a_newcomer_leads_once_an_epoch_lists_it() {
-    let mut net = Net::new(ValidatorFile { last_slot: Some(Slot(9)), ..file(3) }, AMPLE);
+    let mut net = Net::new(ValidatorFile { last_slot: Some(Slot(9)), ..file([1; 3]) }, AMPLE);
     let mut newcomer = net.boot(3);
     newcomer.core.allow_signing_from(Slot(0));
     net.nodes.push(newcomer);
     net.run_to_slot(8);
     assert_eq!(net.give(3, 10, b"a"), Err(PublishError::NoEpoch(Slot(10))));
-    let spec = EpochSpec::new(Slot(10)..=Slot(99), validators(1..4));
+    let spec = EpochSpec::new(Slot(10)..=Slot(99), (1..4).map(|node| validator(node, 1)).collect());
     let spec = EpochSpec { leaders: vec![key(3).public()], ..spec };
     net.nodes.iter_mut().for_each(|node| node.core.add_epoch(net.now, spec.clone()).unwrap());
     net.run_to_slot(12);
@@ -174,7 +174,8 @@ fn a_newcomer_leads_once_an_epoch_lists_it() {
 
 #[test]
 fn a_block_waits_for_its_slot_to_be_opened_if_slots_follow_consensus() {
-    let file = ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file(4) };
+    let file =
+        ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file([1; 4]) };
     let (mut net, slot, leader) = (Net::new(file, AMPLE), Slot(1_000_000), key(2).public());
     net.run(2000);
     assert_eq!(net.give(2, slot.0, b"a"), Err(PublishError::Unopened(slot)));
@@ -195,7 +196,7 @@ fn a_block_waits_for_its_slot_to_be_opened_if_slots_follow_consensus() {
 fn the_leaders_of_all_lanes_send_at_once() {
     let leaders = (0..4).map(|node| key(node).public()).collect();
     let mut net =
-        Net::new(ValidatorFile { lanes: Lanes::new(4).unwrap(), leaders, ..file(6) }, AMPLE);
+        Net::new(ValidatorFile { lanes: Lanes::new(4).unwrap(), leaders, ..file([1; 6]) }, AMPLE);
     net.run_to_slot(8);
     let places = [(0, 8), (1, 9), (2, 10), (3, 11)];
     places.iter().for_each(|&(node, place)| net.give(node, place, &bytes(50_000, place)).unwrap());
@@ -208,7 +209,7 @@ fn the_leaders_of_all_lanes_send_at_once() {
 
 #[test]
 fn versions_meet_although_their_headers_share_a_few_messages() {
-    let mut net = Net::new(ValidatorFile { slot_ms: 50, ..file(5) }, AMPLE);
+    let mut net = Net::new(ValidatorFile { slot_ms: 50, ..file([1; 5]) }, AMPLE);
     net.run_to_slot(10);
     // The first header goes alone, the next fourteen fill two messages, and the last five wait for the timer.
     for slot in 0..20 {
@@ -225,7 +226,8 @@ fn versions_meet_although_their_headers_share_a_few_messages() {
 
 #[test]
 fn a_node_that_has_opened_no_slot_walks_back_a_chain_without_waiting_for_the_trees_each_time() {
-    let file = ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file(3) };
+    let file =
+        ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file([1; 3]) };
     let (mut net, mut chain) = (Net::new(file, AMPLE), Vec::new());
     net.nodes[2].linked = false;
     for slot in (1..=5).map(Slot) {

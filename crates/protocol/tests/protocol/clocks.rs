@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Body, Cluster, Counter, Event, LedSlots, Message, Nonce, NotCurrent, NotReady, Probe,
-    PublishError, Request, Route, Time, ValidatorFile, WallOffset,
+    Body, Cluster, Counter, Event, Message, Nonce, NotCurrent, NotReady, Probe, PublishError,
+    Request, Route, Time, ValidatorFile, WallOffset,
 };
 use kestrel_shred::{BlockRef, Slot};
 
@@ -299,18 +299,6 @@ fn nonces_from_the_future_neither_shut_their_sender_out_nor_can_be_replayed() {
             assert!(served.iter().all(|&nonce| is_refused(&mut net, nonce)));
         }
     }
-}
-
-#[test]
-fn the_record_of_led_slots_is_bounded_loses_none_and_gives_up_the_past_first() {
-    let (mut led, root) = (LedSlots::default(), 10_000_000);
-    let past = (0..100).map(|n| n * 100_000);
-    let under_fast_clock = (0..100).map(|n| root + HOUR_SLOTS + 7 * n);
-    let all = Vec::from_iter(past.chain(under_fast_clock).map(Slot));
-    all.iter().for_each(|&slot| led.insert(slot, Some(slot.min(Slot(root)))));
-    assert!(all.iter().all(|&slot| led.contains(slot)));
-    assert!((root + 1..root + HOUR_SLOTS).all(|slot| !led.contains(Slot(slot))));
-    assert_eq!(LedSlots::from_ranges(led.ranges().to_vec()), Some(led));
 }
 
 #[test]

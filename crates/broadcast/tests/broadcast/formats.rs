@@ -2,15 +2,27 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::duty::link_budgets;
-use kestrel_protocol::{
-    AskEpoch, Assignment, Authenticator, Bitmap, BlockStatus, Body, Cluster, Decided,
-    ENVELOPE_BYTES, EpochName, EpochPart, EpochSpec, FeedPlace, Follow, Greeting,
-    MAX_DATAGRAM_BYTES, MAX_VALIDATORS, Message, Need, NodeKeys, Nonce, Offer, Packet, PathKeys,
-    PathProbe, Position, Probe, RateCode, RelayMap, RelayMapId, RelayMapPart, Report, Request,
-    Route, Settings, Shown, ShredBitmap, Status, Time, Topic, UpstreamRoot, Validator,
-    ValidatorFile, ValidatorIndex, VoteBody, WaveShape, WaveTrees, default_map, guest_pair_key,
-};
+use kestrel_broadcast::tree::duty::link_budgets;
+use kestrel_broadcast::tree::{WaveTrees, default_map};
+use kestrel_link::cluster::auth::{Authenticator, NodeKeys, PathKeys};
+use kestrel_link::cluster::epoch::{EpochSpec, Validator, ValidatorIndex};
+use kestrel_link::cluster::guests::guest_pair_key;
+use kestrel_link::cluster::settings::Settings;
+use kestrel_link::cluster::{Cluster, MAX_VALIDATORS, ValidatorFile};
+use kestrel_link::time::Time;
+use kestrel_link::wire::feedback::{Bitmap, Position, RateCode, Report};
+use kestrel_link::wire::greeting::Greeting;
+use kestrel_link::wire::lease::{FeedPlace, Follow, Offer};
+use kestrel_link::wire::message::{Message, Probe, Request};
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::packet::{Body, ENVELOPE_BYTES, MAX_DATAGRAM_BYTES, Packet, Route};
+use kestrel_link::wire::path_probe::PathProbe;
+use kestrel_link::wire::relay_map::{Assignment, RelayMap, RelayMapId, RelayMapPart, WaveShape};
+use kestrel_link::wire::shown::Shown;
+use kestrel_link::wire::shred_bitmap::ShredBitmap;
+use kestrel_link::wire::status::{BlockStatus, Need, Status};
+use kestrel_link::wire::trust::{AskEpoch, Decided, EpochName, EpochPart, UpstreamRoot};
+use kestrel_link::wire::vote::{Topic, VoteBody};
 use kestrel_shred::{
     BareShred, BlockRef, CodedSet, EquivocationProof, Half, PAYLOAD_BYTES, PublicKey, SecretKey,
     Shred, Shredder, Slot,
@@ -137,7 +149,8 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
     let ask = |request| Message::Request(NONCE, request);
     let (first_slot, last_slot, listed) = (Slot(2), Slot(9), kestrel_shred::PublicKey([5; 32]));
     let epochs = vec![EpochName { first_slot, last_slot, digest: challenge }];
-    let decided = Decided { root: UpstreamRoot::Block(PARENT, Some(crate::net::ms(700))), epochs };
+    let decided =
+        Decided { root: UpstreamRoot::Block(PARENT, Some(Duration::from_millis(700))), epochs };
     let validator = Validator::new(listed, 7, ([10, 0, 0, 1], 9000).into());
     let epoch = EpochSpec {
         leaders: vec![listed],
@@ -467,6 +480,6 @@ proptest! {
 #[test]
 fn a_datagram_of_wire_format_4_is_refused_for_its_version() {
     let probe = [&[4, 0x20][..], &[0; 32]].concat();
-    let refusal = kestrel_protocol::Packet::parse(&probe).map(drop).unwrap_err();
+    let refusal = kestrel_link::wire::packet::Packet::parse(&probe).map(drop).unwrap_err();
     assert!(refusal.to_string().starts_with("wire version 4 is unknown"), "{refusal}");
 }
