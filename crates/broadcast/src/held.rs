@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_shred::{BlockInfo, BlockRef, Lanes, PerLane, Slot};
+use kestrel_shred::{BlockInfo, BlockRef, Lanes, PerLane, PublicKey, Slot};
 
 /// The blocks that are held above the broadcast. Their holder bounds those above the floors.
 pub struct Held {
@@ -50,6 +50,11 @@ impl Held {
 
     pub(crate) fn has(&self, block: BlockRef) -> bool {
         self.in_slot(block.slot).iter().any(|it| it.block == block)
+    }
+
+    /// Whether a block of `slot` is held that `signer` has signed.
+    pub(crate) fn has_one_by(&self, slot: Slot, signer: PublicKey) -> bool {
+        self.in_slot(slot).iter().any(|it| it.signer == signer)
     }
 
     /// Whether the layer above may hold a block of `slot`.

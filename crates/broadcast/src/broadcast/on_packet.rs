@@ -426,7 +426,8 @@ impl Broadcast {
         let standing = Standing {
             is_within_rule: trust.is_within_rule(&link.env, header),
             is_expected,
-            is_slot_stored: self.held.may_have(slot),
+            is_slot_stored: self.held.is_forgotten(slot)
+                || self.held.has_one_by(slot, header.signer),
             has_rival,
         };
         self.ingest.check_new_set(&link.env, header, standing)?;

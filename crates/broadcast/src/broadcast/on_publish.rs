@@ -60,7 +60,7 @@ impl Broadcast {
         {
             Err(PublishError::BadParent)
         } else if self.ingest.assembly.sets(slot).any(|set| set.header.signer == env.public_key)
-            || self.held.in_slot(slot).iter().any(|info| info.signer == env.public_key)
+            || self.held.has_one_by(slot, env.public_key)
         {
             // Another process with this key, such as a hot spare, may have signed the slot.
             Err(PublishError::AlreadySigned(slot))

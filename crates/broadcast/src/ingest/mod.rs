@@ -45,7 +45,7 @@ pub(crate) struct Standing {
     pub(crate) is_within_rule: bool,
     /// Whether the node knew the set's id beforehand, or is fetching its block.
     pub(crate) is_expected: bool,
-    /// Whether the store may hold a block of its slot.
+    /// Whether the layer above may hold its signer's block of its slot.
     pub(crate) is_slot_stored: bool,
     /// Whether it conflicts with a set in memory, unless the proof of that was refused.
     pub(crate) has_rival: Result<bool, DropReason>,

@@ -246,3 +246,23 @@ fn a_node_that_has_opened_no_slot_walks_back_a_chain_without_waiting_for_the_tre
         assert!(net.nodes[2].has_delivered(block, b"", 1), "at depth {depth}");
     }
 }
+
+#[test]
+fn a_fetched_block_of_another_key_does_not_keep_the_leaders_out() {
+    let file =
+        ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file([1; 4]) };
+    let (mut net, slot) = (Net::new(file, AMPLE), Slot(1_000_000));
+    net.run(2000);
+    net.nodes[0].core.open_slot(net.now, slot, key(0).public()).unwrap();
+    let usurped = net.publish(0, slot.0, b"a");
+    net.nodes[1].core.fetch(net.now, usurped).unwrap();
+    net.run(30_000);
+    assert!(net.nodes[1].has_delivered(usurped, b"a", 1));
+
+    net.nodes[1..]
+        .iter_mut()
+        .for_each(|it| it.core.open_slot(net.now, slot, key(2).public()).unwrap());
+    let block = net.publish(2, slot.0, b"b");
+    net.run(500);
+    assert!(net.nodes[1].has_delivered(block, b"b", 1));
+}
