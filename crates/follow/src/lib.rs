@@ -39,6 +39,7 @@ mod timers;
 mod trust;
 mod upstreams;
 
+use kestrel_link::cluster::epoch::EpochSpec;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
@@ -56,7 +57,6 @@ use kestrel_shred::PublicKey;
 use self::admission::Admission;
 use self::greeter::Greeter;
 use self::leases::Leases;
-pub use self::on_trust::Told;
 pub use self::policy::FeedPolicy;
 use self::secrets::Secrets;
 use self::stand_ins::StandIns;
@@ -82,6 +82,13 @@ pub struct FeedStatus {
     pub followers: usize,
     /// Why it refuses a root or an epoch of an upstream that it trusts.
     pub refusal: Option<String>,
+}
+
+/// What a trusted upstream has decided. The node is to take it as if its own client had given it.
+pub enum Told {
+    Epoch(EpochSpec),
+    /// The tips of its root that are news, and from when their age counts if the upstream can tell.
+    Root(Tips, Option<Time>),
 }
 
 /// Both ends: this node as an upstream, and as a follower.

@@ -12,18 +12,11 @@ use kestrel_link::wire::trust::{
 };
 use kestrel_shred::{BlockRef, Lane, Slot};
 
-use crate::Follow;
 use crate::trust::Tips;
+use crate::{Follow, Told};
 
 /// This many parts of an epoch take as much of a follower's budget as one probe.
 const PARTS_PER_PROBE: usize = 8;
-
-/// What a trusted upstream has decided. The node is to take it as if its own client had given it.
-pub enum Told {
-    Epoch(EpochSpec),
-    /// The tips of its root that are news, and from when their age counts if the upstream can tell.
-    Root(Tips, Option<Time>),
-}
 
 impl Follow {
     /// Takes the roots and epochs of the upstream with this `number` from now on.

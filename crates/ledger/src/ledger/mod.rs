@@ -40,7 +40,20 @@ use crate::sync::mending::Mending;
 use crate::sync::status::StatusPoller;
 use crate::sync::wants::{Reason, Wants};
 
-pub use self::on_cut::Naming;
+/// What is known of the blocks that are named as a root.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Naming {
+    /// The client says now that they are final.
+    Root,
+    /// The client also says that no later block is.
+    LastRoot,
+    /// The client says now that they are final, and that a lane without a root is to start there.
+    Start,
+    /// The same from some time in the past, which shows nothing of how far the chain has got since.
+    RecalledStart,
+    /// A trusted upstream says that they are final, and if it can tell, from when their age counts.
+    Relayed(Option<Time>),
+}
 
 /// What one node keeps of the blocks that its broadcast brings: forks, roots, evidence and readiness.
 ///

@@ -1,27 +1,12 @@
 //! The calls that name or read a *cut*, which is one tip for each lane.
 
+use crate::ledger::Naming;
 use kestrel_broadcast::Broadcast;
 use kestrel_link::Link;
-use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, BlockRef, Lane, Slot};
 
 use crate::io::errors::{RootError, RootStatus};
 use crate::ledger::Ledger;
-
-/// What is known of the blocks that are named as a root.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Naming {
-    /// The client says now that they are final.
-    Root,
-    /// The client also says that no later block is.
-    LastRoot,
-    /// The client says now that they are final, and that a lane without a root is to start there.
-    Start,
-    /// The same from some time in the past, which shows nothing of how far the chain has got since.
-    RecalledStart,
-    /// A trusted upstream says that they are final, and if it can tell, from when their age counts.
-    Relayed(Option<Time>),
-}
 
 impl Ledger {
     /// Takes one tip for each lane, or none if any is refused.

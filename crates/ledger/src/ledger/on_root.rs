@@ -9,7 +9,7 @@ use kestrel_shred::{BlockInfo, BlockRef, Lane, Slot};
 use crate::io::action::Event;
 use crate::io::storage::Write;
 use crate::ledger::Ledger;
-use crate::ledger::on_cut::Naming;
+use crate::ledger::Naming;
 use crate::sync::wants::Reason;
 
 impl Ledger {

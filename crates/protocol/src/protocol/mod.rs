@@ -22,7 +22,7 @@ use kestrel_link::time::{Time, WallOffset};
 use kestrel_link::wire::message::Message;
 use kestrel_link::{Change, Identity, Link};
 
-use crate::Recovered;
+use kestrel_ledger::io::storage::Recovered;
 
 /// One validator, without sockets, threads, disk or clock.
 ///
