@@ -18,4 +18,43 @@ The first step made the crates `link` and `broadcast`, and cut only what Cargo w
 
 The simulator shows that this changed nothing. Commit `1e09b006` and the moved code each ran
 `kestrel sim --scenario FILE --seed N --block-size 300kB --counters --events OUT`. The record of every call and event, with its time, and the
-report with all counters were the same byte for byte for `demo`, `consensus-slots`, `forks-and-restarts` and `followers-killed`, on seeds 1 to 3.
+report with all counters were the same byte for byte for `demo`, `consensus-slots`, `forks-and-restarts` and `followers-killed`, on seeds 1 to 3, and for
+`ordeal`, `withholding`, `long-cut` and `small-ledger` on seed 1.
+
+## The `Broadcast` type
+
+The second step (`d514a7fe`) moved the packet path, leading, their timers and the proofs of recent slots. The ledger now hears of a set
+after the batch of datagrams, and not in the middle of it, and its timers run in another order. So this step was not compared by traces.
+The protocol's tests passed unchanged, but for one that had failed before it.
+
+| question | chosen | instead of, and why not |
+| --- | --- | --- |
+| How does the broadcast learn what is stored? | The ledger pushes `have`, `lose` and `forget_below` into a small table. | A trait that the ledger implements. That is a call upwards, and would keep both layers on one thread. |
+| Who says that a block is whole? | `Whole` follows the last `Set` in the same queue, and the taker claims that one block. | Asking assembly after each `Set`. One batch can rebuild two sets, and the block would be written before the second. |
+| Who adopts a proof? | The broadcast, if the slot is recent, above the floor and no gap, and its leader is known. Those need no ration. The rest goes up as `Stray`. | Giving whole packets to one layer or the other by their slot. Both would have had to pair halves and show versions. |
+| Who judges a guest's packet? | It goes up unread, and `follow` offers it back. | A list of each guest's rights in `link`, which `follow` would have had to keep current. |
+| What does a transport's limit bound? | Whole blocks only. | All sets. Under a small limit, blocks of several lanes could evict each other's sets for ever. |
+
+The alternatives were judged by reading, and not built. The cost of the queue of outputs was not measured.
+
+Four things changed for a full node.
+
+- A packet with an old proof counts as evidence even if the ledger then refuses the proof. A forgery is still charged to its sender.
+- A slot that leaves memory unfinished is compared at once, and not at the next sweep.
+- After a large step back of the clock, any held block shows that the cluster has reached a slot. It had to be a connected one.
+- A missing or higher signing floor is reported before a full queue of writes, and not after it.
+
+One wrong guess was that a held block may close its slot to all others, as it did in the ledger. The ledger voids a block of the wrong signer, and a transport does not.
+So a block that was fetched before its slot was opened kept the leader's out (`a_fetched_block_of_another_key_does_not_keep_the_leaders_out`).
+
+## Showing many blocks
+
+Each completed block was shown to four peers in messages of its own. On `sixteen-lanes` at full size that was 1,192 of 2,400 control packets a second.
+A cap on the rate would have let two versions go unproved if one node each was given them. Instead a message takes the headers of up to seven blocks, and waits at most 100 ms for them.
+Every header is still sent to four peers.
+
+## Tests
+
+`formats`, twelve tests of `trees` (now `duty`) and the test of `LedSlots` moved to the broadcast with their names and bodies. No test was removed or rewritten.
+About twenty files that test only waves, partners and addresses are still in `protocol`. Their network is built on the full node, and
+without its polls they would run on other random streams. Moving them needs one network for both kinds of node.
