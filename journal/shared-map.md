@@ -38,7 +38,7 @@ So stripes cost 6 to 10 ms among 2,000 nodes, and more among few. Up to 200 ther
 ## Results
 
 All are single simulated runs. Seeds 1 and 2 were tuned on, and the others were not. The machine was too busy for more at full size.
-None of them has the last change, which keeps jitter from moving a leaf.
+Only the run with a faster sync has the last change, which keeps jitter from moving a leaf.
 
 | scenario | nodes, slots, seed | p99 / one packet | wire | |
 | --- | --- | --- | --- | --- |
@@ -47,6 +47,7 @@ None of them has the last change, which keeps jitter from moving a leaf.
 | `hostile-lanes` | 220, 24, 31 | 261 / 122 | 1.66 | No block was late, but the run is unproven: the equivocator did not report ten of its twelve slots. That is mended. |
 | `hostile-lanes`, without carriers | 30, 20, 32 | **620** / 135 | 3.74 | It passed. The jammers fill the budgets, which there are most of a link. |
 | `all-propose` | 150, 4, 31 | **932** / 134 | 2.07 | **12 of 544 blocks were late.** With blocks a third as large, none was, but the p99 was still 692. No budget refused a shred. |
+| the same, in a build whose simulated sync takes 0.1 ms and not 2 | 150, 4, 31 | 181 / 134 | 1.68 | None was late. So the cause is the simulated disk, which shares no sync across a set's write. This is a diagnosis, not a result. |
 | `promise`, by relay maps and then by stripes | 500, 6, 1 | 202, 210 / 139 | 1.61, 1.65 | The busiest node sent 6,835 control packets a second, and 1,824. Blocks that a fault struck took 18 to 57 ms longer by stripes, and the others no longer. |
 
 **The aim for control traffic is missed.** The full run of `sixteen-lanes` had 2,400 packets a second from the mean node. Of those, 1,192 showed headers, which have since been batched.
@@ -59,7 +60,7 @@ Stripes have not won for one lane, so both first waves are in the code, and bugs
 1. **The p99.** A remote region lacks some stripes, and a crash is noticed later. The likely cure for the first is to let a remote node ask the heads for a seat, within a bound for each stripe.
 2. **The tests.** With stripes forced on at `ac817f06`, 854 of 914 quick tests of the protocol passed. Five of the failures showed faults, which were then worked on: a leader with all the stake, forged bare shreds,
    garblers among few carriers, and an idle cluster's probes. Most of the rest test maps, zones, gears or R3. Two of `congestion` and one of `overload` were not traced.
-3. **The tools.** The planner, the bench, the fuzzed node, the vectors and the audit's second implementation know only relay maps, and the random search does not draw stripes.
+3. **The tools.** The planner, the bench, the fuzzed node, the vectors and the audit's second implementation know only relay maps, and the random search does not draw stripes. With them forced on, 39 of its 40 scenarios from seed 9000 passed ([bug 410](bugs/410-a-withholder-among-few-distant-carriers.md)).
 4. **Batches.** A carrier keeps its leaves across lanes, and at 80 MB/s has about two shreds a millisecond for each. Holding them for 4 ms would make that eight. Neither was measured.
 5. **Fewer hops.** A carrier takes a shred from anyone, so a leader can already be its own head, or serve the next leader, without a new format.
 

@@ -152,3 +152,10 @@ fn a_member_on_a_much_slower_link_than_the_others_is_on_time() {
     assert_on_time(file, 1..=4);
     assert_on_time(&file.replace("\"1MB\"", "\"370kB\""), [4, 6, 7]);
 }
+
+// Bug 410.
+#[test]
+#[should_panic(expected = "a block was late")]
+fn one_withholder_among_few_distant_carriers_makes_no_block_late() {
+    assert_on_time(include_str!("few-distant-carriers.toml"), 1..=40);
+}
