@@ -37,16 +37,21 @@ impl LanePlan {
 }
 
 impl Scenario {
-    pub(super) fn check_lanes(&self) -> Result<(), String> {
-        let LanePlan { count, slots_per_leader, skew } = self.lanes;
-        within("lanes.skew", skew, 0.0..=10.0)?;
-        within("lanes.slots_per_leader", slots_per_leader, 0..=1_000_000)?;
+    /// How many lanes can have a leader throughout: the fewest validators with stake in any epoch.
+    pub fn most_lanes(&self) -> usize {
         let unstaked = if self.validators.sybils_follow { self.validators.sybils } else { 0 };
         let (mut staked, mut fewest) = (self.first_members() - unstaked, usize::MAX);
         for epoch in &self.epochs {
             (staked, fewest) = (staked + epoch.join - epoch.leave, fewest.min(staked));
         }
-        within("lanes.count", count.count(), 1..=fewest.min(staked))
+        fewest.min(staked)
+    }
+
+    pub(super) fn check_lanes(&self) -> Result<(), String> {
+        let LanePlan { count, slots_per_leader, skew } = self.lanes;
+        within("lanes.skew", skew, 0.0..=10.0)?;
+        within("lanes.slots_per_leader", slots_per_leader, 0..=1_000_000)?;
+        within("lanes.count", count.count(), 1..=self.most_lanes())
             .map_err(|cause| format!("{cause}, since no validator has two lanes"))?;
         if slots_per_leader != 1 && self.consensus.iter().any(|it| it.slots_per_leader > 1) {
             return Err("give `slots_per_leader` in only one of `[lanes]` and `[consensus]`".into());

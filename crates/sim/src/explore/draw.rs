@@ -16,9 +16,13 @@ use kestrel_scenario::scenario::{
     Finalize, LanePlan, Latency, Network, Pick, Region, Scenario, Size, Sizes, Stake, Validators,
 };
 use kestrel_scenario::time::MILLI;
+use kestrel_shred::Lanes;
 
 use super::choice::one_of;
 use super::upheavals;
+
+/// The most bytes of block that all lanes together have for each millisecond of a slot.
+const BYTES_FOR_A_MILLISECOND: u64 = 10_000;
 
 /// The scenario for `seed`. The same seed always gives the same scenario.
 pub fn draw(seed: u64) -> Scenario {
@@ -74,6 +78,30 @@ pub fn draw_under_consensus(seed: u64) -> Option<Scenario> {
         consensus: Some(consensus),
         ..scenario
     })
+}
+
+/// One of the scenarios for `seed` again, but with several lanes; `None` for most seeds.
+pub fn draw_with_lanes(seed: u64) -> Option<Scenario> {
+    let rng = &mut rng::stream(seed, "explore lanes", 0);
+    let is_drawn = rng.u8(..3) == 0;
+    let mut scenario =
+        is_drawn.then(|| draw_under_consensus(seed).unwrap_or_else(|| draw(seed)))?;
+    let count = one_of(rng, &[2, 3, 3, 5, 9]).min(scenario.most_lanes()) as u64;
+    let has_leavers = scenario.epochs.iter().any(|epoch| epoch.leave > 0);
+    scenario.name += "-lanes";
+    scenario.lanes = LanePlan {
+        count: Lanes::new(count).ok().filter(|lanes| !lanes.is_one())?,
+        slots_per_leader: one_of(rng, &[0, 1, 1, 4]).max(has_leavers.into()),
+        skew: one_of(rng, &[0.0, 0.0, 1.0]),
+    };
+    // Together the lanes must stay within what the links carry.
+    let most = BYTES_FOR_A_MILLISECOND * u64::from(scenario.slot_ms) / count;
+    scenario.blocks.size.0.iter_mut().for_each(|size| size.0 = size.0.min(most));
+    for fault in scenario.faults.iter_mut().filter(|fault| fault.kind.acts_on_leaders()) {
+        let some = Vec::from_iter(scenario.lanes.count.iter().filter(|_| rng.bool()));
+        fault.lanes = Some(some).filter(|lanes| !lanes.is_empty());
+    }
+    Some(scenario)
 }
 
 fn blocks(rng: &mut Rng) -> Blocks {

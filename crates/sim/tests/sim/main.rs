@@ -3,6 +3,7 @@
 mod attackers;
 mod congestion;
 mod followers;
+mod lanes;
 mod late_blocks;
 mod overload;
 mod partners;
