@@ -4,7 +4,7 @@ use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{ANSWER_TIME, Cheat, ScriptedSlot};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
-use kestrel_shred::Slot;
+use kestrel_shred::{Lane, Slot};
 
 use crate::findings::Findings;
 use crate::history::Run;
@@ -29,13 +29,13 @@ pub(crate) fn check(run: &Run, blocks: &[Measured], findings: &mut Findings) -> 
             findings.add(Timeliness, pair.node, block.slot.slot, why);
         }
     }
-    check_premature_reports(run, findings);
+    run.script.lanes().iter().for_each(|lane| check_premature_reports(run, lane, findings));
     run.script.slots.iter().map(|slot| silent_nodes(run, slot, findings)).sum()
 }
 
-/// A node whose clock is ahead may call slots missing before they begin, but only as fast as slots
-/// pass, and only until its clock is right again.
-fn check_premature_reports(run: &Run, findings: &mut Findings) {
+/// A node whose clock is ahead may call a lane's slots missing before they begin, but only as fast as
+/// slots pass, and only until its clock is right again.
+fn check_premature_reports(run: &Run, lane: Lane, findings: &mut Findings) {
     let slot_len = run.script.time_of(1.0);
     for (node, history) in run.histories() {
         let steps = Vec::from_iter(history.touches.iter().filter(|touch| touch.kind.steps_clock()));
@@ -44,7 +44,10 @@ fn check_premature_reports(run: &Run, findings: &mut Findings) {
         }
         let skew = run.script.world.nodes[node].clock_skew.max(0);
         let premature = history.entries.iter().filter_map(|&(at, event)| match *event {
-            RecordEvent::Missing { slot } if at + skew < run.script.span_of(slot).from => {
+            RecordEvent::Missing { slot }
+                if run.script.lane_of(slot) == lane
+                    && at + skew < run.script.span_of(slot).from =>
+            {
                 Some((at, slot))
             }
             _ => None,

@@ -79,3 +79,18 @@ fn every_lanes_chain_must_be_there_at_the_end() {
     );
     assert_eq!(expect(&record, &[Concern::Durability]).not_caught_up, 1);
 }
+
+#[test]
+fn a_fast_clock_may_call_each_lane_missing_only_as_fast_as_slots_pass() {
+    let record = ideal::record(&format!(
+        "{QUIET}lanes = {{ count = 3, slots_per_leader = 0 }}
+         [[fault]]\nkind = 'clock'\nstep_ms = 400000\npick = 'nodes:3'\nuntil_slot = 4"
+    ));
+    for (step, broken) in [(1, &[][..]), (3, &[Concern::Timeliness])] {
+        let mut record = record.clone();
+        for slot in (3_000..).step_by(step).take(12).map(Slot) {
+            add(&mut record, SECOND, RecordEvent::Missing { slot });
+        }
+        expect(&record, broken);
+    }
+}
