@@ -17,3 +17,6 @@ way was to split a record by lane and check each part. That would have counted f
 search showed that on its seeds 23 and 24. And I took a proof from the API to name a place, where it names a slot; the checker called those false reports.
 
 The script allows a returning leader 200 Mbit/s for catching up. At 80 MB/s it therefore never counts as recovered, and its later blocks are measured but not rooted.
+
+The random search runs a third of its seeds again with lanes. Seeds 224 and 293 then showed a third mistake: the checker held a fast clock's premature reports in all
+lanes together to the allowance of one. Each lane now has that allowance, and seeds 0 to 299 pass.

@@ -55,3 +55,7 @@ simulator's tests failed, in a run that left out the random searches. Two of the
 - `a_node_that_its_leader_cannot_reach_is_on_time_on_every_seed` searches for a seed that shows bug 171. Its failure was not examined.
 
 Until the rates change, a simulated node carries about twice the stream that a real one does.
+
+The model of the disk errs the other way. It shares a sync only with the write just before, so sets that come in between make each block pay 2 ms, and a node completes
+about 500 blocks a second. The real log shares each commit among all that wait. `all-propose`, with 1,500 blocks a second, is therefore late in the simulator for a reason
+that no real node has. The branch mends that too.
