@@ -38,11 +38,11 @@ So stripes cost 6 to 10 ms among 2,000 nodes, and more among few. Up to 200 ther
 ## Results
 
 All are single simulated runs. Seeds 1 and 2 were tuned on, and the others were not. The machine was too busy for more at full size.
-Only the run with a faster sync has the last change, which keeps jitter from moving a leaf.
+The other lane scenarios ran with a tail of 12%, where it is now 8%. Only the run with a faster sync has the last change, which keeps jitter from moving a leaf.
 
 | scenario | nodes, slots, seed | p99 / one packet | wire | |
 | --- | --- | --- | --- | --- |
-| `sixteen-lanes`, before the tail rose from 8% to 12%, with fitted costs for the processor | 2,000, 40, 601 | **187** / 139 | **1.74** | Every pair was on time. The worst lane took 235, and the worst region 246. |
+| `sixteen-lanes`, on code from just before `ac817f06`, with fitted costs for the processor | 2,000, 40, 601 | **187** / 139 | **1.74** | Every pair was on time. The worst lane took 235, and the worst region 246. |
 | `quiet-lanes` | 300, 12, 31 | 173 / 130 | 1.79 | 950 control packets a second. The wire was 2.23 while tiny blocks drew laps. |
 | `hostile-lanes` | 220, 24, 31 | 261 / 122 | 1.66 | No block was late, but the run is unproven: the equivocator did not report ten of its twelve slots. That is mended. |
 | `hostile-lanes`, without carriers | 30, 20, 32 | **620** / 135 | 3.74 | It passed. The jammers fill the budgets, which there are most of a link. |
@@ -81,7 +81,7 @@ These are single runs on seeds 1 and 2, while tuning. Recovery changed under the
 | 0.6 times the room for leaves | 300 calm nodes: p99 165 | 176. **Left out** |
 | 2.5 times the room for leaves | `sixteen-lanes`, 400 nodes: p99 197 | 191. **Left out**: it is safe only if carriers shed leaves when the stream grows |
 | 2.5 times the penalty for few heads | the same: 191 | 214. **Left out** |
-| a tail of 4% of the block and 1.4 times the carriers, against 8% | `sixteen-lanes`, 600 nodes: p99 207, wire 1.67 | 242, 1.68. The tail is now 12%, which uses the bytes that the aim allows |
+| a tail of 4% of the block and 1.4 times the carriers, against 8% | `sixteen-lanes`, 600 nodes: p99 207, wire 1.67 | 242, 1.68. **Left out.** A tail of 12% was in use until the full run showed that 8% already takes 1.74 |
 
 A carrier tells leaders how much room it has left as a head. That was added when a trace showed eight nodes with both duties holding shreds for up to 177 ms. Its gain by itself was not measured.
 
