@@ -51,7 +51,7 @@ So a block that was fetched before its slot was opened kept the leader's out (`a
 
 Each completed block was shown to four peers in messages of its own. On `sixteen-lanes` at full size that was 1,192 of 2,400 control packets a second.
 A cap on the rate would have let two versions go unproved if one node each was given them. Instead a message takes the headers of up to seven blocks, and waits at most 100 ms for them.
-Every header is still sent to four peers.
+Every header is still sent to four peers. With 40 nodes and 40 slots of that scenario, a node now sends 190 such packets a second.
 
 ## Tests
 
