@@ -180,7 +180,8 @@ impl NodeSupervisor {
             up_since = fault.span.until;
         }
         steps.sort_unstable();
-        steps.retain(|&(at, _)| at <= script.deadline());
+        let deadline = script.deadline();
+        steps.retain(|&(at, _)| at <= deadline);
         steps
     }
 
