@@ -5,6 +5,7 @@
 //! the peer has told, or else to wall time. A message that draws a `Clock` is sent once more.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +21,10 @@ use crate::wire::packet::Body;
 /// A `Clock` is taken for this long after the message that drew it, and for so many of the latest messages.
 const LONGEST_ROUND_TRIP: Duration = ms(5000);
 const MAX_UNANSWERED: usize = 8192;
+
+/// If a refused nonce is this far from the peer's clock, one of the two machines has been suspended. The peer remembers
+/// a nearer nonce, and the clock of a new process is all but certain to be further off.
+const SUSPENSION: Range<Duration> = ms(25_000)..Duration::from_secs(30 * 24 * 3600);
 
 #[derive(Default)]
 pub struct PeerClocks {
@@ -78,7 +83,7 @@ impl PeerClocks {
         }
     }
 
-    /// Takes a `Clock`, and returns the message to send again, ready for the wire; `None` if it answers nothing.
+    /// Takes a `Clock`, and returns the message that it answers, ready for the wire, if that is to be sent again.
     pub(crate) fn told(
         &mut self,
         env: &Env,
@@ -95,7 +100,10 @@ impl PeerClocks {
         };
         let own = Message::asking_nonce(&bytes)?;
         self.set_clock(env, from, (own, refused), reading);
-        Some(Message::with_nonce(&bytes, self.convert(env, from, own)))
+        let again = Message::with_nonce(&bytes, self.convert(env, from, own));
+        // The peer may have taken the first try and forgotten it, or may take a copy of it when its time comes.
+        let distance = Duration::from_nanos(refused.0.abs_diff(reading.0));
+        (!again.is_vote() || !SUSPENSION.contains(&distance)).then_some(again)
     }
 
     fn set_clock(

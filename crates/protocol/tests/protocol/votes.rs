@@ -1,7 +1,7 @@
 //! Votes: who gets them, how soon, how many, and that none comes twice.
 
 use kestrel_protocol::{
-    Body, Counter, MAX_VOTE_BYTES, Message, ReceivedVote, ScheduleKind, Topic, ValidatorFile,
+    Body, Counter, MAX_VOTE_BYTES, Message, ReceivedVote, ScheduleKind, Time, Topic, ValidatorFile,
     ValidatorIndex, VoteBody, VoteError,
 };
 
@@ -208,4 +208,63 @@ fn a_sender_of_more_votes_than_it_remembers_still_learns_a_restarted_members_clo
         net.run(10);
     }
     assert!(received(&mut net, 1).len() > 400);
+}
+
+/// Gives `node` the votes and clocks that were recorded for it, while its monotonic clock shows `time`. Returns them.
+fn hear_at(net: &mut Net, node: usize, time: Time) -> Vec<Body> {
+    let is_for_node = |sent: &Sent| {
+        sent.to == node
+            && (is_vote(sent) || matches!(message(&sent.body), Some(Message::Clock(..))))
+    };
+    let tape = Vec::from_iter(net.recorded().into_iter().filter(is_for_node).map(|it| it.body));
+    net.record();
+    for body in &tape {
+        let packet = net.authenticator(1 - node).seal(ValidatorIndex(node as u32), body.clone());
+        net.with(node, |protocol, _| protocol.receive_datagrams(time, &[&packet.to_bytes()]));
+    }
+    net.run(100);
+    tape
+}
+
+/// Stops `node` and its monotonic clock for so many seconds, and returns what that clock shows.
+fn suspend(net: &mut Net, node: usize, seconds: u64) -> Time {
+    let stopped_at = net.now;
+    net.nodes[node].paused = true;
+    net.run(seconds * 1000);
+    net.record();
+    stopped_at
+}
+
+// Bug 426.
+#[test]
+fn a_vote_to_a_machine_that_was_suspended_is_not_delivered_twice() {
+    for seconds in [5, 20, 30, 40, 300] {
+        let mut net = running(file([1, 1]));
+        recorded_vote(&mut net, b"before");
+        let woke_at = suspend(&mut net, 0, seconds);
+        let mut tape = Vec::new();
+        for (vote, after) in [(b"one", 0), (b"two", 200)] {
+            send(&mut net, 1, Some(0), vote).unwrap();
+            tape.extend(hear_at(&mut net, 0, woke_at + ms(after)));
+            tape.extend(hear_at(&mut net, 0, woke_at + ms(after + 100)));
+        }
+        // The receiver's clock now reaches the time that the first try bore.
+        tape.into_iter().for_each(|body| net.inject(1, 0, body));
+        let (got, both) = (received(&mut net, 0), [vote_of(1, b"one"), vote_of(1, b"two")]);
+        assert!(got == both || got == both[1..], "after {seconds} s: {got:?}");
+    }
+}
+
+// Bug 447.
+#[test]
+fn a_vote_from_a_machine_that_is_then_suspended_is_not_delivered_twice() {
+    for seconds in [5, 20, 30, 40, 300] {
+        let mut net = running(file([1, 1]));
+        recorded_vote(&mut net, b"before");
+        let tape = recorded_vote(&mut net, b"one");
+        let woke_at = suspend(&mut net, 1, seconds);
+        tape.into_iter().for_each(|body| net.inject(1, 0, body));
+        hear_at(&mut net, 1, woke_at);
+        assert_eq!(received(&mut net, 0), [], "after {seconds} s");
+    }
 }
