@@ -39,6 +39,8 @@ struct Publishing {
     attempt: Attempt,
     /// Who waits for the block to be signed, once it has been finished.
     signed: Option<Replier<BlockRef>>,
+    /// The block, once its last set has gone to the signer. Another process with this key may sign a rival.
+    name: Option<BlockRef>,
     sent: Option<BlockRef>,
     stored: Vec<BlockRef>,
     /// Whether the root has reached the block's slot. A block that is not stored by then never will
@@ -68,6 +70,7 @@ impl Waiters {
         let own = Publishing {
             attempt,
             signed: None,
+            name: None,
             sent: None,
             stored: Vec::new(),
             overtaken: false,
@@ -86,9 +89,15 @@ impl Waiters {
         }
     }
 
+    /// Notes that this process has asked for the signature that ends `block`.
+    pub(crate) fn note_signing(&mut self, block: BlockRef) {
+        self.advance(block.slot, |own| own.name = Some(block));
+    }
+
     /// Notes a block that bears this node's signature.
     pub(crate) fn note_signed(&mut self, block: BlockRef) {
-        if let Some(signed) = self.blocks.get_mut(&block.slot).and_then(|own| own.signed.take()) {
+        let own = self.blocks.get_mut(&block.slot).filter(|own| own.name == Some(block));
+        if let Some(signed) = own.and_then(|own| own.signed.take()) {
             let _ = signed.send(Ok(block));
         }
     }

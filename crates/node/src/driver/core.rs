@@ -165,6 +165,9 @@ impl<H: Host> Core<H> {
     }
 
     pub(super) fn sign(&mut self, request: SignRequest) {
+        if let Some(block) = request.header.block() {
+            self.waiters.note_signing(block);
+        }
         // The block may have been given up earlier in this turn.
         if self.protocol.broadcast().awaits_signer(request.header.slot)
             && let Some(signed) = self.signing.request(request)

@@ -2,14 +2,16 @@
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_node::protocol::{PublishError, Transmit};
-use kestrel_node::shred::{Lane, Lanes};
+use kestrel_node::shred::{Lane, Lanes, PublicKey};
 use kestrel_node::{
     Block, BlockRef, Cluster, Config, Deliveries, Delivery, Error, Event, Hook, Node, NotCurrent,
-    NotReady, ScheduleKind, Slot, StartError, Topic, Transport, Wire,
+    NotReady, PendingSignature, ScheduleKind, Signer, Slot, StartError, Topic, Transport, Wire,
 };
+use tokio::sync::mpsc;
 
 use crate::rig::{Rig, contents, free_address, pause, run, until};
 
@@ -391,5 +393,78 @@ fn under_loss_and_restarts_each_steady_node_gets_every_block_once_and_no_vote_tw
             assert!(seen.len() > 2000, "only {} of 4,000 votes came", seen.len());
         }
         Ok(())
+    });
+}
+
+/// Leaves each signature to the test.
+struct HeldSigner(PublicKey, mpsc::UnboundedSender<PendingSignature>);
+
+impl Signer for HeldSigner {
+    fn public_key(&self) -> PublicKey {
+        self.0
+    }
+
+    fn sign(&self, pending: PendingSignature) {
+        _ = self.1.send(pending);
+    }
+}
+
+// Bug 445.
+#[test]
+fn a_broadcast_never_returns_the_id_of_a_block_that_a_spare_with_the_same_key_signed() {
+    let rig = under_consensus(2);
+    let (key, (requests, mut held)) = (&rig.keys[0], mpsc::unbounded_channel());
+    let leader = start_with(&rig, 0, |config| {
+        config.signer = Some(Arc::new(HeldSigner(key.public(), requests)));
+    });
+    let spare = start_with(&rig, 0, |config| {
+        config.bind = Some(free_address(std::net::Ipv4Addr::LOCALHOST.into()));
+    });
+    let others = [spare, start_with(&rig, 1, |_| {})];
+    run(async {
+        leader.allow_signing_from(Slot(0)).await?;
+        // A busy machine can spoil a slot.
+        for slot in 1.. {
+            leader.open_slot(Slot(slot), key.public()).await?;
+            let sign_once_the_rival_has_come = async {
+                while let Some(pending) = held.recv().await {
+                    if pending.request().header.slot == Slot(slot)
+                        && let Ok(rival) = publish_in(&others, slot, b"rival").await
+                    {
+                        leader.fetch_block(rival.id).await.unwrap();
+                        let signature = key.sign(&pending.request().message());
+                        pending.answer(signature);
+                    }
+                }
+            };
+            let outcome = tokio::select! {
+                outcome = leader.broadcast(Slot(slot), None, b"own".to_vec()) => outcome,
+                () = sign_once_the_rival_has_come => panic!("the node has stopped"),
+            };
+            if let Ok(own) = outcome {
+                assert_eq!(leader.fetch_block(own.id).await?.to_vec(), b"own");
+                break;
+            }
+        }
+        Ok(())
+    });
+}
+
+// Bug 427.
+#[test]
+#[should_panic(expected = "it does not notice")]
+fn a_transport_whose_peers_have_other_settings_is_not_ready() {
+    let mut rig = under_consensus(3);
+    let _peers = [rig.start(0), rig.start(1)];
+    rig.file.max_block_bytes /= 2;
+    let odd = start_with(&rig, 2, |_| {});
+    run(async {
+        for _ in 0..250 {
+            if odd.status().await?.readiness == Err(NotReady::OtherSettings) {
+                return Ok(());
+            }
+            pause().await;
+        }
+        panic!("it does not notice")
     });
 }
