@@ -179,10 +179,12 @@ impl Node {
     /// Reads the rooted blocks from slot `first` to slot `last`, or to the root if that is `None`.
     ///
     /// A range never ends short in silence. If the root has not reached `last`, [`Error::NotYetKnown`] follows the
-    /// blocks that are rooted. If the node joined after `first`, the range begins with [`Error::BeforeStart`].
+    /// blocks that are rooted. So it does without `last` if the node is neither ready nor current, since its root may be old.
+    /// If the node joined after `first`, the range begins with [`Error::BeforeStart`].
     pub fn blocks(&self, first: Slot, last: Option<Slot>) -> Result<BlockRange, Error> {
         let last = last.map(|slot| self.view.place(slot)).transpose()?;
-        Ok(BlockRange::new(self.reads.clone(), self.lanes(), self.view.place(first)?, last))
+        let first = self.view.place(first)?;
+        Ok(BlockRange::new(self.mailer().clone(), self.reads.clone(), self.lanes(), first, last))
     }
 
     /// Waits until the block with this id is complete, and opens it for reading. If the trees do

@@ -4,6 +4,8 @@ use kestrel_shred::{BlockInfo, Lanes, Slot};
 use kestrel_store::Reader;
 
 use crate::client::block::{BlockReader, Standing};
+use crate::client::command::LedgerCommand;
+use crate::client::mailbox::Mailer;
 use crate::client::numbering::InSlots;
 use crate::disk::reads::Reads;
 use crate::error::Error;
@@ -13,6 +15,7 @@ const BLOCKS_PER_LOOKUP: usize = 256;
 
 /// Rooted blocks, oldest first. See [`Node::blocks`](crate::Node::blocks).
 pub struct BlockRange {
+    mailer: Mailer,
     reads: Reads,
     lanes: Lanes,
     /// Where the next look-up begins.
@@ -22,8 +25,14 @@ pub struct BlockRange {
 }
 
 impl BlockRange {
-    pub(crate) fn new(reads: Reads, lanes: Lanes, first: Slot, last: Option<Slot>) -> Self {
-        Self { reads, lanes, from: first, last, found: Default::default() }
+    pub(crate) fn new(
+        mailer: Mailer,
+        reads: Reads,
+        lanes: Lanes,
+        first: Slot,
+        last: Option<Slot>,
+    ) -> Self {
+        Self { mailer, reads, lanes, from: first, last, found: Default::default() }
     }
 
     /// Opens the next block. `None` means that the range has no other. If the call is cancelled or fails, no
@@ -31,9 +40,12 @@ impl BlockRange {
     pub async fn next(&mut self) -> Result<Option<BlockReader>, Error> {
         if self.found.as_slice().is_empty() {
             let (from, last) = (self.from, self.last);
+            // This is asked first, so that the look-up sees every root that the answer covers.
+            let ends_at_root =
+                last.is_none() && self.mailer.call(LedgerCommand::HasCaughtUp).await?;
             let (found, next) = self
                 .reads
-                .start(move |it| look_up(it, from, last))
+                .start(move |it| look_up(it, from, last, ends_at_root))
                 .await
                 .map_err(|it| it.in_slots(self.lanes))?;
             (self.found, self.from) = (found.into_iter(), next);
@@ -57,6 +69,7 @@ fn look_up(
     reader: &Reader,
     from: Slot,
     last: Option<Slot>,
+    ends_at_root: bool,
 ) -> Result<(Vec<BlockInfo>, Slot), Error> {
     let lanes = reader.lanes();
     let is_later = |start: &BlockInfo| start.parent.is_some_and(|parent| from <= parent.slot);
@@ -67,7 +80,7 @@ fn look_up(
     }
     let mut found = reader.lane_chain(from, BLOCKS_PER_LOOKUP)?;
     let Some(end) = found.last().map(|info| info.block.slot) else {
-        return last.map_or(Ok((found, from)), |_| Err(Error::NotYetKnown(from)));
+        return ends_at_root.then_some((found, from)).ok_or(Error::NotYetKnown(from));
     };
     found.retain(|info| last.is_none_or(|last| info.block.slot <= last));
     Ok((found, lanes.later(end, 1)))

@@ -79,6 +79,8 @@ pub(crate) enum LedgerCommand {
     /// Answered when the node is ready, which may be at once.
     AwaitReady(Replier<()>),
     AwaitCurrent(Replier<()>),
+    /// Asks whether the node is ready or current.
+    HasCaughtUp(Replier<bool>),
     FollowBytes(View, Replier<ByteStream>),
     /// Asks how to interpret what the store has for a slot, or for one version of it.
     GetStanding(Slot, Option<BlockId>, Replier<Standing>),

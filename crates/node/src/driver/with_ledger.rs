@@ -53,6 +53,9 @@ impl<H: Host> Core<H> {
                 Ok(()) => answer(reply, Ok(())),
                 Err(_) => self.waiters.add(Awaited::Ready, reply),
             },
+            LedgerCommand::HasCaughtUp(reply) => {
+                answer(reply, Ok(protocol.readiness(now).is_ok() || protocol.currency(now).is_ok()))
+            }
             LedgerCommand::AwaitCurrent(reply) => match protocol.currency(now) {
                 Ok(()) => answer(reply, Ok(())),
                 Err(_) => self.waiters.add(Awaited::Current, reply),

@@ -3,7 +3,7 @@
 use kestrel_node::protocol::Write;
 use kestrel_node::{BlockRange, BlockRef, Delivery, Error, Event, Slot};
 
-use crate::rig::{Rig, block_writes, contents, publish, run, signed, store, until};
+use crate::rig::{Rig, block_writes, contents, publish, ready, run, signed, store, until};
 
 #[test]
 fn a_block_is_verified_and_delivered_before_it_is_complete_and_can_be_fetched_with_its_headers() {
@@ -61,6 +61,7 @@ fn a_range_gives_the_rooted_blocks_in_order_and_never_ends_short_in_silence() {
     let node = rig.start(0);
     let range = |first, last: Option<u64>| read(node.blocks(Slot(first), last.map(Slot)).unwrap());
     run(async {
+        ready(&node).await?;
         assert_eq!(range(0, None).await, (Vec::from_iter((0..600).step_by(2)), None));
         assert_eq!(range(3, Some(9)).await, (vec![4, 6, 8], None));
         assert_eq!(range(5, Some(5)).await, (vec![], None));
@@ -80,6 +81,22 @@ fn a_range_that_begins_before_a_late_start_is_refused() {
         let refused = read(node.blocks(Slot(580), None)?).await;
         assert!(matches!(refused, (slots, Some(Error::BeforeStart { .. })) if slots.is_empty()));
         assert_eq!(read(node.blocks(Slot(581), Some(Slot(592)))?).await, (vec![590, 592], None));
+        Ok(())
+    });
+}
+
+// Bug 446.
+#[test]
+fn a_range_up_to_the_root_ends_with_an_error_while_the_disk_may_be_old() {
+    let rig = Rig::new(1);
+    store_chain(&rig, 596, None);
+    let node = rig.start(0);
+    run(async {
+        let unsure = Some(Error::NotYetKnown(Slot(599)));
+        assert_eq!(read(node.blocks(Slot(0), None)?).await, (vec![596, 598], unsure));
+        assert_eq!(read(node.blocks(Slot(0), Some(Slot(598)))?).await, (vec![596, 598], None));
+        ready(&node).await?;
+        assert_eq!(read(node.blocks(Slot(0), None)?).await, (vec![596, 598], None));
         Ok(())
     });
 }
