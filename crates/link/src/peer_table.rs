@@ -33,7 +33,8 @@ pub struct PeerTable {
     /// The share of recent first waves that reached this node, as it reports that to leaders. For a
     /// follower, it is the share of its feed.
     pub delivery_percent: Option<u8>,
-    /// How many of the latest eight polls went unanswered. A node polls a random peer twice a second.
+    /// How many of the latest eight polls went unanswered. A node polls a random peer twice a second. One without a
+    /// ledger counts those that are down of the eight members that it probed last, scaled up if there are fewer.
     pub unanswered_polls: usize,
 }
 

@@ -19,8 +19,10 @@ impl Broadcast {
         let epoch = link.env.cluster.epoch_at(now);
         let others = epoch.members().iter().filter(|member| Some(member.index) != link.env.me);
         let me = link.env.me.and_then(|me| epoch.member(me));
+        let members = Vec::from_iter(others.map(|member| self.member_row(link, now, member)));
         PeerTable {
-            members: others.map(|member| self.member_row(link, now, member)).collect(),
+            unanswered_polls: unanswered_probes(&members),
+            members,
             upstreams: Vec::new(),
             followers: Vec::new(),
             standing: me.filter(|me| me.stake > 0).map(|me| self.relay_standing(link, now, me)),
@@ -29,7 +31,6 @@ impl Broadcast {
             counted_for: RelayRecord::reach(now).min(now - link.env.started),
             loss: link.out.peers.loss(),
             delivery_percent: me.and_then(|_| self.feedback.service.delivery_percent(now)),
-            unanswered_polls: 0,
         }
     }
 
@@ -108,4 +109,14 @@ impl Broadcast {
     fn was_demoted(&self, key: &PublicKey) -> Option<bool> {
         Some(self.relay_maps.record.demotions.as_ref()?.keys.contains(key))
     }
+}
+
+/// How many in eight of the members that were probed last are down. It stands in for the polls, which only a ledger sends.
+fn unanswered_probes(members: &[MemberRow]) -> usize {
+    const POLLS: usize = 8;
+    let known = members.iter().filter_map(|it| it.contact.last_asked.zip(it.contact.is_up));
+    let mut latest = Vec::from_iter(known);
+    latest.sort_unstable();
+    latest.truncate(POLLS);
+    POLLS * latest.iter().filter(|(_, is_up)| !is_up).count() / latest.len().max(1)
 }

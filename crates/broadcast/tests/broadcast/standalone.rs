@@ -266,3 +266,42 @@ fn a_fetched_block_of_another_key_does_not_keep_the_leaders_out() {
     net.run(500);
     assert!(net.nodes[1].has_delivered(block, b"b", 1));
 }
+
+// Bug 425.
+#[test]
+#[should_panic(expected = "it waits for the trees")]
+fn a_restarted_node_fetches_an_old_block_at_once_if_slots_follow_consensus() {
+    let file =
+        ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file([1; 3]) };
+    let mut net = Net::new(file, AMPLE);
+    for node in &mut net.nodes {
+        node.core.open_slot(net.now, Slot(1), key(0).public()).unwrap();
+    }
+    let block = net.publish(0, 1, b"a");
+    net.run(10_000);
+    net.nodes[2] = net.boot(2);
+    net.run(5000);
+    net.nodes[2].core.fetch(net.now, block).unwrap();
+    net.run(500);
+    assert!(net.nodes[2].has_delivered(block, b"a", 1), "it waits for the trees");
+}
+
+// Bug 448.
+#[test]
+fn a_node_that_is_cut_off_counts_its_unanswered_probes_as_polls() {
+    for schedule in [ScheduleKind::Clock, ScheduleKind::Consensus] {
+        for count in [3, 12] {
+            let mut net = Net::new(ValidatorFile { schedule, ..file(vec![1; count]) }, AMPLE);
+            for (is_linked, expected) in [(false, 8), (true, 0), (false, 8)] {
+                net.nodes[1].linked = is_linked;
+                net.run(40_000);
+                let [other, own] = [0, 1].map(|node| {
+                    let core = &net.nodes[node].core;
+                    core.broadcast().peer_table(core.link(), net.now).unanswered_polls
+                });
+                assert_eq!(own, expected, "{count} nodes, {schedule:?}");
+                assert!(other <= 4);
+            }
+        }
+    }
+}

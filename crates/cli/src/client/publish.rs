@@ -19,7 +19,7 @@ use crate::Outcome;
 pub struct Args {
     /// The file with the block's bytes, or `-` for standard input.
     file: PathBuf,
-    /// Use this slot, which the node must lead. Its lane is the one that the node leads, unless you name one.
+    /// Use this slot, which the node must lead. On the clock, its lane is the one that the node leads, unless you name one.
     #[arg(long)]
     slot: Option<u64>,
     /// Build on this block instead of the node's tip.
