@@ -16,8 +16,11 @@ A study of adoption found that consensus needed a second authenticated network f
 
 Only the last was built. The others were ruled out on paper, and `votes::a_restarted_node_gets_new_votes_at_once_and_none_that_its_last_process_had` holds the case that ruled out the second.
 
-One gap is known, and was not tested. If a receiver's monotonic clock stands still for over 30 s, as in a suspended machine, the votes that are dated that far ahead are sent again and not remembered. A copy of the first
-try, replayed when its time has come, would be delivered too.
+That left a gap, since a monotonic clock stands still while its machine is suspended. After 40 s of that at the receiver, a vote was dated too far ahead to be remembered, and was sent again. A copy of the first
+try, replayed when its time had come, was delivered too. After 40 s at the sender, a replay drew a `Clock`, and the sender took a delivered vote to be new. Both were reproduced in virtual time.
+
+A sender now keeps a vote back if the `Clock` is from 25 s to 30 days off the refused nonce. A new process's clock is drawn from 292 years, so it falls in that range after one restart in 1,800, which loses one round trip of votes.
+One case remains, by reasoning: the receiver restarts while the sender is suspended, and a vote of the sender's last 5 s is replayed.
 
 A node remembers 8,192 messages that may draw a `Clock`. At 2,000 members and 50 votes a second, votes would fill that table in 82 ms, which is less than a round trip, so no probe would ever learn a clock. Votes therefore have a queue of their own
 there. A `Clock` for a vote that was pushed out still sets the clock.
