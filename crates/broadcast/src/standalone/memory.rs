@@ -55,6 +55,10 @@ impl Memory {
         Some((*info, ids.iter().map(|id| kept.sets[id].clone()).collect()))
     }
 
+    pub(super) fn highest_block(&self) -> Option<BlockRef> {
+        self.slots.values().rev().find_map(|kept| kept.blocks.first()).map(|(info, _)| info.block)
+    }
+
     /// Drops the block that came first, if the blocks take more than the limit.
     pub(super) fn evict(&mut self) -> Option<BlockRef> {
         let (block, bytes) = self.order.pop_front_if(|_| self.bytes > self.limit)?;

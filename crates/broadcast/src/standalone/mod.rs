@@ -7,12 +7,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_link::cluster::epoch::EpochSpec;
+use kestrel_link::cluster::epoch::{EpochSpec, ValidatorIndex};
 use kestrel_link::cluster::opening::OpenError;
 use kestrel_link::cluster::{BadCluster, Cluster};
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::{Time, WallOffset};
 use kestrel_link::votes::VoteError;
+use kestrel_link::wire::message::{Message, Request};
+use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::vote::Topic;
 use kestrel_link::{Identity, Link};
 use kestrel_shred::{BlockInfo, BlockRef, PublicKey, Set, SignRequest, Slot, VerifiedHeader};
@@ -274,6 +276,9 @@ impl Standalone {
                     let excerpt = self.memory.excerpt(&asked);
                     events.push_back(Event::Asked(asked, excerpt));
                 }
+                Output::Message(peer, Message::Request(nonce, Request::Status { .. })) => {
+                    self.answer_poll(peer, nonce)
+                }
                 Output::Message(..) => self.link.out.count(DropReason::Unsolicited.into()),
                 Output::FromGuest(..) => self.link.out.count(DropReason::GuestRefused.into()),
                 Output::SetSeen { .. }
@@ -286,6 +291,12 @@ impl Standalone {
                 | Output::Link(_) => {}
             }
         }
+    }
+
+    /// A full node whose polls went unanswered would take itself to be cut off.
+    fn answer_poll(&mut self, peer: ValidatorIndex, nonce: Nonce) {
+        let (env, tip) = (&self.link.env, self.memory.highest_block());
+        self.link.out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(tip)));
     }
 
     fn keep_set(&mut self, set: Set) {

@@ -468,3 +468,18 @@ fn a_transport_whose_peers_have_other_settings_is_not_ready() {
         panic!("it does not notice")
     });
 }
+
+// Bug 449.
+#[test]
+fn a_full_node_learns_from_its_polls_of_transports_that_it_has_other_settings() {
+    let mut rig = under_consensus(3);
+    let _peers = [0, 1].map(|index| start_with(&rig, index, |_| {}));
+    rig.file.max_block_bytes /= 2;
+    let odd = rig.start(2);
+    run(async {
+        while odd.status().await?.readiness != Err(NotReady::OtherSettings) {
+            pause().await;
+        }
+        Ok(())
+    });
+}
