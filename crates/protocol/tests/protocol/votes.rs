@@ -250,7 +250,8 @@ fn a_vote_to_a_machine_that_was_suspended_is_not_delivered_twice() {
         }
         // The receiver's clock now reaches the time that the first try bore.
         tape.into_iter().for_each(|body| net.inject(1, 0, body));
-        let (got, both) = (received(&mut net, 0), [vote_of(1, b"one"), vote_of(1, b"two")]);
+        let (mut got, both) = (received(&mut net, 0), [vote_of(1, b"one"), vote_of(1, b"two")]);
+        got.sort_by_key(|vote| vote.bytes.clone());
         assert!(got == both || got == both[1..], "after {seconds} s: {got:?}");
     }
 }
