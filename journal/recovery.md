@@ -110,6 +110,7 @@ With the switch on and nothing else changed, 44 of about 1,080 tests of the prot
 | A node that depended on pushes for whole blocks waited up to 1,244 ms. | Needless pushes no longer lower its spare rate, partners divide a round further, and sets go in random order. | Under 1,000. The three were not measured apart. |
 | A node is stranded if all its partners withhold. | Eight partners, not six. | By arithmetic, one node in 400,000 and not 16,000, with a fifth withholding. It costs 80 statuses a second. |
 | The lean margin raised the capacity above what leaves room for pushes. | The capacity keeps the full margin. | Its test passes. |
+| On links of 49 Mbit/s, 6 of 47 figures for the capacity were over 30% too high. | It leaves room for statuses. | Its test passes. The figure is as noisy as before. |
 | One lane's unfinished blocks could fill a status, which then left out the newest. | It is cut around the running slot, and says less of each block. | Its test passes. |
 
 These runs have 200 nodes and seeds 31 to 33, on which nothing was tuned. Each cell is `1e09b006` with later waves / `9bade520`. No block was late in the first four rows.
@@ -142,8 +143,9 @@ Hoarding was not measured with 8 MB or 2,000 nodes, where partners need more hop
 
 - **The full margin whenever a limit has been measured.** Leaders on 70 Mbit/s fell up to 570 ms behind, against about 250 without it, so it was taken out.
 - **Counting wards' statuses as refusals of a tail.** It cut the requests for empty slots to under a third, but one request for many places made it needless.
-- **Doubling a limit that has been exceeded,** for bug 380. It is kept, and the capacity then jumps from 5.5 to 16 MB/s in one slot. But the bug is still there on seed 7:
-  the slowed block takes 1.4 s after the links mend, so nothing exceeds the limit in time. Seed 232 passes with it, which may be luck.
+- **Doubling a limit that has been exceeded,** for bug 380. The capacity then jumped from 5.5 to 16 MB/s in one slot. But the bug is still there on seed 7:
+  the slowed block takes 1.4 s after the links mend, so nothing exceeds the limit in time. It is kept, since seed 232 shows the bug without it.
+  That seed's test, and the test of the capacity's figures, have each passed and failed under small changes. Their passing is partly luck until bug 380 and the noise are mended.
 
 ### Tests that changed
 
