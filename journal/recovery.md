@@ -125,6 +125,10 @@ These runs have 200 nodes and seeds 31 to 33, on which nothing was tuned. Each c
 | `overstated-links`, whole, two seeds | – / 844, 632, and none late | – / 1.61 |
 | `packet-limit`, whole, two seeds, with the next changes in part | – / 681, 2,482. The second had slots 5 and 6 late, and 94.7% of its pairs within 1 s. | – / 1.91 |
 
+At `2442f33e`, 34 of 35 scenarios ran on seed 9001, and those of over 100 nodes were cut to 60 or 120. All 34 passed, and `zones-after-a-storm` was not waited for.
+Only `a-third-withholds`, which is outside the promise, had late blocks: 13 of 31, against 10 at `1e09b006`. Of 500 random scenarios, seed 770426 failed:
+a node said that it was not current although its root was recent. That file passes at `1e09b006`, and the cause is not traced.
+
 ### The ancestor wave
 
 One of 200 leaders gave a block of 2 MB to the next leader alone, on links of 250 Mbit/s at 15% loss. This is the p99 until blocks were connected, on the same three seeds.
