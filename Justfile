@@ -83,7 +83,7 @@ explore-nodes seeds="2000" first="0":
 
 # Run the protocol's tests on other random streams.
 seeds count="20":
-    for seed in $(seq "$1"); do echo "NET_SEED=$seed"; NET_SEED=$seed just test --test protocol || exit; done
+    for seed in $(seq "$1"); do echo "NET_SEED=$seed"; NET_SEED=$seed just test --test protocol --test broadcast || exit; done
 
 # Audit real processes under faults. Needs nft, ip and Python. Arguments go to pytest.
 audit *args:

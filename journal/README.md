@@ -79,6 +79,10 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [exploring-epochs-and-readiness](exploring-epochs-and-readiness.md) | How do scenarios change the validator set, and what counts as a wrong answer? |
 | [explorer](explorer.md) | How are the calls, the store and the archive tested together, and which known defects did that find by itself? |
 | [test-crates](test-crates.md) | Why is the test code six crates, and what does an operator's build leave out? |
+| [small-machines](small-machines.md) | Do 125 machines at their limit still collapse? |
+| [lanes-in-scenarios](lanes-in-scenarios.md) | How do scripts, records and the checker take lanes? |
+| [fast-simulator](fast-simulator.md) | What does it take to simulate sixteen lanes? |
+| [simulated-costs](simulated-costs.md) | How far are the simulator's costs from a real node's? |
 | [simulator](simulator.md) | How are 2,000 nodes simulated deterministically, and which bugs did that find? |
 | [cluster-launcher](cluster-launcher.md) | How do 1,000 real processes run on one machine, and leave nothing behind? |
 | [stand-in-consensus](stand-in-consensus.md) | Who chooses parents and roots in a test run? |
