@@ -27,5 +27,5 @@ At 4 MB, `8f3efd57` had a p99 of 358 ms and 2.15 wire bytes, on other machines o
 
 **The collapse is gone, but the aim is missed.** At 8 MB the mean is 70%, where it was 42%. That is level with today's first wave alone (67%), and under the wider one (76%). The seeds differ by more than the designs.
 
-Most of the miss is blocks that their leaders never finished: 6 of 30, 9 of 37 and 3 of 35. The runs with a first wave alone have such blocks too: 1, 6 and 5, and 1, 7 and 4.
+Over half of the miss is blocks that their leaders refused, nearly all as over capacity: 6 of 30, 9 of 37 and 3 of 35. The runs with a first wave alone have such blocks too: 1, 6 and 5, and 1, 7 and 4.
 So the next thing to try is whether the gauge takes a busy processor's delays for a full network, and slows leaders too soon. A run without slowing would show that, and was not made.

@@ -159,3 +159,12 @@ fn a_member_on_a_much_slower_link_than_the_others_is_on_time() {
 fn one_withholder_among_few_distant_carriers_makes_no_block_late() {
     assert_on_time(include_str!("few-distant-carriers.toml"), 1..=40);
 }
+
+// Bug 402.
+#[test]
+#[should_panic(expected = "that it was not current")]
+fn a_node_whose_named_root_came_late_is_current_as_soon_as_it_is_ready() {
+    let scenario = Scenario::parse(include_str!("root-in-two-steps.toml")).unwrap();
+    let report = check(&kestrel_sim::run(scenario, &Options::default(), |_, _| {}).unwrap().record);
+    assert!(report.passed(), "{report}");
+}
