@@ -22,6 +22,34 @@ The list as a whole has not been checked again since.
 | P93 | Epochs have no files of their own. A folder that has lost one is refused, like any that has lost a record. |
 | P97, P112 | A follower is current only while its root is recent. No peer can make a node ready or current, unless it is a trusted upstream. |
 
+## The tests that changed after `1e09b006`
+
+This check covers the changes up to `e10da680`, and was made independently of them. Three tests had become weaker, and are restored.
+
+| test | verdict |
+| --- | --- |
+| `nodes_that_hold_another_version_of_the_parent…` | **Weaker, bug 465.** Repair had been switched on. Without it, none of 28 nodes connects an honest child of an equivocated parent. With it they take 1.14 s, against 0.36 s for a parent that was only hoarded. |
+| `claiming_a_huge_shortfall…` | **Weaker, bug 466.** It bounded each partner, and no longer the total. One liar draws 4,300 to 4,900 shreds of a 300 kB block, where the last resort sends it 1,788. |
+| the explorer's engine | **Weaker.** Once the faults had ended, it named each root as the last under consensus, which takes a mistaken root back. So the node no longer had to give that up by itself. It must again, and 200 fresh seeds pass. |
+| bug 171 | Its seeds were cut from 400 to 30. The other 370 were run once, and none was late. |
+| bug 66 | It has a harsher fault, and stays marked. None of the old test's 293 further seeds was late. |
+| bugs 110, 175, 249, 362 and 381 to 383 | Rightly unmarked, with the same limits and seeds. The flood of 110 now uses every lap's map. |
+| bugs 400 and 401 | These are regressions. Their limits are kept, and their marks excuse no other assertion. |
+| `silence_draws_three_laps…`, `statuses_grow_neither…` | The rules changed, and so did the limits: from 400 to 520 ms of the spare rate, and from six partners to eight. |
+| the audit's `partners_push_only…` | It tries blocks until one passes, so it would miss an occasional needless push. `sets_that_a_node_has_acknowledged…` checks that in virtual time, and has become stricter. |
+| the rest for later waves and the ancestor wave | They keep their faults, or their packets no longer exist. In `hoarding.rs`, slots 20 and 63 now add little, since the parent spreads before its child is made. |
+| the explorer's model, the checker, folding, bug 203, the lanes' stalled writes, `5d300aea` and `5ba47623` | Sound, by reading. |
+
+The [recorded fault run](checking-the-told-ledger.md) was repeated at `2442f33e`, with one lane, 15% loss and fewer large blocks: once on the clock and twice under consensus.
+It kept every promise, over 944 blocks, 28,855 reads and 44 kills. [The trials of the log](log-trials.md) lost nothing in 1,104 kills, 674 power cuts, 112 bad sectors and 25 recoveries.
+
+Two alarms were the drivers' own.
+
+- **`NoEpoch` under consensus.** A client that had been held back for 12 s opened slot 313 when it had given epochs only up to slot 299. The epoch was confirmed 5 ms later.
+  The checker now allows that answer exactly if no confirmed epoch covers the slot, and the old record passes.
+- **55 reads that were `UNAVAILABLE`.** The injected disk faults match files by path, and a new folder's name made them hit the archive too, whose reads sync. Every block was read back in the end.
+  With the folder renamed, the same seed had none.
+
 ## The promises of `cfd07c8`, as they stood at `8f3efd57`
 
 An independent review listed all that the brief and the documents promised at `cfd07c8`. The list is fixed: a later document cannot weaken it.

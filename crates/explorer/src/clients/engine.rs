@@ -132,7 +132,12 @@ pub async fn finalize(client: &Client, block: BlockRef) {
     if !is_joining(client) && !client.world.mishap(0.15) {
         let by_id = client.world.chance(0.4);
         let is_last = client.ledger().tip() == Some(block);
-        match is_last && !client.world.plan.is_clock() && (!by_id || client.world.is_calm.get()) {
+        let says_so = match client.world.is_calm.get() {
+            // That would take back a mistaken root, which the node is to give up by itself.
+            true => client.model().running.wrong_roots.is_empty(),
+            false => !by_id,
+        };
+        match is_last && says_so && !client.world.plan.is_clock() {
             true => client.name_last_root().await,
             false => client.set_root(block, by_id).await,
         }

@@ -63,12 +63,23 @@ fn a_block_that_only_the_next_leader_was_given_reaches_everyone_without_repair()
 
 #[test]
 fn nodes_that_hold_another_version_of_the_parent_get_the_one_that_was_built_on() {
-    let mut net = after_a_hoarder(true);
+    assert_the_parent_replaces_a_decoy(true);
+}
+
+// Bug 465.
+#[test]
+#[should_panic(expected = "the child is not connected")]
+fn nodes_that_hold_another_version_of_the_parent_need_no_repair() {
+    assert_the_parent_replaces_a_decoy(false);
+}
+
+fn assert_the_parent_replaces_a_decoy(repair: bool) {
+    let mut net = after_a_hoarder(repair);
     let [hoarded, decoy] = [1, 2].map(|seed| net.shred(0, None, &bytes(2_000_000, seed)));
     let parent = give(&mut net, &hoarded, 1..2);
     give(&mut net, &decoy, 2..NODES);
     let (block, _) = build_on(&mut net, 1, parent);
-    assert!(all_have_connected(&net, block));
+    assert!(all_have_connected(&net, block), "the child is not connected");
     let has_proof = |event: &Event| matches!(event, Event::Equivocation(_));
     for node in &net.nodes[1..] {
         assert_eq!(node.disk.read(parent), Some(bytes(2_000_000, 1)));
