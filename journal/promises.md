@@ -24,7 +24,7 @@ The list as a whole has not been checked again since.
 
 ## The tests that changed after `1e09b006`
 
-This check covers the changes up to `e10da680`, and was made independently of them. Three tests had become weaker, and are restored.
+This check covers the changes up to `e10da680`, and the later ones in the last three rows. It was made independently of them. Three tests had become weaker, and are restored.
 
 | test | verdict |
 | --- | --- |
@@ -39,6 +39,9 @@ This check covers the changes up to `e10da680`, and was made independently of th
 | the audit's `partners_push_only…` | It tries blocks until one passes, so it would miss an occasional needless push. `sets_that_a_node_has_acknowledged…` checks that in virtual time, and has become stricter. |
 | the rest for later waves and the ancestor wave | They keep their faults, or their packets no longer exist. In `hoarding.rs`, slots 20 and 63 now add little, since the parent spreads before its child is made. |
 | the explorer's model, the checker, folding, bug 203, the lanes' stalled writes, `5d300aea` and `5ba47623` | Sound, by reading. |
+| the checker's premature reports (`71a762f8`), the range's wait for readiness (`28537ac7`), the order of votes (`1cd96225`) | Sound, by reading. One lane is judged as before, and a doubled vote still fails. |
+| `strangers_that_ask_for_all_they_can…`, `a_trickle_does_not_put_off_repair_by_taking…` | Sound, by reading. Each keeps its limit, and gains an assertion. |
+| bug 480 | Rightly marked, with its load and limits. Its unmarked companion has no upper bound, so it would not notice if every block were refused. |
 
 The [recorded fault run](checking-the-told-ledger.md) was repeated at `2442f33e`, with one lane, 15% loss and fewer large blocks: once on the clock and twice under consensus.
 It kept every promise, over 944 blocks, 28,855 reads and 44 kills. [The trials of the log](log-trials.md) lost nothing in 1,104 kills, 674 power cuts, 112 bad sectors and 25 recoveries.
