@@ -1162,13 +1162,19 @@ fn strangers_that_ask_for_all_they_can_do_not_use_up_a_listed_followers_repair()
         let listed = follower(&mut net, &[0]);
         net.set_root(listed, blocks[39]);
         let began = net.now;
-        while net.nodes[listed].protocol.root().is_none() && net.now < began + ms(30_000) {
+        while net.nodes[listed].protocol.root() != Some(blocks[39]) && net.now < began + ms(30_000)
+        {
             for &node in &greedy {
                 let request = Message::Request(Nonce::at(net.now), Request::Tail(Slot(0)));
                 send_upstream(&mut net, node, 0, request.encode());
             }
             net.run(10);
         }
+        assert_eq!(
+            net.nodes[listed].protocol.root(),
+            Some(blocks[39]),
+            "with {strangers} strangers"
+        );
         (net.now - began).as_millis()
     };
     let (alone, crowded) = (ms_to_catch_up(0), ms_to_catch_up(8));
