@@ -27,6 +27,7 @@ use crate::ingest::partial_set::InsertOutcome;
 use crate::ingest::unopened::Kept;
 use crate::output::Output;
 use crate::relay::UnknownMap;
+use crate::serve::TREES_REACH_ALL;
 
 type Outcome = Result<Accepted, DropReason>;
 
@@ -267,7 +268,9 @@ impl Broadcast {
         let is_tail = route == Route::Repair && !self.fetcher.is_fetching(header);
         if is_tail && self.ingest.assembly.header_of(shred).is_some() {
             if self.fetcher.got_known_tail(&link.env, from, header.slot) {
-                self.ingest.assembly.note_reached_peers(link.env.now, header.slot);
+                // Peers give a tail only once their trees have been silent for this long.
+                let reached_by = link.env.now - TREES_REACH_ALL;
+                self.ingest.assembly.note_reached_peers(reached_by, header.slot);
             }
             return Err(DropReason::ShredSpare);
         }

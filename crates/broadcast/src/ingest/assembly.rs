@@ -146,7 +146,7 @@ struct SlotState {
     fed_by_tree: Time,
     /// When the first shred came of a set that ends a block.
     last_set_seen: Option<Time>,
-    /// When peers had shown that the whole block has reached them.
+    /// By when the whole block had reached some peers.
     reached_peers: Option<Time>,
     /// How many of its sets have begun to search for garbled shreds.
     searches: usize,
@@ -332,13 +332,13 @@ impl Assembly {
         self.slots.get(&slot).and_then(|state| state.last_set_seen).unwrap_or(Time::NEVER)
     }
 
-    /// When peers had shown that they have the block of `slot`; [`Time::NEVER`] if they have not.
+    /// By when the block of `slot` had reached some peers; [`Time::NEVER`] if they have not shown that.
     pub fn reached_peers(&self, slot: Slot) -> Time {
         self.slots.get(&slot).and_then(|state| state.reached_peers).unwrap_or(Time::NEVER)
     }
 
-    pub fn note_reached_peers(&mut self, now: Time, slot: Slot) {
-        self.slots.entry(slot).and_modify(|state| _ = state.reached_peers.get_or_insert(now));
+    pub fn note_reached_peers(&mut self, by: Time, slot: Slot) {
+        self.slots.entry(slot).and_modify(|state| _ = state.reached_peers.get_or_insert(by));
     }
 
     /// The slots of which any set is known, the oldest first.

@@ -90,7 +90,7 @@ const RELAY_MAP_BURST: Duration = ms(200);
 
 /// A member asks for the tail of a block whose leader is late or has paused, since it cannot tell that from
 /// loss. An answer must not overtake the trees when they go on, so none is given for this long after they have.
-const TREES_REACH_ALL: Duration = ms(400);
+pub(crate) const TREES_REACH_ALL: Duration = ms(400);
 
 /// A peer is asked back for its proofs about as often as it can honestly poll.
 const ASKING_BACK_COST: Duration = ms(400);
