@@ -40,7 +40,6 @@ impl Broadcast {
             let is_repair =
                 matches!(parsed, Ok(UnhashedPacket::Shred { route: Route::Repair, .. }));
             link.out.gauge.note_received(datagram.len(), is_repair);
-            let parsed = parsed.inspect(|it| self.leader.turns.note_packet(it));
             match parsed.map(|it| (self.handle_unhashed(link, &it), it)) {
                 Ok((Some(outcome), _)) => self.finish_packet(link, outcome),
                 Ok((None, unhashed)) => batch.push(unhashed),
@@ -64,7 +63,6 @@ impl Broadcast {
     pub fn receive(&mut self, link: &mut Link, packet: Packet) {
         let is_repair = matches!(packet.body, Body::Shred(Route::Repair, _));
         link.out.gauge.note_received(packet.wire_len(), is_repair);
-        self.leader.turns.note_packet(&UnhashedPacket::of(&packet));
         self.take_packet(link, packet);
     }
 

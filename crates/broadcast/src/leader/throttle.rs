@@ -56,7 +56,7 @@ impl Throttle {
         }
         let boost = (env.now - self.calm_since).div_duration_f64(CALM_DOUBLING_TIME).exp2();
         first_wave.set_pace(env, &self.links, self.outlook.likely_bytes, boost);
-        turns.listen(env, self.slot, &self.links);
+        turns.listen(env, out, &self.links);
     }
 
     /// Whether the block is likely to take the network longer than a slot.

@@ -1,16 +1,16 @@
 //! Leaders take turns with blocks that the network cannot carry in one slot (O4).
 //!
 //! Two such first waves at once would each lose half of every set. So a leader holds its own back while an earlier
-//! slot's is still arriving. It goes by the shreds of earlier slots that it really receives, so that a leader that
-//! has stopped keeps nobody waiting, whatever else arrives.
+//! slot's is still arriving. It goes by the bytes that it really receives, so that no leader can keep the others
+//! waiting without sending.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::ms;
-use kestrel_link::wire::packet::{MAX_DATAGRAM_BYTES, Route, UnhashedPacket};
 use kestrel_shred::{Header, Slot};
 
 use super::links::Links;
@@ -30,17 +30,12 @@ enum Stage {
     Ending,
 }
 
-struct Wave {
-    stage: Stage,
-    /// How many of its shreds have come since this node last looked.
-    new_shreds: usize,
-}
-
 #[derive(Default)]
 pub struct Turns {
     /// For each live slot that another leader has begun.
-    waves: BTreeMap<Slot, Wave>,
-    /// How far the unfinished earlier waves have run ahead of [`BUSY_SHARE`].
+    waves: BTreeMap<Slot, Stage>,
+    /// How many bytes this node had received when it last looked, and how far those ran ahead of [`BUSY_SHARE`].
+    received: u64,
     inflow: RateLimiter,
 }
 
@@ -57,30 +52,14 @@ impl Turns {
             true if assembly.sets(header.slot).any(is_overdue) => Stage::NeedsLaterWaves,
             true => Stage::Ending,
         };
-        let wave = self.waves.entry(header.slot).or_insert(Wave { stage, new_shreds: 0 });
-        wave.stage = wave.stage.max(stage);
+        self.waves.entry(header.slot).and_modify(|it| *it = stage.max(*it)).or_insert(stage);
         self.waves.retain(|&slot, _| env.schedule().live(slot).contains(&env.now));
     }
 
-    /// Notes a packet that has crossed the link, whether or not it is of use.
-    pub fn note_packet(&mut self, packet: &UnhashedPacket) {
-        let slot = match packet {
-            UnhashedPacket::Shred { route: Route::Repair, .. } | UnhashedPacket::Message { .. } => {
-                return;
-            }
-            UnhashedPacket::Shred { shred, .. } => shred.place().0,
-            UnhashedPacket::Bare(bare) => bare.shred.place.slot,
-        };
-        if let Some(wave) = self.waves.get_mut(&slot) {
-            wave.new_shreds += 1;
-        }
-    }
-
-    /// Looks at what has arrived of the waves before `slot` since the last call.
-    pub(super) fn listen(&mut self, env: &Env, slot: Slot, links: &Links) {
-        let unfinished = self.waves.range_mut(..slot).filter(|(_, it)| it.stage < Stage::Ending);
-        let shreds: usize = unfinished.map(|(_, it)| std::mem::take(&mut it.new_shreds)).sum();
-        let bytes = shreds * MAX_DATAGRAM_BYTES;
+    /// Looks at what has arrived since the last call.
+    pub(super) fn listen(&mut self, env: &Env, out: &Outputs, links: &Links) {
+        let received = out.gauge.traffic.received - out.gauge.traffic.repaired;
+        let bytes = received - std::mem::replace(&mut self.received, received);
         let seconds = 8.0 * bytes as f64 / links.common.times(BUSY_SHARE).0.max(1) as f64;
         let room = LONGEST_PAUSE.saturating_sub(self.inflow.backlog(env.now));
         self.inflow.charge(env.now, Duration::from_secs_f64(seconds.min(room.as_secs_f64())));
@@ -90,6 +69,6 @@ impl Turns {
     pub(super) fn is_taken(&self, env: &Env, slot: Slot, is_patient: bool) -> bool {
         let over = if is_patient { Stage::Ending } else { Stage::NeedsLaterWaves };
         self.inflow.backlog(env.now) > LONGEST_PAUSE / 10
-            && self.waves.range(..slot).any(|(_, it)| it.stage < over)
+            && self.waves.range(..slot).any(|(_, &stage)| stage < over)
     }
 }
