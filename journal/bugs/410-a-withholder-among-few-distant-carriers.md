@@ -16,3 +16,8 @@ Open.
 ## Tests
 
 `late_blocks::one_withholder_among_few_distant_carriers_makes_no_block_late` is expected to fail.
+
+## In the random search
+
+Since the search has drawn lanes, its seed 63 fails in what looks like the same way: 18 members, a `fanout` of 2, 150 ms a hop and a tenth withholding. Blocks take up to 1,056 ms at a node.
+**This was not fixed.** The test of 300 random scenarios now leaves that seed to a marked test of its own, with the same scenario. Put it back once this bug is closed.

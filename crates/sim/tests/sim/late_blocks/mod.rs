@@ -160,6 +160,13 @@ fn one_withholder_among_few_distant_carriers_makes_no_block_late() {
     assert_on_time(include_str!("few-distant-carriers.toml"), 1..=40);
 }
 
+// Bug 410.
+#[test]
+#[should_panic(expected = "a block was late")]
+fn a_withholder_among_few_distant_carriers_makes_no_lane_late() {
+    assert_on_time(include_str!("few-carriers-in-nine-lanes.toml"), 1..=40);
+}
+
 // Bug 402.
 #[test]
 #[should_panic(expected = "that it was not current")]
