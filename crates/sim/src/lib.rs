@@ -19,6 +19,7 @@ mod memo;
 mod placement;
 mod probe;
 mod process;
+mod processor;
 mod rates;
 mod shard;
 pub mod sweep;
