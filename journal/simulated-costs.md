@@ -45,7 +45,7 @@ loaded node, which pays for sleeping and waking.
 
 ## Why the new rates are not in force yet
 
-The model above is written and runs, on the branch `sim-costs`. Under it `sixteen-lanes` passed at full size, with a p99 of 187 ms. But five of the
+The model above is written and runs, as the commit `483a4530`, and `ff52d89e` has the simulated disk share its syncs. Under it `sixteen-lanes` passed at full size, with a p99 of 187 ms. But five of the
 simulator's tests failed, in a run that left out the random searches. Two of them were failing under the old rates too. The others are:
 
 - `an_overloaded_node_is_on_time_for_the_first_block_after_its_fault`. Its `cpu_share = 0.0075` left a node half of what it needs, and now leaves under a

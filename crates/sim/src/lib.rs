@@ -19,7 +19,6 @@ mod memo;
 mod placement;
 mod probe;
 mod process;
-mod processor;
 mod rates;
 mod shard;
 pub mod sweep;

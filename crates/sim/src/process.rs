@@ -24,7 +24,6 @@ use crate::client::Client;
 use crate::context::{STEP, Shared};
 use crate::disk::SimDisk;
 use crate::memo::Meter;
-use crate::processor::Processor;
 use crate::rates::{self, MICRO, Nanos};
 use crate::transit::{InFlight, Outbox};
 
@@ -45,9 +44,16 @@ pub(crate) struct Process {
     epoch: Nanos,
     /// Where its wall clock stands. The protocol learns of a step in its next turn.
     pub wall: WallOffset,
-    pub cpu: Processor,
+    /// The share of its usual speed at which the packet thread runs.
+    pub cpu_share: f64,
     /// Datagrams that are passing the link's queue, and before them those in the socket, with their senders.
     inbox: VecDeque<(Micros, u16, Datagram)>,
+    /// When the packet thread is free.
+    thread: Nanos,
+    /// When the send threads are.
+    senders: Nanos,
+    cores: Nanos,
+    sent_this_turn: usize,
     /// The bare shred that was sent last, and the equal one that travelled in its stead.
     last_bare: Option<(BareShred, BareShred)>,
     /// Whether its status has ever said that it is overloaded.
@@ -92,12 +98,12 @@ impl Process {
             adversary,
             epoch,
             wall,
-            cpu: Processor::new(
-                thread,
-                script.scenario.validators.cores,
-                script.cpu_share(node, now),
-            ),
+            cpu_share: script.cpu_share(node, now),
             inbox,
+            thread,
+            senders: thread,
+            cores: script.scenario.validators.cores as Nanos,
+            sent_this_turn: 0,
             last_bare: None,
             has_been_overloaded: false,
         })
@@ -105,16 +111,21 @@ impl Process {
 
     /// The true time at which the packet thread is next free.
     pub fn now(&self) -> Micros {
-        self.cpu.thread.div_euclid(MICRO)
+        self.thread.div_euclid(MICRO)
+    }
+
+    /// Keeps the packet thread busy with work that takes `cost` at its usual speed.
+    fn work(&mut self, cost: Nanos) {
+        self.thread += (cost as f64 / self.cpu_share) as Nanos;
     }
 
     fn clock(&self) -> Time {
-        Time((self.epoch + self.cpu.thread) as u64)
+        Time((self.epoch + self.thread) as u64)
     }
 
     /// The true time and the node's own at which it would answer a call that comes `now`.
     fn answering_at(&self, now: Micros) -> (Micros, Time) {
-        let at = self.cpu.thread.max(now * MICRO);
+        let at = self.thread.max(now * MICRO);
         (at.div_euclid(MICRO), Time((self.epoch + at) as u64))
     }
 
@@ -159,14 +170,15 @@ impl Process {
 
     /// Takes a turn in the step that begins at `step`.
     pub fn turn(&mut self, step: Micros, with: &mut Peripherals, out: &mut Outbox) {
-        self.cpu.thread = self.cpu.thread.max(step * MICRO);
+        self.thread = self.thread.max(step * MICRO);
+        self.sent_this_turn = 0;
         let (now, clock) = (self.now(), self.clock());
         self.protocol.set_wall_offset(clock, self.wall);
         self.drain_socket(step, clock);
-        while let Some((write, result)) = with.disk.poll_written(self.cpu.thread) {
+        while let Some((write, result)) = with.disk.poll_written(self.thread) {
             self.protocol.handle_write_result(clock, write, result);
         }
-        while let Some(answer) = with.disk.poll_answer(self.cpu.thread) {
+        while let Some(answer) = with.disk.poll_answer(self.thread) {
             self.protocol.handle_answer(clock, answer);
         }
         for block in with.disk.store.take_damaged() {
@@ -186,11 +198,11 @@ impl Process {
 
     fn drain_socket(&mut self, step: Micros, clock: Time) {
         self.warm_cache(step);
-        let read_until = self.cpu.thread + rates::LONGEST_READ;
-        while self.cpu.thread < read_until
+        let read_until = self.thread + rates::LONGEST_READ;
+        while self.thread < read_until
             && let Some((_, from, datagram)) = self.inbox.pop_front_if(|(at, ..)| *at <= step)
         {
-            self.cpu.work(rates::RECEIVE);
+            self.work(rates::RECEIVE);
             match datagram {
                 Datagram::Packet(packet) => self.protocol.receive(clock, packet),
                 Datagram::Raw(bytes) => match Greeting::parse(&bytes) {
@@ -227,18 +239,19 @@ impl Process {
     fn charge_for_shredding(&mut self, bytes: usize) {
         if bytes > 0 {
             let full = self.protocol.cluster().settings().coding.full();
-            self.cpu.work(
+            self.work(
                 rates::ENCODE * (bytes / PAYLOAD_BYTES * full.total() / full.data()) as Nanos,
             );
         }
     }
 
     fn transmit(&mut self, with: &mut Peripherals, out: &mut Outbox) {
-        self.cpu.work(self.meter.take());
+        self.work(self.meter.take());
         let now = self.now();
+        let mut adversary = self.adversary.take();
         while let Some((address, greeting)) = self.protocol.poll_greeting() {
             if let Some(to) = offline_node(address) {
-                out.queue(to, Datagram::Raw(greeting.to_bytes().into()));
+                self.send(to, Datagram::Raw(greeting.to_bytes().into()), with, out);
             }
         }
         while let Some(Transmit { to: peer, packet, .. }) = self.protocol.poll_transmit() {
@@ -246,50 +259,44 @@ impl Process {
             let Some(to) = (if peer.is_guest() { guest() } else { Some(peer.get()) }) else {
                 continue;
             };
-            match &mut self.adversary {
+            match &mut adversary {
                 Some(adversary) if peer.is_guest() => adversary.pass_to_guest(now, to, packet),
                 Some(adversary) => adversary.pass(now, to, packet),
-                None => out.queue(to, Datagram::Packet(packet)),
+                None => self.send(to, Datagram::Packet(packet), with, out),
             }
         }
-        if let Some(adversary) = &mut self.adversary {
+        if let Some(adversary) = &mut adversary {
             adversary.tick(now);
             while let Some((to, datagram)) = adversary.poll_send() {
-                out.queue(to, datagram);
+                self.send(to, datagram, with, out);
+            }
+            while let Some(slot) = adversary.poll_cheated() {
+                with.client.note(self.now(), RecordEvent::Cheated { slot });
             }
         }
-        self.flush(with, out);
-        while let Some(slot) = self.adversary.as_mut().and_then(|it| it.poll_cheated()) {
-            with.client.note(self.now(), RecordEvent::Cheated { slot });
-        }
-        self.cpu.work(self.meter.take());
+        self.adversary = adversary;
+        self.work(self.meter.take());
     }
 
-    /// Sends the queued datagrams. Those of one length for one peer make a batch, as in a real node.
-    fn flush(&mut self, with: &mut Peripherals, out: &mut Outbox) {
-        let (mut queued, batches) = (std::mem::take(&mut out.queued), out.take_batch_count());
-        for (to, begins_batch, datagram) in queued.drain(..) {
-            if let Some(left) = self.cpu.send(begins_batch, batches) {
-                self.send(left.div_euclid(MICRO), to.into(), datagram, with, out);
-            }
-        }
-        out.queued = queued;
-    }
-
-    fn send(
-        &mut self,
-        left: Micros,
-        to: usize,
-        datagram: Datagram,
-        with: &mut Peripherals,
-        out: &mut Outbox,
-    ) {
+    fn send(&mut self, to: usize, datagram: Datagram, with: &mut Peripherals, out: &mut Outbox) {
+        self.sent_this_turn += 1;
+        // On a single core, a send thread's time is taken from the packet thread.
+        let left = if self.sent_this_turn <= rates::INLINE_SENDS || self.cores == 1 {
+            self.work(rates::SEND);
+            self.thread
+        } else if self.senders < self.thread + rates::SEND_BACKLOG {
+            let threads = self.cores.min(rates::MOST_SEND_THREADS);
+            self.senders = self.senders.max(self.thread) + rates::SEND / threads;
+            self.senders
+        } else {
+            return;
+        };
         let len = datagram.wire_len();
         out.bytes_addressed[to] += len as u64;
         if datagram.is_control() {
-            with.link.count_control_packet(left, datagram.body());
+            with.link.count_control_packet(left.div_euclid(MICRO), datagram.body());
         }
-        let arrivals = with.link.send(left, to, len);
+        let arrivals = with.link.send(left.div_euclid(MICRO), to, len);
         for (mut datagram, arrival) in std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals) {
             if let Some(damage) = arrival.damage {
                 let mut bytes = datagram.to_bytes();
@@ -323,9 +330,9 @@ impl Process {
                 }
                 Action::Write(write) => {
                     with.client.check_signature(&write);
-                    with.disk.write(self.cpu.thread, write)
+                    with.disk.write(self.thread, write)
                 }
-                Action::Query(query) => with.disk.query(self.cpu.thread, query, &self.meter),
+                Action::Query(query) => with.disk.query(self.thread, query, &self.meter),
                 Action::Sign(request) => requests.push(request),
             }
         }
@@ -345,3 +352,6 @@ fn configure_feeds(protocol: &mut Protocol, now: Time, node: &Node) {
         protocol.locate_upstream(now, number, vec![offline_address(upstream)]);
     }
 }
+
+// A packet then never arrives in the step that sent it, however near its receiver is.
+const _: () = assert!(rates::SEND >= MICRO);

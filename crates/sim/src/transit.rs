@@ -10,7 +10,6 @@ use std::sync::Mutex;
 
 use kestrel_adversary::Datagram;
 use kestrel_scenario::time::{Micros, NEVER};
-use rustc_hash::FxHashSet;
 
 use crate::context::STEP;
 
@@ -34,10 +33,6 @@ pub(crate) struct Inbound(Mutex<Vec<InFlight>>);
 
 /// What one shard sends during a step.
 pub(crate) struct Outbox {
-    /// What the running node is about to send: each datagram, its receiver, and whether it begins a batch.
-    pub queued: Vec<(u16, bool, Datagram)>,
-    /// The receivers and lengths of those datagrams.
-    batches: FxHashSet<(u16, u16)>,
     /// The packets, grouped by their receiver's shard.
     packets: Vec<Vec<InFlight>>,
     shard_of: Vec<u16>,
@@ -50,27 +45,7 @@ impl Outbox {
     pub fn new(shards: usize, shard_of: &[u16]) -> Self {
         let packets = (0..shards).map(|_| Vec::new()).collect();
         let bytes_addressed = vec![0; shard_of.len()];
-        let (queued, batches) = Default::default();
-        Self {
-            queued,
-            batches,
-            packets,
-            shard_of: shard_of.into(),
-            earliest: NEVER,
-            bytes_addressed,
-        }
-    }
-
-    pub fn queue(&mut self, to: usize, datagram: Datagram) {
-        let begins_batch = self.batches.insert((to as u16, datagram.wire_len() as u16));
-        self.queued.push((to as u16, begins_batch, datagram));
-    }
-
-    /// How many batches have been queued since the last call.
-    pub fn take_batch_count(&mut self) -> usize {
-        let count = self.batches.len();
-        self.batches.clear();
-        count
+        Self { packets, shard_of: shard_of.into(), earliest: NEVER, bytes_addressed }
     }
 
     pub fn push(&mut self, packet: InFlight) {
