@@ -85,6 +85,16 @@ stalled writes in order. Its seeds, faults and checks are the same. Nobody else 
 Six processes ran four lanes of 200 ms for ten minutes, at 15% loss, with a kill, an empty disk and an equivocating lane. The machine had
 far more work than cores. One run was before stripes, and one after.
 
-In both, one leader was refused its first two slots as already over. The cause is not known. The script built on those blocks, so that lane
+In both, one leader was refused its first two slots as already over. The next section has the cause. The script built on those blocks, so that lane
 was never rooted, and durability was unproven. About one pair in a thousand took over 1 s. Integrity, equivocation and immutability held in the
 first run. They were unproven in the second, since the equivocator did not always cheat. Most nodes grew from 43 to 60 MB, and the largest took 91 MB.
+
+## Bug 421: the launcher was late, and the node was right
+
+The record of a third run showed that the launcher made its first calls to publish 1.6 s to 4.0 s after genesis. It listed each node's steps only once the
+run had begun, 0.8 s or more before genesis. For each step it worked out the run's deadline again, which takes a pass over all 12,000 blocks. That
+held all four of the launcher's threads, so two of the six nodes waited for a second turn. Lanes only made the run long enough to show it.
+
+The deadline is now worked out once. The steps are also listed before the nodes start, where any delay puts off genesis on one machine. With both changes the first
+calls came 2 ms after genesis. They were not measured apart. A script still does not react to the run, so a leader that misses a slot for any other
+reason leaves its lane without a root, and fails the run.

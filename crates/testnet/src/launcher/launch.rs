@@ -40,9 +40,6 @@ const TEST_KEYS_ONLY: &str =
 pub struct Cluster {
     supervisors: Vec<NodeSupervisor>,
     run: Arc<Run>,
-    /// When this launcher joined the run. It is `Micros::MIN` unless the launcher replaces an
-    /// earlier one.
-    joined: Micros,
     record: Option<Finished>,
     interrupts: Interrupts,
     // Fields are dropped in order. The tasks own the processes, so they must go before the folder
@@ -146,16 +143,17 @@ impl Cluster {
         };
         let run = Arc::new(run);
         let earlier = || earlier.iter().flat_map(|record| &record.parts).flat_map(|p| &p.entries);
+        let joined = if rejoins { clock.now() } else { Micros::MIN };
         let supervisors = run.script.world.nodes_on(host).map(|node| {
             NodeSupervisor::new(
                 run.clone(),
                 node,
+                joined,
                 SeenEvents::recall(earlier().filter(|e| e.node == node)),
             )
         });
         Ok(Self {
             supervisors: supervisors.collect(),
-            joined: if rejoins { clock.now() } else { Micros::MIN },
             run,
             record: Some(record),
             interrupts,
@@ -173,10 +171,7 @@ impl Cluster {
 
     /// Plays the script to its end, and returns this host's record. The nodes are still running.
     pub fn play(&mut self) -> Result<Record, ClusterError> {
-        let joined = self.joined;
-        self.each(
-            move |mut supervisor| async move { (supervisor.play(joined).await, supervisor) },
-        )?;
+        self.each(async |mut supervisor| (supervisor.play().await, supervisor))?;
         if self.run.script.world.hosts > 1 {
             // Nodes on other hosts may need this host's nodes for repair until the deadline.
             let lingering = self.run.clock.sleep_until(self.run.script.deadline());

@@ -28,6 +28,7 @@ mod preflight;
 mod progress;
 mod record_writer;
 mod run;
+mod steps;
 mod supervisor;
 
 use std::io;

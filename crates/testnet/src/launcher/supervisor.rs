@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::rng;
-use kestrel_scenario::scenario::{Disk, FaultKind};
+use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{Cue, ScriptedFault};
 use kestrel_scenario::time::{Micros, NEVER, SECOND};
 use kestrel_shred::BlockRef;
@@ -21,22 +21,13 @@ use super::consensus::{Consensus, SeenEvents};
 use super::disks;
 use super::node_process::{NodeProcess, ProcessEvent};
 use super::run::Run;
-
-/// How long before the snapshot for an `old` disk the bulk of the data folder is copied.
-const COPY_AHEAD: Micros = SECOND / 2;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
-    Cue(Cue),
-    /// Begin to copy the data folder.
-    CopyAhead,
-    /// Finish the copy, which becomes the node's `old` disk.
-    Snapshot,
-}
+use super::steps::{Step, crashes, steps};
 
 pub(super) struct NodeSupervisor {
     run: Arc<Run>,
     node: usize,
+    /// What [`play`](Self::play) will do, in order.
+    steps: Vec<(Micros, Step)>,
     seen_events: Arc<watch::Sender<SeenEvents>>,
     process: Option<NodeProcess>,
     /// A copy that is under way, and when it began.
@@ -44,8 +35,11 @@ pub(super) struct NodeSupervisor {
 }
 
 impl NodeSupervisor {
-    pub fn new(run: Arc<Run>, node: usize, seen_events: SeenEvents) -> Self {
+    /// Plans the node's run from the time `joined`. That is done here, so that the time it takes counts as
+    /// part of the start, which puts off genesis if it is slow.
+    pub fn new(run: Arc<Run>, node: usize, joined: Micros, seen_events: SeenEvents) -> Self {
         Self {
+            steps: steps(&run.script, node, joined),
             run,
             node,
             seen_events: Arc::new(watch::Sender::new(seen_events)),
@@ -74,10 +68,10 @@ impl NodeSupervisor {
         }
     }
 
-    /// Follows the node's agenda from the time `joined`, then reads its chain back.
-    pub async fn play(&mut self, joined: Micros) -> io::Result<()> {
+    /// Follows the node's agenda, then reads its chain back.
+    pub async fn play(&mut self) -> io::Result<()> {
         let script = self.run.script.clone();
-        for (at, step) in self.steps(joined) {
+        for (at, step) in std::mem::take(&mut self.steps) {
             self.idle(self.run.clock.sleep_until(at)).await;
             self.take(step).await?;
         }
@@ -155,41 +149,6 @@ impl NodeSupervisor {
         }
     }
 
-    /// The steps that remain for a launcher that joined the run at `joined`, in order.
-    fn steps(&self, joined: Micros) -> Vec<(Micros, Step)> {
-        let script = &self.run.script;
-        let matters = |&(at, cue): &(Micros, Cue)| match cue {
-            Cue::BeginFault(fault) | Cue::EndFault(fault) => {
-                script.faults[fault].span.until > joined
-            }
-            Cue::AddEpochs(_) | Cue::OpenSlots(_) | Cue::SetRoot(_) | Cue::Publish(_) => {
-                at >= joined
-            }
-        };
-        let cues = script.agenda(self.node).into_iter().filter(matters);
-        let mut steps = Vec::from_iter(cues.map(|(at, cue)| (at, Step::Cue(cue))));
-        let mut up_since = 0;
-        for fault in self.crashes() {
-            let old = fault.kind == FaultKind::Crash { disk: Disk::Old };
-            if old && fault.external_margin.is_none() && (joined..NEVER).contains(&fault.span.until)
-            {
-                // The snapshot must be taken even for a node that crashes as the run begins.
-                let at = fault.span.from.midpoint(up_since).min(fault.span.from - 1);
-                steps.extend([(at - COPY_AHEAD, Step::CopyAhead), (at, Step::Snapshot)]);
-            }
-            up_since = fault.span.until;
-        }
-        steps.sort_unstable();
-        let deadline = script.deadline();
-        steps.retain(|&(at, _)| at <= deadline);
-        steps
-    }
-
-    fn crashes(&self) -> impl Iterator<Item = &ScriptedFault> {
-        let faults = self.run.script.faults_of(self.node).map(|(_, fault)| fault);
-        faults.filter(|fault| fault.kind.is_crash())
-    }
-
     async fn take(&mut self, step: Step) -> io::Result<()> {
         match step {
             Step::Cue(Cue::BeginFault(fault)) => self.begin(fault).await?,
@@ -256,7 +215,7 @@ impl NodeSupervisor {
 
     fn spawn(&mut self) -> io::Result<()> {
         let now = self.run.clock.now();
-        let losses = self.crashes().filter(|fault| fault.kind.loses_data());
+        let losses = crashes(&self.run.script, self.node).filter(|fault| fault.kind.loses_data());
         if let Some(lost) = losses.filter(|fault| fault.reach().from <= now).last() {
             let down_by = lost.span.from + lost.external_margin.unwrap_or(SECOND);
             self.seen_events
