@@ -98,3 +98,17 @@ held all four of the launcher's threads, so two of the six nodes waited for a se
 The deadline is now worked out once. The steps are also listed before the nodes start, where any delay puts off genesis on one machine. With both changes the first
 calls came 2 ms after genesis. They were not measured apart. A script still does not react to the run, so a leader that misses a slot for any other
 reason leaves its lane without a root, and fails the run.
+
+The ten-minute run then kept all five promises, and every node rooted every lane to its last slot. Most nodes grew from 42 to 52 MB, and did not grow in the last three minutes.
+The largest took 89 MB.
+
+## The example DAG ledger
+
+A cut prunes the losing version of an equivocated block. A graph that may refer to both versions therefore cannot be replayed from Kestrel's store, and would need a
+second protocol that hands out decided cuts. That design was not built. The example certifies each block first, with one vote for each height of a lane, so no cut prunes a block of its graph.
+That costs a round of votes for each block, and makes catching up nothing but `fetch_block`.
+
+It has seven validators, since one that has lost its disk may vote twice, and so is a second fault beside the equivocator. Rounds are not slots: the clock paces the proposals, and a block's round follows from its references.
+
+It passed 12 of 12 runs without loss, and 60 of 60 at 15% loss, on a machine with far more work than cores. A copy that ordered blocks as they arrived failed the check in its first stage.
+No run counted how often an anchor was ordered through a later one, so the runs say little about that rule.
