@@ -58,4 +58,4 @@ Until the rates change, a simulated node carries about twice the stream that a r
 
 The model of the disk errs the other way. It shares a sync only with the write just before, so sets that come in between make each block pay 2 ms, and a node completes
 about 500 blocks a second. The real log shares each commit among all that wait. `all-propose`, with 1,500 blocks a second, is therefore late in the simulator for a reason
-that no real node has. The branch mends that too.
+that no real node has. The second commit mends that too.
