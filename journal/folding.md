@@ -31,6 +31,10 @@ Repeating all earlier records in every commit was considered first. It would mak
 
 ## What failed
 
+At first every small frame was folded, which made holes between all blocks. With 256 processes on one ext4 disk, `long-cut` then had a p99 of 775, 436 and 383 ms, and the first of those runs had a late block.
+It had 244 and 236 at `1e09b006`, and 226 on tmpfs. Frames before a large set are now left alone, which by itself gave 229 ms, and 316 s of processor time in place of 423 to 494 (one run).
+The price is that a block of 64 KiB or more again keeps the pages of all its commits. Smaller blocks still pay for their holes, and that has not been timed.
+
 Holes were made in the empty segment that a recovery puts in a lost one's place, and hit its seal. That could happen before too. The keeper now leaves such segments alone.
 
 The search for a copy crosses blocks' bytes. Two unreadable sectors there were taken to hide a frame, and the node did not start (bug 440, explorer seed 964003448). They now count only if no copy is found.

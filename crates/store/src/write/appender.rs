@@ -27,6 +27,10 @@ const SMALL_FRAME_BYTES: usize = PAGE / 2;
 /// So many small frames are folded at once, unless their segment or their reach ends first.
 const FRAMES_PER_FOLD: usize = 16;
 
+/// The small frames that wait before a set this long are not folded. They take little beside it, and a hole
+/// between every two blocks slows the file system.
+const LARGE_SET_BYTES: usize = 16 * PAGE;
+
 pub struct Appender {
     folder: Folder,
     /// Why nothing may be written during this batch.
@@ -132,6 +136,9 @@ impl Appender {
 
     /// Adds the bytes of a set to the next frame, and says where they will be.
     pub fn push_data(&mut self, bytes: &[u8]) -> Position {
+        if bytes.len() >= LARGE_SET_BYTES {
+            self.small.clear();
+        }
         let place = self.place_for(bytes.len());
         self.data.resize(place);
         self.data.push(bytes);
