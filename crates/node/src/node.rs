@@ -71,10 +71,10 @@ impl Transport {
     /// stands in for it. So check the parent and the signer in [`Block::info`] before voting. A full node also
     /// stores the block, and fails as [`Node::await_block`] does.
     pub async fn fetch_block(&self, id: BlockId) -> Result<Block, Error> {
+        let block = self.view.by_id(id)?;
         if let Ok(node) = self.ledger() {
             return node.await_block(id).await?.into_block().await;
         }
-        let block = self.view.by_id(id)?;
         self.mailer().call(|reply| Command::FetchBlock(block, reply)).await
     }
 }

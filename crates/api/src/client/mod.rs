@@ -251,7 +251,8 @@ impl Client {
 
     /// Waits for the block with this id. The node asks its peers for it if need be.
     pub async fn fetch_block(&self, id: BlockId) -> Result<Block, Status> {
-        let request = self.request(proto::FetchBlockRequest { id: name_bytes(id.0) });
+        let request =
+            self.request(proto::FetchBlockRequest { lane: self.lane, id: name_bytes(id.0) });
         match Deliveries::new(self.stub().fetch_block(request).await?.into_inner()).next().await? {
             Delivery::Block(block) => Ok(block),
             Delivery::Missed { .. } => Err(streams::ended()),
@@ -363,13 +364,15 @@ impl Client {
 
     /// Asks the node to get one version from its peers, without rooting it.
     pub async fn fetch(&self, block: BlockRef) -> Result<(), Status> {
-        let request = self.request(proto::FetchRequest { block: Some(block.into()) });
+        let request =
+            self.request(proto::FetchRequest { lane: self.lane, block: Some(block.into()) });
         self.stub().fetch(request).await.map(drop)
     }
 
     /// Waits until the block with this id is complete. The node fetches it if need be.
     pub async fn await_block(&self, id: BlockId) -> Result<BlockInfo, Status> {
-        let request = self.request(proto::AwaitBlockRequest { id: name_bytes(id.0) });
+        let request =
+            self.request(proto::AwaitBlockRequest { lane: self.lane, id: name_bytes(id.0) });
         self.stub().await_block(request).await?.into_inner().try_into()
     }
 

@@ -226,8 +226,9 @@ impl Turbine for Service {
         &self,
         request: Request<proto::FetchBlockRequest>,
     ) -> Answer<Self::FetchBlockStream> {
-        let id = BlockId(name("id", &self.change(request)?.id)?);
-        let block = self.node.fetch_block(id).await.map_err(refusal)?;
+        let proto::FetchBlockRequest { id, lane } = self.change(request)?;
+        let id = BlockId(name("id", &id)?);
+        let block = self.lane(lane)?.fetch_block(id).await.map_err(refusal)?;
         items(stream::iter(block_parts(Delivery::Block(block))).map(Ok))
     }
 
@@ -277,8 +278,9 @@ impl Turbine for Service {
     }
 
     async fn fetch(&self, request: Request<proto::FetchRequest>) -> Answer<proto::FetchResponse> {
-        let block = self.block(self.change(request)?.block)?;
-        self.ledger(None)?.fetch(block).await.map_err(refusal)?;
+        let proto::FetchRequest { block, lane } = self.change(request)?;
+        let block = self.block(block)?;
+        self.ledger(lane)?.fetch(block).await.map_err(refusal)?;
         Ok(Response::new(proto::FetchResponse {}))
     }
 
@@ -287,11 +289,12 @@ impl Turbine for Service {
         request: Request<proto::AwaitBlockRequest>,
     ) -> Answer<proto::BlockInfo> {
         let may_wait = request.extensions().get::<MayNotWait>().is_none();
-        let id = BlockId(name("id", &self.change(request)?.id)?);
-        if !may_wait && self.ledger(None)?.block_by_id(id).await.is_err() {
+        let proto::AwaitBlockRequest { id, lane } = self.change(request)?;
+        let (id, node) = (BlockId(name("id", &id)?), self.ledger(lane)?);
+        if !may_wait && node.block_by_id(id).await.is_err() {
             return Err(Status::resource_exhausted(Overloaded::WaitingCalls.to_string()));
         }
-        Ok(Response::new(self.ledger(None)?.await_block(id).await.map_err(refusal)?.info().into()))
+        Ok(Response::new(node.await_block(id).await.map_err(refusal)?.info().into()))
     }
 
     async fn open_slot(&self, request: Request<proto::OpenSlotRequest>) -> Answer<proto::Nothing> {

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use kestrel_api::{Client, Code, Status};
+use kestrel_shred::BlockId;
 use tokio::time::{sleep, timeout};
 
 use super::{BlockName, Connection, Deadline};
@@ -69,13 +70,14 @@ async fn read(client: &Client, name: &BlockName, deadline: Deadline) -> Result<V
 }
 
 async fn fetch(client: &Client, name: &BlockName, seconds: u32) -> anyhow::Result<Vec<u8>> {
-    let id = match name {
-        BlockName::InSlot { id, .. } => id.parse().ok(),
-        BlockName::Id(id) => Some(*id),
-        BlockName::Latest => None,
+    let has_whole_id = match name {
+        BlockName::InSlot { id, .. } => id.parse::<BlockId>().is_ok(),
+        BlockName::Id(_) => true,
+        BlockName::Latest => false,
     };
-    let id = id.context("a node without a ledger finds a block only by its whole id")?;
-    let block = timeout(Duration::from_secs(seconds.max(1).into()), client.fetch_block(id)).await;
+    ensure!(has_whole_id, "a node without a ledger finds a block only by its whole id");
+    let fetch = async { client.fetch_block(name.find(client).await?.id).await };
+    let block = timeout(Duration::from_secs(seconds.max(1).into()), fetch).await;
     let why = format!("no peer has sent the block in {seconds} s; check its id, or raise --wait");
     Ok(block.map_err(|_| Status::deadline_exceeded(why))??.to_vec())
 }

@@ -110,6 +110,34 @@ async fn a_wrong_lane_or_a_malformed_root_is_refused_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn either_kind_of_node_refuses_an_id_under_another_lane_or_slot() {
+    for kind in ["", "--no-ledger"] {
+        let options = format!("--nodes 2 --lanes 2 --slots-per-leader 0 --consensus-slots {kind}");
+        let (net, clients) = Devnet::with_options(2, options.trim_end()).launch().await;
+        let (wrong, right) = (clients[1].lane(Lane(0)), clients[1].lane(Lane(1)));
+        right.allow_signing_from(Slot(0)).await.unwrap();
+        right.open_slot(Slot(4), right.status().await.unwrap().key).await.unwrap();
+        let block = right.publish(Slot(4), None, "bytes").await.unwrap();
+        for client in [&right, &clients[1]] {
+            assert_eq!(patiently(client.fetch_block(block.id)).await.unwrap().to_vec(), b"bytes");
+        }
+
+        let mut refusals = vec![wrong.fetch_block(block.id).await.err()];
+        if kind.is_empty() {
+            refusals.push(wrong.await_block(block.id).await.err());
+            refusals.push(wrong.fetch(block).await.err());
+        }
+        for refusal in refusals.into_iter().map(Option::unwrap) {
+            assert_eq!(refusal.code(), Code::InvalidArgument);
+            assert!(refusal.message().contains("is in lane 1"), "{refusal}");
+        }
+        net.at(1, &format!("get {} --lane 0", block.id)).says(1, "is in lane 1");
+        net.at(1, &format!("get 5/{}", block.id)).says(2, "another slot, 4");
+        assert_eq!(net.at(1, &format!("get 4/{} --lane 1", block.id)).ok(), "bytes");
+    }
+}
+
+#[tokio::test]
 async fn an_empty_disk_catches_up_to_a_cut_or_starts_from_it() {
     let (mut net, clients, chains) = three_chains().await;
     net.at(0, "set-root 3 none 2").ok();
