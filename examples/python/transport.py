@@ -3,11 +3,12 @@
     pip install -r examples/python/requirements.txt
     python examples/python/transport.py LEADER_API LEADER_TOKEN_FILE OTHER_API OTHER_TOKEN_FILE
 
-The nodes must be new, and made by `kestrel init --no-ledger --consensus-slots`. With
-`memory_bytes = 3000000` in their configs, the first block leaves memory before it is fetched again.
+The nodes must be new, and made by `kestrel init --no-ledger --consensus-slots`. It broadcasts until
+the first block has left their memory, which is soon with `memory_bytes = 3000000` in their configs.
 """
 
 import argparse
+import itertools
 import os
 import queue
 import sys
@@ -90,14 +91,14 @@ def run(leader: Node, other: Node) -> None:
     parts = other.open("StreamBlocks", proto.StreamBlocksRequest())
     votes = leader.open("StreamVotes", proto.StreamVotesRequest(topic=VOTES))
     other.serve_from_store()
+    slots = itertools.count(1)
 
-    sent = []
-    for slot, length in enumerate([1_000_000, 0, 100, 2_000_000, 2_000_000], start=1):
+    def deliver(block: bytes) -> bytes:
+        """Broadcasts a block in the next slot, and returns its id once it has been voted for."""
+        slot = next(slots)
         for node in (leader, other):
             node.call("OpenSlot", proto.OpenSlotRequest(slot=slot, leader=leader.key))
-        block = os.urandom(length)
         block_id = leader.broadcast(slot, block)
-        sent.append((block_id, block))
 
         first, data = read_block(parts)
         if (first.info.block.id, data) != (block_id, block):
@@ -108,13 +109,18 @@ def run(leader: Node, other: Node) -> None:
         threading.Thread(target=vote_until_heard, args=(other, block_id, heard), daemon=True).start()
         next(vote for vote in votes if (vote.sender, vote.data) == (other.key, block_id))
         heard.set()
-        print(f"slot {slot}: {length} bytes were delivered and voted for as {block_id.hex()[:8]}")
+        print(f"slot {slot}: {len(block)} bytes were delivered and voted for as {block_id.hex()[:8]}")
+        return block_id
 
-    block_id, block = sent[0]
-    if read_block(leader.call("FetchBlock", proto.FetchBlockRequest(id=block_id)))[1] != block:
-        sys.exit("the leader fetched different bytes")
-    source = "the other validator's store" if 1 in other.served else "memory"
-    print(f"the leader has the first block again, from {source}")
+    block = os.urandom(1_000_000)
+    block_id = deliver(block)
+    # Blocks leave memory in the order in which the node finished them, which need not be that of their slots.
+    while 1 not in other.served:
+        for length in (0, 100, 2_000_000, 2_000_000):
+            deliver(os.urandom(length))
+        if read_block(leader.call("FetchBlock", proto.FetchBlockRequest(id=block_id)))[1] != block:
+            sys.exit("the leader fetched different bytes")
+    print("the leader has the first block again, from the other validator's store")
 
 
 def main() -> None:
