@@ -129,6 +129,7 @@ impl Driver {
                 is_overloaded: protocol.broadcast().is_overloaded(*now),
                 bytes_received: stats.network.bytes_received + host.flood_filter.dropped().bytes,
                 bytes_sent: sending.bytes_sent,
+                queued_bytes: host.listener.socket.queued_bytes() as u64,
                 socket_drops: host.listener.socket.overflows(),
                 send_drops: sending.send_drops,
             });

@@ -25,6 +25,8 @@ pub(crate) struct Sample {
     pub(crate) is_overloaded: bool,
     pub(crate) bytes_received: u64,
     pub(crate) bytes_sent: u64,
+    /// The memory of the sent datagrams that still wait in the kernel. It is more than their length.
+    pub(crate) queued_bytes: u64,
     pub(crate) socket_drops: u64,
     pub(crate) send_drops: u64,
 }
@@ -39,6 +41,8 @@ struct Overload {
 pub(crate) struct LinkWatch {
     latest: Sample,
     overload: Option<Overload>,
+    /// The latest sample before which some datagram had left.
+    moved: Sample,
     warn_until: Time,
 }
 
@@ -65,7 +69,7 @@ impl LinkWatch {
             if !self.is_slow() {
                 tracing::warn!(
                     direction,
-                    seen_mbit = mbit.round(),
+                    at_most_mbit = mbit.ceil().max(1.0),
                     expected_mbit = sample.expected_mbit,
                     "this node's link seems much slower than expected; check it, and its link_mbit"
                 );
@@ -82,7 +86,8 @@ impl LinkWatch {
             self.overload = None;
             return None;
         }
-        let mbit = self.mbit(sample.at, sample.bytes_received - self.latest.bytes_received);
+        let mbit =
+            mbit(sample.bytes_received - self.latest.bytes_received, sample.at - self.latest.at);
         let Overload { began, peak_mbit } =
             self.overload.get_or_insert(Overload { began: sample, peak_mbit: 0.0 });
         *peak_mbit = peak_mbit.max(mbit);
@@ -90,15 +95,18 @@ impl LinkWatch {
         (has_lasted && sample.socket_drops == began.socket_drops).then_some(*peak_mbit)
     }
 
-    /// How fast the kernel took datagrams, if it left some to be dropped.
-    fn outward_limit(&self, sample: Sample) -> Option<f64> {
-        (sample.send_drops > self.latest.send_drops)
-            .then(|| self.mbit(sample.at, sample.bytes_sent - self.latest.bytes_sent))
+    /// How fast datagrams have left at most, if some were dropped meanwhile. The kernel may take none for
+    /// seconds while it sends those that it holds, so these count too.
+    fn outward_limit(&mut self, sample: Sample) -> Option<f64> {
+        let drained = self.moved.queued_bytes.saturating_sub(sample.queued_bytes);
+        let bytes = sample.bytes_sent - self.moved.bytes_sent + drained;
+        let before = (bytes > 0).then(|| std::mem::replace(&mut self.moved, sample))?;
+        (sample.send_drops > before.send_drops).then(|| mbit(bytes, sample.at - before.at))
     }
+}
 
-    fn mbit(&self, now: Time, bytes: u64) -> f64 {
-        8e-6 * bytes as f64 / (now - self.latest.at).as_secs_f64()
-    }
+fn mbit(bytes: u64, time: Duration) -> f64 {
+    8e-6 * bytes as f64 / time.as_secs_f64()
 }
 
 #[cfg(test)]
@@ -156,6 +164,24 @@ mod tests {
             overloaded_at(100)(sample);
             sample.socket_drops += 1;
         }));
+    }
+
+    #[test]
+    fn an_uplink_is_measured_while_the_kernel_only_drains_what_it_took_earlier() {
+        // Each is 8 Mbit/s. A slow link may take several samples for one batch.
+        for (samples, bytes) in [(1, 100_000), (3, 300_000)] {
+            let mut watch = LinkWatch::default();
+            let mut sample = Sample { queued_bytes: 4_000_000, bytes_sent: 1, ..Sample::default() };
+            watch.note(sample);
+            for nth in 1..=samples {
+                sample.at = sample.at + SAMPLE_PERIOD;
+                sample.send_drops += 1;
+                sample.queued_bytes -= if nth == samples { bytes } else { 0 };
+                let seen = watch.outward_limit(sample).map(f64::round);
+                assert_eq!(seen, (nth == samples).then_some(8.0));
+                watch.latest = sample;
+            }
+        }
     }
 
     #[test]

@@ -60,6 +60,12 @@ impl Sending {
         self.state().current.clone()
     }
 
+    /// The memory of the datagrams that wait in the kernel, from whichever socket.
+    pub(super) fn queued_bytes(&self) -> usize {
+        let state = self.state();
+        os::queued_bytes(&state.current) + state.retired.now_queued()
+    }
+
     pub(super) fn send(&self, gso_batches: &[GsoBatch]) -> io::Result<usize> {
         loop {
             let socket = self.current();
@@ -107,8 +113,12 @@ impl Retired {
         self.queued_bytes = None;
     }
 
+    fn now_queued(&self) -> usize {
+        self.sockets.iter().map(|socket| os::queued_bytes(socket)).sum()
+    }
+
     fn are_draining(&mut self) -> bool {
-        let bytes = self.sockets.iter().map(|socket| os::queued_bytes(socket)).sum();
+        let bytes = self.now_queued();
         self.queued_bytes.take_if(|(before, _)| *before != bytes);
         let (_, since) = self.queued_bytes.get_or_insert((bytes, Instant::now()));
         bytes > 0 && since.elapsed() < LONGEST_STANDSTILL

@@ -112,6 +112,11 @@ impl Socket {
         self.sending.send(gso_batches)
     }
 
+    /// The memory of the sent datagrams that have not yet left the machine.
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.sending.queued_bytes()
+    }
+
     /// Waits until it is worth trying to send again: a millisecond, or less if the buffer has room sooner.
     pub(crate) fn wait_for_room(&self) {
         let timeout = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
