@@ -169,6 +169,31 @@ fn a_root_that_took_long_to_fetch_does_not_make_a_node_current() {
 }
 
 #[test]
+fn a_node_that_has_rooted_part_of_the_way_is_current_as_soon_as_it_holds_the_named_root() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = with_a_chain(schedule);
+        finalize(&mut net, &mut chain, 15, 3, 150);
+        let slot = net.cluster.clock().next_after(net.now);
+        net.meddler = Box::new(move |_, to, body| {
+            (to != 3 || shred_in(&body).is_none_or(|(_, it)| it.slot != slot)).then_some(body)
+        });
+        finalize(&mut net, &mut chain, 1, VALIDATORS, 150);
+        net.run(1500);
+        assert_eq!(net.nodes[3].protocol.root(), Some(chain[24]));
+        assert!(!net.is_ready(3) && !net.is_current(3), "{schedule:?}");
+
+        net.nodes[3].stalled = Some(Vec::new());
+        net.meddler = Box::new(|_, _, body| Some(body));
+        net.run(2000);
+        while !net.is_ready(3) {
+            net.apply_one_write(3);
+        }
+        assert_eq!(net.nodes[3].protocol.root(), Some(chain[24]));
+        assert_eq!(net.currency(3), Ok(()), "{schedule:?}");
+    }
+}
+
+#[test]
 fn roots_that_have_waited_through_a_pause_do_not_make_a_node_current() {
     for schedule in SCHEDULES {
         let (mut net, mut chain) = with_a_chain(schedule);

@@ -167,9 +167,7 @@ fn a_withholder_among_few_distant_carriers_makes_no_lane_late() {
     assert_on_time(include_str!("few-carriers-in-nine-lanes.toml"), 1..=40);
 }
 
-// Bug 402.
 #[test]
-#[should_panic(expected = "that it was not current")]
 fn a_node_whose_named_root_came_late_is_current_as_soon_as_it_is_ready() {
     let scenario = Scenario::parse(include_str!("root-in-two-steps.toml")).unwrap();
     let report = check(&kestrel_sim::run(scenario, &Options::default(), |_, _| {}).unwrap().record);
