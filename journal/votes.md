@@ -12,15 +12,15 @@ A study of adoption found that consensus needed a second authenticated network f
 | A counter for each pair | It needs a handshake to survive a restart, which would be a second one beside `Clock`. |
 | The nonces of requests, unchanged | It delivers twice. Replay a vote to a receiver that has just restarted: that draws a `Clock`, and the honest sender sends the vote again by the new clock. |
 | Those nonces, and never send again | The first vote after any start is always lost. |
-| **Those nonces, and a vote keeps its first time when it is sent again** | Chosen. A sender reckons the receiver's clock low, by the delay of the `Clock`. So a process can refuse whatever is dated before its own start, and no earlier process can have had the rest. |
+| Those nonces, and a vote keeps its first time when it is sent again | Chosen at first. A sender reckons the receiver's clock low, by the delay of the `Clock`. So a process can refuse whatever is dated before its own start, and no earlier process can have had the rest. |
 
 Only the last was built. The others were ruled out on paper, and `votes::a_restarted_node_gets_new_votes_at_once_and_none_that_its_last_process_had` holds the case that ruled out the second.
 
 That left a gap, since a monotonic clock stands still while its machine is suspended. After 40 s of that at the receiver, a vote was dated too far ahead to be remembered, and was sent again. A copy of the first
 try, replayed when its time had come, was delivered too. After 40 s at the sender, a replay drew a `Clock`, and the sender took a delivered vote to be new. Both were reproduced in virtual time.
 
-A sender now keeps a vote back if the `Clock` is from 25 s to 30 days off the refused nonce. A new process's clock is drawn from 292 years, so it falls in that range after one restart in 1,800, which loses one round trip of votes.
-One case remains, by reasoning: the receiver restarts while the sender is suspended, and a vote of the sender's last 5 s is replayed.
+A sender then kept a vote back if the `Clock` was from 25 s to 30 days off the refused nonce. A new process's clock is drawn from 292 years, so it falls in that range after one restart in 1,800, which loses one round trip of votes.
+That still left [bug 450](bugs/450-a-vote-was-delivered-twice.md), whose fix replaced this design.
 
 A node remembers 8,192 messages that may draw a `Clock`. At 2,000 members and 50 votes a second, votes would fill that table in 82 ms, which is less than a round trip, so no probe would ever learn a clock. Votes therefore have a queue of their own
 there. A `Clock` for a vote that was pushed out still sets the clock.

@@ -225,8 +225,8 @@ impl Link {
                 let limit = report.filter(|_| env.is_new()).and_then(|it| it.carries.rate());
                 out.gauge.note_answer(nonce, out.peers.queueing(env.now, from, nonce), limit);
             }
-            Message::Clock(refused, reading) => {
-                let is_asked = out.ask_again(env, from, refused, reading);
+            Message::Clock(refused, reading, process) => {
+                let is_asked = out.ask_again(env, from, refused, (reading, process));
                 is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
             }
             Message::PathProbe(nonce, probe) => {
@@ -237,7 +237,7 @@ impl Link {
                 }
             }
             Message::PathEcho(_, echo) => self.paths.note_echo(from, echo),
-            Message::Vote(_, vote) => self.votes.receive(env, out, from, vote)?,
+            Message::Vote(.., vote) => self.votes.receive(env, out, from, vote)?,
             for_above => return Ok(Some(for_above)),
         }
         Ok(None)

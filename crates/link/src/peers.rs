@@ -21,7 +21,7 @@ use crate::policy::{
 };
 use crate::time::{Time, ms};
 use crate::wire::feedback::Report;
-use crate::wire::nonce::{Nonce, ProcessClock};
+use crate::wire::nonce::{Nonce, ProcessClock, ProcessId};
 use crate::wire::packet::Body;
 
 /// A member may list a stranger's address. So all the members together send an address about this many
@@ -270,7 +270,8 @@ impl Peers {
 
     /// The clock of this process, which `started` then.
     pub fn process_clock(&self, started: Time) -> ProcessClock {
-        ProcessClock(self.mac(("process clock", started.0)))
+        let process = ProcessId(self.mac(("process id", started.0)));
+        ProcessClock { process, ahead: self.mac(("process clock", started.0)) }
     }
 
     fn mac(&self, value: impl Hash) -> u64 {

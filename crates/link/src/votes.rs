@@ -21,6 +21,7 @@ use crate::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::time::{Time, ms};
 use crate::wire::message::Message;
+use crate::wire::nonce::ProcessId;
 use crate::wire::packet::Body;
 use crate::wire::vote::{MAX_VOTE_BYTES, Topic, VOTE_OVERHEAD_BYTES, VoteBody};
 
@@ -103,7 +104,8 @@ impl Votes {
             self.deliver(env, out, me, vote);
             return Ok(());
         }
-        let body = Message::Vote(out.nonce(env), vote).encode();
+        // Each receiver's process is filled in as its copy leaves.
+        let body = Message::Vote(out.nonce(env), ProcessId::default(), vote).encode();
         match to {
             Some(peer) => self.waiting.push_back((peer, body)),
             None => {

@@ -62,7 +62,7 @@ pub use kestrel_link::wire::feedback::{Bitmap, LANDMARKS, Position, RateCode, Re
 pub use kestrel_link::wire::greeting::{Greeting, GreetingStep};
 pub use kestrel_link::wire::lease::{FeedPlace, Follow, MAX_DEPTH, Offer};
 pub use kestrel_link::wire::message::{Digests, Message, Probe, Request};
-pub use kestrel_link::wire::nonce::Nonce;
+pub use kestrel_link::wire::nonce::{Nonce, ProcessId};
 pub use kestrel_link::wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, PairKey, Route,
     WIRE_VERSION,

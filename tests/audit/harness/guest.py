@@ -70,6 +70,6 @@ class Guest:
         if kind == wire.FEED:
             self.fed_slots.add(body.header.slot)
         elif kind == wire.MESSAGE and body[0] == wire.CLOCK:
-            self._ahead = int.from_bytes(wire.split_message(body)[2], "little") - time.time_ns()
+            self._ahead = int.from_bytes(wire.split_message(body)[2][:8], "little") - time.time_ns()
         elif kind == wire.MESSAGE and body[0] == wire.OFFER and self.echoes:
             self._echo = wire.split_message(body)[2][:8]

@@ -93,7 +93,7 @@ class Rogue:
         """Asks again when told the time. Returns the message under the nonce that was first used."""
         if message == wire.CLOCK and (asked := self._asked.get((sender, word))):
             # Several messages may be told one reading. The copies of one stay copies.
-            nonce = int.from_bytes(rest, "little") + next(self._nonces) % 100_000
+            nonce = int.from_bytes(rest[:8], "little") + next(self._nonces) % 100_000
             nonce = self._second_nonces.setdefault((sender, word), nonce)
             self._first_nonces[sender, nonce] = word
             self.send(sender, [wire.message(asked[0], nonce, asked[1])], wire.MESSAGE)

@@ -14,7 +14,7 @@ use kestrel_link::wire::feedback::{Bitmap, Position, RateCode, Report};
 use kestrel_link::wire::greeting::Greeting;
 use kestrel_link::wire::lease::{FeedPlace, Follow, Offer};
 use kestrel_link::wire::message::{Message, Probe, Request};
-use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::nonce::{Nonce, ProcessId};
 use kestrel_link::wire::packet::{Body, ENVELOPE_BYTES, MAX_DATAGRAM_BYTES, Packet, Route};
 use kestrel_link::wire::path_probe::PathProbe;
 use kestrel_link::wire::relay_map::{Assignment, RelayMap, RelayMapId, RelayMapPart, WaveShape};
@@ -172,7 +172,7 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ("shown_half_with_that_header", Message::Shown(Shown::Half(Box::new(signed), set))),
         ("shown_lacking", Message::Shown(Shown::Lacking(set))),
         ("nothing", Message::Nothing(NONCE)),
-        ("clock", Message::Clock(NONCE, Nonce(1 << 63 | challenge))),
+        ("clock", Message::Clock(NONCE, Nonce(1 << 63 | challenge), ProcessId(9))),
         ("headers_of_the_block_x", Message::Headers(NONCE, vec![header])),
         ("tip", Message::Tip(NONCE, Some(PARENT), cluster.digests(Some(PARENT)))),
         ("no_tip", Message::Tip(NONCE, None, cluster.digests(None))),
@@ -187,7 +187,7 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
         ("path_echo_of_40_bytes", Message::PathEcho(NONCE, PathProbe::new(7, 40))),
         (
             "vote_of_topic_7",
-            Message::Vote(NONCE, VoteBody { topic: Topic(7), bytes: "yes".into() }),
+            Message::Vote(NONCE, ProcessId(9), VoteBody { topic: Topic(7), bytes: "yes".into() }),
         ),
         ("ask_decided", Message::AskDecided(NONCE)),
         ("decided_700_ms_ago", Message::Decided(NONCE, decided)),

@@ -15,7 +15,7 @@ use kestrel_node::net::Socket;
 use kestrel_node::{Config, default_bind};
 use kestrel_protocol::{
     Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, NodeKeys, Nonce, Packet,
-    PathCheck, PathReport, PathWidth, Time, ValidatorIndex,
+    PathCheck, PathReport, PathWidth, ProcessId, Time, ValidatorIndex,
 };
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
@@ -225,7 +225,7 @@ impl Prober<'_> {
             Message::Alive(asked, ..) => {
                 self.round_trips.insert(from, now() - asked.time());
             }
-            Message::Clock(asked, reading) => {
+            Message::Clock(asked, reading, _) => {
                 self.round_trips.entry(from).or_insert(now() - asked.time());
                 self.nonce_offsets.insert(from, reading.0.wrapping_sub(now().0));
             }
@@ -235,7 +235,8 @@ impl Prober<'_> {
             // This peer still asks by the clock of the node that ran here. It is told to use its own.
             Message::Probe(sent, _) | Message::Request(sent, _) if !sent.is_wall_time() => {
                 if let Some(peer) = self.peers.iter().find(|peer| peer.index == from) {
-                    self.send(peer, Message::Clock(sent, Nonce::at(now()))).await;
+                    self.send(peer, Message::Clock(sent, Nonce::at(now()), ProcessId::default()))
+                        .await;
                 }
             }
             // Peers send requests to every member now and then, and a request's nonce is the time

@@ -24,7 +24,7 @@ use crate::wire::feedback::Report;
 use crate::wire::greeting::Greeting;
 use crate::wire::lease::Offer;
 use crate::wire::message::{Flow, Message, Probe};
-use crate::wire::nonce::Nonce;
+use crate::wire::nonce::{Nonce, ProcessId};
 pub use crate::wire::packet::IP_UDP_BYTES;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Packet, PairKey};
 use crate::wire::peer_clocks::PeerClocks;
@@ -235,7 +235,7 @@ impl Outputs {
         env: &Env,
         to: ValidatorIndex,
         refused: Nonce,
-        reading: Nonce,
+        reading: (Nonce, ProcessId),
     ) -> bool {
         let again = self.clocks.told(env, to, refused, reading);
         again.map(|body| self.seal_as_it_is(env, to, body, false)).is_some()

@@ -28,10 +28,6 @@ const FRESHNESS: Duration = ms(30_000);
 /// A peer whose nonce is further ahead than this is told the time.
 const FURTHEST_AHEAD: Duration = ms(1000);
 
-/// An older vote is not delivered. Until it is no longer fresh its copies draw no `Clock`, and by then its sender
-/// would not send it again.
-const OLDEST_VOTE: Duration = ms(10_000);
-
 /// A smaller change of the wall clock's offset may be an error in reading it, and is ignored.
 const LEAST_STEP: Duration = ms(100);
 
@@ -100,7 +96,7 @@ impl Freshness {
         message: &Message,
     ) -> Result<(), DropReason> {
         let (Message::Request(nonce, _)
-        | Message::Vote(nonce, _)
+        | Message::Vote(nonce, ..)
         | Message::Probe(nonce, _)
         | Message::Wish(nonce, _)
         | Message::Follow(nonce, _)
@@ -110,12 +106,11 @@ impl Freshness {
         else {
             return Ok(());
         };
-        let (time, earliest) = match message {
-            // A vote keeps its time when it is sent again. If that is before this process began, another may have had it.
-            Message::Vote(..) => {
-                (self.process_time(env, nonce), env.started.max(env.now - OLDEST_VOTE))
+        let time = match *message {
+            Message::Vote(_, process, _) => {
+                self.process_time(env, nonce).filter(|_| process == self.clock.process)
             }
-            _ => (self.time_of(env, nonce)?, Time(0)),
+            _ => self.time_of(env, nonce)?,
         };
         if let Some(time) = time {
             let used = self.used(env, out, peer);
@@ -126,12 +121,12 @@ impl Freshness {
             };
             if !is_new {
                 return Err(DropReason::Replayed);
-            } else if (earliest..=env.now + FURTHEST_AHEAD).contains(&time) {
+            } else if time <= env.now + FURTHEST_AHEAD {
                 return Ok(());
             }
         }
         // Replays cannot be told from a peer that has just started, so they must not use up its answers.
-        let answer = Message::Clock(nonce, self.clock.tell(env.now));
+        let answer = Message::Clock(nonce, self.clock.tell(env.now), self.clock.process);
         if self.used(env, out, peer).told.admit(env.now, TELLING_COST, TELLING_BURST) {
             out.answer_at_any_address(env, peer, &answer);
         } else if out.link_is_spare_at(env) <= env.now {

@@ -8,7 +8,7 @@ use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 use crate::wire::feedback::Report;
 use crate::wire::fields::{array, slot};
 use crate::wire::lease::{Follow, Offer};
-use crate::wire::nonce::Nonce;
+use crate::wire::nonce::{Nonce, ProcessId};
 use crate::wire::packet::{Body, Route};
 use crate::wire::path_probe::PathProbe;
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
@@ -61,15 +61,15 @@ pub enum Message {
     /// One of the upstream's answers.
     EpochPart(Nonce, EpochPart),
     /// I cannot tell that the first nonce is fresh. Ask again by my clock, which now shows the second.
-    Clock(Nonce, Nonce),
+    Clock(Nonce, Nonce, ProcessId),
     /// Signed headers, to be compared or as part of a proof.
     Shown(Shown),
     /// Send this back, so that I know that datagrams of its length pass both ways.
     PathProbe(Nonce, PathProbe),
     /// The answer.
     PathEcho(Nonce, PathProbe),
-    /// A small message from the sender's client to the receiver's.
-    Vote(Nonce, VoteBody),
+    /// A small message from the sender's client to the receiver's. Only the process that it names may deliver it.
+    Vote(Nonce, ProcessId, VoteBody),
 }
 
 /// Short digests of what nodes must agree on. [`Cluster::digests`](crate::cluster::Cluster::digests) gives them.
@@ -251,9 +251,10 @@ impl Message {
                 part.write_to(&mut out);
                 out
             }
-            Self::Clock(nonce, reading) => {
+            Self::Clock(nonce, reading, process) => {
                 let mut out = start(CLOCK, nonce.0);
                 out.put_u64_le(reading.0);
+                out.put_u64_le(process.0);
                 out
             }
             Self::Shown(shown) => {
@@ -271,8 +272,9 @@ impl Message {
                 echo.write_to(&mut out);
                 out
             }
-            Self::Vote(nonce, vote) => {
+            Self::Vote(nonce, process, vote) => {
                 let mut out = start(VOTE, nonce.0);
+                out.put_u64_le(process.0);
                 vote.write_to(&mut out);
                 out
             }
@@ -316,8 +318,12 @@ impl Message {
     }
 
     /// A copy of an encoded message that has an [`asking_nonce`](Self::asking_nonce), with `nonce` in its place.
-    pub(crate) fn with_nonce(bytes: &[u8], nonce: Nonce) -> Body {
+    /// A vote also names the receiver's `process`.
+    pub(crate) fn with_nonce(bytes: &[u8], nonce: Nonce, process: ProcessId) -> Body {
         let mut out = start(bytes[0], nonce.0);
+        if bytes[0] == VOTE {
+            out.put_u64_le(process.0);
+        }
         out.put_slice(&bytes[out.len()..]);
         Body::Message(out.into())
     }
@@ -359,7 +365,11 @@ impl Message {
             STATUS => Self::Status(Status::read(Slot(word), rest)?),
             SHOWN => Self::Shown(Shown::read(word, take(rest))?),
             NOTHING => Self::Nothing(nonce),
-            CLOCK => Self::Clock(nonce, Nonce(rest.try_get_u64_le().ok()?)),
+            CLOCK => Self::Clock(
+                nonce,
+                Nonce(rest.try_get_u64_le().ok()?),
+                ProcessId(rest.try_get_u64_le().ok()?),
+            ),
             WISH => Self::Wish(nonce, Wish::read(rest)?),
             GRANT => Self::Grant(nonce, Grant::read(take(rest))?),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
@@ -371,7 +381,11 @@ impl Message {
             RELAY_MAP => Self::RelayMap(RelayMapPart::read(Slot(word), take(rest))?),
             PATH_PROBE => Self::PathProbe(nonce, PathProbe::read(take(rest))?),
             PATH_ECHO => Self::PathEcho(nonce, PathProbe::read(take(rest))?),
-            VOTE => Self::Vote(nonce, VoteBody::read(take(rest))?),
+            VOTE => Self::Vote(
+                nonce,
+                ProcessId(rest.try_get_u64_le().ok()?),
+                VoteBody::read(take(rest))?,
+            ),
             HEADERS => {
                 let headers = list(rest, HEADERS_PER_MESSAGE)?.iter().map(Header::from_bytes);
                 Self::Headers(nonce, headers.collect::<Result<_, _>>().ok()?)

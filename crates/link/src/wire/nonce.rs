@@ -29,29 +29,37 @@ impl Nonce {
     }
 }
 
-/// The clock by which one process judges nonces. It runs with monotonic time, and is this many nanoseconds ahead of it.
+/// Names one process, at random. Its clock does not, since it may come to show what an earlier process's did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProcessId(pub u64);
+
+/// The clock by which one process judges nonces.
 #[derive(Clone, Copy)]
-pub struct ProcessClock(pub(crate) u64);
+pub struct ProcessClock {
+    pub(crate) process: ProcessId,
+    /// The clock runs with monotonic time, and is this many nanoseconds ahead of it.
+    pub(crate) ahead: u64,
+}
 
 impl ProcessClock {
-    /// The clock that shows `reading` at the monotonic time `now`.
-    pub(crate) fn showing(now: Time, reading: Nonce) -> Self {
-        Self(reading.0.wrapping_sub(now.0))
+    /// The clock of `process`, which shows `reading` at the monotonic time `now`.
+    pub(crate) fn showing(now: Time, reading: Nonce, process: ProcessId) -> Self {
+        Self { process, ahead: reading.0.wrapping_sub(now.0) }
     }
 
     /// What it shows at the monotonic `time`.
     pub(crate) fn nonce(self, time: Time) -> Nonce {
-        Nonce(time.0.wrapping_add(self.0) | PROCESS_BIT)
+        Nonce(time.0.wrapping_add(self.ahead) | PROCESS_BIT)
     }
 
     /// The monotonic time at which it shows `nonce`; `None` if that is a wall time.
     pub(crate) fn time(self, nonce: Nonce) -> Option<Time> {
-        (!nonce.is_wall_time()).then(|| Time(nonce.0.wrapping_sub(self.0) & !PROCESS_BIT))
+        (!nonce.is_wall_time()).then(|| Time(nonce.0.wrapping_sub(self.ahead) & !PROCESS_BIT))
     }
 
     /// The reading to tell a peer. It is behind by under a millisecond, or a peer with a coarse clock and
     /// periodic timers could come to repeat the very times that it has sent as wall times.
     pub(crate) fn tell(self, now: Time) -> Nonce {
-        self.nonce(Time(now.0.saturating_sub(self.0 % 1_000_000)))
+        self.nonce(Time(now.0.saturating_sub(self.ahead % 1_000_000)))
     }
 }

@@ -3,9 +3,12 @@
 //! The parts of the protocol make nonces from monotonic time, and time their round trips by them. A
 //! peer judges a nonce by its own clock, so it is converted as it leaves and returns: to the clock that
 //! the peer has told, or else to wall time. A message that draws a `Clock` is sent once more.
+//!
+//! A vote is sent once more only if it went by wall time, which no process takes (V2). Any other may have been
+//! delivered, and a replay may have drawn the `Clock`. This node's own clocks cannot rule that out, since they stand
+//! still while its machine is suspended.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,16 +18,12 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::time::{Time, WallOffset, ms};
 use crate::wire::message::Message;
-use crate::wire::nonce::{Nonce, ProcessClock};
+use crate::wire::nonce::{Nonce, ProcessClock, ProcessId};
 use crate::wire::packet::Body;
 
 /// A `Clock` is taken for this long after the message that drew it, and for so many of the latest messages.
 const LONGEST_ROUND_TRIP: Duration = ms(5000);
 const MAX_UNANSWERED: usize = 8192;
-
-/// If a refused nonce is this far from the peer's clock, one of the two machines has been suspended. The peer remembers
-/// a nearer nonce, and the clock of a new process is all but certain to be further off.
-const SUSPENSION: Range<Duration> = ms(25_000)..Duration::from_secs(30 * 24 * 3600);
 
 #[derive(Default)]
 pub struct PeerClocks {
@@ -49,7 +48,11 @@ impl PeerClocks {
         self.unanswered.insert((to, nonce), bytes.clone());
         self.sent[usize::from(body.is_vote())].push_back((env.now, (to, nonce)));
         self.sweep(env.now);
-        if nonce == own { body } else { Message::with_nonce(bytes, nonce) }
+        if nonce == own { body } else { Message::with_nonce(bytes, nonce, self.process(to)) }
+    }
+
+    fn process(&self, peer: ValidatorIndex) -> ProcessId {
+        self.clocks.get(&peer).map(|clock| clock.process).unwrap_or_default()
     }
 
     fn convert(&self, env: &Env, to: ValidatorIndex, own: Nonce) -> Nonce {
@@ -89,7 +92,7 @@ impl PeerClocks {
         env: &Env,
         from: ValidatorIndex,
         refused: Nonce,
-        reading: Nonce,
+        reading: (Nonce, ProcessId),
     ) -> Option<Body> {
         let Some(bytes) = self.unanswered.remove(&(from, refused)) else {
             // A vote that was pushed out cannot be sent again, but the next ones must get through.
@@ -100,10 +103,8 @@ impl PeerClocks {
         };
         let own = Message::asking_nonce(&bytes)?;
         self.set_clock(env, from, (own, refused), reading);
-        let again = Message::with_nonce(&bytes, self.convert(env, from, own));
-        // The peer may have taken the first try and forgotten it, or may take a copy of it when its time comes.
-        let distance = Duration::from_nanos(refused.0.abs_diff(reading.0));
-        (!again.is_vote() || !SUSPENSION.contains(&distance)).then_some(again)
+        let again = Message::with_nonce(&bytes, self.convert(env, from, own), self.process(from));
+        (!again.is_vote() || refused.is_wall_time()).then_some(again)
     }
 
     fn set_clock(
@@ -111,14 +112,14 @@ impl PeerClocks {
         env: &Env,
         from: ValidatorIndex,
         (own, refused): (Nonce, Nonce),
-        reading: Nonce,
+        (reading, process): (Nonce, ProcessId),
     ) {
         // Several messages may have been refused. Only the first answer sets the clock, since the replies to
         // those that have been sent again depend on it.
         if self.convert(env, from, own) == refused {
             match reading.is_wall_time() {
                 true => self.clocks.remove(&from),
-                false => self.clocks.insert(from, ProcessClock::showing(env.now, reading)),
+                false => self.clocks.insert(from, ProcessClock::showing(env.now, reading, process)),
             };
         }
     }

@@ -5,10 +5,10 @@ use bytes::{Buf, BufMut, Bytes};
 use crate::wire::packet::{ENVELOPE_BYTES, MAX_DATAGRAM_BYTES};
 
 /// The most bytes in a vote. It then still fits one datagram.
-pub const MAX_VOTE_BYTES: usize = 1400;
+pub const MAX_VOTE_BYTES: usize = 1392;
 
-/// What a vote's datagram holds besides the client's bytes: the envelope, the type, the nonce and the topic.
-pub(crate) const VOTE_OVERHEAD_BYTES: usize = ENVELOPE_BYTES + 1 + 8 + 4;
+/// What a vote's datagram holds besides the client's bytes: the envelope, the type, the nonce, the process and the topic.
+pub(crate) const VOTE_OVERHEAD_BYTES: usize = ENVELOPE_BYTES + 1 + 8 + 8 + 4;
 
 const _: () = assert!(VOTE_OVERHEAD_BYTES + MAX_VOTE_BYTES <= MAX_DATAGRAM_BYTES);
 

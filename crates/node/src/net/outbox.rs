@@ -456,7 +456,11 @@ mod tests {
         outbox.threads.push(thread::spawn(|| ()));
         let (to, shred) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1400]));
         (0..2000).for_each(|_| outbox.push(to, Datagram::Raw(shred.clone()), false));
-        let vote = Message::Vote(Nonce(0), VoteBody { topic: Topic(0), bytes: "yes".into() });
+        let vote = Message::Vote(
+            Nonce(0),
+            Default::default(),
+            VoteBody { topic: Topic(0), bytes: "yes".into() },
+        );
         let vote = Packet { sender: KeyPrefix(0), tag: 0, body: vote.encode() };
         outbox.push(to, Datagram::Packet(vote.clone()), false);
         outbox.flush();

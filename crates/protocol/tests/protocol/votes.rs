@@ -107,11 +107,11 @@ fn a_replayed_vote_is_not_delivered_again_however_much_later() {
 }
 
 #[test]
-fn a_restarted_node_gets_new_votes_at_once_and_none_that_its_last_process_had() {
+fn a_restarted_node_gets_new_votes_after_one_round_trip_and_none_that_its_last_process_had() {
     let mut net = running(file([1, 1]));
     let tape = [recorded_vote(&mut net, b"one"), recorded_vote(&mut net, b"two")].concat();
     net.restart(0, Disk::default());
-    // Each copy draws a `Clock`, at which the sender sends the vote again by the new process's time.
+    // Each copy draws a `Clock`, from which the sender learns the new process's time.
     tape.iter().for_each(|body| net.inject(1, 0, body.clone()));
     net.run(100);
     assert_eq!(received(&mut net, 0), []);
@@ -119,6 +119,9 @@ fn a_restarted_node_gets_new_votes_at_once_and_none_that_its_last_process_had() 
 
     net.restart(0, Disk::default());
     net.run(30);
+    // The sender cannot tell the `Clock` that this draws from one that a replay has drawn.
+    send(&mut net, 1, Some(0), b"for the last process").unwrap();
+    net.run(100);
     recorded_vote(&mut net, b"four");
     net.restart(1, Disk::default());
     recorded_vote(&mut net, b"five");
@@ -158,11 +161,11 @@ fn a_receiver_takes_every_vote_of_a_sender_that_uses_both_its_shares_in_full() {
 fn a_member_that_floods_is_held_to_its_shares_and_costs_no_other_a_vote() {
     let mut net = running(file([1, 1, 1]));
     let last = recorded_vote(&mut net, b"first").pop().unwrap();
-    let Some(Message::Vote(mut nonce, _)) = message(&last) else { panic!() };
+    let Some(Message::Vote(mut nonce, process, _)) = message(&last) else { panic!() };
     for _ in 0..20_000 {
         nonce.0 += 1;
         let vote = VoteBody { topic: TOPIC, bytes: "flood".into() };
-        net.inject(1, 0, Message::Vote(nonce, vote).encode());
+        net.inject(1, 0, Message::Vote(nonce, process, vote).encode());
     }
     assert_eq!(received(&mut net, 0).len(), 8001, "a second of two shares, and one more");
     assert_eq!(net.nodes[0].count(Counter::PacketOverBudget), 20_000 - 8001);
@@ -268,4 +271,45 @@ fn a_vote_from_a_machine_that_is_then_suspended_is_not_delivered_twice() {
         hear_at(&mut net, 1, woke_at);
         assert_eq!(received(&mut net, 0), [], "after {seconds} s");
     }
+}
+
+#[test]
+fn a_vote_is_not_delivered_twice_if_its_receiver_restarts_while_its_sender_is_suspended() {
+    let mut net = running(file([1, 1]));
+    recorded_vote(&mut net, b"before");
+    let tape = recorded_vote(&mut net, b"one");
+    let woke_at = suspend(&mut net, 1, 1);
+    net.restart(0, Disk::default());
+    suspend(&mut net, 1, 1);
+    tape.into_iter().for_each(|body| net.inject(1, 0, body));
+    hear_at(&mut net, 1, woke_at);
+    assert_eq!(received(&mut net, 0), []);
+}
+
+#[test]
+fn a_vote_is_not_delivered_twice_if_its_sender_is_suspended_for_months() {
+    let mut net = running(ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1, 1]) });
+    recorded_vote(&mut net, b"before");
+    let tape = recorded_vote(&mut net, b"one");
+    let woke_at = suspend(&mut net, 1, 1);
+    net.now = net.now + ms(60 * 24 * 3600 * 1000);
+    tape.into_iter().for_each(|body| net.inject(1, 0, body));
+    hear_at(&mut net, 1, woke_at);
+    assert_eq!(received(&mut net, 0), []);
+}
+
+#[test]
+fn a_vote_is_not_delivered_twice_when_a_later_process_clock_comes_to_show_its_time() {
+    let mut net = running(file([1, 1]));
+    let old = recorded_vote(&mut net, b"one").pop().unwrap();
+    net.restart(0, Disk::default());
+    send(&mut net, 1, Some(0), b"for the last process").unwrap();
+    net.run(100);
+    let new = recorded_vote(&mut net, b"two").pop().unwrap();
+    // The old vote gets the nonce that it would have had, if the two clocks had started close together.
+    let Some(Message::Vote(_, process, vote)) = message(&old) else { panic!() };
+    let Some(Message::Vote(mut nonce, ..)) = message(&new) else { panic!() };
+    nonce.0 += 1;
+    net.inject(1, 0, Message::Vote(nonce, process, vote).encode());
+    assert_eq!(received(&mut net, 0), []);
 }
