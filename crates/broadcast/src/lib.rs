@@ -40,3 +40,9 @@ pub mod tree;
 pub use broadcast::Broadcast;
 pub use output::{Output, Stray};
 pub use standalone::Standalone;
+pub use stripes::forward::for_a_leaf;
+
+/// Who sends a leader its echo, and how often.
+pub mod echo {
+    pub use crate::partners::echo::{is_on_near_panel, period, world_panel};
+}

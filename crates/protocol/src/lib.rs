@@ -10,7 +10,6 @@
 
 mod protocol;
 
-pub use kestrel_broadcast::Broadcast;
 pub use kestrel_broadcast::leader::errors::{PublishError, SignerFault};
 pub use kestrel_broadcast::leader::forecast;
 pub use kestrel_broadcast::leader::led_slots::LedSlots;
@@ -25,6 +24,7 @@ pub use kestrel_broadcast::stripes::layout::Layout;
 pub use kestrel_broadcast::tree::compute::TreeCompute;
 pub use kestrel_broadcast::tree::summary::FirstWaveSummary;
 pub use kestrel_broadcast::tree::{Child, Tree, WaveTrees, default_map, duty, fixed_map};
+pub use kestrel_broadcast::{Broadcast, echo, for_a_leaf};
 pub use kestrel_follow::UPSTREAM_PATHS;
 pub use kestrel_follow::{FeedPolicy, FeedStatus};
 pub use kestrel_ledger::HeldProof;

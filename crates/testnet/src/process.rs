@@ -10,6 +10,7 @@ use std::io;
 use std::num::NonZeroU64;
 use std::path::Path;
 use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal};
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
@@ -97,6 +98,17 @@ impl Process {
         Some(Usage {
             cpu_us: (stat.utime + stat.stime) * 1_000_000 / procfs::ticks_per_second(),
             max_rss_bytes: process.status().ok()?.vmhwm? * 1024,
+        })
+    }
+
+    /// The name of each running thread, and the CPU time that it has used.
+    pub fn thread_times(&self) -> impl Iterator<Item = (String, Duration)> {
+        let threads = self.inspect().and_then(|process| process.tasks().ok());
+        threads.into_iter().flatten().filter_map(|task| task.ok()?.stat().ok()).map(|stat| {
+            (
+                stat.comm,
+                Duration::from_secs(stat.utime + stat.stime) / procfs::ticks_per_second() as u32,
+            )
         })
     }
 

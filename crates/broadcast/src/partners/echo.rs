@@ -26,7 +26,7 @@ pub(super) const MISSED_ECHOES: u32 = 3;
 
 /// The time between two echoes. Where many lead at once it is longer, so that a node sends about as many of those as
 /// of statuses to its partners, even if every member has a lane.
-pub(super) fn period(cluster: &Cluster, slot: Slot) -> Duration {
+pub fn period(cluster: &Cluster, slot: Slot) -> Duration {
     let members = cluster.epoch(slot).staked().len();
     let seats = members.min(2 * SEATS as usize) * cluster.lanes().count();
     (STATUS_PERIOD * seats.div_ceil(PARTNERS * members) as u32).min(QUIET_PERIOD)
@@ -39,11 +39,7 @@ fn panel_seed(cluster: &Cluster, slot: Slot) -> u64 {
 }
 
 /// Whether `member` is on the near panel of a first wave, which a head is with a chance in proportion to its duty.
-pub(crate) fn is_on_near_panel(
-    cluster: &Cluster,
-    trees: &WaveTrees,
-    member: ValidatorIndex,
-) -> bool {
+pub fn is_on_near_panel(cluster: &Cluster, trees: &WaveTrees, member: ValidatorIndex) -> bool {
     cluster.epoch(trees.slot()).rank(member).is_some_and(|rank| {
         let draw = split_mix(!panel_seed(cluster, trees.slot()), rank as u64) % ONE;
         trees.duty().head_chance.get(rank).is_some_and(|chance| draw < SEATS * chance)
@@ -51,7 +47,7 @@ pub(crate) fn is_on_near_panel(
 }
 
 /// The seats of the world panel of `slot`. A member may have several.
-pub(super) fn world_panel(cluster: &Cluster, slot: Slot) -> impl Iterator<Item = ValidatorIndex> {
+pub fn world_panel(cluster: &Cluster, slot: Slot) -> impl Iterator<Item = ValidatorIndex> {
     cluster
         .signer(slot)
         .into_iter()

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::cluster::settings::Settings;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
@@ -115,7 +116,7 @@ impl Forwarder {
         shred: &VerifiedShred,
     ) {
         let Some(claim) = self.claim(env, Duty::Carrier, shred) else { return };
-        let body = for_a_leaf(env, shred);
+        let body = for_a_leaf(env.cluster.settings(), shred);
         let cost = layout.feed_rate().time_for(body.wire_len() + IP_UDP_BYTES);
         let budget = self.as_carrier.entry(stripe).or_default();
         if !budget.has_room(env.now, claim, cost, FEED_BURST) {
@@ -138,7 +139,9 @@ impl Forwarder {
         let whole = |route| Body::Shred(route, shred.clone().into());
         let (body, to, copies) = match errand {
             Errand::Lap => (whole(Route::LATER_WAVE), layout.everyone(), 1),
-            _ if layout.is_direct() => (for_a_leaf(env, shred), layout.everyone(), 1),
+            _ if layout.is_direct() => {
+                (for_a_leaf(env.cluster.settings(), shred), layout.everyone(), 1)
+            }
             Errand::Spread { twice, .. } => {
                 (whole(Route::FIRST_WAVE), layout.carriers(stripe), 1 + usize::from(twice))
             }
@@ -243,9 +246,9 @@ impl Forwarder {
 }
 
 /// A leaf needs only a few whole shreds of a set, for its header.
-fn for_a_leaf(env: &Env, shred: &VerifiedShred) -> Body {
+pub fn for_a_leaf(settings: &Settings, shred: &VerifiedShred) -> Body {
     let spacing = whole_shred_spacing(shred.signed_header().shape);
-    match env.cluster.settings().bare_shreds && usize::from(shred.index()) % spacing != 0 {
+    match settings.bare_shreds && usize::from(shred.index()) % spacing != 0 {
         true => Body::Bare(RelayMapId::FIRST_WAVE, BareShred::from(shred)),
         false => Body::Shred(Route::FIRST_WAVE, shred.clone().into()),
     }

@@ -2,25 +2,21 @@
 
 use std::process::Command;
 
+use serde_json::Value;
+
+fn figures(args: &str) -> Value {
+    let dir = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    command.args(["bench", "--json", "--nodes=30", "--set=fanout=6", "--dir"]).arg(dir.path());
+    let output = command.args(args.split(' ')).output().unwrap();
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0, "it leaves nothing behind");
+    let errors = String::from_utf8_lossy(&output.stderr);
+    serde_json::from_slice(&output.stdout).expect(&errors)
+}
+
 #[test]
 fn the_benchmark_prints_its_figures_and_sees_only_packets_that_were_owed() {
-    let dir = tempfile::tempdir().unwrap();
-    let output = Command::new(env!("CARGO_BIN_EXE_kestrel"))
-        .args([
-            "bench",
-            "--json",
-            "--nodes=30",
-            "--slots=3",
-            "--no-rate",
-            "--set=fanout=6",
-            "--dir",
-        ])
-        .arg(dir.path())
-        .output()
-        .unwrap();
-    let errors = String::from_utf8_lossy(&output.stderr);
-    let figures: serde_json::Value = serde_json::from_slice(&output.stdout).expect(&errors);
-
+    let figures = figures("--slots=3 --no-rate");
     let roles = ["median_node_ms", "median_floor_ms", "top_node_ms", "top_floor_ms"];
     for key in roles.into_iter().chain(["leader_ms", "tree_ms", "relay_p99_ms"]) {
         assert!(figures[key].as_f64() > Some(0.0), "{key} in {figures:#}");
@@ -29,14 +25,31 @@ fn the_benchmark_prints_its_figures_and_sees_only_packets_that_were_owed() {
         assert!(figures[role]["plain"]["packets_out"].as_u64() > Some(0), "{figures:#}");
         assert!(figures[role]["plain"]["acks"].as_f64() > Some(0.0), "{figures:#}");
         assert_eq!(figures[role]["plain"]["wrong_packets"], 0, "{figures:#}");
+        assert_eq!(figures[role]["without_gro"]["wrong_packets"], 0, "{figures:#}");
     }
-    assert_eq!(dir.path().read_dir().unwrap().count(), 0, "it leaves nothing behind");
+    assert!(figures["leader"]["shreds_out"].as_u64() > Some(0), "{figures:#}");
 }
 
 #[test]
-fn a_loss_that_is_not_a_share_is_refused() {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
-    let output = command.args(["bench", "--loss=15"]).output().unwrap();
-    assert_eq!(output.status.code(), Some(2));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("0.01 for 1%"));
+fn the_benchmark_plays_lanes_by_stripes_and_sees_only_packets_that_were_owed() {
+    let trial = figures("--only=top --lanes=4 --block-size=150kB --slot-ms=200 --slots=25");
+    assert!(trial["packets_out"].as_u64() > Some(0), "{trial:#}");
+    assert!(trial["failed_blocks"].as_u64() < trial["blocks"].as_u64(), "{trial:#}");
+    assert_eq!(trial["wrong_packets"], 0, "{trial:#}");
+}
+
+#[test]
+fn options_that_the_benchmark_cannot_follow_are_refused() {
+    for (args, hint) in [
+        ("--loss=15", "0.01 for 1%"),
+        ("--rate=1000 --block-size=250kB", "raise --block-size"),
+        ("--block-size=0", "--block-size must be"),
+        ("--lanes=16 --nodes=16", "more than --lanes"),
+        ("--cores=100000", "cores of its own"),
+    ] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+        let output = command.arg("bench").args(args.split(' ')).output().unwrap();
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && errors.contains(hint), "{args}: {errors}");
+    }
 }

@@ -1,18 +1,23 @@
-//! The validators of the benchmark's cluster: their keys, stakes and places.
+//! The validators of the benchmark's cluster: their keys, stakes and places, and how they answer.
 
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use kestrel_protocol::{Settings, Validator, ValidatorFile, ValidatorIndex};
+use kestrel_protocol::{
+    Cluster, Grant, Message, Position, Report, Request, Settings, Validator, ValidatorFile,
+    ValidatorIndex,
+};
 use kestrel_scenario::rng;
 use kestrel_scenario::scenario::Scenario;
 use kestrel_scenario::world::World;
-use kestrel_shred::{ClusterId, SecretKey};
+use kestrel_shred::{ClusterId, SecretKey, Slot};
+
+use super::load::Load;
 
 pub(super) const CLUSTER: ClusterId = ClusterId(*b"kestrel bench; for tests only...");
 
-/// The validators of most stake take turns to lead, this many of them.
+/// The validators of most stake take turns to lead, this many of them or one for each lane.
 pub(super) const LEADERS: usize = 16;
 
 /// The validators, with mainnet's distribution of stake and of places. They are in descending order of
@@ -52,12 +57,55 @@ impl Cast {
         self.one_way(from, to) + self.one_way(to, from)
     }
 
-    /// A validator file in which `node` never leads.
-    pub fn file(&self, node: ValidatorIndex, settings: &Settings) -> ValidatorFile {
+    /// A validator file for `load`, in which `node` never leads.
+    pub fn file(&self, node: ValidatorIndex, settings: &Settings, load: Load) -> ValidatorFile {
         let mut file = ValidatorFile::new(CLUSTER, 0, self.validators.clone());
         let others = self.validators.iter().filter(|v| v.key != self.validators[node.get()].key);
-        file.leaders = others.take(LEADERS).map(|validator| validator.key).collect();
+        file.leaders = others.take(LEADERS.max(load.lanes.count())).map(|it| it.key).collect();
         file.protocol = settings.clone();
+        (file.lanes, file.slot_ms, file.max_block_bytes) =
+            (load.lanes, load.slot_ms, load.block_bytes);
         file
+    }
+
+    /// How `from` answers a message, as a live validator that holds no block which the asker lacks.
+    pub fn answer(
+        &self,
+        cluster: &Cluster,
+        node: ValidatorIndex,
+        from: ValidatorIndex,
+        message: &Message,
+    ) -> Option<Message> {
+        let report = || self.report(cluster, node, from);
+        Some(match message {
+            Message::Probe(nonce, probe) => {
+                Message::Alive(*nonce, probe.challenge, probe.report_for.map(|_| report()))
+            }
+            Message::Wish(nonce, wish) => {
+                let (challenge, stripes) = (wish.challenge, wish.stripes.clone());
+                let hints = Vec::new();
+                Message::Grant(
+                    *nonce,
+                    Grant { challenge, stripes, head_percent: 100, hints, report: report() },
+                )
+            }
+            Message::Request(nonce, Request::Status { .. }) => {
+                Message::Tip(*nonce, None, cluster.digests(None))
+            }
+            Message::Request(nonce, _) => Message::Nothing(*nonce),
+            _ => return None,
+        })
+    }
+
+    /// What an honest validator reports when every relay that has duty is doing it.
+    fn report(&self, cluster: &Cluster, node: ValidatorIndex, from: ValidatorIndex) -> Report {
+        let landmarks = cluster.epoch(Slot(0)).landmarks().iter();
+        let round_trips =
+            landmarks.map(|&it| self.is_up(it, node).then(|| self.round_trip(from, it)));
+        Report {
+            position: Position::new(round_trips),
+            delivery_percent: Some((100.0 * (1.0 - self.loss)) as u8),
+            ..Report::default()
+        }
     }
 }

@@ -1,17 +1,20 @@
-//! The benchmark's results, as JSON and as a table that shows each target.
+//! The benchmark's results, as JSON and as text.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
 
-use super::{Floor, Trial};
+use super::{Floor, Leading, Search, Trial};
 
 /// The trials of one node, and that node's floor.
 #[derive(Clone, Debug, Serialize)]
 pub struct Role {
     /// The trial in which the node receives, relays and stores blocks.
     pub plain: Trial,
-    /// The same trial, while peers also ask the node for repair.
+    /// The same trial where every packet arrives by itself, at the node and at its peers.
+    pub without_gro: Trial,
+    /// The plain trial, while peers also ask the node for repair.
     pub serving: Trial,
     /// The floor of the plain trial.
     pub floor: Floor,
@@ -28,113 +31,194 @@ pub struct Figures {
     pub top_node_ms: f64,
     /// That node's floor.
     pub top_floor_ms: f64,
-    /// The CPU time that a leader spends on coding and signing.
+    /// The CPU time of a node that leads, from taking the block through gRPC to sending and storing it.
     pub leader_ms: f64,
     /// The CPU time that the median node spends on computing relay trees.
     pub tree_ms: f64,
     /// The same figure in a cluster of 10,000 validators.
     pub tree_ms_at_10000: f64,
-    /// The time from a shred's arrival until it is relayed: the worst p99 of the four trials.
+    /// The time from a shred's arrival until it is relayed: the worst p99 of the six trials.
     pub relay_p99_ms: f64,
-    /// The time from the last needed packet to `Complete`: the worst p99 of the four trials.
+    /// The time from the last needed packet to `Complete`: the worst p99 of the six trials.
     pub complete_p99_ms: f64,
-    /// The highest block rate that the median node kept up with, or `None` if it kept up with none.
-    pub sustained_mb_s: Option<f64>,
-    /// Whether, in all four trials, the node completed and acknowledged every block, and relayed
-    /// exactly what it owed.
+    /// The search for the highest rate.
+    #[serde(flatten)]
+    pub search: Search,
+    /// Whether, in every trial but those of that search, the node did all its work and nothing else.
     pub right: bool,
     /// The details for the node of median stake.
     pub median: Role,
     /// The details for the node with the most stake.
     pub top: Role,
+    /// The details for the leader.
+    pub leader: Leading,
+    /// The same where every packet arrives by itself.
+    pub leader_without_gro: Leading,
 }
 
 impl Figures {
     pub(super) fn new(
-        median: Role,
-        top: Role,
-        leader_ms: f64,
+        [median, top]: [Role; 2],
+        [leader, leader_without_gro]: [Leading; 2],
         [tree_ms, tree_ms_at_10000]: [f64; 2],
-        sustained_mb_s: Option<f64>,
+        search: Search,
     ) -> Self {
-        let trials = [&median.plain, &median.serving, &top.plain, &top.serving];
-        let worst = |figure: fn(&Trial) -> f64| trials.map(figure).into_iter().fold(0.0, f64::max);
+        let trials = [&median, &top].map(|it| [&it.plain, &it.without_gro, &it.serving]).concat();
+        let worst =
+            |figure: fn(&Trial) -> f64| trials.iter().copied().map(figure).fold(0.0, f64::max);
         Self {
             median_node_ms: median.plain.cpu_ms,
             median_floor_ms: median.floor.total_ms(),
             top_node_ms: top.plain.cpu_ms,
             top_floor_ms: top.floor.total_ms(),
-            leader_ms,
+            leader_ms: leader.cpu_ms,
             tree_ms,
             tree_ms_at_10000,
             relay_p99_ms: worst(|trial| trial.relay_ms.p99),
             complete_p99_ms: worst(|trial| trial.complete_ms.p99),
-            sustained_mb_s,
-            right: trials.iter().all(|trial| trial.is_right()),
+            search,
+            right: trials.iter().all(|trial| trial.is_right())
+                && leader.is_right()
+                && leader_without_gro.is_right(),
             median,
             top,
+            leader,
+            leader_without_gro,
         }
     }
 }
 
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let rows = [
-            ("node of median stake, CPU", self.median_node_ms, 1.4 * self.median_floor_ms),
-            ("node of largest stake, CPU", self.top_node_ms, 1.4 * self.top_floor_ms),
-            ("leader's coding and signing, CPU", self.leader_ms, 15.0),
-            ("relay trees, CPU", self.tree_ms, 3.0),
-            ("relay trees among 10,000 nodes, CPU", self.tree_ms_at_10000, 2.0 * self.tree_ms),
-            ("packet in to packet out, p99", self.relay_p99_ms, 3.0),
-            ("last needed packet to Complete, p99", self.complete_p99_ms, 15.0),
-        ];
-        let verdict = |met| if met { "met" } else { "MISSED" };
-        writeln!(f, "{:<38}{:>9}{:>9}", "for each 8 MB block", "ms", "target")?;
-        for (name, ms, target) in rows {
-            writeln!(f, "{name:<38}{ms:>9.2}{target:>9.2}  {}", verdict(ms <= target))?;
+        let Self { median, top, leader, leader_without_gro, search, .. } = self;
+        writeln!(f, "median stake\n{median}\nlargest stake\n{top}\nleader\n{leader}")?;
+        if !leader_without_gro.is_right() {
+            writeln!(f, "leader without GRO\n{leader_without_gro}")?;
         }
-        if let Some(rate) = self.sustained_mb_s {
-            let name = "highest block rate, MB/s";
-            writeln!(f, "{name:<38}{rate:>9.0}{:>9}  {}", 80, verdict(rate >= 80.0))?;
+        if !search.rate_trials.is_empty() {
+            writeln!(f, "{search}")?;
         }
-        write!(f, "\nmedian stake: {}\nlargest stake: {}", self.median, self.top)
+        writeln!(
+            f,
+            "{:<24}{:>10}{:>10}{:>10}",
+            "CPU ms for each block", "with GRO", "without", "floor"
+        )?;
+        for (name, Role { plain, without_gro, floor, .. }) in
+            [("median stake", median), ("largest stake", top)]
+        {
+            writeln!(
+                f,
+                "{name:<24}{:>10.2}{:>10.2}{:>10.2}",
+                plain.cpu_ms,
+                without_gro.cpu_ms,
+                floor.total_ms()
+            )?;
+        }
+        writeln!(f, "{:<24}{:>10.2}{:>10.2}", "leader", leader.cpu_ms, leader_without_gro.cpu_ms)?;
+        writeln!(f, "{:<24}{:>10.2}", "relay trees", self.tree_ms)?;
+        writeln!(f, "{:<24}{:>10.2}", "the same among 10,000", self.tree_ms_at_10000)
     }
 }
 
 impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { plain, serving, floor } = self;
-        let (total, ratio) = (floor.total_ms(), plain.cpu_ms / floor.total_ms());
+        let Floor { receive_ms, send_ms, coding_ms, hashing_ms, signatures_ms, write_ms } =
+            self.floor;
         writeln!(
             f,
-            "{} packets in and {} out for each block ({:.2} and {:.2} copies of it), {:.0} MB of memory, \
-             {ratio:.2} times the floor",
-            plain.packets_in,
-            plain.packets_out,
-            plain.copies_in,
-            plain.copies_out,
-            plain.max_rss_mb
+            "{}  floor: {:.1} ms = receive {receive_ms:.1} + send {send_ms:.1} + coding {coding_ms:.1} + hashing \
+             {hashing_ms:.1} + signatures {signatures_ms:.1} + write {write_ms:.1}",
+            self.plain,
+            self.floor.total_ms()
         )?;
+        let others = [("without GRO", &self.without_gro), ("while serving repair", &self.serving)];
+        let mut failed = others.into_iter().filter(|(_, trial)| !trial.is_right());
+        failed.try_for_each(|(name, trial)| write!(f, "the same {name}\n{trial}"))
+    }
+}
+
+impl fmt::Display for Trial {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { mb_s, seconds, blocks, max_rss_mb, packets_in, packets_out, .. } = self;
+        let cores = self.cpu_ms * *blocks as f64 / 1e3 / seconds;
+        let reading = if self.includes_reading { ", while a client reads every block" } else { "" };
         writeln!(
             f,
-            "  floor (unavoidable CPU) {total:.1} ms = receive {:.1} + send {:.1} + coding {:.1} + hashing {:.1} \
-             + signatures {:.1} + write {:.1}",
-            floor.receive_ms,
-            floor.send_ms,
-            floor.coding_ms,
-            floor.hashing_ms,
-            floor.signatures_ms,
-            floor.write_ms
+            "  {mb_s:.0} MB/s for {seconds:.1} s{reading}: {cores:.2} cores, {max_rss_mb:.0} MB of memory"
         )?;
-        for trial in [plain, serving].into_iter().filter(|trial| !trial.is_right()) {
-            let Trial { failed_blocks, misacknowledged_blocks, unrelayed, wrong_packets, .. } =
-                trial;
+        write_cpu(f, self.cpu_ms, &self.threads_ms)?;
+        writeln!(
+            f,
+            "  packets for each block: {packets_in} in ({:.2} copies, runs of {:.1}), {packets_out} out ({:.2} copies, runs of {:.1})",
+            self.copies_in, self.run_in, self.copies_out, self.run_out
+        )?;
+        writeln!(f, "  packet in to packet out: {}", self.relay_ms)?;
+        writeln!(f, "  last needed packet to Complete: {}", self.complete_ms)?;
+        if !self.is_right() {
+            let Self { late_blocks, misacknowledged_blocks, unrelayed, wrong_packets, .. } = self;
+            let misread = self.failed_blocks - late_blocks;
             writeln!(
                 f,
-                "  FAILED: {failed_blocks} blocks late or wrong, {misacknowledged_blocks} wrongly \
-                 acknowledged, {unrelayed} shreds not relayed, {wrong_packets} packets sent in error"
+                "  FAILED: of {blocks} blocks, {late_blocks} late, {misread} not read back and {misacknowledged_blocks} \
+                 wrongly acknowledged; {unrelayed} shreds not relayed, {wrong_packets} packets sent in error"
+            )?;
+        }
+        if self.benchmark_was_late {
+            writeln!(
+                f,
+                "  THE BENCHMARK WAS LATE: by {:.0} ms in sending and {:.0} ms in reading (p99). It needs more cores, or quieter ones",
+                self.generator_lag_p99_ms, self.peers_lag_p99_ms
             )?;
         }
         Ok(())
     }
+}
+
+impl fmt::Display for Leading {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            shreds_out, maps_out, messages_out, run_out, failed_blocks, wrong_packets, ..
+        } = self;
+        write_cpu(f, self.cpu_ms, &self.threads_ms)?;
+        writeln!(
+            f,
+            "  packets for each block: {shreds_out} shreds, {maps_out} parts of maps and {messages_out} others out, in runs of {run_out:.1}"
+        )?;
+        writeln!(f, "  last byte in to last shred out: {}", self.last_shred_ms)?;
+        if !self.is_right() {
+            writeln!(
+                f,
+                "  FAILED: {failed_blocks} blocks wrong or short, {wrong_packets} packets sent in error"
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Search {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let last =
+            |is_sustained| self.rate_trials.iter().rfind(|it| it.is_sustained() == is_sustained);
+        if let Some(trial) = last(false) {
+            writeln!(f, "lowest rate that failed\n{trial}")?;
+        }
+        let at_least = if self.benchmark_was_the_limit { "at least " } else { "" };
+        match self.sustained_mb_s.zip(last(true)) {
+            Some((rate, trial)) => write!(f, "highest rate: {at_least}{rate:.0} MB/s\n{trial}"),
+            None => writeln!(f, "highest rate: none was sustained"),
+        }
+    }
+}
+
+/// Threads that took under a hundredth of the time are left out.
+fn write_cpu(
+    f: &mut fmt::Formatter<'_>,
+    total: f64,
+    threads: &BTreeMap<String, f64>,
+) -> fmt::Result {
+    let busy = threads.iter().filter(|&(_, &ms)| ms >= total / 100.0);
+    let busy = Vec::from_iter(
+        busy.map(|(name, ms)| format!("{} {ms:.2}", name.trim_start_matches("kestrel-"))),
+    );
+    writeln!(f, "  CPU ms for each block: {total:.2} ({})", busy.join(", "))
 }

@@ -3,9 +3,11 @@
 //! Packets are received at their real pace. Everything else calls the libraries directly, in tight
 //! loops with warm caches. No real node can match that, so the floor errs on the low side.
 
+use std::collections::BTreeMap;
 use std::hash::Hasher;
 use std::hint::black_box;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{io, thread};
@@ -15,22 +17,23 @@ use blake3::platform::Platform;
 use commonware_cryptography::reed_solomon::{Decoder, Encoder};
 use kestrel_node::net::{BATCH, GsoBatch, Inbox, Socket};
 use kestrel_node::store::{Access, Disk, OsDisk};
-use kestrel_protocol::MAX_DATAGRAM_BYTES;
+use kestrel_protocol::{MAX_DATAGRAM_BYTES, Time};
 use kestrel_shred::{PAYLOAD_BYTES, Shape, Slot};
 use serde::Serialize;
 use siphasher::sip::SipHasher24;
 
-use super::generator::{self, Played};
+use super::accounts::{Account, Accounts};
+use super::cpu_ms;
+use super::generator::Generator;
 use super::peers::Peers;
 use super::stage::Stage;
-use super::{BLOCK_BYTES, cpu_ms};
 
 /// The parts of the floor, in milliseconds of CPU time for each block.
 #[derive(Clone, Debug, Serialize)]
 pub struct Floor {
     /// Calling `recvmmsg` once a millisecond.
     pub receive_ms: f64,
-    /// Calling `sendmmsg` with full batches, without GSO.
+    /// Calling `sendmmsg` with full batches. Shreds that arrive together leave together.
     pub send_ms: f64,
     /// Rebuilding every set from just enough of the shreds that a first wave sends.
     pub coding_ms: f64,
@@ -57,22 +60,20 @@ impl Floor {
         slots: u64,
         dir: &Path,
     ) -> io::Result<Self> {
-        let socket = Socket::bind(stage.address, 32 << 20, false)?;
-        let (played, receive_ms) = receive(stage, &socket, slots)?;
-        let rule = stage.cluster.settings().coding;
-        let (shape, sets) = (rule.full(), played.len() * BLOCK_BYTES / rule.set_bytes());
+        let socket = Socket::bind(stage.address, 32 << 20, true)?;
+        let (played, receive_ms) = receive(stage, peers, &socket, slots)?;
+        let (rule, bytes) = (stage.cluster.settings().coding, stage.load.block_bytes);
+        let set_bytes = bytes.min(rule.set_bytes());
+        let (shape, sets) = (rule.shape(set_bytes), played.len() * bytes / set_bytes);
 
-        let longest = [0; MAX_DATAGRAM_BYTES];
-        let owed = played.iter().flat_map(|slot| &slot.duties).flat_map(|duty| &duty.packets);
-        let batches = Vec::from_iter(owed.map(|packet| GsoBatch {
-            to: stage.cast.validators[packet.to.get()].address,
-            bytes: &longest[..packet.len],
-            datagram_len: packet.len,
-        }));
-        let sent_per_set = stage.timetable(Slot(0)).map.shape.shreds_per_set.into();
-        let packets = batches.len() + played.iter().map(|slot| slot.duties.len()).sum::<usize>();
-        let ((sent, send_ms), _) = peers.listen(stage, || cpu_ms(|| send(&socket, &batches)));
-        let (written, write_ms) = write(dir, played.len());
+        let longest = vec![0; GsoBatch::MAX_DATAGRAMS * MAX_DATAGRAM_BYTES];
+        let batches = Vec::from_iter(played.iter().flat_map(|it| runs(stage, it, &longest)));
+        let sent_per_set = stage.timetable(Slot(0)).of_set(0).count();
+        let duties = played.iter().map(|block| block.duties.len());
+        let packets = batches.iter().map(GsoBatch::datagrams).chain(duties).sum();
+        let ((sent, send_ms), _) =
+            peers.listen(stage, |_| {}, || Ok(cpu_ms(|| send(&socket, &batches))))?;
+        let (written, write_ms) = write(dir, slots, stage.load.slot_bytes() as usize);
         sent.and(written)?;
 
         let blocks = played.len() as f64;
@@ -87,7 +88,30 @@ impl Floor {
     }
 }
 
-fn receive(stage: &Stage, socket: &Socket, slots: u64) -> io::Result<(Vec<Played>, f64)> {
+/// The sends that a block's duties take, if each has all that one send to the node brought for one child.
+fn runs<'a>(stage: &Stage, account: &Account, bytes: &'a [u8]) -> Vec<GsoBatch<'a>> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for duty in account.duties.values() {
+        duty.children
+            .iter()
+            .for_each(|it| *counts.entry((duty.cause, it.0, duty.len)).or_default() += 1);
+    }
+    let runs = counts.into_iter().flat_map(|((_, child, datagram_len), count)| {
+        let to = stage.cast.validators[child.get()].address;
+        (0..count).step_by(GsoBatch::MAX_DATAGRAMS).map(move |sent| {
+            let bytes = &bytes[..(count - sent).min(GsoBatch::MAX_DATAGRAMS) * datagram_len];
+            GsoBatch { to, bytes, datagram_len }
+        })
+    });
+    runs.collect()
+}
+
+fn receive(
+    stage: &Stage,
+    peers: &Peers,
+    socket: &Socket,
+    slots: u64,
+) -> io::Result<(Vec<Arc<Account>>, f64)> {
     let done = AtomicBool::new(false);
     let drain = || {
         let mut inbox = Inbox::default();
@@ -103,9 +127,11 @@ fn receive(stage: &Stage, socket: &Socket, slots: u64) -> io::Result<(Vec<Played
             thread::sleep(stage.cluster.clock().genesis - super::stage::now());
             cpu_ms(drain).1
         });
-        let played = generator::play(stage, slots, false);
+        let (accounts, stop) = (&Accounts::default(), &AtomicBool::new(false));
+        let played = Generator { stage, peers, accounts, requests: false, stop }.play(slots);
         done.store(true, Relaxed);
-        Ok((played?, receiver.join().expect("no panics")))
+        let blocks = std::iter::from_fn(|| accounts.close_next(Time::NEVER));
+        played.map(|()| (blocks.collect(), receiver.join().expect("no panics")))
     })
 }
 
@@ -171,20 +197,25 @@ fn verify(stage: &Stage, sets: usize) -> f64 {
     cpu_ms(|| (0..sets).all(|_| public.verify(black_box(&message), &signature).is_ok())).1
 }
 
-fn write(dir: &Path, blocks: usize) -> (io::Result<()>, f64) {
+/// The blocks of a slot share one sync.
+fn write(dir: &Path, slots: u64, slot_bytes: usize) -> (io::Result<()>, f64) {
     const PAGE: usize = 4096;
     const APPEND: usize = 1 << 20;
-    let room = vec![1; APPEND + PAGE];
+    let (room, path) = (vec![1; APPEND + PAGE], dir.join("floor"));
     let aligned = &room[room.as_ptr().align_offset(PAGE)..][..APPEND];
-    let write_one = |block: usize| {
-        let file = OsDisk.open(&dir.join(format!("floor-{block}")), Access::Write)?;
-        for offset in (0..BLOCK_BYTES).step_by(APPEND) {
-            let len = (BLOCK_BYTES - offset).next_multiple_of(PAGE).min(APPEND);
+    let write_one = || {
+        let file = OsDisk.open(&path, Access::Write)?;
+        for offset in (0..slot_bytes).step_by(APPEND) {
+            let len = (slot_bytes - offset).next_multiple_of(PAGE).min(APPEND);
             file.write_at(&aligned[..len], offset as u64)?;
         }
         file.sync()
     };
-    let (written, ms) = cpu_ms(|| (0..blocks).try_for_each(write_one));
-    let remove = |block| std::fs::remove_file(dir.join(format!("floor-{block}")));
-    (written.and_then(|()| (0..blocks).try_for_each(remove)), ms)
+    let mut total_ms = 0.0;
+    let written = (0..slots).try_for_each(|_| {
+        let (written, ms) = cpu_ms(write_one);
+        total_ms += ms;
+        written.and_then(|()| std::fs::remove_file(&path))
+    });
+    (written, total_ms)
 }

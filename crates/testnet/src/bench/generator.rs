@@ -1,128 +1,154 @@
-//! Sending each slot's [`Script`] to the node on time. Each block has fresh contents.
+//! Making fresh blocks, and sending each one's [`Script`] to the node on time.
+//!
+//! *Writers* make the scripts a little ahead. *Senders* share out the played validators, and merge the scripts of all
+//! the blocks that are under way.
 
-use std::net::SocketAddr;
-use std::sync::mpsc;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
-use kestrel_node::net::{BATCH, GsoBatch, Socket};
 use kestrel_protocol::Time;
-use kestrel_scenario::rng;
-use kestrel_shred::{BlockRef, CodedSet, SetId, Shredder, Slot};
+use kestrel_shred::{BlockRef, SetId, Shredder, Slot};
 
-use super::BLOCK_BYTES;
-use super::script::{Cue, Duty, Script};
+use super::accounts::{Account, Accounts};
+use super::peers::Peers;
+use super::script::{Script, Send};
+use super::spawn;
 use super::stage::{Stage, now};
 
-/// Slots overlap, and each is played by one thread from its start to its last packet.
-const PLAYERS: usize = 16;
+/// How long before its slot a block is made.
+const AHEAD: Duration = Duration::from_secs(1);
 
-/// How often a player sends what is due.
+/// How often a sender sends what is due.
 const BEAT: Duration = Duration::from_micros(200);
 
-/// One slot, as it was played.
-pub(super) struct Played {
-    pub block: BlockRef,
-    pub hash: blake3::Hash,
-    /// The datagrams that the node was sent, and their bytes.
-    pub packets: usize,
-    pub bytes: usize,
-    pub duties: Vec<Duty>,
-    /// When the packet was sent with which the node had enough for every set.
-    pub last_needed: Time,
-    /// The most that any packet was sent behind its time.
-    pub lateness: Duration,
+/// There is one more writer and one more sender for this many MB/s.
+const MB_PER_THREAD: f64 = 100.0;
+const MOST_THREADS: usize = 16;
+
+/// Senders that are this late end the trial, since the scripts would otherwise pile up in memory.
+const HOPELESSLY_LATE: Duration = Duration::from_secs(3);
+
+/// Peers ask for the sets of the block this many slots back.
+const REQUESTED_AGE: u64 = 2;
+
+/// A block's name, and the ids of its sets if peers are to ask for them.
+type Made = (BlockRef, Vec<SetId>);
+
+/// Plays the leaders and relays of one trial.
+pub(super) struct Generator<'a> {
+    pub stage: &'a Stage<'a>,
+    pub peers: &'a Peers,
+    pub accounts: &'a Accounts,
+    /// Whether peers also ask the node for repair.
+    pub requests: bool,
+    /// Once this is set, no more blocks are begun.
+    pub stop: &'a AtomicBool,
 }
 
-/// A block, shredded.
-struct Block {
-    sets: Vec<CodedSet>,
-    hash: blake3::Hash,
-    /// The sets of an earlier block, for peers to ask for.
-    wanted: Vec<(Slot, SetId)>,
+/// One sender's share of a script.
+struct Part {
+    account: Arc<Account>,
+    bytes: Arc<Vec<u8>>,
+    /// Each with its number in the script, the latest first.
+    sends: Vec<(usize, Send)>,
 }
 
-/// Plays `slots` slots at the node, with repair requests or without.
-pub(super) fn play(stage: &Stage, slots: u64, requests: bool) -> io::Result<Vec<Played>> {
-    let socket = &Socket::bind(SocketAddr::new(stage.address.ip(), 0), 4 << 20, true)?;
-    thread::scope(|scope| {
-        let start_player = |_| {
-            let (queue, blocks) = mpsc::sync_channel(0);
-            let play = move |block| perform(stage, socket, block);
-            (queue, scope.spawn(move || Vec::from_iter(blocks.into_iter().map(play))))
-        };
-        let (queues, players): (Vec<_>, Vec<_>) = (0..PLAYERS).map(start_player).unzip();
-        for (block, queue) in blocks(stage, slots, requests).zip(queues.iter().cycle()) {
-            queue.send(block).expect("a player lasts as long as its queue");
-        }
-        drop(queues);
-        let played = players.into_iter().flat_map(|player| player.join().expect("no panics"));
-        let mut played = played.collect::<io::Result<Vec<_>>>()?;
-        played.sort_by_key(|played| played.block);
-        Ok(played)
-    })
-}
-
-/// A chain of blocks, one for each slot.
-fn blocks(stage: &Stage, slots: u64, requests: bool) -> impl Iterator<Item = Block> {
-    let Stage { cluster, cast, .. } = stage;
-    let mut history: Vec<Vec<(Slot, SetId)>> = Vec::new();
-    let (mut parent, mut bytes) = (None, vec![0; BLOCK_BYTES]);
-    (0..slots).map(Slot).map(move |slot| {
-        rng::stream(stage.file.genesis_unix_ms, "bench block", slot.0).fill(&mut bytes);
-        let (leader, rule) = (&cast.keys[cluster.leader(slot).get()], cluster.settings().coding);
-        let shredder = Shredder::new(cluster.id(), leader.clone(), rule, slot, parent);
-        let sets = Vec::from_iter(shredder.sets(&bytes));
-        parent = sets.last().and_then(|set| set.header().block());
-        history.push(sets.iter().map(|set| (slot, set.header().id())).collect());
-        let wanted = history.iter().nth_back(2).filter(|_| requests).cloned().unwrap_or_default();
-        Block { sets, hash: blake3::hash(&bytes), wanted }
-    })
-}
-
-/// Sends up to a batch of the cues that are due `at`, and says how many.
-fn send(stage: &Stage, socket: &Socket, cues: &[Cue], at: Time) -> io::Result<usize> {
-    let most = if socket.has_gso() { GsoBatch::MAX_DATAGRAMS } else { 1 };
-    let runs = cues.chunk_by(Cue::joins).flat_map(|run| run.chunks(most));
-    let runs = runs.take(BATCH).take_while(|run| run[0].due <= at);
-    let join = |run: &[Cue]| Vec::from_iter(run.iter().map(|cue| &cue.bytes[..])).concat();
-    let joined = Vec::from_iter(runs.map(|run| (join(run), run[0].bytes.len())));
-    let batches =
-        joined.iter().map(|(bytes, len)| GsoBatch { to: stage.address, bytes, datagram_len: *len });
-    let batches = Vec::from_iter(batches);
-    Ok(batches[..socket.send(&batches)?].iter().map(GsoBatch::datagrams).sum())
-}
-
-fn perform(stage: &Stage, socket: &Socket, block: Block) -> io::Result<Played> {
-    let name = block.sets.last().and_then(|set| set.header().block()).expect("it has an end");
-    let Script { cues, duties } = Script::new(stage, name.slot, &block.sets, &block.wanted);
-    let bytes = cues.iter().map(|cue| cue.bytes.len()).sum();
-    let mut lacking = Vec::from_iter(block.sets.iter().map(|set| set.header().shape.data()));
-    let (packets, last_needed, lateness) = (cues.len(), Time(0), Duration::ZERO);
-    let mut played =
-        Played { block: name, hash: block.hash, packets, bytes, duties, last_needed, lateness };
-    drop(block);
-
-    let mut cues = &cues[..];
-    while let Some(first) = cues.first() {
-        // Read before the call, so the node is never credited with time that the sending took.
-        let at = now();
-        if first.due > at {
-            thread::sleep((first.due - at).max(BEAT));
-            continue;
-        }
-        played.lateness = played.lateness.max(at - first.due);
-        let sent;
-        (sent, cues) = cues.split_at(send(stage, socket, cues, at)?);
-        for (set, duty) in sent.iter().filter_map(|cue| cue.shred) {
-            if let Some(duty) = duty {
-                played.duties[duty].sent = Some(at);
+impl Generator<'_> {
+    /// Returns once the last packet of `slots` slots has been sent.
+    pub fn play(&self, slots: u64) -> io::Result<()> {
+        let load = self.stage.load;
+        let threads = MOST_THREADS.min(2 + (load.mb_per_second() / MB_PER_THREAD) as usize);
+        let made = &vec![OnceLock::new(); slots as usize * load.lanes.count()];
+        let next = &AtomicU64::new(0);
+        thread::scope(|scope| {
+            let start_sender = |_| {
+                let (queue, parts) = mpsc::channel();
+                (queue, spawn(scope, "bench-send", move || self.send(&parts)))
+            };
+            let (queues, senders): (Vec<_>, Vec<_>) = (0..threads).map(start_sender).unzip();
+            for queues in std::iter::repeat_n(queues, threads) {
+                spawn(scope, "bench-write", move || {
+                    while !self.stop.load(Relaxed)
+                        && let place = next.fetch_add(1, Relaxed)
+                        && place < made.len() as u64
+                    {
+                        self.share_out(self.write(Slot(place), made), &queues);
+                    }
+                });
             }
-            if lacking[set] > 0 {
-                lacking[set] -= 1;
-                played.last_needed = at;
+            senders.into_iter().try_for_each(|sender| sender.join().expect("no panics"))
+        })
+    }
+
+    /// Makes the block at `place`, as the child of the one before it in its lane.
+    fn write(&self, place: Slot, made: &[OnceLock<Made>]) -> Script {
+        let Stage { cluster, cast, load, file, .. } = self.stage;
+        thread::sleep(cluster.schedule().start(place) - AHEAD - now());
+        let bytes = load.block(file.genesis_unix_ms, place);
+        let earlier = |slots| load.lanes.earlier(place, slots).map(|it| made[it.0 as usize].wait());
+        let (leader, rule) = (&cast.keys[cluster.leader(place).get()], cluster.settings().coding);
+        let parent = earlier(1).map(|it| it.0);
+        let sets = Vec::from_iter(
+            Shredder::new(cluster.id(), leader.clone(), rule, place, parent).sets(&bytes),
+        );
+        let name = sets.last().and_then(|set| set.header().block()).expect("it has an end");
+        let ids = sets.iter().filter(|_| self.requests).map(|set| set.header().id());
+        made[place.0 as usize].get_or_init(|| (name, ids.collect()));
+        let wanted = earlier(REQUESTED_AGE).map_or(&[][..], |it| &it.1);
+        Script::new(self.stage, (name.id, blake3::hash(&bytes)), &sets, wanted)
+    }
+
+    fn share_out(&self, Script { account, bytes, sends }: Script, queues: &[mpsc::Sender<Part>]) {
+        let mut tally = self.accounts.tally();
+        tally.packets_in += sends.iter().map(|it| it.bytes.len() / it.datagram_len).sum::<usize>();
+        tally.runs_in += sends.len();
+        tally.bytes_in += bytes.len();
+        drop(tally);
+        let (account, bytes) = (Arc::new(account), Arc::new(bytes));
+        self.accounts.open(account.clone());
+        let mut shares = vec![Vec::new(); queues.len()];
+        for (number, send) in sends.into_iter().enumerate().rev() {
+            shares[send.from.get() % queues.len()].push((number, send));
+        }
+        for (queue, sends) in queues.iter().zip(shares).filter(|(_, sends)| !sends.is_empty()) {
+            // A sender that has failed gives its error when it is joined.
+            if queue.send(Part { account: account.clone(), bytes: bytes.clone(), sends }).is_err() {
+                self.stop.store(true, Relaxed);
             }
         }
     }
-    Ok(played)
+
+    fn send(&self, queue: &mpsc::Receiver<Part>) -> io::Result<()> {
+        let entry = |part: Part| Some(((part.sends.last()?.1.due, part.account.id.slot()), part));
+        let (mut parts, mut lateness) = (BTreeMap::<(Time, Slot), Part>::new(), Vec::new());
+        loop {
+            parts.extend(queue.try_iter().filter_map(entry));
+            if parts.is_empty() {
+                let Ok(part) = queue.recv() else { return Ok(()) };
+                parts.extend(entry(part));
+            }
+            let beat = now();
+            while let Some(first) = parts.first_entry().filter(|it| it.key().0 <= beat) {
+                let mut part = first.remove();
+                let (number, send) = part.sends.pop().expect("no part is empty");
+                // Read before the call, so the node is never credited with time that the sending took.
+                lateness.push(*part.account.sent_at[number].get_or_init(now) - send.due);
+                self.peers.send(
+                    self.stage,
+                    send.from,
+                    &part.bytes[send.bytes],
+                    send.datagram_len,
+                )?;
+                parts.extend(entry(part));
+            }
+            if let Some(&last) = lateness.last() {
+                self.stop.fetch_or(last > HOPELESSLY_LATE, Relaxed);
+                self.accounts.tally().lateness.extend(lateness.drain(..));
+            }
+            thread::sleep(beat + BEAT - now());
+        }
+    }
 }

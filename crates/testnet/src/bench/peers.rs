@@ -1,44 +1,64 @@
-//! The sockets of the validators that the benchmark plays. They record what the node sends.
+//! The sockets of the validators that the benchmark plays. They hear what the node sends, and answer it.
 //!
 //! The kernel timestamps each datagram on arrival, so the sockets can be polled at leisure. No
 //! thread blocks on them, because on loopback the cost of waking a receiver would be charged to the
 //! node that sent the packet.
 
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use kestrel_protocol::{Body, Message, Packet, Request, Route, Status, Time, ValidatorIndex};
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use kestrel_protocol::{Body, Message, Packet, Time, ValidatorIndex};
+use nix::errno::Errno;
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
+    sockopt,
+};
 use nix::sys::time::{TimeVal, TimeValLike};
 
-use super::script::fingerprint;
-use super::stage::Stage;
+use super::spawn;
+use super::stage::{Stage, now};
+use super::waits::Histogram;
 
-const SWEEPERS: usize = 4;
+const SWEEPERS: usize = 8;
 const SWEEP_PAUSE: Duration = Duration::from_millis(10);
 
-/// A shred that the node relayed to a played validator.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Relayed {
-    pub shred: u64,
+/// The most that one call receives, which is a run of datagrams that the kernel has left joined.
+const LONGEST_RUN: usize = 1 << 16;
+
+/// A datagram that the node has sent to a played validator.
+pub(super) struct Arrival {
     pub to: ValidatorIndex,
     pub at: Time,
+    pub content: Content,
 }
 
-/// All that the played validators received.
+pub(super) enum Content {
+    Shred(Body),
+    Message(Message),
+    /// It was malformed, or did not have the node's MAC for its receiver.
+    Bad,
+}
+
+/// How the sockets were read.
 #[derive(Default)]
-pub(super) struct Received {
-    pub relayed: Vec<Relayed>,
-    /// The statuses that went to partners and leaders.
-    pub statuses: Vec<Status>,
-    /// The number of shreds that answered repair requests.
-    pub served: usize,
-    /// The number of datagrams that were malformed, or did not have the node's MAC for their receiver.
-    pub bad: usize,
+pub(super) struct Heard {
+    /// How long the oldest datagram of each batch had waited.
+    pub lag: Histogram,
+    datagrams: usize,
+    runs: usize,
+}
+
+impl Heard {
+    /// The mean number of datagrams that arrived joined.
+    pub fn mean_run(&self) -> f64 {
+        self.datagrams as f64 / self.runs.max(1) as f64
+    }
 }
 
 /// One socket for each validator.
@@ -60,90 +80,164 @@ impl Peers {
         self.0.iter().map(UdpSocket::local_addr).collect()
     }
 
-    /// Runs `work`, and returns its result with everything that the sockets received meanwhile.
-    pub fn listen<T>(&self, stage: &Stage, work: impl FnOnce() -> T) -> (T, Received) {
-        let done = AtomicBool::new(false);
-        thread::scope(|scope| {
-            let done = &done;
-            let start = |first| scope.spawn(move || self.sweep(stage, first, done));
-            let sweepers = Vec::from_iter((0..SWEEPERS).map(start));
+    /// Has `from` send the node a run of datagrams, each of which is `len` long.
+    pub fn send(
+        &self,
+        stage: &Stage,
+        from: ValidatorIndex,
+        run: &[u8],
+        len: usize,
+    ) -> io::Result<()> {
+        let (socket, to) = (self.0[from.get()].as_raw_fd(), SockaddrStorage::from(stage.address));
+        let segment = len as u16;
+        let control = [ControlMessage::UdpGsoSegments(&segment)];
+        let control = &control[..usize::from(run.len() > len)];
+        loop {
+            match sendmsg(socket, &[IoSlice::new(run)], control, MsgFlags::empty(), Some(&to)) {
+                Err(Errno::EAGAIN) => thread::yield_now(),
+                outcome => return Ok(outcome.map(drop)?),
+            }
+        }
+    }
+
+    /// Has `from` send the node a message.
+    pub fn tell(&self, stage: &Stage, from: ValidatorIndex, message: &Message) {
+        let datagram = stage.link(from).seal(message.encode()).to_bytes();
+        // A failed send looks like one more lost packet to the node, which copes with that.
+        let _ = self.send(stage, from, &datagram, datagram.len());
+    }
+
+    /// Runs `work`, and meanwhile gives `hear` all that the sockets receive.
+    pub fn listen<T>(
+        &self,
+        stage: &Stage,
+        hear: impl Fn(&[Arrival]) + Sync,
+        work: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<(T, Heard)> {
+        for socket in &self.0 {
+            setsockopt(socket, sockopt::UdpGroSegment, &stage.gro)?;
+            // An earlier trial's node may have left something.
+            while socket.recv(&mut []).is_ok() {}
+        }
+        let (done, heard, hear) = (&AtomicBool::new(false), &Mutex::default(), &hear);
+        let result = thread::scope(|scope| {
+            for first in 0..SWEEPERS {
+                let sweeper = Sweeper::new(self, stage, hear, heard);
+                spawn(scope, "bench-peers", move || sweeper.run(first, done));
+            }
             let result = work();
             done.store(true, Relaxed);
-            let mut all = Received::default();
-            for received in sweepers.into_iter().map(|sweeper| sweeper.join().expect("no panics")) {
-                all.relayed.extend(received.relayed);
-                all.statuses.extend(received.statuses);
-                (all.served, all.bad) = (all.served + received.served, all.bad + received.bad);
-            }
-            (result, all)
-        })
-    }
-
-    fn sweep(&self, stage: &Stage, first: usize, done: &AtomicBool) -> Received {
-        let (mut received, mut control) = (Received::default(), nix::cmsg_space!(TimeVal));
-        loop {
-            let is_last = done.load(Relaxed);
-            let mut arrivals = Vec::new();
-            for (peer, socket) in (0..).zip(&self.0).skip(first).step_by(SWEEPERS) {
-                let waiting = std::iter::from_fn(|| receive(socket, &mut control));
-                arrivals.extend(waiting.map(|(at, bytes)| (ValidatorIndex(peer), at, bytes)));
-            }
-            let datagrams = Vec::from_iter(arrivals.iter().map(|(_, _, bytes)| &bytes[..]));
-            for (&(to, at, _), packet) in arrivals.iter().zip(Packet::parse_each(&datagrams)) {
-                let packet = packet.ok().filter(|packet| stage.link(to).is_from_node(packet));
-                match packet.map(|packet| packet.body) {
-                    Some(body @ (Body::Shred(Route::Tree(_), _) | Body::Bare(..))) => {
-                        received.relayed.push(Relayed { shred: fingerprint(&body), to, at });
-                    }
-                    // A played validator that is slow to answer a probe is taken to have fallen silent.
-                    Some(Body::Shred(Route::Push, _)) => {}
-                    Some(Body::Shred(..)) => received.served += 1,
-                    Some(Body::Message(bytes)) => match Message::parse(&bytes) {
-                        Ok(Message::Status(status)) => received.statuses.push(status),
-                        Err(_) => received.bad += 1,
-                        Ok(message) => self.answer(stage, to, message),
-                    },
-                    None => received.bad += 1,
-                }
-            }
-            if is_last {
-                return received;
-            }
-            thread::sleep(SWEEP_PAUSE);
-        }
-    }
-
-    /// Answers the node's message as a live validator would that holds no block which the node
-    /// lacks.
-    fn answer(&self, stage: &Stage, peer: ValidatorIndex, message: Message) {
-        let answers = match message {
-            Message::Probe(nonce, probe) => vec![Message::Alive(nonce, probe.challenge, None)],
-            Message::Request(nonce, Request::Status { .. }) => {
-                vec![Message::Tip(nonce, None, stage.cluster.digests(None))]
-            }
-            Message::Request(_, Request::RelayMap(slot, _)) => {
-                stage.map_parts(slot).into_iter().map(Message::RelayMap).collect()
-            }
-            Message::Request(nonce, _) => vec![Message::Nothing(nonce)],
-            _ => return,
-        };
-        for answer in answers {
-            let datagram = stage.link(peer).seal(answer.encode()).to_bytes();
-            // A failed send looks like one more lost packet to the node, which copes with that.
-            let _ = self.0[peer.get()].send_to(&datagram, stage.address);
-        }
+            result
+        });
+        Ok((result?, std::mem::take(&mut *heard.lock().expect("no panics"))))
     }
 }
 
-/// The next datagram and when it arrived, if one is waiting.
-fn receive(socket: &UdpSocket, control: &mut [u8]) -> Option<(Time, Vec<u8>)> {
-    let mut buffer = [0; 1500];
-    let vectors = &mut [IoSliceMut::new(&mut buffer)];
-    let message =
-        recvmsg::<()>(socket.as_raw_fd(), vectors, Some(control), MsgFlags::empty()).ok()?;
-    let Some(ControlMessageOwned::ScmTimestamp(stamp)) = message.cmsgs().ok()?.next() else {
-        return None;
-    };
-    let len = message.bytes;
-    Some((Time(stamp.num_nanoseconds() as u64), buffer[..len].to_vec()))
+/// One of the threads that go round the sockets.
+struct Sweeper<'a> {
+    peers: &'a Peers,
+    stage: &'a Stage<'a>,
+    hear: &'a (dyn Fn(&[Arrival]) + Sync),
+    heard: &'a Mutex<Heard>,
+    buffer: Vec<u8>,
+    control: Vec<u8>,
+    /// The datagrams in the buffer, with their receivers and times.
+    unparsed: Vec<(ValidatorIndex, Time, Range<usize>)>,
+    /// How many runs they came in.
+    runs: usize,
+    /// The answers that are on their way, and when each is to arrive.
+    answers: Vec<(Time, ValidatorIndex, Message)>,
+}
+
+impl<'a> Sweeper<'a> {
+    fn new(
+        peers: &'a Peers,
+        stage: &'a Stage,
+        hear: &'a (dyn Fn(&[Arrival]) + Sync),
+        heard: &'a Mutex<Heard>,
+    ) -> Self {
+        let (buffer, control) = (vec![0; 3 * LONGEST_RUN], nix::cmsg_space!(TimeVal, i32));
+        Self {
+            peers,
+            stage,
+            hear,
+            heard,
+            buffer,
+            control,
+            unparsed: Vec::new(),
+            runs: 0,
+            answers: Vec::new(),
+        }
+    }
+
+    fn run(mut self, first: usize, done: &AtomicBool) {
+        loop {
+            let (is_last, began) = (done.load(Relaxed), now());
+            for peer in (first..self.peers.0.len()).step_by(SWEEPERS) {
+                while let Some(filled) = self.receive(ValidatorIndex(peer as u32)) {
+                    if filled + LONGEST_RUN > self.buffer.len() {
+                        self.parse();
+                    }
+                }
+            }
+            self.parse();
+            let ended = now();
+            for (_, from, message) in self.answers.extract_if(.., |it| it.0 <= ended) {
+                self.peers.tell(self.stage, from, &message);
+            }
+            if is_last {
+                return;
+            }
+            thread::sleep(began + SWEEP_PAUSE - ended);
+        }
+    }
+
+    /// Adds the next run of `peer` to the buffer, if one is waiting, and returns how far that is then filled.
+    fn receive(&mut self, peer: ValidatorIndex) -> Option<usize> {
+        let start = self.unparsed.last().map_or(0, |it| it.2.end);
+        let socket = self.peers.0[peer.get()].as_raw_fd();
+        let vectors = &mut [IoSliceMut::new(&mut self.buffer[start..])];
+        let run =
+            recvmsg::<()>(socket, vectors, Some(&mut self.control), MsgFlags::empty()).ok()?;
+        let (mut at, mut len, end) = (Time(0), run.bytes.max(1), start + run.bytes);
+        for message in run.cmsgs().ok()? {
+            match message {
+                ControlMessageOwned::ScmTimestamp(it) => at = Time(it.num_nanoseconds() as u64),
+                ControlMessageOwned::UdpGroSegments(it) => len = it as usize,
+                _ => {}
+            }
+        }
+        self.unparsed.extend((start..end).step_by(len).map(|it| (peer, at, it..end.min(it + len))));
+        self.runs += 1;
+        Some(end)
+    }
+
+    fn parse(&mut self) {
+        let datagrams = Vec::from_iter(self.unparsed.iter().map(|it| &self.buffer[it.2.clone()]));
+        let parsed = self.unparsed.drain(..).zip(Packet::parse_each(&datagrams));
+        let arrivals = Vec::from_iter(parsed.map(|((to, at, _), packet)| {
+            let packet = packet.ok().filter(|packet| self.stage.link(to).is_from_node(packet));
+            let content = match packet.map(|packet| packet.body) {
+                Some(Body::Message(it)) => {
+                    Message::parse(&it).map_or(Content::Bad, Content::Message)
+                }
+                body => body.map_or(Content::Bad, Content::Shred),
+            };
+            Arrival { to, at, content }
+        }));
+        for Arrival { to, at, content } in &arrivals {
+            if let Content::Message(message) = content
+                && let Some(round_trip) = self.stage.answer_delay(*to)
+            {
+                let answers = self.stage.answers(*to, message).into_iter();
+                self.answers.extend(answers.map(|answer| (*at + round_trip, *to, answer)));
+            }
+        }
+        let oldest = arrivals.iter().map(|it| it.at).min();
+        (self.hear)(&arrivals);
+        let mut heard = self.heard.lock().expect("no panics");
+        heard.lag.extend(oldest.map(|at| now() - at));
+        heard.datagrams += arrivals.len();
+        heard.runs += std::mem::take(&mut self.runs);
+    }
 }

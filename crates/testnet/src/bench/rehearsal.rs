@@ -11,16 +11,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    Action, Authenticator, Bitmap, Body, Cluster, Compute, Identity, Message, NodeKeys, Packet,
-    PairKey, Position, Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Report,
-    Request, Route, Time, Transmit, TreeCompute, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT,
-    default_map,
+    Action, Authenticator, Body, Cluster, Compute, Identity, Message, NodeKeys, Packet, PairKey,
+    Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Route, Time, Transmit,
+    TreeCompute, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT, default_map,
 };
 use kestrel_scenario::rng;
 use kestrel_shred::Slot;
 
-use super::BLOCK_BYTES;
 use super::cast::Cast;
+use super::load::Load;
 
 /// A rehearsal begins this long before its slot, which is before a leader's first probe.
 pub(super) const BEFORE_SLOT: Duration =
@@ -37,8 +36,25 @@ pub(super) struct Timetable {
     pub announcements: Vec<Duration>,
     /// The probes that go to the node.
     pub probes: Vec<(Duration, Probe)>,
-    /// By set number and index: when each copy of that shred leaves for its head.
-    pub departures: BTreeMap<(u16, u8), Vec<Duration>>,
+    /// By set number and index.
+    pub departures: BTreeMap<(u16, u8), Departure>,
+}
+
+/// How one shred leaves its leader.
+pub(super) struct Departure {
+    /// The head that the leader chose. Under a relay map each slot has other heads.
+    pub head: ValidatorIndex,
+    pub route: Route,
+    /// When each copy leaves.
+    pub times: Vec<Duration>,
+}
+
+impl Timetable {
+    /// The shreds that are sent of one set, by index.
+    pub fn of_set(&self, number: u16) -> impl Iterator<Item = (u8, &Departure)> {
+        let sent = self.departures.range((number, 0)..=(number, u8::MAX));
+        sent.map(|(&(_, index), departure)| (index, departure))
+    }
 }
 
 /// Gives every pair of validators the same key, since agreeing on real ones would take most of a
@@ -64,6 +80,7 @@ enum Input {
 struct Rehearsal<'a> {
     cast: &'a Cast,
     cluster: Arc<Cluster>,
+    load: Load,
     node: ValidatorIndex,
     slot: Slot,
     leader: Protocol,
@@ -81,15 +98,18 @@ struct Rehearsal<'a> {
 pub(super) fn rehearse(
     cast: &Cast,
     file: &ValidatorFile,
+    load: Load,
     node: ValidatorIndex,
     turn: usize,
 ) -> io::Result<Timetable> {
-    // The leader has a single slot within reach, and the one that really follows it has all others.
-    let (own, next) = (file.leaders[turn], file.leaders[(turn + 1) % file.leaders.len()]);
-    let next = if next == own { cast.validators[node.get()].key } else { next };
-    let others = 3 * BEFORE_SLOT.as_millis() as usize / file.slot_ms as usize;
     let mut file = file.clone();
-    file.leaders = [vec![own], vec![next; others]].concat();
+    file.leaders.rotate_left(turn);
+    if file.lanes.is_one() {
+        // The leader has a single slot within reach, and the one that really follows it has all others.
+        let next = *file.leaders.get(1).unwrap_or(&cast.validators[node.get()].key);
+        let others = 3 * BEFORE_SLOT.as_millis() as usize / file.slot_ms as usize;
+        file.leaders.splice(1.., vec![next; others]);
+    }
     // Its slot is the first, since later it would take the cluster for idle and stop probing.
     file.genesis_unix_ms = 2 * BEFORE_SLOT.as_millis() as u64;
     // Nobody acknowledges here, and the later waves that this would cause would hold up the first.
@@ -103,7 +123,7 @@ pub(super) fn rehearse(
     let leader =
         Protocol::new(cluster.clone(), identity, Recovered::default(), Arc::new(OnePairKey), now);
     let mut leader = leader.map_err(io::Error::other)?;
-    leader.set_last_root(now, None).map_err(io::Error::other)?;
+    leader.set_last_cut(now, &vec![None; load.lanes.count()]).map_err(io::Error::other)?;
     let rehearsal = Rehearsal {
         timetable: Timetable {
             id: RelayMapId::DEFAULT,
@@ -115,6 +135,7 @@ pub(super) fn rehearse(
         leader,
         cast,
         cluster,
+        load,
         node,
         slot,
         began: now,
@@ -153,17 +174,14 @@ impl Rehearsal<'_> {
         self.inputs.insert((at, self.serial), input);
     }
 
-    /// The client gives the leader its block evenly over the slot, a set's bytes at a time.
     fn schedule_block(&mut self) {
-        let (clock, set_bytes) =
-            (*self.cluster.clock(), self.cluster.settings().coding.set_bytes());
-        self.schedule(clock.start(self.slot), Input::Begin);
-        for given in (0..BLOCK_BYTES).step_by(set_bytes) {
-            let len = set_bytes.min(BLOCK_BYTES - given);
-            let elapsed = clock.slot_len.mul_f64((given + len) as f64 / BLOCK_BYTES as f64);
-            self.schedule(clock.start(self.slot) + elapsed, Input::Bytes(len));
+        let mut at = self.cluster.clock().start(self.slot);
+        self.schedule(at, Input::Begin);
+        for (elapsed, piece) in self.load.pieces(self.cluster.settings()) {
+            at = self.cluster.clock().start(self.slot) + elapsed;
+            self.schedule(at, Input::Bytes(piece.len()));
         }
-        self.schedule(clock.end(self.slot), Input::Finish);
+        self.schedule(at, Input::Finish);
     }
 
     fn give(&mut self, input: Input) -> Result<(), kestrel_protocol::PublishError> {
@@ -193,9 +211,11 @@ impl Rehearsal<'_> {
         }
         while let Some(Transmit { to, packet, .. }) = self.leader.poll_transmit() {
             match packet.body {
-                Body::Shred(Route::Tree(_), shred) => {
+                Body::Shred(route @ (Route::Tree(_) | Route::Head(_)), shred) => {
                     let place = (shred.signed_header().number, shred.index());
-                    self.timetable.departures.entry(place).or_default().push(self.now - self.began);
+                    let first = Departure { head: to, route, times: Vec::new() };
+                    let departure = self.timetable.departures.entry(place).or_insert(first);
+                    departure.times.extend((departure.head == to).then_some(self.now - self.began));
                 }
                 Body::Message(bytes) => {
                     self.take_message(to, Message::parse(&bytes).expect("the leader is honest"));
@@ -207,37 +227,19 @@ impl Rehearsal<'_> {
 
     fn take_message(&mut self, to: ValidatorIndex, message: Message) {
         let (is_for_node, elapsed) = (to == self.node, self.now - self.began);
+        if let Some(answer) = self.cast.answer(&self.cluster, self.node, to, &message) {
+            self.answer(to, &answer);
+        }
         match message {
-            Message::Probe(nonce, probe) => {
-                // The probes by which any node finds its own position ask for no report.
-                if is_for_node && probe.report_for.is_some() {
-                    self.timetable.probes.push((elapsed, probe));
-                }
-                let report = probe.report_for.map(|_| self.report(to));
-                self.answer(to, &Message::Alive(nonce, probe.challenge, report));
-            }
-            Message::Request(nonce, Request::Status { .. }) => {
-                self.answer(to, &Message::Tip(nonce, None, self.cluster.digests(None)));
+            // The probes by which any node finds its own position ask for no report.
+            Message::Probe(_, probe) if is_for_node && probe.report_for.is_some() => {
+                self.timetable.probes.push((elapsed, probe));
             }
             Message::RelayMap(part) if is_for_node && part.id == RelayMapId::FIRST_WAVE => {
                 self.timetable.announcements.extend((part.number == 0).then_some(elapsed));
                 self.map_parts.insert(part.number, part);
             }
             _ => {}
-        }
-    }
-
-    /// What an honest validator reports when every relay that has duty is doing it.
-    fn report(&self, from: ValidatorIndex) -> Report {
-        let landmarks = self.cluster.epoch(self.slot).landmarks().iter();
-        let round_trips = landmarks.map(|&landmark| {
-            self.cast.is_up(landmark, self.node).then(|| self.cast.round_trip(from, landmark))
-        });
-        Report {
-            position: Position::new(round_trips),
-            delivery_percent: Some((100.0 * (1.0 - self.cast.loss)) as u8),
-            suspects: Bitmap::default(),
-            ..Report::default()
         }
     }
 

@@ -5,14 +5,16 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, Packet, RelayMapPart, Settings, Time, ValidatorFile,
-    ValidatorIndex,
+    Authenticator, Body, Cluster, Message, Packet, RelayMapPart, Request, Settings, Time,
+    ValidatorFile, ValidatorIndex,
 };
 use kestrel_shred::Slot;
 use rayon::prelude::*;
 
 use super::cast::{CLUSTER, Cast};
-use super::rehearsal::{Timetable, rehearse};
+use super::load::Load;
+use super::rehearsal::{BEFORE_SLOT, Timetable, rehearse};
+use super::script::Stripes;
 
 /// How long the node has to start before the first slot begins.
 const LEAD_IN: Duration = Duration::from_millis(1500);
@@ -45,38 +47,73 @@ impl Link {
     }
 }
 
-/// The cluster and the node of one trial. The first slot starts `LEAD_IN` after this value is made.
+/// What distinguishes the stages of one benchmark.
+#[derive(Clone, Copy)]
+pub(super) struct Scene {
+    pub node: ValidatorIndex,
+    pub load: Load,
+    /// Whether a run of datagrams arrives joined, at the node and at the played validators.
+    pub gro: bool,
+    /// Whether the node leads lane 0 of every slot, and nobody else leads. Otherwise it never does.
+    pub is_leading: bool,
+}
+
+/// The cluster and the node of one trial. The first slot starts shortly after this value is made.
 pub(super) struct Stage<'a> {
     pub cast: &'a Cast,
     pub node: ValidatorIndex,
+    pub load: Load,
+    pub gro: bool,
     pub address: SocketAddr,
     pub file: ValidatorFile,
     pub cluster: Cluster,
+    /// The node's place in the stripes, if the cluster uses them.
+    pub stripes: Option<Stripes>,
     /// Each validator's link, by validator index. The node's own entry is `None`.
     links: Vec<Option<Link>>,
-    /// What each leader does, in the order in which they lead.
+    /// What each played leader does, in the order in which they lead.
     timetables: Vec<Timetable>,
 }
 
 impl<'a> Stage<'a> {
-    pub fn new(
-        cast: &'a Cast,
-        node: ValidatorIndex,
-        settings: &Settings,
-        slot_ms: u32,
-    ) -> io::Result<Self> {
+    pub fn new(cast: &'a Cast, settings: &Settings, scene: Scene) -> io::Result<Self> {
+        let Scene { node, load, gro, is_leading } = scene;
         let peers = (0..cast.keys.len()).into_par_iter();
         let links = peers.map(|peer| Link::new(cast, node.get(), peer)).collect();
-        let address = UdpSocket::bind((cast.validators[0].address.ip(), 0))?.local_addr()?;
-        let mut file = cast.file(node, settings);
-        file.validators[node.get()].address = address;
-        file.slot_ms = slot_ms;
-        let turns = (0..file.leaders.len()).into_par_iter();
-        let timetables = turns.map(|turn| rehearse(cast, &file, node, turn));
+        let mut file = cast.file(node, settings, load);
+        let turns = (0..file.leaders.len()).into_par_iter().filter(|_| !is_leading);
+        let timetables = turns.map(|turn| rehearse(cast, &file, load, node, turn));
         let timetables = timetables.collect::<io::Result<_>>()?;
+        let address = UdpSocket::bind((cast.validators[0].address.ip(), 0))?.local_addr()?;
+        file.validators[node.get()].address = address;
         file.genesis_unix_ms = (now() + LEAD_IN).0 / 1_000_000;
+        if is_leading {
+            file.leaders = vec![cast.validators[node.get()].key];
+            file.genesis_unix_ms += BEFORE_SLOT.as_millis() as u64;
+        }
         let cluster = Cluster::new(file.clone()).map_err(io::Error::other)?;
-        Ok(Self { cast, node, address, file, cluster, links, timetables })
+        let stripes = cluster.uses_stripes().then(|| Stripes::new(cast, &cluster, node));
+        Ok(Self { cast, node, load, gro, address, file, cluster, stripes, links, timetables })
+    }
+
+    /// What `peer` sends in answer to the node's message.
+    pub fn answers(&self, peer: ValidatorIndex, message: &Message) -> Vec<Message> {
+        match message {
+            Message::Request(_, Request::RelayMap(slot, _)) if !self.timetables.is_empty() => {
+                self.map_parts(*slot).into_iter().map(Message::RelayMap).collect()
+            }
+            _ => Vec::from_iter(self.cast.answer(&self.cluster, self.node, peer, message)),
+        }
+    }
+
+    /// How long the next answer of `peer` takes, unless it is lost. A leader plans its waves by that. Any other node is
+    /// answered at once and by all, since it would rightly owe nothing to a silent peer.
+    pub fn answer_delay(&self, peer: ValidatorIndex) -> Option<Duration> {
+        if !self.timetables.is_empty() {
+            return Some(Duration::ZERO);
+        }
+        let arrives = fastrand::f64() < (1.0 - self.cast.loss).powi(2);
+        (arrives && self.cast.is_up(peer, self.node)).then(|| self.cast.round_trip(self.node, peer))
     }
 
     /// What the leader of `slot` does.
@@ -108,7 +145,8 @@ mod tests {
         let addresses = (0..400).map(|i| SocketAddr::from((Ipv4Addr::from_bits(i), 1)));
         let (cast, node) =
             (Cast::new(&Vec::from_iter(addresses), loss).unwrap(), ValidatorIndex(200));
-        rehearse(&cast, &cast.file(node, &Settings::default()), node, 0).unwrap()
+        let file = cast.file(node, &Settings::default(), Load::BRIEF);
+        rehearse(&cast, &file, Load::BRIEF, node, 0).unwrap()
     }
 
     #[test]
@@ -125,6 +163,6 @@ mod tests {
     fn a_played_leader_sends_more_shreds_and_second_copies_when_more_is_lost() {
         let (lossy, clean) = (rehearsed(0.15), rehearsed(0.01));
         assert!(lossy.departures.len() > clean.departures.len());
-        assert_eq!([&lossy, &clean].map(|it| it.departures[&(0, 0)].len()), [2, 1]);
+        assert_eq!([&lossy, &clean].map(|it| it.departures[&(0, 0)].times.len()), [2, 1]);
     }
 }
