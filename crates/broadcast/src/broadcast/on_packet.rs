@@ -446,6 +446,7 @@ impl Broadcast {
         link.env.expect_blocks();
         if !is_fed(link, slot) && !route.is_repair() {
             self.feedback.judge.set_seen(&link.env, slot);
+            self.feedback.service.note_set(link.env.now, slot);
             self.partners.statuses.note_set(link.env.now);
             self.leader.turns.note_set(&link.env, &self.ingest.assembly, header);
         }

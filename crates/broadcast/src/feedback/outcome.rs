@@ -13,7 +13,7 @@ use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::{PAYLOAD_BYTES, Slot};
 
 use crate::ingest::assembly::{Assembly, SetState};
-use crate::policy::{JUDGE_AFTER, UNKNOWN_ROUND_TRIP};
+use crate::policy::{JUDGE_AFTER, UNKNOWN_ROUND_TRIP, WAVES_END_AFTER};
 use crate::relay::maps::RelayMaps;
 use crate::stripes::Stripes;
 use crate::tree::WaveTrees;
@@ -35,8 +35,8 @@ pub(crate) struct Owed {
 /// How one slot's first wave served this node.
 pub struct SlotOutcome {
     pub(crate) slot: Slot,
-    /// Whether the waves have brought every set that the node knows of.
-    pub(crate) is_whole: bool,
+    /// When the block's waves are over; [`Time::NEVER`] if they have brought every set that the node knows of.
+    pub(crate) fails_at: Time,
     /// The payload bytes that the first wave brought, counting no more than each set needed.
     pub(crate) useful_bytes: Option<usize>,
     /// A sample of the first wave's shreds. It is empty if the wave had no announced map, or if a later slot
@@ -51,7 +51,8 @@ impl SlotOutcome {
     /// The outcome of a slot that this node led, of which it knows only whether most members got
     /// the block.
     pub(crate) fn of_own_slot(slot: Slot, is_whole: bool) -> Self {
-        Self { slot, is_whole, useful_bytes: None, owed: Vec::new() }
+        let fails_at = if is_whole { Time::NEVER } else { Time(0) };
+        Self { slot, fails_at, useful_bytes: None, owed: Vec::new() }
     }
 
     /// The share of the first wave that arrived, if it was large enough to tell.
@@ -64,8 +65,8 @@ impl SlotOutcome {
 /// The live slots of which a wave has brought shreds.
 #[derive(Default)]
 pub struct Judge {
-    /// With when the first set of each was seen.
-    waiting: BTreeMap<Slot, Time>,
+    /// With when the first and the latest set of each were seen.
+    waiting: BTreeMap<Slot, (Time, Time)>,
     judged: BTreeSet<Slot>,
 }
 
@@ -76,7 +77,7 @@ impl Judge {
             && env.schedule().end(slot) < Time::NEVER
             && !self.judged.contains(&slot)
         {
-            self.waiting.entry(slot).or_insert(env.now);
+            self.waiting.entry(slot).or_insert((env.now, env.now)).1 = env.now;
         }
     }
 
@@ -87,7 +88,7 @@ impl Judge {
     /// When the next slot is due, and which it is. A wave that seems to have begun late, perhaps because this
     /// node's clock is ahead, is given as long as any other.
     fn next(&self, env: &Env) -> Option<(Time, Slot)> {
-        let due = |(&slot, &seen): (&Slot, &Time)| {
+        let due = |(&slot, &(seen, _)): (&Slot, &(Time, Time))| {
             let end_by_wave = seen + env.cluster.clock().slot_len - UNKNOWN_ROUND_TRIP / 2;
             (env.schedule().end(slot).max(end_by_wave) + JUDGE_AFTER, slot)
         };
@@ -108,7 +109,7 @@ impl Judge {
         maps: &mut RelayMaps,
     ) -> Option<SlotOutcome> {
         let (_, slot) = self.next(env)?;
-        self.waiting.remove(&slot);
+        let (_, latest_set) = self.waiting.remove(&slot)?;
         // Hostile leaders could hold scattered slots back, and have them count against a relay as if in a row.
         let is_in_turn = self.judged.last().is_none_or(|&latest| latest < slot);
         self.judged.insert(slot);
@@ -122,9 +123,10 @@ impl Judge {
         let useful_shreds = |set: &&SetState| set.arrived.count().min(set.header.shape.data());
         let trees =
             maps.trees(env, slot, RelayMapId::FIRST_WAVE).zip(env.me).filter(|_| is_in_turn);
+        let is_whole = sets.iter().all(|set| set.is_whole());
         Some(SlotOutcome {
             slot,
-            is_whole: sets.iter().all(|set| set.is_whole()),
+            fails_at: if is_whole { Time::NEVER } else { latest_set + WAVES_END_AFTER },
             useful_bytes: Some(sets.iter().map(useful_shreds).sum::<usize>() * PAYLOAD_BYTES),
             owed: match trees {
                 Some((trees, me)) => shreds_owed(trees, me, &sets),

@@ -10,7 +10,9 @@ use kestrel_link::time::Time;
 use kestrel_shred::Slot;
 
 use super::outcome::SlotOutcome;
-use crate::policy::{DOUBLING_TIME, EVIDENCE_LIFETIME, LEAST_SHARE_OF_DECLARED, SLOTS_REPORTED};
+use crate::policy::{
+    DOUBLING_TIME, EVIDENCE_LIFETIME, LEAST_SHARE_OF_DECLARED, SLOTS_REPORTED, WAVES_END_AFTER,
+};
 
 /// The node is overloaded if the waves have failed it in at least `FAILED_SLOTS` of the latest
 /// `SLOTS_KEPT`. Leaders with a tenth of the stake hold that many once in 2,000 slots.
@@ -24,7 +26,8 @@ const DATA_SHARE: f64 = 0.5;
 struct Verdict {
     expires: Time,
     delivery: Option<f32>,
-    is_whole: bool,
+    /// When the block's waves are over; [`Time::NEVER`] if they have brought it in time.
+    fails_at: Time,
     useful_bytes: Option<usize>,
 }
 
@@ -39,22 +42,37 @@ pub struct Service {
 
 impl Service {
     pub fn note(&mut self, env: &Env, outcome: &SlotOutcome) {
-        let SlotOutcome { slot, is_whole, useful_bytes, .. } = *outcome;
+        let SlotOutcome { slot, fails_at, useful_bytes, .. } = *outcome;
         let lifetime = EVIDENCE_LIFETIME.max(env.cluster.clock().slot_len * SLOTS_KEPT as u32);
         let (expires, delivery) = (env.now + lifetime, outcome.delivery());
         self.recent.retain(|_, verdict| env.now < verdict.expires);
-        self.recent.insert(slot, Verdict { expires, delivery, is_whole, useful_bytes });
+        self.recent.insert(slot, Verdict { expires, delivery, fails_at, useful_bytes });
         if self.recent.len() > SLOTS_KEPT {
             self.recent.pop_first();
         }
-        if !is_whole && self.is_overloaded(env.now) {
-            let failed = self.fresh(env.now).filter(|verdict| !verdict.is_whole);
+        if fails_at < Time::NEVER && self.is_overloaded(env.now) {
+            let failed = self.fresh(env.now).filter(|verdict| env.now >= verdict.fails_at);
             let bytes =
                 median(failed.filter_map(|verdict| verdict.useful_bytes).collect()).unwrap_or(0);
             self.carried = Some((
                 DATA_SHARE * bytes as f64 / env.cluster.clock().slot_len.as_secs_f64(),
                 env.now,
             ));
+        }
+    }
+
+    /// Notes that a wave has brought a new set of `slot`. A block that its leader is still sending has not failed.
+    pub fn note_set(&mut self, now: Time, slot: Slot) {
+        if let Some(verdict) = self.recent.get_mut(&slot) {
+            verdict.fails_at = verdict.fails_at.max(now + WAVES_END_AFTER);
+        }
+    }
+
+    /// Notes that the waves have finished the block of `slot`. Pushes and laps may do so in time, after its first wave
+    /// has been judged.
+    pub fn note_brought(&mut self, now: Time, slot: Slot) {
+        if let Some(verdict) = self.recent.get_mut(&slot).filter(|it| now < it.fails_at) {
+            verdict.fails_at = Time::NEVER;
         }
     }
 
@@ -73,7 +91,7 @@ impl Service {
 
     /// Whether the waves have failed to bring most of the recent blocks.
     pub fn is_overloaded(&self, now: Time) -> bool {
-        self.fresh(now).filter(|verdict| !verdict.is_whole).count() >= FAILED_SLOTS
+        self.fresh(now).filter(|verdict| now >= verdict.fails_at).count() >= FAILED_SLOTS
     }
 
     /// How many bytes of blocks a second to advise where the links should carry `declared`, and no queue has
