@@ -16,6 +16,7 @@ use crate::io::counters::Counters;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::{Outputs, Transmit};
+use crate::io::run::Parcel;
 use crate::paths::Paths;
 use crate::paths::report::PathReport;
 use crate::peers::Peers;
@@ -158,6 +159,12 @@ impl Link {
     /// The next packet to send.
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         self.out.next_transmit()
+    }
+
+    /// The next packets to send to one peer. It takes from the same queue as [`Self::poll_transmit`], and leaves
+    /// the work for each packet to whichever thread sends them.
+    pub fn poll_parcel(&mut self) -> Option<Parcel> {
+        self.out.next_parcel()
     }
 
     /// Sends a vote to the validator `to`, or else to every other member of the running epoch (V1).

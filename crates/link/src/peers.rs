@@ -214,6 +214,11 @@ impl Peers {
         self.addresses[peer.get()] = Address::default();
     }
 
+    /// Whether `peer` has lately shown that it is at its address, so that it may be sent any amount.
+    pub(crate) fn is_confirmed(&self, now: Time, peer: ValidatorIndex) -> bool {
+        now < self.addresses[peer.get()].confirmed_until
+    }
+
     /// Decides on a packet for `peer`.
     ///
     /// A relay may owe a leaf its whole allowance before any answer can come. So once the

@@ -52,6 +52,7 @@ pub use kestrel_link::cluster::{
 pub use kestrel_link::io::compute::{Compute, Uncached};
 pub use kestrel_link::io::counters::{Counter, Counters};
 pub use kestrel_link::io::outputs::Transmit;
+pub use kestrel_link::io::run::{Parcel, Run};
 pub use kestrel_link::paths::check::{PathCheck, PathWidth};
 pub use kestrel_link::paths::report::PathReport;
 pub use kestrel_link::peer_table::{Contact, GuestRow, MemberRow, PeerTable, RelayStanding};

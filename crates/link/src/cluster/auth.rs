@@ -13,7 +13,7 @@ use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::{Guests, Precedence};
 pub use crate::cluster::path_keys::PathKeys;
-use crate::cluster::path_keys::{mac, tag};
+use crate::cluster::path_keys::{Sealer, mac, tag};
 use crate::time::Time;
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey};
@@ -111,10 +111,14 @@ impl Authenticator {
     /// # Panics
     /// If `to` is neither a member nor a guest.
     pub fn seal(&self, to: ValidatorIndex, body: Body) -> Packet {
+        self.sealer(to).seal(body)
+    }
+
+    pub(crate) fn sealer(&self, to: ValidatorIndex) -> Sealer {
         if to.is_guest() {
-            return self.guests.get(to).expect("it is a guest").path_keys.seal(body);
+            return self.guests.get(to).expect("it is a guest").path_keys.sealer();
         }
-        Packet { sender: self.prefix, tag: tag(&self.keys[to.get()], self.prefix, &body), body }
+        Sealer { key: self.keys[to.get()].clone(), sender: self.prefix }
     }
 
     /// The member of `cluster`, or else the guest, that sealed `packet` for this node; `None` if the

@@ -9,7 +9,7 @@ pub mod guests;
 pub mod horizon;
 mod leaders;
 pub mod opening;
-mod path_keys;
+pub(crate) mod path_keys;
 pub mod settings;
 mod spec;
 

@@ -13,6 +13,24 @@ pub(super) fn tag(key: &PairKey, sender: KeyPrefix, body: &Body) -> u64 {
     mac(key, sender, body.covered(), body.kind())
 }
 
+/// Seals packets for one peer.
+#[derive(Clone, Debug)]
+pub(crate) struct Sealer {
+    pub(super) key: PairKey,
+    pub(super) sender: KeyPrefix,
+}
+
+impl Sealer {
+    pub(crate) fn seal(&self, body: Body) -> Packet {
+        Packet { sender: self.sender, tag: tag(&self.key, self.sender, &body), body }
+    }
+
+    /// Appends the datagram that carries `body`.
+    pub(crate) fn write_to(&self, body: &Body, out: &mut Vec<u8>) {
+        body.write_to(self.sender, tag(&self.key, self.sender, body), out);
+    }
+}
+
 /// One end's keys for one path between a follower and an upstream (F1).
 #[derive(Clone)]
 pub struct PathKeys {
@@ -39,7 +57,11 @@ impl PathKeys {
 
     /// The packet that carries `body` to the other end.
     pub fn seal(&self, body: Body) -> Packet {
-        Packet { sender: self.own, tag: tag(&self.key, self.own, &body), body }
+        self.sealer().seal(body)
+    }
+
+    pub(super) fn sealer(&self) -> Sealer {
+        Sealer { key: self.key.clone(), sender: self.own }
     }
 
     /// The `Join` with which this end, the holder of `key`, returns a `Cookie`.

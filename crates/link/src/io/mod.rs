@@ -5,3 +5,4 @@ pub mod counters;
 pub mod env;
 pub mod outcome;
 pub mod outputs;
+pub mod run;

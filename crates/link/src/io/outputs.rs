@@ -16,6 +16,7 @@ use crate::gauge::Gauge;
 use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
 use crate::io::outcome::{Accepted, DropReason};
+use crate::io::run::{Contents, Parcel, Run};
 use crate::peers::Peers;
 use crate::policy::{STANDING_QUEUE, USABLE_SHARE};
 use crate::rate_limiter::{Rate, RateLimiter};
@@ -98,7 +99,7 @@ pub struct Outputs {
     member_heard_at: Time,
     counters: Counters,
     /// The driver drains these two queues after each batch of inputs, which bounds them.
-    transmits: VecDeque<Transmit>,
+    parcels: VecDeque<Parcel>,
     greetings: VecDeque<(SocketAddr, Greeting)>,
     /// The first queue is for listed followers and upstreams, and the second for all other guests.
     waiting_for_guests: [VecDeque<(ValidatorIndex, Body)>; 2],
@@ -124,7 +125,7 @@ impl Outputs {
             fed: Vec::new(),
             member_heard_at: now,
             counters: Counters::default(),
-            transmits: VecDeque::new(),
+            parcels: VecDeque::new(),
             greetings: VecDeque::new(),
             waiting_for_guests: Default::default(),
             link: RateLimiter::default(),
@@ -172,13 +173,25 @@ impl Outputs {
 
     /// Sends a greeting.
     pub fn greet(&mut self, env: &Env, to: SocketAddr, greeting: Greeting) {
-        self.charge(env, Greeting::BYTES);
+        self.charge(env, 1, Greeting::BYTES);
         self.greetings.push_back((to, greeting));
     }
 
     /// Sends one of many packets that fell due at once. The driver lets other packets pass them.
     pub fn send_bulk(&mut self, env: &Env, to: ValidatorIndex, body: Body) {
         self.transmit(env, to, body, true);
+    }
+
+    /// Sends every shred of `run` to a peer. The peer is admitted and the link is charged once for all of them.
+    /// A guest's run does not wait for a spare link, so the caller must.
+    pub fn send_run(&mut self, env: &Env, to: ValidatorIndex, run: &Run, is_bulk: bool) {
+        if !to.is_guest() && !self.peers.is_confirmed(env.now, to) {
+            // The address's allowance can end within the run (T4).
+            run.bodies().iter().for_each(|body| self.transmit(env, to, body.clone(), is_bulk));
+        } else if run.bodies().first().is_some_and(|body| self.admit(env, to, body)) {
+            self.charge(env, run.len(), run.wire_len());
+            run.parcels().for_each(|contents| self.queue(to, contents, is_bulk));
+        }
     }
 
     /// Encodes and sends a message.
@@ -267,14 +280,17 @@ impl Outputs {
     }
 
     fn seal_as_it_is(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
-        let packet = self.auth.seal(to, body);
-        debug_assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES, "the datagram would be fragmented");
-        self.charge(env, packet.wire_len());
-        self.transmits.push_back(Transmit { to, packet, is_bulk });
+        debug_assert!(body.wire_len() <= MAX_DATAGRAM_BYTES, "the datagram would be fragmented");
+        self.charge(env, 1, body.wire_len());
+        self.queue(to, Contents::One(Some(body)), is_bulk);
     }
 
-    fn charge(&mut self, env: &Env, datagram_len: usize) {
-        let bytes = datagram_len + IP_UDP_BYTES;
+    fn queue(&mut self, to: ValidatorIndex, contents: Contents, is_bulk: bool) {
+        self.parcels.push_back(Parcel { to, is_bulk, sealer: self.auth.sealer(to), contents });
+    }
+
+    fn charge(&mut self, env: &Env, datagrams: usize, total_len: usize) {
+        let bytes = total_len + datagrams * IP_UDP_BYTES;
         self.link.charge(env.now, env.link_rate.time_for(bytes));
         self.gauge.traffic.sent += bytes as u64;
         if let Some(limit) = self.gauge.limit(env.now) {
@@ -282,8 +298,8 @@ impl Outputs {
             let longest = 3 * STANDING_QUEUE;
             self.measured_link.admit(env.now, limit.times(USABLE_SHARE).time_for(bytes), longest);
         }
-        self.count(Counter::SentPackets);
-        self.count_many(Counter::SentBytes, datagram_len);
+        self.count_many(Counter::SentPackets, datagrams);
+        self.count_many(Counter::SentBytes, total_len);
     }
 
     pub fn count(&mut self, counter: Counter) {
@@ -426,7 +442,7 @@ impl Outputs {
         self.auth.forget_peer(peer);
         self.peers.forget_peer(peer);
         self.clocks.forget_peer(peer);
-        self.transmits.retain(|transmit| transmit.to != peer);
+        self.parcels.retain(|parcel| parcel.to != peer);
     }
 
     pub fn counters(&self) -> &Counters {
@@ -434,7 +450,13 @@ impl Outputs {
     }
 
     pub fn next_transmit(&mut self) -> Option<Transmit> {
-        self.transmits.pop_front()
+        let transmit = self.parcels.front_mut()?.next();
+        self.parcels.pop_front_if(|parcel| parcel.bodies().is_empty());
+        transmit
+    }
+
+    pub fn next_parcel(&mut self) -> Option<Parcel> {
+        self.parcels.pop_front()
     }
 
     pub fn next_greeting(&mut self) -> Option<(SocketAddr, Greeting)> {

@@ -127,6 +127,18 @@ impl Body {
         }
     }
 
+    /// Appends the datagram that carries it in this envelope.
+    pub(crate) fn write_to(&self, sender: KeyPrefix, tag: u64, out: &mut impl BufMut) {
+        out.put_slice(&[WIRE_VERSION, self.kind()]);
+        out.put_u64_le(sender.0);
+        out.put_u64_le(tag);
+        match self {
+            Self::Shred(_, shred) => out.put_slice(shred.as_bytes()),
+            Self::Bare(_, shred) => shred.write_to(out),
+            Self::Message(bytes) => out.put_slice(bytes),
+        }
+    }
+
     pub(crate) fn kind(&self) -> u8 {
         match self {
             Self::Shred(Route::Tree(id), _) => WHOLE_IN_TREE + id.get() as u8,
@@ -290,14 +302,7 @@ impl Packet {
 
     /// Appends the whole datagram.
     pub fn write_to(&self, out: &mut impl BufMut) {
-        out.put_slice(&[WIRE_VERSION, self.body.kind()]);
-        out.put_u64_le(self.sender.0);
-        out.put_u64_le(self.tag);
-        match &self.body {
-            Body::Shred(_, shred) => out.put_slice(shred.as_bytes()),
-            Body::Bare(_, shred) => shred.write_to(out),
-            Body::Message(bytes) => out.put_slice(bytes),
-        }
+        self.body.write_to(self.sender, self.tag, out);
     }
 
     /// The whole datagram.
