@@ -18,7 +18,7 @@ use kestrel_shred::{Header, VerifiedShred};
 use super::forward::HEAD_BURST;
 use super::layout::Layout;
 use super::watch::TRIES;
-use crate::policy::{FULLEST_LINK, STREAM_QUEUES_ONE_IN};
+use crate::policy::{FEWEST_HEADS, FULLEST_LINK, STREAM_QUEUES_ONE_IN, WAVES_END_AFTER};
 use crate::tree::{STEPS, split_mix};
 
 /// How many of the nearest heads are asked for an echo.
@@ -178,6 +178,16 @@ impl Heads {
         let point = heads.last()?.1 * (draw as f64 / u64::MAX as f64);
         Some(heads[heads.partition_point(|it| it.1 < point)].0)
     }
+}
+
+/// Whether a first wave, its echo and a top-up fit the promise, if each hop is as long as that to the nearest heads.
+/// Partners need only one hop less.
+pub(crate) fn has_time_for_recovery(layout: &Layout, peers: &Peers) -> bool {
+    let mut round_trips =
+        Vec::from_iter(layout.everyone().iter().filter_map(|&it| peers.round_trip(it)));
+    round_trips.sort_unstable();
+    let hops = if layout.is_direct() { 2 + 1 + 2 } else { 3 + 1 + 3 };
+    round_trips.iter().take(FEWEST_HEADS).all(|&it| it * hops / 2 <= WAVES_END_AFTER)
 }
 
 fn running_sums(shares: impl Iterator<Item = (ValidatorIndex, f64)>) -> Vec<(ValidatorIndex, f64)> {

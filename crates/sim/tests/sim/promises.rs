@@ -192,11 +192,10 @@ fn a_drawn_scenario_reads_back_from_its_file() {
     }
 }
 
-// Seed 63 shows the open bug 410, and is run as `late_blocks/few-carriers-in-nine-lanes.toml`.
 #[test]
-fn the_promises_hold_in_three_hundred_random_scenarios_but_one() {
+fn the_promises_hold_in_three_hundred_random_scenarios() {
     let threads = std::thread::available_parallelism().unwrap();
-    let failures = [0..63, 64..300].into_iter().flat_map(|seeds| explore(seeds, threads, |_| {}));
+    let failures = explore(0..300, threads, |_| {}).into_iter();
     let first_findings = failures.map(|it| (it.scenario.seed, it.findings[0].to_string()));
     assert_eq!(Vec::from_iter(first_findings), []);
 }

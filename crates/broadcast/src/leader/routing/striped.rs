@@ -16,7 +16,7 @@ use crate::leader::outlook::Outlook;
 use crate::policy::{FULLEST_LINK, HANDLING_TIME, LOSS_WORTH_A_SECOND_COPY, UNNOTICED_FAILURES};
 use crate::stripes::Stripes;
 use crate::stripes::forward::FEED_BURST;
-use crate::stripes::heads::{Heads, Load};
+use crate::stripes::heads::{Heads, Load, has_time_for_recovery};
 use crate::tree::pace::USABLE_SHARE;
 
 /// The heads of a block that is being streamed are chosen afresh this often.
@@ -56,8 +56,9 @@ impl StripedPlan {
         });
         let expected = (path.delivery() * (1.0 - UNNOTICED_FAILURES))
             .min(f64::from(reported.unwrap_or(100)) / 100.0);
-        // A leader that has measured nothing sends every shred.
-        let delivery = measured.map_or(0.0, |_| expected);
+        // A leader that has measured nothing sends every shred, and so does one that would have no second chance.
+        let is_lean = measured.is_some() && has_time_for_recovery(&layout, &out.peers);
+        let delivery = if is_lean { expected } else { 0.0 };
         let mut plan = Self {
             slot,
             heads: Heads::anywhere(layout, env.cluster.leader(slot)),

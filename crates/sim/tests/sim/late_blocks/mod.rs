@@ -153,16 +153,12 @@ fn a_member_on_a_much_slower_link_than_the_others_is_on_time() {
     assert_on_time(&file.replace("\"1MB\"", "\"370kB\""), [4, 6, 7]);
 }
 
-// Bug 410.
 #[test]
-#[should_panic(expected = "a block was late")]
 fn one_withholder_among_few_distant_carriers_makes_no_block_late() {
     assert_on_time(include_str!("few-distant-carriers.toml"), 1..=40);
 }
 
-// Bug 410.
 #[test]
-#[should_panic(expected = "a block was late")]
 fn a_withholder_among_few_distant_carriers_makes_no_lane_late() {
     assert_on_time(include_str!("few-carriers-in-nine-lanes.toml"), 1..=40);
 }
