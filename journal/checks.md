@@ -169,3 +169,13 @@ CI failed at `1e09b006` on two trials that had passed here. Neither was a fault 
   The trial now slows long datagrams until the buffer is full, and then makes the same fault as before, with the same checks. It passed 40 runs of 40.
 
 A few passes say little of a trial that fails one time in four. Run a new trial of real processes some dozens of times.
+
+## Two more races
+
+CI failed again, at `9cf64151`, and again neither fault was the node's.
+
+- **The audit's leader fell behind.** `test_each_of_hundreds_of_proofs_spreads_from_one_node_through_loss` signed two versions of each of 100 slots of 50 ms, in Python. In CI that took 90 ms a slot,
+  so the last sets came over 4 s late, and nodes refused them, as they must. With a pause of 90 ms added, it failed in 3 runs of 3, and lacked just the proofs from slot 68 on. It now takes the next slot that is still to come.
+  It has the same number of proofs, loss and limits, and passed with the pause too.
+- **The Python transport example** failed once in about 135 runs here, in 0.5 s where others took 2.3, so its fetch had not gone to the peer. CI's output of that step was lost, so it is only likely that this was CI's failure.
+  The example assumed that the first block leaves memory first, but a leader can finish sending a later block sooner. It now broadcasts until the peer's store has been asked. CI repeats the end of each failed step last.
