@@ -272,7 +272,7 @@ impl SteppedNode {
 
     /// Checks a few blocks for damage, and returns how long the scrub then rests.
     pub fn scrub(&mut self) -> Duration {
-        self.scrub.step(&self.reporter)
+        self.scrub.step(&self.reporter, std::time::Instant::now)
     }
 
     /// Runs one step of the archive thread, if there is one, and returns how long it then rests.

@@ -24,6 +24,10 @@ const SCRUB_MIN_BYTES: u64 = 64 << 10;
 /// A step of the scrub ends once it has counted this much, because clients' reads wait for it.
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
 
+/// On a disk that reads fewer bytes a second than this, the scrub slows down in proportion, but at most so many times.
+const IDLE_DISK_RATE: f64 = 100e6;
+const SCRUB_MOST_SLOWDOWN: f64 = 10.0;
+
 /// The most queries that may wait for the archive, in all and of one peer. Twice as many may be open, so
 /// a slow archive never keeps a peer from being served recent blocks.
 pub(crate) const MAX_ARCHIVE_QUERIES: usize = 256;
@@ -165,8 +169,8 @@ impl Scrub {
     }
 
     /// Checks a few blocks, and returns how long to wait before the next. The pace must not be 0.
-    pub(crate) fn step(&mut self, reporter: &Reporter) -> Duration {
-        let (mut bytes, mut counted) = (0, 0);
+    pub(crate) fn step(&mut self, reporter: &Reporter, now: impl Fn() -> Instant) -> Duration {
+        let (mut bytes, mut counted, started) = (0, 0, now());
         while counted < SCRUB_STEP_BYTES.min(self.bytes_per_second) {
             let read = self.scrubber.step();
             (bytes, counted) = (bytes + read, counted + read.max(SCRUB_MIN_BYTES));
@@ -178,8 +182,14 @@ impl Scrub {
         reporter.report(DiskResult::Scrubbed { bytes });
         reporter.report_damage(&self.reader);
         let rest = Duration::from_secs_f64(counted as f64 / self.bytes_per_second as f64);
+        let rest = rest.mul_f64(scrub_slowdown(counted, now() - started));
         if self.scrubber.is_between_rounds() { rest.max(SCRUB_PAUSE) } else { rest }
     }
+}
+
+/// How many times longer the scrub rests after a step, so that it gives way to blocks on a busy disk.
+fn scrub_slowdown(bytes: u64, took: Duration) -> f64 {
+    (took.as_secs_f64() * IDLE_DISK_RATE / bytes as f64).clamp(1.0, SCRUB_MOST_SLOWDOWN)
 }
 
 #[cfg(test)]
@@ -210,11 +220,18 @@ mod tests {
         }
         let (mut scrub, reporter) =
             (Scrub::new(store.reader(), bytes_per_second), Reporter(Arc::new(drop)));
-        let mut rests = vec![scrub.step(&reporter)];
+        let now = Instant::now();
+        let mut rests = vec![scrub.step(&reporter, || now)];
         while !scrub.scrubber.is_between_rounds() {
-            rests.push(scrub.step(&reporter));
+            rests.push(scrub.step(&reporter, || now));
         }
         rests
+    }
+
+    #[test]
+    fn the_scrub_gives_way_on_a_busy_disk_but_never_stops() {
+        let slowdown = |ms| scrub_slowdown(1_000_000, Duration::from_millis(ms)).round();
+        assert_eq!([0, 10, 40, 60_000].map(slowdown), [1.0, 1.0, 4.0, 10.0]);
     }
 
     // Bug 132.

@@ -203,7 +203,7 @@ fn read(reader: Reader, queue: Receiver<Job>, scrub_bytes_per_second: u64, repor
             Ok(Job::Read(read)) => steps::read(&reader, read, reporter),
             Ok(Job::Stop) | Err(RecvTimeoutError::Disconnected) => return,
             Err(RecvTimeoutError::Timeout) => {
-                let pause = scrub.step(reporter);
+                let pause = scrub.step(reporter, Instant::now);
                 scrub_at = Some(Instant::now() + pause);
             }
         }
