@@ -179,3 +179,7 @@ CI failed again, at `9cf64151`, and again neither fault was the node's.
   It has the same number of proofs, loss and limits, and passed with the pause too.
 - **The Python transport example** failed once in about 135 runs here, in 0.5 s where others took 2.3, so its fetch had not gone to the peer. CI's output of that step was lost, so it is only likely that this was CI's failure.
   The example assumed that the first block leaves memory first, but a leader can finish sending a later block sooner. It now broadcasts until the peer's store has been asked. CI repeats the end of each failed step last.
+
+Running the audit again and again on a busy machine found more:
+
+- `streamed_bytes_are_the_block` named its last root at once, which pruned a fork 0.1 s after that had completed. A byte stream may then end, as the .proto says. The bytes are now checked before that root, once the node has the whole chain.

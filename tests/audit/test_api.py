@@ -128,18 +128,20 @@ def test_subscribers_resume_with_no_gap_and_streamed_bytes_are_the_block(make_cl
         first = slot_of(cluster.root)
         resumed = unstaked.api.Subscribe(pb.SubscribeRequest(from_slot=first), 3 * PATIENCE)
         ledger.wait_for_progress()
-    cluster.finalize(cluster.root)
-    kinds = "complete", "connected", "rooted"
-    owed = {(e.kind, e.block) for e in unstaked.events[:] if e.kind in kinds and e.slot >= first}
-    while owed:
-        event = describe(next(resumed))
-        owed.discard((event["kind"], event.get("block")))
+    # The last root comes afterwards, since it may prune a block that has only just completed.
+    wait_for(lambda: cluster.root in unstaked.blocks("connected"), "the whole chain")
     for e in cluster.record[:]:
         if e.op == "published" and e.block in unstaked.blocks("complete"):
             streamed = wait_for(
                 lambda: [pieces[i] for i in unname(e.block)[1:] if i in pieces], "bytes"
             )
             assert streamed == [payload(e.recipe)]
+    cluster.finalize(cluster.root)
+    kinds = "complete", "connected", "rooted"
+    owed = {(e.kind, e.block) for e in unstaked.events[:] if e.kind in kinds and e.slot >= first}
+    while owed:
+        event = describe(next(resumed))
+        owed.discard((event["kind"], event.get("block")))
     stream.cancel()
     collector.join()
     assert unstaked.counter("relayed_shreds") == unstaked.counter("relayed_rebuilt_shreds") == 0
