@@ -15,7 +15,7 @@ check: && test-quick
     cargo clippy --workspace --all-targets --locked -- -D warnings
 
 # Run before each merge: every lint and test that needs no tool but cargo-nextest.
-check-all: lint weight test test-docs test-library
+check-all: lint weight test test-docs
 
 # Format the code.
 fmt:
@@ -49,10 +49,6 @@ list-long-tests:
 test-docs:
     cargo test --workspace --locked --doc
 
-# Test the default coder and hasher, which embedders get, against the same golden vectors.
-test-library *args:
-    cargo nextest run --package kestrel-shred --package kestrel-link --package kestrel-broadcast --package kestrel-ledger --package kestrel-follow --package kestrel-protocol --locked "$@"
-
 # Check that `kestrel-node` needs fewer than 90 packages, and that no version is pinned.
 weight:
     .ci/weight
@@ -69,9 +65,9 @@ package *args:
 demo:
     cargo run --release --locked -- cluster --scenario scenarios/demo.toml
 
-# Run the micro-benchmarks. `just bench ""` measures the default coder and hasher.
-bench features="kestrel-shred/fast-coder,kestrel-shred/batched-hashing":
-    cargo bench --package kestrel-shred --package kestrel-protocol --bench shreds --bench receive --locked --features "$1"
+# Run the micro-benchmarks.
+bench:
+    cargo bench --package kestrel-shred --package kestrel-protocol --bench shreds --bench receive --locked
 
 # Simulate random fault scenarios, and check the promises in each.
 explore scenarios="1000":

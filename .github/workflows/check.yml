@@ -35,7 +35,7 @@ jobs:
       - uses: ./.github/actions/setup
         with:
           toolchain: ${{ matrix.toolchain }}
-      - run: just test test-docs test-library
+      - run: just test test-docs
 
   # The protocol's tests must not pass by luck. The nightly workflow tries more seeds.
   seeds:
@@ -51,7 +51,7 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - uses: ./.github/actions/setup
-      - run: just test-library --package kestrel-store --package kestrel-node
+      - run: cargo nextest run --locked --package=kestrel-{shred,link,broadcast,ledger,follow,protocol,store,node}
 
   audit:
     runs-on: ubuntu-24.04

@@ -68,4 +68,4 @@ jobs:
         with:
           toolchain: stable
       - run: cargo update
-      - run: just weight test test-library
+      - run: just weight test

@@ -45,19 +45,6 @@
 //! If you have a store already, start a [`Transport`] instead. It needs no folder, delivers verified blocks from
 //! memory, and carries votes. A `Node` is a `Transport` with a ledger, and has all its calls.
 //!
-//! # Features
-//!
-//! Both features are off by default, and the `kestrel` command turns both on. They save CPU time and
-//! change no byte on the wire or on disk, so nodes with and without them work together.
-//!
-//! - `fast-coder` rebuilds sets with the Reed-Solomon coder of `commonware-cryptography` in place of
-//!   `reed-solomon-simd`. It brings about 80 more packages, including the C library AWS-LC.
-//! - `batched-hashing` hashes 16 shreds at once, through an API that `blake3` does not document.
-//!
-//! Either library may change the interface in question in any release. If you turn a feature on,
-//! keep a lock file; the versions in this project's `Cargo.lock` are the tested ones. Each saves about
-//! 15 ms of CPU for an 8 MB block, so they are worth it with large blocks. See `journal/dependencies.md`.
-//!
 //! # Threads
 //!
 //! A node starts its own threads. The *packet thread* owns the protocol, and never waits for a disk

@@ -1,10 +1,13 @@
-//! The time to hash, code and rebuild one full set: 128 data shreds and 128 recovery shreds.
+//! The time to hash, code and rebuild one set. A full one has 128 data shreds and 128 recovery shreds.
 //! An 8 MB block has 62 sets. Run with `just bench`.
 
 use divan::{Bencher, black_box};
 use kestrel_shred::{ClusterId, CodedSet, CodingRule, SecretKey, Shred, Shredder, Slot, Unhashed};
 
 const CLUSTER: ClusterId = ClusterId([1; 32]);
+
+/// The bytes of some last sets, among them that of a 250 kB block, and of a full set.
+const LENGTHS: [usize; 5] = [100, 10_000, 50_000, 118_928, 131_072];
 
 fn main() {
     kestrel_shred::warm_up();
@@ -16,8 +19,12 @@ fn leader() -> SecretKey {
 }
 
 fn full_set() -> CodedSet {
+    set_of(CodingRule::default().set_bytes())
+}
+
+fn set_of(len: usize) -> CodedSet {
     let rule = CodingRule::default();
-    let mut data = vec![0; rule.set_bytes()];
+    let mut data = vec![0; len];
     fastrand::Rng::with_seed(1).fill(&mut data);
     Shredder::new(CLUSTER, leader(), rule, Slot(1), None).next_set(&data)
 }
@@ -36,19 +43,34 @@ fn hash_shreds_in_batches_of(bencher: Bencher, batch: usize) {
 }
 
 /// Computes the recovery shreds and the Merkle tree, as a leader does.
-#[divan::bench]
-fn encode(bencher: Bencher) {
-    let set = full_set().set();
+#[divan::bench(args = LENGTHS)]
+fn encode(bencher: Bencher, len: usize) {
+    let set = set_of(len).set();
     bencher.bench(|| CodedSet::encode(black_box(&set)).expect("the set is genuine"));
 }
 
 /// Rebuilds the set from a random half of its shreds, and checks it against its Merkle root.
-#[divan::bench]
-fn rebuild(bencher: Bencher) {
-    let set = full_set();
+#[divan::bench(args = LENGTHS)]
+fn rebuild(bencher: Bencher, len: usize) {
+    let set = set_of(len);
     let header =
         set.header().verify_from(CLUSTER, &leader().public()).expect("the leader signed it");
     let mut shreds = Vec::from_iter(set.shreds());
     fastrand::Rng::with_seed(2).shuffle(&mut shreds);
     bencher.bench(|| CodedSet::rebuild(&header, black_box(&shreds)).expect("the set is genuine"));
+}
+
+/// Checks a header's signature.
+#[divan::bench]
+fn verify(bencher: Bencher) {
+    let header = *full_set().header();
+    bencher.bench(|| black_box(&header).verify(CLUSTER).expect("the leader signed it"));
+}
+
+/// Makes every shred of a set.
+#[divan::bench]
+fn make_shreds(bencher: Bencher) {
+    bencher
+        .with_inputs(full_set)
+        .bench_refs(|set| set.shreds().for_each(|shred| drop(black_box(shred))));
 }

@@ -48,6 +48,18 @@ impl Shape {
     pub fn indices(self) -> impl DoubleEndedIterator<Item = u8> {
         0..=(self.total() - 1) as u8
     }
+
+    /// How many of the code's points are set aside for the rarer kind of shred. The other kind's come after them.
+    pub(crate) fn chunk(self) -> usize {
+        self.data().min(self.recovery()).next_power_of_two()
+    }
+
+    /// The point at which the code's polynomials give the payload at `index`.
+    pub(crate) fn point(self, index: u8) -> usize {
+        let is_data = index < self.data;
+        let offset = usize::from(if is_data { index } else { index - self.data });
+        if is_data == (self.data <= self.recovery) { offset } else { self.chunk() + offset }
+    }
 }
 
 /// The shape of a full set, from which the shape of a block's shorter last set is derived. It is

@@ -19,7 +19,7 @@ const CANTOR_BASIS: [u16; 16] = [
     0xfdb8, 0xfb34, 0xff38, 0x991e,
 ];
 
-/// The tables take 256 kB, and are built only if a relay ever garbles a shred.
+/// The tables take 256 kB, and are kept only if a relay ever garbles a shred.
 pub(crate) static FIELD: LazyLock<Field> = LazyLock::new(Field::new);
 
 pub(crate) struct Field {
@@ -28,7 +28,7 @@ pub(crate) struct Field {
 }
 
 impl Field {
-    fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let mut symbol_of = vec![0; 1 << 16];
         for symbol in 0..=Symbol::MAX {
             let bits = (0..16).filter(|bit| symbol >> bit & 1 == 1);

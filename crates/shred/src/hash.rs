@@ -22,20 +22,8 @@ impl Domain {
         blake3::keyed_hash(self.0, input).into()
     }
 
-    /// Computes [`Self::hash`] of each of the first `count` inputs, one after another. `count` is
-    /// from 1 to [`LANES`], and the hashes after the first `count` mean nothing.
-    #[cfg(not(feature = "batched-hashing"))]
-    pub(crate) fn hash_lanes<'a, const N: usize>(
-        self,
-        count: usize,
-        input: impl Fn(usize) -> &'a [u8; N],
-    ) -> [Hash; LANES] {
-        array::from_fn(|lane| if lane < count { self.hash(input(lane)) } else { Hash::default() })
-    }
-
     /// Computes [`Self::hash`] of each of the first `count` inputs at once, each in a SIMD lane.
     /// `count` is from 1 to [`LANES`], and the hashes after the first `count` mean nothing.
-    #[cfg(feature = "batched-hashing")]
     pub(crate) fn hash_lanes<'a, const N: usize>(
         self,
         count: usize,

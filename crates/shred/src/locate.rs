@@ -33,12 +33,8 @@ pub(crate) fn wrong_payloads(
 /// the code as it is, so that none of them is zero.
 fn point(shape: Shape, index: u8) -> (Symbol, Symbol) {
     const SHIFT: Symbol = 0x8000;
-    let (index, data) = (usize::from(index), shape.data());
-    let chunk = data.min(shape.recovery()).next_power_of_two();
-    let (is_data, offset) = if index < data { (true, index) } else { (false, index - data) };
-    let is_in_first_chunk = is_data == (data <= shape.recovery());
-    let point = if is_in_first_chunk { offset } else { chunk + offset };
-    (point as Symbol ^ SHIFT, (point / chunk).max(1) as Symbol)
+    let point = shape.point(index);
+    (point as Symbol ^ SHIFT, (point / shape.chunk()).max(1) as Symbol)
 }
 
 /// One parity check for each spare payload. All of them are zero if no payload is wrong.

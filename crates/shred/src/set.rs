@@ -4,15 +4,15 @@ use std::fmt;
 
 use bytes::Bytes;
 
-use crate::coder::{self, Payloads};
 use crate::coding::{PAYLOAD_BYTES, Payload};
-use crate::hash;
+use crate::encoded::EncodedSet;
 use crate::header::{Header, SignedHeader, VerifiedHeader};
 use crate::ids::ClusterId;
 use crate::keys::SecretKey;
 use crate::malformed::Malformed;
 use crate::merkle::Tree;
 use crate::shred::{Shred, VerifiedShred};
+use crate::slab::{Payloads, Slab};
 
 /// The signed shreds are not the coding of any data. Every subset of them shows this alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,8 +62,7 @@ pub struct UnsignedSet {
 
 impl UnsignedSet {
     /// Fills in the Merkle root of `header`.
-    pub(crate) fn new(header: Header, payloads: Payloads) -> Self {
-        let tree = tree_over(&payloads);
+    pub(crate) fn new(header: Header, EncodedSet { payloads, tree, .. }: EncodedSet) -> Self {
         Self { header: Header { merkle_root: tree.root(), ..header }, payloads, tree }
     }
 
@@ -101,24 +100,38 @@ impl CodedSet {
     ///
     /// # Panics
     /// If `payloads` is not exactly one payload for each shred of the header's shape.
-    pub fn sign(
-        header: Header,
-        mut payloads: Vec<u8>,
-        cluster: ClusterId,
-        leader: &SecretKey,
-    ) -> Self {
+    pub fn sign(header: Header, payloads: Vec<u8>, cluster: ClusterId, leader: &SecretKey) -> Self {
         assert_eq!(payloads.len(), header.shape.total() * PAYLOAD_BYTES);
-        let parity = payloads.split_off(header.shape.data() * PAYLOAD_BYTES);
-        let unsigned = UnsignedSet::new(header, Payloads { data: payloads.into(), parity });
+        let mut slab = Slab::new(header.shape);
+        slab.rows_mut().zip(payloads.as_chunks().0).for_each(|(row, payload)| *row = *payload);
+        let unsigned = UnsignedSet::new(header, EncodedSet::of_whole(slab, header.len as usize));
         let header = unsigned.header.sign(cluster, leader);
         Self { header: *header, payloads: unsigned.payloads, tree: unsigned.tree }
     }
 
     /// Computes a stored set's parity again.
     pub fn encode(set: &Set) -> Result<Self, BadCode> {
-        let payloads = coder::encode(set.header.shape, &set.data);
-        let tree = tree_over(&payloads);
-        Self::checked(set.header, payloads, tree)
+        Self::checked(set.header, Slab::padded(set.header.shape, &set.data).encoded())
+            .or(Err(BadCode))
+    }
+
+    /// Rebuilds a set within `slab`, from the rows at the indices `held`, and checks all its rows against the signed
+    /// Merkle root. Only the first `header.shape.data()` indices are used. If the check fails, the slab comes back with
+    /// those rows unchanged and the others overwritten.
+    ///
+    /// Exactly one codeword passes through that many rows. So if it has the signed Merkle root, every other subset of
+    /// the signed shreds gives it too.
+    ///
+    /// # Panics
+    /// Unless the slab has the header's shape, and `held` begins with enough distinct indices of that shape.
+    pub fn rebuild_in_place(
+        header: &VerifiedHeader,
+        mut slab: Slab,
+        held: impl IntoIterator<Item = u8>,
+    ) -> Result<Self, Slab> {
+        assert_eq!(slab.shape(), header.shape);
+        slab.complete(held);
+        Self::checked(**header, slab)
     }
 
     /// Rebuilds every shred of a set, and checks them all against the signed Merkle root.
@@ -161,28 +174,27 @@ impl CodedSet {
         })
     }
 
-    /// Decodes from just enough payloads. Exactly one codeword passes through those, so if it has the
-    /// signed Merkle root, every other subset of the signed shreds gives it too.
+    /// Decodes from copies of just enough payloads.
     fn decode<'a>(
         header: &VerifiedHeader,
         payloads: impl Iterator<Item = (u8, &'a Payload)>,
     ) -> Result<Self, BadCode> {
-        let mut given = vec![None; header.shape.total()];
+        let (mut slab, mut held) =
+            (Slab::new(header.shape), Vec::with_capacity(header.shape.data()));
         for (index, payload) in payloads.take(header.shape.data()) {
-            given[usize::from(index)] = Some(payload);
+            *slab.row_mut(index) = *payload;
+            held.push(index);
         }
-        let payloads = coder::decode(header.shape, &given);
-        let tree = tree_over(&payloads);
-        Self::checked(**header, payloads, tree)
+        Self::rebuild_in_place(header, slab, held).or(Err(BadCode))
     }
 
-    fn checked(header: SignedHeader, payloads: Payloads, tree: Tree) -> Result<Self, BadCode> {
+    fn checked(header: SignedHeader, slab: Slab) -> Result<Self, Slab> {
         // Only the data is stored, so anything else in the padding could never be served again.
-        let padding = &payloads.data[header.len as usize..];
+        let (tree, padding) = (slab.tree(), &slab.data()[header.len as usize..]);
         if tree.root() != header.merkle_root || padding.iter().any(|&byte| byte != 0) {
-            return Err(BadCode);
+            return Err(slab);
         }
-        Ok(Self { header, payloads, tree })
+        Ok(Self { header, payloads: slab.freeze(), tree })
     }
 
     /// The header.
@@ -197,7 +209,7 @@ impl CodedSet {
 
     /// Every payload, end to end: the data, padded with zeros, then the parity.
     pub fn payloads(&self) -> Vec<u8> {
-        [&self.payloads.data[..], &self.payloads.parity].concat()
+        [&self.payloads.data[..], self.payloads.parity.as_ref()].concat()
     }
 
     /// The payload at `index`, which must be one of the shape's indices.
@@ -220,8 +232,4 @@ impl fmt::Debug for CodedSet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Coded{:?}", self.set())
     }
-}
-
-fn tree_over(payloads: &Payloads) -> Tree {
-    Tree::new(hash::LEAF.hash_each(payloads.iter()))
 }

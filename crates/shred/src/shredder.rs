@@ -1,7 +1,7 @@
 //! The leader's side: cutting a block into a chain of sets, and signing them.
 
-use crate::coder;
 use crate::coding::CodingRule;
+use crate::encoded::EncodedSet;
 use crate::header::Header;
 use crate::ids::{BlockRef, ClusterId, PublicKey, SetId, Slot};
 use crate::keys::SecretKey;
@@ -37,20 +37,28 @@ impl UnsignedShredder {
     /// # Panics
     /// If `data` is longer than a set, or the block has ended.
     pub fn next_set(&mut self, data: &[u8]) -> UnsignedSet {
-        assert!(data.len() <= self.rule.set_bytes());
+        self.chain(EncodedSet::new(self.rule, data))
+    }
+
+    /// Makes a set that is already coded the next one.
+    ///
+    /// # Panics
+    /// If another rule has given `set` its shape, or the block has ended.
+    pub fn chain(&mut self, set: EncodedSet) -> UnsignedSet {
+        assert_eq!(set.shape, self.rule.shape(set.len));
         let (number, previous) = self.next.expect("no set follows the last");
         let header = Header {
             slot: self.slot,
             parent_slot: self.parent_slot,
             number,
-            shape: self.rule.shape(data.len()),
-            len: data.len() as u32,
-            last: data.len() < self.rule.set_bytes(),
+            shape: set.shape,
+            len: set.len as u32,
+            last: set.len < self.rule.set_bytes(),
             previous,
             signer: self.signer,
             merkle_root: [0; 32],
         };
-        let set = UnsignedSet::new(header, coder::encode(header.shape, data));
+        let set = UnsignedSet::new(header, set);
         self.next = (!header.last).then(|| (number + 1, set.header().id()));
         set
     }
