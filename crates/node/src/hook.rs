@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kestrel_protocol::{Event, Greeting, Time, Transmit, ValidatorIndex};
 
 use crate::layers::Layers;
-use crate::net::outbox::{Datagram, Destination, Outbox};
+use crate::net::outbox::{Datagrams, Outbox};
 
 /// Intercepts the packets between a node and its socket. The default methods forward everything.
 ///
@@ -67,7 +67,8 @@ impl Wire<'_> {
 
     /// Puts a packet on the network.
     pub fn send(&mut self, transmit: Transmit) {
-        self.outbox.push_packet(self.protocol, transmit);
+        let Transmit { to, packet, is_bulk } = transmit;
+        self.outbox.push(self.protocol, to, Datagrams::Packet(packet), is_bulk);
     }
 
     /// Puts a greeting on the network.
@@ -77,9 +78,7 @@ impl Wire<'_> {
 
     /// Puts any bytes on the network, as one datagram.
     pub fn send_raw(&mut self, to: ValidatorIndex, datagram: Bytes) {
-        if let Some(to) = Destination::of(self.protocol, to) {
-            self.outbox.push(to, Datagram::Raw(datagram), false);
-        }
+        self.outbox.push(self.protocol, to, Datagrams::Raw(datagram), false);
     }
 
     /// Hands datagrams to the protocol.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{
-    Event, Greeting, Protocol, Query, Time, Transmit, TreeCompute, WallOffset, Write,
+    Event, Greeting, Parcel, Protocol, Query, Time, Transmit, TreeCompute, WallOffset, Write,
 };
 use kestrel_store::{Download, Reader, Store};
 use tokio::sync::watch;
@@ -72,8 +72,8 @@ struct Queues {
 }
 
 impl Host for Queues {
-    fn send(&mut self, _: Time, _: &mut Layers, transmit: Transmit) {
-        self.turn.packets.push(transmit);
+    fn send(&mut self, _: Time, _: &mut Layers, parcel: Parcel) {
+        self.turn.packets.extend(parcel);
     }
 
     /// With no socket there are no source addresses, so a stepped node neither follows nor is followed.

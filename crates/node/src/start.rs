@@ -113,7 +113,7 @@ fn launch(
         Backing::Ledger { disk, .. } => Some(disk.reads()),
         Backing::Memory(_) => None,
     };
-    let outbox = Outbox::new(socket.clone(), config.max_send_threads, config.turn);
+    let outbox = Outbox::new(socket.clone(), config.max_send_threads);
     let flood_filter = FloodFilter::new(socket, config.flood_filter_threads);
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
     let machine = Machine { listener, clock, hook, flood_filter, outbox, link_watch, backing };

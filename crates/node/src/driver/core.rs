@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use kestrel_protocol::{Event, Greeting, NotReady, Query, Time, Transmit, WallOffset, Write};
+use kestrel_protocol::{Event, Greeting, NotReady, Parcel, Query, Time, WallOffset, Write};
 use kestrel_shred::{BlockInfo, BlockRef, SignRequest};
 
 use super::log::EventLog;
@@ -29,8 +29,8 @@ use crate::stats::Stats;
 
 /// The network and the disk threads, as a [`Core`] uses them. No method waits.
 pub(crate) trait Host {
-    /// Queues a packet. The protocol is passed for the sake of a [`Hook`](crate::Hook).
-    fn send(&mut self, now: Time, protocol: &mut Layers, transmit: Transmit);
+    /// Queues packets. The protocol is passed for the sake of a [`Hook`](crate::Hook).
+    fn send(&mut self, now: Time, protocol: &mut Layers, parcel: Parcel);
     fn greet(&mut self, now: Time, protocol: &mut Layers, to: SocketAddr, greeting: Greeting);
     /// Sees each event before the clients do.
     fn observe(&mut self, now: Time, protocol: &mut Layers, event: &Event);
@@ -134,8 +134,8 @@ impl<H: Host> Core<H> {
             {
                 self.host.greet(self.now, &mut self.protocol, to, greeting);
             }
-            while let Some(transmit) = self.protocol.poll_transmit() {
-                self.host.send(self.now, &mut self.protocol, transmit);
+            while let Some(parcel) = self.protocol.poll_parcel() {
+                self.host.send(self.now, &mut self.protocol, parcel);
             }
             let has_acted = match self.protocol {
                 Layers::Full(_) => self.step_with_ledger(),

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{Event, Greeting, Query, Time, Transmit, Write};
+use kestrel_protocol::{Event, Greeting, Parcel, Query, Time, Write};
 
 use super::core::Host;
 use crate::clock::Clock;
@@ -14,7 +14,7 @@ use crate::layers::Layers;
 use crate::net::flood_filter::FloodFilter;
 use crate::net::link_watch::LinkWatch;
 use crate::net::listener::Listener;
-use crate::net::outbox::Outbox;
+use crate::net::outbox::{Datagrams, Outbox};
 use crate::net::resolver::Resolver;
 use crate::serving::Serving;
 use crate::stats::{NetworkStats, Stats};
@@ -65,10 +65,11 @@ impl Machine {
 }
 
 impl Host for Machine {
-    fn send(&mut self, now: Time, protocol: &mut Layers, transmit: Transmit) {
+    fn send(&mut self, now: Time, protocol: &mut Layers, parcel: Parcel) {
+        let Parcel { to, is_bulk, .. } = parcel;
         match self.hook_and_wire(now, protocol) {
-            None => self.outbox.push_packet(protocol, transmit),
-            Some((hook, mut wire)) => hook.outgoing(&mut wire, transmit),
+            None => self.outbox.push(protocol, to, Datagrams::Parcel(parcel), is_bulk),
+            Some((hook, mut wire)) => parcel.for_each(|it| hook.outgoing(&mut wire, it)),
         }
     }
 

@@ -69,7 +69,7 @@ impl Driver {
             let Core { protocol, now, stats, host, running, .. } = &mut self.core;
             // When the send threads are needed, an extra wake-up costs little beside the sending
             // itself. So the period is cut to a third, which shortens the delay at this hop.
-            let period = if host.outbox.flush() { period / 3 } else { period };
+            let period = if host.outbox.flush(period / 2) { period / 3 } else { period };
             let took = began.elapsed();
             stats.turn_time.record(took);
             if datagrams >= max_datagrams || !*running {
@@ -219,7 +219,7 @@ impl Core<Machine> {
             if let Some((hook, mut wire)) = self.host.hook_and_wire(now, &mut self.protocol) {
                 hook.tick(&mut wire);
             }
-            self.host.outbox.flush();
+            self.host.outbox.flush(length / 2);
         }
         thread::sleep(length.saturating_sub(began.elapsed()));
     }

@@ -1,0 +1,147 @@
+//! Sending: collects one turn's datagrams, and joins those for the same peer into GSO batches.
+//!
+//! The packet thread sends them itself as long as that is quick. If there are too many, or the
+//! socket buffer is full, it hands them to the send threads.
+//! Every datagram is either sent or counted as lost. Datagrams may leave in any order, but votes
+//! go first, and those that the protocol marks as bulk go last.
+
+mod pile;
+mod sender;
+#[cfg(test)]
+mod tests;
+mod threads;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use kestrel_protocol::{Body, Greeting, ValidatorIndex};
+
+pub(crate) use self::pile::Datagrams;
+use self::pile::{Batch, OpenPile};
+use self::sender::{Sender, Unsent};
+use self::threads::SendThreads;
+use crate::layers::Layers;
+use crate::net::socket::Socket;
+use crate::stats::NetworkStats;
+
+/// While more bytes than this wait for the send threads, the packet thread sends what the socket will take.
+/// Otherwise threads that are short of processor time would leave whole blocks waiting in memory. Only a full socket
+/// lets much more wait: the link is then slower than it is declared to be.
+const MAX_BACKLOG_BYTES: usize = 4 << 20;
+
+/// The ranks of datagrams, in the order in which they are sent.
+const VOTES: usize = 0;
+const URGENT: usize = 1;
+const BULK: usize = 2;
+const RANKS: usize = 3;
+
+/// Where a datagram goes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Destination {
+    Member(ValidatorIndex),
+    /// A guest, or a node that is being greeted.
+    Address(SocketAddr),
+}
+
+/// The datagrams of the current turn, and the threads that help to send them.
+pub(crate) struct Outbox {
+    /// Each validator's address, by validator index. The driver updates these when the epoch changes.
+    pub(crate) addresses: Arc<[SocketAddr]>,
+    /// By rank.
+    piles: [OpenPile; RANKS],
+    sender: Sender,
+    threads: SendThreads,
+}
+
+impl Outbox {
+    pub(crate) fn new(socket: Arc<Socket>, max_threads: usize) -> Self {
+        Self {
+            addresses: Arc::default(),
+            piles: Default::default(),
+            sender: Sender::new(socket),
+            threads: SendThreads::new(max_threads),
+        }
+    }
+
+    /// Sends from another socket from now on. Bulk datagrams that are waiting for a send thread are lost.
+    pub(crate) fn move_to(&mut self, socket: Arc<Socket>) {
+        self.threads.finish(&self.sender);
+        self.sender.socket = socket;
+    }
+
+    /// Queues datagrams until the next [`Self::flush`], unless `to` is a guest that has been dropped.
+    pub(crate) fn push(
+        &mut self,
+        protocol: &Layers,
+        to: ValidatorIndex,
+        datagrams: Datagrams,
+        is_bulk: bool,
+    ) {
+        if !to.is_guest() {
+            self.push_for(Destination::Member(to), datagrams, is_bulk);
+        } else if let Some(address) = protocol.guest_address(to) {
+            self.push_for(Destination::Address(address), datagrams, is_bulk);
+        }
+    }
+
+    pub(crate) fn push_greeting(&mut self, to: SocketAddr, greeting: Greeting) {
+        self.push_for(Destination::Address(to), Datagrams::Raw(greeting.to_bytes().into()), false);
+    }
+
+    fn push_for(&mut self, peer: Destination, datagrams: Datagrams, is_bulk: bool) {
+        let rank = match datagrams.bodies().first().is_some_and(Body::is_vote) {
+            true => VOTES,
+            false if is_bulk => BULK,
+            false => URGENT,
+        };
+        self.piles[rank].push(peer, datagrams);
+    }
+
+    /// Sends the queued datagrams of each rank that takes no longer than `own_time`, and hands the others to
+    /// the send threads. Returns whether any were handed over.
+    pub(crate) fn flush(&mut self, own_time: Duration) -> bool {
+        let mut has_handed_over = false;
+        for (rank, open) in self.piles.iter_mut().enumerate() {
+            let mut unsent = Unsent::all(&open.pile);
+            if unsent.is_empty() {
+                continue;
+            }
+            open.pile.addresses = self.addresses.clone();
+            if open.pile.batches.iter().map(Batch::time_to_send).sum::<Duration>() <= own_time
+                || self.threads.max_threads == 0
+                || self.threads.backlog().bytes > MAX_BACKLOG_BYTES
+            {
+                self.sender.send(&open.pile, &mut unsent);
+            }
+            if unsent.is_empty() {
+                open.clear();
+            } else {
+                let pile = Arc::new(open.take());
+                self.threads.hand_over(&self.sender, rank, &pile, &mut unsent);
+                // Nothing is dropped that the socket will take.
+                self.sender.send(&pile, &mut unsent);
+                self.sender.give_up(&pile, unsent);
+                has_handed_over = true;
+            }
+        }
+        has_handed_over
+    }
+
+    /// The statistics for sending. Those for receiving are left at zero.
+    pub(crate) fn stats(&self) -> NetworkStats {
+        let Sender { socket, counters, .. } = &self.sender;
+        NetworkStats {
+            packets_sent: counters.packets.load(Relaxed),
+            bytes_sent: counters.bytes.load(Relaxed),
+            packets_sent_with_gso: counters.with_gso.load(Relaxed),
+            gso_refusals: counters.gso_refusals.load(Relaxed),
+            send_drops: counters.dropped.load(Relaxed),
+            send_errors: counters.errors.load(Relaxed),
+            gso: socket.has_gso(),
+            send_threads: self.threads.running.0.len(),
+            ..NetworkStats::default()
+        }
+    }
+}

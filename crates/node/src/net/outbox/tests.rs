@@ -1,0 +1,147 @@
+//! What reaches peers on loopback, and what waits or is dropped.
+
+use std::thread;
+
+use bytes::Bytes;
+use kestrel_protocol::{KeyPrefix, MAX_DATAGRAM_BYTES, Message, Nonce, Packet, Topic, VoteBody};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::*;
+use crate::net::socket::Inbox;
+
+const OWN_TIME: Duration = Duration::from_micros(500);
+
+/// Waits for `count` datagrams, and sorts them.
+fn receive(socket: &Socket, count: usize) -> Vec<Vec<u8>> {
+    let (mut inbox, mut received) = (Inbox::default(), Vec::new());
+    while received.len() < count {
+        // The limit is there only so that a lost datagram fails the test.
+        let limit = Timespec { tv_sec: 60, tv_nsec: 0 };
+        let waited = poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&limit));
+        assert_ne!(waited, Ok(0), "a peer got {} of {count}", received.len());
+        socket.receive(&mut inbox);
+        received.extend(inbox.datagrams().map(<[u8]>::to_vec));
+    }
+    received.sort();
+    received
+}
+
+fn bind() -> Socket {
+    Socket::bind(([127, 0, 0, 1], 0).into(), 4 << 20, true).unwrap()
+}
+
+// Bug 48.
+#[test]
+fn few_bytes_wait_for_a_send_thread_that_never_runs_and_the_rest_are_sent() {
+    let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 1));
+    outbox.addresses = [peer.address()].into();
+    outbox.threads.running.0.push(thread::spawn(|| ()));
+    let (to, datagram) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1400]));
+    for _ in 0..5 {
+        (0..4000).for_each(|_| outbox.push_for(to, Datagrams::Raw(datagram.clone()), false));
+        outbox.flush(OWN_TIME);
+    }
+    let waiting: usize = outbox.threads.backlog().chunks[URGENT].iter().map(|it| it.bytes).sum();
+    assert!(waiting <= 7_000_000, "{waiting} bytes wait");
+    assert_eq!(outbox.stats().bytes_sent as usize + waiting, 20_000 * 1400);
+}
+
+// Bug 48.
+#[test]
+fn what_a_full_socket_does_not_take_is_bounded_in_bytes_and_bulk_is_dropped_first() {
+    let mut outbox = Outbox::new(Arc::new(bind()), 1);
+    outbox.threads.running.0.push(thread::spawn(|| ()));
+    let (peer, bytes) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1000]));
+    // A socket on loopback is never full, so this leaves out the attempt to send.
+    for rank in [[BULK; 1000], [URGENT; 1000]].concat() {
+        (0..100).for_each(|_| outbox.piles[rank].push(peer, Datagrams::Raw(bytes.clone())));
+        let pile = Arc::new(outbox.piles[rank].take());
+        let mut unsent = Unsent::all(&pile);
+        outbox.threads.hand_over(&outbox.sender, rank, &pile, &mut unsent);
+        outbox.sender.give_up(&pile, unsent);
+    }
+    let waiting = outbox.threads.backlog().chunks.each_ref().map(|chunks| chunks.len());
+    assert_eq!(waiting, [0, 84, 168], "tenths of an MB wait");
+    assert_eq!(outbox.sender.counters.dropped.load(Relaxed), (2000 - 252) * 100);
+}
+
+#[test]
+fn a_vote_passes_the_shreds_that_wait_for_a_send_thread() {
+    let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 1));
+    outbox.addresses = [peer.address()].into();
+    outbox.threads.running.0.push(thread::spawn(|| ()));
+    let (to, shred) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1400]));
+    (0..2000).for_each(|_| outbox.push_for(to, Datagrams::Raw(shred.clone()), false));
+    let vote = Message::Vote(
+        Nonce(0),
+        Default::default(),
+        VoteBody { topic: Topic(0), bytes: "yes".into() },
+    );
+    let vote = Packet { sender: KeyPrefix(0), tag: 0, body: vote.encode() };
+    outbox.push_for(to, Datagrams::Packet(vote.clone()), false);
+    outbox.flush(OWN_TIME);
+    assert_eq!(outbox.stats().bytes_sent, vote.wire_len() as u64);
+}
+
+/// Sends `each` datagrams to every one of `count` peers in one turn, and checks what they get.
+fn exchange(count: u8, each: u8, length: fn(u8) -> usize) -> NetworkStats {
+    let peers = Vec::from_iter((0..count).map(|_| bind()));
+    let mut outbox = Outbox::new(Arc::new(bind()), 2);
+    outbox.addresses = peers.iter().map(Socket::address).collect();
+    let datagram = |peer: u8, nth: u8| [peer, nth].repeat(length(nth) / 2);
+    for (nth, peer) in (0..each).flat_map(|nth| (0..count).map(move |peer| (nth, peer))) {
+        outbox.push_for(
+            Destination::Member(ValidatorIndex(peer.into())),
+            Datagrams::Raw(datagram(peer, nth).into()),
+            peer % 2 == 1,
+        );
+    }
+    outbox.flush(OWN_TIME);
+    for (peer, socket) in (0..).zip(&peers) {
+        let expected = Vec::from_iter((0..each).map(|nth| datagram(peer, nth)));
+        assert_eq!(receive(socket, each.into()), expected);
+    }
+    outbox.stats()
+}
+
+#[test]
+fn datagrams_of_one_length_for_one_peer_share_a_gso_batch_and_need_no_thread() {
+    let stats = exchange(3, 60, |nth| if nth == 7 { 100 } else { MAX_DATAGRAM_BYTES });
+    assert_eq!(stats.packets_sent_with_gso, if stats.gso { 3 * 59 } else { 0 });
+    assert_eq!((stats.packets_sent, stats.send_threads), (180, 0));
+}
+
+#[test]
+fn a_large_turn_is_shared_with_send_threads_and_every_datagram_arrives_once() {
+    let stats = exchange(40, 50, |nth| 2 + 2 * usize::from(nth));
+    assert!((1..=2).contains(&stats.send_threads));
+}
+
+#[test]
+fn a_peer_that_cannot_be_reached_costs_the_others_nothing() {
+    let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 0));
+    let wrong_family = "[::1]:9".parse().unwrap();
+    outbox.addresses = Arc::new([wrong_family, peer.address()]);
+    for index in [0, 0, 1] {
+        outbox.push_for(
+            Destination::Member(ValidatorIndex(index)),
+            Datagrams::Raw("hello".into()),
+            false,
+        );
+    }
+    let gso = outbox.stats().gso;
+    outbox.flush(OWN_TIME);
+    let stats = outbox.stats();
+    assert_eq!((stats.packets_sent, stats.send_errors, stats.gso), (1, 2, gso));
+}
+
+#[test]
+fn without_gso_sending_goes_on_from_the_middle_of_a_batch() {
+    let socket = Socket::bind(([127, 0, 0, 1], 0).into(), 4 << 20, false).unwrap();
+    let (peer, mut open) = (bind(), OpenPile::default());
+    let to = Destination::Address(peer.address());
+    (0..100).for_each(|nth| open.push(to, Datagrams::Raw(vec![nth].into())));
+    let mut unsent = Unsent { skipped: 7, ..Unsent::all(&open.pile) };
+    assert!(Sender::new(socket.into()).send(&open.pile, &mut unsent) && unsent.is_empty());
+    assert_eq!(receive(&peer, 93).concat(), Vec::from_iter(7..100));
+}
