@@ -183,3 +183,8 @@ CI failed again, at `9cf64151`, and again neither fault was the node's.
 Running the audit again and again on a busy machine found more:
 
 - `streamed_bytes_are_the_block` named its last root at once, which pruned a fork 0.1 s after that had completed. A byte stream may then end, as the .proto says. The bytes are now checked before that root, once the node has the whole chain.
+- `forgeries_are_dropped` gave out a true shred before the leader had begun. If that was relayed to the leader first, it rightly refused the slot. The leader now begins first, and gets its bytes after the forgeries.
+- A resuming subscriber was judged at the very end of the record. Stopping the nodes could cut a replay between a loser's `complete` and its `pruned`. That is inferred, since the record was lost: the rule had held
+  a moment before. It is now judged at the instant at which no node owed anything.
+- The checker let only the root's ancestors be out of reach while the archive is away. Since the archive takes segments, [any block can move](../docs/storage.md#moving-a-segment) once four have followed it. The rule says so now, and is looser by that.
+- `smaller_than_the_chain[clock]` fails at a load of 100 on 32 cores, where its 8 MB blocks do not fit their slots. It is unchanged.

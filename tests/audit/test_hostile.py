@@ -138,14 +138,18 @@ def test_forgeries_are_dropped_and_counted_and_do_not_spoil_the_true_block(make_
         forged += [replace(shred, signature=flip(shred.signature, 5)) for shred in true]
         forged += [shreds.Shred.parse(flip(bytes(shred), 1200)) for shred in true]
         sleep_until(cluster.rules.start_of(slot) - 1)
-        for node in cluster.nodes[1:]:
-            # One true shred makes the header known, so that a lazy node would trust the rest.
-            rogue.send(node.index, true[:1] + forged)
-            for shred in true:
-                link = rogue.links[node.index]
-                rogue.raw(node.index, flip(link.seal(wire.TREE, shred), 1200))
-                rogue.raw(node.index, flip(link.seal(wire.BARE + 1, shred.bare), 1000))
-        return leader.publish(slot, None, BODY).block
+
+        def forge():
+            for node in cluster.nodes[1:]:
+                # One true shred makes the header known, so that a lazy node would trust the rest.
+                rogue.send(node.index, true[:1] + forged)
+                for shred in true:
+                    link = rogue.links[node.index]
+                    rogue.raw(node.index, flip(link.seal(wire.TREE, shred), 1200))
+                    rogue.raw(node.index, flip(link.seal(wire.BARE + 1, shred.bare), 1000))
+
+        # A leader that has seen a true shred of its slot will not begin it.
+        return leader.publish(slot, None, BODY, before_data=forge).block
 
     began = time.monotonic()
     cluster.root = wait_for(forge_and_publish, "the leader to publish")

@@ -64,7 +64,8 @@ def _nodes_become_ready(history, settle, life):
 def _a_resumed_subscriber_misses_nothing(history, settle, life):
     """It hears of all that was rooted or dropped, and ends up knowing what the node holds."""
     disks = history.disks(life[0].node)
-    disk = disks[-1]
+    # A subscriber goes on resuming, so the end of the record may cut a replay short.
+    disk = [e for e in disks[-1] if all(e.t <= end.at for end in history.all("settled"))]
     resumed = [e for e in disk if e.op == "resumed" and e.disk == len(disks)]
     if not resumed:
         return

@@ -183,9 +183,10 @@ def completed_blocks_stay(history):
                 harmed = disk[0].disk == "damaged" or e.asked in restored
                 excused = e.code == "DATA_LOSS" and (harmed or damaged.get(e.asked, inf) < e.t)
                 if e.code == "UNAVAILABLE" and _archive_was_away(history, e):
-                    # Only the root's ancestors can have moved.
+                    # The root's ancestors can have moved, and any block that four have followed.
                     root = _root_named(history, e)
-                    excused = e.asked != root and e.asked in history.chain(root)
+                    later = sum(t > claimed.get(e.asked, inf) for t in claimed.values())
+                    excused = e.asked != root and e.asked in history.chain(root) or later >= 4
                 if claimed.get(e.asked, e.began) < e.began and not excused:
                     if not any(history.loses(e.asked, root) for root in roots):
                         yield f"node {e.node} completed {e.asked}, and then a read gave {e.code}"

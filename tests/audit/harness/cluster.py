@@ -225,9 +225,10 @@ class Cluster:
             return node.status()
 
         self._inform(each(self.nodes, question))
-        while liveness.outstanding(self.record) and time.monotonic() < deadline:
+        while liveness.outstanding(judged := self.record[:]) and time.monotonic() < deadline:
             time.sleep(0.5)
             self._inform(each(self.nodes, question))
+        self.record.note("settled", at=judged[-1].t)
 
     def _inform(self, statuses):
         """Names the root at the nodes that wait for it (D4). A node is never told twice."""

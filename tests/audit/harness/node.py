@@ -288,13 +288,14 @@ class Node:
         (value,) = (value for name, value in counters if f"_{name}".endswith(f"_{what}"))
         return value
 
-    def publish(self, slot, parent, recipe, before_finish=lambda: True):
+    def publish(self, slot, parent, recipe, before_finish=lambda: True, before_data=lambda: None):
         """Streams a block, and finishes it if `before_finish` returns true."""
         block = dict(slot=slot, parent=parent, recipe=recipe)
         data = payload(recipe)
 
         def parts():
             yield pb.PublishRequest(begin=pb.PublishRequest.Begin(slot=slot, parent=ref(parent)))
+            before_data()
             for at in range(0, len(data), _PIECE):
                 yield pb.PublishRequest(data=data[at : at + _PIECE])
             if before_finish():
