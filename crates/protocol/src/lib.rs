@@ -47,7 +47,7 @@ pub use kestrel_link::cluster::horizon::Horizon;
 pub use kestrel_link::cluster::opening::OpenError;
 pub use kestrel_link::cluster::settings::{BadSettings, Settings};
 pub use kestrel_link::cluster::{
-    BadCluster, Cluster, KEPT_EPOCHS, MAX_BLOCK_BYTES, MAX_VALIDATORS, ValidatorFile,
+    BadCluster, Cluster, KEPT_EPOCHS, MAX_BLOCK_BYTES, MAX_VALIDATORS, MIN_SLOT_MS, ValidatorFile,
 };
 pub use kestrel_link::io::compute::{Compute, Uncached};
 pub use kestrel_link::io::counters::{Counter, Counters};

@@ -104,11 +104,11 @@ impl Process {
     /// The name of each running thread, and the CPU time that it has used.
     pub fn thread_times(&self) -> impl Iterator<Item = (String, Duration)> {
         let threads = self.inspect().and_then(|process| process.tasks().ok());
-        threads.into_iter().flatten().filter_map(|task| task.ok()?.stat().ok()).map(|stat| {
-            (
-                stat.comm,
-                Duration::from_secs(stat.utime + stat.stime) / procfs::ticks_per_second() as u32,
-            )
+        threads.into_iter().flatten().flatten().filter_map(|task| {
+            Some((
+                task.stat().ok()?.comm,
+                Duration::from_nanos(task.schedstat().ok()?.sum_exec_runtime),
+            ))
         })
     }
 

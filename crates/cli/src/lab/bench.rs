@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::value_parser;
-use kestrel_protocol::{MAX_BLOCK_BYTES, Settings};
+use kestrel_protocol::{MAX_BLOCK_BYTES, MIN_SLOT_MS, Settings};
 use kestrel_scenario::scenario::Size;
 use kestrel_shred::Lanes;
 use kestrel_testnet::bench::{self, Bench, Load, Options, Stake};
@@ -35,7 +35,7 @@ pub struct Args {
     /// Measure only this
     #[arg(long, value_name = "WHAT")]
     only: Option<Part>,
-    /// Run one trial at this many MB/s or a little more, in slots that are as short as that takes
+    /// Run one trial at this many MB/s or a little more, in shorter slots, and then in larger blocks
     #[arg(long, value_name = "MB/S", value_parser = value_parser!(u32).range(1..), conflicts_with_all = ["slot_ms", "slots", "no_rate"])]
     rate: Option<u32>,
     /// How long a rate must hold [default: 60]
@@ -57,7 +57,7 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", default_value = "8MB")]
     block_size: Size,
     /// The length of a slot
-    #[arg(long, value_name = "MS", default_value_t = 400, value_parser = value_parser!(u32).range(1..=60_000))]
+    #[arg(long, value_name = "MS", default_value_t = 400, value_parser = value_parser!(u32).range(i64::from(MIN_SLOT_MS)..=60_000))]
     slot_ms: u32,
     /// Hand each leader its block whole. With one lane the default is evenly over the slot
     #[arg(long)]
@@ -105,7 +105,7 @@ impl Args {
             is_whole: self.whole || !lanes.is_one(),
         };
         let load = self.rate.map_or(Some(load), |rate| load.at_rate(rate));
-        load.context("that rate needs slots of under 1 ms; raise --block-size or --lanes")
+        load.context("one lane cannot carry its share of that rate; raise --lanes")
     }
 }
 

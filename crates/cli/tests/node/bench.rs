@@ -42,7 +42,7 @@ fn the_benchmark_plays_lanes_by_stripes_and_sees_only_packets_that_were_owed() {
 fn options_that_the_benchmark_cannot_follow_are_refused() {
     for (args, hint) in [
         ("--loss=15", "0.01 for 1%"),
-        ("--rate=1000 --block-size=250kB", "raise --block-size"),
+        ("--rate=9000", "raise --lanes"),
         ("--block-size=0", "--block-size must be"),
         ("--lanes=16 --nodes=16", "more than --lanes"),
         ("--cores=100000", "cores of its own"),

@@ -40,7 +40,7 @@ pub const KEPT_EPOCHS: usize = 64;
 pub const MAX_BLOCK_BYTES: usize = 32 << 20;
 
 /// The shortest slot that any cluster may have, in milliseconds.
-const MIN_SLOT_MS: u32 = 10;
+pub const MIN_SLOT_MS: u32 = 10;
 
 /// The most members of one epoch, those without stake included.
 pub const MAX_VALIDATORS: usize = 1 << 16;

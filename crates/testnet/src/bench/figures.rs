@@ -141,10 +141,11 @@ impl fmt::Display for Trial {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { mb_s, seconds, blocks, max_rss_mb, packets_in, packets_out, .. } = self;
         let cores = self.cpu_ms * *blocks as f64 / 1e3 / seconds;
+        let kilobytes = self.block_bytes as f64 / 1e3;
         let reading = if self.includes_reading { ", while a client reads every block" } else { "" };
         writeln!(
             f,
-            "  {mb_s:.0} MB/s for {seconds:.1} s{reading}: {cores:.2} cores, {max_rss_mb:.0} MB of memory"
+            "  {mb_s:.0} MB/s in blocks of {kilobytes} kB for {seconds:.1} s{reading}: {cores:.2} cores, {max_rss_mb:.0} MB of memory"
         )?;
         write_cpu(f, self.cpu_ms, &self.threads_ms)?;
         writeln!(

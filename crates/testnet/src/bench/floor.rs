@@ -28,6 +28,9 @@ use super::generator::Generator;
 use super::peers::Peers;
 use super::stage::Stage;
 
+/// How long the floor's node lets packets gather.
+const TURN: Duration = Duration::from_millis(1);
+
 /// The parts of the floor, in milliseconds of CPU time for each block.
 #[derive(Clone, Debug, Serialize)]
 pub struct Floor {
@@ -88,13 +91,14 @@ impl Floor {
     }
 }
 
-/// The sends that a block's duties take, if each has all that one send to the node brought for one child.
+/// The sends that a block's duties take, if each has all that came in one turn for one child. Rebuilt shreds count as
+/// coming all at once.
 fn runs<'a>(stage: &Stage, account: &Account, bytes: &'a [u8]) -> Vec<GsoBatch<'a>> {
     let mut counts = BTreeMap::<_, usize>::new();
     for duty in account.duties.values() {
-        duty.children
-            .iter()
-            .for_each(|it| *counts.entry((duty.cause, it.0, duty.len)).or_default() += 1);
+        let sent_at = duty.cause.and_then(|send| account.sent_at[send].get());
+        let turn = sent_at.map(|at| at.0 / TURN.as_nanos() as u64);
+        duty.children.iter().for_each(|it| *counts.entry((turn, it.0, duty.len)).or_default() += 1);
     }
     let runs = counts.into_iter().flat_map(|((_, child, datagram_len), count)| {
         let to = stage.cast.validators[child.get()].address;
@@ -118,7 +122,7 @@ fn receive(
         while !done.load(Relaxed) {
             socket.receive(&mut inbox);
             if !inbox.is_full() {
-                thread::sleep(Duration::from_millis(1));
+                thread::sleep(TURN);
             }
         }
     };

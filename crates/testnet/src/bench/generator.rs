@@ -3,7 +3,7 @@
 //! *Writers* make the scripts a little ahead. *Senders* share out the played validators, and merge the scripts of all
 //! the blocks that are under way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
@@ -70,38 +70,57 @@ impl Generator<'_> {
             };
             let (queues, senders): (Vec<_>, Vec<_>) = (0..threads).map(start_sender).unzip();
             for queues in std::iter::repeat_n(queues, threads) {
-                spawn(scope, "bench-write", move || {
-                    while !self.stop.load(Relaxed)
-                        && let place = next.fetch_add(1, Relaxed)
-                        && place < made.len() as u64
-                    {
-                        self.share_out(self.write(Slot(place), made), &queues);
-                    }
-                });
+                spawn(scope, "bench-write", move || self.write(next, made, &queues));
             }
             senders.into_iter().try_for_each(|sender| sender.join().expect("no panics"))
         })
     }
 
-    /// Makes the block at `place`, as the child of the one before it in its lane.
-    fn write(&self, place: Slot, made: &[OnceLock<Made>]) -> Script {
-        let Stage { cluster, cast, load, file, .. } = self.stage;
-        thread::sleep(cluster.schedule().start(place) - AHEAD - now());
-        let bytes = load.block(file.genesis_unix_ms, place);
+    /// Writes the script of the `next` place, again and again. Fresh memory costs more than filling it, so the
+    /// buffers are used again.
+    fn write(&self, next: &AtomicU64, made: &[OnceLock<Made>], queues: &[mpsc::Sender<Part>]) {
+        let Stage { cluster, load, file, .. } = self.stage;
+        let (mut block, mut lent) = (Vec::new(), VecDeque::new());
+        while !self.stop.load(Relaxed)
+            && let place = Slot(next.fetch_add(1, Relaxed))
+            && place.0 < made.len() as u64
+        {
+            thread::sleep(cluster.schedule().start(place) - AHEAD - now());
+            block = load.block(file.genesis_unix_ms, place, block);
+            let free = lent.pop_front_if(|it| Arc::strong_count(it) == 1).and_then(Arc::into_inner);
+            let script = self.script(place, &block, made, free.unwrap_or_default());
+            lent.push_back(self.share_out(script, queues));
+        }
+    }
+
+    /// Makes `bytes` the block at `place`, as the child of the one before it in its lane.
+    fn script(
+        &self,
+        place: Slot,
+        bytes: &[u8],
+        made: &[OnceLock<Made>],
+        buffer: Vec<u8>,
+    ) -> Script {
+        let Stage { cluster, cast, load, .. } = self.stage;
         let earlier = |slots| load.lanes.earlier(place, slots).map(|it| made[it.0 as usize].wait());
         let (leader, rule) = (&cast.keys[cluster.leader(place).get()], cluster.settings().coding);
         let parent = earlier(1).map(|it| it.0);
         let sets = Vec::from_iter(
-            Shredder::new(cluster.id(), leader.clone(), rule, place, parent).sets(&bytes),
+            Shredder::new(cluster.id(), leader.clone(), rule, place, parent).sets(bytes),
         );
         let name = sets.last().and_then(|set| set.header().block()).expect("it has an end");
         let ids = sets.iter().filter(|_| self.requests).map(|set| set.header().id());
         made[place.0 as usize].get_or_init(|| (name, ids.collect()));
         let wanted = earlier(REQUESTED_AGE).map_or(&[][..], |it| &it.1);
-        Script::new(self.stage, (name.id, blake3::hash(&bytes)), &sets, wanted)
+        Script::new(self.stage, (name.id, blake3::hash(bytes)), &sets, wanted, buffer)
     }
 
-    fn share_out(&self, Script { account, bytes, sends }: Script, queues: &[mpsc::Sender<Part>]) {
+    /// Opens a script's account, gives each sender its part, and returns the bytes that those share.
+    fn share_out(
+        &self,
+        Script { account, bytes, sends }: Script,
+        queues: &[mpsc::Sender<Part>],
+    ) -> Arc<Vec<u8>> {
         let mut tally = self.accounts.tally();
         tally.packets_in += sends.iter().map(|it| it.bytes.len() / it.datagram_len).sum::<usize>();
         tally.runs_in += sends.len();
@@ -119,6 +138,7 @@ impl Generator<'_> {
                 self.stop.store(true, Relaxed);
             }
         }
+        bytes
     }
 
     fn send(&self, queue: &mpsc::Receiver<Part>) -> io::Result<()> {

@@ -10,8 +10,8 @@ use std::{io, thread};
 use bytes::Bytes;
 use kestrel_api::{Client, Status as Failure};
 use kestrel_protocol::{
-    BlockStatus, Body, Errand, Message, RelayMap, RelayMapId, RelayMapPart, Route, ShredBitmap,
-    Status, Time, ValidatorIndex, WaveTrees, echo,
+    BlockStatus, Body, Cluster, Errand, Message, RelayMap, RelayMapId, RelayMapPart, Route,
+    ShredBitmap, Status, Time, ValidatorIndex, WaveTrees, default_map, echo,
 };
 use kestrel_shred::{BlockRef, Lane, SetId, Shredder, Slot};
 use serde::Serialize;
@@ -67,6 +67,14 @@ struct Wave {
     last_shred_at: Option<Time>,
 }
 
+impl Wave {
+    fn seat_panel(&mut self, cluster: &Cluster, slot: Slot, id: RelayMapId, map: &RelayMap) {
+        let trees = WaveTrees::new(cluster, slot, id, map);
+        self.near_panel
+            .extend(cluster.indices().filter(|&it| echo::is_on_near_panel(cluster, &trees, it)));
+    }
+}
+
 /// All that they have heard.
 #[derive(Default)]
 struct Audience {
@@ -90,6 +98,12 @@ impl Audience {
                 self.shreds += 1;
                 self.sets.entry(set).or_default().insert(index);
                 let wave = self.waves.entry(set.slot()).or_default();
+                if wave.last_shred_at.is_none()
+                    && matches!(body, Body::Shred(Route::Tree(RelayMapId::DEFAULT), _))
+                {
+                    let map = default_map(&stage.cluster, set.slot());
+                    wave.seat_panel(&stage.cluster, set.slot(), RelayMapId::DEFAULT, &map);
+                }
                 wave.last_shred_at = wave.last_shred_at.max(Some(*at));
                 if let Body::Shred(Route::Head(Errand::Spread { echo: true, .. }), _) = body {
                     wave.near_panel.insert(*to);
@@ -108,10 +122,7 @@ impl Audience {
             && wave.map_parts.insert(part.number, part.clone()).is_none()
             && let Some(map) = RelayMap::from_parts(wave.map_parts.values(), cluster.keys().len())
         {
-            let trees = WaveTrees::new(cluster, part.slot, part.id, &map);
-            wave.near_panel.extend(
-                cluster.indices().filter(|&it| echo::is_on_near_panel(cluster, &trees, it)),
-            );
+            wave.seat_panel(cluster, part.slot, part.id, &map);
         }
     }
 
@@ -143,7 +154,7 @@ impl Audience {
             let shredder =
                 Shredder::new(cluster.id(), key.clone(), cluster.settings().coding, place, parent);
             let mut is_whole = true;
-            for set in shredder.sets(&load.block(stage.file.genesis_unix_ms, place)) {
+            for set in shredder.sets(&load.block(stage.file.genesis_unix_ms, place, Vec::new())) {
                 let sent = self.sets.remove(&set.header().id()).unwrap_or_default();
                 is_whole &= sent.count() >= set.header().shape.data();
                 parent = set.header().block();
@@ -222,7 +233,8 @@ async fn publish(
     let Stage { cluster, load, file, .. } = stage;
     let (mut published, mut cut) = (Vec::<(BlockRef, Time)>::new(), vec![None; load.lanes.count()]);
     for slot in (0..slots).map(Slot) {
-        let bytes = Bytes::from(load.block(file.genesis_unix_ms, load.lanes.first_place(slot)));
+        let bytes =
+            Bytes::from(load.block(file.genesis_unix_ms, load.lanes.first_place(slot), Vec::new()));
         let (start, mut given_at) = (cluster.clock().start(slot), Time(0));
         sleep(start - now()).await;
         let mut publisher = client.lane(Lane(0)).begin_block(slot, published.last().map(|it| it.0));

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use kestrel_protocol::Settings;
+use kestrel_protocol::{MAX_BLOCK_BYTES, MIN_SLOT_MS, Settings};
 use kestrel_scenario::rng;
 use kestrel_shred::{Lanes, Slot};
 
@@ -14,7 +14,7 @@ pub struct Load {
     pub lanes: Lanes,
     /// The length of every block, which is also the cluster's limit.
     pub block_bytes: usize,
-    /// The length of a slot, at least 1.
+    /// The length of a slot.
     pub slot_ms: u32,
     /// Whether a leader is handed its block when the slot starts, and not evenly over the slot.
     pub is_whole: bool,
@@ -26,10 +26,18 @@ impl Load {
         self.slot_bytes() as f64 / 1e3 / f64::from(self.slot_ms)
     }
 
-    /// The same blocks in the longest slots that give at least `mb_per_second`; `None` if those would be under 1 ms.
+    /// The same blocks in the longest slots that give at least `mb_per_second`, or larger ones in the shortest slots
+    /// that a cluster can have. It is `None` if even the largest blocks are too small for that.
     pub fn at_rate(self, mb_per_second: u32) -> Option<Self> {
-        let slot_ms = self.slot_bytes().checked_div(1000 * u64::from(mb_per_second))?;
-        (slot_ms > 0).then_some(Self { slot_ms: slot_ms as u32, ..self })
+        let bytes_per_ms = 1000 * u64::from(mb_per_second);
+        let slot_ms = self.slot_bytes().checked_div(bytes_per_ms)?.max(MIN_SLOT_MS.into());
+        let needed = ((bytes_per_ms * slot_ms) as usize).div_ceil(self.lanes.count());
+        let block_bytes = self.block_bytes.max(needed);
+        (block_bytes <= MAX_BLOCK_BYTES).then_some(Self {
+            slot_ms: slot_ms as u32,
+            block_bytes,
+            ..self
+        })
     }
 
     /// How many slots it takes to fill `time`.
@@ -59,11 +67,11 @@ impl Load {
         })
     }
 
-    /// The random bytes of the block at `place`. Each trial has a `seed` of its own.
-    pub(super) fn block(&self, seed: u64, place: Slot) -> Vec<u8> {
-        let mut bytes = vec![0; self.block_bytes];
-        rng::stream(seed, "bench block", place.0).fill(&mut bytes);
-        bytes
+    /// Puts the random bytes of the block at `place` in `buffer`. Each trial has a `seed` of its own.
+    pub(super) fn block(&self, seed: u64, place: Slot, mut buffer: Vec<u8>) -> Vec<u8> {
+        buffer.resize(self.block_bytes, 0);
+        rng::stream(seed, "bench block", place.0).fill(&mut buffer);
+        buffer
     }
 }
 
@@ -78,11 +86,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_rate_is_rounded_up_to_whole_milliseconds_for_a_slot() {
-        let slot_ms = |rate| Load::BRIEF.at_rate(rate).map(|it| it.slot_ms);
-        assert_eq!(
-            [20, 600, 1000, 9000, 0].map(slot_ms),
-            [Some(400), Some(13), Some(8), None, None]
-        );
+    fn a_rate_is_reached_by_shorter_slots_and_then_by_larger_blocks() {
+        let at =
+            |rate| Load::BRIEF.at_rate(rate).map(|it| (it.slot_ms, it.block_bytes / 1_000_000));
+        assert_eq!([20, 600, 1000].map(at), [(400, 8), (13, 8), (10, 10)].map(Some));
+        assert_eq!([0, 9000].map(at), [None, None]);
     }
 }

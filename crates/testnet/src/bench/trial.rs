@@ -52,6 +52,8 @@ pub(super) enum Kind {
 pub struct Trial {
     /// The blocks' megabytes a second.
     pub mb_s: f64,
+    /// The length of each block.
+    pub block_bytes: usize,
     /// For how long blocks were played.
     pub seconds: f64,
     /// The number of blocks that were played.
@@ -157,6 +159,7 @@ impl Bench<'_> {
         let peers_lag_p99_ms = heard.lag.waits().p99;
         Ok(Trial {
             mb_s: stage.load.mb_per_second(),
+            block_bytes: stage.load.block_bytes,
             seconds: (blocks * stage.load.block_bytes) as f64 / 1e6 / stage.load.mb_per_second(),
             blocks,
             cpu_ms: used.cpu_ms,

@@ -74,11 +74,13 @@ struct Writer<'a> {
 
 impl Script {
     /// The script of the block that has this id and hash, and these `sets`. Peers ask the node for the `wanted` sets.
+    /// The datagrams replace what is in `bytes`.
     pub fn new(
         stage: &Stage,
         (id, hash): (BlockId, blake3::Hash),
         sets: &[CodedSet],
         wanted: &[SetId],
+        mut bytes: Vec<u8>,
     ) -> Self {
         let (slot, timetable) = (id.slot(), stage.timetable(id.slot()));
         let (cues, duties, firsts, last_needed) = Default::default();
@@ -98,7 +100,7 @@ impl Script {
             writer.sets(sets, |writer, set| writer.down_trees(&trees, set));
         }
 
-        let (bytes, sends, send_of) = lay_out(stage, writer.cues);
+        let (sends, send_of) = lay_out(stage, &writer.cues, &mut bytes);
         for duty in writer.duties.values_mut() {
             duty.cause = duty.cause.map(|cue| send_of[cue]);
             duty.children.sort_unstable_by_key(|it| it.0);
@@ -118,22 +120,23 @@ impl Script {
 }
 
 /// Seals the cues, and joins those that leave their sender together. Also returns the send that has each cue.
-fn lay_out(stage: &Stage, cues: Vec<Cue>) -> (Vec<u8>, Vec<Send>, Vec<usize>) {
+fn lay_out(stage: &Stage, cues: &[Cue], bytes: &mut Vec<u8>) -> (Vec<Send>, Vec<usize>) {
     let key = |(number, cue): (usize, &Cue)| ((cue.due, cue.from, cue.body.wire_len()), number);
     let mut order = Vec::from_iter(cues.iter().enumerate().map(key));
     order.sort_unstable();
-    let mut bytes = Vec::with_capacity(order.iter().map(|((_, _, len), _)| len).sum());
+    bytes.clear();
+    bytes.reserve(order.iter().map(|((_, _, len), _)| len).sum());
     let (mut sends, mut send_of) = (Vec::new(), vec![0; cues.len()]);
     let longest_run = if stage.gro { GsoBatch::MAX_DATAGRAMS } else { 1 };
     for run in order.chunk_by(|a, b| a.0 == b.0).flat_map(|run| run.chunks(longest_run)) {
         let ((due, from, datagram_len), start) = (run[0].0, bytes.len());
         for &(_, cue) in run {
-            stage.link(from).seal(cues[cue].body.clone()).write_to(&mut bytes);
+            stage.link(from).seal(cues[cue].body.clone()).write_to(bytes);
             send_of[cue] = sends.len();
         }
         sends.push(Send { due, from, bytes: start..bytes.len(), datagram_len });
     }
-    (bytes, sends, send_of)
+    (sends, send_of)
 }
 
 impl Writer<'_> {
