@@ -3,13 +3,14 @@
 //! A minute at a high rate has a hundred million packets. So each block has an [`Account`] only while it is under
 //! way, and is then added to a [`Tally`].
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock};
 use std::time::Duration;
 
 use kestrel_protocol::{Body, Message, Need, Route, Status, Time, ValidatorIndex};
 use kestrel_shred::{BlockId, Slot};
+use rustc_hash::FxHashMap;
 
 use super::peers::{Arrival, Content};
 use super::waits::Histogram;
@@ -33,17 +34,18 @@ pub(super) struct Duty {
     pub cause: Option<usize>,
     /// The length of its datagram.
     pub len: usize,
-    /// Each child in order, and whether it has had the shred. One that is owed two copies is listed twice.
-    pub children: Vec<(ValidatorIndex, AtomicBool)>,
+    pub children: Children,
+    /// Where its children's entries of [`Account::is_settled`] begin.
+    pub first: usize,
 }
 
-impl Duty {
-    /// Notes a copy for `child`, and returns whether it was owed.
-    fn settle(&self, child: ValidatorIndex) -> bool {
-        let first = self.children.partition_point(|it| it.0 < child);
-        let mut copies = self.children[first..].iter().take_while(|it| it.0 == child);
-        copies.any(|it| !it.1.swap(true, Relaxed))
-    }
+/// Those who are owed a shred, in order. One that is owed two copies is listed twice.
+pub(super) type Children = Arc<[ValidatorIndex]>;
+
+pub(super) fn children(members: impl Iterator<Item = ValidatorIndex>) -> Children {
+    let mut members = Vec::from_iter(members);
+    members.sort_unstable();
+    members.into()
 }
 
 /// What the node owes for one block, and what it has done so far.
@@ -52,7 +54,9 @@ pub(super) struct Account {
     pub hash: blake3::Hash,
     pub sets: u16,
     /// By [`fingerprint`].
-    pub duties: HashMap<u64, Duty>,
+    pub duties: FxHashMap<u64, Duty>,
+    /// Whether each child of each duty has had its shred.
+    pub is_settled: Vec<AtomicBool>,
     /// When each of the generator's sends was made.
     pub sent_at: Vec<OnceLock<Time>>,
     /// The send with which the node has enough for every set.
@@ -62,6 +66,13 @@ pub(super) struct Account {
 }
 
 impl Account {
+    /// Notes a copy for `child`, and returns whether it was owed.
+    fn settle(&self, duty: &Duty, child: ValidatorIndex) -> bool {
+        let first = duty.children.partition_point(|&it| it < child);
+        let mut copies = (first..duty.children.len()).take_while(|&at| duty.children[at] == child);
+        copies.any(|at| !self.is_settled[duty.first + at].swap(true, Relaxed))
+    }
+
     fn note_status(&self, status: &Status) {
         let has = |number| status.need(self.id.slot(), number) == Some(Need::NOTHING);
         if !self.is_confirmed.load(Relaxed) && (0..self.sets).rev().all(has) {
@@ -147,7 +158,7 @@ impl Accounts {
             };
             let account = open.by_place.get(&place);
             match account.and_then(|it| Some((it, it.duties.get(&fingerprint(body))?))) {
-                Some((account, duty)) if duty.settle(*to) => {
+                Some((account, duty)) if account.settle(duty, *to) => {
                     (new.packets_out, new.bytes_out) =
                         (new.packets_out + 1, new.bytes_out + duty.len);
                     // A shred that was rebuilt and relayed before it arrived says nothing about the delay of relaying.
@@ -179,8 +190,7 @@ impl Accounts {
         open.first = open.first.next();
         drop(open);
 
-        let children = account.duties.values().flat_map(|duty| &duty.children);
-        let unrelayed = children.filter(|it| !it.1.load(Relaxed)).count();
+        let unrelayed = account.is_settled.iter().filter(|it| !it.load(Relaxed)).count();
         let times = account.completed_at.get().zip(account.sent_at[account.last_needed].get());
         let mut tally = self.tally();
         tally.blocks += 1;
@@ -234,14 +244,16 @@ mod tests {
 
     /// A block of two sets, whose first shred is owed to each of `children`.
     fn owing(children: &[u32]) -> Accounts {
-        let children = children.iter().map(|&it| (ValidatorIndex(it), false.into())).collect();
-        let duty = Duty { cause: Some(0), len: 1, children };
+        let is_settled = children.iter().map(|_| false.into()).collect();
+        let children = children.iter().copied().map(ValidatorIndex).collect();
+        let duty = Duty { cause: Some(0), len: 1, children, first: 0 };
         let accounts = Accounts::default();
         accounts.open(Arc::new(Account {
             id: id(b"block"),
             hash: blake3::hash(b"block"),
             sets: 2,
-            duties: [(fingerprint(&shred(b"block")), duty)].into(),
+            duties: FxHashMap::from_iter([(fingerprint(&shred(b"block")), duty)]),
+            is_settled,
             sent_at: vec![Time(0).into()],
             last_needed: 0,
             completed_at: OnceLock::new(),

@@ -14,11 +14,10 @@ use std::{io, thread};
 
 use blake3::IncrementCounter;
 use blake3::platform::Platform;
-use commonware_cryptography::reed_solomon::{Decoder, Encoder};
 use kestrel_node::net::{BATCH, GsoBatch, Inbox, Socket};
 use kestrel_node::store::{Access, Disk, OsDisk};
 use kestrel_protocol::{MAX_DATAGRAM_BYTES, Time};
-use kestrel_shred::{PAYLOAD_BYTES, Shape, Slot};
+use kestrel_shred::{CodedSet, PAYLOAD_BYTES, Shape, Slab, Slot, UnsignedShredder};
 use serde::Serialize;
 use siphasher::sip::SipHasher24;
 
@@ -83,7 +82,9 @@ impl Floor {
         Ok(Self {
             receive_ms: receive_ms / blocks,
             send_ms: send_ms / blocks,
-            coding_ms: decode(shape, sent_per_set, sets).map_err(io::Error::other)? / blocks,
+            coding_ms: (rebuild(stage, set_bytes, sent_per_set, sets) - hash(shape, sets, 0))
+                .max(0.0)
+                / blocks,
             hashing_ms: hash(shape, sets, packets) / blocks,
             signatures_ms: verify(stage, sets) / blocks,
             write_ms: write_ms / blocks,
@@ -98,7 +99,7 @@ fn runs<'a>(stage: &Stage, account: &Account, bytes: &'a [u8]) -> Vec<GsoBatch<'
     for duty in account.duties.values() {
         let sent_at = duty.cause.and_then(|send| account.sent_at[send].get());
         let turn = sent_at.map(|at| at.0 / TURN.as_nanos() as u64);
-        duty.children.iter().for_each(|it| *counts.entry((turn, it.0, duty.len)).or_default() += 1);
+        duty.children.iter().for_each(|it| *counts.entry((turn, *it, duty.len)).or_default() += 1);
     }
     let runs = counts.into_iter().flat_map(|((_, child, datagram_len), count)| {
         let to = stage.cast.validators[child.get()].address;
@@ -146,31 +147,20 @@ fn send(socket: &Socket, mut batches: &[GsoBatch]) -> io::Result<()> {
     Ok(())
 }
 
-fn decode(
-    shape: Shape,
-    sent_per_set: usize,
-    sets: usize,
-) -> Result<f64, commonware_cryptography::reed_solomon::Error> {
-    let (data, recovery) = (shape.data(), shape.recovery());
-    let mut shreds = Vec::from_iter((0..data).map(|i| vec![i as u8; PAYLOAD_BYTES]));
-    let mut encoder = Encoder::new(data, recovery, PAYLOAD_BYTES)?;
-    shreds.iter().try_for_each(|shred| encoder.add_original_shard(shred))?;
-    shreds.extend(encoder.encode()?.recovery_iter().map(<[u8]>::to_vec));
-    let mut held = Vec::from_iter(shreds.iter().enumerate().take(sent_per_set));
-    fastrand::Rng::with_seed(0).shuffle(&mut held);
-
-    let mut decoder = Decoder::new(data, recovery, PAYLOAD_BYTES)?;
-    let decode_one = |_| {
-        for &(index, shred) in &held[..data] {
-            match index.checked_sub(data) {
-                None => decoder.add_original_shard(index, shred)?,
-                Some(index) => decoder.add_recovery_shard(index, shred)?,
-            }
-        }
-        decoder.decode_with_recovery().map(|rebuilt| drop(black_box(rebuilt)))
+/// The time to rebuild and check so many `sets` of `len` bytes.
+fn rebuild(stage: &Stage, len: usize, sent_per_set: usize, sets: usize) -> f64 {
+    let (key, rule) = (&stage.cast.keys[0], stage.cluster.settings().coding);
+    let set = UnsignedShredder::new(key.public(), rule, Slot(0), None).next_set(&vec![1; len]);
+    let header = set.header().sign(stage.cluster.id(), key);
+    let (set, shape) = (set.with_signature(header), header.shape);
+    let sent = shape.indices().take(sent_per_set.max(shape.data()));
+    let held = fastrand::Rng::with_seed(0).choose_multiple(sent, shape.data());
+    let rebuild_one = |_| {
+        let mut slab = Slab::new(shape);
+        held.iter().for_each(|&index| *slab.row_mut(index) = *set.payload(index));
+        assert!(CodedSet::rebuild_in_place(&header, slab, held.iter().copied()).is_ok());
     };
-    let (decoded, ms) = cpu_ms(|| (0..sets).try_for_each(decode_one));
-    decoded.map(|()| ms)
+    cpu_ms(|| (0..sets).for_each(rebuild_one)).1
 }
 
 fn hash(shape: Shape, sets: usize, packets: usize) -> f64 {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use kestrel_protocol::Time;
-use kestrel_shred::{BlockRef, SetId, Shredder, Slot};
+use kestrel_shred::{BlockRef, EncodedSet, SetId, Slot, UnsignedShredder};
 
 use super::accounts::{Account, Accounts};
 use super::peers::Peers;
@@ -104,13 +104,21 @@ impl Generator<'_> {
         let Stage { cluster, cast, load, .. } = self.stage;
         let earlier = |slots| load.lanes.earlier(place, slots).map(|it| made[it.0 as usize].wait());
         let (leader, rule) = (&cast.keys[cluster.leader(place).get()], cluster.settings().coding);
-        let parent = earlier(1).map(|it| it.0);
-        let sets = Vec::from_iter(
-            Shredder::new(cluster.id(), leader.clone(), rule, place, parent).sets(bytes),
+        // Only the chaining waits for the parent, so that the writers code and sign at the same time.
+        let full = bytes.chunks_exact(rule.set_bytes());
+        let coded = Vec::from_iter(
+            full.clone().chain([full.remainder()]).map(|it| EncodedSet::new(rule, it)),
         );
+        let mut shredder =
+            UnsignedShredder::new(leader.public(), rule, place, earlier(1).map(|it| it.0));
+        let sets = Vec::from_iter(coded.into_iter().map(|set| shredder.chain(set)));
         let name = sets.last().and_then(|set| set.header().block()).expect("it has an end");
         let ids = sets.iter().filter(|_| self.requests).map(|set| set.header().id());
         made[place.0 as usize].get_or_init(|| (name, ids.collect()));
+        let sets = Vec::from_iter(sets.into_iter().map(|set| {
+            let signed = set.header().sign(cluster.id(), leader);
+            set.with_signature(signed)
+        }));
         let wanted = earlier(REQUESTED_AGE).map_or(&[][..], |it| &it.1);
         Script::new(self.stage, (name.id, blake3::hash(bytes)), &sets, wanted, buffer)
     }

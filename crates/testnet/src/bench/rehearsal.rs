@@ -10,6 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use kestrel_protocol::{
     Action, Authenticator, Body, Cluster, Compute, Identity, Message, NodeKeys, Packet, PairKey,
     Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Route, Time, Transmit,
@@ -46,8 +47,11 @@ pub(super) struct Departure {
     pub head: ValidatorIndex,
     pub route: Route,
     /// When each copy leaves.
-    pub times: Vec<Duration>,
+    pub times: Copies<Duration>,
 }
+
+/// One value for each copy of a shred on one hop.
+pub(super) type Copies<T> = ArrayVec<T, 2>;
 
 impl Timetable {
     /// The shreds that are sent of one set, by index.
@@ -213,9 +217,11 @@ impl Rehearsal<'_> {
             match packet.body {
                 Body::Shred(route @ (Route::Tree(_) | Route::Head(_)), shred) => {
                     let place = (shred.signed_header().number, shred.index());
-                    let first = Departure { head: to, route, times: Vec::new() };
+                    let first = Departure { head: to, route, times: Copies::new() };
                     let departure = self.timetable.departures.entry(place).or_insert(first);
-                    departure.times.extend((departure.head == to).then_some(self.now - self.began));
+                    if departure.head == to && !departure.times.is_full() {
+                        departure.times.push(self.now - self.began);
+                    }
                 }
                 Body::Message(bytes) => {
                     self.take_message(to, Message::parse(&bytes).expect("the leader is honest"));

@@ -6,8 +6,7 @@
 mod stripes;
 mod trees;
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -18,10 +17,11 @@ use kestrel_protocol::{
 };
 use kestrel_scenario::rng;
 use kestrel_shred::{BlockId, CodedSet, SetId, Slot};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub(super) use self::stripes::Stripes;
-use super::accounts::{Account, Duty, fingerprint};
-use super::rehearsal::{BEFORE_SLOT, Departure, Timetable};
+use super::accounts::{self, Account, Children, Duty, fingerprint};
+use super::rehearsal::{BEFORE_SLOT, Copies, Departure, Timetable};
 use super::stage::Stage;
 
 /// The most jitter on one hop, in microseconds, as in the scenarios.
@@ -66,7 +66,8 @@ struct Writer<'a> {
     rng: fastrand::Rng,
     cues: Vec<Cue>,
     /// Their causes are cues, until the script is finished.
-    duties: HashMap<u64, Duty>,
+    duties: FxHashMap<u64, Duty>,
+    owed_packets: usize,
     /// By index, for the set that is being written: when that shred first arrives, and in which cue.
     firsts: Vec<Option<(Time, usize)>>,
     last_needed: (Time, usize),
@@ -83,9 +84,10 @@ impl Script {
         mut bytes: Vec<u8>,
     ) -> Self {
         let (slot, timetable) = (id.slot(), stage.timetable(id.slot()));
-        let (cues, duties, firsts, last_needed) = Default::default();
+        let (cues, duties, owed_packets, firsts, last_needed) = Default::default();
         let rng = rng::stream(0, "bench links", slot.0);
-        let mut writer = Writer { stage, slot, timetable, rng, cues, duties, firsts, last_needed };
+        let mut writer =
+            Writer { stage, slot, timetable, rng, cues, duties, owed_packets, firsts, last_needed };
         writer.requests(wanted);
         if let Some(stripes) = &stage.stripes {
             writer.sets(sets, |writer, set| {
@@ -97,19 +99,20 @@ impl Script {
             writer.announcements();
             writer.leaders_probes();
             writer.landmark_probes();
-            writer.sets(sets, |writer, set| writer.down_trees(&trees, set));
+            let seats = &mut trees::Seats::default();
+            writer.sets(sets, |writer, set| writer.down_trees(&trees, seats, set));
         }
 
         let (sends, send_of) = lay_out(stage, &writer.cues, &mut bytes);
         for duty in writer.duties.values_mut() {
             duty.cause = duty.cause.map(|cue| send_of[cue]);
-            duty.children.sort_unstable_by_key(|it| it.0);
         }
         let account = Account {
             id,
             hash,
             sets: sets.len() as u16,
             duties: writer.duties,
+            is_settled: (0..writer.owed_packets).map(|_| false.into()).collect(),
             sent_at: vec![OnceLock::new(); sends.len()],
             last_needed: send_of[writer.last_needed.1],
             completed_at: OnceLock::new(),
@@ -145,7 +148,7 @@ impl Writer<'_> {
         self.stage.cluster.schedule().start(slot) + elapsed - BEFORE_SLOT
     }
 
-    fn times_of(&self, left: &Departure) -> Vec<Time> {
+    fn times_of(&self, left: &Departure) -> Copies<Time> {
         left.times.iter().map(|&elapsed| self.time_in(self.slot, elapsed)).collect()
     }
 
@@ -175,7 +178,7 @@ impl Writer<'_> {
     }
 
     /// Writes the `first_wave` of each set, and a later one if that falls short.
-    fn sets(&mut self, sets: &[CodedSet], first_wave: impl Fn(&mut Self, &CodedSet)) {
+    fn sets(&mut self, sets: &[CodedSet], mut first_wave: impl FnMut(&mut Self, &CodedSet)) {
         for set in sets {
             let shape = set.header().shape;
             self.firsts = vec![None; shape.total()];
@@ -201,14 +204,15 @@ impl Writer<'_> {
     }
 
     /// When the copies that are `sent` over one hop arrive, earliest first.
-    fn hop(&mut self, sent: &[Time], from: ValidatorIndex, to: ValidatorIndex) -> Vec<Time> {
+    fn hop(&mut self, sent: &[Time], from: ValidatorIndex, to: ValidatorIndex) -> Copies<Time> {
         // Packets that leave together meet the same jitter, so a leader's run stays one. Each is lost by itself.
-        let hasher = BuildHasherDefault::<DefaultHasher>::new();
-        let jitter =
-            |at: Time| Duration::from_micros(hasher.hash_one((at.0, from, to)) % JITTER_US);
+        let draw = |at: Time| {
+            fastrand::Rng::with_seed(FxBuildHasher.hash_one((at.0, from, to))).u64(..=JITTER_US)
+        };
+        let jitter = |at| Duration::from_micros(draw(at));
         let one_way = self.stage.cast.one_way(from, to);
         let kept = sent.iter().filter(|_| !self.is_lost());
-        let mut arrivals = Vec::from_iter(kept.map(|&at| at + one_way + jitter(at)));
+        let mut arrivals = Copies::from_iter(kept.map(|&at| at + one_way + jitter(at)));
         arrivals.sort_unstable();
         arrivals
     }
@@ -228,15 +232,21 @@ impl Writer<'_> {
         Some(new.1)
     }
 
-    /// Notes the packets that the node owes for a shred, which it gets in the cue `cause` or else rebuilds.
-    fn owe(&mut self, cause: Option<usize>, packets: impl Iterator<Item = (ValidatorIndex, Body)>) {
-        for (to, body) in packets {
-            let first = Duty { cause, len: body.wire_len(), children: Vec::new() };
-            self.duties
-                .entry(fingerprint(&body))
-                .or_insert(first)
-                .children
-                .push((to, false.into()));
+    /// Notes that the node owes `children` a shred, which it gets in the cue `cause` or else rebuilds.
+    fn owe(&mut self, cause: Option<usize>, body: &Body, children: &Children) {
+        if children.is_empty() {
+            return;
         }
+        // A head that also carries the stripe may owe its carriers and its leaves the same bytes.
+        let children = match self.duties.remove(&fingerprint(body)) {
+            Some(earlier) => {
+                self.owed_packets = earlier.first;
+                accounts::children(earlier.children.iter().chain(children.iter()).copied())
+            }
+            None => children.clone(),
+        };
+        let duty = Duty { cause, len: body.wire_len(), children, first: self.owed_packets };
+        self.owed_packets += duty.children.len();
+        self.duties.insert(fingerprint(body), duty);
     }
 }

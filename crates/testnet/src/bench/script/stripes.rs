@@ -4,14 +4,15 @@ use kestrel_protocol::{Body, Cluster, Errand, Layout, Route, STRIPES, ValidatorI
 use kestrel_shred::{Slot, VerifiedShred};
 
 use super::Writer;
+use crate::bench::accounts::{Children, children};
 use crate::bench::cast::Cast;
-use crate::bench::rehearsal::Departure;
+use crate::bench::rehearsal::{Copies, Departure};
 
 /// The node's part in one stripe.
 enum Role {
     /// It gets the stripe from the heads, and sends it to these leaves. Played validators make no wishes, so those are
     /// its default leaves. They are none where heads serve everyone.
-    Carrier(Vec<ValidatorIndex>),
+    Carrier(Children),
     /// Its shreds take as long as through the `nearest` carrier, which a real node would ask. They are sent in the name of
     /// the `default` feeder, which the node expects whatever it has wished since the script was written.
     Leaf { nearest: ValidatorIndex, default: ValidatorIndex },
@@ -36,7 +37,7 @@ impl Stripes {
             }
             None => {
                 let everyone = layout.everyone().iter().copied();
-                Role::Carrier(everyone.filter(|&it| feeder(it, stripe) == Some(node)).collect())
+                Role::Carrier(children(everyone.filter(|&it| feeder(it, stripe) == Some(node))))
             }
         };
         Self { roles: (0..STRIPES).map(role).collect(), layout }
@@ -63,17 +64,17 @@ impl Writer<'_> {
         let for_leaves = for_a_leaf(cluster.settings(), shred);
         let is_twice = matches!(left.route, Route::Head(Errand::Spread { twice: true, .. }));
         let (for_carriers, sent) = match layout.is_direct() {
-            true => (for_leaves.clone(), vec![first]),
-            false => (whole(Route::FIRST_WAVE), vec![first; 1 + usize::from(is_twice)]),
+            true => (for_leaves.clone(), Copies::from_iter([first])),
+            false => (
+                whole(Route::FIRST_WAVE),
+                std::iter::repeat_n(first, 1 + usize::from(is_twice)).collect(),
+            ),
         };
         let mut cause = None;
         if head == node {
             cause = self.deliver(index, cluster.leader(self.slot), &whole(left.route), &at_head);
-            let carriers = sent.iter().flat_map(|_| layout.carriers(stripe).iter());
-            self.owe(
-                cause,
-                carriers.filter(|&&it| it != node).map(|&it| (it, for_carriers.clone())),
-            );
+            let carriers = sent.iter().flat_map(|_| layout.carriers(stripe).iter().copied());
+            self.owe(cause, &for_carriers, &children(carriers.filter(|&it| it != node)));
         }
         match roles[stripe] {
             Role::Carrier(ref leaves) => {
@@ -82,7 +83,7 @@ impl Writer<'_> {
                     cause = self.deliver(index, head, &for_carriers, &arrivals);
                 }
                 if cause.is_some() {
-                    self.owe(cause, leaves.iter().map(|&it| (it, for_leaves.clone())));
+                    self.owe(cause, &for_leaves, leaves);
                 }
             }
             Role::Leaf { nearest, default } => {

@@ -2,28 +2,75 @@
 //!
 //! A head or relay that is left without a shred sends it on once it has rebuilt the set.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    Message, Nonce, Probe, Time, Tree, ValidatorIndex, WaveTrees, packets_owed,
+    Body, Message, Nonce, Probe, RelayMapId, Route, Time, ValidatorIndex, WaveTrees, packets_owed,
 };
-use kestrel_shred::{CodedSet, Slot, VerifiedShred};
+use kestrel_shred::{BareShred, CodedSet, Shape, Slot, VerifiedShred};
 
 use super::Writer;
-use crate::bench::rehearsal::{BEFORE_SLOT, Departure};
+use crate::bench::accounts::{Children, children};
+use crate::bench::rehearsal::{BEFORE_SLOT, Copies, Departure};
 use crate::bench::stage::Stage;
 
 /// How often each validator probes one of the landmarks.
 const LANDMARK_PERIOD: Duration = Duration::from_millis(500);
 
+/// The node's place in one tree. Sets that share their trees share this too.
+struct Seat {
+    /// From the leader down to the node, each with the copies that it is sent. The leader decides that for the head.
+    path: Vec<(ValidatorIndex, usize)>,
+    is_sent_bare: bool,
+    /// Those to whom the node owes the shred whole, and those to whom it owes it bare.
+    children: [Children; 2],
+}
+
+impl Seat {
+    fn new(stage: &Stage, trees: &WaveTrees, id: RelayMapId, shred: &VerifiedShred) -> Self {
+        let tree = trees.tree(shred.signed_header().number, shred.index());
+        let sent_by = |sender| {
+            let packets = packets_owed(stage.cluster.settings(), trees, id, sender, shred);
+            packets.map(|(to, body)| (to, matches!(body, Body::Bare(..))))
+        };
+        let sent_to = |member| {
+            tree.parent(member).into_iter().flat_map(sent_by).filter(move |it| it.0 == member)
+        };
+        let members = std::iter::successors(Some(stage.node), |&it| tree.parent(it));
+        let mut path = Vec::from_iter(members.map(|it| (it, sent_to(it).count())));
+        path.reverse();
+        let owed =
+            |is_bare| children(sent_by(stage.node).filter(|it| it.1 == is_bare).map(|it| it.0));
+        Self {
+            path,
+            is_sent_bare: sent_to(stage.node).any(|it| it.1),
+            children: [false, true].map(owed),
+        }
+    }
+
+    /// The node's parent, and how many copies that sends it.
+    fn last_hop(&self) -> (ValidatorIndex, usize) {
+        let [(parent, _), (_, copies)] = *self.path.last_chunk().expect("the node is no leader");
+        (parent, copies)
+    }
+}
+
+/// The node's seats in the trees of the latest sets.
+#[derive(Default)]
+pub(super) struct Seats {
+    /// Which group of sets those are, and their shape.
+    of: Option<(u16, Shape)>,
+    by_index: Vec<OnceCell<Seat>>,
+}
+
 /// One shred of the first wave, on its way to the node.
-struct Journey {
-    shred: VerifiedShred,
-    parent: ValidatorIndex,
-    /// When each copy leaves the node's parent. It is empty if the shred was lost before that.
-    leaves_parent: Vec<Time>,
+struct Journey<'a> {
+    index: u8,
+    seat: &'a Seat,
+    has_reached_parent: bool,
     /// When each copy that is not lost reaches the node, earliest first.
-    arrivals: Vec<Time>,
+    arrivals: Copies<Time>,
 }
 
 impl Writer<'_> {
@@ -77,14 +124,21 @@ impl Writer<'_> {
         }
     }
 
-    pub(super) fn down_trees(&mut self, trees: &WaveTrees, set: &CodedSet) {
-        let (header, relays_rebuilt) = (set.header(), self.stage.cluster.settings().relay_rebuilt);
-        let sent = self.timetable.of_set(header.number);
+    pub(super) fn down_trees(&mut self, trees: &WaveTrees, seats: &mut Seats, set: &CodedSet) {
+        let (header, settings) = (set.header(), self.stage.cluster.settings());
+        let of = Some((header.number / settings.sets_per_tree, header.shape));
+        if seats.of != of {
+            *seats =
+                Seats { of, by_index: header.shape.indices().map(|_| OnceCell::new()).collect() };
+        }
         let mut journeys =
-            Vec::from_iter(sent.map(|(index, left)| self.follow(trees, set.shred(index), left)));
+            Vec::from_iter(self.timetable.of_set(header.number).map(|(index, left)| {
+                let new = || Seat::new(self.stage, trees, self.timetable.id, &set.shred(index));
+                self.follow(index, seats.by_index[usize::from(index)].get_or_init(new), left)
+            }));
         let rebuildable = trees.first_wave_indices(header).count();
         let is_sent_if_rebuilt =
-            |journey: &Journey| relays_rebuilt && usize::from(journey.shred.index()) < rebuildable;
+            |journey: &Journey| settings.relay_rebuilt && usize::from(journey.index) < rebuildable;
 
         // The node's parents are near it, and so are taken to rebuild the set when the node could.
         let mut firsts =
@@ -93,46 +147,42 @@ impl Writer<'_> {
         let rebuilt_at = firsts.get(header.shape.data() - 1).or(firsts.last()).copied();
         let rebuilt_at = rebuilt_at.unwrap_or(self.stage.cluster.schedule().end(self.slot));
         for journey in &mut journeys {
-            if journey.leaves_parent.is_empty() && is_sent_if_rebuilt(journey) {
-                let tree = trees.tree(header.number, journey.shred.index());
-                let sent = vec![rebuilt_at; copies(trees, &tree, journey.parent, self.stage.node)];
-                journey.arrivals = self.hop(&sent, journey.parent, self.stage.node);
+            if !journey.has_reached_parent && is_sent_if_rebuilt(journey) {
+                let (parent, copies) = journey.seat.last_hop();
+                journey.arrivals = self.hop(&[rebuilt_at; 2][..copies], parent, self.stage.node);
             }
-            if !journey.arrivals.is_empty() || is_sent_if_rebuilt(journey) {
-                self.arrive(trees, journey);
+            let has_duty = journey.seat.children.iter().any(|it| !it.is_empty());
+            if !journey.arrivals.is_empty() || (has_duty && is_sent_if_rebuilt(journey)) {
+                self.arrive(set.shred(journey.index), journey);
             }
         }
     }
 
     /// Follows a shred from the leader down to the node.
-    fn follow(&mut self, trees: &WaveTrees, shred: VerifiedShred, left: &Departure) -> Journey {
-        let tree = trees.tree(shred.signed_header().number, shred.index());
-        let parent_of = |child: &ValidatorIndex| tree.parent(*child);
-        let mut path = Vec::from_iter(std::iter::successors(Some(self.stage.node), parent_of));
-        path.reverse();
-        let mut sent = self.times_of(left);
-        for hops in path.windows(3) {
-            let arrivals = self.hop(&sent, hops[0], hops[1]);
-            let copies = copies(trees, &tree, hops[1], hops[2]);
-            sent = arrivals.first().map_or(Vec::new(), |&first| vec![first; copies]);
+    fn follow<'a>(&mut self, index: u8, seat: &'a Seat, left: &Departure) -> Journey<'a> {
+        let mut arrivals = self.hop(&self.times_of(left), seat.path[0].0, seat.path[1].0);
+        let mut has_reached_parent = true;
+        for &[(from, _), (to, copies)] in seat.path[1..].array_windows() {
+            let first = arrivals.first().copied();
+            has_reached_parent = first.is_some();
+            arrivals = first.map(|at| self.hop(&[at; 2][..copies], from, to)).unwrap_or_default();
         }
-        let parent = path[path.len() - 2];
-        let arrivals = self.hop(&sent, parent, self.stage.node);
-        Journey { shred, parent, leaves_parent: sent, arrivals }
+        Journey { index, seat, has_reached_parent, arrivals }
     }
 
     /// Adds the packets in which a shred reaches the node, and those that the node then owes.
-    fn arrive(&mut self, trees: &WaveTrees, Journey { shred, parent, arrivals, .. }: &Journey) {
-        let (settings, node, id) =
-            (self.stage.cluster.settings(), self.stage.node, self.timetable.id);
-        let sent_by = |sender| packets_owed(settings, trees, id, sender, shred);
-        let (_, body) = sent_by(*parent).find(|(to, _)| *to == node).expect("it is the parent");
-        let cause = self.deliver(shred.index(), *parent, &body, arrivals);
-        self.owe(cause, sent_by(node));
+    fn arrive(&mut self, shred: VerifiedShred, Journey { index, seat, arrivals, .. }: &Journey) {
+        let bare = Body::Bare(self.timetable.id, BareShred::from(&shred));
+        let forms = [Body::Shred(Route::Tree(self.timetable.id), shred.into()), bare];
+        let cause = self.deliver(
+            *index,
+            seat.last_hop().0,
+            &forms[usize::from(seat.is_sent_bare)],
+            arrivals,
+        );
+        forms
+            .iter()
+            .zip(&seat.children)
+            .for_each(|(body, children)| self.owe(cause, body, children));
     }
-}
-
-/// How many copies of its shred a head or relay sends to one of its children.
-fn copies(trees: &WaveTrees, tree: &Tree, from: ValidatorIndex, to: ValidatorIndex) -> usize {
-    1 + usize::from(trees.shape().twice_to_relays && tree.head() == from && tree.has_duty(to))
 }
