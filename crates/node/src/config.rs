@@ -122,7 +122,7 @@ pub struct Config {
     /// The most threads that may be started to help the packet thread with sending.
     pub max_send_threads: usize,
     /// How many threads read the socket and drop junk during a flood. A [`Hook`] does not see the
-    /// datagrams that they drop.
+    /// datagrams that they drop. One of them also reads while over 125,000 datagrams a second arrive.
     pub flood_filter_threads: usize,
     /// How fast the scrub rereads stored blocks in the background to find damage; 0 turns it off.
     pub scrub_bytes_per_second: u64,

@@ -19,10 +19,10 @@ use crate::driver::machine::{Backing, Machine};
 use crate::error::StartError;
 use crate::files;
 use crate::layers::Layers;
-use crate::net::flood_filter::FloodFilter;
 use crate::net::link_watch::LinkWatch;
 use crate::net::listener::{Listener, SocketOptions, default_bind, every_interface};
 use crate::net::outbox::Outbox;
+use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
 use crate::node::Node;
 use crate::open::{Opened, open};
@@ -114,9 +114,9 @@ fn launch(
         Backing::Memory(_) => None,
     };
     let outbox = Outbox::new(socket.clone(), config.max_send_threads);
-    let flood_filter = FloodFilter::new(socket, config.flood_filter_threads);
+    let readers = Readers::new(socket, config.flood_filter_threads);
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
-    let machine = Machine { listener, clock, hook, flood_filter, outbox, link_watch, backing };
+    let machine = Machine { listener, clock, hook, readers, outbox, link_watch, backing };
     let driver = Driver::new(layers, signing, machine, config.memory_bytes);
     let (alive, running) = watch::channel(());
     let run = move || {

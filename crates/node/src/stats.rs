@@ -118,7 +118,7 @@ pub struct NetworkStats {
     pub gro: bool,
     /// The threads that have been started to help with sending.
     pub send_threads: usize,
-    /// Whether the flood filter's threads are running.
+    /// Whether a flood of junk is being filtered out.
     pub flooded: bool,
     /// Whether, within the last minute, the link has seemed to carry under half of what the node
     /// declares, or of what peers assume if it declares nothing.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use crossbeam_channel::{Receiver, Sender};
 use rustix::event::{PollFd, PollFlags, poll};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -120,12 +121,13 @@ impl Mailbox {
         self.mail.is_empty()
     }
 
-    /// Sleeps until there is mail, a datagram arrives, or `timeout` has passed.
-    pub(crate) fn wait(&self, socket: &Socket, timeout: Duration) {
+    /// Sleeps until there is mail, a datagram arrives at `socket`, or `timeout` has passed.
+    pub(crate) fn wait(&self, socket: Option<&Socket>, timeout: Duration) {
         let Waker { asleep, pipe: (pipe, _) } = &*self.waker;
         asleep.store(true, SeqCst);
-        let mut sources = [PollFd::new(pipe, PollFlags::IN), PollFd::new(socket, PollFlags::IN)];
-        if self.mail.is_empty() {
+        let mut sources = ArrayVec::<_, 2>::from_iter([PollFd::new(pipe, PollFlags::IN)]);
+        sources.extend(socket.map(|it| PollFd::new(it, PollFlags::IN)));
+        if self.mail.is_empty() && !timeout.is_zero() {
             // `poll` can fail only by being interrupted, and waking early is harmless.
             let _ = poll(&mut sources, timeout.try_into().ok().as_ref());
         }

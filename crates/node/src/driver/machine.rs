@@ -11,10 +11,10 @@ use crate::disk::reads::Reads;
 use crate::disk::threads::DiskThreads;
 use crate::hook::{Hook, Wire};
 use crate::layers::Layers;
-use crate::net::flood_filter::FloodFilter;
 use crate::net::link_watch::LinkWatch;
 use crate::net::listener::Listener;
 use crate::net::outbox::{Datagrams, Outbox};
+use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
 use crate::serving::Serving;
 use crate::stats::{NetworkStats, Stats};
@@ -24,7 +24,7 @@ pub(crate) struct Machine {
     pub(crate) listener: Listener,
     pub(crate) clock: Clock,
     pub(crate) hook: Option<Box<dyn Hook>>,
-    pub(crate) flood_filter: FloodFilter,
+    pub(crate) readers: Readers,
     /// Packets wait here until the end of the turn.
     pub(crate) outbox: Outbox,
     pub(crate) link_watch: LinkWatch,
@@ -118,14 +118,14 @@ impl Host for Machine {
     }
 
     fn add_stats(&self, stats: &mut Stats) {
-        let junk = self.flood_filter.dropped();
+        let junk = self.readers.dropped();
         junk.outcomes.iter().for_each(|(outcome, n)| stats.protocol.add(outcome, n as usize));
         stats.network = NetworkStats {
             packets_received: stats.network.packets_received + junk.packets,
             bytes_received: stats.network.bytes_received + junk.bytes,
             socket_drops: self.listener.socket.overflows(),
             receive_buffer_bytes: self.listener.socket.receive_buffer_bytes(),
-            flooded: self.flood_filter.is_on(),
+            flooded: self.readers.is_filtering(),
             slow_link: self.link_watch.is_slow(),
             gro: self.listener.socket.has_gro(),
             ..self.outbox.stats()

@@ -1,20 +1,20 @@
 //! The packet thread. It owns the protocol, feeds it packets and time, and carries out its actions.
 //!
 //! The thread works in *turns*: it handles its mail, reads the socket, runs the timers, and sends.
-//! While many packets are arriving, it sleeps for a millisecond or two between turns and lets them
-//! collect, because waking for each packet costs more than handling it. When the node is quiet, the
-//! thread sleeps until a packet, mail or a timer wakes it.
+//! When the node is quiet, the thread sleeps until a packet, mail or a timer wakes it. While many packets are
+//! arriving, it *naps* between turns and lets them collect, because waking for each packet costs more than handling it.
+//! Under heavy load it leaves reading and sending to other threads.
 
 pub(crate) mod core;
 mod log;
 pub(crate) mod machine;
 mod on_mail;
 mod unsynced;
+mod wake_ups;
 mod with_ledger;
 mod without_ledger;
 
 use std::net::SocketAddr;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::{Counter, Greeting, ValidatorIndex};
@@ -22,6 +22,7 @@ use kestrel_shred::Slot;
 
 use self::core::Core;
 use self::machine::{Backing, Machine};
+use self::wake_ups::WakeUps;
 use crate::client::mailbox::Mailbox;
 use crate::layers::Layers;
 use crate::net::BATCH;
@@ -29,7 +30,7 @@ use crate::net::link_watch::Sample;
 use crate::net::socket::{Inbox, Socket};
 use crate::signer::Signing;
 
-/// Timers wake the thread no more often than this.
+/// In the long run, timers wake the thread no more often than this.
 const TIMER_GRAIN: Duration = Duration::from_millis(1);
 
 /// A hook gets no wake-up of its own in turns that are shorter than four times this.
@@ -39,12 +40,17 @@ const HOOK_DELAY_WORTH_A_WAKE_UP: Duration = Duration::from_millis(3);
 /// it sends, so that a full socket cannot hold back the shreds that are to be relayed.
 const DATAGRAMS_PER_MS: usize = 256;
 
+/// About how long it takes to hand datagrams to a send thread. Fewer than can be sent in that time never are.
+const HAND_OVER_TIME: Duration = Duration::from_micros(20);
+
 /// Everything that the packet thread owns. Other threads reach it through the mailbox.
 pub(crate) struct Driver {
     core: Core<Machine>,
     /// The cluster's revision, and the first slot of the running epoch, when the outbox was last
     /// given the validators' addresses. A change in either can change an address.
     addressed_by: Option<(u64, Slot)>,
+    by_packets: WakeUps,
+    by_timers: WakeUps,
 }
 
 impl Driver {
@@ -56,35 +62,49 @@ impl Driver {
     ) -> Self {
         let now = machine.clock.now();
         protocol.watch_paths();
-        Self { core: Core::new(protocol, signing, machine, now, memory_bytes), addressed_by: None }
+        let core = Core::new(protocol, signing, machine, now, memory_bytes);
+        let (addressed_by, by_packets, by_timers) = Default::default();
+        Self { core, addressed_by, by_packets, by_timers }
     }
 
     /// Runs turns until the node is stopped. A busy node runs one turn in each `period`.
     pub(crate) fn run(mut self, mailbox: Mailbox, period: Duration) {
-        let (mut inbox, mut began) = (Inbox::default(), Instant::now());
+        let mut inbox = Inbox::default();
         let max_datagrams = DATAGRAMS_PER_MS * (period.as_micros() as usize).max(1000) / 1000;
         while self.core.running {
-            let previous = std::mem::replace(&mut began, Instant::now());
+            let began = Instant::now();
             let datagrams = self.turn(&mailbox, &mut inbox, max_datagrams);
-            let Core { protocol, now, stats, host, running, .. } = &mut self.core;
-            // When the send threads are needed, an extra wake-up costs little beside the sending
+            let is_heavy = self.core.host.readers.is_heavy();
+            let own_time = if is_heavy { HAND_OVER_TIME } else { period.max(TIMER_GRAIN) / 4 };
+            // When other threads are needed, an extra wake-up costs little beside the work
             // itself. So the period is cut to a third, which shortens the delay at this hop.
-            let period = if host.outbox.flush(period / 2) { period / 3 } else { period };
-            let took = began.elapsed();
-            stats.turn_time.record(took);
-            if datagrams >= max_datagrams || !*running {
-                continue;
+            let is_helped = self.core.host.outbox.flush(own_time) || is_heavy;
+            self.core.stats.turn_time.record(began.elapsed());
+            if datagrams < max_datagrams && self.core.running {
+                self.sleep(&mailbox, began, datagrams, if is_helped { period / 3 } else { period });
             }
-            // Wake early for a protocol timer, because the leader's pacing depends on it. While the
-            // node is busy, a hook's timer waits.
-            let timer = (protocol.next_deadline() - *now).max(TIMER_GRAIN);
-            let is_busy = datagrams > 1 || (datagrams == 1 && began - previous < 2 * period);
-            if is_busy || host.flood_filter.is_on() || host.listener.former().is_some() {
-                self.core.nap(began, period.min(timer), period / 4);
-            } else {
-                let hook_timer = (host.hook_deadline() - *now).max(period);
-                mailbox.wait(&host.listener.socket, hook_timer.min(timer).saturating_sub(took));
-            }
+        }
+    }
+
+    /// Sleeps from the end of a turn, which `began` then and read so many `datagrams`, until the next.
+    fn sleep(&mut self, mailbox: &Mailbox, began: Instant, datagrams: usize, period: Duration) {
+        let Core { protocol, now, host, .. } = &mut self.core;
+        let mut timer = protocol.next_deadline() - *now;
+        if timer < TIMER_GRAIN {
+            timer = timer.max(self.by_timers.spend(*now, TIMER_GRAIN));
+        }
+        let nap = match datagrams {
+            // Neither of these can wake the thread.
+            _ if host.readers.is_on() || host.listener.former().is_some() => period,
+            0 => Duration::ZERO,
+            _ => self.by_packets.spend(*now, period),
+        };
+        if nap.is_zero() {
+            let timer = timer.min((host.hook_deadline() - *now).max(period));
+            mailbox.wait(Some(&host.listener.socket), timer.saturating_sub(began.elapsed()));
+        } else {
+            // A protocol timer ends the nap, because the leader's pacing depends on it. A hook's timer waits.
+            self.core.nap(mailbox, began, nap.min(timer), period / 4);
         }
     }
 
@@ -113,7 +133,7 @@ impl Driver {
         }
         if host.listener.follow(protocol, now) {
             host.outbox.move_to(host.listener.socket.clone());
-            host.flood_filter.move_to(host.listener.socket.clone());
+            host.readers.move_to(host.listener.socket.clone());
         }
         datagrams
     }
@@ -127,7 +147,7 @@ impl Driver {
                 at: *now,
                 expected_mbit: protocol.broadcast().expected_link_mbit(protocol, *now),
                 is_overloaded: protocol.broadcast().is_overloaded(*now),
-                bytes_received: stats.network.bytes_received + host.flood_filter.dropped().bytes,
+                bytes_received: stats.network.bytes_received + host.readers.dropped().bytes,
                 bytes_sent: sending.bytes_sent,
                 queued_bytes: host.listener.socket.queued_bytes() as u64,
                 socket_drops: host.listener.socket.overflows(),
@@ -154,13 +174,24 @@ impl Driver {
         if let Some(former) = self.core.host.listener.former() {
             self.read(&former, inbox, max_datagrams);
         }
-        let flood_filter = &mut self.core.host.flood_filter;
-        flood_filter.adjust(self.core.now, &self.core.protocol);
-        if flood_filter.is_on() {
-            let passed = flood_filter.take(max_datagrams);
-            return self.deliver(passed.iter().map(|(source, datagram)| (source, &datagram[..])));
+        let count = match self.core.host.readers.is_on() {
+            true => self.take_from_readers(max_datagrams),
+            false => self.read(&self.core.host.listener.socket.clone(), inbox, max_datagrams),
+        };
+        self.core.host.readers.adjust(self.core.now, &self.core.protocol, count);
+        count
+    }
+
+    /// Delivers up to about `max_datagrams` of those that the reader threads have queued. Returns how many.
+    fn take_from_readers(&mut self, max_datagrams: usize) -> usize {
+        let mut count = 0;
+        while count < max_datagrams
+            && let Some(buffer) = self.core.host.readers.take()
+        {
+            count += self.deliver(buffer.with_sources());
+            self.core.host.readers.give_back(buffer);
         }
-        self.read(&self.core.host.listener.socket.clone(), inbox, max_datagrams)
+        count
     }
 
     /// Delivers datagrams from `socket` until it is empty or `max_datagrams` have been read.
@@ -207,20 +238,21 @@ impl Driver {
 }
 
 impl Core<Machine> {
-    /// Sleeps until `length` after the turn `began`. If turns are long, the hook is run once in
+    /// Sleeps until `length` after the turn `began`, or until there is mail.
+    /// If turns are long, the hook is run once in
     /// between, after `hook_delay`. Otherwise a packet that it holds back for a millisecond would
     /// wait for a whole turn here, and then again at its receiver.
-    fn nap(&mut self, began: Instant, length: Duration, hook_delay: Duration) {
+    fn nap(&mut self, mailbox: &Mailbox, began: Instant, length: Duration, hook_delay: Duration) {
         if (HOOK_DELAY_WORTH_A_WAKE_UP..length * 2 / 3).contains(&hook_delay)
             && self.host.hook_deadline() <= self.now + hook_delay
         {
-            thread::sleep(hook_delay.saturating_sub(began.elapsed()));
+            mailbox.wait(None, hook_delay.saturating_sub(began.elapsed()));
             let now = self.host.clock.now();
             if let Some((hook, mut wire)) = self.host.hook_and_wire(now, &mut self.protocol) {
                 hook.tick(&mut wire);
             }
-            self.host.outbox.flush(length / 2);
+            self.host.outbox.flush(hook_delay);
         }
-        thread::sleep(length.saturating_sub(began.elapsed()));
+        mailbox.wait(None, length.saturating_sub(began.elapsed()));
     }
 }

@@ -4,7 +4,6 @@
 //! Where the kernel offers them, the socket also uses UDP segmentation offload (GSO) and receive
 //! offload (GRO), which pass several datagrams for one peer through the kernel as one buffer.
 
-pub(crate) mod flood_filter;
 pub(crate) mod link_watch;
 pub(crate) mod listener;
 mod load;
@@ -13,6 +12,7 @@ mod message;
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]
 mod os;
 pub(crate) mod outbox;
+pub(crate) mod readers;
 pub(crate) mod resolver;
 mod sending;
 pub(crate) mod socket;

@@ -4,6 +4,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, SockRef, Type};
@@ -121,6 +122,11 @@ impl Socket {
     pub(crate) fn wait_for_room(&self) {
         let timeout = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
         _ = poll(&mut [PollFd::new(&self.sending.current(), PollFlags::OUT)], Some(&timeout));
+    }
+
+    /// Waits until a datagram can be received, or `timeout` has passed.
+    pub(crate) fn wait_for_datagram(&self, timeout: Duration) {
+        _ = poll(&mut [PollFd::new(self, PollFlags::IN)], timeout.try_into().ok().as_ref());
     }
 
     /// Whether a [`GsoBatch`] may hold several datagrams.

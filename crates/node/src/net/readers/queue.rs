@@ -1,0 +1,71 @@
+//! The datagrams that have been read and wait for the packet thread, laid end to end in reused buffers.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use kestrel_protocol::MAX_DATAGRAM_BYTES;
+
+const DATAGRAMS_PER_BUFFER: usize = 128;
+
+/// The most emptied buffers that are kept for reuse.
+const MAX_SPARE_BUFFERS: usize = 16;
+
+/// A datagram is cut to this length, which still shows that it is too long.
+const KEPT_BYTES: usize = MAX_DATAGRAM_BYTES + 1;
+
+pub(crate) struct Buffer {
+    bytes: Vec<u8>,
+    datagrams: Vec<(SocketAddr, Range<usize>)>,
+}
+
+impl Buffer {
+    fn new() -> Self {
+        Self {
+            bytes: Vec::with_capacity(DATAGRAMS_PER_BUFFER * KEPT_BYTES),
+            datagrams: Vec::with_capacity(DATAGRAMS_PER_BUFFER),
+        }
+    }
+
+    pub(crate) fn with_sources(&self) -> impl Iterator<Item = (&SocketAddr, &[u8])> {
+        self.datagrams.iter().map(|(source, place)| (source, &self.bytes[place.clone()]))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    filled: VecDeque<Buffer>,
+    spare: Vec<Buffer>,
+    len: usize,
+}
+
+impl Queue {
+    /// How many datagrams wait.
+    pub(super) fn len(&self) -> usize {
+        self.len
+    }
+
+    pub(super) fn push(&mut self, source: SocketAddr, datagram: &[u8]) {
+        if self.filled.back().is_none_or(|it| it.datagrams.len() == DATAGRAMS_PER_BUFFER) {
+            self.filled.push_back(self.spare.pop().unwrap_or_else(Buffer::new));
+        }
+        let Buffer { bytes, datagrams } = self.filled.back_mut().expect("one has room");
+        let start = bytes.len();
+        bytes.extend_from_slice(&datagram[..datagram.len().min(KEPT_BYTES)]);
+        datagrams.push((source, start..bytes.len()));
+        self.len += 1;
+    }
+
+    /// Takes the oldest buffer.
+    pub(super) fn take(&mut self) -> Option<Buffer> {
+        self.filled.pop_front().inspect(|it| self.len -= it.datagrams.len())
+    }
+
+    pub(super) fn give_back(&mut self, mut used: Buffer) {
+        if self.spare.len() < MAX_SPARE_BUFFERS {
+            used.bytes.clear();
+            used.datagrams.clear();
+            self.spare.push(used);
+        }
+    }
+}
