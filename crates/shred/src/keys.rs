@@ -3,7 +3,6 @@
 //! A validator's signing key signs headers. Its transport key, which may be the same, signs relay maps
 //! and derives a shared secret with each peer.
 
-use std::cell::Cell;
 use std::fmt;
 use std::sync::Arc;
 
@@ -11,12 +10,7 @@ use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::ids::PublicKey;
-
-thread_local! {
-    /// The key of the latest check, decompressed. One leader signs all the sets of a block, and
-    /// decompressing its key would take a tenth of each check.
-    static LATEST_SIGNER: Cell<Option<VerifyingKey>> = const { Cell::new(None) };
-}
+use crate::verifier::Verifier;
 
 /// An Ed25519 signature.
 pub type Signature = [u8; 64];
@@ -114,14 +108,11 @@ impl PublicKey {
     /// Checks a signature under Ed25519's strict rules, so that all implementations accept the same
     /// signatures.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), BadSignature> {
-        let signature = ed25519_dalek::Signature::from_bytes(signature);
-        let known = LATEST_SIGNER.get().filter(|latest| *latest.as_bytes() == self.0);
-        let key = known.or_else(|| self.point()).ok_or(BadSignature)?;
-        LATEST_SIGNER.set(Some(key));
-        key.verify_strict(message, &signature).map_err(|_| BadSignature)
+        let verifier = Verifier::of(self).ok_or(BadSignature)?;
+        if verifier.accepts(message, signature) { Ok(()) } else { Err(BadSignature) }
     }
 
-    fn point(&self) -> Option<VerifyingKey> {
+    pub(crate) fn point(&self) -> Option<VerifyingKey> {
         VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())
     }
 }

@@ -43,6 +43,7 @@ mod set;
 mod shred;
 mod shredder;
 mod slab;
+mod verifier;
 mod witness;
 
 pub use bare::{BareShred, Place, UnhashedBare};
