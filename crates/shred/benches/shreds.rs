@@ -1,6 +1,8 @@
 //! The time to hash, code and rebuild one set. A full one has 128 data shreds and 128 recovery shreds.
 //! An 8 MB block has 62 sets. Run with `just bench`.
 
+use std::sync::Arc;
+
 use divan::{Bencher, black_box};
 use kestrel_shred::{ClusterId, CodedSet, CodingRule, SecretKey, Shred, Shredder, Slot, Unhashed};
 
@@ -67,10 +69,25 @@ fn verify(bencher: Bencher) {
     bencher.bench(|| black_box(&header).verify(CLUSTER).expect("the leader signed it"));
 }
 
-/// Makes every shred of a set.
+/// The same for keys that each sign once, as the leaders of small blocks do.
 #[divan::bench]
-fn make_shreds(bencher: Bencher) {
+fn verify_with_a_new_key(bencher: Bencher) {
+    let (header, mut rng) = (**full_set().header(), fastrand::Rng::with_seed(3));
     bencher
-        .with_inputs(full_set)
-        .bench_refs(|set| set.shreds().for_each(|shred| drop(black_box(shred))));
+        .with_inputs(|| {
+            *header.sign(CLUSTER, &SecretKey::from_seed(std::array::from_fn(|_| rng.u8(..))))
+        })
+        .bench_local_refs(|header| header.verify(CLUSTER).expect("its signer signed it"));
+}
+
+/// Makes every shred of a set, and writes it to a send buffer.
+#[divan::bench(args = [false, true])]
+fn write_shreds_that_are_shared(bencher: Bencher, is_shared: bool) {
+    bencher.with_inputs(|| Arc::new(full_set())).bench_refs(|set| {
+        let mut buffer = [0; Shred::MAX_BYTES];
+        for index in set.header().shape.indices() {
+            let shred = if is_shared { set.shared_shred(index) } else { set.shred(index) };
+            shred.write_to(&mut black_box(buffer.as_mut_slice()));
+        }
+    });
 }

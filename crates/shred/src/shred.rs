@@ -15,14 +15,22 @@ use crate::header::{Header, SignedHeader, VerifiedHeader};
 use crate::ids::{SetId, Slot};
 use crate::keys::Signature;
 use crate::malformed::Malformed;
-use crate::merkle::{self, NODE_BYTES, Node, Tree};
+use crate::merkle::{self, NODE_BYTES, Node};
+use crate::set::CodedSet;
 
-const SENT_HEADER_BYTES: usize = Header::BYTES - size_of::<Hash>();
+pub(crate) const SENT_HEADER_BYTES: usize = Header::BYTES - size_of::<Hash>();
 const FIXED_BYTES: usize = SENT_HEADER_BYTES + size_of::<Signature>() + 1 + PAYLOAD_BYTES;
 
 /// A well-formed shred whose signature has not been checked. Clones share its bytes.
 #[derive(Clone)]
-pub struct Shred(Arc<Parsed>);
+pub struct Shred(Memory);
+
+#[derive(Clone)]
+enum Memory {
+    Own(Arc<Parsed>),
+    /// The shred at this index of a set, which has not been copied out of it.
+    InSet(Arc<CodedSet>, u8),
+}
 
 /// The bytes, and everything that follows from them alone, in one allocation.
 struct Parsed {
@@ -91,7 +99,7 @@ impl<'a> Unhashed<'a> {
     }
 }
 
-fn digest_input(set: SetId, signature: &Signature, index: u8) -> [u8; 128] {
+pub(crate) fn digest_input(set: SetId, signature: &Signature, index: u8) -> [u8; 128] {
     padded(&[&set.0, signature, &[index]])
 }
 
@@ -114,30 +122,14 @@ impl Shred {
         shred.ok_or(Malformed)
     }
 
-    /// Puts together the shred at `index` of a set whose whole tree is known.
-    pub(crate) fn assemble(
-        header: &SignedHeader,
-        index: u8,
-        tree: &Tree,
-        payload: &Payload,
-    ) -> VerifiedShred {
-        Self::verified(header, index, tree.leaf(index), |out| {
-            out.put_slice(&header.to_bytes()[..SENT_HEADER_BYTES]);
-            out.put_slice(&header.signature);
-            out.put_u8(index);
-            tree.path(index).for_each(|sibling| out.put_slice(sibling));
-            out.put_slice(payload);
-        })
+    /// A copy of the shred at `index` of `set`.
+    pub(crate) fn copied_from(set: &CodedSet, index: u8) -> VerifiedShred {
+        let encode = |out: &mut &mut [u8]| set.write_shred(index, out);
+        VerifiedShred(Self::new(set.header(), index, set.leaf(index), *set.digest(index), encode))
     }
 
-    fn verified(
-        header: &SignedHeader,
-        index: u8,
-        leaf: Hash,
-        encode: impl FnOnce(&mut &mut [u8]),
-    ) -> VerifiedShred {
-        let digest = hash::DIGEST.hash(&digest_input(header.id, &header.signature, index));
-        VerifiedShred(Self::new(header, index, leaf, digest, encode))
+    pub(crate) fn in_set(set: Arc<CodedSet>, index: u8) -> VerifiedShred {
+        VerifiedShred(Self(Memory::InSet(set, index)))
     }
 
     fn new(
@@ -149,22 +141,42 @@ impl Shred {
     ) -> Self {
         let mut bytes = [0; _];
         encode(&mut bytes.as_mut_slice());
-        Self(Arc::new(Parsed { header: *header, index, digest, leaf, bytes }))
+        Self(Memory::Own(Arc::new(Parsed { header: *header, index, digest, leaf, bytes })))
+    }
+
+    /// Gives a shred that [`CodedSet::shared_shred`] has made a copy of its bytes, so that it no longer keeps its
+    /// whole set in memory. Any other shred stays as it is.
+    pub fn detach(&mut self) {
+        if let Memory::InSet(set, index) = &self.0 {
+            *self = set.shred(*index).into();
+        }
     }
 
     /// The header, with the Merkle root that this shred implies.
+    #[inline]
     pub fn signed_header(&self) -> &SignedHeader {
-        &self.0.header
+        match &self.0 {
+            Memory::Own(own) => &own.header,
+            Memory::InSet(set, _) => set.header(),
+        }
     }
 
     /// The shred's place in its set.
+    #[inline]
     pub fn index(&self) -> u8 {
-        self.0.index
+        match &self.0 {
+            Memory::Own(own) => own.index,
+            Memory::InSet(_, index) => *index,
+        }
     }
 
     /// A hash that covers every byte of the shred.
+    #[inline]
     pub fn digest(&self) -> &[u8; 32] {
-        &self.0.digest
+        match &self.0 {
+            Memory::Own(own) => &own.digest,
+            Memory::InSet(set, index) => set.digest(*index),
+        }
     }
 
     /// The shred as it looks before any hashing.
@@ -172,18 +184,41 @@ impl Shred {
         Unhashed::parse(self.as_bytes()).expect("a shred is well formed")
     }
 
-    /// The shred's encoding.
+    /// The length of the shred's encoding.
+    #[inline]
+    pub fn encoded_len(&self) -> usize {
+        Self::len_in_set_of(self.signed_header().shape.total())
+    }
+
+    /// The shred's encoding. To send it, [`Self::write_to`] may save a copy.
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0.bytes[..Self::len_in_set_of(self.0.header.shape.total())]
+        match &self.0 {
+            Memory::Own(own) => &own.bytes[..self.encoded_len()],
+            Memory::InSet(set, index) => set.kept_shred(*index).as_bytes(),
+        }
+    }
+
+    /// Appends the shred's encoding.
+    pub fn write_to(&self, out: &mut impl BufMut) {
+        match &self.0 {
+            Memory::Own(_) => out.put_slice(self.as_bytes()),
+            Memory::InSet(set, index) => set.write_shred(*index, out),
+        }
     }
 
     pub(crate) fn leaf(&self) -> Hash {
-        self.0.leaf
+        match &self.0 {
+            Memory::Own(own) => own.leaf,
+            Memory::InSet(set, index) => set.leaf(*index),
+        }
     }
 
     /// The block bytes, or the parity, that the shred carries.
     pub fn payload(&self) -> &Payload {
-        self.as_bytes().last_chunk().expect("a shred ends in its payload")
+        match &self.0 {
+            Memory::Own(_) => self.as_bytes().last_chunk().expect("a shred ends in its payload"),
+            Memory::InSet(set, index) => set.payload(*index),
+        }
     }
 }
 
@@ -251,5 +286,6 @@ fn admit(checked: &SignedHeader, shred: Shred) -> Option<VerifiedShred> {
     let (front, rest) = shred.as_bytes().split_at(SENT_HEADER_BYTES);
     let parts = [front, &checked.signature, &rest[size_of::<Signature>()..]];
     let encode = |out: &mut &mut [u8]| parts.iter().for_each(|part| out.put_slice(part));
-    Some(Shred::verified(checked, shred.index(), shred.leaf(), encode))
+    let digest = hash::DIGEST.hash(&digest_input(checked.id, &checked.signature, shred.index()));
+    Some(VerifiedShred(Shred::new(checked, shred.index(), shred.leaf(), digest, encode)))
 }

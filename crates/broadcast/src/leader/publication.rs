@@ -14,8 +14,8 @@ use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
 use kestrel_shred::{
-    BlockRef, CodedSet, Header, PAYLOAD_BYTES, SignRequest, UnsignedSet, UnsignedShredder,
-    VerifiedHeader,
+    BlockRef, CodedSet, EncodedSet, Header, PAYLOAD_BYTES, SetBytes, SignRequest, UnsignedSet,
+    UnsignedShredder, VerifiedHeader,
 };
 
 use super::outlook::Outlook;
@@ -52,7 +52,7 @@ pub(super) struct Publication {
     pub(super) feed: Feed,
     /// The bytes that are not yet coded, in a piece for each set, so that each is freed as it is coded. Only the
     /// last piece may be short. The limit on block size bounds them, and `requested` too.
-    uncoded: VecDeque<Vec<u8>>,
+    uncoded: VecDeque<SetBytes>,
     /// The sets that the first wave has yet to take, in order.
     requested: VecDeque<Requested>,
     /// Whether the signer has ever left a request of this block unanswered until a later time.
@@ -80,22 +80,18 @@ impl Publication {
     }
 
     pub(super) fn append(&mut self, env: &Env, mut bytes: &[u8]) {
-        let set_bytes = env.cluster.settings().coding.set_bytes();
         self.len += bytes.len();
         while !bytes.is_empty() {
-            if self.uncoded.back().is_none_or(|piece| piece.len() == set_bytes) {
-                self.uncoded.push_back(Vec::with_capacity(set_bytes));
+            if self.uncoded.back().is_none_or(SetBytes::is_full) {
+                self.uncoded.push_back(SetBytes::new(env.cluster.settings().coding));
             }
-            let piece = self.uncoded.back_mut().expect("there is one with room");
-            let fitting;
-            (fitting, bytes) = bytes.split_at(bytes.len().min(set_bytes - piece.len()));
-            piece.extend_from_slice(fitting);
+            bytes = self.uncoded.back_mut().expect("there is one with room").fill(bytes);
         }
     }
 
     fn uncoded_bytes(&self) -> usize {
         let Some(last) = self.uncoded.back() else { return 0 };
-        (self.uncoded.len() - 1) * self.uncoded[0].len() + last.len()
+        (self.uncoded.len() - 1) * self.uncoded[0].bytes().len() + last.bytes().len()
     }
 
     /// The memory that the bytes and the sets take which the first wave has not been given.
@@ -186,7 +182,9 @@ impl Publication {
     }
 
     fn request_one(&mut self, env: &Env, out: &mut Outputs) -> Notice {
-        let set = self.shredder.next_set(&self.uncoded.pop_front().unwrap_or_default());
+        let empty = || EncodedSet::new(env.cluster.settings().coding, &[]);
+        let set =
+            self.shredder.chain(self.uncoded.pop_front().map_or_else(empty, SetBytes::encode));
         if set.header().last {
             self.feed = Feed::Requested;
         }

@@ -100,10 +100,14 @@ impl Iterator for Parcel {
     type Item = Transmit;
 
     fn next(&mut self) -> Option<Transmit> {
-        let body = match &mut self.contents {
+        let mut body = match &mut self.contents {
             Contents::One(body) => body.take()?,
             Contents::Part(run, part) => run.bodies()[part.next()?].clone(),
         };
+        // A driver that takes single packets may keep them, as a simulated receiver does.
+        if let Body::Shred(_, shred) = &mut body {
+            shred.detach();
+        }
         Some(Transmit { to: self.to, packet: self.sealer.seal(body), is_bulk: self.is_bulk })
     }
 }

@@ -106,7 +106,7 @@ impl Body {
     /// The length of the datagram that carries it.
     pub fn wire_len(&self) -> usize {
         let len = match self {
-            Self::Shred(_, shred) => shred.as_bytes().len(),
+            Self::Shred(_, shred) => shred.encoded_len(),
             Self::Bare(..) => BareShred::BYTES,
             Self::Message(bytes) => bytes.len(),
         };
@@ -133,7 +133,7 @@ impl Body {
         out.put_u64_le(sender.0);
         out.put_u64_le(tag);
         match self {
-            Self::Shred(_, shred) => out.put_slice(shred.as_bytes()),
+            Self::Shred(_, shred) => shred.write_to(out),
             Self::Bare(_, shred) => shred.write_to(out),
             Self::Message(bytes) => out.put_slice(bytes),
         }

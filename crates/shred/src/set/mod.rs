@@ -1,5 +1,7 @@
 //! A whole set: as it is stored ([`Set`]), and with its parity and Merkle tree ([`CodedSet`]).
 
+mod shreds;
+
 use std::fmt;
 
 use bytes::Bytes;
@@ -11,7 +13,7 @@ use crate::ids::ClusterId;
 use crate::keys::SecretKey;
 use crate::malformed::Malformed;
 use crate::merkle::Tree;
-use crate::shred::{Shred, VerifiedShred};
+use crate::shred::VerifiedShred;
 use crate::slab::{Payloads, Slab};
 
 /// The signed shreds are not the coding of any data. Every subset of them shows this alike.
@@ -77,7 +79,12 @@ impl UnsignedSet {
     /// If `signed` is not this set's header.
     pub fn with_signature(self, signed: VerifiedHeader) -> CodedSet {
         assert_eq!(signed.header, self.header, "a signature is good for one set");
-        CodedSet { header: *signed, payloads: self.payloads, tree: self.tree }
+        CodedSet {
+            header: *signed,
+            payloads: self.payloads,
+            tree: self.tree,
+            cache: Default::default(),
+        }
     }
 }
 
@@ -92,6 +99,7 @@ pub struct CodedSet {
     header: SignedHeader,
     payloads: Payloads,
     tree: Tree,
+    cache: shreds::Cache,
 }
 
 impl CodedSet {
@@ -106,7 +114,7 @@ impl CodedSet {
         slab.rows_mut().zip(payloads.as_chunks().0).for_each(|(row, payload)| *row = *payload);
         let unsigned = UnsignedSet::new(header, EncodedSet::of_whole(slab, header.len as usize));
         let header = unsigned.header.sign(cluster, leader);
-        Self { header: *header, payloads: unsigned.payloads, tree: unsigned.tree }
+        unsigned.with_signature(header)
     }
 
     /// Computes a stored set's parity again.
@@ -194,7 +202,7 @@ impl CodedSet {
         if tree.root() != header.merkle_root || padding.iter().any(|&byte| byte != 0) {
             return Err(slab);
         }
-        Ok(Self { header, payloads: slab.freeze(), tree })
+        Ok(Self { header, payloads: slab.freeze(), tree, cache: Default::default() })
     }
 
     /// The header.
@@ -215,16 +223,6 @@ impl CodedSet {
     /// The payload at `index`, which must be one of the shape's indices.
     pub fn payload(&self, index: u8) -> &Payload {
         self.payloads.get(index)
-    }
-
-    /// The shred at `index`, which must be one of the shape's indices.
-    pub fn shred(&self, index: u8) -> VerifiedShred {
-        Shred::assemble(&self.header, index, &self.tree, self.payloads.get(index))
-    }
-
-    /// Every shred, in order.
-    pub fn shreds(&self) -> impl Iterator<Item = VerifiedShred> {
-        self.header.shape.indices().map(|index| self.shred(index))
     }
 }
 

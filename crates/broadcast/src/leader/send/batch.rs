@@ -108,7 +108,8 @@ impl Wave {
         let Some(batch) = self.batches.front_mut() else { return };
         let row = batch.sent % batch.rows;
         for run in batch.runs.iter().filter(|run| row < run.count) {
-            let shred = run.set.shred(((run.first + row) % run.set.header().shape.total()) as u8);
+            let shred =
+                run.set.shared_shred(((run.first + row) % run.set.header().shape.total()) as u8);
             self.routes.start(env, self.id, &shred, |head, body| out.send(env, head, body));
         }
         batch.sent += 1;

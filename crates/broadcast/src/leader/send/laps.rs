@@ -225,7 +225,7 @@ impl Laps {
     ) {
         let Some(Run { number, indices }) = self.queues[lap].pop_front() else { return };
         let (set, extra) = (&first_wave.sets[number].coded, &mut self.extras[number]);
-        let shred = set.shred((indices.start % set.header().shape.total()) as u8);
+        let shred = set.shared_shred((indices.start % set.header().shape.total()) as u8);
         (extra.queued, extra.sent_at) = (extra.queued - 1, env.now);
         self.queues[lap].extend(
             (indices.len() > 1).then_some(Run { number, indices: indices.start + 1..indices.end }),
