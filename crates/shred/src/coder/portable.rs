@@ -1,75 +1,49 @@
-//! Plain Rust for any processor. A column is held as eight *planes*: words that each have one bit of all its 64 bytes.
-//! A linear map of the bytes is then a few xors of whole words.
-
-use std::array;
+//! Plain Rust for any processor. It looks nothing up by a byte's value, so the compiler can make vector code of it.
 
 use super::plan::Plan;
 use super::subfield::ByteMap;
 use super::vectors::{Column, Vectors};
 
-type Planes = [u64; 8];
-
-/// The bits of a plane that come from the second half of the column. Those of the first half are four places lower.
-const HIGH_BYTES: u64 = 0xf0f0_f0f0_f0f0_f0f0;
-
 #[derive(Clone, Copy)]
 pub(super) struct Portable;
 
 impl Vectors for Portable {
-    type Vector = Planes;
+    type Vector = Column;
 
     fn run(self, plan: &mut Plan) {
         super::fft::run(self, plan);
     }
 
-    fn load(self, column: &Column) -> Planes {
-        transposed(array::from_fn(|word| u64::from_le_bytes(column.as_chunks().0[word])))
+    fn load(self, column: &Column) -> Column {
+        *column
     }
 
-    fn store(self, planes: Planes) -> Column {
-        let words = transposed(planes).map(u64::to_le_bytes);
-        words.as_flattened().try_into().expect("eight words make a column")
+    fn store(self, vector: Column) -> Column {
+        vector
     }
 
-    fn xor(self, a: Planes, b: Planes) -> Planes {
-        array::from_fn(|bit| a[bit] ^ b[bit])
+    // Inlined hundreds of times, this and `map` would be taken apart into single bytes.
+    #[inline(never)]
+    fn xor(self, a: Column, b: Column) -> Column {
+        std::array::from_fn(|at| a[at] ^ b[at])
     }
 
-    fn map(self, planes: Planes, map: &ByteMap) -> Planes {
-        let fours = planes.as_chunks().0;
-        let (low, high) = (sums(fours[0]), sums(fours[1]));
-        map.matrix
-            .to_be_bytes()
-            .map(|inputs| low[usize::from(inputs & 15)] ^ high[usize::from(inputs >> 4)])
-    }
-
-    fn mix(self, planes: Planes, [low, high]: &[ByteMap; 2]) -> Planes {
-        let high_bytes = planes.map(|plane| plane & HIGH_BYTES);
-        let (low, high) = (self.map(high_bytes, low), self.map(high_bytes, high));
-        array::from_fn(|bit| planes[bit] ^ low[bit] >> 4 ^ high[bit])
-    }
-}
-
-/// The xor of each subset of four planes.
-#[inline(always)]
-fn sums([a, b, c, d]: [u64; 4]) -> [u64; 16] {
-    let (first, second) = ([0, a, b, a ^ b], [0, c, d, c ^ d]);
-    array::from_fn(|subset| first[subset % 4] ^ second[subset / 4])
-}
-
-/// Exchanges bit `b` of each byte of word `w` with bit `w` of the same byte of word `b`.
-#[inline(always)]
-fn transposed(mut words: [u64; 8]) -> [u64; 8] {
-    let mut exchange = |distance: usize, mask: u8| {
-        for word in (0..8).filter(|word| word & distance == 0) {
-            let differing =
-                (words[word] >> distance ^ words[word | distance]) & u64::from_le_bytes([mask; 8]);
-            words[word] ^= differing << distance;
-            words[word | distance] ^= differing;
+    #[inline(never)]
+    fn map(self, mut vector: Column, map: &ByteMap) -> Column {
+        for byte in &mut vector {
+            let term = |bit: usize| {
+                let is_set = *byte & 1 << bit != 0;
+                map.nibbles[bit / 4][1 << (bit % 4)] & u8::from(is_set).wrapping_neg()
+            };
+            *byte = (0..8).fold(0, |sum, bit| sum ^ term(bit));
         }
-    };
-    exchange(1, 0x55);
-    exchange(2, 0x33);
-    exchange(4, 0x0f);
-    words
+        vector
+    }
+
+    fn mix(self, vector: Column, [low, high]: &[ByteMap; 2]) -> Column {
+        const HALF: usize = size_of::<Column>() / 2;
+        let mut added = self.map(vector, high);
+        added[..HALF].copy_from_slice(&self.map(vector, low)[HALF..]);
+        self.xor(vector, added)
+    }
 }
