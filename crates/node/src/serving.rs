@@ -140,7 +140,8 @@ struct Server {
 impl Server {
     fn run(mut self, queue: Receiver<Job>) {
         loop {
-            match queue.recv_timeout(PATIENCE / 4) {
+            let is_idle = self.waiting.is_empty() && self.found.is_empty();
+            match queue.recv_timeout(if is_idle { Duration::MAX } else { PATIENCE / 4 }) {
                 Ok(Job::Answer(asked, Some(mut excerpt))) => {
                     (self.report)(asked.answer(&mut excerpt, &Uncached))
                 }

@@ -151,10 +151,9 @@ impl Transport {
         parent: Option<BlockRef>,
         bytes: impl Into<Bytes>,
     ) -> Result<BlockRef, Error> {
-        let bytes = bytes.into();
-        let mut publisher = self.begin_block(slot, parent).await?;
-        publisher.append(bytes).await?;
-        publisher.sign().await
+        let (bytes, parent) = (bytes.into(), parent.map(|parent| self.view.placed(parent)));
+        Publisher::sign_whole(self.mailer(), self.lanes(), self.view.place(slot)?, parent, bytes)
+            .await
     }
 
     /// Begins the block of a slot that this node leads, on `parent`, or on genesis if `None`.

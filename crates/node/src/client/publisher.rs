@@ -35,9 +35,37 @@ impl Publisher {
         slot: Slot,
         parent: Option<BlockRef>,
     ) -> Result<Self, Error> {
+        let (publisher, begun) = Self::ask_to_begin(mailer, lanes, slot, parent).await;
+        begun.await.map_err(|it| it.in_slots(lanes))?;
+        Ok(publisher)
+    }
+
+    /// Begins, fills and signs a block, and waits for the packet thread only once.
+    pub(crate) async fn sign_whole(
+        mailer: &Mailer,
+        lanes: Lanes,
+        slot: Slot,
+        parent: Option<BlockRef>,
+        bytes: Bytes,
+    ) -> Result<BlockRef, Error> {
+        let (mut publisher, begun) = Self::ask_to_begin(mailer, lanes, slot, parent).await;
+        let signed = match publisher.append(bytes).await {
+            Ok(()) => publisher.sign().await,
+            Err(error) => Err(error),
+        };
+        // The later steps of a block that was not begun are ignored, and only the first knows why.
+        begun.await.map_err(|it| it.in_slots(lanes)).and(signed)
+    }
+
+    async fn ask_to_begin(
+        mailer: &Mailer,
+        lanes: Lanes,
+        slot: Slot,
+        parent: Option<BlockRef>,
+    ) -> (Self, Reply<()>) {
         static ATTEMPTS: AtomicU64 = AtomicU64::new(0);
         let attempt = Attempt { slot, number: ATTEMPTS.fetch_add(1, Relaxed) };
-        let (replier, outcome) = Reply::new();
+        let ((replier, outcome), (begun, is_begun)) = (Reply::new(), Reply::new());
         // The publisher is made first, so that dropping it abandons the block even if this call is
         // cancelled.
         let publisher = Self {
@@ -48,11 +76,8 @@ impl Publisher {
             failure: None,
             is_signed: false,
         };
-        mailer
-            .call(|begun| Command::BeginBlock { attempt, parent, begun, outcome: replier })
-            .await
-            .map_err(|it| it.in_slots(lanes))?;
-        Ok(publisher)
+        mailer.send(Command::BeginBlock { attempt, parent, begun, outcome: replier }).await;
+        (publisher, is_begun)
     }
 
     /// Adds bytes to the block, in pieces of any size.
