@@ -114,7 +114,8 @@ impl CodedSet {
         slab.rows_mut().zip(payloads.as_chunks().0).for_each(|(row, payload)| *row = *payload);
         let unsigned = UnsignedSet::new(header, EncodedSet::of_whole(slab, header.len as usize));
         let header = unsigned.header.sign(cluster, leader);
-        unsigned.with_signature(header)
+        let UnsignedSet { payloads, tree, .. } = unsigned;
+        Self { header: *header, payloads, tree, cache: Default::default() }
     }
 
     /// Computes a stored set's parity again.
