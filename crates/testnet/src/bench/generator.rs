@@ -117,7 +117,7 @@ impl Generator<'_> {
         made[place.0 as usize].get_or_init(|| (name, ids.collect()));
         let sets = Vec::from_iter(sets.into_iter().map(|set| {
             let signed = set.header().sign(cluster.id(), leader);
-            set.with_signature(signed)
+            Arc::new(set.with_signature(signed))
         }));
         let wanted = earlier(REQUESTED_AGE).map_or(&[][..], |it| &it.1);
         Script::new(self.stage, (name.id, blake3::hash(bytes)), &sets, wanted, buffer)

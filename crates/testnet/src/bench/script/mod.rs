@@ -8,7 +8,7 @@ mod trees;
 
 use std::hash::BuildHasher;
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kestrel_node::net::GsoBatch;
@@ -79,7 +79,7 @@ impl Script {
     pub fn new(
         stage: &Stage,
         (id, hash): (BlockId, blake3::Hash),
-        sets: &[CodedSet],
+        sets: &[Arc<CodedSet>],
         wanted: &[SetId],
         mut bytes: Vec<u8>,
     ) -> Self {
@@ -92,7 +92,9 @@ impl Script {
         if let Some(stripes) = &stage.stripes {
             writer.sets(sets, |writer, set| {
                 let sent = timetable.of_set(set.header().number);
-                sent.for_each(|(index, left)| writer.by_stripes(stripes, &set.shred(index), left));
+                sent.for_each(|(index, left)| {
+                    writer.by_stripes(stripes, &set.shared_shred(index), left)
+                });
             });
         } else {
             let trees = WaveTrees::new(&stage.cluster, slot, timetable.id, &timetable.map);
@@ -178,7 +180,11 @@ impl Writer<'_> {
     }
 
     /// Writes the `first_wave` of each set, and a later one if that falls short.
-    fn sets(&mut self, sets: &[CodedSet], mut first_wave: impl FnMut(&mut Self, &CodedSet)) {
+    fn sets(
+        &mut self,
+        sets: &[Arc<CodedSet>],
+        mut first_wave: impl FnMut(&mut Self, &Arc<CodedSet>),
+    ) {
         for set in sets {
             let shape = set.header().shape;
             self.firsts = vec![None; shape.total()];
@@ -191,14 +197,14 @@ impl Writer<'_> {
     }
 
     /// Stands in for the partners, which push about twice what a node lacks.
-    fn make_up(&mut self, set: &CodedSet) {
+    fn make_up(&mut self, set: &Arc<CodedSet>) {
         let (shape, arrived) = (set.header().shape, self.firsts.iter().flatten().map(|it| it.0));
         let lacking = shape.data().saturating_sub(arrived.clone().count());
         let last = arrived.max().unwrap_or(self.stage.cluster.schedule().end(self.slot));
         let unseen = shape.indices().filter(|&index| self.firsts[usize::from(index)].is_none());
         let (pushed, from) = (Vec::from_iter(unseen.take(2 * lacking)), self.any_peer());
         for index in pushed {
-            let body = Body::Shred(Route::LATER_WAVE, set.shred(index).into());
+            let body = Body::Shred(Route::LATER_WAVE, set.shared_shred(index).into());
             self.deliver(index, from, &body, &[last + LATER_WAVE_DELAY]);
         }
     }

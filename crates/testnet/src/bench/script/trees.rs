@@ -3,6 +3,7 @@
 //! A head or relay that is left without a shred sends it on once it has rebuilt the set.
 
 use std::cell::OnceCell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{
@@ -124,7 +125,7 @@ impl Writer<'_> {
         }
     }
 
-    pub(super) fn down_trees(&mut self, trees: &WaveTrees, seats: &mut Seats, set: &CodedSet) {
+    pub(super) fn down_trees(&mut self, trees: &WaveTrees, seats: &mut Seats, set: &Arc<CodedSet>) {
         let (header, settings) = (set.header(), self.stage.cluster.settings());
         let of = Some((header.number / settings.sets_per_tree, header.shape));
         if seats.of != of {
@@ -133,7 +134,8 @@ impl Writer<'_> {
         }
         let mut journeys =
             Vec::from_iter(self.timetable.of_set(header.number).map(|(index, left)| {
-                let new = || Seat::new(self.stage, trees, self.timetable.id, &set.shred(index));
+                let new =
+                    || Seat::new(self.stage, trees, self.timetable.id, &set.shared_shred(index));
                 self.follow(index, seats.by_index[usize::from(index)].get_or_init(new), left)
             }));
         let rebuildable = trees.first_wave_indices(header).count();
@@ -153,7 +155,7 @@ impl Writer<'_> {
             }
             let has_duty = journey.seat.children.iter().any(|it| !it.is_empty());
             if !journey.arrivals.is_empty() || (has_duty && is_sent_if_rebuilt(journey)) {
-                self.arrive(set.shred(journey.index), journey);
+                self.arrive(set.shared_shred(journey.index), journey);
             }
         }
     }
