@@ -90,6 +90,8 @@ impl Account {
 pub(super) struct Tally {
     pub blocks: usize,
     pub completed: usize,
+    /// How many blocks came before the first that was late or not fully relayed.
+    pub before_first_fault: Option<usize>,
     pub confirmed: usize,
     pub packets_in: usize,
     pub runs_in: usize,
@@ -193,6 +195,9 @@ impl Accounts {
         let unrelayed = account.is_settled.iter().filter(|it| !it.load(Relaxed)).count();
         let times = account.completed_at.get().zip(account.sent_at[account.last_needed].get());
         let mut tally = self.tally();
+        if times.is_none() || unrelayed > 0 {
+            tally.before_first_fault = tally.before_first_fault.or(Some(tally.blocks));
+        }
         tally.blocks += 1;
         tally.completed += usize::from(times.is_some());
         tally.confirmed += usize::from(account.is_confirmed.load(Relaxed));

@@ -164,6 +164,9 @@ impl fmt::Display for Trial {
                  wrongly acknowledged; {unrelayed} shreds not relayed, {wrong_packets} packets sent in error"
             )?;
         }
+        if let Some(seconds) = self.first_fault_seconds {
+            writeln!(f, "  the first of those came after {seconds:.1} s")?;
+        }
         if self.benchmark_was_late {
             writeln!(
                 f,

@@ -91,6 +91,8 @@ pub struct Trial {
     pub failed_blocks: usize,
     /// Those of them that it did not complete in time.
     pub late_blocks: usize,
+    /// How many seconds into the trial the first block was that came late or was not fully relayed.
+    pub first_fault_seconds: Option<f64>,
     /// The number of blocks that no status of the node confirmed in full.
     pub misacknowledged_blocks: usize,
     /// The number of shreds that the node owed to a child, and that never arrived there.
@@ -155,12 +157,14 @@ impl Bench<'_> {
         let tally = accounts.tally();
         let (blocks, lateness) = (tally.blocks, tally.lateness.waits());
         let copies = |bytes: usize| bytes as f64 / (blocks * stage.load.block_bytes) as f64;
+        let seconds =
+            |blocks| (blocks * stage.load.block_bytes) as f64 / 1e6 / stage.load.mb_per_second();
         let to_confirm = if stage.cluster.settings().acknowledge { blocks } else { 0 };
         let peers_lag_p99_ms = heard.lag.waits().p99;
         Ok(Trial {
             mb_s: stage.load.mb_per_second(),
             block_bytes: stage.load.block_bytes,
-            seconds: (blocks * stage.load.block_bytes) as f64 / 1e6 / stage.load.mb_per_second(),
+            seconds: seconds(blocks),
             blocks,
             cpu_ms: used.cpu_ms,
             threads_ms: used.threads_ms,
@@ -178,6 +182,7 @@ impl Bench<'_> {
             complete_ms: tally.completion_waits.waits(),
             failed_blocks: blocks - progress.right.load(Relaxed).min(tally.completed),
             late_blocks: blocks - tally.completed,
+            first_fault_seconds: tally.before_first_fault.map(seconds),
             misacknowledged_blocks: to_confirm.abs_diff(tally.confirmed),
             unrelayed: tally.unrelayed,
             wrong_packets: tally.wrong_packets,
