@@ -84,10 +84,10 @@ fn written_bytes(dir: &std::path::Path) -> u64 {
     let mut files = Vec::from_iter(std::fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()));
     // The newest is read first, so that bytes which come and bytes which go meanwhile do not add up.
     files.sort();
-    let pages =
-        files.iter().rev().flat_map(std::fs::read).map(|bytes| {
-            bytes.chunks(4096).rev().skip_while(|&page| page == [0; 4096]).count() as u64
-        });
+    let pages = files.iter().rev().flat_map(std::fs::read).map(|bytes| {
+        // The reading of a file that is cut meanwhile can end within a page.
+        bytes.chunks(4096).rev().skip_while(|&page| [0; 4096].starts_with(page)).count() as u64
+    });
     pages.sum::<u64>() * 4096
 }
 
