@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
-use kestrel_protocol::Time;
+use kestrel_node::net::GsoBatch;
 use kestrel_shred::{BlockRef, EncodedSet, SetId, Slot, UnsignedShredder};
 
 use super::accounts::{Account, Accounts};
@@ -131,7 +131,6 @@ impl Generator<'_> {
     ) -> Arc<Vec<u8>> {
         let mut tally = self.accounts.tally();
         tally.packets_in += sends.iter().map(|it| it.bytes.len() / it.datagram_len).sum::<usize>();
-        tally.runs_in += sends.len();
         tally.bytes_in += bytes.len();
         drop(tally);
         let (account, bytes) = (Arc::new(account), Arc::new(bytes));
@@ -150,31 +149,35 @@ impl Generator<'_> {
     }
 
     fn send(&self, queue: &mpsc::Receiver<Part>) -> io::Result<()> {
-        let entry = |part: Part| Some(((part.sends.last()?.1.due, part.account.id.slot()), part));
-        let (mut parts, mut lateness) = (BTreeMap::<(Time, Slot), Part>::new(), Vec::new());
+        let entry = |part: Part| Some(((part.sends.last()?.1.run(), part.account.id.slot()), part));
+        let (mut parts, mut lateness, mut joined) = (BTreeMap::new(), Vec::new(), Vec::new());
         loop {
             parts.extend(queue.try_iter().filter_map(entry));
             if parts.is_empty() {
                 let Ok(part) = queue.recv() else { return Ok(()) };
                 parts.extend(entry(part));
             }
-            let beat = now();
-            while let Some(first) = parts.first_entry().filter(|it| it.key().0 <= beat) {
+            let (beat, mut runs) = (now(), 0);
+            while let Some(first) = parts.first_entry().filter(|it| it.key().0.0 <= beat) {
                 let mut part = first.remove();
                 let (number, send) = part.sends.pop().expect("no part is empty");
                 // Read before the call, so the node is never credited with time that the sending took.
                 lateness.push(*part.account.sent_at[number].get_or_init(now) - send.due);
-                self.peers.send(
-                    self.stage,
-                    send.from,
-                    &part.bytes[send.bytes],
-                    send.datagram_len,
-                )?;
+                joined.extend_from_slice(&part.bytes[send.bytes.clone()]);
                 parts.extend(entry(part));
+                if !self.stage.gro || parts.keys().next().is_none_or(|it| it.0 != send.run()) {
+                    for run in joined.chunks(GsoBatch::MAX_DATAGRAMS * send.datagram_len) {
+                        self.peers.send(self.stage, send.from, run, send.datagram_len)?;
+                        runs += 1;
+                    }
+                    joined.clear();
+                }
             }
             if let Some(&last) = lateness.last() {
                 self.stop.fetch_or(last > HOPELESSLY_LATE, Relaxed);
-                self.accounts.tally().lateness.extend(lateness.drain(..));
+                let mut tally = self.accounts.tally();
+                tally.runs_in += runs;
+                tally.lateness.extend(lateness.drain(..));
             }
             thread::sleep(beat + BEAT - now());
         }

@@ -27,6 +27,10 @@ use super::stage::Stage;
 /// The most jitter on one hop, in microseconds, as in the scenarios.
 const JITTER_US: u64 = 5000;
 
+/// A relay sends a peer all that it has got in one such turn together. A real one gathers for a little longer when it
+/// is busy, which a trial shows by having longer runs out than in.
+const TURN_NS: u64 = 1_000_000;
+
 /// If the first wave leaves the node short of a set, a later wave brings the rest this much later.
 const LATER_WAVE_DELAY: Duration = Duration::from_millis(150);
 
@@ -42,6 +46,13 @@ pub(super) struct Send {
     /// Where they are in the script's bytes.
     pub bytes: Range<usize>,
     pub datagram_len: usize,
+}
+
+impl Send {
+    /// Sends of different blocks leave as one if they agree in this. A script is in its order.
+    pub fn run(&self) -> (Time, ValidatorIndex, usize) {
+        (self.due, self.from, self.datagram_len)
+    }
 }
 
 /// One block's traffic.
@@ -62,6 +73,7 @@ struct Cue {
 struct Writer<'a> {
     stage: &'a Stage<'a>,
     slot: Slot,
+    leader: ValidatorIndex,
     timetable: &'a Timetable,
     rng: fastrand::Rng,
     cues: Vec<Cue>,
@@ -86,8 +98,19 @@ impl Script {
         let (slot, timetable) = (id.slot(), stage.timetable(id.slot()));
         let (cues, duties, owed_packets, firsts, last_needed) = Default::default();
         let rng = rng::stream(0, "bench links", slot.0);
-        let mut writer =
-            Writer { stage, slot, timetable, rng, cues, duties, owed_packets, firsts, last_needed };
+        let leader = stage.cluster.leader(slot);
+        let mut writer = Writer {
+            stage,
+            slot,
+            leader,
+            timetable,
+            rng,
+            cues,
+            duties,
+            owed_packets,
+            firsts,
+            last_needed,
+        };
         writer.requests(wanted);
         if let Some(stripes) = &stage.stripes {
             writer.sets(sets, |writer, set| {
@@ -217,8 +240,10 @@ impl Writer<'_> {
         };
         let jitter = |at| Duration::from_micros(draw(at));
         let one_way = self.stage.cast.one_way(from, to);
-        let kept = sent.iter().filter(|_| !self.is_lost());
-        let mut arrivals = Copies::from_iter(kept.map(|&at| at + one_way + jitter(at)));
+        let turn = if from == self.leader { 1 } else { TURN_NS };
+        let kept =
+            sent.iter().map(|at| Time(at.0.next_multiple_of(turn))).filter(|_| !self.is_lost());
+        let mut arrivals = Copies::from_iter(kept.map(|at| at + one_way + jitter(at)));
         arrivals.sort_unstable();
         arrivals
     }
