@@ -48,6 +48,9 @@ also hands over all its sending. A flood adds the other threads and the filter.
 
 These were decided by reasoning, and only the first column was built.
 
+**The rate alone was wrong at first.** It counts the datagrams that the packet thread *handles*, so the slower that thread is, the later it gets help. On a quiet Zen 3
+machine, every trial's first failure was 1,000 to 8,000 drops at the socket, with no thread full. A turn that cannot empty the socket now starts the reader at once.
+
 ## Wake-ups
 
 `cargo run --example small_blocks` gives these figures. Under `strace`, one node made about 84 `recvmmsg`, 54 `ppoll`, 28 naps and 33 `sendmmsg` for a block.

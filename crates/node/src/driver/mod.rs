@@ -178,7 +178,12 @@ impl Driver {
             true => self.take_from_readers(max_datagrams),
             false => self.read(&self.core.host.listener.socket.clone(), inbox, max_datagrams),
         };
-        self.core.host.readers.adjust(self.core.now, &self.core.protocol, count);
+        self.core.host.readers.adjust(
+            self.core.now,
+            &self.core.protocol,
+            count,
+            count >= max_datagrams,
+        );
         count
     }
 

@@ -29,6 +29,9 @@ const QUEUED_DATAGRAMS: usize = 16_384;
 const HEAVY_SPACING: Duration = Duration::from_micros(8);
 const HEAVY_LEAD: Duration = Duration::from_millis(10);
 
+/// A heavy load counts as one through a pause of up to this long.
+const LONGEST_LEAD: Duration = Duration::from_millis(50);
+
 /// How long a thread lets datagrams collect once it has emptied the socket, or has found the queue full.
 const NAP: Duration = Duration::from_micros(200);
 
@@ -121,18 +124,23 @@ impl Readers {
         self.shared.state().dropped.clone()
     }
 
-    /// Follows the load. Call this in every turn, with the number of datagrams that it handled.
-    pub(crate) fn adjust(&mut self, now: Time, protocol: &Link, datagrams: usize) {
-        let lead = (self.spaced_until - now + HEAVY_SPACING * datagrams as u32).min(HEAVY_LEAD);
+    /// Follows the load. Call this in every turn, with the number of datagrams that it handled, and whether it
+    /// `is_behind`: it left some waiting, so that they come faster than their number shows.
+    pub(crate) fn adjust(&mut self, now: Time, protocol: &Link, datagrams: usize, is_behind: bool) {
+        let lead = self.spaced_until - now + HEAVY_SPACING * datagrams as u32;
+        let lead = lead.clamp(HEAVY_LEAD * u32::from(is_behind), LONGEST_LEAD);
         let mut state = self.shared.state();
         let has_let_up = now >= self.spaced_until && state.queue.len() == 0;
-        self.is_heavy = !has_let_up && (self.is_heavy || lead == HEAVY_LEAD);
+        self.is_heavy = lead >= HEAVY_LEAD || (self.is_heavy && !has_let_up);
         self.spaced_until = now + lead;
         if self.flood_watch.is_due(now) {
             let is_flood = self.flood_watch.judge(now, protocol, state.dropped.packets);
             state.filter = is_flood.then(|| Filter::new(now, protocol).into());
         }
         let wanted = if state.filter.is_some() { self.max_threads } else { self.is_heavy().into() };
+        if wanted == 0 {
+            state.queue.shrink();
+        }
         // If the system refuses a thread, the next turn tries again.
         let number = self.threads.0.len();
         if number < wanted {

@@ -8,8 +8,8 @@ use kestrel_protocol::MAX_DATAGRAM_BYTES;
 
 const DATAGRAMS_PER_BUFFER: usize = 128;
 
-/// The most emptied buffers that are kept for reuse.
-const MAX_SPARE_BUFFERS: usize = 16;
+/// So many emptied buffers are kept from one burst to the next.
+const KEPT_BUFFERS: usize = 16;
 
 /// A datagram is cut to this length, which still shows that it is too long.
 const KEPT_BYTES: usize = MAX_DATAGRAM_BYTES + 1;
@@ -62,10 +62,12 @@ impl Queue {
     }
 
     pub(super) fn give_back(&mut self, mut used: Buffer) {
-        if self.spare.len() < MAX_SPARE_BUFFERS {
-            used.bytes.clear();
-            used.datagrams.clear();
-            self.spare.push(used);
-        }
+        used.bytes.clear();
+        used.datagrams.clear();
+        self.spare.push(used);
+    }
+
+    pub(super) fn shrink(&mut self) {
+        self.spare.truncate(KEPT_BUFFERS);
     }
 }

@@ -48,7 +48,7 @@ impl Loaded {
     fn run(&mut self, datagrams: usize) {
         for _ in 0..100 {
             self.now = self.now + Duration::from_millis(1);
-            self.readers.adjust(self.now, &self.link, datagrams);
+            self.readers.adjust(self.now, &self.link, datagrams, false);
         }
     }
 }
@@ -77,6 +77,17 @@ fn one_thread_reads_only_while_the_load_is_heavy_and_nothing_is_lost_when_it_sto
         wait_until(|| !node.readers.is_on());
     }
     assert_eq!(node.readers.threads.0.len(), 1);
+}
+
+#[test]
+fn a_packet_thread_that_falls_behind_is_helped_at_once_however_few_datagrams_it_handles() {
+    let mut node = Loaded::new();
+    node.readers.adjust(node.now, &node.link, 384, true);
+    node.sender.send(b"next").unwrap();
+    assert!(node.readers.is_heavy());
+    wait_until(|| take_all(&node.readers) == [b"next"]);
+    node.run(10);
+    wait_until(|| !node.readers.is_on());
 }
 
 #[test]
@@ -123,7 +134,7 @@ fn a_strangers_greetings_do_not_crowd_out_a_followers_feed() {
     let socket = Arc::new(Socket::bind(([127, 0, 0, 1], 0).into(), 4 << 20, false).unwrap());
     let mut filter = Readers::new(socket.clone(), 1);
     follower.link_mut().out.count_many(Counter::PacketMalformed, 1_000_000);
-    filter.adjust(now, follower.link(), 0);
+    filter.adjust(now, follower.link(), 0, false);
     let mut sent = 0;
     let mut send = |datagram: Vec<u8>| {
         sender.send_to(&datagram, socket.address()).unwrap();
