@@ -272,7 +272,9 @@ impl SteppedNode {
 
     /// Checks a few blocks for damage, and returns how long the scrub then rests.
     pub fn scrub(&mut self) -> Duration {
-        self.scrub.step(&self.reporter, std::time::Instant::now)
+        // A step takes no virtual time. By the real clock, a busy machine would change the run.
+        let now = std::time::Instant::now();
+        self.scrub.step(&self.reporter, || now)
     }
 
     /// Runs one step of the archive thread, if there is one, and returns how long it then rests.
