@@ -85,7 +85,7 @@ def cut_off(node, chance):
 def test_every_fault_at_once_under_load(make_cluster):
     # Three nodes lose data, so a block that four have connected is never lost.
     faults = [keep_disk, keep_disk, lose_disk, restore_old_disk, damage_disk, pause, cut_off]
-    cluster = make_cluster([1000] * 9, fanout=3).start()
+    cluster = make_cluster([1000] * 9, fanout=3, direct=False).start()
     cluster.network.lose(15)
 
     def torment(index):
@@ -108,7 +108,7 @@ def test_blocks_arrive_through_loss_with_a_tenth_down(
     # Every tenth by stake is down, from the richest on: crashed and cut off in turn.
     down = list(range(0, count, 10))
     live = [index for index in range(count) if index not in down]
-    cluster = make_cluster(falling_stakes(count), leaders=live, fanout=6).start()
+    cluster = make_cluster(falling_stakes(count), leaders=live, fanout=6, direct=False).start()
     cluster.reads_at_once = not benchmark
     for index in down:
         cluster.nodes[index].cut() if index % 20 else cluster.nodes[index].kill()

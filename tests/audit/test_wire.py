@@ -86,6 +86,22 @@ def test_each_shred_comes_once_and_from_its_parent_in_the_tree(make_cluster):
     assert {wire.TREE + maps.FIRST_WAVE, wire.BARE + maps.FIRST_WAVE} <= forms
 
 
+def test_a_small_block_comes_from_its_leader_and_is_not_relayed(make_cluster):
+    cluster = make_cluster([1000] * 3, rogue=True, leaders=[0], direct=True).start()
+    rogue, recipe = cluster.rogue, [[1, 20_000]]
+    cluster.root = cluster.publish(cluster.nodes[0], None, recipe)
+    cluster.wait_complete(cluster.root)
+    slot = slot_of(cluster.root)
+    [whole] = shreds.cut(cluster.rules, cluster.keys[0], slot, None, payload(recipe))
+    kinds = [wire.DIRECT, wire.BARE_DIRECT]
+    wait_for(lambda: len(rogue.shreds_heard(kinds)) >= 20, "enough shreds to rebuild the set")
+    for heard in rogue.shreds_heard(kinds):
+        shred = whole[heard.body.index]
+        owed = (wire.BARE_DIRECT, shred.bare) if shred.index % 4 else (wire.DIRECT, shred)
+        assert (heard.sender, (heard.kind, heard.body)) == (0, owed)
+    assert not rogue.shreds_heard([wire.TREE, wire.TREE + maps.FIRST_WAVE, *wire.BARE_IN_TREES])
+
+
 def test_a_relay_forwards_at_once_never_twice_and_what_it_rebuilds(make_cluster):
     """The audit plays the leader, and a stakeless member whose parent is always the one relay."""
     cluster = make_cluster([1000, 1000, 0], rogue=True, leaders=[1], coding="32:32")

@@ -15,12 +15,9 @@ use kestrel_protocol::{Body, Route};
 use kestrel_scenario::scenario::{EquivocationStyle, FaultKind};
 use kestrel_scenario::script::{ANSWER_TIME, Cheat, LATE_VERSION, ON_TIME, Script, ScriptedSlot};
 use kestrel_scenario::time::{Micros, Span};
-use kestrel_shred::{CodedSet, SetId, Shred, Slot};
+use kestrel_shred::{CodedSet, SetId, Slot};
 
 use crate::outbox::Outbox;
-
-/// A first wave sends at least this many spare shreds of a short set, if the set has them (L2).
-const FEWEST_SPARE: usize = 20;
 
 /// A shred's position in a block: its set's number, and its index in that set.
 type Place = (u16, u8);
@@ -45,7 +42,7 @@ pub(crate) struct Equivocator {
     versions: Vec<Version>,
     /// The places that the first wave has sent.
     sent: BTreeSet<Place>,
-    /// The places of the last set that it has yet to send, and that it sends under any relay map.
+    /// The places of the last set that it has yet to send, and that it sends whichever way the set goes.
     unsent: BTreeSet<Place>,
     /// The shreds that [`EquivocationStyle::Late`] has still to send of the later versions, in
     /// order. There is at most one entry for each position.
@@ -81,30 +78,31 @@ impl Equivocator {
         now: Micros,
         head: usize,
         route: Route,
-        shred: &Shred,
+        (set, place @ (number, index), body): (SetId, Place, &Body),
         out: &mut Outbox,
     ) {
         if self.versions.is_empty() {
             self.shred_every_version();
         }
         // A node that lacks the slot's epoch may relay a former leader's block for its own slot.
-        if !self.versions.iter().any(|version| version.ids.contains(&shred.signed_header().id())) {
-            return out.seal(head, Body::Shred(route, shred.clone()));
+        if !self.versions.iter().any(|version| version.ids.contains(&set)) {
+            return out.seal(head, body.clone());
         }
-        let place @ (number, index) = (shred.signed_header().number, shred.index());
         let versions = self.versions.len();
         let version = match self.how {
+            // Each member then gets one whole version, and no shred of another.
+            EquivocationStyle::Split if route == Route::DIRECT => head % versions,
             EquivocationStyle::Split => usize::from(index) % versions,
             EquivocationStyle::Interleave => usize::from(number) % versions,
             EquivocationStyle::Tail | EquivocationStyle::Victim | EquivocationStyle::Late => 0,
         };
-        self.send(now, head, version, (route, place), Some(shred), out);
+        self.send(now, head, version, (route, place), Some(body), out);
         let is_first = !route.is_later_wave() && self.sent.insert(place);
         match self.how {
             // This applies to a shred that is sent again too, because its first head may have been
             // dead.
             EquivocationStyle::Tail => {
-                self.send_later_versions(now, head, (route, place), Some(shred), out)
+                self.send_later_versions(now, head, (route, place), Some(body), out)
             }
             _ if !is_first => {}
             EquivocationStyle::Split | EquivocationStyle::Interleave => {}
@@ -112,7 +110,7 @@ impl Equivocator {
                 now,
                 self.victim,
                 (for_victim(route), place),
-                Some(shred),
+                Some(body),
                 out,
             ),
             EquivocationStyle::Late => {
@@ -151,10 +149,8 @@ impl Equivocator {
             let (mut ids, mut sets) = (Vec::new(), Vec::new());
             for set in self.script.shredder(&self.scripted).sets(&bytes) {
                 let header = set.header();
-                let is_short = header.shape.data() < self.script.settings.coding.full().data();
-                let has_map = !self.script.settings.uses_stripes(self.script.lanes());
-                let certain = header.shape.data() + usize::from(is_short && has_map) * FEWEST_SPARE;
-                let indices = header.shape.indices().take(certain).filter(|_| header.last);
+                let indices =
+                    header.shape.indices().take(header.shape.data()).filter(|_| header.last);
                 self.unsent.extend(indices.map(|index| (header.number, index)));
                 ids.push(header.id());
                 sets.extend((!is_passed).then_some(set));
@@ -170,7 +166,7 @@ impl Equivocator {
         now: Micros,
         to: usize,
         (route, place): (Route, Place),
-        own: Option<&Shred>,
+        own: Option<&Body>,
         out: &mut Outbox,
     ) {
         let number = usize::from(place.0);
@@ -187,14 +183,18 @@ impl Equivocator {
         to: usize,
         version: usize,
         (route, (number, index)): (Route, Place),
-        own: Option<&Shred>,
+        own: Option<&Body>,
         out: &mut Outbox,
     ) {
         let version = &mut self.versions[version];
         version.is_out = version.is_out || !is_mute(&self.script, to, now);
         let kept = version.sets.get(usize::from(number));
-        let shred = kept.map(|set| set.shred(index).into()).or_else(|| own.cloned());
-        out.seal(to, Body::Shred(route, shred.expect("a version is kept unless it is passing")));
+        let body = match (kept, own) {
+            (Some(set), _) => Body::Shred(route, set.shred(index).into()),
+            (None, Some(Body::Shred(_, shred))) => Body::Shred(route, shred.clone()),
+            (None, bare) => bare.expect("a version is kept unless it is passing").clone(),
+        };
+        out.seal(to, body);
     }
 
     fn finish_if_done(&self, now: Micros, route: Route, out: &mut Outbox) {

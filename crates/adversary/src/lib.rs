@@ -148,9 +148,13 @@ impl Adversary {
             return;
         }
         if let Body::Bare(map, shred) = &packet.body
-            && let Place { slot, number, index, .. } = shred.place()
+            && let Place { slot, number, index, set } = shred.place()
             && let Some(cheat) = self.equivocators.iter_mut().find(|cheat| cheat.slot() == slot)
         {
+            if Route::Tree(*map) == Route::DIRECT {
+                let shred = (set, (number, index), &packet.body);
+                return cheat.pass(now, to, Route::DIRECT, shred, &mut self.outbox);
+            }
             cheat.note_sent(now, Route::Tree(*map), (number, index), &mut self.outbox);
         }
         match &packet.body {
@@ -158,8 +162,9 @@ impl Adversary {
             body if self.jammers.iter().any(|cheat| cheat.hides(body)) => {}
             body if self.timetables.iter().any(|cheat| cheat.hides(body)) => {}
             Body::Shred(route @ (Route::Tree(_) | Route::Head(_)), shred) if leads(shred) => {
-                let slot = shred.signed_header().slot;
-                match self.equivocators.iter_mut().find(|cheat| cheat.slot() == slot) {
+                let header = shred.signed_header();
+                let shred = (header.id(), (header.number, shred.index()), &packet.body);
+                match self.equivocators.iter_mut().find(|cheat| cheat.slot() == header.slot) {
                     Some(cheat) => cheat.pass(now, to, *route, shred, &mut self.outbox),
                     None => self.outbox.send(to, packet),
                 }

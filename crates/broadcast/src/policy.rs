@@ -57,6 +57,15 @@ pub(crate) const FULLEST_LINK: f64 = 0.7;
 /// Tuned (`five-sites`): of a block that is streamed, about one part in this many is in a link's queue at its end.
 pub(crate) const STREAM_QUEUES_ONE_IN: usize = 8;
 
+/// Bound: the loss up to which blocks are promised on time. A leader that has measured none sends directly for this.
+pub(crate) const PROMISED_LOSS: f64 = 0.15;
+/// Tuned (`small-blocks`): the margin of a direct set. It is wider than [`MARGIN`], since no rebuilt shreds follow.
+pub(crate) const DIRECT_MARGIN: f64 = 4.0;
+/// Bound: a direct block takes its leader's link for at most this share of a slot, which leaves room to relay for others.
+pub(crate) const DIRECT_SHARE_OF_SLOT: f64 = 0.5;
+/// Tuned (`small-blocks`): a head takes about this long to wake, to check a set's signature and to send it on.
+pub(crate) const TIME_AT_A_HEAD: Duration = ms(1);
+
 // Partners, the echo, and laps.
 
 /// Bound: if a fifth of the members withhold, one node in 400,000 has only such partners. With six it is one in 16,000.

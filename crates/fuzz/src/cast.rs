@@ -28,7 +28,7 @@ pub static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| {
         last_slot: Some(FIRST_EPOCHS_END),
         leaders,
         max_block_bytes: 7000,
-        protocol: Settings { coding, fanout: 3, ..Settings::default() },
+        protocol: Settings { coding, fanout: 3, direct: false, ..Settings::default() },
         ..ValidatorFile::new(ID, 1_700_000_000_000, validators)
     };
     Arc::new(Cluster::new(file).unwrap())

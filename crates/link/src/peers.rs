@@ -366,7 +366,13 @@ impl Peers {
 
     /// The share of packets that one hop loses; `None` if too few probes have been answered.
     pub fn loss(&self) -> Option<f64> {
-        let round_trip_loss = self.first_probes_lost + 1.0 / f64::from(self.loss_samples);
+        self.loss_with_margin(0.0)
+    }
+
+    /// The same, raised by `margin` standard errors of the estimate.
+    pub fn loss_with_margin(&self, margin: f64) -> Option<f64> {
+        let (lost, samples) = (self.first_probes_lost, f64::from(self.loss_samples));
+        let round_trip_loss = lost + margin * (lost / samples).sqrt() + 1.0 / samples;
         (self.loss_samples >= FEWEST_LOSS_SAMPLES)
             .then(|| 1.0 - (1.0 - round_trip_loss.min(1.0)).sqrt())
     }

@@ -49,7 +49,7 @@ class Cluster:
 
     A stake of None makes a node that the validator file does not list. The validators in
     `guarded` have a transport key, and leave their signing key to a `Signer`. The first epoch
-    ends at `last_slot`.
+    ends at `last_slot`. A `rogue` is there to watch the relays, so its cluster relays every block.
     """
 
     def __init__(
@@ -69,7 +69,7 @@ class Cluster:
             schedule=schedule,
             slot_ms=slot_ms,
             max_block_bytes=limit,
-            protocol=protocol,
+            protocol={"direct": not rogue, **protocol},
             validator=[
                 dict(
                     key=self.key(n).hex(), stake=stake, address=self.address(n), link_mbit=link_mbit

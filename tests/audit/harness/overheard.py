@@ -25,7 +25,7 @@ def flaws(rules, record, heard, parts):
 
     whole = [h for h in heard if h.kind in wire.WHOLE]
     signed = {(h.body.header, h.body.signature, signer(h.body.header, h.kind)) for h in whole}
-    bare = {h.body for h in heard if h.kind in wire.BARE_IN_TREES}
+    bare = {h.body for h in heard if h.kind in wire.ALL_BARE}
     found = {
         "shreds that their slot's leader did not sign": sum(
             not shreds.verifies(key, header.message(rules.id), signature)

@@ -16,13 +16,15 @@ VERSION, MAX_DATAGRAM = 6, 1432
 TREE, BARE = 0x00, 0x30
 MESSAGE, ANSWER, HALF_PROOF = 0x20, 0x21, 0x22
 FEED, GREETING, PUSH = 0x23, 0x24, 0x25
+DIRECT, BARE_DIRECT = 0x08, 0x38
 HELLO, COOKIE, JOIN = 1, 2, 3
 HELLO_LABEL = b"kestrel v4 hello"
 # The kind of the first lap. As under any map, a node uses such a shred from any member (R1).
 LATER_WAVE = TREE + 2
 WHOLE_IN_TREES, BARE_IN_TREES = range(TREE, TREE + 8), range(BARE, BARE + 2)
 IN_TREES = (*WHOLE_IN_TREES, *BARE_IN_TREES)
-WHOLE = (*WHOLE_IN_TREES, ANSWER, HALF_PROOF, FEED, PUSH)
+WHOLE = (*WHOLE_IN_TREES, ANSWER, HALF_PROOF, FEED, PUSH, DIRECT)
+ALL_BARE = (*BARE_IN_TREES, BARE_DIRECT)
 (
     PROBE, ALIVE, RELAY_MAP, ASK_SHREDS, ASK_HEADERS, ASK_TAIL,
     ASK_STATUS, NOTHING, HEADERS, TIP, ASK_RELAY_MAP, _, CLOCK, SHOWN,
@@ -85,7 +87,7 @@ class Link:
         kind, body = datagram[1], datagram[18:]
         if kind in WHOLE:
             body = Shred.parse(body)
-        elif kind in BARE_IN_TREES:
+        elif kind in ALL_BARE:
             body = BareShred.parse(body)
         elif kind != MESSAGE:
             raise Malformed(f"a datagram of unknown kind {kind}")

@@ -239,7 +239,9 @@ impl Broadcast {
             return false;
         };
         set.note_arrival(route, index);
-        if env.cluster.uses_stripes() && matches!(route, Route::Tree(_) | Route::Head(_)) {
+        if route == Route::DIRECT {
+            return set.is_direct;
+        } else if env.cluster.uses_stripes() && matches!(route, Route::Tree(_) | Route::Head(_)) {
             return !self.relay_maps.stripes.may_owe(env, route, shred.place());
         }
         let needs_no_relay =
@@ -311,6 +313,8 @@ impl Broadcast {
         let header = shred.signed_header();
         if link.env.signer(header.slot) != Ok(header.signer) {
             return;
+        } else if route == Route::DIRECT && from == link.env.cluster.leader(header.slot) {
+            return self.ingest.assembly.note_direct(shred);
         } else if link.env.cluster.uses_stripes() {
             return self.relay_maps.stripes.relay(&link.env, &mut link.out, from, route, shred);
         }
@@ -364,6 +368,8 @@ impl Broadcast {
         let (env, out, header) = (&link.env, &mut link.out, coded.header());
         // A set that had to be repaired is too late to be of use to the leaves.
         let set = self.ingest.assembly.find(header.slot, Some(header.number), header.id());
+        let is_direct = set.is_some_and(|set| set.is_direct);
+        let set = set.filter(|_| !is_direct);
         if let Some(set) = set.filter(|set| env.cluster.settings().relay_rebuilt && !set.repaired) {
             let first_wave_sufficed = set.arrived.count() >= header.shape.data();
             self.relay.relay_rebuilt(env, out, &mut self.relay_maps, coded, first_wave_sufficed);
@@ -375,6 +381,8 @@ impl Broadcast {
         let first_wave = self.relay.first_wave_id(env, &mut self.relay_maps, header.slot);
         if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave).cloned() {
             self.relay_maps.record.note_first_wave(env, &trees);
+        } else if is_direct && !env.cluster.uses_stripes() {
+            self.note_direct_wave(link, header.slot);
         }
     }
 

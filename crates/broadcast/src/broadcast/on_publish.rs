@@ -5,6 +5,7 @@ use kestrel_link::io::env::Env;
 use kestrel_shred::{BlockRef, SignRequest, Slot, VerifiedHeader};
 
 use crate::broadcast::Broadcast;
+use crate::leader::direct_shreds;
 use crate::leader::errors::{PublishError, SignerFault};
 use crate::leader::led_slots::LedSlots;
 use crate::leader::notice::Led;
@@ -162,6 +163,16 @@ impl Broadcast {
         self.outputs.extend(forgotten.into_iter().map(Output::Retired));
     }
 
+    /// Notes for the operator that a block has come directly. Nothing says at which rate, so it is taken to be the one
+    /// that this node would use.
+    pub(super) fn note_direct_wave(&mut self, link: &Link, slot: Slot) {
+        let shreds = direct_shreds(&link.env, &link.out, link.env.cluster.settings().coding.full());
+        let summary = self.relay_maps.stripes.summary(&link.env, slot, shreds);
+        self.relay_maps
+            .record
+            .note_own_first_wave(FirstWaveSummary { own_zone: Some(0), ..summary });
+    }
+
     pub(super) fn pass_on_notices(&mut self, env: &Env) {
         self.outputs.extend(self.leader.notices.drain(..).map(|notice| match notice {
             Notice::Sign(request) => Output::Sign(request),
@@ -169,7 +180,7 @@ impl Broadcast {
                 self.relay_maps.record.note_first_wave(env, &trees);
                 Output::FirstWave(FirstWaveSummary::new(&env.cluster, &trees, env.me))
             }
-            Notice::Striped(slot, shreds) => {
+            Notice::Unmapped(slot, shreds) => {
                 let summary = self.relay_maps.stripes.summary(env, slot, shreds);
                 self.relay_maps.record.note_own_first_wave(summary.clone());
                 Output::FirstWave(summary)

@@ -139,10 +139,14 @@ impl Judge {
     }
 }
 
+/// The sets by which relays are judged. One that came directly may have been given to none of them.
+fn sample<'a>(sets: &[&'a SetState]) -> impl Iterator<Item = &'a SetState> {
+    sets.iter().copied().step_by(sets.len().div_ceil(MOST_SETS_JUDGED)).filter(|it| !it.is_direct)
+}
+
 /// Nothing says how many shreds a leader sent by stripes, but it sent all those before the last that came.
 fn stripes_owed(env: &Env, stripes: &Stripes, sets: &[&SetState]) -> Vec<Owed> {
-    let sample = sets.iter().step_by(sets.len().div_ceil(MOST_SETS_JUDGED));
-    let owed = sample.flat_map(|set| {
+    let owed = sample(sets).flat_map(|set| {
         let last = (0..=u8::MAX).rfind(|&it| set.arrived.contains(it)).unwrap_or(0);
         (0..last).map(move |index| Owed {
             head: None,
@@ -154,8 +158,7 @@ fn stripes_owed(env: &Env, stripes: &Stripes, sets: &[&SetState]) -> Vec<Owed> {
 }
 
 fn shreds_owed(trees: &WaveTrees, me: ValidatorIndex, sets: &[&SetState]) -> Vec<Owed> {
-    let sample = sets.iter().step_by(sets.len().div_ceil(MOST_SETS_JUDGED));
-    let owed = sample.flat_map(|set| {
+    let owed = sample(sets).flat_map(|set| {
         trees.first_wave_indices(&set.header).filter_map(move |index| {
             let tree = trees.tree(set.header.number, index);
             let parent = tree.parent(me).filter(|&parent| parent != trees.leader())?;

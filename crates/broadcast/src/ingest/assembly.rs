@@ -64,6 +64,8 @@ pub struct SetState {
     pub witness: VerifiedShred,
     /// The indices that have come in the first wave, whether or not the set had a use for them.
     pub arrived: ShredBitmap,
+    /// Whether its leader has sent it here directly. There may then be no relayed wave of it at all.
+    pub(crate) is_direct: bool,
     /// Whether it has used a shred of a later wave, and of an answer to a request.
     later_wave: bool,
     pub repaired: bool,
@@ -212,6 +214,7 @@ impl SlotState {
                 stage: Stage::empty(),
                 witness: shred.clone(),
                 arrived: ShredBitmap::default(),
+                is_direct: false,
                 later_wave: false,
                 repaired: false,
                 claimed: false,
@@ -446,6 +449,11 @@ impl Assembly {
         });
         state.note_use(env, bare.shred.place, route, &outcome);
         Some(outcome)
+    }
+
+    /// Notes that `shred` has come directly from its leader.
+    pub(crate) fn note_direct(&mut self, shred: &VerifiedShred) {
+        self.slots.entry(shred.signed_header().slot).or_default().entry(shred).is_direct = true;
     }
 
     /// Takes in a set that this node made as leader.

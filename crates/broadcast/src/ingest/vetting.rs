@@ -82,7 +82,10 @@ pub(crate) fn vet(
     packet: &UnhashedBarePacket,
 ) -> Result<Verdict, DropReason> {
     let place = packet.shred.place;
-    if env.cluster.uses_stripes() {
+    if packet.map == RelayMapId::DIRECT {
+        let is_leader = env.signer(place.slot).as_ref() == Ok(env.cluster.key(from));
+        return is_leader.then_some(Verdict::FromParent).ok_or(DropReason::ShredNotFromParent);
+    } else if env.cluster.uses_stripes() {
         let is_expected = maps.stripes.expects(env, from, (place.slot, place.number, place.index));
         return is_expected.then_some(Verdict::FromParent).ok_or(DropReason::ShredNotFromParent);
     }

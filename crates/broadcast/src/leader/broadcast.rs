@@ -1,5 +1,7 @@
 //! The broadcast of one slot's block: its first wave, and the top-ups and laps that go beside it and after it.
 
+use std::sync::Arc;
+
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
@@ -8,19 +10,20 @@ use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::Time;
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::status::Status;
-use kestrel_shred::{PAYLOAD_BYTES, SecretKey, Slot};
+use kestrel_shred::{CodedSet, PAYLOAD_BYTES, SecretKey, Slot};
 
 use super::notice::Led;
 use super::outlook::Outlook;
 use super::publication::{Feed, Publication};
-use super::routing::FirstWavePlan;
 use super::routing::striped::StripedPlan;
+use super::routing::{FirstWavePlan, hops};
 use super::send::announcement::Announcement;
 use super::send::first_wave::FirstWave;
 use super::send::laps::Laps;
 use super::throttle::Throttle;
 use super::turns::Turns;
 use crate::leader::notice::Notice;
+use crate::partners::echo::Echo;
 use crate::relay::maps::RelayMaps;
 
 /// What all of a leader's broadcasts share.
@@ -49,6 +52,8 @@ pub(super) struct Broadcast {
     slot: Slot,
     stage: Stage,
     first_wave: FirstWave,
+    /// Whether no relay map has been announced, only because the block is expected to go directly.
+    is_map_put_off: bool,
     laps: Laps,
     pub(super) throttle: Throttle,
 }
@@ -64,30 +69,34 @@ impl Broadcast {
         shared: &mut Shared,
     ) -> Self {
         let throttle = Throttle::new(env, out, slot, outlook);
+        let is_map_put_off = !env.cluster.uses_stripes()
+            && !is_second
+            && hops::is_likely_direct(env, out, slot, outlook);
         let first_wave = match env.cluster.uses_stripes() {
             true => FirstWave::striped(
                 slot,
                 StripedPlan::new(env, out, &shared.maps.stripes, slot, (outlook, &throttle.links)),
             ),
-            false => Self::announce(env, out, slot, &throttle, is_second, shared),
+            false => Self::announce(env, out, slot, &throttle, is_second || is_map_put_off, shared),
         };
         let laps = Laps::new(env, &first_wave);
-        Self { slot, stage: Stage::FirstWave, first_wave, laps, throttle }
+        Self { slot, stage: Stage::FirstWave, first_wave, is_map_put_off, laps, throttle }
     }
 
-    /// Plans a first wave that goes by a relay map, and queues the announcement of that.
+    /// Plans a first wave that goes by a relay map, and queues the announcement of that. With `is_silent` it takes the
+    /// default map, which needs none.
     fn announce(
         env: &Env,
         out: &mut Outputs,
         slot: Slot,
         throttle: &Throttle,
-        is_second: bool,
+        is_silent: bool,
         shared: &mut Shared,
     ) -> FirstWave {
         let outlook = throttle.outlook;
         // Validators that get two maps under one id relay none of the wave (R4). So the default map is used if one
         // may have been announced: by an earlier plan, or by the predecessor of a process that started this late.
-        let may_have_announced = is_second
+        let may_have_announced = is_silent
             || env.started + Announcement::lead_time(env, slot) >= env.schedule().start(slot);
         // Without notice of the slot, the announcement holds up the block, and must cost the link less (S6).
         let is_worthwhile = env.schedule().gives_notice()
@@ -171,7 +180,7 @@ impl Broadcast {
     /// Sends what is left of the first wave of a fully signed block, since there is no more time to pace it.
     pub(super) fn finish_at_once(mut self, env: &Env, out: &mut Outputs) -> Option<Notice> {
         self.first_wave.flush(env, out);
-        (!env.cluster.has_forgotten(self.slot)).then(|| self.first_wave.report())
+        (!env.cluster.has_forgotten(self.slot)).then(|| self.first_wave.report(env, out))
     }
 
     /// Sends the top-ups and laps that are due, and adds the slot's outcome to `led` once they are over. Returns when
@@ -215,7 +224,7 @@ impl Broadcast {
             let Some(publication) = publication.as_mut() else { return go_on };
             if let (None, Feed::Signed(block)) = (go_on, publication.feed) {
                 (publication.feed, publication.sent) = (Feed::Over, Some(block));
-                shared.notices.push(self.first_wave.report());
+                shared.notices.push(self.first_wave.report(env, out));
                 shared.notices.push(Notice::Sent(block));
                 (self.stage, self.laps.first_wave_ended) = (Stage::Laps, env.now);
                 return None;
@@ -237,20 +246,58 @@ impl Broadcast {
                 return go_on.into_iter().chain(code_more).min();
             }
             let waiting = (publication.waiting_sets(env), publication.feed == Feed::Open);
-            if let Some(plan) = self.first_wave.striped_plan() {
-                plan.choose_heads(
-                    env,
-                    out,
-                    &shared.maps.stripes,
-                    (self.throttle.outlook, &self.throttle.links),
-                );
+            let taken = self.first_wave.sets.len() * env.cluster.settings().coding.set_bytes();
+            let unsent = (publication.len - taken, publication.feed == Feed::Open);
+            match hops::goes_direct(env, out, self.slot, self.throttle.outlook, unsent) {
+                true => self.queue_direct(env, out, &sets),
+                false => self.queue_relayed(env, out, shared, &sets, waiting),
             }
-            self.first_wave.push(env, out, &sets, waiting, shared.is_link_short);
-            if self.first_wave.seat_panel(sets.len()) {
-                self.laps.echo = self.first_wave.echo(env);
-            }
-            self.first_wave.expect_back(env, out, &mut shared.maps.stripes);
             led.signed.extend(sets);
         }
+    }
+
+    fn queue_direct(&mut self, env: &Env, out: &mut Outputs, sets: &[Arc<CodedSet>]) {
+        // Without heads there is no near panel.
+        if self.first_wave.sets.is_empty() {
+            let detour = hops::round_trip_to_heads(env, out, self.slot);
+            self.laps.echo = Echo::new(&env.cluster, self.slot, Vec::new(), Some(detour));
+        }
+        self.first_wave.push_direct(env, out, sets);
+    }
+
+    fn queue_relayed(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        shared: &mut Shared,
+        sets: &[Arc<CodedSet>],
+        waiting: (usize, bool),
+    ) {
+        if std::mem::take(&mut self.is_map_put_off) {
+            let planned = Self::announce(env, out, self.slot, &self.throttle, false, shared);
+            self.first_wave.reroute(planned);
+            self.first_wave.set_pace(
+                env,
+                &self.throttle.links,
+                self.throttle.outlook.likely_bytes,
+                1.0,
+            );
+            if self.first_wave.sets.is_empty() {
+                self.laps.echo = self.first_wave.echo(env);
+            }
+        }
+        if let Some(plan) = self.first_wave.striped_plan() {
+            plan.choose_heads(
+                env,
+                out,
+                &shared.maps.stripes,
+                (self.throttle.outlook, &self.throttle.links),
+            );
+        }
+        self.first_wave.push(env, out, sets, waiting, shared.is_link_short);
+        if self.first_wave.seat_panel(sets.len()) {
+            self.laps.echo = self.first_wave.echo(env);
+        }
+        self.first_wave.expect_back(env, out, &mut shared.maps.stripes);
     }
 }

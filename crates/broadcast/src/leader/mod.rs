@@ -11,7 +11,7 @@
 //! | [`links`] | works out what the network carries, from what the members have measured |
 //! | [`throttle`] | slows a block down to that, and holds it back or refuses it if it is too large |
 //! | [`turns`] | tells whether an earlier block is still arriving |
-//! | [`routing`] | turns what the probes showed into a relay map for each wave |
+//! | [`routing`] | turns what the probes showed into the number of hops, and a relay map for each wave |
 //! | [`send`] | paces the first wave, and sends more of the sets that the echo shows to be short |
 //! | [`publication`] | holds a block's bytes, codes its sets, and has the signer sign them |
 //! | [`broadcast`] | takes one slot through all of that |
@@ -46,6 +46,7 @@ use kestrel_shred::{BlockRef, Header, SecretKey, Slot, UnsignedShredder, Verifie
 use self::broadcast::{Broadcast, Shared};
 use self::outlook::RecentBlocks;
 use self::publication::{Feed, Publication};
+pub(crate) use self::routing::hops::direct_shreds;
 use self::send::announcement::Announcement;
 use self::turns::Turns;
 use crate::leader::errors::{PublishError, SignerFault};

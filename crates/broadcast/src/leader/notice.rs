@@ -13,8 +13,8 @@ pub(crate) enum Notice {
     Sign(SignRequest),
     /// The first wave of a block has gone down these trees. `Sent` follows at once.
     FirstWave(Arc<WaveTrees>),
-    /// The first wave of this slot has gone by stripes, with this many shreds of each full set.
-    Striped(Slot, usize),
+    /// The first wave of this slot has gone by stripes or directly, with this many shreds of each full set.
+    Unmapped(Slot, usize),
     /// Every shred of the block has been sent once.
     Sent(BlockRef),
     /// The slot's block will not be finished.

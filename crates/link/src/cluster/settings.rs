@@ -25,6 +25,8 @@ pub struct Settings {
     pub tail_ms: u32,
     /// Whether most shreds travel their last hop bare: without header, signature and Merkle path.
     pub bare_shreds: bool,
+    /// Whether a leader sends a block straight to every member, if its link does that sooner than relays would.
+    pub direct: bool,
     /// Whether a relay sends on the shreds that it owed, never got, and rebuilt.
     pub relay_rebuilt: bool,
     /// Whether shreds are sent twice to their heads and relays when the network is lossy.
@@ -78,6 +80,7 @@ impl Default for Settings {
             shreds_per_set: 0,
             tail_ms: 40,
             bare_shreds: true,
+            direct: true,
             relay_rebuilt: true,
             second_copy: true,
             stripes: None,
@@ -119,6 +122,7 @@ impl Settings {
     pub fn preset(name: &str) -> Option<Self> {
         let agave = Self {
             coding: CodingRule::new(32, 32).ok()?,
+            direct: false,
             second_copy: false,
             relay_maps: false,
             bare_shreds: false,

@@ -142,6 +142,8 @@ pub enum Counter {
     SignedSets,
     /// Shreds of those sets that it sent in first waves, not counting second copies.
     FirstWaveShreds,
+    /// Shreds that it sent straight to members that do not send them on, counted for each member.
+    DirectShreds,
     /// Shreds that it added to its first waves, because the echo showed them to be short.
     TopUpShreds,
     /// Shreds that it sent in laps, because the echo was silent or showed that far too few had arrived.

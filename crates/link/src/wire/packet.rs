@@ -23,6 +23,7 @@ const _: () = assert!(ENVELOPE_BYTES + Shred::MAX_BYTES <= MAX_DATAGRAM_BYTES);
 
 // The kinds of datagram. The id of the shred's relay map is added to the two that are in a tree.
 const WHOLE_IN_TREE: u8 = 0x00;
+const WHOLE_DIRECT: u8 = WHOLE_IN_TREE + RelayMapId::COUNT as u8;
 const MESSAGE: u8 = 0x20;
 const REPAIR: u8 = 0x21;
 const EVIDENCE: u8 = 0x22;
@@ -33,6 +34,7 @@ const PUSH: u8 = 0x25;
 /// The errand's code is added to this.
 const TO_HEAD: u8 = 0x28;
 const BARE_IN_TREE: u8 = 0x30;
+const BARE_DIRECT: u8 = BARE_IN_TREE + RelayMapId::COUNT as u8;
 
 /// The key that two peers share, under which the packets between them are tagged.
 pub type PairKey = Secret<16>;
@@ -68,13 +70,16 @@ impl Route {
     /// The route of a first wave under its leader's map, or from its head on where the cluster uses stripes.
     pub const FIRST_WAVE: Self = Self::Tree(RelayMapId::FIRST_WAVE);
 
+    /// The route from a leader straight to a member, which sends nothing on.
+    pub const DIRECT: Self = Self::Tree(RelayMapId::DIRECT);
+
     /// The route of the first lap. A node uses a whole shred that comes by it from any member.
     pub const LATER_WAVE: Self = Self::Tree(RelayMapId::later_wave(0));
 
     /// The slot and relay map of the wave that carries a shred of `slot` by this route, if any does.
     pub fn wave(self, slot: Slot) -> Option<(Slot, RelayMapId)> {
         match self {
-            Self::Tree(id) => Some((slot, id)),
+            Self::Tree(id) => (self != Self::DIRECT).then_some((slot, id)),
             Self::Repair | Self::Evidence | Self::Feed | Self::Push | Self::Head(_) => None,
         }
     }
@@ -227,6 +232,8 @@ impl<'a> UnhashedPacket<'a> {
             EVIDENCE => whole(Route::Evidence),
             FEED => whole(Route::Feed),
             PUSH => whole(Route::Push),
+            WHOLE_DIRECT => whole(Route::DIRECT),
+            BARE_DIRECT => bare(RelayMapId::DIRECT),
             TO_HEAD..BARE_IN_TREE => {
                 Errand::from_code(kind - TO_HEAD).map(Route::Head).and_then(whole)
             }

@@ -26,6 +26,10 @@ impl RelayMapId {
     /// The map that a leader announces for its first wave.
     pub const FIRST_WAVE: Self = Self(1);
 
+    /// Stands in for a map on the shreds that a leader sends straight to their recipients. It has no trees, and
+    /// [`Self::new`] does not give it.
+    pub const DIRECT: Self = Self(Self::COUNT as u8);
+
     /// How many maps the laps of a slot have. They are fixed, so no leader signs them.
     pub const LATER_WAVES: usize = Self::COUNT - 2;
 
@@ -50,7 +54,7 @@ impl RelayMapId {
 
     /// Whether the map is a lap's.
     pub fn is_later_wave(self) -> bool {
-        self > Self::FIRST_WAVE
+        self > Self::FIRST_WAVE && self != Self::DIRECT
     }
 }
 

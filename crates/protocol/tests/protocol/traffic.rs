@@ -38,7 +38,7 @@ pub fn wave_shred(body: &Body) -> Option<Place> {
 /// The place of the shred that `body` carries, if that belongs to a first wave.
 pub fn first_wave_shred(body: &Body) -> Option<Place> {
     let (route, place) = shred_in(body)?;
-    matches!(route, Route::Tree(id) if id <= RelayMapId::FIRST_WAVE).then_some(place)
+    matches!(route, Route::Tree(id) if !id.is_later_wave()).then_some(place)
 }
 
 /// Whether `body` carries a shred of a lap, or from a partner.

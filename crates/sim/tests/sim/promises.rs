@@ -219,6 +219,7 @@ fn nodes_recover_from_clock_steps_either_way_while_running_or_across_a_boot() {
             "slots = 40
             validators = {{ count = 20, stake = 'equal' }}
             blocks.size = '20kB'
+            protocol.direct = false
             fault = [
                 {{ kind = 'clock', step_ms = {step_ms}, pick = 'nodes:3,4', from_slot = 8, until_slot = 18 }},
                 {{ kind = 'crash', pick = 'nodes:4', from_slot = 9, until_slot = 10 }},

@@ -8,6 +8,7 @@
 //! The promise rests on neither. It rests on partners, and on laps, whose heads are drawn from the whole world
 //! and serve their recipients themselves, so that no region and no single layer of relays can stop them.
 
+pub(super) mod hops;
 mod layout;
 pub(super) mod rate;
 pub(super) mod striped;

@@ -19,12 +19,13 @@ use kestrel_shred::{CodedSet, Shape, Slot, VerifiedShred};
 
 use super::announcement::Announcement;
 use super::batch::{Run, Wave};
+use super::direct::Direct;
 use super::routes::Routes;
 use crate::leader::links::Links;
 use crate::leader::notice::Notice;
-use crate::leader::routing::FirstWavePlan;
 use crate::leader::routing::rate::{self, MEAN_PACKET_BYTES};
 use crate::leader::routing::striped::StripedPlan;
+use crate::leader::routing::{FirstWavePlan, hops};
 use crate::partners::echo::{Echo, is_on_near_panel};
 use crate::policy::{PARTNERS_TAKE, SEND_BY};
 use crate::stripes::Stripes;
@@ -52,11 +53,16 @@ pub(in crate::leader) struct SentSet {
     pub indices_sent: usize,
     /// When the first wave had sent it; [`Time::NEVER`] until then.
     pub sent_at: Time,
+    /// Whether it goes straight to every member.
+    pub is_direct: bool,
 }
 
 pub(in crate::leader) struct FirstWave {
     pub(in crate::leader) slot: Slot,
     wave: Wave,
+    direct: Direct,
+    /// What a member is taken to carry of direct sets.
+    direct_rate: Rate,
     announcement: Option<Announcement>,
     twice_to_head: bool,
     loss: f64,
@@ -80,6 +86,8 @@ impl FirstWave {
         Self {
             slot,
             wave: Wave::new(id, Routes::Trees(trees), Duration::ZERO),
+            direct: Direct::default(),
+            direct_rate: Rate(0),
             announcement,
             twice_to_head,
             loss,
@@ -92,6 +100,8 @@ impl FirstWave {
     pub(in crate::leader) fn striped(slot: Slot, plan: StripedPlan) -> Self {
         Self {
             slot,
+            direct: Direct::default(),
+            direct_rate: Rate(0),
             announcement: None,
             twice_to_head: plan.twice,
             loss: plan.loss,
@@ -103,6 +113,11 @@ impl FirstWave {
                 Duration::ZERO,
             ),
         }
+    }
+
+    /// Has the sets from now on relayed as `planned`. All earlier ones must have left.
+    pub(in crate::leader) fn reroute(&mut self, planned: Self) {
+        *self = Self { sets: std::mem::take(&mut self.sets), ..planned };
     }
 
     /// The plan of a wave that goes by stripes.
@@ -159,10 +174,14 @@ impl FirstWave {
     }
 
     /// Tells the client the wave's rate and zones.
-    pub(in crate::leader) fn report(&self) -> Notice {
+    pub(in crate::leader) fn report(&self, env: &Env, out: &Outputs) -> Notice {
         match &self.wave.routes {
+            _ if self.sets.iter().all(|set| set.is_direct) => {
+                let full = env.cluster.settings().coding.full();
+                Notice::Unmapped(self.slot, hops::direct_shreds(env, out, full))
+            }
             Routes::Trees(trees) => Notice::FirstWave(trees.clone()),
-            Routes::Stripes(plan) => Notice::Striped(self.slot, plan.shreds_per_set),
+            Routes::Stripes(plan) => Notice::Unmapped(self.slot, plan.shreds_per_set),
         }
     }
 
@@ -191,6 +210,31 @@ impl FirstWave {
         let measured = time_per_shred(links).max(own).min(SEND_BY * 3 / 4 / shreds.max(1) as u32);
         let declared = time_per_shred(&Links::declared(env, self.slot, self.loss));
         self.wave.time_per_shred = measured.div_f64(boost).max(declared);
+        self.direct_rate = links.common.times(USABLE_SHARE);
+    }
+
+    /// Queues newly signed sets that go straight to every member.
+    pub(in crate::leader) fn push_direct(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        sets: &[Arc<CodedSet>],
+    ) {
+        self.direct.recipients = hops::recipients(env, out, self.slot);
+        for set in sets {
+            let count = hops::direct_shreds(env, out, set.header().shape);
+            out.count_many(Counter::FirstWaveShreds, count);
+            self.sets.push(SentSet {
+                coded: set.clone(),
+                indices_sent: count,
+                sent_at: Time::NEVER,
+                is_direct: true,
+            });
+            self.direct.push(Run { set: set.clone(), first: 0, count });
+        }
+        if sets.last().is_some_and(|set| set.header().last) {
+            self.queue_tail(env, out);
+        }
     }
 
     /// Queues newly signed sets, behind which the leader has the bytes for `waiting` more, of a block that may still be open.
@@ -232,6 +276,7 @@ impl FirstWave {
                 coded: set.clone(),
                 indices_sent: count,
                 sent_at: Time::NEVER,
+                is_direct: false,
             });
             Run { set: set.clone(), first: 0, count }
         }));
@@ -266,7 +311,7 @@ impl FirstWave {
             .iter_mut()
             .rev()
             .take_while(|set| !tail.is_zero() && env.now < set.sent_at + tail);
-        let runs = Vec::from_iter(recent.map(|set| {
+        let runs = Vec::from_iter(recent.filter(|set| !set.is_direct).map(|set| {
             let (shape, first) = (set.coded.header().shape, set.indices_sent);
             let count = tail_extra(shape, first).min((first as f64 * most_for_each_sent) as usize);
             set.indices_sent += count;
@@ -291,6 +336,7 @@ impl FirstWave {
             return Some(go_on);
         }
         let go_on = self.wave.send(env, out, limiter);
+        let go_on = go_on.or_else(|| self.direct.send(env, out, (limiter, self.direct_rate)));
         if go_on.is_none() {
             let unsent = self.sets.iter_mut().rev().take_while(|set| set.sent_at == Time::NEVER);
             unsent.for_each(|set| set.sent_at = env.now);
@@ -301,6 +347,7 @@ impl FirstWave {
     /// Sends the queued sets at once.
     pub(in crate::leader) fn flush(&mut self, env: &Env, out: &mut Outputs) {
         self.wave.flush(env, out);
+        self.direct.flush(env, out);
     }
 }
 

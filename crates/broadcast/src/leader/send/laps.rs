@@ -190,8 +190,12 @@ impl Laps {
         }
         let (_, delivery) = self.delivery.filter(|&(first, _)| first <= number)?;
         let enough = enough_shreds(data, delivery, MARGIN) as usize;
-        let most =
-            if may_top_up && shreds[1] == 0 { header.shape.total() } else { planned + shreds[0] };
+        // A direct set that is short has failed on the leader's own paths.
+        let most = if may_top_up && !set.is_direct && shreds[1] == 0 {
+            header.shape.total()
+        } else {
+            planned + shreds[0]
+        };
         Some(match enough <= most {
             true => (0, enough.saturating_sub(planned)),
             false => (

@@ -2,6 +2,7 @@
 
 pub(super) mod announcement;
 pub(super) mod batch;
+mod direct;
 pub(super) mod first_wave;
 pub(super) mod laps;
 mod routes;

@@ -1,0 +1,112 @@
+//! Choosing between sending a block to every member directly, and having it relayed.
+//!
+//! Relaying saves the leader's link all copies but one, and costs a further hop. So sets go directly if the link needs
+//! less time for those copies than that hop takes. Where the choice changes, the last member waits as long either way.
+
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::rate_limiter::Rate;
+use kestrel_link::wire::packet::{ENVELOPE_BYTES, IP_UDP_BYTES};
+use kestrel_shred::{BareShred, Shape, Shred, Slot};
+
+use super::rate::enough_shreds;
+use crate::leader::outlook::Outlook;
+use crate::policy::{
+    COST_OF_A_FAILED_HEAD, DIRECT_MARGIN, DIRECT_SHARE_OF_SLOT, PROMISED_LOSS,
+    STREAM_QUEUES_ONE_IN, TIME_AT_A_HEAD, UNKNOWN_ROUND_TRIP,
+};
+use crate::relay::forward::whole_shred_spacing;
+use crate::tree::pace;
+
+/// Whether the next sets of a block should go directly, where the client has given `unsent` bytes that have yet to
+/// leave. With `is_open` it may give more.
+pub(in crate::leader) fn goes_direct(
+    env: &Env,
+    out: &Outputs,
+    slot: Slot,
+    outlook: Outlook,
+    (unsent, is_open): (usize, bool),
+) -> bool {
+    let copies = env.cluster.epoch(slot).members().len() as u32 - 1;
+    let link = own_link(env, out, slot);
+    let relayed = link.min(pace::common_link(&env.cluster, slot));
+    let extra_time = |bytes| {
+        let bytes = wire_bytes(env, out, bytes);
+        (link.time_for(bytes) * copies).saturating_sub(relayed.time_for(bytes))
+    };
+    let queued = match is_open {
+        false => unsent,
+        true if outlook.comes_whole => outlook.likely_bytes,
+        true => unsent.max(outlook.likely_bytes / STREAM_QUEUES_ONE_IN),
+    };
+    env.cluster.settings().direct
+        && extra_time(outlook.likely_bytes) <= env.schedule().pace().mul_f64(DIRECT_SHARE_OF_SLOT)
+        && extra_time(queued) <= round_trip_to_heads(env, out, slot) / 2 + TIME_AT_A_HEAD
+}
+
+/// The same for a block of which nothing has been sent, and only the `outlook` is known.
+pub(in crate::leader) fn is_likely_direct(
+    env: &Env,
+    out: &Outputs,
+    slot: Slot,
+    outlook: Outlook,
+) -> bool {
+    let first_set = outlook.likely_bytes.min(env.cluster.settings().coding.set_bytes());
+    goes_direct(env, out, slot, outlook, (first_set, true))
+}
+
+/// How many shreds of a set a member is sent directly.
+pub(crate) fn direct_shreds(env: &Env, out: &Outputs, shape: Shape) -> usize {
+    let settings = env.cluster.settings();
+    let delivery = 1.0 - out.peers.loss_with_margin(DIRECT_MARGIN / 2.0).unwrap_or(PROMISED_LOSS);
+    let for_loss = enough_shreds(shape.data(), delivery, DIRECT_MARGIN).ceil() as usize;
+    let fixed = usize::from(settings.shreds_per_set) * shape.data() / settings.coding.full().data();
+    for_loss.max(fixed).min(shape.total())
+}
+
+/// The other members, in the order in which they are served: the farthest first, and those that are down last.
+pub(in crate::leader) fn recipients(env: &Env, out: &Outputs, slot: Slot) -> Vec<ValidatorIndex> {
+    let epoch = env.cluster.epoch(slot);
+    let members = epoch.members().iter().zip(out.peers.observations(env.now, epoch));
+    let mut others = Vec::from_iter(members.filter(|(it, _)| Some(it.index) != env.me));
+    others.sort_by_key(|(_, seen)| std::cmp::Reverse((seen.is_up, seen.round_trip)));
+    others.into_iter().map(|(member, _)| member.index).collect()
+}
+
+/// The round trip to the farthest of the heads that a small block would have; zero if none has been measured.
+pub(in crate::leader) fn round_trip_to_heads(env: &Env, out: &Outputs, slot: Slot) -> Duration {
+    let staked = env.cluster.epoch(slot).staked().iter();
+    let mut round_trips = Vec::from_iter(staked.filter_map(|it| out.peers.round_trip(it.index)));
+    round_trips.sort_unstable();
+    // A minority that delays its answers must not make relaying look slow.
+    round_trips.truncate(round_trips.len() / 2 + 1);
+    let heads = round_trips.into_iter().zip(1..);
+    let best = heads.min_by_key(|&(farthest, count)| farthest + COST_OF_A_FAILED_HEAD / count);
+    best.map_or(Duration::ZERO, |(farthest, _)| farthest.min(UNKNOWN_ROUND_TRIP))
+}
+
+/// A leader that has declared no link is taken to have an ordinary one.
+fn own_link(env: &Env, out: &Outputs, slot: Slot) -> Rate {
+    let me = env.me.and_then(|me| env.cluster.epoch(slot).member(me));
+    let assumed =
+        me.is_none_or(|me| me.link_mbit == 0).then(|| pace::common_link(&env.cluster, slot));
+    assumed.into_iter().fold(out.link_rate(env), Rate::min)
+}
+
+/// What one member's copy of this many `bytes` takes on the link.
+fn wire_bytes(env: &Env, out: &Outputs, bytes: usize) -> usize {
+    let settings = env.cluster.settings();
+    let of_set = |shape: Shape| {
+        let shreds = direct_shreds(env, out, shape);
+        let whole =
+            shreds.div_ceil(if settings.bare_shreds { whole_shred_spacing(shape) } else { 1 });
+        whole * Shred::len_in_set_of(shape.total())
+            + (shreds - whole) * BareShred::BYTES
+            + shreds * (ENVELOPE_BYTES + IP_UDP_BYTES)
+    };
+    let rule = settings.coding;
+    bytes / rule.set_bytes() * of_set(rule.full()) + of_set(rule.shape(bytes % rule.set_bytes()))
+}

@@ -1,0 +1,175 @@
+//! Blocks that go from their leader straight to every member.
+
+use kestrel_protocol::{Body, Counter, Event, Message, RelayMapId, Route};
+use kestrel_shred::{BareShred, BlockRef, CodedSet, Slot};
+
+use crate::net::{Net, Sent, bytes, id_of, with_links};
+use crate::traffic::{is_status, message, shred_in, wave_shred};
+
+const NODES: usize = 16;
+const HOP_MS: u64 = 25;
+
+/// A cluster on 1 Gbit/s that has had a first small block, with relay maps and with stripes.
+fn clusters() -> impl Iterator<Item = Net> {
+    [false, true].into_iter().map(|stripes| {
+        let mut file = with_links(NODES, 1000);
+        (file.protocol.direct, file.protocol.stripes) = (true, Some(stripes));
+        let mut net = Net::new(file);
+        (net.distance, net.jitter_micros) = (|_, _| HOP_MS, 100);
+        net.publish(0, None, &bytes(2000, 0));
+        net.run(300);
+        net
+    })
+}
+
+/// Publishes a block of `len` bytes. Returns it, the longest wait for it in ms, and what was sent.
+fn publish(net: &mut Net, slot: u64, len: usize) -> (BlockRef, u64, Vec<Sent>) {
+    net.record();
+    let block = net.publish(slot, None, &bytes(len, slot));
+    let start = net.now;
+    net.run(1000);
+    let is_done = |it: &Event| matches!(it, Event::Complete { info, .. } if info.block == block);
+    let waits = net.linked().map(|node| node.when(is_done).expect("it has the block") - start);
+    (block, waits.max().unwrap().as_millis() as u64, net.recorded())
+}
+
+fn is_direct(body: &Body) -> bool {
+    shred_in(body).is_some_and(|(route, _)| route == Route::DIRECT)
+}
+
+fn all_shreds_are_direct(sent: &[Sent]) -> bool {
+    sent.iter().filter(|it| wave_shred(&it.body).is_some()).all(|it| is_direct(&it.body))
+}
+
+fn give(net: &mut Net, to: usize, sets: &[CodedSet]) {
+    for shred in sets.iter().flat_map(CodedSet::shreds) {
+        net.inject(0, to, Body::Shred(Route::DIRECT, shred.into()));
+    }
+}
+
+#[test]
+fn a_small_block_takes_one_hop_and_no_map() {
+    for mut net in clusters() {
+        for (slot, len) in [(4, 0), (8, 1), (12, 2000), (16, 100_000)] {
+            let (_, wait, sent) = publish(&mut net, slot, len);
+            assert!(wait < 2 * HOP_MS - 5, "{len} bytes took {wait} ms");
+            assert!(all_shreds_are_direct(&sent), "{len} bytes");
+            assert!(!sent.iter().any(|it| matches!(message(&it.body), Some(Message::RelayMap(_)))));
+        }
+    }
+}
+
+#[test]
+fn the_wait_has_no_step_where_relays_take_over() {
+    for mut net in clusters() {
+        let sweep = Vec::from_iter((1..=12).map(|nth| {
+            let (_, wait, sent) = publish(&mut net, 3 * nth, 100_000 + 15_000 * nth as usize);
+            (wait, all_shreds_are_direct(&sent))
+        }));
+        assert!(sweep[0].1 && !sweep[11].1, "{sweep:?}");
+        assert!(sweep.windows(2).all(|it| it[0].0.abs_diff(it[1].0) <= 6), "{sweep:?}");
+    }
+}
+
+#[test]
+fn a_large_block_after_small_ones_is_relayed_at_once() {
+    for mut net in clusters() {
+        let (block, wait, sent) = publish(&mut net, 4, 2_000_000);
+        let own = sent.iter().filter(|it| it.from == 0).map(|it| it.body.wire_len()).sum::<usize>();
+        assert!(wait < 4 * HOP_MS && own < 4_000_000, "{wait} ms, {own} bytes");
+        assert!(net.nodes[1..].iter().all(|node| node.first_wave_sufficed(block)));
+    }
+}
+
+#[test]
+fn a_small_block_under_an_announced_map_is_held_against_no_relay() {
+    let mut net = clusters().next().unwrap();
+    publish(&mut net, 2, 1_000_000);
+    for slot in [5, 8, 11, 14] {
+        assert!(all_shreds_are_direct(&publish(&mut net, slot, 100_000).2));
+    }
+    let (.., sent) = publish(&mut net, 17, 0);
+    let reports = Vec::from_iter(sent.iter().filter_map(|it| match message(&it.body)? {
+        Message::Alive(.., report) => report,
+        _ => None,
+    }));
+    assert!(!reports.is_empty() && reports.iter().all(|it| it.delivery_percent.is_none()));
+    assert!(net.nodes.iter().all(|node| node.count(Counter::RelaysSuspected) == 0));
+}
+
+#[test]
+fn members_that_the_leader_cannot_reach_get_the_block_from_partners() {
+    for mut net in clusters() {
+        net.meddler = Box::new(|from, to, body| (from != 0 || to > 3).then_some(body));
+        let (block, ..) = publish(&mut net, 2, 20_000);
+        assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+    }
+}
+
+#[test]
+fn a_sudden_loss_makes_no_direct_block_late_although_every_status_is_lost() {
+    for mut net in clusters() {
+        net.run_to_slot(2);
+        net.loss = 0.15;
+        net.meddler = Box::new(|_, _, body| (!is_status(&body)).then_some(body));
+        let (block, ..) = publish(&mut net, 2, 50_000);
+        assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+    }
+}
+
+#[test]
+fn a_leader_that_dies_midway_leaves_everyone_with_the_block_or_everyone_told() {
+    // The block needs two shreds. The first case ends in the first turn, and the second reaches one member twice.
+    for (packets, is_whole) in [(NODES / 2, false), (NODES, true)] {
+        for mut net in clusters() {
+            net.run_to_slot(2);
+            let mut left = packets;
+            net.meddler = Box::new(move |from, _, body| {
+                let passes = from != 0 || left > 0;
+                left = left.saturating_sub(is_direct(&body).into());
+                passes.then_some(body)
+            });
+            let block = net.publish(2, None, &bytes(2000, 2));
+            net.run(if is_whole { 1000 } else { 3000 });
+            for node in &net.nodes[1..] {
+                assert_eq!(node.completed(block), is_whole.then_some(false));
+                assert_eq!(node.saw(&Event::Missing(Slot(2))), !is_whole);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_leader_that_sends_members_different_versions_directly_is_proved_to_all() {
+    for (victims, loss) in [(1, 0.0), (NODES / 2, 0.15)] {
+        for mut net in clusters() {
+            net.run_to_slot(2);
+            (net.nodes[0].linked, net.loss) = (false, loss);
+            let versions = [1, 2].map(|seed| net.shred(2, None, &bytes(2000, seed)));
+            let version_of = |node| &versions[usize::from(node <= victims)];
+            (1..NODES).for_each(|node| give(&mut net, node, version_of(node)));
+            net.run(1000);
+            for (nth, node) in net.nodes.iter().enumerate().skip(1) {
+                assert_eq!(node.completed(id_of(version_of(nth))), Some(false));
+                assert!(node.when(|it| matches!(it, Event::Equivocation { .. })).is_some());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_member_cannot_spoil_a_direct_set_with_bare_shreds() {
+    for mut net in clusters() {
+        net.run_to_slot(2);
+        let sets = net.shred(2, None, &bytes(20_000, 2));
+        let bare = |index| BareShred::from(&sets[0].shred(index));
+        net.inject(0, 1, Body::Shred(Route::DIRECT, sets[0].shred(0).into()));
+        for index in 1..20 {
+            let forged = BareShred::new(bare(index).place(), bytes(1024, 3).into());
+            net.inject(2, 1, Body::Bare(RelayMapId::DIRECT, forged));
+        }
+        (1..20).for_each(|index| net.inject(0, 1, Body::Bare(RelayMapId::DIRECT, bare(index))));
+        net.run(5);
+        assert_eq!(net.nodes[1].completed(id_of(&sets)), Some(false));
+    }
+}
