@@ -8,10 +8,12 @@
 //! | `timing` | when to stop waiting for the trees |
 //! | `round` | which shreds and headers are lacking, by the headers in the `catalogue` |
 //! | `requests` | when a request is sent, and sent again |
+//! | `pace` | how fast requests may go |
 //! | `peers` | whom to ask |
 //! | `search` | whom else to ask, if those do not send it (T5) |
 
 mod catalogue;
+mod pace;
 mod peers;
 mod requests;
 mod round;
@@ -158,6 +160,7 @@ impl Fetcher {
         let timing = Timing { env, assembly, feed: &self.feed, is_following: out.is_following() };
         let round = Round::new(timing, out, &self.plan, &self.catalogue, &mut self.requests);
         let (wake_at, named) = round.run();
+        self.requests.pace.end_round();
         self.wake_at = self.wake_at.min(wake_at).max(env.now + ROUND_DELAY);
         self.latest_round = env.now;
         let before = std::mem::replace(&mut self.named, named);
@@ -241,7 +244,7 @@ impl Fetcher {
     /// Notes that a set needs no more shreds.
     pub fn got_set(&mut self, env: &Env, header: &SignedHeader) {
         if self.is_fetching(header) {
-            self.requests.met(RequestKey::Shreds(header.slot, header.id()));
+            self.requests.met(env.now, RequestKey::Shreds(header.slot, header.id()));
             self.schedule_round(env.now);
         }
     }

@@ -31,6 +31,7 @@ const MAX_MISSES: u32 = 16;
 struct Known {
     peer: ValidatorIndex,
     round_trip: Duration,
+    fastest: Duration,
     /// How many requests in a row the peer has refused or left unanswered.
     misses: u32,
 }
@@ -76,6 +77,11 @@ impl Peers {
         round_trip * (100 + TIMEOUT_MARGIN_PERCENT) / 100 + SERVING_TIME
     }
 
+    /// The shortest time in which `peer` has answered, if it is remembered.
+    pub(super) fn fastest(&self, peer: ValidatorIndex) -> Option<Duration> {
+        self.known.iter().find(|known| known.peer == peer).map(|known| known.fastest)
+    }
+
     /// A peer that has never answered is taken to be at most twice as far as the farthest that has.
     /// A full list says nothing of that, since it keeps only the nearest.
     fn unknown_round_trip(&self) -> Duration {
@@ -86,9 +92,11 @@ impl Peers {
 
     /// Notes an answer from `peer`, which may replace the worst of the known peers.
     pub(super) fn answered(&mut self, peer: ValidatorIndex, round_trip: Duration) {
-        let fresh = Known { peer, round_trip: round_trip.min(LONGEST_ROUND_TRIP), misses: 0 };
+        let round_trip = round_trip.min(LONGEST_ROUND_TRIP);
+        let fresh = Known { peer, round_trip, fastest: round_trip, misses: 0 };
         if let Some(known) = self.known.iter_mut().find(|known| known.peer == peer) {
-            *known = Known { round_trip: (known.round_trip + fresh.round_trip) / 2, ..fresh };
+            let fastest = known.fastest.min(round_trip);
+            *known = Known { round_trip: (known.round_trip + round_trip) / 2, fastest, ..fresh };
         } else if self.known.len() < REMEMBERED {
             self.known.push(fresh);
         } else if let Some(worst) = self.known.iter_mut().max_by_key(|known| known.cost())

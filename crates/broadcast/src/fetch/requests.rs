@@ -1,4 +1,4 @@
-//! The open repair requests: pacing them, timing them out, and trying other peers.
+//! The open repair requests: sending them, timing them out, and trying other peers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,24 +6,17 @@ use std::time::Duration;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
-use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::{HEADERS_PER_MESSAGE, Message, Request};
 use kestrel_link::wire::nonce::Nonce;
-use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_shred::{SetId, Slot};
 
+use crate::fetch::pace::{self, Pace};
 use crate::fetch::peers::{self, Peers};
 use crate::fetch::search::Search;
 use crate::fetch::want::Trust;
 use crate::serve::HEADERS_PER_ANSWER;
 use kestrel_link::io::outputs::Outputs;
-
-/// Requests are paced so that their answers come at no more than this rate, or `LINK_SHARE` of this
-/// node's link. Answers then neither overflow the socket nor crowd out the trees.
-const MAX_RATE: Rate = Rate::mbit(1000);
-const LINK_SHARE: f64 = 0.5;
-const BURST: Duration = ms(15);
 
 /// A request for headers or for a block's tail goes to this many peers at once, since a timeout
 /// costs far more than the duplicate answers.
@@ -99,10 +92,6 @@ const ATTEMPT_LIFETIME: Duration = ms(2000);
 
 /// It takes so many peers, or the leader, to show that a block has been sent.
 const AGREEING_TAILS: usize = 3;
-
-fn paced_rate(env: &Env) -> Rate {
-    env.link_rate.times(LINK_SHARE).min(MAX_RATE)
-}
 
 /// What a request is for. There is at most one open request for each key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -180,8 +169,7 @@ pub(super) struct Requests {
     attempts: BTreeMap<RequestKey, Attempt>,
     pub(super) peers: Peers,
     pub(super) search: Search,
-    pace: RateLimiter,
-    live_pace: RateLimiter,
+    pub(super) pace: Pace,
     holder: Option<Holder>,
     /// An estimate of the share of requested shreds that arrive, from peers that answer at all.
     delivery: f64,
@@ -189,8 +177,8 @@ pub(super) struct Requests {
 
 impl Default for Requests {
     fn default() -> Self {
-        let (attempts, peers, search, pace, live_pace) = Default::default();
-        Self { attempts, peers, search, pace, live_pace, holder: None, delivery: INITIAL_DELIVERY }
+        let (attempts, peers, search, pace) = Default::default();
+        Self { attempts, peers, search, pace, holder: None, delivery: INITIAL_DELIVERY }
     }
 }
 
@@ -272,11 +260,7 @@ impl Requests {
             | Request::RelayMap(slot, _)
             | Request::Status { from: slot, .. } => (slot, 1, HEDGE),
         };
-        let most = paced_rate(env).times(out.gauge.slow_start(env.now - env.started));
-        let rate = out.gauge.for_repair(env.now, most);
-        let cost = rate.time_for(packets * MAX_DATAGRAM_BYTES);
-        let all_copies = rate.time_for(hedge * packets * MAX_DATAGRAM_BYTES);
-        if let Err(retry_at) = self.admit(env.now, all_copies, has_own_pace) {
+        if let Err(retry_at) = self.pace.admit(env, &out.gauge, hedge * packets, has_own_pace) {
             return retry_at;
         }
         let mut attempt =
@@ -292,11 +276,12 @@ impl Requests {
             }
             _ => self.usual_peers(env, out, slot, hedge, &mut attempt),
         };
-        self.pace.charge(env.now, cost * asked.len().saturating_sub(hedge) as u32);
+        self.pace.charge(env, &out.gauge, packets * asked.len().saturating_sub(hedge));
         // A slot that has no block is no reason to look further.
         if !matches!(key, RequestKey::Tail(_) | RequestKey::AnyTail(..)) {
+            let cost = pace::steady_cost(env, &out.gauge, packets);
             let outsiders = self.outsiders(env, out, slot, cost, asked.is_empty(), &mut attempt);
-            self.pace.charge(env.now, cost * outsiders.len() as u32);
+            self.pace.charge(env, &out.gauge, packets * outsiders.len());
             asked.extend(outsiders);
         }
         asked.sort();
@@ -314,19 +299,6 @@ impl Requests {
             Attempt { nonce, awaited, asked, retry_at, packets_asked, packets_got, ..attempt };
         self.attempts.insert(key, next);
         retry_at
-    }
-
-    /// Charges a request's `cost`, or returns when to try again. The live blocks' own pace is half the common one,
-    /// and what it admits counts against both.
-    fn admit(&mut self, now: Time, cost: Duration, has_own_pace: bool) -> Result<(), Time> {
-        let (pace, price) =
-            if has_own_pace { (&mut self.live_pace, 2 * cost) } else { (&mut self.pace, cost) };
-        if !pace.admit(now, price, BURST) {
-            return Err(pace.drains_to(BURST / 2));
-        } else if has_own_pace {
-            self.pace.charge(now, cost);
-        }
-        Ok(())
     }
 
     /// Updates the peers' records and the delivery estimate after an attempt that was not enough.
@@ -485,10 +457,15 @@ impl Requests {
 
     /// Closes the request for a set that is now whole. If the set did not need all the shreds that
     /// were asked for, later requests ask for fewer extra shreds.
-    pub(super) fn met(&mut self, key: RequestKey) {
+    pub(super) fn met(&mut self, now: Time, key: RequestKey) {
         self.search.note_progress(key.slot());
-        if self.attempts.remove(&key).is_some_and(|a| a.packets_got < a.packets_asked) {
+        let Some(attempt) = self.attempts.remove(&key) else { return };
+        if attempt.packets_got < attempt.packets_asked {
             self.delivery = (self.delivery + DELIVERY_RECOVERY).min(1.0);
+        }
+        if let Some(fastest) = attempt.asked.iter().filter_map(|&it| self.peers.fastest(it)).min() {
+            let queueing = (now - attempt.nonce.time()).saturating_sub(fastest);
+            self.pace.earn(attempt.packets_got.min(attempt.packets_asked), queueing, self.delivery);
         }
     }
 

@@ -30,15 +30,14 @@ use crate::held::Held;
 use crate::ingest::assembly::Assembly;
 use crate::relay::maps::RelayMaps;
 
-/// All peers together are served at this rate at most, or at `LINK_SHARE` of this node's link.
-const MAX_RATE: Rate = Rate::mbit(800);
+/// All peers together are served at this share of this node's link.
 const LINK_SHARE: f64 = 0.25;
 const BURST: Duration = ms(60);
 
-/// The total rate at which a lagging node can catch up. Each server gives one peer `CATCH_UP_RATE /
-/// peers`, and never less than `LEAST_PEER_RATE`.
-const CATCH_UP_RATE: Rate = Rate::mbit(1600);
-const LEAST_PEER_RATE: Rate = Rate::mbit(64);
+/// A node that catches up spreads its requests over about `SOURCES` peers. Together they offer it a link like their
+/// own, or `LEAST_CATCH_UP_RATE` if that is more.
+const SOURCES: u64 = 25;
+const LEAST_CATCH_UP_RATE: Rate = Rate::mbit(1600);
 const PEER_BURST: Duration = ms(250);
 
 /// A peer is a *light user* until it has been served this many bytes beyond an equal share of the
@@ -453,7 +452,7 @@ fn peers(env: &Env) -> u64 {
 }
 
 fn peer_rate(env: &Env) -> Rate {
-    Rate(CATCH_UP_RATE.0 / peers(env)).max(LEAST_PEER_RATE)
+    Rate(env.link_rate.max(LEAST_CATCH_UP_RATE).0 / peers(env).min(SOURCES))
 }
 
 fn equal_share(env: &Env) -> Rate {
@@ -461,5 +460,5 @@ fn equal_share(env: &Env) -> Rate {
 }
 
 fn common_rate(env: &Env) -> Rate {
-    env.link_rate.times(LINK_SHARE).min(MAX_RATE)
+    env.link_rate.times(LINK_SHARE)
 }

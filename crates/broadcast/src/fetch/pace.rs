@@ -1,0 +1,104 @@
+//! How fast requests may go, counted in the packets that they ask for.
+//!
+//! A declared link is only an upper bound, and says nothing of the processor or the disk. So there are two paces:
+//!
+//! - The *steady* pace needs no evidence. It is one that any node can bear.
+//! - Beyond that, a request must be *earned* by an answer that has come with no queue and little loss. Earned
+//!   requests only replace answered ones, so they stop within a round trip of a queue forming anywhere on the way.
+
+use std::time::Duration;
+
+use kestrel_link::gauge::Gauge;
+use kestrel_link::io::env::Env;
+use kestrel_link::policy::STANDING_QUEUE;
+use kestrel_link::rate_limiter::{Rate, RateLimiter};
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
+
+/// The steady pace is `STEADY_SHARE` of the link, of which it counts no more than `STEADY_LINK`. Earned requests
+/// may take `EARNED_SHARE` of the rest.
+const STEADY_LINK: Rate = Rate::mbit(2000);
+const STEADY_SHARE: f64 = 0.5;
+const EARNED_SHARE: f64 = 0.75;
+const BURST: Duration = ms(15);
+
+/// An answer earns nothing if it has waited longer. That is well short of what the gauge takes for a full link.
+const LONGEST_QUEUEING: Duration = STANDING_QUEUE.checked_div(3).unwrap();
+
+/// Answers earn less the more is lost, and nothing from here on. So a link that drops packets without queueing them
+/// is not driven to the loss that live blocks can bear.
+const GREATEST_LOSS: f64 = 0.125;
+
+#[derive(Default)]
+pub(super) struct Pace {
+    steady: RateLimiter,
+    /// The half of the steady pace that is kept for live blocks.
+    live: RateLimiter,
+    fast: RateLimiter,
+    /// The packets that have been earned since the last round.
+    earned: usize,
+}
+
+impl Pace {
+    /// Charges a request for so many `packets`, or returns when to try again.
+    pub(super) fn admit(
+        &mut self,
+        env: &Env,
+        gauge: &Gauge,
+        packets: usize,
+        is_live: bool,
+    ) -> Result<(), Time> {
+        let (now, cost) = (env.now, steady_cost(env, gauge, packets));
+        if is_live {
+            if !self.live.admit(now, 2 * cost, BURST) {
+                return Err(self.live.drains_to(BURST / 2));
+            }
+            self.steady.charge(now, cost);
+        } else if !self.spend_earned(env, gauge, packets) && !self.steady.admit(now, cost, BURST) {
+            return Err(self.steady.drains_to(BURST / 2));
+        }
+        Ok(())
+    }
+
+    fn spend_earned(&mut self, env: &Env, gauge: &Gauge, packets: usize) -> bool {
+        let Some(left) = self.earned.checked_sub(packets) else { return false };
+        let spare = gauge.for_repair(env.now, env.link_rate).0.saturating_sub(STEADY_LINK.0);
+        let cost = time_for(Rate(spare).times(EARNED_SHARE), packets);
+        let is_admitted = cost <= BURST && self.fast.admit(env.now, cost, BURST);
+        if is_admitted {
+            self.earned = left;
+        }
+        is_admitted
+    }
+
+    /// Charges the further copies of a request that has been admitted.
+    pub(super) fn charge(&mut self, env: &Env, gauge: &Gauge, packets: usize) {
+        self.steady.charge(env.now, steady_cost(env, gauge, packets));
+    }
+
+    /// Notes that an answer of so many `packets` has made its set whole, `queueing` later than its peer's fastest
+    /// answer. `delivery` is the share of all requested shreds that arrive.
+    pub(super) fn earn(&mut self, packets: usize, queueing: Duration, delivery: f64) {
+        if queueing <= LONGEST_QUEUEING {
+            self.earned += (packets as f64 * (1.0 - (1.0 - delivery) / GREATEST_LOSS)) as usize;
+        }
+    }
+
+    /// What a round has not spent is forfeited, or it could be saved up for a burst.
+    pub(super) fn end_round(&mut self) {
+        self.earned = 0;
+    }
+}
+
+/// How long so many `packets` take at the steady pace.
+pub(super) fn steady_cost(env: &Env, gauge: &Gauge, packets: usize) -> Duration {
+    let most = env.link_rate.min(STEADY_LINK).times(STEADY_SHARE);
+    time_for(
+        gauge.for_repair(env.now, most.times(gauge.slow_start(env.now - env.started))),
+        packets,
+    )
+}
+
+fn time_for(rate: Rate, packets: usize) -> Duration {
+    rate.time_for(packets * MAX_DATAGRAM_BYTES)
+}
