@@ -13,9 +13,10 @@ use kestrel_shred::{SetId, Slot};
 
 use crate::fetch::pace::{self, Pace};
 use crate::fetch::peers::{self, Peers};
+use crate::fetch::round::WINDOW;
 use crate::fetch::search::Search;
-use crate::fetch::want::Trust;
-use crate::serve::HEADERS_PER_ANSWER;
+use crate::fetch::want::{Class, Trust};
+use crate::serve::most_headers;
 use kestrel_link::io::outputs::Outputs;
 
 /// A request for headers or for a block's tail goes to this many peers at once, since a timeout
@@ -26,6 +27,10 @@ const HEDGE: usize = 3;
 /// last attempt timed out. Otherwise it goes to one.
 const SHREDS_HEDGE: usize = 2;
 const FEW_SHREDS: u8 = 4;
+
+/// A request for a bulk block is not hedged once so many in a row have been answered. A timeout then holds up
+/// at most every other window.
+const ANSWERS_BEFORE_NO_HEDGE: usize = WINDOW;
 
 /// One request in this many goes to a peer drawn at random, not to a known one.
 const EXPLORE_ONE_IN: u32 = 8;
@@ -111,12 +116,18 @@ impl RequestKey {
         | Self::AnyTail(slot, _)) = self;
         slot
     }
+
+    /// Whether it asks for whatever block a place may have.
+    fn is_by_place(self) -> bool {
+        matches!(self, Self::Tail(_) | Self::AnyTail(..))
+    }
 }
 
 /// How much a request matters.
 #[derive(Clone, Copy)]
 pub(super) struct Urgency {
     pub(super) trust: Trust,
+    pub(super) class: Class,
     /// Whether it goes at the pace that is kept for live blocks, and not at the common one.
     pub(super) has_own_pace: bool,
     /// Whether it is repeated often however many times it has failed.
@@ -167,6 +178,10 @@ pub(super) struct Requests {
     /// One entry for each key that was pursued within `ATTEMPT_LIFETIME`. Each round visits a
     /// bounded number of sets, which bounds the entries.
     attempts: BTreeMap<RequestKey, Attempt>,
+    /// The key of each request since the oldest that is still open.
+    keys: BTreeMap<Nonce, RequestKey>,
+    /// The answers since a peer last left a request unanswered, or refused one for a known set.
+    answers_in_a_row: usize,
     pub(super) peers: Peers,
     pub(super) search: Search,
     pub(super) pace: Pace,
@@ -177,8 +192,17 @@ pub(super) struct Requests {
 
 impl Default for Requests {
     fn default() -> Self {
-        let (attempts, peers, search, pace) = Default::default();
-        Self { attempts, peers, search, pace, holder: None, delivery: INITIAL_DELIVERY }
+        let (attempts, keys, answers_in_a_row, peers, search, pace) = Default::default();
+        Self {
+            attempts,
+            keys,
+            answers_in_a_row,
+            peers,
+            search,
+            pace,
+            holder: None,
+            delivery: INITIAL_DELIVERY,
+        }
     }
 }
 
@@ -232,7 +256,7 @@ impl Requests {
         env: &Env,
         out: &mut Outputs,
         key: RequestKey,
-        Urgency { trust, has_own_pace, is_blocking }: Urgency,
+        Urgency { trust, class, has_own_pace, is_blocking }: Urgency,
         mut request: Request,
     ) -> Time {
         if let Some(attempt) = self.attempts.get_mut(&key) {
@@ -252,14 +276,16 @@ impl Requests {
                 let is_hedged = count < FEW_SHREDS || self.timed_out(key);
                 (slot, count.into(), if is_hedged { SHREDS_HEDGE } else { 1 })
             }
-            Request::Headers { slot, .. } => {
-                (slot, HEADERS_PER_ANSWER / HEADERS_PER_MESSAGE, HEDGE)
+            Request::Headers { slot, oldest, .. } => {
+                (slot, most_headers(env, oldest, slot).div_ceil(HEADERS_PER_MESSAGE), HEDGE)
             }
             Request::Tail(slot)
             | Request::AnyTail(slot, _)
             | Request::RelayMap(slot, _)
             | Request::Status { from: slot, .. } => (slot, 1, HEDGE),
         };
+        let is_sure = class == Class::Bulk && self.answers_in_a_row >= ANSWERS_BEFORE_NO_HEDGE;
+        let hedge = if is_sure && !self.is_open(key) { 1 } else { hedge };
         if let Err(retry_at) = self.pace.admit(env, &out.gauge, hedge * packets, has_own_pace) {
             return retry_at;
         }
@@ -278,7 +304,7 @@ impl Requests {
         };
         self.pace.charge(env, &out.gauge, packets * asked.len().saturating_sub(hedge));
         // A slot that has no block is no reason to look further.
-        if !matches!(key, RequestKey::Tail(_) | RequestKey::AnyTail(..)) {
+        if !key.is_by_place() {
             let cost = pace::steady_cost(env, &out.gauge, packets);
             let outsiders = self.outsiders(env, out, slot, cost, asked.is_empty(), &mut attempt);
             self.pace.charge(env, &out.gauge, packets * outsiders.len());
@@ -298,6 +324,7 @@ impl Requests {
         let next =
             Attempt { nonce, awaited, asked, retry_at, packets_asked, packets_got, ..attempt };
         self.attempts.insert(key, next);
+        self.keys.insert(nonce, key);
         retry_at
     }
 
@@ -306,6 +333,7 @@ impl Requests {
         for &peer in &attempt.awaited {
             out.count(Counter::RepairTimeouts);
             self.peers.missed(peer);
+            self.answers_in_a_row = 0;
         }
         let share = attempt.packets_got as f64 / attempt.packets_asked.max(1) as f64;
         if matches!(key, RequestKey::Shreds(..)) && share >= LEAST_ANSWER {
@@ -402,6 +430,7 @@ impl Requests {
         if let Some(at) = attempt.awaited.iter().position(|&peer| peer == from) {
             attempt.awaited.swap_remove(at);
             self.peers.answered(from, env.now - attempt.nonce.time());
+            self.answers_in_a_row += 1;
         }
         if attempt.asked.contains(&from) {
             attempt.packets_got += 1;
@@ -431,7 +460,8 @@ impl Requests {
     /// What `from` was asked for under `nonce`, unless more packets have already come than were
     /// asked for.
     pub(super) fn asked(&self, from: ValidatorIndex, nonce: Nonce) -> Option<RequestKey> {
-        let (&key, attempt) = self.attempts.iter().find(|(_, attempt)| attempt.nonce == nonce)?;
+        let key = *self.keys.get(&nonce)?;
+        let attempt = self.attempts.get(&key).filter(|attempt| attempt.nonce == nonce)?;
         let within = attempt.packets_got < attempt.asked.len() * attempt.packets_asked;
         (within && attempt.asked.contains(&from)).then_some(key)
     }
@@ -449,6 +479,9 @@ impl Requests {
         attempt.awaited.swap_remove(at);
         attempt.refusals += 1;
         self.peers.missed(from);
+        if !key.is_by_place() {
+            self.answers_in_a_row = 0;
+        }
         if attempt.awaited.is_empty() {
             attempt.retry_at = env.now + attempt.backoff();
         }
@@ -480,8 +513,7 @@ impl Requests {
     }
 
     pub(super) fn forget_tails(&mut self) {
-        self.attempts
-            .retain(|key, _| !matches!(key, RequestKey::Tail(_) | RequestKey::AnyTail(..)));
+        self.attempts.retain(|key, _| !key.is_by_place());
     }
 
     pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
@@ -497,6 +529,11 @@ impl Requests {
     /// Forgets the requests that have not been pursued lately, and a holder that has gone quiet.
     pub(super) fn sweep(&mut self, now: Time) {
         self.attempts.retain(|_, attempt| now < attempt.retry_at + ATTEMPT_LIFETIME);
+        while let Some(first) = self.keys.first_entry()
+            && self.attempts.get(first.get()).is_none_or(|attempt| attempt.nonce != *first.key())
+        {
+            first.remove();
+        }
         self.holder.take_if(|holder| now > holder.gave_at + PEER_AFFINITY);
     }
 }

@@ -49,13 +49,14 @@ enum Pass {
 #[derive(Clone, Copy)]
 struct Terms {
     trust: Trust,
+    class: Class,
     with_shreds: bool,
     headers_from: Slot,
 }
 
 impl Terms {
     fn of_place(slot: Slot) -> Self {
-        Self { trust: Trust::Hearsay, with_shreds: true, headers_from: slot }
+        Self { trust: Trust::Hearsay, class: Class::Live, with_shreds: true, headers_from: slot }
     }
 }
 
@@ -169,11 +170,11 @@ impl<'a> Round<'a> {
     /// Fetches a wanted block (T3). Shreds that wait for their slot to be opened can be used once its headers are
     /// known, so those are asked for at once.
     fn block(&mut self, want: &Want) {
-        let Want { block, trust, headers_from, .. } = *want;
+        let Want { block, trust, class, headers_from, .. } = *want;
         let is_due = self.has_come(self.timing.due_at(want));
         if is_due || (trust.is_named() && self.env.awaits_opening(block.slot)) {
             let with_shreds = is_due && want.with_shreds;
-            self.walk(Step::last_set_of(block), Terms { trust, with_shreds, headers_from });
+            self.walk(Step::last_set_of(block), Terms { trust, class, with_shreds, headers_from });
         }
     }
 
@@ -197,7 +198,9 @@ impl<'a> Round<'a> {
         }
         match assembly.sets(slot).next_back() {
             Some(latest) if latest.header.last => {}
-            Some(_) => self.pursue(RequestKey::Tail(slot), Trust::Hearsay, Request::Tail(slot)),
+            Some(_) => {
+                self.pursue(RequestKey::Tail(slot), Terms::of_place(slot), Request::Tail(slot))
+            }
             None => self.unseen.push(slot),
         }
         self.sets_before(slot, u16::MAX);
@@ -244,7 +247,7 @@ impl<'a> Round<'a> {
         if self.requests.refusals(key) < REFUSALS_FOR_SKIPPED
             || self.timing.fed(key.slot()).is_behind
         {
-            self.pursue(key, Trust::Hearsay, request);
+            self.pursue(key, Terms::of_place(key.slot()), request);
         }
     }
 
@@ -281,7 +284,7 @@ impl<'a> Round<'a> {
         {
             self.wake_at = self.wake_at.min(again);
         } else {
-            self.pursue(key, Trust::Hearsay, Request::Tail(slot));
+            self.pursue(key, Terms::of_place(slot), Request::Tail(slot));
         }
     }
 
@@ -316,12 +319,12 @@ impl<'a> Round<'a> {
 
     /// Asks for what one set lacks. Returns the set's header, unless the walk cannot or should not go on.
     fn visit(&mut self, step @ Step { slot, number, set }: Step, terms: Terms) -> Option<Header> {
-        let Terms { trust, with_shreds, headers_from: oldest } = terms;
+        let Terms { trust, with_shreds, headers_from: oldest, .. } = terms;
         let can_check = trust.is_named() || self.env.signer(slot).is_ok();
         self.steps = self.steps.checked_sub(1).filter(|_| can_check)?;
         let Some(header) = self.catalogue.find(self.assembly, step) else {
             let request = Request::Headers { slot, set, oldest };
-            self.pursue(RequestKey::Headers(slot, set), trust, request);
+            self.pursue(RequestKey::Headers(slot, set), terms, request);
             return None;
         };
         step.accepts(self.env, trust, &header).then_some(())?;
@@ -337,15 +340,15 @@ impl<'a> Round<'a> {
             None if self.assembly.versions(slot, header.number) >= trust.most_versions() => {
                 return None;
             }
-            None => self.fetch(&header, set, trust, ShredBitmap::default()),
-            Some(Stage::PartialSet(partial)) => self.fetch(&header, set, trust, partial.usable()),
+            None => self.fetch(&header, set, terms, ShredBitmap::default()),
+            Some(Stage::PartialSet(partial)) => self.fetch(&header, set, terms, partial.usable()),
             Some(Stage::Invalid) => return None,
             Some(_) => {}
         }
         Some(header)
     }
 
-    fn fetch(&mut self, header: &Header, set: SetId, trust: Trust, held: ShredBitmap) {
+    fn fetch(&mut self, header: &Header, set: SetId, terms: Terms, held: ShredBitmap) {
         if self.window == 0 {
             return;
         }
@@ -355,7 +358,7 @@ impl<'a> Round<'a> {
         let count = enough.min(header.shape.total() - have).min(u8::MAX.into()) as u8;
         let key = RequestKey::Shreds(slot, set);
 
-        self.pursue(key, trust, Request::Shreds { slot, set, held, count });
+        self.pursue(key, terms, Request::Shreds { slot, set, held, count });
         // A set that nobody seems to have does not count against the window, or it could block the
         // sets behind it.
         if have > 0 || self.requests.is_awaited(key) {
@@ -363,9 +366,10 @@ impl<'a> Round<'a> {
         }
     }
 
-    fn pursue(&mut self, key: RequestKey, trust: Trust, request: Request) {
+    fn pursue(&mut self, key: RequestKey, Terms { trust, class, .. }: Terms, request: Request) {
         let urgency = Urgency {
             trust,
+            class,
             has_own_pace: self.pass == Pass::Live,
             is_blocking: self.plan.blocking.contains(&key.slot()),
         };

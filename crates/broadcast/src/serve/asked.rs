@@ -12,7 +12,7 @@ use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{BlockId, Set, SetId, SignedHeader, Slot};
 
 /// The most headers in the answer to one request: enough for the largest block.
-pub(crate) const HEADERS_PER_ANSWER: usize = 24 * HEADERS_PER_MESSAGE;
+pub(super) const HEADERS_PER_ANSWER: usize = 24 * HEADERS_PER_MESSAGE;
 
 /// Where a node keeps its blocks. Whatever is damaged or unreadable counts as absent (D3).
 pub trait BlockSource {

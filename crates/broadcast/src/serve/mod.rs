@@ -23,9 +23,8 @@ use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 use kestrel_shred::{Header, Shred, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::asked::HEADERS_PER_ANSWER;
-use self::asked::Wanted;
 pub use self::asked::{Asked, BlockSource, Reply, Ticket};
+use self::asked::{HEADERS_PER_ANSWER, Wanted};
 use crate::held::Held;
 use crate::ingest::assembly::Assembly;
 use crate::relay::maps::RelayMaps;
@@ -444,6 +443,14 @@ impl Server {
                 || budgets.iter().any(|budget| !budget.backlog(env.now).is_zero())
         });
     }
+}
+
+/// The most headers that an answer can have, if it goes back from `slot` as far as `oldest`.
+pub(crate) fn most_headers(env: &Env, oldest: Slot, slot: Slot) -> usize {
+    let earlier = slot.0.saturating_sub(oldest.0) / u64::from(env.lanes());
+    let blocks = 1 + earlier.min(HEADERS_PER_ANSWER as u64) as usize;
+    let sets = env.cluster.settings().coding.sets(env.cluster.length_limit(slot));
+    (blocks * sets).min(HEADERS_PER_ANSWER)
 }
 
 /// How many other members the running epoch has; at least 1.

@@ -72,7 +72,8 @@ impl Lineage {
         if self.0.len() > MAX_BLOCKS {
             let mut sampled = Vec::from_iter(self.blocks().skip(UNSAMPLED_BLOCKS));
             sampled.pop();
-            let kept = MAX_BLOCKS - UNSAMPLED_BLOCKS - 1;
+            // Dropping an eighth at once spreads the cost over many blocks.
+            let kept = (MAX_BLOCKS - UNSAMPLED_BLOCKS) * 7 / 8;
             sampled.select_nth_unstable_by_key(kept, |block| block.id);
             sampled[kept..].iter().for_each(|block| _ = self.0.remove(block));
         }

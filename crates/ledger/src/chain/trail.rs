@@ -13,13 +13,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_link::time::{Time, ms};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::chain::forks::{LaneForks, Trace};
 use crate::chain::lineage::{End, Entry, Lineage, Traced};
 
-/// The oldest this many blocks are traced and fetched at once.
-const WINDOW_BLOCKS: usize = 64;
+/// The oldest this many blocks are traced and fetched at once. Lanes share them, but each has at least a quarter.
+const WINDOW_BLOCKS: usize = 256;
 /// A candidate gives way to a newer target once it has stood still for this long, which is a few round trips
 /// across the world. If it gave way at once, roots that come faster than their headers would never be traced.
 const CANDIDATE_PATIENCE: Duration = ms(1000);
@@ -35,14 +35,16 @@ pub struct NamedRoot {
 /// been known to be final.
 #[derive(Default)]
 pub struct Frontier {
-    /// The blocks whose headers are needed.
-    pub to_trace: Vec<(BlockRef, Time)>,
+    /// The blocks whose headers are needed, each with the latest of its ancestors that is on the trail.
+    pub to_trace: Vec<(BlockRef, Time, Option<BlockRef>)>,
     /// The blocks that will connect to the root once they are fetched, each with the bytes from it to the next.
     pub to_fetch: Vec<(BlockRef, Time, u64)>,
 }
 
 #[derive(Default)]
 pub struct Trail {
+    /// This lane's part of [`WINDOW_BLOCKS`].
+    window: usize,
     chain: Lineage,
     candidate: Lineage,
     /// The candidate's oldest block, and since when it has been that.
@@ -59,6 +61,10 @@ pub struct Trail {
 }
 
 impl Trail {
+    pub fn new(lanes: Lanes) -> Self {
+        Self { window: WINDOW_BLOCKS / lanes.count().min(4), ..Self::default() }
+    }
+
     /// Fetches `start`, and nothing before it.
     pub fn start_at(&mut self, start: NamedRoot) {
         self.forget_before(start.block.slot.next());
@@ -95,6 +101,19 @@ impl Trail {
         }
     }
 
+    /// Adds the parent of a traced block, and returns it, if that is plainly the next to be traced. Whatever else
+    /// the parent may be is left to the [frontier](Self::frontier), which costs far more.
+    pub fn add_lacking_parent(&mut self, forks: &LaneForks, block: BlockRef) -> Option<BlockRef> {
+        let in_chain = self.chain.0.get(&block);
+        let Entry { since, traced } = *in_chain.or(self.candidate.0.get(&block))?;
+        let parent = traced?.needs.filter(|&it| forks.lacks(it) && !self.contains(it))?;
+        let start = forks.awaited_start().map(|start| start.slot);
+        (Some(parent.slot) > start && parent.slot < block.slot).then_some(())?;
+        let lineage = if in_chain.is_some() { &mut self.chain } else { &mut self.candidate };
+        lineage.add(parent, since);
+        Some(parent)
+    }
+
     /// Every block that is known to be final.
     pub fn blocks(&self) -> impl Iterator<Item = BlockRef> {
         let start = self.start.map(|it| it.block);
@@ -109,7 +128,7 @@ impl Trail {
 
     /// The blocks that are being worked on.
     pub fn window(&self) -> impl Iterator<Item = BlockRef> {
-        let oldest = [&self.chain, &self.candidate].map(|it| it.blocks().take(WINDOW_BLOCKS));
+        let oldest = [&self.chain, &self.candidate].map(|it| it.blocks().take(self.window));
         self.start.map(|it| it.block).into_iter().chain(oldest.into_iter().flatten())
     }
 
@@ -123,7 +142,7 @@ impl Trail {
         let candidate = self.trace_candidate(forks);
         let mut frontier = self.find_frontier(forks);
         // The candidate goes first, since the chain may be a dead fork whose requests take all of the pace.
-        frontier.to_trace.splice(..0, candidate);
+        frontier.to_trace.splice(..0, candidate.map(|(block, since)| (block, since, None)));
         self.next = frontier.to_fetch.first().map(|&(block, ..)| block);
         frontier
     }
@@ -188,7 +207,7 @@ impl Trail {
         let lacking = self.start.filter(|start| !forks.holds(start.block));
         frontier.to_fetch.extend(lacking.map(|start| (start.block, start.at, 0)));
         match self.chain.descend(forks, |block| is_base(forks, block)) {
-            Some(End::Untraced(block, since)) => frontier.to_trace.push((block, since)),
+            Some(End::Untraced(block, since)) => frontier.to_trace.push((block, since, None)),
             Some(End::Lost) => self.lose_chain(forks),
             Some(End::Found(_)) | None => {}
         }
@@ -198,14 +217,15 @@ impl Trail {
     /// Returns `None` if it has changed the chain, so that the window must be scanned again.
     fn scan_window(&mut self, forks: &LaneForks) -> Option<Frontier> {
         let (mut frontier, mut will_connect) = (Frontier::default(), BTreeSet::new());
-        let window = self.chain.blocks().take(WINDOW_BLOCKS);
+        let window = self.chain.blocks().take(self.window);
         for block in Vec::from_iter(window.filter(|&it| !forks.is_connected(Some(it)))) {
             let Entry { since, traced } = self.chain.0[&block];
             let Traced { needs, bytes } = match traced {
                 Some(traced) => traced,
                 None => match forks.trace(block) {
                     Trace::Lacks(lacking) if lacking == block => {
-                        frontier.to_trace.push((block, since));
+                        let ancestor = self.chain.0.range(..block).next_back().map(|it| *it.0);
+                        frontier.to_trace.push((block, since, ancestor));
                         continue;
                     }
                     Trace::Lacks(lacking) => Traced { needs: Some(lacking), bytes: 0 },

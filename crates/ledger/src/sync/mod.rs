@@ -4,3 +4,4 @@ pub mod mending;
 pub mod plan;
 pub mod status;
 pub mod wants;
+pub mod window;

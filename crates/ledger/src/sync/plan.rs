@@ -7,8 +7,7 @@
 use std::time::Duration;
 
 use kestrel_broadcast::fetch::{
-    Class, Fetcher, MAX_VERSIONS, Outline, Plan, Trust, WINDOW, Want, steps_per_round,
-    steps_per_walk,
+    Class, Fetcher, MAX_VERSIONS, Outline, Plan, Trust, Want, steps_per_round, steps_per_walk,
 };
 use kestrel_broadcast::ingest::assembly::Assembly;
 use kestrel_link::io::env::Env;
@@ -24,6 +23,7 @@ use crate::chain::trail::{Frontier, Trail};
 use crate::equivocation::Equivocations;
 use crate::sync::mending::{Mending, Progress, TURN};
 use crate::sync::wants::{Reason, Wants};
+use crate::sync::window::Window;
 
 /// How long after a round that could fetch nothing the next is tried.
 const SKIPPED_ROUND_DELAY: Duration = ms(100);
@@ -153,13 +153,19 @@ impl Planner<'_> {
     fn trace(&self, forks: &LaneForks, trail: &mut Trail, steps: &mut usize) -> Frontier {
         loop {
             let frontier = trail.frontier(forks);
-            let outline =
-                |&(block, _): &_| Some((block, self.outline(steps, block, Trust::Final)?));
-            match frontier.to_trace.iter().find_map(outline) {
-                Some((block, Outline { parent, bytes, .. })) => {
-                    trail.note_traced(block, Traced { needs: parent, bytes })
+            let mut has_traced = false;
+            for &(block, ..) in &frontier.to_trace {
+                let mut next = Some(block);
+                while let Some(block) = next
+                    && let Some(Outline { parent, bytes, .. }) =
+                        self.outline(steps, block, Trust::Final)
+                {
+                    trail.note_traced(block, Traced { needs: parent, bytes });
+                    (next, has_traced) = (trail.add_lacking_parent(forks, block), true);
                 }
-                None => return frontier,
+            }
+            if !has_traced {
+                return frontier;
             }
         }
     }
@@ -182,21 +188,18 @@ impl Planner<'_> {
     /// Wants the headers that tracing needs next, and the oldest blocks of the trail. Only the `next` block
     /// may take the reserve.
     fn way_to_root(&self, frontier: Frontier, shares: usize, next: Option<BlockRef>) -> Vec<Want> {
-        let mut wants = Vec::from_iter(frontier.to_trace.into_iter().map(|(block, since)| Want {
-            with_shreds: false,
-            headers_from: self.oldest_lacking_slot(block),
-            ..self.want(block, Trust::Final, since)
-        }));
-        // Refused sets do not count against the fetcher's window. Without a bound here, a busy peer would be asked
-        // for so many blocks that it finished none.
-        let mut bytes_left =
-            (WINDOW * self.env.cluster.settings().coding.set_bytes() / shares) as u64;
+        let mut wants =
+            Vec::from_iter(frontier.to_trace.into_iter().map(|(block, since, known)| Want {
+                with_shreds: false,
+                headers_from: known.map_or(self.oldest_lacking_slot(block), |it| it.slot.next()),
+                ..self.want(block, Trust::Final, since)
+            }));
+        let mut window = Window::new(self.env, shares);
         for (block, since, bytes) in frontier.to_fetch {
             let mut want = self.want(block, Trust::Final, since);
             want.with_shreds |= Some(block) == next && self.room == Room::Reserve;
             wants.push(want);
-            bytes_left = bytes_left.saturating_sub(bytes);
-            if bytes_left == 0 {
+            if !window.has_room_after(bytes) {
                 break;
             }
         }

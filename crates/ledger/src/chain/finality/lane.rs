@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_link::io::env::Env;
 use kestrel_link::time::Time;
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::chain::forks::{LaneForks, Trace};
 use crate::chain::trail::{NamedRoot, Trail};
@@ -54,6 +54,10 @@ pub struct LaneFinality {
 }
 
 impl LaneFinality {
+    pub(super) fn new(lanes: Lanes) -> Self {
+        Self { trail: Trail::new(lanes), ..Self::default() }
+    }
+
     /// Whether a root at or above `slot` is on its way to the disk.
     pub fn is_closing(&self, slot: Slot) -> bool {
         self.writing.is_some_and(|root| slot <= root.slot)

@@ -28,7 +28,7 @@ pub struct Finality {
 impl Finality {
     pub fn new(lanes: Lanes) -> Self {
         Self {
-            lanes: PerLane::new(lanes, |_| LaneFinality::default()),
+            lanes: PerLane::new(lanes, |_| LaneFinality::new(lanes)),
             pruning: Pruning::default(),
         }
     }
