@@ -4,6 +4,7 @@
 mod on_clock;
 mod on_cut;
 mod on_evidence;
+mod on_fill;
 mod on_leaders;
 mod on_message;
 mod on_output;
@@ -21,7 +22,7 @@ use kestrel_broadcast::Broadcast;
 use kestrel_link::Link;
 use kestrel_link::cluster::Cluster;
 use kestrel_link::time::Time;
-use kestrel_shred::{BlockId, BlockInfo, BlockRef, Lane, PublicKey, Slot};
+use kestrel_shred::{BlockId, BlockInfo, BlockRef, Lane, PerLane, PublicKey, Slot};
 
 use crate::chain::deadlines::Deadlines;
 use crate::chain::finality::Finality;
@@ -69,8 +70,8 @@ pub struct Ledger {
     forks: Forks,
     finality: Finality,
     records: Records,
-    /// Whether the store is extending the chain backwards by a block that it holds.
-    is_extending: bool,
+    /// By how many held blocks the store is extending each chain backwards.
+    extensions: PerLane<usize>,
     equivocations: Equivocations,
     versions: Versions,
     witnesses: WitnessLog,
@@ -117,7 +118,7 @@ impl Ledger {
             forks: Forks::new(&recovered, link.env.lanes()),
             finality: Finality::new(link.env.lanes()),
             records: Records::new(&recovered),
-            is_extending: false,
+            extensions: PerLane::new(link.env.lanes(), |_| 0),
             equivocations: Equivocations::default(),
             versions: Versions::new(take(&mut recovered.witnessed)),
             witnesses: WitnessLog::default(),

@@ -1,13 +1,11 @@
 //! The calls that name a block: rooting it, starting the chain at it, fetching it and waiting for it.
-//! Filling in the blocks before the start is here too (D7).
 
 use kestrel_broadcast::Broadcast;
 use kestrel_link::Link;
 use kestrel_link::time::Time;
-use kestrel_shred::{BlockInfo, BlockRef, Lane, Slot};
+use kestrel_shred::{BlockRef, Lane, Slot};
 
 use crate::io::action::Event;
-use crate::io::storage::Write;
 use crate::ledger::Ledger;
 use crate::ledger::Naming;
 use crate::sync::wants::Reason;
@@ -99,13 +97,6 @@ impl Ledger {
         !is_lacking
     }
 
-    /// Fetches the rooted blocks from `slot` on that are before this node's start, newest first.
-    pub fn fill_from(&mut self, link: &Link, broadcast: &mut Broadcast, slot: Slot) {
-        self.records.instructions.fill_from = Some(slot);
-        self.records.write_next(&mut self.out);
-        self.fill_next(link, broadcast);
-    }
-
     /// Tells the schedule how far consensus has got, by its roots.
     pub(super) fn follow_roots(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
         let (now, lanes) = (link.env.now, link.env.lanes());
@@ -177,37 +168,5 @@ impl Ledger {
         let connected = starts.iter().flat_map(|&start| self.forks[start.slot].start_at(start));
         connected.for_each(|block| self.out.emit(Event::Connected(block)));
         self.rooted(link, broadcast, starts);
-    }
-
-    /// Begins the rooted chain with the start's parent, which the store has made durable.
-    pub(super) fn filled(&mut self, link: &mut Link, broadcast: &mut Broadcast, parent: BlockInfo) {
-        self.deadlines.settle(parent.block.slot);
-        let losers = self.forks[parent.block.slot].extend_backwards(parent);
-        self.finality.prune(&link.env, &mut self.out, &self.forks, losers);
-        self.follow_roots(link, broadcast);
-        self.equivocations.review(&mut self.out, (parent.block.slot, parent.signer));
-        self.judge_versions(link, broadcast, parent.block.slot..=parent.block.slot);
-        self.fill_next(link, broadcast);
-    }
-
-    /// Adds the start's parent to the chain if it is held, and otherwise fetches it if the client
-    /// has asked for that. One block at a time for each lane bounds what filling in can take
-    /// from the running slots.
-    pub(super) fn fill_next(&mut self, link: &Link, broadcast: &mut Broadcast) {
-        link.env.lanes().iter().for_each(|lane| self.fill_next_of(link, broadcast, lane));
-    }
-
-    fn fill_next_of(&mut self, link: &Link, broadcast: &mut Broadcast, lane: Lane) {
-        let Some(parent) = self.forks[lane].parent_of_start() else { return };
-        let slot = link.env.lanes().slot_of(parent.slot);
-        let is_asked = self.records.instructions.fill_from.is_some_and(|from| from <= slot);
-        if self.forks.held_before_start(parent).is_some() {
-            if !std::mem::replace(&mut self.is_extending, true) {
-                self.out.write(Write::Extend(parent));
-            }
-        } else if is_asked && self.wants.add(parent, Reason::Fill) {
-            broadcast.forget_slots(|slot| slot == parent.slot);
-            broadcast.fetcher.schedule_round(link.env.now);
-        }
     }
 }

@@ -160,8 +160,9 @@ impl Ledger {
             }
             (Write::Lead(slot), _) => broadcast.permit(link, slot, result.is_ok()),
             (Write::Extend(parent), _) => {
-                self.is_extending = false;
+                self.extensions[parent.slot] -= 1;
                 if let Some(info) = self.forks.held_before_start(parent).filter(|_| result.is_ok())
+                    && self.forks[parent.slot].parent_of_start() == Some(parent)
                 {
                     self.filled(link, broadcast, info);
                 }
@@ -215,6 +216,8 @@ impl Ledger {
         let reason = self.wants.remove(info.block);
         if self.forks[info.block.slot].parent_of_start() == Some(info.block) {
             return self.filled(link, broadcast, info);
+        } else if reason == Some(Reason::Fill) {
+            return self.forks[info.block.slot].hold_before_start(info);
         }
         let (block, env, out) = (info.block, &link.env, &mut self.out);
         // A block can be written more than once, and may have been rooted between the writes (D2,

@@ -111,6 +111,7 @@ impl Ledger {
 
     /// Tells the fetcher what the chain lacks, and acts on what tracing the named roots has shown.
     fn plan_round(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
+        self.want_blocks_to_fill(link, broadcast);
         let (env, assembly) = (&link.env, &broadcast.ingest.assembly);
         let (now, settings) = (env.now, env.cluster.settings());
         let may_use_reserve = self.write_queue.may_use_reserve(now)
@@ -133,6 +134,7 @@ impl Ledger {
             deadlines: &self.deadlines,
             equivocations: &self.equivocations,
             long_over: self.status_poller.reached_by(now - ms(settings.repair_delay_ms.into())),
+            first_to_fill: self.first_to_fill(link),
             room,
             bulk_rule: &bulk_rule,
         };

@@ -51,6 +51,7 @@ pub struct Planner<'a> {
     pub equivocations: &'a Equivocations,
     /// The peers have long had blocks of this slot or later ones, so its broadcast is over.
     pub long_over: Option<Slot>,
+    pub first_to_fill: Slot,
     pub room: Room,
     pub bulk_rule: &'a BulkRule,
 }
@@ -73,7 +74,8 @@ impl Planner<'_> {
             let renew_at = Some(self.env.now + SKIPPED_ROUND_DELAY);
             return Plan { wants: to_root, places, blocking, renew_at };
         };
-        let refetched = self.wants.iter().filter(|it| it.1 >= Reason::Fill).map(|(block, _)| block);
+        let refetched =
+            self.wants.iter().filter(|it| it.1 == Reason::Damaged).map(|(block, _)| block);
         let (old, recent): (Vec<_>, Vec<_>) =
             refetched.partition(|block| Age::of(self.forks, block.slot) == Age::History);
         wants.extend(recent.into_iter().map(|block| self.refetch(block)));
@@ -85,6 +87,8 @@ impl Planner<'_> {
             let chosen = mending.choose(self.env.now, old, |block| self.progress(block));
             let last = |block| Want { is_last_in_line: true, ..self.refetch(block) };
             wants.extend(chosen.into_iter().map(last));
+            let to_fill = self.wants.iter().filter(|it| it.1 == Reason::Fill);
+            wants.extend(to_fill.map(|it| Want { headers_from: self.first_to_fill, ..last(it.0) }));
         }
         Plan { wants, places, blocking, renew_at: None }
     }

@@ -33,7 +33,7 @@ pub enum Reason {
     Ancestor,
     /// The client asked for the block, or for a descendant.
     Asked,
-    /// The block is the parent of the start, and the client asked for the chain to be filled in (D7).
+    /// The block is an ancestor of the start, and the client asked for the chain to be filled in (D7).
     Fill,
     /// The block is held, but the store has found it damaged (D3).
     Damaged,
@@ -159,7 +159,7 @@ impl Wants {
         self.proposals.retain(|&block| forks.first_lacking(block).is_some());
         self.reasons.retain(|&block, reason| match *reason {
             Reason::Hint(until) if now >= until => false,
-            Reason::Fill => forks[block.slot].parent_of_start() == Some(block),
+            Reason::Fill => forks[block.slot].parent_of_start() >= Some(block),
             Reason::Damaged => true,
             _ => forks.lacks(block),
         });

@@ -46,7 +46,7 @@ pub struct LaneForks {
     remembered_roots: usize,
     /// The first block of the rooted chain, unless its parent is genesis.
     start: Option<BlockInfo>,
-    /// The held blocks that are too early to be judged. None is added once there is a root.
+    /// The held blocks that are too early to be judged. Once there is a root, only its ancestors are added.
     before_start: BTreeMap<BlockRef, BlockInfo>,
     /// The block that consensus has named as this node's first root, until it is durably rooted.
     /// Nothing before that block is wanted.
@@ -124,6 +124,11 @@ impl LaneForks {
     /// The block before the start with this name, if it is held.
     pub fn held_before_start(&self, block: BlockRef) -> Option<BlockInfo> {
         self.before_start.get(&block).copied()
+    }
+
+    /// Keeps an ancestor of the start that has been stored before its child.
+    pub fn hold_before_start(&mut self, info: BlockInfo) {
+        self.before_start.insert(info.block, info);
     }
 
     /// Begins the rooted chain with the start's parent. Removes and returns the earlier blocks which
