@@ -15,6 +15,7 @@ use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::io::outputs::Outputs;
+use kestrel_link::io::run::Run;
 use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::ms;
 use kestrel_link::wire::message::{Message, Request};
@@ -413,7 +414,13 @@ impl Server {
             let common = &mut self.spent[Class::of(out, peer) as usize];
             common.refund(out.gauge.for_repair(env.now, common_rate(env)).time_for(bytes));
         }
-        reply.bodies.into_iter().for_each(|body| out.send(env, peer, body));
+        match reply.bodies[..] {
+            // A guest's packets each wait for the link to be spare.
+            [Body::Shred(..), ..] if !peer.is_guest() => {
+                out.send_run(env, peer, &Run::new(reply.bodies), false)
+            }
+            _ => reply.bodies.into_iter().for_each(|body| out.send(env, peer, body)),
+        }
     }
 
     /// Whether the store is still to answer a query of `peer`.
