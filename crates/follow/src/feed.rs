@@ -12,6 +12,7 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::IP_UDP_BYTES;
+use kestrel_link::io::run::{Parcel, Run};
 use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
@@ -30,11 +31,15 @@ const BEST_DELIVERY_PERCENT: u8 = 99;
 /// the oldest, which the follower is by then repairing.
 const QUEUED_BLOCKS: usize = 3;
 const FEWEST_QUEUED_SETS: usize = 64;
+const SETS_PER_OTHER_LANE: usize = 2;
 
 /// A follower's link is not known, so a backlog goes to it no faster than this, or than twice the rate of
-/// full blocks.
+/// full blocks in as many lanes as it would fill.
 const FASTEST: Rate = Rate::mbit(800);
 const BURST: Duration = ms(3);
+
+/// A run takes the link for at most this long, which is all that it can delay the members' traffic.
+const LONGEST_RUN: Duration = Duration::from_micros(100);
 
 const PACKET_BYTES: usize = MAX_DATAGRAM_BYTES + IP_UDP_BYTES;
 
@@ -53,15 +58,19 @@ pub(crate) struct Feed {
 impl Feed {
     pub(crate) fn push(&mut self, env: &Env, out: &mut Outputs, coded: &Arc<CodedSet>) {
         let sets_per_block = env.cluster.settings().coding.sets(env.cluster.largest_block_bytes());
-        // Most blocks are small, but each takes at least one set.
-        let sets_per_slot = sets_per_block + env.lanes().count() - 1;
-        if self.sets.len() >= (QUEUED_BLOCKS * sets_per_slot).max(FEWEST_QUEUED_SETS) {
+        // Most blocks are small, so the other lanes count for a few sets each.
+        let other_sets = (env.lanes().count() - 1) * sets_per_block.min(SETS_PER_OTHER_LANE);
+        if self.sets.len()
+            >= (QUEUED_BLOCKS * (sets_per_block + other_sets)).max(FEWEST_QUEUED_SETS)
+        {
             self.finish_set();
             out.count(Counter::UnfedSets);
         }
         let shreds = enough_shreds(coded.header().shape, self.delivery_percent);
         self.sets.push_back((coded.clone(), shreds));
-        self.time_per_shred = FASTEST.max(full_rate(env).times(2.0)).time_for(PACKET_BYTES);
+        let blocks = self.sets.len().div_ceil(sets_per_block).min(env.lanes().count());
+        let rate = FASTEST.max(full_rate(env).times(2.0 * blocks as f64));
+        self.time_per_shred = rate.time_for(PACKET_BYTES);
     }
 
     fn finish_set(&mut self) {
@@ -83,15 +92,18 @@ impl Feed {
         (!self.is_empty()).then(|| self.pace.drains_to(BURST))
     }
 
-    /// Sends the next shred if it is due, and returns whether it was.
+    /// Sends the next run of shreds if it is due, and returns whether it was.
     pub(crate) fn send_next(&mut self, env: &Env, out: &mut Outputs, to: ValidatorIndex) -> bool {
         let Some((coded, shreds)) = self.sets.front() else { return false };
-        if !self.pace.admit(env.now, self.time_per_shred, BURST) {
+        let most = LONGEST_RUN.div_duration_f64(env.link_rate.time_for(PACKET_BYTES)) as usize;
+        let count = most.clamp(1, Parcel::MAX_PACKETS).min(shreds - self.sent);
+        if !self.pace.admit(env.now, self.time_per_shred * count as u32, BURST) {
             return false;
         }
-        out.send_bulk(env, to, Body::Shred(Route::Feed, coded.shred(self.sent as u8).into()));
-        out.count(Counter::FedShreds);
-        self.sent += 1;
+        let body = |index| Body::Shred(Route::Feed, coded.shred(index as u8).into());
+        out.send_run(env, to, &Run::new((self.sent..self.sent + count).map(body)), true);
+        out.count_many(Counter::FedShreds, count);
+        self.sent += count;
         if self.sent == *shreds {
             self.finish_set();
         }

@@ -233,7 +233,7 @@ impl Leases {
         self.send_at.unwrap_or(Time::NEVER)
     }
 
-    /// Sends the followers one shred each, in turn, for as long as the link has nothing better to do.
+    /// Sends the followers one run each, in turn, for as long as the link has nothing better to do.
     /// A follower that asks for many shreds of each set therefore delays only itself.
     pub(crate) fn send(&mut self, env: &Env, out: &mut Outputs) {
         self.end_lapsed_feeds(env.now);
