@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use kestrel_node::Vote;
-use kestrel_protocol::BlockInfo;
+use kestrel_protocol::{BlockInfo, MAX_BLOCK_BYTES};
 use kestrel_shred::{BlockRef, Lane, PublicKey, SignRequest, Signature, Slot};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -226,7 +226,7 @@ impl BlockReader {
 
     /// All the bytes that are left.
     pub async fn read_to_end(mut self) -> Result<Vec<u8>, Status> {
-        let mut block = Vec::new();
+        let mut block = Vec::with_capacity((self.info.len as usize).min(MAX_BLOCK_BYTES));
         while let Some(data) = self.next().await? {
             block.extend_from_slice(&data);
         }

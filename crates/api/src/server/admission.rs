@@ -18,10 +18,10 @@ use futures_util::{StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, BodyStream, LengthLimitError, Limited, StreamBody};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::Status;
 use tonic::metadata::MetadataMap;
 use tonic::service::Routes;
 use tonic::transport::server::TlsConnectInfo;
+use tonic::{Extensions, Status};
 
 use super::connections::{ConnectionId, Connections, Held, Overloaded};
 use super::options::Access;
@@ -98,7 +98,8 @@ async fn admit(
     let is_trusted = access.trusts(&MetadataMap::from_headers(request.headers().clone()));
     let price = Price::of(request.uri().path());
     let places = if is_trusted { waits(request.uri().path()).into() } else { price.places };
-    let call = match connections.begin_call(connection_of(&request), is_trusted, places) {
+    let call = match connections.begin_call(connection_of(request.extensions()), is_trusted, places)
+    {
         Ok(call) => call,
         Err(Overloaded::WaitingCalls) if request.uri().path().ends_with("/AwaitBlock") => {
             request.extensions_mut().insert(MayNotWait);
@@ -204,8 +205,7 @@ fn meter(answer: Body, connections: Connections, call: Arc<Held>, price: Price) 
     Body::new(StreamBody::new(frames))
 }
 
-fn connection_of(request: &Request) -> ConnectionId {
-    let extensions = request.extensions();
+pub(super) fn connection_of(extensions: &Extensions) -> ConnectionId {
     let over_tls = extensions.get::<TlsConnectInfo<ConnectionId>>().map(TlsConnectInfo::get_ref);
     *over_tls.or(extensions.get()).expect("tonic gives every request its connection's id")
 }

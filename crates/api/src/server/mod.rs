@@ -12,13 +12,13 @@ mod listen;
 mod metrics;
 mod monitor;
 mod options;
+mod readings;
 mod refusal;
 mod remote_signer;
 mod remote_store;
 mod service;
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use futures_util::stream;
 use kestrel_node::Transport;
 use kestrel_protocol::MAX_BLOCK_BYTES;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tonic::Request;
 use tonic::service::Routes;
@@ -38,9 +38,10 @@ use self::listen::Listener;
 use self::monitor::Monitor;
 use self::options::Access;
 pub use self::options::{Options, ServeError, Tls};
+use self::readings::Readings;
 use self::refusal::no_block;
 pub use self::remote_signer::RemoteSigner;
-use self::service::{MAX_READING_AHEAD, Service};
+use self::service::Service;
 use crate::address::Address;
 use crate::proto::turbine_server::TurbineServer;
 
@@ -254,8 +255,8 @@ impl GrpcListener {
 
     async fn serve(self, node: Transport, standard: Routes) {
         let Self { listener, access, signer, mut transport, .. } = self;
-        let reading_ahead = Arc::new(Semaphore::new(MAX_READING_AHEAD));
-        let service = Service { node: node.clone(), access: access.clone(), signer, reading_ahead };
+        let readings = Readings::default();
+        let service = Service { node: node.clone(), access: access.clone(), signer, readings };
         let service = TurbineServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let readers = access.clone();
         let may_read = move |call: Request<()>| {

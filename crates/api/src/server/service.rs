@@ -2,20 +2,17 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use kestrel_node::{
-    BlockReader, Delivery, Error, Node, Publisher, RootOutcome, SignerFault, Topic, Transport,
-};
+use kestrel_node::{Delivery, Error, Node, Publisher, RootOutcome, SignerFault, Topic, Transport};
 use kestrel_protocol::PublishError;
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
-use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::admission::MayNotWait;
 use super::connections::{Held, Overloaded};
 use super::events::block_parts;
 use super::options::Access;
+use super::readings::Readings;
 use super::refusal::{no_block, refusal};
 use super::remote_signer::RemoteSigner;
 use super::remote_store::RemoteStore;
@@ -31,10 +28,6 @@ const MAX_LEADERS: u32 = 10_000;
 /// How many proofs are read from disk at a time.
 const PROOFS_PER_READ: usize = 64;
 
-/// How many `GetBlock` calls of a listener's trusted clients may read ahead. Each holds 2 MiB while it is
-/// left unread, so the others read a set at a time. Those of strangers are limited by their admission.
-pub(super) const MAX_READING_AHEAD: usize = 8;
-
 type Answer<T> = Result<Response<T>, Status>;
 type Items<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -42,7 +35,7 @@ pub(super) struct Service {
     pub(super) node: Transport,
     pub(super) access: Access,
     pub(super) signer: Option<RemoteSigner>,
-    pub(super) reading_ahead: Arc<Semaphore>,
+    pub(super) readings: Readings,
 }
 
 impl Service {
@@ -75,14 +68,6 @@ impl Service {
 
     fn ledger(&self, lane: Option<u32>) -> Result<Node, Status> {
         self.lane(lane)?.ledger().map_err(refusal)
-    }
-
-    /// The places among which a call's blocks may be read ahead.
-    fn places_to_read_ahead<T>(&self, request: &Request<T>) -> Arc<Semaphore> {
-        match request.extensions().get::<Arc<Held>>() {
-            Some(_without_token) => Arc::new(Semaphore::new(1)),
-            None => self.reading_ahead.clone(),
-        }
     }
 
     /// Gives the node all of a `Publish` but its `finish`, without which no last set is signed. Also returns
@@ -168,7 +153,11 @@ impl Turbine for Service {
         &self,
         request: Request<proto::StreamBytesRequest>,
     ) -> Answer<Self::StreamBytesStream> {
-        let pieces = self.ledger(request.get_ref().lane)?.follow_bytes().await.map_err(refusal)?;
+        let mut pieces =
+            self.ledger(request.get_ref().lane)?.follow_bytes().await.map_err(refusal)?;
+        if let Some(_without_token) = request.extensions().get::<Arc<Held>>() {
+            pieces = pieces.without_reading_ahead();
+        }
         items(stream::try_unfold(pieces, async |mut pieces| {
             Ok(Some((events::verified_bytes(pieces.next().await?), pieces)))
         }))
@@ -178,7 +167,7 @@ impl Turbine for Service {
         &self,
         request: Request<proto::GetBlockRequest>,
     ) -> Answer<Self::GetBlockStream> {
-        let places = self.places_to_read_ahead(&request);
+        let reading = self.readings.begin(request.extensions()).await?;
         let proto::GetBlockRequest { slot, id, lane } = request.into_inner();
         let node = self.ledger(lane)?;
         let reader = match slot {
@@ -189,14 +178,14 @@ impl Turbine for Service {
                 node.block(block.slot, Some(block.id)).await
             }
         };
-        items(block_messages(reader.map_err(refusal)?, places))
+        items(reading.messages(reader.map_err(refusal)?))
     }
 
     async fn get_blocks(
         &self,
         request: Request<proto::GetBlocksRequest>,
     ) -> Answer<Self::GetBlocksStream> {
-        let places = self.places_to_read_ahead(&request);
+        let reading = self.readings.begin(request.extensions()).await?;
         let proto::GetBlocksRequest { first_slot, last_slot, lane } = request.into_inner();
         if last_slot.is_some_and(|last| last < first_slot) {
             return Err(Status::invalid_argument("the last slot is before the first"));
@@ -206,7 +195,7 @@ impl Turbine for Service {
         let readers = stream::try_unfold(range, async |mut range| {
             Ok::<_, Error>(range.next().await?.map(|reader| (reader, range)))
         });
-        items(readers.map_ok(move |reader| block_messages(reader, places.clone())).try_flatten())
+        items(readers.map_ok(move |reader| reading.clone().messages(reader)).try_flatten())
     }
 
     async fn stream_blocks(
@@ -478,26 +467,6 @@ fn cut_instead_of<T>(
         return Err(Status::invalid_argument(format!("give `{name}` or a cut, and not both")));
     }
     cut.as_ref().map(proto::Cut::ids).transpose()
-}
-
-/// The messages that give a stored block. It is read ahead while it has one of the `places`.
-fn block_messages(
-    reader: BlockReader,
-    places: Arc<Semaphore>,
-) -> impl stream::Stream<Item = Result<proto::GetBlockResponse, Error>> {
-    let (info, rooted) = (Some(reader.info().into()), reader.is_rooted());
-    let first =
-        proto::GetBlockResponse { info, rooted, lane: reader.lane().0.into(), data: Bytes::new() };
-    let rest = stream::try_unfold((reader, places, None), async |(mut reader, places, place)| {
-        let place = place.or_else(|| places.clone().try_acquire_owned().ok());
-        let data = match place {
-            Some(_) => reader.next().await?,
-            None => reader.next_without_reading_ahead().await?,
-        };
-        let part = data.map(|data| proto::GetBlockResponse { data, ..Default::default() });
-        Ok(part.map(|part| (part, (reader, places, place))))
-    });
-    stream::iter([Ok(first)]).chain(rest)
 }
 
 /// The next message of a `Publish` call. To a gRPC server, a cancelled stream looks like one that

@@ -4,12 +4,13 @@
 //! if its version is never finished. So the stream also follows the blocks that complete. It gives what
 //! it has not given of each, and ends with an error at the first that it cannot read.
 
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Event, Time};
 use kestrel_shred::{BlockRef, Header, Lane, Lanes, Set, SetId, Slot};
-use kestrel_store::BlockSets;
+use kestrel_store::{BlockSets, Reader};
 use lru::LruCache;
 
 use crate::client::numbering::InSlots;
@@ -55,13 +56,15 @@ pub struct ByteStream {
     set_bytes: usize,
     /// The read that is under way, and the time of the event that it is for.
     reading: Option<(Time, Reply<Read>)>,
+    /// The sets that were read along with an earlier one of their block: at most 1 MiB. `None` if none may be.
+    ahead: Option<VecDeque<Set>>,
     given: LruCache<SetId, ()>,
     left_out: Option<BlockRef>,
 }
 
 enum Read {
-    /// A set that has arrived, unless it cannot be read.
-    Arrived(Option<Set>),
+    /// A set that has arrived, unless it cannot be read, and any that follow it on disk.
+    Arrived(Option<Set>, Vec<Set>),
     /// A set of a complete block that has not been given whole, and the sets after it.
     Owed(Set, BlockSets),
     /// A complete block has moved to the archive, as one may that waits long for its root.
@@ -72,6 +75,14 @@ enum Read {
 }
 
 impl Read {
+    /// Reads a set and, if a complete block has it, the run after it. A stream that has fallen behind the cache
+    /// would otherwise wait for the disk once for each set.
+    fn run_from(reader: &Reader, slot: Slot, number: u16, id: SetId) -> Option<Self> {
+        let mut sets = reader.block_sets(reader.blocks_at(slot).ok()?.first()?.block).ok()?;
+        let set = sets.nth(number.into())?.ok().filter(|set| set.header().id() == id)?;
+        Some(Self::Arrived(Some(set), sets.next_run().unwrap_or_default()))
+    }
+
     fn next_of(mut sets: BlockSets) -> Self {
         match sets.next() {
             Some(Ok(set)) => Self::Owed(set, sets),
@@ -91,7 +102,21 @@ impl Read {
 impl ByteStream {
     pub(crate) fn new(feed: Feed, lanes: Lanes, reads: Reads, set_bytes: usize) -> Self {
         let given = LruCache::sparse(REMEMBERED_PIECES);
-        Self { feed, lanes, reads, set_bytes, reading: None, given, left_out: None }
+        Self {
+            feed,
+            lanes,
+            reads,
+            set_bytes,
+            reading: None,
+            ahead: Some(VecDeque::new()),
+            given,
+            left_out: None,
+        }
+    }
+
+    /// Reads nothing ahead. That saves 1 MiB, and is slower once the stream has fallen behind.
+    pub fn without_reading_ahead(self) -> Self {
+        Self { ahead: None, ..self }
     }
 
     /// The next piece. It is either the first of a version, or follows a piece that was returned
@@ -107,14 +132,26 @@ impl ByteStream {
             }
             let Some((at, reading)) = &mut self.reading else {
                 let timed = self.feed.next().await?;
+                if let (Event::SetAvailable { set, .. }, Some(ahead)) =
+                    (&timed.event, &mut self.ahead)
+                    && let Some(set) = ahead.pop_front_if(|it| it.header().id() == *set)
+                    && self.follows(&set)
+                {
+                    return Ok(self.give(timed.at, &set));
+                }
                 self.reading = self.read(timed.event).map(|reading| (timed.at, reading));
                 continue;
             };
             let (at, read) = (*at, reading.await);
             self.reading = None;
             match read? {
-                Read::Arrived(Some(set)) if self.follows(&set) => return Ok(self.give(at, &set)),
-                Read::Arrived(_) => {}
+                Read::Arrived(Some(set), run) if self.follows(&set) => {
+                    if let Some(ahead) = self.ahead.as_mut().filter(|_| !run.is_empty()) {
+                        *ahead = run.into();
+                    }
+                    return Ok(self.give(at, &set));
+                }
+                Read::Arrived(..) => {}
                 Read::Owed(set, rest) => {
                     if !set.header().last {
                         self.reading = Some((at, self.reads.start(|_| Ok(Read::next_of(rest)))));
@@ -152,8 +189,17 @@ impl ByteStream {
     /// Starts the read that `event` calls for, if any.
     fn read(&self, event: Event) -> Option<Reply<Read>> {
         match event {
-            Event::SetAvailable { slot, set, .. } => {
-                Some(self.reads.start(move |reader| Ok(Read::Arrived(reader.read_set(slot, set)))))
+            Event::SetAvailable { slot, number, set } => {
+                // Blocks that arrived together must not keep replacing each other's run.
+                let is_free =
+                    |it: &VecDeque<Set>| it.front().is_none_or(|it| it.header().slot < slot);
+                let may_read_ahead = self.ahead.as_ref().is_some_and(is_free);
+                Some(self.reads.start(move |reader| {
+                    let run = may_read_ahead.then(|| Read::run_from(reader, slot, number, set));
+                    Ok(run
+                        .flatten()
+                        .unwrap_or_else(|| Read::Arrived(reader.read_set(slot, set), Vec::new())))
+                }))
             }
             Event::Complete { info: BlockInfo { block, .. }, .. }
                 if !self.given.contains(&block.id.into()) =>

@@ -1,0 +1,123 @@
+//! The calls that read stored blocks, and the memory that they hold while their clients do not read on.
+//!
+//! The transport keeps about two sets for each such call, so their number is bounded. Each connection has one place
+//! of its own, so that no client can keep another from reading. Calls without the token are bounded by their admission.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::stream::{self, Stream, StreamExt};
+use kestrel_node::{BlockReader, Error};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep_until};
+use tonic::{Extensions, Status};
+
+use super::admission::connection_of;
+use super::connections::{ConnectionId, Held};
+use crate::proto::GetBlockResponse;
+
+/// The places that a listener's connections share. Further calls wait for one.
+const SHARED_PLACES: usize = 256;
+
+/// They are refused once no call on a shared place has given a message for this long.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
+
+/// How many calls may read ahead. Each then holds 2 MiB more, so the others read a set at a time.
+const MAX_READING_AHEAD: usize = 8;
+
+/// The readings of one listener.
+pub(super) struct Readings {
+    shared: Arc<Semaphore>,
+    /// The place of each connection that has a reading.
+    own: Mutex<BTreeMap<ConnectionId, Arc<Semaphore>>>,
+    ahead: Arc<Semaphore>,
+    moved_at: watch::Sender<Instant>,
+}
+
+/// One call's leave to read. Clones share it.
+#[derive(Clone)]
+pub(super) struct Reading {
+    _place: Option<Arc<OwnedSemaphorePermit>>,
+    ahead: Arc<Semaphore>,
+    /// It is present if the place is a shared one.
+    moved_at: Option<watch::Sender<Instant>>,
+}
+
+impl Default for Readings {
+    fn default() -> Self {
+        Self {
+            shared: Arc::new(Semaphore::new(SHARED_PLACES)),
+            own: Mutex::default(),
+            ahead: Arc::new(Semaphore::new(MAX_READING_AHEAD)),
+            moved_at: watch::Sender::new(Instant::now()),
+        }
+    }
+}
+
+impl Readings {
+    /// Waits until there is a place for a `call`.
+    pub(super) async fn begin(&self, call: &Extensions) -> Result<Reading, Status> {
+        if call.get::<Arc<Held>>().is_some() {
+            return Ok(Reading {
+                _place: None,
+                ahead: Arc::new(Semaphore::new(1)),
+                moved_at: None,
+            });
+        }
+        let (place, moved_at) = tokio::select! {
+            biased;
+            Ok(place) = self.place_of(connection_of(call)).acquire_owned() => (place, None),
+            Ok(place) = self.shared.clone().acquire_owned() => (place, Some(self.moved_at.clone())),
+            () = self.stalled() => return Err(Status::resource_exhausted(format!(
+                "{SHARED_PLACES} calls of GetBlock or GetBlocks have been left unread; read or cancel them"
+            ))),
+        };
+        let reading = Reading { _place: Some(place.into()), ahead: self.ahead.clone(), moved_at };
+        reading.note_move();
+        Ok(reading)
+    }
+
+    fn place_of(&self, connection: ConnectionId) -> Arc<Semaphore> {
+        let mut own = self.own.lock().expect("nothing panics under this lock");
+        own.retain(|_, place| Arc::strong_count(place) > 1);
+        own.entry(connection).or_insert_with(|| Arc::new(Semaphore::new(1))).clone()
+    }
+
+    async fn stalled(&self) {
+        let due = || *self.moved_at.borrow() + STALLED_AFTER;
+        loop {
+            sleep_until(due()).await;
+            if Instant::now() >= due() {
+                return;
+            }
+        }
+    }
+}
+
+impl Reading {
+    fn note_move(&self) {
+        self.moved_at.iter().for_each(|at| _ = at.send_replace(Instant::now()));
+    }
+
+    /// The messages that give a stored block.
+    pub(super) fn messages(
+        self,
+        reader: BlockReader,
+    ) -> impl Stream<Item = Result<GetBlockResponse, Error>> {
+        let (info, rooted, lane) =
+            (reader.info().into(), reader.is_rooted(), reader.lane().0.into());
+        let first = GetBlockResponse { info: Some(info), rooted, lane, ..Default::default() };
+        let rest = stream::try_unfold((reader, self, None), async |(mut reader, call, ahead)| {
+            call.note_move();
+            let ahead = ahead.or_else(|| call.ahead.clone().try_acquire_owned().ok());
+            let data = match ahead {
+                Some(_) => reader.next().await?,
+                None => reader.next_without_reading_ahead().await?,
+            };
+            let part = data.map(|data| GetBlockResponse { data, ..Default::default() });
+            Ok(part.map(|part| (part, (reader, call, ahead))))
+        });
+        stream::iter([Ok(first)]).chain(rest)
+    }
+}
