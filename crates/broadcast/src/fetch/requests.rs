@@ -9,6 +9,7 @@ use kestrel_link::io::env::Env;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::{HEADERS_PER_MESSAGE, Message, Request};
 use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{SetId, Slot};
 
 use crate::fetch::pace::{self, Pace};
@@ -149,6 +150,8 @@ struct Attempt {
     refusals: u32,
     packets_asked: usize,
     packets_got: usize,
+    /// The places of a group that it asked about.
+    places: ShredBitmap,
     /// The peers that have given a tail which this node had already; at most [`AGREEING_TAILS`].
     holders: Vec<ValidatorIndex>,
     /// The rank of the peer that was last taken in turn.
@@ -315,6 +318,9 @@ impl Requests {
         let wait =
             asked.iter().map(|&peer| self.peers.timeout(peer)).min().unwrap_or(LONGEST_ATTEMPT);
         let (nonce, retry_at) = (out.nonce(env), env.now + wait + attempt.backoff());
+        if let Request::AnyTail(_, places) = request {
+            attempt.places = places;
+        }
         let request = Message::Request(nonce, request).encode();
         asked.iter().for_each(|&peer| out.send(env, peer, request.clone()));
         out.count_many(Counter::RepairRequests, asked.len());
@@ -510,6 +516,15 @@ impl Requests {
             self.attempts.remove(&key);
         }
         (now < until).then_some(until)
+    }
+
+    /// Forgets the refusals of a group, unless they were about all of these `places`.
+    pub(super) fn forget_unless_about(&mut self, key: RequestKey, places: ShredBitmap) {
+        let misses_one =
+            |it: &Attempt| it.places.0.iter().zip(places.0).any(|(had, all)| all & !had != 0);
+        if self.attempts.get(&key).is_some_and(misses_one) {
+            self.attempts.remove(&key);
+        }
     }
 
     pub(super) fn forget_tails(&mut self) {

@@ -218,34 +218,38 @@ impl<'a> Round<'a> {
             let last = Slot(first.0.saturating_add(size - 1));
             let was_repaired =
                 |it| self.assembly.sets(Slot(it)).next_back().is_some_and(|set| set.repaired);
-            if size == 1 || (first.0..=last.0).any(was_repaired) {
+            let is_behind = |&it: &Slot| self.timing.fed(it).is_behind;
+            if size == 1 || places.iter().any(is_behind) || (first.0..=last.0).any(was_repaired) {
                 places.iter().for_each(|&it| {
                     self.ask_until_refused(RequestKey::Tail(it), Request::Tail(it))
                 });
-            } else if self.has_come(self.env.schedule().end(last) + self.timing.delay()) {
-                let mut offsets = ShredBitmap::default();
+            } else if !self.goes_by_clock()
+                || self.has_come(self.env.schedule().end(last) + self.timing.delay())
+            {
+                let (key, mut offsets) = (RequestKey::AnyTail(first, last), ShredBitmap::default());
                 places.iter().for_each(|place| _ = offsets.insert((place.0 - first.0) as u8));
-                self.ask_until_refused(
-                    RequestKey::AnyTail(first, last),
-                    Request::AnyTail(first, offsets),
-                );
+                self.requests.forget_unless_about(key, offsets);
+                self.ask_until_refused(key, Request::AnyTail(first, offsets));
             }
         }
     }
 
-    /// A group waits for its last place to end, so it spans at most [`TAIL_PERIOD`]. Only the clock says when that
-    /// will be, and a follower goes by its feed.
+    /// Whether the clock says when a place is overdue. A follower goes by its feed.
+    fn goes_by_clock(&self) -> bool {
+        !self.timing.is_following && !self.env.schedule().is_opened_by_client()
+    }
+
+    /// By the clock, a group waits for its last place to end, so it spans at most [`TAIL_PERIOD`]. Otherwise nobody
+    /// knows when that will be, so a group is one slot, and does not wait.
     fn places_per_group(&self) -> u64 {
-        if self.timing.is_following || self.env.schedule().is_opened_by_client() {
-            return 1;
-        }
         let slots = TAIL_PERIOD.div_duration_f64(self.env.cluster.clock().slot_len) as u64;
-        (slots.max(1) * self.env.lanes().count() as u64).min(1 << u8::BITS)
+        let slots = if self.goes_by_clock() { slots.max(1) } else { 1 };
+        (slots * self.env.lanes().count() as u64).min(1 << u8::BITS)
     }
 
     fn ask_until_refused(&mut self, key: RequestKey, request: Request) {
         if self.requests.refusals(key) < REFUSALS_FOR_SKIPPED
-            || self.timing.fed(key.slot()).is_behind
+            || matches!(key, RequestKey::Tail(slot) if self.timing.fed(slot).is_behind)
         {
             self.pursue(key, Terms::of_place(key.slot()), request);
         }

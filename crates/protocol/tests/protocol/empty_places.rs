@@ -1,8 +1,9 @@
 //! Finding out which places have no block, when there are many places (T2).
 
-use kestrel_protocol::{Body, Counter, Message, Route, ValidatorFile};
-use kestrel_shred::Lanes;
+use kestrel_protocol::{Body, Counter, Message, Route, ScheduleKind, ValidatorFile};
+use kestrel_shred::{Lanes, Slot};
 
+use crate::followers::{allow, follower};
 use crate::net::*;
 use crate::traffic::shred_in;
 
@@ -24,9 +25,8 @@ fn empty_places_cost_less_than_one_request_each() {
     assert!(requests < 3 * 200, "{requests} requests");
 }
 
-#[test]
-fn blocks_that_nothing_names_are_found_among_the_empty_places_within_three_seconds() {
-    let mut net = four_quick_lanes();
+/// The asker then gets a block only if it asks about the block's place.
+fn hide_blocks(net: &mut Net) {
     net.meddler = Box::new(|_, to, body| match &body {
         Body::Shred(Route::Repair, _) => Some(body),
         Body::Message(bytes) => match Message::parse(bytes) {
@@ -35,9 +35,63 @@ fn blocks_that_nothing_names_are_found_among_the_empty_places_within_three_secon
         },
         _ => (to != ASKER || shred_in(&body).is_none()).then_some(body),
     });
+}
+
+#[test]
+fn blocks_that_nothing_names_are_found_among_the_empty_places_within_three_seconds() {
+    let mut net = four_quick_lanes();
+    hide_blocks(&mut net);
     let blocks = [64, 77, 95].map(|place| (net.publish(place, None, &bytes(9000, place)), net.now));
     for (block, sent_at) in blocks {
         net.run_until(sent_at + ms(3000));
         assert_eq!(net.nodes[ASKER].completed(block), Some(true), "{block}");
     }
+}
+
+fn eight_lanes(schedule: ScheduleKind) -> Net {
+    let (lanes, slots_per_leader) = (Lanes::new(8).unwrap(), u64::from(!schedule.is_clock()));
+    let file = ValidatorFile { lanes, schedule, slots_per_leader, leaders: vec![], ..file([1; 8]) };
+    let mut net = Net::new(file);
+    (0..8).for_each(|node| net.with(node, |it, _| it.allow_signing_from(Slot(0))));
+    net
+}
+
+fn open(net: &mut Net, places: std::ops::Range<u64>) {
+    for (place, node) in places.flat_map(|place| (0..8).map(move |node| (place, node))) {
+        let leader = key(place as usize % 8).public();
+        net.with(node, |it, now| it.open_slot(now, Slot(place), leader)).unwrap();
+    }
+}
+
+/// It takes six refusals to show that a place is empty, so seven empty lanes would take 42 requests singly.
+#[test]
+fn the_empty_lanes_of_a_slot_share_their_requests_at_a_follower_and_under_consensus() {
+    for schedule in [ScheduleKind::Clock, ScheduleKind::Consensus] {
+        let (mut net, mut tip) = (eight_lanes(schedule), None);
+        allow(&mut net, 1, &[], 1);
+        let asker = if schedule.is_clock() { follower(&mut net, &[1]) } else { ASKER };
+        for slot in 0..50 {
+            if !schedule.is_clock() {
+                net.run(400);
+                open(&mut net, 8 * slot..8 * slot + 8);
+            }
+            tip = Some(net.publish(8 * slot, tip, b"only one lane of eight has blocks"));
+        }
+        let requests = net.nodes[asker].count(Counter::RepairRequests);
+        assert!(requests < 14 * 50, "{requests} requests, {schedule:?}");
+    }
+}
+
+#[test]
+fn a_lane_that_is_opened_after_the_others_were_found_empty_is_still_asked_about() {
+    let mut net = eight_lanes(ScheduleKind::Consensus);
+    open(&mut net, 0..3);
+    open(&mut net, 4..8);
+    net.publish(0, None, b"the cluster is not idle");
+    net.run(1500);
+    hide_blocks(&mut net);
+    open(&mut net, 3..4);
+    let block = net.publish(3, None, &bytes(9000, 3));
+    net.run(1700);
+    assert_eq!(net.nodes[ASKER].completed(block), Some(true));
 }

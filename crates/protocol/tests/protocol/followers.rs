@@ -16,7 +16,7 @@ const VALIDATORS: usize = 3;
 const STRANGER: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::BROADCAST), 9);
 
-fn allow(net: &mut Net, node: usize, listed: &[usize], anyone_up_to: usize) {
+pub fn allow(net: &mut Net, node: usize, listed: &[usize], anyone_up_to: usize) {
     let keys = listed.iter().map(|&follower| key(follower).public()).collect();
     net.nodes[node].protocol.set_feed_policy(FeedPolicy { keys, anyone_up_to });
 }
