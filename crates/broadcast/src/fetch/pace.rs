@@ -3,7 +3,7 @@
 //! A declared link is only an upper bound, and says nothing of the processor or the disk. So there are two paces:
 //!
 //! - The *steady* pace needs no evidence. It is one that any node can bear.
-//! - Beyond that, a request must be *earned* by an answer that has come with no queue and little loss. Earned
+//! - Catching up may go faster, by requests that are *earned* by answers with no queue and little loss. Such
 //!   requests only replace answered ones, so they stop within a round trip of a queue forming anywhere on the way.
 
 use std::time::Duration;
@@ -14,6 +14,8 @@ use kestrel_link::policy::STANDING_QUEUE;
 use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
+
+use crate::fetch::want::Class;
 
 /// The steady pace is `STEADY_SHARE` of the link, of which it counts no more than `STEADY_LINK`. Earned requests
 /// may take `EARNED_SHARE` of the rest.
@@ -46,18 +48,20 @@ impl Pace {
         env: &Env,
         gauge: &Gauge,
         packets: usize,
-        is_live: bool,
+        class: Class,
+        has_own_pace: bool,
     ) -> Result<(), Time> {
         let (now, cost) = (env.now, steady_cost(env, gauge, packets));
-        if is_live {
+        if has_own_pace {
             if !self.live.admit(now, 2 * cost, BURST) {
                 return Err(self.live.drains_to(BURST / 2));
             }
             self.steady.charge(now, cost);
-        } else if !self.spend_earned(env, gauge, packets) && !self.steady.admit(now, cost, BURST) {
-            return Err(self.steady.drains_to(BURST / 2));
+            return Ok(());
         }
-        Ok(())
+        let is_earned = class == Class::Bulk && self.spend_earned(env, gauge, packets);
+        let is_admitted = is_earned || self.steady.admit(now, cost, BURST);
+        is_admitted.then_some(()).ok_or(self.steady.drains_to(BURST / 2))
     }
 
     fn spend_earned(&mut self, env: &Env, gauge: &Gauge, packets: usize) -> bool {

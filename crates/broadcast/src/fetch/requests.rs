@@ -17,7 +17,7 @@ use crate::fetch::peers::{self, Peers};
 use crate::fetch::round::WINDOW;
 use crate::fetch::search::Search;
 use crate::fetch::want::{Class, Trust};
-use crate::serve::most_headers;
+use crate::serve::{HEADERS_PER_ANSWER, most_headers};
 use kestrel_link::io::outputs::Outputs;
 
 /// A request for headers or for a block's tail goes to this many peers at once, since a timeout
@@ -280,7 +280,11 @@ impl Requests {
                 (slot, count.into(), if is_hedged { SHREDS_HEDGE } else { 1 })
             }
             Request::Headers { slot, oldest, .. } => {
-                (slot, most_headers(env, oldest, slot).div_ceil(HEADERS_PER_MESSAGE), HEDGE)
+                // A block that is not final may be made up, so asking for it always has the full price.
+                let is_final = trust == Trust::Final;
+                let headers =
+                    if is_final { most_headers(env, oldest, slot) } else { HEADERS_PER_ANSWER };
+                (slot, headers.div_ceil(HEADERS_PER_MESSAGE), HEDGE)
             }
             Request::Tail(slot)
             | Request::AnyTail(slot, _)
@@ -289,7 +293,9 @@ impl Requests {
         };
         let is_sure = class == Class::Bulk && self.answers_in_a_row >= ANSWERS_BEFORE_NO_HEDGE;
         let hedge = if is_sure && !self.is_open(key) { 1 } else { hedge };
-        if let Err(retry_at) = self.pace.admit(env, &out.gauge, hedge * packets, has_own_pace) {
+        if let Err(retry_at) =
+            self.pace.admit(env, &out.gauge, hedge * packets, class, has_own_pace)
+        {
             return retry_at;
         }
         let mut attempt =

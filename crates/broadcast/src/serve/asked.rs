@@ -11,8 +11,10 @@ use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{BlockId, Set, SetId, SignedHeader, Slot};
 
+use crate::serve::rates::Rates;
+
 /// The most headers in the answer to one request: enough for the largest block.
-pub(super) const HEADERS_PER_ANSWER: usize = 24 * HEADERS_PER_MESSAGE;
+pub(crate) const HEADERS_PER_ANSWER: usize = 24 * HEADERS_PER_MESSAGE;
 
 /// Where a node keeps its blocks. Whatever is damaged or unreadable counts as absent (D3).
 pub trait BlockSource {
@@ -53,6 +55,7 @@ pub struct Asked {
     pub slot: Slot,
     pub(super) nonce: Nonce,
     pub(super) wanted: Wanted,
+    pub(super) rates: Rates,
 }
 
 #[derive(Debug)]
@@ -62,6 +65,7 @@ pub struct Reply {
     pub(super) bodies: Vec<Body>,
     /// How many shreds were asked for, if the request was [put off](Asked::put_off).
     pub(super) put_off: Option<u8>,
+    pub(super) rates: Rates,
 }
 
 impl Asked {
@@ -116,7 +120,7 @@ impl Asked {
         if bodies.is_empty() {
             bodies.push(Message::Nothing(self.nonce).encode());
         }
-        Reply { ticket: self.ticket, bodies, put_off }
+        Reply { ticket: self.ticket, bodies, put_off, rates: self.rates }
     }
 }
 

@@ -6,6 +6,7 @@
 //! budget of their own, and all other guests a third. Each is served only while those before it ask for little (F7).
 
 mod asked;
+mod rates;
 
 use std::time::Duration;
 
@@ -24,20 +25,16 @@ use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 use kestrel_shred::{Header, Shred, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::asked::HEADERS_PER_ANSWER;
+use self::asked::Wanted;
 pub use self::asked::{Asked, BlockSource, Reply, Ticket};
-use self::asked::{HEADERS_PER_ANSWER, Wanted};
+use self::rates::{Rates, equal_share};
 use crate::held::Held;
 use crate::ingest::assembly::Assembly;
 use crate::relay::maps::RelayMaps;
 
-/// All peers together are served at this share of this node's link.
-const LINK_SHARE: f64 = 0.25;
+/// How far all peers together, and each one, may be ahead of their [`Rates`].
 const BURST: Duration = ms(60);
-
-/// A node that catches up spreads its requests over about `SOURCES` peers. Together they offer it a link like their
-/// own, or `LEAST_CATCH_UP_RATE` if that is more.
-const SOURCES: u64 = 25;
-const LEAST_CATCH_UP_RATE: Rate = Rate::mbit(1600);
 const PEER_BURST: Duration = ms(250);
 
 /// A peer is a *light user* until it has been served this many bytes beyond an equal share of the
@@ -179,8 +176,16 @@ impl Server {
         let admit = |budget: &mut RateLimiter, rate: Rate| {
             budget.admit(env.now, rate.time_for(REQUEST_COST), 2 * PEER_BURST)
         };
-        if (peer.is_guest() && !admit(&mut asker.short_answers, common_rate(env)))
-            || !admit(&mut asker.spent, peer_rate(env))
+        let rates = match request {
+            Request::Shreds { slot, .. } | Request::Headers { slot, .. }
+                if blocks.is_forgotten(slot) =>
+            {
+                Rates::history(env)
+            }
+            _ => Rates::recent(env),
+        };
+        if (peer.is_guest() && !admit(&mut asker.short_answers, rates.common))
+            || !admit(&mut asker.spent, rates.peer)
         {
             return Err(DropReason::OverBudget);
         }
@@ -233,9 +238,9 @@ impl Server {
             }
             Request::Status { .. } => return Ok(None),
         };
-        let ticket = (self.admit_read(env, out, peer, bytes, extra_reads))
+        let ticket = (self.admit_read_at(env, out, peer, rates, bytes, extra_reads))
             .inspect_err(|_| out.send_message(env, peer, &Message::Nothing(nonce)))?;
-        Ok(Some(Asked { ticket, slot, nonce, wanted }))
+        Ok(Some(Asked { ticket, slot, nonce, wanted, rates }))
     }
 
     /// Answers with shreds of a set that this node has not rebuilt either. When the trees leave
@@ -249,7 +254,8 @@ impl Server {
         nonce: Nonce,
         shreds: Vec<Shred>,
     ) -> Result<(), DropReason> {
-        let charged = self.charge(env, out, peer, shreds.len() * MAX_DATAGRAM_BYTES);
+        let charged =
+            self.charge(env, out, peer, Rates::recent(env), shreds.len() * MAX_DATAGRAM_BYTES);
         if charged.is_err() || shreds.is_empty() {
             out.send_message(env, peer, &Message::Nothing(nonce));
         } else {
@@ -274,8 +280,20 @@ impl Server {
         bytes: usize,
         extra_reads: usize,
     ) -> Result<Ticket, DropReason> {
+        self.admit_read_at(env, out, peer, Rates::recent(env), bytes, extra_reads)
+    }
+
+    fn admit_read_at(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        peer: ValidatorIndex,
+        rates: Rates,
+        bytes: usize,
+        extra_reads: usize,
+    ) -> Result<Ticket, DropReason> {
         self.has_room_for_query(out, peer).then_some(()).ok_or(DropReason::OverBudget)?;
-        self.charge(env, out, peer, bytes.max(READ_COST))?;
+        self.charge(env, out, peer, rates, bytes.max(READ_COST))?;
         Ok(self.issue(out, peer, extra_reads))
     }
 
@@ -307,6 +325,7 @@ impl Server {
         env: &Env,
         out: &mut Outputs,
         peer: ValidatorIndex,
+        rates: Rates,
         bytes: usize,
     ) -> Result<(), DropReason> {
         self.has_budget(env, out, peer).then_some(()).ok_or(DropReason::OverBudget)?;
@@ -314,9 +333,9 @@ impl Server {
         if asker.light_use(env) < 1.0 {
             asker.favoured.charge(env.now, equal_share(env).time_for(bytes));
         }
-        asker.spent.charge(env.now, peer_rate(env).time_for(bytes));
+        asker.spent.charge(env.now, rates.peer.time_for(bytes));
         let common = &mut self.spent[Class::of(out, peer) as usize];
-        common.charge(env.now, out.gauge.for_repair(env.now, common_rate(env)).time_for(bytes));
+        common.charge(env.now, out.gauge.for_repair(env.now, rates.common).time_for(bytes));
         out.count(Counter::RepairsServed);
         Ok(())
     }
@@ -410,14 +429,14 @@ impl Server {
         let peer = self.take_back(reply.ticket);
         if let Some((count, asker)) = reply.put_off.zip(self.askers.get_mut(&peer)) {
             let bytes = (usize::from(count) * MAX_DATAGRAM_BYTES).max(READ_COST) - PUT_OFF_COST;
-            asker.spent.refund(peer_rate(env).time_for(bytes));
+            asker.spent.refund(reply.rates.peer.time_for(bytes));
             let common = &mut self.spent[Class::of(out, peer) as usize];
-            common.refund(out.gauge.for_repair(env.now, common_rate(env)).time_for(bytes));
+            common.refund(out.gauge.for_repair(env.now, reply.rates.common).time_for(bytes));
         }
         match reply.bodies[..] {
-            // A guest's packets each wait for the link to be spare.
-            [Body::Shred(..), ..] if !peer.is_guest() => {
-                out.send_run(env, peer, &Run::new(reply.bodies), false)
+            // Live packets pass a run of history. A guest's packets each wait for the link to be spare.
+            [Body::Shred(..), ..] if reply.rates.is_history && !peer.is_guest() => {
+                out.send_run(env, peer, &Run::new(reply.bodies), true)
             }
             _ => reply.bodies.into_iter().for_each(|body| out.send(env, peer, body)),
         }
@@ -458,21 +477,4 @@ pub(crate) fn most_headers(env: &Env, oldest: Slot, slot: Slot) -> usize {
     let blocks = 1 + earlier.min(HEADERS_PER_ANSWER as u64) as usize;
     let sets = env.cluster.settings().coding.sets(env.cluster.length_limit(slot));
     (blocks * sets).min(HEADERS_PER_ANSWER)
-}
-
-/// How many other members the running epoch has; at least 1.
-fn peers(env: &Env) -> u64 {
-    env.cluster.epoch_at(env.now).members().len().max(2) as u64 - 1
-}
-
-fn peer_rate(env: &Env) -> Rate {
-    Rate(env.link_rate.max(LEAST_CATCH_UP_RATE).0 / peers(env).min(SOURCES))
-}
-
-fn equal_share(env: &Env) -> Rate {
-    Rate(common_rate(env).0 / peers(env))
-}
-
-fn common_rate(env: &Env) -> Rate {
-    env.link_rate.times(LINK_SHARE)
 }

@@ -198,6 +198,26 @@ fn a_greedy_asker_is_limited_and_does_not_shut_out_others() {
 }
 
 #[test]
+fn greedy_askers_of_history_get_a_quarter_of_the_link_and_do_not_shut_out_others() {
+    let mut net = started(30);
+    let block = net.publish(0, None, &bytes(100_000, 1));
+    net.run(300);
+    net.set_root(1, block);
+    let sent = net.nodes[1].count(Counter::SentBytes);
+    for _ in 0..400 {
+        net.run(1);
+        (10..20).for_each(|greedy| {
+            net.inject(greedy, 1, Message::Request(Nonce::at(net.now), ask_for(block)).encode())
+        });
+    }
+    // This is 2.5 Gbit/s for that time and one burst.
+    assert!(net.nodes[1].count(Counter::SentBytes) - sent < 460 * 312_500);
+    let served = net.nodes[1].count(Counter::RepairsServed);
+    net.inject(9, 1, Message::Request(Nonce::at(net.now + ms(1)), ask_for(block)).encode());
+    assert_eq!(net.nodes[1].count(Counter::RepairsServed), served + 1);
+}
+
+#[test]
 fn replayed_probes_do_not_get_a_node_taken_for_dead() {
     for age in [5000, 60_000] {
         let mut net = Net::of(3);

@@ -1,0 +1,128 @@
+//! How fast a node catches up and fills in, in virtual time, and what holds it back (T2, D7, D8).
+
+use std::time::Duration;
+
+use kestrel_protocol::{Body, Counter, Event, Route, ValidatorFile};
+use kestrel_shred::{BlockRef, Slot};
+
+use crate::net::*;
+
+const LAGGARD: usize = 3;
+
+/// A chain that the laggard has missed, 1 ms from its peers.
+fn missed(file: ValidatorFile, blocks: u64, len: usize) -> (Net, Vec<BlockRef>) {
+    let mut net = Net::new(file);
+    (net.distance, net.jitter_micros, net.nodes[LAGGARD].linked) = (|_, _| 1, 100, false);
+    let mut chain = Vec::new();
+    for slot in 0..blocks {
+        chain.push(net.publish(slot, chain.last().copied(), &bytes(len, slot)));
+        if let Some(&root) = chain.iter().rev().nth(10) {
+            (0..LAGGARD).for_each(|node| net.set_root(node, root));
+        }
+    }
+    net.run(1000);
+    (0..LAGGARD).for_each(|node| net.set_root(node, chain[chain.len() - 1]));
+    net.run(20_000);
+    net.restart(LAGGARD, Disk::default());
+    // A new process takes 2 s to reach its pace.
+    net.nodes[LAGGARD].linked = false;
+    net.run(2000);
+    net.nodes[LAGGARD].linked = true;
+    (net, chain)
+}
+
+fn small_blocks(count: u64) -> (Net, Vec<BlockRef>) {
+    missed(ValidatorFile { slot_ms: 10, ..file([1; 4]) }, count, 200)
+}
+
+fn begin(net: &mut Net, root: BlockRef, fills: bool) {
+    if fills {
+        net.with(LAGGARD, |it, now| it.start_from(now, root)).unwrap();
+        net.with(LAGGARD, |it, now| it.fill_from(now, Slot(0)));
+    } else {
+        net.set_root(LAGGARD, root);
+    }
+}
+
+fn time_until_rooted(net: &mut Net, chain: &[BlockRef]) -> Duration {
+    let began = net.now;
+    while !chain.iter().all(|&block| net.nodes[LAGGARD].disk.is_rooted(block)) {
+        assert!(net.now - began < ms(60_000), "the chain never comes");
+        net.run(5);
+    }
+    net.now - began
+}
+
+#[test]
+fn a_fast_link_brings_500_megabytes_a_second() {
+    for fills in [false, true] {
+        let (mut net, chain) = missed(file([1; 4]), 24, 8_000_000);
+        begin(&mut net, chain[23], fills);
+        time_until_rooted(&mut net, if fills { &chain[20..] } else { &chain[..4] });
+        let took = time_until_rooted(&mut net, &chain);
+        assert!(took <= ms(20 * 16), "{took:?}, filling in: {fills}");
+    }
+}
+
+#[test]
+fn a_fast_link_brings_5000_small_blocks_a_second() {
+    for fills in [false, true] {
+        let (mut net, chain) = small_blocks(5000);
+        begin(&mut net, chain[4999], fills);
+        let took = time_until_rooted(&mut net, &chain);
+        assert!(took <= ms(1000), "{took:?}, filling in: {fills}");
+    }
+}
+
+#[test]
+fn a_path_that_loses_much_is_asked_for_no_more_than_the_steady_pace() {
+    let (mut net, chain) = missed(file([1; 4]), 8, 8_000_000);
+    net.loss = 0.15;
+    net.record();
+    begin(&mut net, chain[7], false);
+    let took = time_until_rooted(&mut net, &chain);
+    let answers =
+        net.recorded().into_iter().filter(|it| matches!(it.body, Body::Shred(Route::Repair, _)));
+    let bits = answers.map(|it| 8 * it.body.wire_len()).sum::<usize>();
+    assert!(bits as f64 / took.as_secs_f64() < 1.2e9, "{bits} bits in {took:?}");
+}
+
+#[test]
+fn blocks_that_are_filled_in_before_their_child_join_the_chain_after_it_even_across_a_restart() {
+    for restarts in [false, true] {
+        let (mut net, chain) = small_blocks(40);
+        let withheld = chain[30].slot;
+        net.meddler = Box::new(move |_, _, body| match &body {
+            Body::Shred(_, shred) if shred.signed_header().slot == withheld => None,
+            _ => Some(body),
+        });
+        begin(&mut net, chain[39], true);
+        net.run(1000);
+        let disk = net.nodes[LAGGARD].disk.clone();
+        assert!(chain[..30].iter().all(|&block| disk.holds(block) && !disk.is_rooted(block)));
+        if restarts {
+            net.restart(LAGGARD, disk);
+        }
+        net.meddler = Box::new(move |_, _, body| match &body {
+            Body::Shred(Route::Repair, shred) if shred.signed_header().slot != withheld => None,
+            _ => Some(body),
+        });
+        time_until_rooted(&mut net, &chain);
+        let is_early =
+            |it: &Event| matches!(it, Event::Complete { info, .. } if info.block < chain[39]);
+        assert_eq!(net.nodes[LAGGARD].when(is_early), None);
+    }
+}
+
+#[test]
+fn filling_in_fetches_only_a_window_ahead_of_a_stalled_disk() {
+    let (mut net, chain) = small_blocks(1500);
+    begin(&mut net, chain[1499], true);
+    time_until_rooted(&mut net, &chain[1499..]);
+    net.nodes[LAGGARD].stalled = Some(Vec::new());
+    net.run(3000);
+    let sets = net.nodes[LAGGARD].count(Counter::RebuiltSets);
+    assert!((64..500).contains(&sets), "{sets} sets");
+    net.unstall(LAGGARD);
+    time_until_rooted(&mut net, &chain);
+}
