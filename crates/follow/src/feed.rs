@@ -100,7 +100,7 @@ impl Feed {
         if !self.pace.admit(env.now, self.time_per_shred * count as u32, BURST) {
             return false;
         }
-        let body = |index| Body::Shred(Route::Feed, coded.shred(index as u8).into());
+        let body = |index| Body::Shred(Route::Feed, coded.shared_shred(index as u8).into());
         out.send_run(env, to, &Run::new((self.sent..self.sent + count).map(body)), true);
         out.count_many(Counter::FedShreds, count);
         self.sent += count;

@@ -128,7 +128,10 @@ fn shreds(set: Option<Set>, compute: &dyn Compute, held: ShredBitmap, count: u8)
     // Coding checks the data against the signed Merkle root, so damage is never served (D3).
     let Some(coded) = set.and_then(|set| compute.encode(&set).ok()) else { return Vec::new() };
     let lacking = coded.header().shape.indices().filter(|&index| !held.contains(index));
-    let body = |index| Body::Shred(Route::Repair, coded.shred(index).into());
+    // A shared shred costs no copy, but keeps its whole set in memory while it waits to be sent.
+    let is_shared = 2 * usize::from(count) >= coded.header().shape.data();
+    let shred = |index| if is_shared { coded.shared_shred(index) } else { coded.shred(index) };
+    let body = |index| Body::Shred(Route::Repair, shred(index).into());
     lacking.take(count.into()).map(body).collect()
 }
 
