@@ -10,7 +10,13 @@ use tokio::sync::oneshot;
 use crate::network::Network;
 use crate::{Options, Result};
 
+/// The connection takes 2 MiB of a stream before it is read, which would flatter a shorter trial.
+const LEAST_BYTES: u64 = 32_000_000;
+
 pub async fn measure(options: &Options) -> Result<()> {
+    if options.blocks * (options.block_bytes as u64) < LEAST_BYTES {
+        return Err("the blocks must add up to 32 MB: raise --blocks or --block-bytes".into());
+    }
     let options = Options { peers: 1, lanes: 1, consensus: true, ..options.clone() };
     for way in ["library", "gRPC over Unix", "gRPC over TCP"] {
         let network = Network::new(&options, 0, 0)?;
