@@ -349,6 +349,11 @@ impl Assembly {
         self.slots.keys().copied()
     }
 
+    /// Those of them that are in this range.
+    pub fn slots_in(&self, range: std::ops::RangeInclusive<Slot>) -> impl Iterator<Item = Slot> {
+        self.slots.range(range).map(|(&slot, _)| slot)
+    }
+
     /// Takes the vetted shreds of these senders out of every set, since they have been found to garble.
     /// Returns the sets that are worth [another try](Self::try_again).
     pub(crate) fn purge(&mut self, garblers: &[ValidatorIndex]) -> Vec<Header> {

@@ -141,7 +141,7 @@ impl Ledger {
     ) {
         self.confirm_proofs(link, slots.clone());
         let held = self.forks.in_slots(slots.clone()).map(|info| info.block.slot);
-        let in_memory = broadcast.ingest.assembly.slots().filter(|slot| slots.contains(slot));
+        let in_memory = broadcast.ingest.assembly.slots_in(slots.clone());
         let witnessed = self.versions.witnessed(slots.clone());
         for slot in BTreeSet::from_iter(held.chain(in_memory).chain(witnessed)) {
             if self.may_have_rivals(broadcast, slot) {
