@@ -10,6 +10,7 @@
 //! | `relay` | sending shreds on down their trees |
 //! | `stripes` | both of those where there are several lanes |
 //! | `ingest` | collecting shreds into sets, and sets into blocks |
+//! | `jobs` | costly work that other threads may do |
 //! | `feedback`, `relay_record` | probing, judging each slot, and what a node tells the leaders and its operator |
 //! | `partners` | telling a few peers what this node lacks, and pushing them what they lack |
 //! | `leader` | signing and sending this node's own blocks |
@@ -26,6 +27,7 @@ mod feedback;
 pub mod fetch;
 mod held;
 pub mod ingest;
+pub mod jobs;
 pub mod leader;
 mod output;
 mod partners;

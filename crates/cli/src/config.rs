@@ -53,6 +53,7 @@ pub struct NodeFile {
     offloads: Option<bool>,
     turn_us: Option<u64>,
     max_send_threads: Option<usize>,
+    max_worker_threads: Option<usize>,
     flood_filter_threads: Option<usize>,
     scrub_bytes_per_second: Option<u64>,
     cache_bytes: Option<usize>,
@@ -202,6 +203,7 @@ impl NodeFile {
         config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);
         config.offloads = self.offloads.unwrap_or(config.offloads);
         config.turn = self.turn_us.map_or(config.turn, Duration::from_micros);
+        config.max_worker_threads = self.max_worker_threads.unwrap_or(config.max_worker_threads);
         config.max_send_threads = self.max_send_threads.unwrap_or(config.max_send_threads);
         config.flood_filter_threads =
             self.flood_filter_threads.unwrap_or(config.flood_filter_threads);

@@ -19,6 +19,9 @@ pub const KEEPER: usize = 0;
 
 pub const GENESIS_MS: u64 = 1_800_000_000_000;
 
+/// In the seeds that have this bit, the nodes hand jobs to worker threads.
+pub const SEEDS_WITH_JOBS: u64 = 1 << 32;
+
 /// A sparse slot is a height shifted by this much, plus a round.
 pub const ROUND_BITS: u32 = 16;
 
@@ -121,6 +124,11 @@ impl Plan {
             epochs,
             clusters,
         }
+    }
+
+    /// Whether the nodes hand their costly work to other threads, as real ones do under load.
+    pub fn hands_out_jobs(&self) -> bool {
+        self.seed & SEEDS_WITH_JOBS != 0
     }
 
     pub fn rogue(&self) -> usize {

@@ -39,6 +39,11 @@ impl SignatureBudget {
         self.check(env, out, from, || env.compute.verify(header, env.cluster.id(), &header.signer))
     }
 
+    /// Whether `peer` has ever sent a bad signature.
+    pub fn has_forged(&self, peer: ValidatorIndex) -> bool {
+        self.forgeries.contains_key(&peer)
+    }
+
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.forgeries.remove(&peer);
     }

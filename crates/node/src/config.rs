@@ -121,6 +121,9 @@ pub struct Config {
     pub turn: Duration,
     /// The most threads that may be started to help the packet thread with sending.
     pub max_send_threads: usize,
+    /// How many threads check signatures and rebuild sets while blocks come at over 130 MB/s or so. They do not run
+    /// at lower rates. With 0, the packet thread always does that itself.
+    pub max_worker_threads: usize,
     /// How many threads read the socket and drop junk during a flood. A [`Hook`] does not see the
     /// datagrams that they drop. One of them also reads while over 125,000 datagrams a second arrive.
     pub flood_filter_threads: usize,
@@ -175,6 +178,7 @@ impl Config {
             offloads: true,
             turn: Duration::from_micros(1500),
             max_send_threads: cores.min(8),
+            max_worker_threads: kestrel_protocol::Workers::for_cores(cores).count,
             flood_filter_threads: (cores / 2).min(2),
             scrub_bytes_per_second: 2_000_000,
             cache_bytes: 12_000_000,

@@ -5,8 +5,8 @@ use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    Broadcast, Link, NotReady, PeerTable, Protocol, PublishError, SignerFault, Standalone, Time,
-    Topic, ValidatorIndex, VoteError, WallOffset,
+    Broadcast, Done, Job, Link, NotReady, PeerTable, Protocol, PublishError, SignerFault,
+    Standalone, Time, Topic, ValidatorIndex, VoteError, WallOffset, Workers,
 };
 use kestrel_shred::{BlockRef, PublicKey, SignRequest, Slot, VerifiedHeader};
 
@@ -91,6 +91,18 @@ impl Layers {
 
     pub(crate) fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
         either!(self.receive_datagrams(now, datagrams))
+    }
+
+    pub(crate) fn use_workers(&mut self, workers: Workers) {
+        either!(self.use_workers(workers))
+    }
+
+    pub(crate) fn poll_job(&mut self) -> Option<Job> {
+        either!(self.poll_job())
+    }
+
+    pub(crate) fn finish_job(&mut self, now: Time, done: Done) {
+        either!(self.finish_job(now, done))
     }
 
     pub(crate) fn next_deadline(&self) -> Time {

@@ -84,6 +84,7 @@ mod start;
 mod stats;
 mod status;
 mod transport;
+mod workers;
 
 pub use block::Block;
 pub use bytes::Bytes;

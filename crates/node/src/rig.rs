@@ -3,18 +3,20 @@
 //! The [`Node`] handle is the real one. The rig does each thread's work by hand, one step at a time
 //! and in any order, so the same inputs always give the same run. This is not a stable interface.
 
+use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{
-    Event, Greeting, Parcel, Protocol, Query, Time, Transmit, TreeCompute, WallOffset, Write,
+    Event, Greeting, Parcel, Protocol, Query, Time, Transmit, TreeCompute, WallOffset, Workers,
+    Write,
 };
 use kestrel_store::{Download, Reader, Store};
 use tokio::sync::watch;
 
-use crate::client::mailbox::{self, Mail, Mailbox};
+use crate::client::mailbox::{self, Mail, Mailbox, Mailer};
 use crate::config::Config;
 use crate::disk::history::{LargestBlock, Mover};
 use crate::disk::reads::{Job, Reads};
@@ -49,6 +51,10 @@ pub enum Worker {
     ReadArchived,
     /// Hands requests to a signer that does not sign at once.
     Sign,
+    /// Runs the oldest of the protocol's jobs.
+    OldestJob,
+    /// Runs the newest, so that results overtake each other.
+    NewestJob,
 }
 
 /// What a turn of the packet thread has produced.
@@ -67,6 +73,7 @@ struct Queues {
     turn: Turn,
     writes: Sender<Write>,
     queries: Sender<Query>,
+    jobs: VecDeque<kestrel_protocol::Job>,
     reads: Reads,
     largest_block: LargestBlock,
 }
@@ -89,6 +96,10 @@ impl Host for Queues {
 
     fn query(&mut self, query: Query) {
         let _ = self.queries.send(query);
+    }
+
+    fn run_job(&mut self, _: Time, job: kestrel_protocol::Job) {
+        self.jobs.push_back(job);
     }
 
     fn reads(&self) -> Reads {
@@ -120,6 +131,7 @@ impl Host for Queues {
 pub struct SteppedNode {
     core: Core<Queues>,
     mailbox: Mailbox,
+    mailer: Mailer,
     store: Store,
     compute: Arc<dyn TreeCompute>,
     reporter: Reporter,
@@ -174,6 +186,7 @@ impl SteppedNode {
             turn: Turn::default(),
             writes: write_sender,
             queries: query_sender,
+            jobs: VecDeque::new(),
             reads: client_reads,
             largest_block,
         };
@@ -186,6 +199,7 @@ impl SteppedNode {
                 config.memory_bytes,
             ),
             mailbox,
+            mailer: mailer.clone(),
             scrub: Scrub::new(store.reader(), config.scrub_bytes_per_second.max(1)),
             store,
             compute,
@@ -202,6 +216,11 @@ impl SteppedNode {
             _alive: alive,
         };
         Ok((node, stepped))
+    }
+
+    /// Has the node hand out jobs from now on, as a real one does only when it is busy.
+    pub fn hand_out_jobs(&mut self) {
+        self.core.protocol.use_workers(Workers { count: 1, at_any_load: true });
     }
 
     /// Runs one turn of the packet thread, in which `datagrams` arrive.
@@ -227,6 +246,7 @@ impl SteppedNode {
             Worker::Read => self.reads.is_empty(),
             Worker::ReadArchived => self.archive_reads.is_empty(),
             Worker::Sign => self.signer_queue.is_empty(),
+            Worker::OldestJob | Worker::NewestJob => self.core.host.jobs.is_empty(),
         }
     }
 
@@ -267,6 +287,14 @@ impl SteppedNode {
             Worker::Read => read(&self.reads),
             Worker::ReadArchived => read(&self.archive_reads),
             Worker::Sign => self.signer_queue.step(),
+            Worker::OldestJob | Worker::NewestJob => {
+                let jobs = &mut self.core.host.jobs;
+                let job =
+                    if worker == Worker::OldestJob { jobs.pop_front() } else { jobs.pop_back() };
+                if let Some(job) = job {
+                    self.mailer.post(Mail::Job(job.run(compute)));
+                }
+            }
         }
     }
 

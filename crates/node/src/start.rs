@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::{io, thread};
 
-use kestrel_protocol::{Identity, NodeKeys, Standalone, Uncached};
+use kestrel_protocol::{Identity, NodeKeys, Standalone, Uncached, Workers};
 use kestrel_shred::PublicKey;
 use tokio::sync::watch;
 
@@ -29,6 +29,7 @@ use crate::open::{Opened, open};
 use crate::serving::Serving;
 use crate::signer::Signing;
 use crate::transport::Transport;
+use crate::workers::WorkerPool;
 
 impl Node {
     /// Opens the data folder that [`format`](Self::format) has made, binds the socket and starts the node's
@@ -96,7 +97,7 @@ fn launch(
     mut config: Config,
     key: PublicKey,
     mut clock: Clock,
-    layers: Layers,
+    mut layers: Layers,
     back: impl FnOnce(Mailer) -> io::Result<Backing>,
 ) -> Result<Transport, StartError> {
     let listed = default_bind(layers.cluster(), &key, clock.now());
@@ -116,7 +117,9 @@ fn launch(
     let outbox = Outbox::new(socket.clone(), config.max_send_threads);
     let readers = Readers::new(socket, config.flood_filter_threads);
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
-    let machine = Machine { listener, clock, hook, readers, outbox, link_watch, backing };
+    layers.use_workers(Workers { count: config.max_worker_threads, at_any_load: false });
+    let workers = WorkerPool::new(config.max_worker_threads, mailer.clone());
+    let machine = Machine { listener, clock, hook, readers, outbox, link_watch, backing, workers };
     let driver = Driver::new(layers, signing, machine, config.memory_bytes);
     let (alive, running) = watch::channel(());
     let run = move || {

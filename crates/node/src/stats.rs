@@ -23,6 +23,8 @@ pub struct Stats {
     pub disk: DiskStats,
     /// How much room the history takes, and what has moved to the archive.
     pub history: HistoryStats,
+    /// The worker threads that are running.
+    pub worker_threads: usize,
     /// How often the wall clock has jumped.
     pub clock_steps: u64,
     /// The subscriptions and byte streams that are open.

@@ -10,6 +10,7 @@
 
 mod protocol;
 
+pub use kestrel_broadcast::jobs::{Done, Job, Workers};
 pub use kestrel_broadcast::leader::errors::{PublishError, SignerFault};
 pub use kestrel_broadcast::leader::forecast;
 pub use kestrel_broadcast::leader::led_slots::LedSlots;

@@ -14,6 +14,7 @@ mod common_shreds;
 mod context;
 mod disk;
 pub mod explore;
+mod job_threads;
 mod machine;
 mod memo;
 mod placement;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use kestrel_adversary::{Adversary, Datagram};
 use kestrel_protocol::{
     Action, Body, FeedPolicy, Greeting, Identity, Packet, Protocol, Recovered, Time, Transmit,
-    WallOffset,
+    WallOffset, Workers,
 };
 use kestrel_scenario::link::Link;
 use kestrel_scenario::record::RecordEvent;
@@ -23,6 +23,7 @@ use kestrel_shred::{BareShred, PAYLOAD_BYTES, SecretKey};
 use crate::client::Client;
 use crate::context::{STEP, Shared};
 use crate::disk::SimDisk;
+use crate::job_threads::JobThreads;
 use crate::memo::Meter;
 use crate::rates::{self, MICRO, Nanos};
 use crate::transit::{InFlight, Outbox};
@@ -53,6 +54,7 @@ pub(crate) struct Process {
     /// When the send threads are.
     senders: Nanos,
     cores: Nanos,
+    job_threads: JobThreads,
     sent_this_turn: usize,
     /// The bare shred that was sent last, and the equal one that travelled in its stead.
     last_bare: Option<(BareShred, BareShred)>,
@@ -89,6 +91,8 @@ impl Process {
         }
         configure_feeds(&mut protocol, clock, &script.world.nodes[node]);
         protocol.locate_self(vec![offline_address(node)]);
+        let workers = Workers::for_cores(script.scenario.validators.cores);
+        protocol.use_workers(workers);
         let thread = now * MICRO + rates::START + meter.take();
         let inbox = VecDeque::new();
         Ok(Self {
@@ -103,6 +107,7 @@ impl Process {
             thread,
             senders: thread,
             cores: script.scenario.validators.cores as Nanos,
+            job_threads: JobThreads::new(workers),
             sent_this_turn: 0,
             last_bare: None,
             has_been_overloaded: false,
@@ -161,6 +166,7 @@ impl Process {
             up(own - self.epoch),
             self.inbox.front().map_or(NEVER, |&(at, ..)| at),
             with.disk.next_deadline().map_or(NEVER, up),
+            self.job_threads.next_deadline().map_or(NEVER, up),
             with.client.next_deadline(),
             if with.disk.store.has_found_damage() { self.now() } else { NEVER },
             self.adversary.as_ref().map_or(NEVER, |adversary| adversary.next_deadline()),
@@ -174,6 +180,9 @@ impl Process {
         self.sent_this_turn = 0;
         let (now, clock) = (self.now(), self.clock());
         self.protocol.set_wall_offset(clock, self.wall);
+        while let Some(done) = self.job_threads.poll(self.thread) {
+            self.protocol.finish_job(clock, done);
+        }
         self.drain_socket(step, clock);
         while let Some((write, result)) = with.disk.poll_written(self.thread) {
             self.protocol.handle_write_result(clock, write, result);
@@ -245,8 +254,18 @@ impl Process {
         }
     }
 
+    fn hand_out_jobs(&mut self) {
+        while let Some(job) = self.protocol.poll_job() {
+            self.work(rates::HAND_OUT);
+            let done = job.run(&*self.meter);
+            let cost = (self.meter.take() as f64 / self.cpu_share) as Nanos;
+            self.job_threads.push(self.thread, cost, done);
+        }
+    }
+
     fn transmit(&mut self, with: &mut Peripherals, out: &mut Outbox) {
         self.work(self.meter.take());
+        self.hand_out_jobs();
         let now = self.now();
         let mut adversary = self.adversary.take();
         while let Some((address, greeting)) = self.protocol.poll_greeting() {

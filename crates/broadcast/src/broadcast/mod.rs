@@ -4,6 +4,7 @@
 //! | module | what it follows |
 //! | --- | --- |
 //! | [`on_packet`] | a shred, from its datagram to a whole block |
+//! | [`on_job`] | the costly steps of that way, when other threads take them |
 //! | [`on_message`] | any other packet |
 //! | [`on_evidence`] | two versions of a slot, to a proof |
 //! | [`on_publish`] | this node's own block |
@@ -12,6 +13,7 @@
 //! | [`view`] | what an operator is told |
 
 mod on_evidence;
+mod on_job;
 mod on_message;
 mod on_packet;
 mod on_publish;
@@ -32,6 +34,7 @@ use crate::feedback::Feedback;
 use crate::fetch::Fetcher;
 use crate::held::Held;
 use crate::ingest::Ingest;
+use crate::jobs::Jobs;
 use crate::leader::Leader;
 use crate::leader::guard::SigningGuard;
 use crate::output::Output;
@@ -61,6 +64,7 @@ pub struct Broadcast {
     partners: Partners,
     evidence: Evidence,
     held: Held,
+    jobs: Jobs,
     /// The slots that the layer above needs to stay in memory.
     pinned: BTreeSet<Slot>,
     /// The bytes of sets that wait in the layer above.
@@ -85,6 +89,7 @@ impl Broadcast {
             partners: Partners::default(),
             evidence: Evidence::default(),
             held: Held::new(link.env.lanes()),
+            jobs: Jobs::default(),
             pinned: BTreeSet::new(),
             bytes_above: 0,
             sweep_at: link.env.now,

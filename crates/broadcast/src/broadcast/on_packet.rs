@@ -22,7 +22,7 @@ use crate::broadcast::Broadcast;
 use crate::fetch::MAX_VERSIONS;
 use crate::ingest::Standing;
 use crate::ingest::assembly::BareOutcome;
-use crate::ingest::parked::Awaited;
+use crate::ingest::parked::{Awaited, Waiting};
 use crate::ingest::partial_set::InsertOutcome;
 use crate::ingest::unopened::Kept;
 use crate::output::Output;
@@ -83,7 +83,7 @@ impl Broadcast {
         self.finish_packet(link, outcome);
     }
 
-    fn take_packet(&mut self, link: &mut Link, packet: Packet) {
+    pub(super) fn take_packet(&mut self, link: &mut Link, packet: Packet) {
         let outcome = match self.open(link, &packet) {
             ControlFlow::Break(outcome) => outcome,
             ControlFlow::Continue(from) if from.is_guest() => {
@@ -100,21 +100,34 @@ impl Broadcast {
 
     /// Counts a packet's outcome, and handles again the earlier packets that it has set free.
     ///
-    /// The loop ends, because a packet comes back at most once for each of three reasons: its header
-    /// has come, its relay map has come, or its set has failed and it must be vetted.
+    /// The loop ends, because a packet comes back at most once for each of three reasons: its set
+    /// can take it now, its relay map has come, or its set has failed and it must be vetted.
     fn finish_packet(&mut self, link: &mut Link, outcome: Outcome) {
         link.out.count_outcome(outcome);
         self.handle_packets_again(link);
     }
 
     pub(super) fn handle_packets_again(&mut self, link: &mut Link) {
-        while let Some(packet) = self.ingest.next_to_handle_again() {
-            // Nothing that waits in this way is taken from a guest.
-            if let ControlFlow::Continue(from) = self.open(link, &packet)
-                && !from.is_guest()
-            {
-                _ = self.handle_or_keep(link, from, packet);
+        while let Some(waiting) = self.ingest.next_to_handle_again() {
+            match waiting {
+                Waiting::Packet(packet) => self.handle_again(link, packet),
+                Waiting::Unvetted(shreds) => {
+                    for bare in shreds.iter() {
+                        if self.handle_unhashed(link, &UnhashedPacket::Bare(bare)).is_none() {
+                            self.handle_again(link, bare.to_packet());
+                        }
+                    }
+                }
             }
+        }
+    }
+
+    fn handle_again(&mut self, link: &mut Link, packet: Packet) {
+        // Nothing that waits in this way is taken from a guest.
+        if let ControlFlow::Continue(from) = self.open(link, &packet)
+            && !from.is_guest()
+        {
+            _ = self.handle_or_keep(link, from, packet);
         }
     }
 
@@ -216,6 +229,7 @@ impl Broadcast {
             UnhashedPacket::Bare(bare) => {
                 match self.ingest.insert_unvetted(&link.env, &mut link.out, bare) {
                     BareOutcome::Inserted(outcome) => Some(self.act_on(link, outcome)),
+                    BareOutcome::Parked => Some(Ok(Accepted::ShredParked)),
                     BareOutcome::MustBeVetted => None,
                 }
             }
@@ -276,10 +290,19 @@ impl Broadcast {
             }
             return Err(DropReason::ShredSpare);
         }
-        let verified = self.admit(link, from, route, shred)?;
+        if self.ingest.park_for_header_check(&link.env, from, header.id(), packet) {
+            return Ok(Accepted::ShredParked);
+        }
+        // A packet that has gone with a job is counted when it comes back.
+        let Some(verified) = self.admit(link, from, route, shred, packet)? else {
+            return Ok(Accepted::PassedUp);
+        };
         self.relay_if_owed(link, from, route, packet, &verified);
         let outcome = self.ingest.assembly.insert_whole(&link.env, &mut link.out, route, verified);
-        let is_useful = !matches!(outcome, InsertOutcome::Spare);
+        if matches!(outcome, InsertOutcome::Rebuilding) && !from.is_guest() {
+            self.ingest.park(&link.env, Awaited::Set(header.id()), from, packet);
+        }
+        let is_useful = outcome.is_useful();
         if link.out.is_following() {
             self.outputs.push_back(Output::Received {
                 from,
@@ -337,9 +360,10 @@ impl Broadcast {
         }
     }
 
-    fn act_on(&mut self, link: &mut Link, outcome: InsertOutcome) -> Outcome {
+    pub(super) fn act_on(&mut self, link: &mut Link, outcome: InsertOutcome) -> Outcome {
         match outcome {
-            InsertOutcome::Spare => return Err(DropReason::ShredSpare),
+            InsertOutcome::Spare | InsertOutcome::Rebuilding => return Err(DropReason::ShredSpare),
+            InsertOutcome::Enough(rebuild) => self.rebuild(link, rebuild),
             InsertOutcome::New | InsertOutcome::Garbled => {}
             InsertOutcome::Rebuilt(coded, garblers) => {
                 let purged = self.ingest.ban(link.env.now, garblers);
@@ -410,16 +434,18 @@ impl Broadcast {
         }
     }
 
-    /// Verifies a whole shred, and lets its set in if the set is new (I2).
+    /// Verifies a whole shred, and lets its set in if the set is new (I2). Returns `None` if the check of its
+    /// signature has been handed out.
     fn admit(
         &mut self,
         link: &mut Link,
         from: ValidatorIndex,
         route: Route,
         shred: &Shred,
-    ) -> Result<VerifiedShred, DropReason> {
+        packet: &Packet,
+    ) -> Result<Option<VerifiedShred>, DropReason> {
         if let Some(known) = self.ingest.assembly.header_of(shred) {
-            return Ok(known.admit(shred.clone()).expect("it was found by the shred's set id"));
+            return Ok(Some(known.admit(shred.clone()).expect("it was found by its set id")));
         }
         let header = shred.signed_header();
         let (slot, trust) = (header.slot, self.fetcher.trust(header.id()));
@@ -442,7 +468,9 @@ impl Broadcast {
             has_rival,
         };
         self.ingest.check_new_set(&link.env, header, standing)?;
-        let verified = link.signatures.verify_header(&link.env, &mut link.out, from, header)?;
+        let Some(verified) = self.check_header(link, from, route, header, packet)? else {
+            return Ok(None);
+        };
         if !trust.is_named() {
             self.ingest.ration_gaps(&link.env, slot)?;
         }
@@ -458,8 +486,8 @@ impl Broadcast {
             self.partners.statuses.note_set(link.env.now);
             self.leader.turns.note_set(&link.env, &self.ingest.assembly, header);
         }
-        self.ingest.release(Awaited::Header(header.id()));
-        Ok(verified.admit(shred.clone()).expect("the header is the shred's own"))
+        self.ingest.release(Awaited::Set(header.id()));
+        Ok(Some(verified.admit(shred.clone()).expect("the header is the shred's own")))
     }
 }
 

@@ -19,7 +19,7 @@ use kestrel_shred::{
     VerifiedHeader, VerifiedShred,
 };
 
-use crate::ingest::partial_set::{InsertOutcome, PartialSet};
+use crate::ingest::partial_set::{InsertOutcome, PartialSet, Rebuilt};
 use crate::policy::PROMISED_WITHIN;
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
@@ -40,6 +40,8 @@ const MOST_QUICK_SEARCHES: usize = 8;
 /// How far a set has got.
 pub enum Stage {
     PartialSet(PartialSet),
+    /// It has had enough shreds, and they have gone with a [`Rebuild`](super::partial_set::Rebuild).
+    Rebuilding,
     /// Rebuilt, and handed to the store.
     Writing,
     Stored,
@@ -76,9 +78,12 @@ pub struct SetState {
 }
 
 impl SetState {
-    /// Whether a whole shred at `index` would bring the set any nearer to being rebuilt.
+    /// Whether a whole shred at `index` may bring the set any nearer to being rebuilt.
     pub fn has_use_for(&self, index: u8) -> bool {
-        matches!(&self.stage, Stage::PartialSet(partial) if !partial.has_verified(index))
+        match &self.stage {
+            Stage::PartialSet(partial) => !partial.has_verified(index),
+            stage => matches!(stage, Stage::Rebuilding),
+        }
     }
 
     pub(crate) fn is_whole(&self) -> bool {
@@ -104,7 +109,7 @@ impl SetState {
             return InsertOutcome::Spare;
         }
         let outcome = self.advance(add);
-        if !matches!(outcome, InsertOutcome::Spare) {
+        if outcome.is_useful() {
             self.later_wave |= route.is_later_wave();
             self.repaired |= route.is_repair();
         }
@@ -116,10 +121,15 @@ impl SetState {
         &mut self,
         step: impl FnOnce(&mut PartialSet, &VerifiedHeader) -> InsertOutcome,
     ) -> InsertOutcome {
-        let Stage::PartialSet(partial) = &mut self.stage else { return InsertOutcome::Spare };
+        let partial = match &mut self.stage {
+            Stage::PartialSet(partial) => partial,
+            Stage::Rebuilding => return InsertOutcome::Rebuilding,
+            _ => return InsertOutcome::Spare,
+        };
         debug_assert!(!self.claimed, "a block claims a set that is not whole");
         let outcome = step(partial, &self.header);
         match outcome {
+            InsertOutcome::Enough(_) => self.stage = Stage::Rebuilding,
             InsertOutcome::Rebuilt(ref coded, _) => {
                 assert_eq!(coded.header().id(), self.header.id(), "I3: another set was rebuilt");
                 self.stage = Stage::Writing;
@@ -134,7 +144,9 @@ impl SetState {
 /// What became of a bare shred that has not been vetted.
 pub enum BareOutcome {
     Inserted(InsertOutcome),
-    /// Its set is unknown, or takes only vetted shreds.
+    /// It waits as it is, until its set can take it.
+    Parked,
+    /// Its set is unknown, or is being rebuilt, or takes only vetted shreds.
     MustBeVetted,
 }
 
@@ -156,10 +168,10 @@ struct SlotState {
 
 impl SlotState {
     fn note_use(&mut self, env: &Env, place: Place, route: Route, outcome: &InsertOutcome) {
-        match outcome {
-            InsertOutcome::Spare => return,
-            InsertOutcome::Garbled => self.limit_searches(place.number, place.set),
-            _ => {}
+        if !outcome.is_useful() {
+            return;
+        } else if matches!(outcome, InsertOutcome::Garbled) {
+            self.limit_searches(place.number, place.set);
         }
         if route.is_repair() {
             self.touched = env.now;
@@ -373,6 +385,20 @@ impl Assembly {
         })
     }
 
+    /// Takes the result of rebuilding a set, unless the set has been dropped or begun afresh since.
+    pub(crate) fn finish_rebuild(&mut self, out: &mut Outputs, rebuilt: Rebuilt) -> InsertOutcome {
+        let (Header { slot, number, .. }, id) = (**rebuilt.header, rebuilt.header.id());
+        let Some(state) = self.slots.get_mut(&slot) else { return InsertOutcome::Spare };
+        let set = state.get_mut(number, id).filter(|set| matches!(set.stage, Stage::Rebuilding));
+        let Some(set) = set else { return InsertOutcome::Spare };
+        set.stage = Stage::empty();
+        let outcome = set.advance(|partial, _| partial.take_back(out, rebuilt));
+        if matches!(outcome, InsertOutcome::Garbled) {
+            state.limit_searches(number, id);
+        }
+        outcome
+    }
+
     /// The numbers of the sets of `slot` that have been rebuilt, in any version, rising.
     pub(crate) fn whole_sets(&self, slot: Slot) -> impl Iterator<Item = u16> {
         let places = self.slots.get(&slot).into_iter().flat_map(|state| (0..).zip(&state.places));
@@ -387,7 +413,7 @@ impl Assembly {
         last.is_some_and(|last| self.whole_sets(slot).count() > last.header.number.into())
     }
 
-    /// Adds a whole shred to its set, and rebuilds the set if that was the last one needed.
+    /// Adds a whole shred to its set.
     pub fn insert_whole(
         &mut self,
         env: &Env,
@@ -453,7 +479,7 @@ impl Assembly {
             partial.insert_bare(env, out, header, bare, vetted_from)
         });
         state.note_use(env, bare.shred.place, route, &outcome);
-        Some(outcome)
+        Some(outcome).filter(|it| !matches!(it, InsertOutcome::Rebuilding))
     }
 
     /// Notes that `shred` has come directly from its leader.

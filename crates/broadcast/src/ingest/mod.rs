@@ -4,15 +4,18 @@
 //! | module | what it holds |
 //! | --- | --- |
 //! | [`unopened`] | packets that wait for the client to open their slot |
-//! | [`parked`] | packets that wait for their relay map, or for their set's header |
+//! | [`parked`], [`unvetted`] | packets that wait for their relay map, or for their set |
+//! | [`header_checks`] | the signatures that other threads are checking |
 //! | [`vetting`] | when a bare shred's sender is checked, and whose bare shreds are refused |
 //! | [`partial_set`] | the shreds of one set, until it is rebuilt |
 //! | [`assembly`] | the sets of each slot, until they make a block |
 
 pub mod assembly;
+pub(crate) mod header_checks;
 pub(crate) mod parked;
 pub(crate) mod partial_set;
 pub(crate) mod unopened;
+mod unvetted;
 mod vetting;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -25,10 +28,11 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
-use kestrel_shred::{Header, SignedHeader, Slot};
+use kestrel_shred::{Header, SetId, SignedHeader, Slot};
 
-use self::assembly::{Assembly, BareOutcome};
-use self::parked::{Awaited, Parked};
+use self::assembly::{Assembly, BareOutcome, Stage};
+use self::header_checks::HeaderChecks;
+use self::parked::{Awaited, Parked, Waiting};
 use self::partial_set::InsertOutcome;
 use self::unopened::Unopened;
 use self::vetting::{Verdict, Vetting};
@@ -55,11 +59,12 @@ pub(crate) struct Standing {
 pub struct Ingest {
     pub assembly: Assembly,
     pub(crate) unopened: Unopened,
+    pub(crate) header_checks: HeaderChecks,
     parked: Parked,
     vetting: Vetting,
     jumped_slots: RateLimiter,
     /// Packets that were parked or must be vetted. It is empty between two received packets.
-    to_handle_again: VecDeque<Packet>,
+    to_handle_again: VecDeque<Waiting>,
 }
 
 impl Ingest {
@@ -107,7 +112,13 @@ impl Ingest {
         if self.vetting.has_bans() {
             return BareOutcome::MustBeVetted;
         }
-        self.assembly.insert_unvetted(env, out, bare, self.vetting.may_defer(env.now))
+        let may_defer = self.vetting.may_defer(env.now);
+        match self.assembly.insert_unvetted(env, out, bare, may_defer) {
+            BareOutcome::MustBeVetted if may_defer && self.parked.park_unvetted(bare) => {
+                BareOutcome::Parked
+            }
+            outcome => outcome,
+        }
     }
 
     /// Vets an authentic bare shred, and adds it to its set. Returns `None` if the shred has been
@@ -123,18 +134,21 @@ impl Ingest {
     ) -> Result<Option<InsertOutcome>, DropReason> {
         let place = bare.shred.place;
         let live = env.schedule().live(place.slot);
+        let set = self.assembly.find(place.slot, Some(place.number), place.set);
         let awaited = if self.vetting.is_banned(from) {
             return Err(DropReason::ShredFromGarbler);
         } else if env.now < live.start {
             return Err(DropReason::Early);
         } else if env.now >= live.end {
             return Err(DropReason::ShredLate);
-        } else if self.assembly.find(place.slot, Some(place.number), place.set).is_some() {
+        } else if set.is_some_and(|set| matches!(set.stage, Stage::Rebuilding)) {
+            Awaited::Set(place.set)
+        } else if set.is_some() {
             match vetting::vet(env, maps, from, bare)? {
                 // Asking for the map may take long, and most sets turn out to need no vetting.
                 Verdict::UnknownMap => match self.assembly.insert_unvetted(env, out, bare, true) {
                     BareOutcome::Inserted(outcome) => return Ok(Some(outcome)),
-                    BareOutcome::MustBeVetted => Awaited::RelayMap(place.slot, bare.map),
+                    _ => Awaited::RelayMap(place.slot, bare.map),
                 },
                 Verdict::FromParent => {
                     return Ok(Some(self.assembly.insert_vetted(env, out, from, bare)));
@@ -144,7 +158,7 @@ impl Ingest {
             // A bare shred proves nothing against its leader. Its relay has the whole one.
             return Err(DropReason::ShredOtherVersion);
         } else {
-            Awaited::Header(place.set)
+            Awaited::Set(place.set)
         };
         if self.park(env, awaited, from, packet) { Ok(None) } else { Err(DropReason::OverBudget) }
     }
@@ -157,7 +171,7 @@ impl Ingest {
     /// Has the packets vetted that were taken out of a set which failed its check.
     pub(crate) fn recheck(&mut self, now: Time, unvetted: Vec<Packet>) {
         self.vetting.set_failed(now);
-        self.to_handle_again.extend(unvetted);
+        self.to_handle_again.extend(unvetted.into_iter().map(Waiting::Packet));
     }
 
     /// Refuses the bare shreds of these relays for a while, and drops those that they have sent.
@@ -182,13 +196,39 @@ impl Ingest {
         self.parked.park(env, awaited, from, packet.clone())
     }
 
+    /// Parks a whole shred if a job is checking the signature of its `set`, and returns whether it did.
+    pub(crate) fn park_for_header_check(
+        &mut self,
+        env: &Env,
+        from: ValidatorIndex,
+        set: SetId,
+        packet: &Packet,
+    ) -> bool {
+        self.header_checks.is_under_way(set)
+            && !from.is_guest()
+            && self.park(env, Awaited::Set(set), from, packet)
+    }
+
+    /// Lets the bare shreds of `set` wait unvetted, while a job has it.
+    pub(crate) fn await_job(&mut self, now: Time, set: SetId) {
+        self.parked.begin_wait(now, set);
+    }
+
+    /// Drops the shreds that have waited in case `set` failed its check. Any that have yet to be
+    /// verified, and so may be owed to others, stay for the check of their header.
+    pub(crate) fn drop_waiting(&mut self, set: SetId) {
+        if !self.header_checks.is_under_way(set) {
+            drop(self.parked.release(Awaited::Set(set)));
+        }
+    }
+
     /// Sets free the packets that have waited for `awaited`.
     pub(crate) fn release(&mut self, awaited: Awaited) {
         self.to_handle_again.extend(self.parked.release(awaited));
     }
 
     /// The next packet that has been set free, or that must be vetted.
-    pub(crate) fn next_to_handle_again(&mut self) -> Option<Packet> {
+    pub(crate) fn next_to_handle_again(&mut self) -> Option<Waiting> {
         self.to_handle_again.pop_front()
     }
 

@@ -1,8 +1,11 @@
-//! Authentic packets that came too early: before their relay map, or before their set's header.
+//! Packets that came too early: before their relay map, before their set's header, or while a job has their set.
 //!
 //! They are kept for a moment, and handled again when what they wait for arrives. A header comes by
 //! itself, with the set's next whole shred. A relay map is announced only once, so a node that
 //! missed it asks those who sent it shreds under that map (R1).
+//!
+//! Only an authentic packet or a job begins a wait. Bare shreds may then join it unvetted. Those have places of
+//! their own, so forgeries can only make the genuine ones take the authentic way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,10 +15,12 @@ use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::{Message, Request};
-use kestrel_link::wire::packet::Packet;
+use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::{SetId, Slot};
 use rustc_hash::FxHashMap;
+
+use crate::ingest::unvetted::Unvetted;
 
 /// Any sender may use the first this many places. As many again are divided equally among the
 /// members, so that a sender who invents maps or sets cannot shut the others out.
@@ -31,7 +36,14 @@ const ASK_PERIOD: Duration = ms(40);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Awaited {
     RelayMap(Slot, RelayMapId),
-    Header(SetId),
+    /// The set's checked header, or the result of rebuilding it.
+    Set(SetId),
+}
+
+/// What has waited.
+pub(crate) enum Waiting {
+    Packet(Packet),
+    Unvetted(Unvetted),
 }
 
 /// The packets that wait for one thing, and when the first of them came.
@@ -40,6 +52,13 @@ struct Group {
     packets: Vec<(ValidatorIndex, Packet)>,
     /// The sender and the MAC of each, so that a second copy takes no second place.
     seen: BTreeSet<(ValidatorIndex, u64)>,
+    unvetted: Unvetted,
+}
+
+impl Group {
+    fn new(since: Time) -> Self {
+        Self { since, packets: Vec::new(), seen: BTreeSet::new(), unvetted: Unvetted::default() }
+    }
 }
 
 #[derive(Default)]
@@ -48,6 +67,7 @@ pub(crate) struct Parked {
     /// The packets of each sender that has any. They add up to `total`.
     counts: FxHashMap<ValidatorIndex, usize>,
     total: usize,
+    unvetted_places: usize,
     ask_at: Time,
 }
 
@@ -65,8 +85,7 @@ impl Parked {
         if self.total >= COMMON_PLACES && *own >= own_places {
             return false;
         }
-        let empty = Group { since: env.now, packets: Vec::new(), seen: BTreeSet::new() };
-        let group = self.groups.entry(awaited).or_insert(empty);
+        let group = self.groups.entry(awaited).or_insert_with(|| Group::new(env.now));
         if group.seen.insert((from, packet.tag)) {
             (*own, self.total) = (*own + 1, self.total + 1);
             group.packets.push((from, packet));
@@ -74,21 +93,43 @@ impl Parked {
         true
     }
 
-    /// Takes out the packets that have waited for `awaited`.
-    pub(crate) fn release(&mut self, awaited: Awaited) -> impl Iterator<Item = Packet> + use<> {
-        let packets = self.groups.remove(&awaited).map_or(Vec::new(), |group| group.packets);
+    /// Begins a wait for `set`, or renews the one that there is.
+    pub(crate) fn begin_wait(&mut self, now: Time, set: SetId) {
+        self.groups.entry(Awaited::Set(set)).or_insert_with(|| Group::new(now)).since = now;
+    }
+
+    /// Keeps a bare shred unvetted, if others wait for its set and there is room. Returns whether it did.
+    pub(crate) fn park_unvetted(&mut self, bare: &UnhashedBarePacket) -> bool {
+        let group = self.groups.get_mut(&Awaited::Set(bare.shred.place.set));
+        let Some(group) = group.filter(|_| self.unvetted_places < COMMON_PLACES) else {
+            return false;
+        };
+        let before = group.unvetted.places();
+        let is_kept = group.unvetted.push(bare);
+        self.unvetted_places += group.unvetted.places() - before;
+        is_kept
+    }
+
+    /// Takes out what has waited for `awaited`.
+    pub(crate) fn release(&mut self, awaited: Awaited) -> impl Iterator<Item = Waiting> + use<> {
+        let Group { packets, unvetted, .. } =
+            self.groups.remove(&awaited).unwrap_or_else(|| Group::new(Time::NEVER));
         for (from, _) in &packets {
             *self.counts.get_mut(from).expect("every parked packet is counted") -= 1;
         }
         self.total -= packets.len();
-        packets.into_iter().map(|(_, packet)| packet)
+        self.unvetted_places -= unvetted.places();
+        packets
+            .into_iter()
+            .map(|(_, packet)| Waiting::Packet(packet))
+            .chain([Waiting::Unvetted(unvetted)])
     }
 
-    /// Relay maps sort before headers.
+    /// Relay maps sort before sets.
     fn waiting_for_maps(&self) -> impl Iterator<Item = (Slot, RelayMapId, &Group)> {
         self.groups.iter().map_while(|(awaited, group)| match *awaited {
             Awaited::RelayMap(slot, id) => Some((slot, id, group)),
-            Awaited::Header(_) => None,
+            Awaited::Set(_) => None,
         })
     }
 

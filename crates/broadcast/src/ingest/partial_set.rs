@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::compute::Compute;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
@@ -21,7 +22,7 @@ use kestrel_link::wire::packet::{Body, KeyPrefix, Packet, UnhashedBarePacket};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
-    BareShred, CodedSet, Payload, Place, SignedHeader, VerifiedHeader, VerifiedShred,
+    BadCode, BareShred, CodedSet, Payload, Place, SignedHeader, VerifiedHeader, VerifiedShred,
 };
 
 /// What a shred did for its set.
@@ -30,7 +31,11 @@ pub enum InsertOutcome {
     Spare,
     /// It counts, and more are needed.
     New,
-    /// It was the last one needed. The list has those who were found to have sent garbled shreds.
+    /// It was the last one needed. The set's first try is the caller's to make.
+    Enough(Box<Rebuild>),
+    /// That try is under way, so the shred is of use only if it fails.
+    Rebuilding,
+    /// The set has passed its check. The list has those who were found to have sent garbled shreds.
     Rebuilt(Arc<CodedSet>, Vec<ValidatorIndex>),
     /// The verified shreds alone are enough, and they show that the set is badly coded.
     Invalid(Box<SignedHeader>),
@@ -38,6 +43,33 @@ pub enum InsertOutcome {
     Recheck(Vec<Packet>),
     /// The set failed its check although every bare shred was vetted, and has begun a search.
     Garbled,
+}
+
+impl InsertOutcome {
+    /// Whether the set has taken the shred.
+    pub(crate) fn is_useful(&self) -> bool {
+        !matches!(self, Self::Spare | Self::Rebuilding)
+    }
+}
+
+/// The first try to rebuild a set, from just enough shreds. Any thread can make it.
+pub struct Rebuild {
+    pub(crate) header: VerifiedHeader,
+    shreds: PartialSet,
+    secret: u64,
+}
+
+/// Its result. A set that has failed its check comes back as it was.
+pub(crate) struct Rebuilt {
+    pub(crate) header: VerifiedHeader,
+    pub(crate) result: Result<Arc<CodedSet>, PartialSet>,
+}
+
+impl Rebuild {
+    pub(crate) fn run(self, compute: &dyn Compute) -> Rebuilt {
+        let Self { header, shreds, secret } = self;
+        Rebuilt { result: shreds.decode(compute, &header, secret).or(Err(shreds)), header }
+    }
 }
 
 /// A bare shred, with what is needed to vet it later.
@@ -257,23 +289,48 @@ impl PartialSet {
         if self.held.count() < needed {
             return InsertOutcome::New;
         }
-        if self.verified.len() == needed {
-            return match env.compute.rebuild(header, &self.verified) {
-                Ok(coded) => self.rebuilt(coded),
-                Err(_) => InsertOutcome::Invalid(Box::new(**header)),
-            };
-        }
-        if self.search.as_mut().is_some_and(|search| !search.advance()) {
+        let is_verified = self.verified.len() == needed;
+        if !is_verified && self.search.as_mut().is_some_and(|search| !search.advance()) {
             return InsertOutcome::New;
         }
-        out.count_many(Counter::GarbledShredSearches, self.search.is_some().into());
+        let secret = if is_verified { 0 } else { out.rng.u64(..) };
+        if !self.has_failed {
+            let rebuild = Rebuild { header: *header, shreds: std::mem::take(self), secret };
+            return InsertOutcome::Enough(rebuild.into());
+        }
+        out.count_many(
+            Counter::GarbledShredSearches,
+            (self.search.is_some() && !is_verified).into(),
+        );
+        match self.decode(&*env.compute, header, secret) {
+            Ok(coded) => self.rebuilt(coded),
+            Err(BadCode) => self.failed(out, header),
+        }
+    }
+
+    /// Goes on from the result of the first try, in place of the shreds that went with it.
+    pub(crate) fn take_back(&mut self, out: &mut Outputs, rebuilt: Rebuilt) -> InsertOutcome {
+        match rebuilt.result {
+            Ok(coded) => self.rebuilt(coded),
+            Err(shreds) => {
+                *self = shreds;
+                self.failed(out, &rebuilt.header)
+            }
+        }
+    }
+
+    fn decode(
+        &self,
+        compute: &dyn Compute,
+        header: &VerifiedHeader,
+        secret: u64,
+    ) -> Result<Arc<CodedSet>, BadCode> {
+        if self.verified.len() == header.shape.data() {
+            return compute.rebuild(header, &self.verified);
+        }
         let verified = self.verified.iter().map(|shred| (shred.index(), shred.payload()));
         let bare = self.bare.iter().map(|bare| (bare.index, bare.payload(&self.copies)));
-        let payloads = Vec::from_iter(verified.chain(bare));
-        match env.compute.rebuild_unverified(header, &payloads, out.rng.u64(..)) {
-            Ok(coded) => self.rebuilt(coded),
-            Err(_) => self.failed(out, header),
-        }
+        compute.rebuild_unverified(header, &Vec::from_iter(verified.chain(bare)), secret)
     }
 
     fn rebuilt(&self, coded: Arc<CodedSet>) -> InsertOutcome {
@@ -284,6 +341,9 @@ impl PartialSet {
     }
 
     fn failed(&mut self, out: &mut Outputs, header: &VerifiedHeader) -> InsertOutcome {
+        if self.verified.len() == header.shape.data() {
+            return InsertOutcome::Invalid(Box::new(**header));
+        }
         self.has_failed = true;
         let unvetted = Vec::from_iter(self.bare.extract_if(.., |bare| !bare.is_vetted()));
         if unvetted.is_empty() {

@@ -25,6 +25,7 @@ use self::memory::Memory;
 use crate::broadcast::Broadcast;
 use crate::evidence::is_recent;
 use crate::fetch::{Class, Trust, Want};
+use crate::jobs::{Done, Job, Workers};
 use crate::leader::errors::{PublishError, SignerFault};
 use crate::output::Output;
 use crate::serve::Reply;
@@ -99,6 +100,21 @@ impl Standalone {
     /// Takes datagrams from the network. The more at once, the less each costs.
     pub fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
         self.at(now, |broadcast, link| broadcast.receive_datagrams(link, datagrams));
+    }
+
+    /// Says what the driver has for running jobs. It must then drain [`Self::poll_job`] after each input.
+    pub fn use_workers(&mut self, workers: Workers) {
+        self.broadcast.use_workers(workers);
+    }
+
+    /// The next job, which any thread may run.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.broadcast.poll_job()
+    }
+
+    /// Takes the result of a job. Results may come in any order.
+    pub fn finish_job(&mut self, now: Time, done: Done) {
+        self.at(now, |broadcast, link| broadcast.finish_job(link, done));
     }
 
     /// When [`tick`](Self::tick) is next needed.

@@ -74,8 +74,11 @@ impl Machine {
         config.cache_bytes = [0, 30_000][rng.usize(..2)];
         config.history = (self.mount.clone().zip(plan.archiving[node]))
             .map(|(archive, it)| History { archive, local_limit_bytes: it.limit_bytes });
-        let (handle, stepped) =
+        let (handle, mut stepped) =
             SteppedNode::start(config, rng.u64(..), Arc::new(Uncached), now, WallOffset(0))?;
+        if plan.hands_out_jobs() {
+            stepped.hand_out_jobs();
+        }
         self.process = Some(Process::new(handle, stepped, now));
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use kestrel_explorer::{Counts, run, search};
+use kestrel_explorer::{Counts, SEEDS_WITH_JOBS, run, search};
 
 #[test]
 fn whole_nodes_keep_their_promises_under_random_calls_and_faults() {
@@ -16,6 +16,18 @@ fn whole_nodes_keep_their_promises_under_random_calls_and_faults() {
     assert!(finalized > 1000 && blocks_read > 5000 && delivered > 20_000, "{counts:?}");
     assert!(starts > 250 && moves > 500, "{counts:?}");
     assert!(counts.saved_by_floors > 10, "{counts:?}");
+}
+
+#[test]
+fn they_do_so_too_when_jobs_come_back_late_and_in_any_order() {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    search(SEEDS_WITH_JOBS..SEEDS_WITH_JOBS + 24, NonZeroUsize::new(2).unwrap(), |story| {
+        counts += story.counts;
+        failures.extend((!story.failures.is_empty()).then(|| story.abridged()));
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(counts.finalized > 500 && counts.blocks_read > 2500, "{counts:?}");
+    assert!(run(SEEDS_WITH_JOBS) == run(SEEDS_WITH_JOBS));
 }
 
 #[test]

@@ -108,6 +108,8 @@ pub enum Counter {
     SignatureChecks,
     /// Sets rebuilt.
     RebuiltSets,
+    /// Pieces of work that worker threads have done.
+    WorkerJobs,
     /// Sets that failed their check with shreds taken on trust, which were then checked singly.
     SetsRechecked,
     /// Sets that still failed their check after that, because a relay had garbled a shred.

@@ -208,6 +208,14 @@ impl<'a> UnhashedBarePacket<'a> {
         let (sender, tag, shared_payload) = (packet.sender, packet.tag, Some(shred.payload()));
         Self { sender, tag, map, shred: shred.unhashed(), shared_payload }
     }
+
+    /// Hashes it by itself, which is several times slower than in a batch.
+    pub fn to_packet(self) -> Packet {
+        let copy = || Bytes::copy_from_slice(self.shred.payload);
+        let shred =
+            BareShred::new(self.shred.place, self.shared_payload.map_or_else(copy, Bytes::clone));
+        Packet { sender: self.sender, tag: self.tag, body: Body::Bare(self.map, shred) }
+    }
 }
 
 impl<'a> UnhashedPacket<'a> {

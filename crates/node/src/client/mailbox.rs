@@ -32,6 +32,7 @@ pub(crate) enum Mail {
     /// The answer to a peer, at a transport without a ledger.
     Served(kestrel_protocol::Reply),
     Signer(Box<signer::Answer>),
+    Job(kestrel_protocol::Done),
 }
 
 /// Wakes the packet thread through a pipe. That costs a system call only when the thread is asleep.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use kestrel_protocol::{Event, Greeting, NotReady, Parcel, Query, Time, WallOffset, Write};
+use kestrel_protocol::{Event, Greeting, Job, NotReady, Parcel, Query, Time, WallOffset, Write};
 use kestrel_shred::{BlockInfo, BlockRef, SignRequest};
 
 use super::log::EventLog;
@@ -37,6 +37,8 @@ pub(crate) trait Host {
     /// Queues a write. `awaited` says that a byte stream is waiting for it.
     fn write(&mut self, write: Write, awaited: bool);
     fn query(&mut self, query: Query);
+    /// Has a job run. Its result comes as mail.
+    fn run_job(&mut self, now: Time, job: Job);
     fn reads(&self) -> Reads;
     /// Ends the archiver's rest.
     fn wake_archiver(&mut self);
@@ -129,6 +131,7 @@ impl<H: Host> Core<H> {
     /// Carries out every action that the protocol has queued.
     pub(super) fn drain(&mut self) {
         loop {
+            self.hand_out_jobs();
             while let Layers::Full(protocol) = &mut self.protocol
                 && let Some((to, greeting)) = protocol.poll_greeting()
             {
@@ -161,6 +164,12 @@ impl<H: Host> Core<H> {
                 self.waiters.poll(protocol, self.now);
             }
             Layers::Transport(_) => self.settle_without_ledger(),
+        }
+    }
+
+    pub(super) fn hand_out_jobs(&mut self) {
+        while let Some(job) = self.protocol.poll_job() {
+            self.host.run_job(self.now, job);
         }
     }
 

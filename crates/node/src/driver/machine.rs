@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{Event, Greeting, Parcel, Query, Time, Write};
+use kestrel_protocol::{Event, Greeting, Job, Parcel, Query, Time, Write};
 
 use super::core::Host;
 use crate::clock::Clock;
@@ -18,6 +18,7 @@ use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
 use crate::serving::Serving;
 use crate::stats::{NetworkStats, Stats};
+use crate::workers::WorkerPool;
 
 /// What the packet thread owns of the machine that it runs on.
 pub(crate) struct Machine {
@@ -29,6 +30,7 @@ pub(crate) struct Machine {
     pub(crate) outbox: Outbox,
     pub(crate) link_watch: LinkWatch,
     pub(crate) backing: Backing,
+    pub(crate) workers: WorkerPool,
 }
 
 /// What stands behind the layers that a node runs.
@@ -94,6 +96,10 @@ impl Host for Machine {
         self.disk_mut().query(query);
     }
 
+    fn run_job(&mut self, now: Time, job: Job) {
+        self.workers.run(now, job);
+    }
+
     fn reads(&self) -> Reads {
         self.disk().reads()
     }
@@ -134,6 +140,7 @@ impl Host for Machine {
             stats.disk.queued_writes = disk.queued_writes();
             stats.history = disk.history();
         }
+        stats.worker_threads = self.workers.threads();
         stats.clock_steps = self.clock.steps();
     }
 }

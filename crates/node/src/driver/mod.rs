@@ -123,6 +123,7 @@ impl Driver {
             hook.tick(&mut wire);
         }
         self.core.end_turn();
+        self.core.host.workers.end_if_idle(now);
         self.watch_link();
         self.follow_addresses();
         let Core { protocol, host, .. } = &mut self.core;

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_node::protocol::{PublishError, Transmit};
+use kestrel_node::protocol::{Counter, PublishError, Transmit};
 use kestrel_node::shred::{Lane, Lanes, PublicKey};
 use kestrel_node::{
     Block, BlockRef, Cluster, Config, Deliveries, Delivery, Error, Event, Hook, Node, NotCurrent,
@@ -60,6 +60,31 @@ async fn publish(nodes: &[Transport], number: u64, bytes: &[u8]) -> Result<Block
 async fn next_block(deliveries: &mut Deliveries) -> Result<Block, Error> {
     let Delivery::Block(block) = deliveries.next().await? else { panic!("a block was missed") };
     Ok(block)
+}
+
+#[test]
+fn worker_threads_start_only_for_a_burst_of_sets_and_end_after_it() {
+    let mut rig = under_consensus(2);
+    rig.file.protocol.coding = "1:1".parse().unwrap();
+    let nodes = [0, 1].map(|index| start_with(&rig, index, |it| it.max_worker_threads = 2));
+    run(async {
+        let small = publish(&nodes, 1, b"small").await?;
+        nodes[1].fetch_block(small.id).await?;
+        assert_eq!(nodes[1].stats().await?.worker_threads, 0);
+        // The sets wait for their slot to be opened, and are then handled in one instant on a machine of any speed.
+        let mut number = 1;
+        while nodes[1].stats().await?.protocol[Counter::WorkerJobs] == 0 {
+            number += 1;
+            let bytes = contents(600_000, number as u8);
+            let name = publish(&nodes[..1], number, &bytes).await?;
+            nodes[1].open_slot(name.slot, nodes[0].key()).await?;
+            assert!(nodes[1].fetch_block(name.id).await?.to_vec() == bytes);
+        }
+        while nodes[1].stats().await?.worker_threads > 0 {
+            pause().await;
+        }
+        Ok(())
+    });
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_broadcast::Broadcast;
+use kestrel_broadcast::jobs::{Done, Job, Workers};
 use kestrel_broadcast::leader::errors::SignerFault;
 use kestrel_broadcast::tree::summary::FirstWaveSummary;
 use kestrel_link::Link;
@@ -49,6 +50,23 @@ impl Protocol {
     pub fn receive(&mut self, now: Time, packet: Packet) {
         self.advance_to(now);
         self.broadcast.receive(&mut self.link, packet);
+        self.take_outputs();
+    }
+
+    /// Says what the driver has for running jobs. It must then drain [`Self::poll_job`] after each input.
+    pub fn use_workers(&mut self, workers: Workers) {
+        self.broadcast.use_workers(workers);
+    }
+
+    /// The next job, which any thread may run.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.broadcast.poll_job()
+    }
+
+    /// Takes the result of a job. Results may come in any order.
+    pub fn finish_job(&mut self, now: Time, done: Done) {
+        self.advance_to(now);
+        self.broadcast.finish_job(&mut self.link, done);
         self.take_outputs();
     }
 
