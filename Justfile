@@ -67,7 +67,7 @@ demo:
 
 # Run the micro-benchmarks.
 bench:
-    cargo bench --package kestrel-shred --package kestrel-protocol --bench shreds --bench receive --locked
+    cargo bench --package kestrel-shred --package kestrel-protocol --bench shreds --bench receive --bench packet_thread --locked
 
 # Simulate random fault scenarios, and check the promises in each.
 explore scenarios="1000":

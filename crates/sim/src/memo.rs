@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    Cluster, Compute, Epoch, Layout, NodeKeys, PairKey, RelayMap, RelayMapId, TreeCompute,
-    Uncached, ValidatorIndex, WaveTrees,
+    Cluster, Compute, Epoch, Layout, NodeKeys, PairKey, RelayMap, RelayMapId, ShredBitmap,
+    TreeCompute, Uncached, ValidatorIndex, WaveTrees,
 };
 use kestrel_scenario::digest::Digest;
 use kestrel_shred::{
     BadCode, BadSignature, ClusterId, CodedSet, MAX_SHREDS, Payload, PublicKey, SecretKey, Set,
-    SetId, Signature, SignedHeader, Slot, VerifiedHeader, VerifiedShred,
+    SetId, Signature, SignedHeader, Slab, Slot, VerifiedHeader, VerifiedShred,
 };
 
 use crate::common_shreds::CommonShreds;
@@ -163,6 +163,17 @@ impl Compute for Meter {
         let coded = known?;
         let wrong = self.memo.shreds.count_wrong(&coded, payloads);
         if 2 * wrong <= spare { Ok(coded) } else { Err(BadCode) }
+    }
+
+    fn rebuild_in_place(
+        &self,
+        header: &VerifiedHeader,
+        slab: Slab,
+        held: ShredBitmap,
+    ) -> Result<Arc<CodedSet>, Slab> {
+        let held = header.shape.indices().filter(|&index| held.contains(index));
+        let payloads = Vec::from_iter(held.map(|index| (index, slab.row(index))));
+        self.rebuild_unverified(header, &payloads, 0).or(Err(slab))
     }
 
     fn encode(&self, set: &Set) -> Result<Arc<CodedSet>, BadCode> {

@@ -20,6 +20,7 @@ use kestrel_shred::{
 };
 
 use crate::ingest::partial_set::{InsertOutcome, PartialSet, Rebuilt};
+use crate::ingest::slabs::Slabs;
 use crate::policy::PROMISED_WITHIN;
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
@@ -38,6 +39,7 @@ const FEWEST_LEFTOVER_SHREDS: usize = 8192;
 const MOST_QUICK_SEARCHES: usize = 8;
 
 /// How far a set has got.
+#[expect(clippy::large_enum_variant, reason = "a box would cost each shred one more cache miss")]
 pub enum Stage {
     PartialSet(PartialSet),
     /// It has had enough shreds, and they have gone with a [`Rebuild`](super::partial_set::Rebuild).
@@ -267,6 +269,7 @@ impl SlotState {
 #[derive(Default)]
 pub struct Assembly {
     slots: BTreeMap<Slot, SlotState>,
+    slabs: Slabs,
 }
 
 impl Assembly {
@@ -393,8 +396,10 @@ impl Assembly {
         let Some(set) = set else { return InsertOutcome::Spare };
         set.stage = Stage::empty();
         let outcome = set.advance(|partial, _| partial.take_back(out, rebuilt));
-        if matches!(outcome, InsertOutcome::Garbled) {
-            state.limit_searches(number, id);
+        match outcome {
+            InsertOutcome::Rebuilt(..) => self.slabs.note_rebuilt(set.header.len as usize),
+            InsertOutcome::Garbled => state.limit_searches(number, id),
+            _ => {}
         }
         outcome
     }
@@ -476,7 +481,7 @@ impl Assembly {
             return None;
         }
         let outcome = set.insert(route, index, |partial, header| {
-            partial.insert_bare(env, out, header, bare, vetted_from)
+            partial.insert_bare(env, out, &self.slabs, header, bare, vetted_from)
         });
         state.note_use(env, bare.shred.place, route, &outcome);
         Some(outcome).filter(|it| !matches!(it, InsertOutcome::Rebuilding))
@@ -593,6 +598,7 @@ impl Assembly {
         };
         let unfinished = self.abandon(over);
         self.limit_leftovers(env);
+        self.slabs.sweep();
         unfinished
     }
 

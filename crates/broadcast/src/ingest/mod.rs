@@ -8,12 +8,14 @@
 //! | [`header_checks`] | the signatures that other threads are checking |
 //! | [`vetting`] | when a bare shred's sender is checked, and whose bare shreds are refused |
 //! | [`partial_set`] | the shreds of one set, until it is rebuilt |
+//! | [`slabs`] | the bound on the memory into which their payloads are copied |
 //! | [`assembly`] | the sets of each slot, until they make a block |
 
 pub mod assembly;
 pub(crate) mod header_checks;
 pub(crate) mod parked;
 pub(crate) mod partial_set;
+mod slabs;
 pub(crate) mod unopened;
 mod unvetted;
 mod vetting;

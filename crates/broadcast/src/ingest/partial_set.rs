@@ -18,12 +18,15 @@ use kestrel_link::io::compute::Compute;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
-use kestrel_link::wire::packet::{Body, KeyPrefix, Packet, UnhashedBarePacket};
+use kestrel_link::wire::packet::{KeyPrefix, Packet, UnhashedBarePacket};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
-    BadCode, BareShred, CodedSet, Payload, Place, SignedHeader, VerifiedHeader, VerifiedShred,
+    BadCode, CodedSet, Payload, Place, SignedHeader, Slab, UnhashedBare, VerifiedHeader,
+    VerifiedShred,
 };
+
+use crate::ingest::slabs::{Lease, Slabs};
 
 /// What a shred did for its set.
 pub enum InsertOutcome {
@@ -67,7 +70,7 @@ pub(crate) struct Rebuilt {
 
 impl Rebuild {
     pub(crate) fn run(self, compute: &dyn Compute) -> Rebuilt {
-        let Self { header, shreds, secret } = self;
+        let Self { header, mut shreds, secret } = self;
         Rebuilt { result: shreds.decode(compute, &header, secret).or(Err(shreds)), header }
     }
 }
@@ -80,15 +83,8 @@ struct HeldBare {
     index: u8,
     /// The parent whose MAC is on it, once it has been vetted.
     vetted_from: Option<ValidatorIndex>,
-    payload: HeldPayload,
-}
-
-/// Where the payload of a bare shred is kept.
-enum HeldPayload {
-    /// In memory that it shares with its packet.
-    Shared(Bytes),
-    /// At this position in [`PartialSet::copies`].
-    Copied(usize),
+    /// `None` if it is in its row of the set's slab.
+    payload: Option<Bytes>,
 }
 
 impl HeldBare {
@@ -96,21 +92,21 @@ impl HeldBare {
         self.vetted_from.is_some()
     }
 
-    fn payload<'a>(&'a self, copies: &'a [Payload]) -> &'a Payload {
-        match &self.payload {
-            HeldPayload::Shared(bytes) => bytes.first_chunk().expect("it is a whole payload"),
-            HeldPayload::Copied(position) => &copies[*position],
-        }
+    fn own_payload(&self) -> Option<&Payload> {
+        self.payload.as_ref().map(|bytes| bytes.first_chunk().expect("it is a whole payload"))
     }
 
-    fn into_packet(self, header: &VerifiedHeader, copies: &[Payload]) -> Packet {
-        let Self { sender, tag, map, index, payload, .. } = self;
-        let payload = match payload {
-            HeldPayload::Shared(bytes) => bytes,
-            HeldPayload::Copied(position) => Bytes::copy_from_slice(&copies[position]),
-        };
+    fn payload<'a>(&'a self, slab: &'a Option<(Slab, Lease)>) -> &'a Payload {
+        let in_slab = || slab.as_ref().map(|(slab, _)| slab.row(self.index));
+        self.own_payload().or_else(in_slab).expect("a payload is in one place or the other")
+    }
+
+    fn to_packet(&self, header: &VerifiedHeader, slab: &Option<(Slab, Lease)>) -> Packet {
+        let Self { sender, tag, map, index, .. } = *self;
         let place = Place { slot: header.slot, number: header.number, set: header.id(), index };
-        Packet { sender, tag, body: Body::Bare(map, BareShred::new(place, payload)) }
+        let shred = UnhashedBare { place, payload: self.payload(slab) };
+        UnhashedBarePacket { sender, tag, map, shred, shared_payload: self.payload.as_ref() }
+            .to_packet()
     }
 }
 
@@ -154,9 +150,9 @@ pub struct PartialSet {
     verified_indices: ShredBitmap,
     verified: Vec<VerifiedShred>,
     bare: Vec<HeldBare>,
-    /// The payloads of unvetted shreds that came straight from the socket, at most one for each index.
-    /// Here they need neither an allocation nor a reference count of their own.
-    copies: Vec<Payload>,
+    /// The payloads of unvetted shreds go here straight from the socket, and the set is rebuilt around them.
+    /// A set that has failed its check has no slab.
+    slab: Option<(Slab, Lease)>,
     /// Whether the set has ever failed its check. From then on it takes no unvetted shred.
     has_failed: bool,
     /// It is present once the set has failed its check although every bare shred was vetted.
@@ -233,7 +229,7 @@ impl PartialSet {
         let (index, payload) = (packet.shred.place.index, packet.shred.payload);
         let is_copy = |bare: &HeldBare| {
             (bare.sender, bare.tag, bare.map) == (packet.sender, packet.tag, packet.map)
-                && bare.payload(&self.copies) == payload
+                && bare.payload(&self.slab) == payload
         };
         let contradicts =
             |bare: &HeldBare| bare.index == index && !bare.is_vetted() && !is_copy(bare);
@@ -246,6 +242,7 @@ impl PartialSet {
         &mut self,
         env: &Env,
         out: &mut Outputs,
+        slabs: &Slabs,
         header: &VerifiedHeader,
         packet: &UnhashedBarePacket,
         vetted_from: Option<ValidatorIndex>,
@@ -263,19 +260,24 @@ impl PartialSet {
         if self.bare.is_empty() {
             self.bare.reserve_exact(header.shape.data());
         }
-        let payload = match packet.shared_payload {
-            Some(shared) => HeldPayload::Shared(shared.clone()),
-            None if is_vetted => HeldPayload::Shared(Bytes::copy_from_slice(packet.shred.payload)),
-            None => {
-                self.copies
-                    .reserve_exact(header.shape.data().saturating_sub(self.held.count()) + 1);
-                self.copies.extend_from_slice(std::slice::from_ref(packet.shred.payload));
-                HeldPayload::Copied(self.copies.len() - 1)
-            }
+        let payload = if packet.shared_payload.is_some() {
+            packet.shared_payload.cloned()
+        } else if let Some(slab) = self.slab_from(slabs, header).filter(|_| !is_vetted) {
+            slab.row_mut(index).copy_from_slice(packet.shred.payload);
+            None
+        } else {
+            Some(Bytes::copy_from_slice(packet.shred.payload))
         };
         let UnhashedBarePacket { sender, tag, map, .. } = *packet;
         self.bare.push(HeldBare { sender, tag, map, index, vetted_from, payload });
         self.rebuild_if_enough(env, out, header)
+    }
+
+    fn slab_from(&mut self, slabs: &Slabs, header: &VerifiedHeader) -> Option<&mut Slab> {
+        if self.slab.is_none() && !self.has_failed {
+            self.slab = slabs.take(header.shape);
+        }
+        self.slab.as_mut().map(|(slab, _)| slab)
     }
 
     /// Rebuilds the set, if it has enough shreds and a try is due.
@@ -320,7 +322,7 @@ impl PartialSet {
     }
 
     fn decode(
-        &self,
+        &mut self,
         compute: &dyn Compute,
         header: &VerifiedHeader,
         secret: u64,
@@ -329,12 +331,20 @@ impl PartialSet {
             return compute.rebuild(header, &self.verified);
         }
         let verified = self.verified.iter().map(|shred| (shred.index(), shred.payload()));
-        let bare = self.bare.iter().map(|bare| (bare.index, bare.payload(&self.copies)));
-        compute.rebuild_unverified(header, &Vec::from_iter(verified.chain(bare)), secret)
+        let bare = self.bare.iter().filter_map(|bare| Some((bare.index, bare.own_payload()?)));
+        let outside_slab = verified.chain(bare);
+        let Some((mut slab, lease)) = self.slab.take() else {
+            return compute.rebuild_unverified(header, &Vec::from_iter(outside_slab), secret);
+        };
+        outside_slab.for_each(|(index, payload)| slab.row_mut(index).copy_from_slice(payload));
+        compute.rebuild_in_place(header, slab, self.held).map_err(|slab| {
+            self.slab = Some((slab, lease));
+            BadCode
+        })
     }
 
     fn rebuilt(&self, coded: Arc<CodedSet>) -> InsertOutcome {
-        let is_garbled = |bare: &&HeldBare| bare.payload(&self.copies) != coded.payload(bare.index);
+        let is_garbled = |bare: &&HeldBare| bare.payload(&self.slab) != coded.payload(bare.index);
         let examined = self.bare.iter().filter(|_| self.search.is_some());
         let garblers = examined.filter(is_garbled).filter_map(|bare| bare.vetted_from).collect();
         InsertOutcome::Rebuilt(coded, garblers)
@@ -345,6 +355,7 @@ impl PartialSet {
             return InsertOutcome::Invalid(Box::new(**header));
         }
         self.has_failed = true;
+        let slab = self.slab.take();
         let unvetted = Vec::from_iter(self.bare.extract_if(.., |bare| !bare.is_vetted()));
         if unvetted.is_empty() {
             if self.search.is_some() {
@@ -356,9 +367,6 @@ impl PartialSet {
         }
         out.count(Counter::SetsRechecked);
         self.recount();
-        let copies = std::mem::take(&mut self.copies);
-        InsertOutcome::Recheck(
-            unvetted.into_iter().map(|bare| bare.into_packet(header, &copies)).collect(),
-        )
+        InsertOutcome::Recheck(unvetted.iter().map(|bare| bare.to_packet(header, &slab)).collect())
     }
 }

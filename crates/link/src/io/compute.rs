@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kestrel_shred::{
     BadCode, BadSignature, ClusterId, CodedSet, Payload, PublicKey, SecretKey, Set, SignedHeader,
-    VerifiedHeader, VerifiedShred,
+    Slab, VerifiedHeader, VerifiedShred,
 };
 
 use crate::cluster::Cluster;
@@ -13,6 +13,7 @@ use crate::cluster::auth::NodeKeys;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests;
 use crate::wire::packet::PairKey;
+use crate::wire::shred_bitmap::ShredBitmap;
 
 /// Work whose result depends on its arguments alone. Every method does the real work by default. An
 /// implementation may cache the results, share them between nodes, or measure the work.
@@ -45,6 +46,17 @@ pub trait Compute: Send + Sync {
         secret: u64,
     ) -> Result<Arc<CodedSet>, BadCode> {
         CodedSet::rebuild_unverified(header, payloads, secret).map(Arc::new)
+    }
+
+    /// The same from just enough payloads, which are in the rows `held`. A failure leaves those as they were.
+    fn rebuild_in_place(
+        &self,
+        header: &VerifiedHeader,
+        slab: Slab,
+        held: ShredBitmap,
+    ) -> Result<Arc<CodedSet>, Slab> {
+        let held = header.shape.indices().filter(|&index| held.contains(index));
+        CodedSet::rebuild_in_place(header, slab, held).map(Arc::new)
     }
 
     /// Computes a stored set's recovery shreds again.

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
-use kestrel_protocol::{Compute, TreeCompute, Uncached};
-use kestrel_shred::{BadCode, CodedSet, MAX_SHREDS, Payload, VerifiedHeader, VerifiedShred};
+use kestrel_protocol::{Compute, ShredBitmap, TreeCompute, Uncached};
+use kestrel_shred::{BadCode, CodedSet, MAX_SHREDS, Payload, Slab, VerifiedHeader, VerifiedShred};
 
 /// This many sets are remembered, which is two full blocks.
 const KEPT: usize = 128;
@@ -51,6 +51,25 @@ impl Compute for SharedRebuilds {
                 && shreds.iter().all(|shred| *shred.signed_header() == **header)
         };
         self.recall_or(header, is_enough, || Uncached.rebuild(header, shreds))
+    }
+
+    fn rebuild_in_place(
+        &self,
+        header: &VerifiedHeader,
+        slab: Slab,
+        held: ShredBitmap,
+    ) -> Result<Arc<CodedSet>, Slab> {
+        let held = || header.shape.indices().filter(|&index| held.contains(index));
+        let is_enough = |set: &Arc<CodedSet>| {
+            *set.header() == **header
+                && held().count() == header.shape.data()
+                && held().all(|index| set.payload(index) == slab.row(index))
+        };
+        if let Some(set) = self.0.lock().unwrap().iter().find(|set| is_enough(set)) {
+            return Ok(set.clone());
+        }
+        let set = Arc::new(CodedSet::rebuild_in_place(header, slab, held())?);
+        Ok(self.recall_or(header, |_| true, || Ok(set)).unwrap())
     }
 
     fn rebuild_unverified(

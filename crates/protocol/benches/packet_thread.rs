@@ -1,0 +1,106 @@
+//! What the packet thread spends on each packet of a fast stream, with workers and without. Run with `just bench`.
+//!
+//! A cluster broadcasts some blocks of 8 MB at 15% loss, and the datagrams that reach one node are recorded. Each
+//! sample gives them to a fresh copy of that node. Its jobs are run a batch late and timed apart. The quickest
+//! sample is reported, so a busy machine matters little.
+
+#[expect(dead_code, reason = "the benchmark needs only a part of the tests' cluster")]
+#[path = "../tests/protocol/net.rs"]
+mod net;
+#[path = "../tests/protocol/rebuilt.rs"]
+mod rebuilt;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kestrel_protocol::{Action, Event, Job, Protocol, Time, Uncached, ValidatorIndex, Workers};
+use net::{Net, Sent};
+
+const NODES: usize = 40;
+const RECEIVER: usize = NODES - 1;
+const BLOCKS: u32 = 3;
+const BATCH: usize = 128;
+const SAMPLES: usize = 50;
+
+#[derive(Default)]
+struct Sample {
+    packet_thread: Duration,
+    workers: Duration,
+    sent: usize,
+    completed: u32,
+}
+
+fn main() {
+    let mut file = net::file([1; NODES]);
+    file.protocol.sets_per_tree = 16;
+    let mut net = Net::new(file);
+    net.loss = 0.15;
+    net.record();
+    for slot in 0..BLOCKS.into() {
+        net.publish(slot, None, &net::bytes(8_000_000, slot));
+        net.run_to_slot(slot + 1);
+    }
+    net.run(800);
+    let recorded = net.recorded().into_iter().filter(|sent| sent.to == RECEIVER);
+    let datagrams = Vec::from_iter(recorded.map(|Sent { at, from, body, .. }| {
+        (at, net.authenticator(from).seal(ValidatorIndex(RECEIVER as u32), body).to_bytes())
+    }));
+
+    (net.compute, net.now) = (Arc::new(Uncached), datagrams[0].0);
+    net.nodes.truncate(RECEIVER);
+    for count in [0, 4] {
+        let mut sample = || {
+            net.add_node();
+            let mut node = net.nodes.pop().expect("it was just added").protocol;
+            node.use_workers(Workers { count, at_any_load: true });
+            let mut sample = Sample::default();
+            let heap = allocation_counter::measure(|| sample = replay(&mut node, &datagrams));
+            assert_eq!(sample.completed, BLOCKS, "the recording completes every block");
+            (sample, heap.count_total)
+        };
+        let quickest = (0..SAMPLES).map(|_| sample()).min_by_key(|(it, _)| it.packet_thread);
+        let (Sample { packet_thread, workers, sent, .. }, allocations) = quickest.unwrap();
+        println!(
+            "{count} workers: {:?} and {:.2} allocations a packet; for each block {:.2?} on the packet thread, \
+             {:.2?} on workers, {} packets in and {} out",
+            packet_thread / datagrams.len() as u32,
+            allocations as f64 / datagrams.len() as f64,
+            packet_thread / BLOCKS,
+            workers / BLOCKS,
+            datagrams.len() / BLOCKS as usize,
+            sent / BLOCKS as usize,
+        );
+    }
+}
+
+#[inline(never)]
+fn replay(node: &mut Protocol, datagrams: &[(Time, Vec<u8>)]) -> Sample {
+    let (mut sample, mut jobs, began) = (Sample::default(), Vec::<Job>::new(), Instant::now());
+    let mut now = datagrams[0].0;
+    // The empty batches are for the last jobs.
+    for batch in datagrams.chunks(BATCH).chain([&[][..]; 2]) {
+        now = batch.last().map_or(now, |(at, _)| *at);
+        node.receive_datagrams(now, &Vec::from_iter(batch.iter().map(|(_, it)| it.as_slice())));
+        for job in jobs.drain(..) {
+            let began = Instant::now();
+            let done = job.run(&Uncached);
+            sample.workers += began.elapsed();
+            node.finish_job(now, done);
+        }
+        jobs.extend(std::iter::from_fn(|| node.poll_job()));
+        if node.next_deadline() <= now {
+            node.tick(now);
+        }
+        while let Some(parcel) = node.link_mut().poll_parcel() {
+            sample.sent += parcel.bodies().len();
+        }
+        while let Some(action) = node.poll_action() {
+            match action {
+                Action::Write(write) => node.handle_write_result(now, write, Ok(())),
+                Action::Event(Event::Complete { .. }) => sample.completed += 1,
+                _ => {}
+            }
+        }
+    }
+    Sample { packet_thread: began.elapsed() - sample.workers, ..sample }
+}
