@@ -4,6 +4,8 @@
 //! sample gives them to a fresh copy of that node. Its jobs are run a batch late and timed apart. The quickest
 //! sample is reported, so a busy machine matters little.
 
+#![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
+
 #[expect(dead_code, reason = "the benchmark needs only a part of the tests' cluster")]
 #[path = "../tests/protocol/net.rs"]
 mod net;
