@@ -50,6 +50,12 @@ These were decided by reasoning, and only the first column was built.
 
 **The rate alone was wrong at first.** It counts the datagrams that the packet thread *handles*, so the slower that thread is, the later it gets help. On a quiet Zen 3
 machine, every trial's first failure was 1,000 to 8,000 drops at the socket, with no thread full. A turn that cannot empty the socket now starts the reader at once.
+Whether that removes those drops has not been measured.
+
+On that machine, from `61dbb4e4` to `d4607119`, which has these threads and the new coder but no runs, the node of most stake went from 956 to 772 CPU ms, the median node
+from 117 to 98, and 16 lanes from 100 to 160 MB/s. One lane on four cores stayed at 80 MB/s. The outbox and the reader were not timed each by itself.
+
+A crowd costs what it did. With 96 processes and blocks of 100 kB, alternating runs took 273 and 271 CPU ms a MB before, and 259 and 275 after.
 
 ## Wake-ups
 
