@@ -10,9 +10,11 @@ use std::time::Duration;
 use kestrel_link::io::compute::Compute;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
+use kestrel_shred::{EncodedSet, SetBytes};
 
 use crate::ingest::header_checks::{Checked, HeaderCheck};
 use crate::ingest::partial_set::{Rebuild, Rebuilt};
+use crate::leader::pieces::Ticket;
 
 /// Work is handed out while it comes more often than this. A set makes two pieces, so that is a stream of
 /// 130 MB/s, at which they take about an eighth of one thread.
@@ -36,11 +38,13 @@ pub struct Done(pub(crate) Product);
 pub(crate) enum Work {
     CheckHeader(Box<HeaderCheck>),
     Rebuild(Box<Rebuild>),
+    Code(Ticket, SetBytes),
 }
 
 pub(crate) enum Product {
     Checked(Box<Checked>),
     Rebuilt(Box<Rebuilt>),
+    Coded(Ticket, Box<EncodedSet>),
 }
 
 impl Job {
@@ -49,6 +53,7 @@ impl Job {
         Done(match self.0 {
             Work::CheckHeader(check) => Product::Checked(check.run(compute).into()),
             Work::Rebuild(rebuild) => Product::Rebuilt(rebuild.run(compute).into()),
+            Work::Code(ticket, bytes) => Product::Coded(ticket, bytes.encode().into()),
         })
     }
 }

@@ -75,6 +75,11 @@ impl EncodedSet {
         Self::in_slab(Slab::padded(rule.shape(bytes.len()), bytes), bytes.len())
     }
 
+    /// Its shape.
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
     fn in_slab(slab: Slab, len: usize) -> Self {
         Self::of_whole(slab.encoded(), len)
     }

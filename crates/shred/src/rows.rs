@@ -13,8 +13,8 @@ const CACHE_LINE: usize = 64;
 /// Allocators reuse shorter buffers well.
 const LEAST_KEPT_BYTES: usize = 64 << 10;
 
-/// The most that is kept unused: the data of one block of 8 MB, whose sets are dropped together.
-const MAX_IDLE_BYTES: usize = 8 << 20;
+/// The most that is kept unused: the data and parity of one block of 8 MB, whose sets are dropped together.
+const MAX_IDLE_BYTES: usize = 16 << 20;
 
 static IDLE: Mutex<Idle> = Mutex::new(Idle { buffers: VecDeque::new(), bytes: 0 });
 

@@ -34,6 +34,7 @@ impl Broadcast {
                 self.take_packet(link, packet);
                 self.ingest.header_checks.forget_verdict();
             }
+            Product::Coded(ticket, set) => self.leader.handle_coded(link.env.now, ticket, *set),
             Product::Rebuilt(rebuilt) => {
                 match rebuilt.result {
                     Ok(_) => self.ingest.drop_waiting(rebuilt.header.id()),

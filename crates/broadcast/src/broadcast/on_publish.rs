@@ -146,6 +146,7 @@ impl Broadcast {
         let Led { requested, signed, outcomes, forgotten } =
             self.leader.tick(env, &mut link.out, &mut self.relay_maps, own_slots);
         self.pass_on_notices(env);
+        self.leader.offer_coding(env.now, &mut self.jobs);
         outcomes.iter().for_each(|outcome| self.feedback.service.note(env, outcome));
         for slot in requested {
             self.guard.led.insert(slot, self.held.lowest_floor().0.checked_sub(1).map(Slot));

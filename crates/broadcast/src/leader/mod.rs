@@ -13,7 +13,8 @@
 //! | [`turns`] | tells whether an earlier block is still arriving |
 //! | [`routing`] | turns what the probes showed into the number of hops, and a relay map for each wave |
 //! | [`send`] | paces the first wave, and sends more of the sets that the echo shows to be short |
-//! | [`publication`] | holds a block's bytes, codes its sets, and has the signer sign them |
+//! | [`pieces`] | holds a block's bytes, and codes them, on other threads if there are many |
+//! | [`publication`] | chains a block's sets, and has the signer sign them |
 //! | [`broadcast`] | takes one slot through all of that |
 //! | [`forecast`] | says what a leader would send under given conditions, for `kestrel plan` |
 
@@ -25,6 +26,7 @@ pub mod led_slots;
 pub(crate) mod links;
 pub(crate) mod notice;
 mod outlook;
+pub(crate) mod pieces;
 mod publication;
 mod routing;
 mod send;
@@ -41,14 +43,18 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::status::Status;
-use kestrel_shred::{BlockRef, Header, SecretKey, Slot, UnsignedShredder, VerifiedHeader};
+use kestrel_shred::{
+    BlockRef, EncodedSet, Header, SecretKey, Slot, UnsignedShredder, VerifiedHeader,
+};
 
 use self::broadcast::{Broadcast, Shared};
 use self::outlook::RecentBlocks;
+use self::pieces::Ticket;
 use self::publication::{Feed, Publication};
 pub(crate) use self::routing::hops::direct_shreds;
 use self::send::announcement::Announcement;
 use self::turns::Turns;
+use crate::jobs::Jobs;
 use crate::leader::errors::{PublishError, SignerFault};
 use crate::leader::notice::{Led, Notice};
 use crate::policy::{SEND_BY, WAVES_END_AFTER};
@@ -86,6 +92,7 @@ pub(crate) struct Leader {
     send_at: Time,
     /// When the latest tick ran, and when it had been due.
     latest_tick: (Time, Time),
+    latest_ticket: Ticket,
     /// Why the signer last failed, unless it has signed in time since.
     signer_fault: Option<SignerFault>,
     /// The caller takes these after each call.
@@ -105,6 +112,7 @@ impl Leader {
             turns: Turns::default(),
             send_at: Time::NEVER,
             latest_tick: (Time::NEVER, Time::NEVER),
+            latest_ticket: Ticket::default(),
             signer_fault: None,
             notices: Vec::new(),
         }
@@ -260,6 +268,19 @@ impl Leader {
             self.publications.remove(&slot);
             self.notices.push(Notice::Failed(slot, PublishError::DiskFault));
         }
+    }
+
+    /// Lets `jobs` code the sets that will soon be due.
+    pub(crate) fn offer_coding(&mut self, now: Time, jobs: &mut Jobs) {
+        for it in self.publications.values_mut() {
+            it.pieces.offer(now, it.feed != Feed::Open, jobs, &mut self.latest_ticket);
+        }
+    }
+
+    /// Takes a set that a job has coded. If its block has been given up, it is dropped.
+    pub(crate) fn handle_coded(&mut self, now: Time, ticket: Ticket, set: EncodedSet) {
+        self.publications.values_mut().try_fold(set, |set, it| it.pieces.put_back(ticket, set));
+        self.send_at = self.send_at.min(now);
     }
 
     /// Takes the signer's answer for `header`. An answer for a block that has been given up is dropped.

@@ -14,11 +14,12 @@ use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
 use kestrel_shred::{
-    BlockRef, CodedSet, EncodedSet, Header, PAYLOAD_BYTES, SetBytes, SignRequest, UnsignedSet,
-    UnsignedShredder, VerifiedHeader,
+    BlockRef, CodedSet, Header, PAYLOAD_BYTES, SignRequest, UnsignedSet, UnsignedShredder,
+    VerifiedHeader,
 };
 
 use super::outlook::Outlook;
+use super::pieces::Pieces;
 use crate::leader::notice::Notice;
 use crate::tree::pace::largest_batch;
 
@@ -50,10 +51,8 @@ struct Requested {
 pub(super) struct Publication {
     shredder: UnsignedShredder,
     pub(super) feed: Feed,
-    /// The bytes that are not yet coded, in a piece for each set, so that each is freed as it is coded. Only the
-    /// last piece may be short. The limit on block size bounds them, and `requested` too.
-    uncoded: VecDeque<SetBytes>,
-    /// The sets that the first wave has yet to take, in order.
+    pub(super) pieces: Pieces,
+    /// The sets that the first wave has yet to take, in order. The limit on block size bounds them.
     requested: VecDeque<Requested>,
     /// Whether the signer has ever left a request of this block unanswered until a later time.
     is_signer_slow: bool,
@@ -70,7 +69,7 @@ impl Publication {
         Self {
             shredder,
             feed: Feed::Open,
-            uncoded: VecDeque::new(),
+            pieces: Pieces::default(),
             requested: VecDeque::new(),
             is_signer_slow: false,
             len: 0,
@@ -79,30 +78,20 @@ impl Publication {
         }
     }
 
-    pub(super) fn append(&mut self, env: &Env, mut bytes: &[u8]) {
+    pub(super) fn append(&mut self, env: &Env, bytes: &[u8]) {
         self.len += bytes.len();
-        while !bytes.is_empty() {
-            if self.uncoded.back().is_none_or(SetBytes::is_full) {
-                self.uncoded.push_back(SetBytes::new(env.cluster.settings().coding));
-            }
-            bytes = self.uncoded.back_mut().expect("there is one with room").fill(bytes);
-        }
-    }
-
-    fn uncoded_bytes(&self) -> usize {
-        let Some(last) = self.uncoded.back() else { return 0 };
-        (self.uncoded.len() - 1) * self.uncoded[0].bytes().len() + last.bytes().len()
+        self.pieces.append(env.cluster.settings().coding, bytes);
     }
 
     /// The memory that the bytes and the sets take which the first wave has not been given.
     pub(super) fn held_bytes(&self) -> usize {
         let shreds: usize = self.requested.iter().map(|it| it.set.header().shape.total()).sum();
-        self.uncoded_bytes() + shreds * PAYLOAD_BYTES
+        self.pieces.held_bytes() + shreds * PAYLOAD_BYTES
     }
 
     /// Whether the signer may have been asked to sign any of the block.
     pub(super) fn may_have_signed(&self) -> bool {
-        self.len > self.uncoded_bytes() || !matches!(self.feed, Feed::Open | Feed::Closed)
+        self.len > self.pieces.bytes() || !matches!(self.feed, Feed::Open | Feed::Closed)
     }
 
     /// Whether the client has given all the bytes, and the signer has not been asked for any.
@@ -136,13 +125,13 @@ impl Publication {
     /// Asks for no more signatures, and uses none that is still to come. Returns whether the client is
     /// still waiting to hear of the block.
     pub(super) fn give_up(&mut self) -> bool {
-        (self.uncoded, self.requested) = Default::default();
+        (self.pieces, self.requested) = Default::default();
         std::mem::replace(&mut self.feed, Feed::Over) != Feed::Over
     }
 
     /// How many sets the first wave has yet to take, of those for which there are the bytes.
     pub(super) fn waiting_sets(&self, env: &Env) -> usize {
-        self.requested.len() + self.uncoded_bytes() / env.cluster.settings().coding.set_bytes()
+        self.requested.len() + self.pieces.bytes() / env.cluster.settings().coding.set_bytes()
     }
 
     /// How long the link would take for those sets, at a nominal two bytes for each of theirs.
@@ -171,20 +160,19 @@ impl Publication {
         (codes_ahead && self.codable_sets(env) > 0).then(|| env.now + CODING_PAUSE)
     }
 
-    /// How many sets the next batch has.
+    /// How many sets the next batch has. It has none while a job has one of them.
     fn codable_sets(&self, env: &Env) -> usize {
-        let full = self.uncoded_bytes() / env.cluster.settings().coding.set_bytes();
-        match self.feed {
+        let full = self.pieces.bytes() / env.cluster.settings().coding.set_bytes();
+        let sets = match self.feed {
             Feed::Open => batch_of(env, full, false),
             Feed::Closed => batch_of(env, full + 1, true),
             Feed::Requested | Feed::Signed(_) | Feed::Over => 0,
-        }
+        };
+        if self.pieces.are_at_hand(sets) { sets } else { 0 }
     }
 
     fn request_one(&mut self, env: &Env, out: &mut Outputs) -> Notice {
-        let empty = || EncodedSet::new(env.cluster.settings().coding, &[]);
-        let set =
-            self.shredder.chain(self.uncoded.pop_front().map_or_else(empty, SetBytes::encode));
+        let set = self.shredder.chain(self.pieces.pop(env.cluster.settings().coding));
         if set.header().last {
             self.feed = Feed::Requested;
         }
