@@ -1,5 +1,7 @@
 # A light library, and a fast command
 
+**This has been replaced:** [the library now has the fast paths by default](coder.md#fast-by-default). The reasons against pins still hold.
+
 **The problem.** `kestrel-node` built from 165 packages. One import, the Reed-Solomon coder of `commonware-cryptography`,
 brought about half of them, including AWS-LC, BLS and P-256. That crate and `blake3` were also pinned to exact versions.
 Cargo allows only one version of a crate in each compatible range, so a ledger that needed any other `blake3` 1.x, or
