@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 pub(crate) use kestrel_link::policy::*;
+use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::ms;
 
 // Who is believed.
@@ -65,6 +66,10 @@ pub(crate) const DIRECT_MARGIN: f64 = 4.0;
 pub(crate) const DIRECT_SHARE_OF_SLOT: f64 = 0.5;
 /// Tuned (`small-blocks`): a head takes about this long to wake, to check a set's signature and to send it on.
 pub(crate) const TIME_AT_A_HEAD: Duration = ms(1);
+
+/// Bound: what a node is taken to read, however fast its link, and the bytes of a block that wait in a socket of 4 MB.
+pub(crate) const READING_RATE: Rate = Rate::mbit(2000);
+pub(crate) const BYTES_IN_A_SOCKET: usize = 2_000_000;
 
 // Partners, the echo, and laps.
 

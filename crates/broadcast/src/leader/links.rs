@@ -16,7 +16,9 @@ use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_shred::Slot;
 
 use super::routing::rate::{MEAN_PACKET_BYTES, shreds_for_loss};
-use crate::policy::{MINORITY, PARTNERS, STANDING_QUEUE, STATUS_PERIOD};
+use crate::policy::{
+    BYTES_IN_A_SOCKET, MINORITY, PARTNERS, READING_RATE, STANDING_QUEUE, STATUS_PERIOD,
+};
 use crate::stripes::layout::has_carriers;
 use crate::tree::pace::{self, USABLE_SHARE};
 
@@ -113,6 +115,18 @@ impl Links {
             capacity: relayed.min(led) * set_bytes / shreds_for_loss(env, loss),
             is_full: false,
         }
+    }
+
+    /// The rate at which a first wave of this many `bytes` may reach a member. It is above the ordinary one only as far
+    /// as no member has declared or measured less, and a socket holds what its node cannot read in time.
+    pub(super) fn fastest(&self, env: &Env, slot: Slot, bytes: usize) -> Rate {
+        let measured = self.reported.iter().filter_map(|it| it.rate());
+        let reading = bytes.checked_sub(BYTES_IN_A_SOCKET).map(|it| READING_RATE.time_for(it));
+        let read = reading.map(|time| Rate::of(bytes as u64, time));
+        measured
+            .chain(read)
+            .fold(pace::first_wave_link(&env.cluster, slot), Rate::min)
+            .max(self.common)
     }
 
     /// The pace of top-ups and laps beside blocks of this many `bytes`. Measured links have only what those leave, but

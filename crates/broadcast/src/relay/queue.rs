@@ -269,7 +269,7 @@ impl Wave<'_> {
         let rank = cluster.epoch(self.slot).rank(self.me).expect("only members have duty");
         let tree = self.trees.tree(shred.signed_header().number, shred.index());
         let rate = match self.is_running(env) {
-            true => pace::common_link(cluster, self.slot),
+            true => pace::first_wave_link(cluster, self.slot),
             false => pace::spare_rate(cluster, self.slot),
         };
         let bytes = if self.id.is_later_wave() { MAX_DATAGRAM_BYTES } else { BareShred::BYTES };

@@ -12,8 +12,8 @@ use kestrel_shred::{Shred, Slot};
 
 use super::duty::stream_bits_per_slot;
 
-/// A faster link counts as this fast, unless full blocks need more. Beyond it the limit is a
-/// node's processor and socket buffer, which nobody declares.
+/// For traffic that lasts, a faster link counts as this fast, unless full blocks need more. Beyond it the limit is a
+/// node's processor, which nobody declares. A first wave is short, and may go [faster](first_wave_link).
 pub const FASTEST_USEFUL_LINK: Rate = Rate::mbit(1000);
 
 /// The share of a link that is left for earlier slots, however large the running slot's block is.
@@ -40,14 +40,19 @@ pub fn time_for_a_batch(cluster: &Cluster, slot: Slot) -> Duration {
     link.times(USABLE_SHARE).time_for(bytes)
 }
 
-/// The capacity of an ordinary validator's link, which no slot may exceed while it is running.
+/// The capacity of an ordinary validator's link.
 pub fn common_link(cluster: &Cluster, slot: Slot) -> Rate {
     let fastest = full_blocks(cluster, slot).times(3.0).max(FASTEST_USEFUL_LINK);
     let declared = cluster.epoch(slot).common_link_mbit();
     declared.map_or(fastest, |mbit| Rate::mbit(mbit.into()).min(fastest))
 }
 
-/// What that link has left beside the running slot's first wave. Once a slot has ended, all its
+/// The rate that no slot may exceed while it is running. It is above the common link only as far as every member's is.
+pub(crate) fn first_wave_link(cluster: &Cluster, slot: Slot) -> Rate {
+    common_link(cluster, slot).max(Rate::mbit(cluster.epoch(slot).slowest_link_mbit().into()))
+}
+
+/// What the common link has left beside the running slot's first wave. Once a slot has ended, all its
 /// waves together may not exceed this.
 pub(crate) fn spare_rate(cluster: &Cluster, slot: Slot) -> Rate {
     spare_on(common_link(cluster, slot), cluster, slot)

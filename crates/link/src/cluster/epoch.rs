@@ -67,6 +67,8 @@ pub struct Epoch {
     /// In Mbit/s, with `u32::MAX` for a link that is not limited.
     common_link: u32,
     fastest_credible_link: u32,
+    /// This one is 0 if any member declares no link.
+    slowest_link: u32,
 }
 
 impl Epoch {
@@ -108,6 +110,7 @@ impl Epoch {
         assert!(members.first().is_some_and(|member| member.stake > 0), "the epoch has no stake");
         let leaders = leaders.iter().map(index_of).collect();
         let (common_link, fastest_credible_link) = typical_links(&members);
+        let slowest_link = members.iter().map(|it| it.link_mbit).min().unwrap_or(0);
         let landmarks = Vec::new();
         let epoch = Self {
             max_block_bytes,
@@ -124,6 +127,7 @@ impl Epoch {
             landmarks,
             common_link,
             fastest_credible_link,
+            slowest_link,
         };
         Self { landmarks: epoch.draw_landmarks(), ..epoch }
     }
@@ -186,6 +190,11 @@ impl Epoch {
     /// The link that an ordinary validator declares, in Mbit/s; `None` if it is not limited.
     pub fn common_link_mbit(&self) -> Option<u32> {
         Some(self.common_link).filter(|&mbit| mbit < u32::MAX)
+    }
+
+    /// The link that every member declares at least, in Mbit/s; 0 if any declares none.
+    pub fn slowest_link_mbit(&self) -> u32 {
+        self.slowest_link
     }
 
     /// The link that `member` declares, as far as it is believed; `None` if it is not limited.

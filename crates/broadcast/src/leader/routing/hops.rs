@@ -32,7 +32,7 @@ pub(in crate::leader) fn goes_direct(
 ) -> bool {
     let copies = env.cluster.epoch(slot).members().len() as u32 - 1;
     let link = own_link(env, out, slot);
-    let relayed = link.min(pace::common_link(&env.cluster, slot));
+    let relayed = link.min(pace::first_wave_link(&env.cluster, slot));
     let extra_time = |bytes| {
         let bytes = wire_bytes(env, out, bytes);
         (link.time_for(bytes) * copies).saturating_sub(relayed.time_for(bytes))

@@ -137,7 +137,9 @@ impl StripedPlan {
 
     /// As fast as an ordinary link carries, unless a block of this many `bytes` would then overrun the carriers' budgets.
     pub(in crate::leader) fn fastest_pace(&self, env: &Env, links: &Links, bytes: usize) -> Rate {
-        let link = links.median.map_or(links.common, |it| it.times(USABLE_SHARE / EVEN_DUTY));
+        let link = links
+            .median
+            .map_or(links.fastest(env, self.slot, bytes), |it| it.times(USABLE_SHARE / EVEN_DUTY));
         let bytes = self.shreds(env, bytes) * MEAN_PACKET_BYTES;
         let time = self.heads.layout().fastest_stream().time_for(bytes);
         let allowed =

@@ -196,7 +196,7 @@ impl FirstWave {
     ) {
         let time_per_shred = |links| {
             let pace = match &self.wave.routes {
-                Routes::Trees(trees) => fastest_pace(env, trees, links),
+                Routes::Trees(trees) => fastest_pace(env, trees, links, bytes),
                 Routes::Stripes(plan) => plan.fastest_pace(env, links, bytes),
             };
             pace.time_for(MEAN_PACKET_BYTES)
@@ -210,7 +210,7 @@ impl FirstWave {
         let measured = time_per_shred(links).max(own).min(SEND_BY * 3 / 4 / shreds.max(1) as u32);
         let declared = time_per_shred(&Links::declared(env, self.slot, self.loss));
         self.wave.time_per_shred = measured.div_f64(boost).max(declared);
-        self.direct_rate = links.common.times(USABLE_SHARE);
+        self.direct_rate = links.fastest(env, self.slot, bytes).times(USABLE_SHARE);
     }
 
     /// Queues newly signed sets that go straight to every member.
@@ -360,7 +360,7 @@ pub(in crate::leader) fn tail_extra(shape: Shape, sent: usize) -> usize {
 /// As fast as the links carry nearly all of the duty. The few tighter ones queue what they
 /// owe, and the code covers for them. Slow validators must not hold up the chain, so the pace is
 /// always enough for full blocks if the common link is, or half of it if that was measured.
-fn fastest_pace(env: &Env, trees: &WaveTrees, links: &Links) -> Rate {
+fn fastest_pace(env: &Env, trees: &WaveTrees, links: &Links, bytes: usize) -> Rate {
     let (cluster, slot, load) = (&env.cluster, trees.slot(), &trees.duty().load);
     let members = cluster.epoch(slot).members().iter().zip(&links.reported);
     let limits = members.zip(load).map(|((member, reported), &load)| {
@@ -374,5 +374,5 @@ fn fastest_pace(env: &Env, trees: &WaveTrees, links: &Links) -> Rate {
     let bits = 8 * sets * usize::from(trees.shape().shreds_per_set) * MEAN_PACKET_BYTES;
     let full_blocks = Rate(bits as u64).times(1.25 / env.cluster.clock().slot_len.as_secs_f64());
     let least = links.median.map_or(full_blocks, |median| median.times(0.5).min(full_blocks));
-    carried.max(least).min(links.common.times(USABLE_SHARE))
+    carried.max(least).min(links.fastest(env, slot, bytes).times(USABLE_SHARE))
 }
