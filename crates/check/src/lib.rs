@@ -78,6 +78,9 @@ pub fn check(record: &Record) -> Report {
         floor_ms: percentiles(pairs().map(|pair| Some(pair.floor))),
         two_thirds_stake_ms: percentiles(blocks.iter().map(|block| block.two_thirds_stake(&run))),
         next_leader_ms: percentiles(next_leaders().map(|pair| pair.after_last_byte)),
+        next_leader_beyond_ms: percentiles(
+            next_leaders().map(|pair| Some(pair.after_last_byte? - pair.direct)),
+        ),
         next_leader_direct_ms: percentiles(next_leaders().map(|pair| Some(pair.direct))),
         within_1s_share: within_1s as f64 / pairs().count().max(1) as f64,
         worst_block_on_time: per_block.iter().map(|b| b.on_time).reduce(f64::min).unwrap_or(0.0),

@@ -216,6 +216,7 @@ fn the_next_leaders_wait_is_taken_at_no_other_node() {
     let report = check(&record);
     assert_eq!((report.next_leader_ms.p50, report.next_leader_ms.max), (Some(90.0), Some(97.0)));
     assert_eq!(report.next_leader_direct_ms.max, Some(40.0));
+    assert_eq!(report.next_leader_beyond_ms.max, Some(57.0));
     assert_eq!(report.per_block[0].direct_p99_ms, Some(40.0));
 }
 

@@ -130,6 +130,15 @@ impl Layers {
         either!(self.begin_block(now, slot, parent))
     }
 
+    pub(crate) fn serve_first(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        keys: &[PublicKey],
+    ) -> Result<(), PublishError> {
+        either!(self.serve_first(now, slot, keys))
+    }
+
     pub(crate) fn append_block(
         &mut self,
         now: Time,

@@ -19,6 +19,8 @@ const SMALL: &str = "
     validators.count = 60
     blocks.size = '400kB'
     protocol.repair = false
+    # The planner models relayed blocks only.
+    protocol.direct = false
 ";
 
 /// Heads serve everyone, or there are relays between heads and leaves. Zones are off, because with

@@ -15,7 +15,7 @@ use tonic::{Request, Status, Streaming};
 use crate::client::answers::{Piece, TimedEvent};
 use crate::client::connection::Connection;
 use crate::convert::{self, name_bytes, required};
-use crate::proto::publish_request::{Begin, Part};
+use crate::proto::publish_request::{Begin, Part, ServeFirst};
 use crate::proto::signer_message::{self, answer::Outcome};
 use crate::proto::turbine_client::TurbineClient;
 use crate::proto::{self, PublishRequest, SignerMessage};
@@ -64,17 +64,27 @@ impl Publisher {
         Self { parts, call }
     }
 
+    /// Names up to 16 members that are to have the block soonest, after the next leader. Call it before the first
+    /// bytes. If the node refuses them, a later call returns the error, and there is no block.
+    pub async fn serve_first(&mut self, members: &[PublicKey]) -> Result<(), Status> {
+        let keys = members.iter().map(|key| name_bytes(key.0)).collect();
+        self.send(Part::ServeFirst(ServeFirst { keys })).await
+    }
+
     /// Sends the block's next bytes to the node.
     pub async fn append(&mut self, bytes: impl Into<Bytes>) -> Result<(), Status> {
         let mut bytes = bytes.into();
         while !bytes.is_empty() {
-            let part = Part::Data(bytes.split_to(bytes.len().min(MESSAGE_BYTES)));
-            tokio::select! {
-                Ok(()) = self.parts.send(part) => {}
-                refusal = outcome(&mut self.call) => return refusal.map(drop),
-            }
+            self.send(Part::Data(bytes.split_to(bytes.len().min(MESSAGE_BYTES)))).await?;
         }
         Ok(())
+    }
+
+    async fn send(&mut self, part: Part) -> Result<(), Status> {
+        tokio::select! {
+            Ok(()) = self.parts.send(part) => Ok(()),
+            refusal = outcome(&mut self.call) => refusal.map(drop),
+        }
     }
 
     /// Ends the block, and returns once it is sent and stored.

@@ -77,7 +77,10 @@ fn publish_code(error: &PublishError) -> Code {
         PublishError::AlreadySigned(_) | PublishError::BelowSigningFloor { .. } => {
             Code::AlreadyExists
         }
-        PublishError::BadParent | PublishError::TooLarge(_) => Code::InvalidArgument,
+        PublishError::BadParent
+        | PublishError::TooLarge(_)
+        | PublishError::NotMember(_)
+        | PublishError::TooManyServedFirst(_) => Code::InvalidArgument,
         PublishError::NotReady
         | PublishError::Signer(..)
         | PublishError::DiskFault

@@ -90,6 +90,10 @@ impl Service {
             };
             match part {
                 Part::Data(data) => publisher.append(data).await.map_err(refusal)?,
+                Part::ServeFirst(named) => {
+                    let keys = convert::keys("serve_first.keys", &named.keys)?;
+                    publisher.serve_first(&keys).await.map_err(refusal)?
+                }
                 Part::Finish(_) => return Ok((publisher, begin.return_when_signed)),
                 Part::Begin(_) => return Err(Status::invalid_argument("`begin` came twice")),
             }

@@ -2,7 +2,7 @@
 
 use kestrel_link::Link;
 use kestrel_link::io::env::Env;
-use kestrel_shred::{BlockRef, SignRequest, Slot, VerifiedHeader};
+use kestrel_shred::{BlockRef, PublicKey, SignRequest, Slot, VerifiedHeader};
 
 use crate::broadcast::Broadcast;
 use crate::leader::direct_shreds;
@@ -92,6 +92,16 @@ impl Broadcast {
     /// Adds bytes to an open block. Going over the limit on its size aborts it.
     pub fn append(&mut self, link: &Link, slot: Slot, bytes: &[u8]) -> Result<(), PublishError> {
         self.leader.append(&link.env, slot, bytes)
+    }
+
+    /// Names the members that are sent an open block directly, after the next leader. A refusal leaves the block open.
+    pub fn serve_first(
+        &mut self,
+        link: &Link,
+        slot: Slot,
+        keys: &[PublicKey],
+    ) -> Result<(), PublishError> {
+        self.leader.serve_first(&link.env, slot, keys)
     }
 
     /// Ends an open block.

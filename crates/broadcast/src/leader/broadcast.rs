@@ -20,6 +20,7 @@ use super::routing::{FirstWavePlan, hops};
 use super::send::announcement::Announcement;
 use super::send::first_wave::FirstWave;
 use super::send::laps::Laps;
+use super::send::served_first::ServedFirst;
 use super::throttle::Throttle;
 use super::turns::Turns;
 use crate::leader::notice::Notice;
@@ -54,6 +55,7 @@ pub(super) struct Broadcast {
     first_wave: FirstWave,
     /// Whether no relay map has been announced, only because the block is expected to go directly.
     is_map_put_off: bool,
+    served_first: ServedFirst,
     laps: Laps,
     pub(super) throttle: Throttle,
 }
@@ -80,7 +82,15 @@ impl Broadcast {
             false => Self::announce(env, out, slot, &throttle, is_second || is_map_put_off, shared),
         };
         let laps = Laps::new(env, &first_wave);
-        Self { slot, stage: Stage::FirstWave, first_wave, is_map_put_off, laps, throttle }
+        Self {
+            slot,
+            stage: Stage::FirstWave,
+            first_wave,
+            is_map_put_off,
+            served_first: ServedFirst::default(),
+            laps,
+            throttle,
+        }
     }
 
     /// Plans a first wave that goes by a relay map, and queues the announcement of that. With `is_silent` it takes the
@@ -177,6 +187,21 @@ impl Broadcast {
         self.send_first_wave(env, out, shared, publication, led)
     }
 
+    /// Sends the direct copies that are due, unless relayed sets wait for the link. Returns when to go on.
+    pub(super) fn serve_first(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        publication: &Publication,
+    ) -> Option<Time> {
+        if self.first_wave.is_sending() || publication.feed == Feed::Closed {
+            return None;
+        }
+        let ends_at =
+            if publication.feed == Feed::Open { env.schedule().end(self.slot) } else { env.now };
+        self.served_first.send(env, out, &self.first_wave.sets, ends_at)
+    }
+
     /// Sends what is left of the first wave of a fully signed block, since there is no more time to pace it.
     pub(super) fn finish_at_once(mut self, env: &Env, out: &mut Outputs) -> Option<Notice> {
         self.first_wave.flush(env, out);
@@ -250,7 +275,12 @@ impl Broadcast {
             let unsent = (publication.len - taken, publication.feed == Feed::Open);
             match hops::goes_direct(env, out, self.slot, self.throttle.outlook, unsent) {
                 true => self.queue_direct(env, out, &sets),
-                false => self.queue_relayed(env, out, shared, &sets, waiting),
+                false => {
+                    let links = (self.slot, &self.throttle.links);
+                    self.served_first.name(env, out, links, &publication.served_first);
+                    self.queue_relayed(env, out, shared, &sets, waiting);
+                    self.served_first.note_relayed(env.now, &self.first_wave.sets, sets.len());
+                }
             }
             led.signed.extend(sets);
         }

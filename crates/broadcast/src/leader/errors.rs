@@ -2,6 +2,9 @@
 
 use kestrel_shred::{PublicKey, Slot};
 
+/// The most members that a client may name to be served first. Each takes a copy of the block's end on the leader's link.
+pub(crate) const MOST_SERVED_FIRST: usize = 16;
+
 /// Why a block is not published.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
@@ -53,6 +56,12 @@ pub enum PublishError {
     OverCapacity(usize),
     #[error("the block is larger than its epoch's limit of {0} bytes")]
     TooLarge(usize),
+    #[error(
+        "{0} cannot be served first, because the block's epoch does not list it; `kestrel peers` shows the members"
+    )]
+    NotMember(PublicKey),
+    #[error("{0} members are too many to serve first; name at most {MOST_SERVED_FIRST}")]
+    TooManyServedFirst(usize),
     #[error("no block is open for slot {0}")]
     NotOpen(Slot),
     #[error("the slot could not be recorded on disk, so it is not safe to sign")]

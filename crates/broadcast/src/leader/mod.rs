@@ -44,7 +44,7 @@ use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::status::Status;
 use kestrel_shred::{
-    BlockRef, EncodedSet, Header, SecretKey, Slot, UnsignedShredder, VerifiedHeader,
+    BlockRef, EncodedSet, Header, PublicKey, SecretKey, Slot, UnsignedShredder, VerifiedHeader,
 };
 
 use self::broadcast::{Broadcast, Shared};
@@ -55,7 +55,7 @@ pub(crate) use self::routing::hops::direct_shreds;
 use self::send::announcement::Announcement;
 use self::turns::Turns;
 use crate::jobs::Jobs;
-use crate::leader::errors::{PublishError, SignerFault};
+use crate::leader::errors::{MOST_SERVED_FIRST, PublishError, SignerFault};
 use crate::leader::notice::{Led, Notice};
 use crate::policy::{SEND_BY, WAVES_END_AFTER};
 use crate::relay::maps::RelayMaps;
@@ -223,6 +223,26 @@ impl Leader {
             return Err(PublishError::TooLarge(limit));
         }
         publication.append(env, bytes);
+        Ok(())
+    }
+
+    pub(crate) fn serve_first(
+        &mut self,
+        env: &Env,
+        slot: Slot,
+        keys: &[PublicKey],
+    ) -> Result<(), PublishError> {
+        let publication = self.open(env, slot)?;
+        if keys.len() > MOST_SERVED_FIRST {
+            return Err(PublishError::TooManyServedFirst(keys.len()));
+        }
+        let member = |key: &PublicKey| {
+            let index = env.cluster.index_of(key);
+            index
+                .filter(|&it| env.cluster.epoch(slot).member(it).is_some())
+                .ok_or(PublishError::NotMember(*key))
+        };
+        publication.served_first = keys.iter().map(member).collect::<Result<_, _>>()?;
         Ok(())
     }
 
@@ -487,6 +507,11 @@ impl Leader {
         // out first, so its laps go first.
         for broadcast in self.broadcasts.values_mut() {
             let go_on = broadcast.tick_laps(env, out, &mut shared, &mut led);
+            self.send_at = self.send_at.min(go_on.unwrap_or(Time::NEVER));
+        }
+        for (slot, broadcast) in &mut self.broadcasts {
+            let go_on =
+                self.publications.get(slot).and_then(|it| broadcast.serve_first(env, out, it));
             self.send_at = self.send_at.min(go_on.unwrap_or(Time::NEVER));
         }
         if let Some(&latest) = led.requested.last().filter(|_| must_rise) {

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
@@ -62,6 +63,8 @@ pub(super) struct Publication {
     pub(super) is_recorded: bool,
     /// The block, once its first wave has been sent.
     pub(super) sent: Option<BlockRef>,
+    /// The members that the client wants served first.
+    pub(super) served_first: Vec<ValidatorIndex>,
 }
 
 impl Publication {
@@ -75,6 +78,7 @@ impl Publication {
             len: 0,
             is_recorded: false,
             sent: None,
+            served_first: Vec::new(),
         }
     }
 

@@ -187,6 +187,16 @@ impl Standalone {
         self.at(now, |broadcast, link| broadcast.begin(link, slot, parent))
     }
 
+    /// See [`Broadcast::serve_first`].
+    pub fn serve_first(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        keys: &[PublicKey],
+    ) -> Result<(), PublishError> {
+        self.at(now, |broadcast, link| broadcast.serve_first(link, slot, keys))
+    }
+
     /// See [`Broadcast::append`].
     pub fn append_block(
         &mut self,

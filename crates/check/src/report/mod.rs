@@ -59,6 +59,8 @@ pub struct Report {
     pub next_leader_ms: Percentiles,
     /// The time of one direct packet, for the pairs of `next_leader_ms`.
     pub next_leader_direct_ms: Percentiles,
+    /// How much longer than that packet each of those pairs took.
+    pub next_leader_beyond_ms: Percentiles,
     /// The share of all pairs that were complete within 1 s of the last byte, with repair or without.
     pub within_1s_share: f64,
     /// The share of pairs that were on time, for the block where that share is lowest.

@@ -41,6 +41,7 @@ impl Report {
         if self.next_leader_direct_ms.max.is_some() {
             let of_group: OfGroup = |it| it.next_leader_direct_ms.max.map(|_| it.next_leader_ms);
             rows.push(("at the next leader, after the last byte", self.next_leader_ms, of_group));
+            rows.push(("at the next leader, beyond one packet", self.next_leader_beyond_ms, |_| None));
         }
         if let Some(followers) = self.followers {
             rows.push(("at followers, after the last byte", followers.after_last_byte_ms, |_| None));

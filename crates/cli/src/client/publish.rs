@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use kestrel_api::client::made_no_block;
 use kestrel_api::{Client, Code, Status};
 use kestrel_node::Bytes;
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, PublicKey, Slot};
 use tokio::time::sleep;
 
 use super::{BlockName, Connection, in_full, or_genesis, read_input};
@@ -28,6 +28,9 @@ pub struct Args {
     /// Build on genesis.
     #[arg(long, conflicts_with = "parent")]
     genesis: bool,
+    /// Send this member the block directly, as the next leader is sent it. May be given up to 16 times.
+    #[arg(long, value_name = "KEY")]
+    serve_first: Vec<PublicKey>,
     #[command(flatten)]
     node: Connection,
 }
@@ -68,7 +71,15 @@ impl Args {
             Err(refusal) => return Ok(Err(refusal)),
         };
         let len = bytes.len();
-        match client.publish(slot, parent, bytes).await {
+        let published = async {
+            let mut publisher = client.begin_block(slot, parent);
+            if !self.serve_first.is_empty() {
+                publisher.serve_first(&self.serve_first).await?;
+            }
+            publisher.append(bytes).await?;
+            publisher.finish().await
+        };
+        match published.await {
             Ok(block) => {
                 say!("published {len} bytes in slot {slot}, on {}", or_genesis(parent));
                 Ok(Ok(block))

@@ -41,6 +41,20 @@ async fn a_published_file_reaches_every_validator_and_a_member_without_stake() {
 }
 
 #[tokio::test]
+async fn only_a_few_members_can_be_named_to_be_served_first() {
+    let (net, clients) = Devnet::init(1, 3).launch().await;
+    net.write("block", random_bytes(3_000_000));
+    let member = clients[2].status().await.unwrap().key;
+    net.at(0, &format!("publish block --serve-first {}", "ab".repeat(32)))
+        .says(1, "does not list it");
+    let too_many = format!(" --serve-first {member}").repeat(17);
+    net.at(0, &format!("publish block{too_many}")).says(1, "name at most 16");
+    assert_eq!(clients[0].status().await.unwrap().counters["signed_sets"], 0);
+    let block = net.at(0, &format!("publish block --serve-first {member}")).ok();
+    net.at(2, &format!("get {block} --wait 90 --out copy")).ok();
+}
+
+#[tokio::test]
 async fn setting_the_root_prunes_the_losing_fork_and_outlives_a_crash() {
     let (mut net, clients) = Devnet::init(2, 0).launch().await;
     let base = publish(&clients[0], None, b"base").await;

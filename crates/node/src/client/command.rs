@@ -39,6 +39,7 @@ pub(crate) enum Command {
         begun: Replier<()>,
         outcome: Replier<BlockRef>,
     },
+    ServeFirst(Attempt, Vec<PublicKey>, Replier<()>),
     /// These three report any failure through the `outcome` of their attempt.
     AppendBlock(Attempt, Bytes),
     /// The sender is given the block as soon as that is signed.

@@ -237,6 +237,8 @@ impl InSlots for PublishError {
             | Self::Backlog
             | Self::OverCapacity(_)
             | Self::TooLarge(_)
+            | Self::NotMember(_)
+            | Self::TooManyServedFirst(_)
             | Self::DiskFault => {}
             _ => {}
         }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use kestrel_shred::{BlockRef, Lanes, Slot};
+use kestrel_shred::{BlockRef, Lanes, PublicKey, Slot};
 
 use crate::client::command::Command;
 use crate::client::mailbox::Mailer;
@@ -78,6 +78,17 @@ impl Publisher {
         };
         mailer.send(Command::BeginBlock { attempt, parent, begun, outcome: replier }).await;
         (publisher, is_begun)
+    }
+
+    /// Names up to 16 members that are to have the block soonest, in order, in place of any that were named before.
+    /// The next leader is served first without being named, if the node knows it. Call this before the first bytes,
+    /// since it applies only to the sets that have yet to leave.
+    ///
+    /// It fails if the block's epoch does not list one of them. The block then stays open.
+    pub async fn serve_first(&mut self, members: &[PublicKey]) -> Result<(), Error> {
+        let (replier, named) = Reply::new();
+        self.send(Command::ServeFirst(self.attempt, members.into(), replier)).await?;
+        named.await.map_err(|it| it.in_slots(self.lanes))
     }
 
     /// Adds bytes to the block, in pieces of any size.

@@ -39,6 +39,13 @@ impl<H: Host> Core<H> {
             Command::BeginBlock { attempt, parent, begun, outcome } => {
                 answer(begun, self.begin_block(attempt, parent, outcome));
             }
+            Command::ServeFirst(attempt, keys, reply) => {
+                let named = match self.waiters.is_publishing(attempt) {
+                    true => self.protocol.serve_first(now, attempt.slot, &keys),
+                    false => Err(PublishError::NotOpen(attempt.slot)),
+                };
+                answer(reply, named.map_err(Error::from));
+            }
             Command::AppendBlock(attempt, bytes) => {
                 self.continue_block(attempt, |it| {
                     it.protocol.append_block(now, attempt.slot, bytes)

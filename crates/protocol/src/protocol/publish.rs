@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kestrel_broadcast::leader::errors::{PublishError, SignerFault};
 use kestrel_link::time::Time;
-use kestrel_shred::{BlockRef, SignRequest, Slot, VerifiedHeader};
+use kestrel_shred::{BlockRef, PublicKey, SignRequest, Slot, VerifiedHeader};
 
 use crate::protocol::Protocol;
 
@@ -46,6 +46,17 @@ impl Protocol {
     ) -> Result<(), PublishError> {
         self.advance_to(now);
         self.broadcast.append(&self.link, slot, &bytes).map(|()| self.tick(now))
+    }
+
+    /// Names the members that are sent an open block directly, after the next leader.
+    pub fn serve_first(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        keys: &[PublicKey],
+    ) -> Result<(), PublishError> {
+        self.advance_to(now);
+        self.broadcast.serve_first(&self.link, slot, keys)
     }
 
     /// Ends an open block.

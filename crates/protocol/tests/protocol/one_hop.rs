@@ -1,9 +1,9 @@
 //! Blocks that go from their leader straight to every member.
 
-use kestrel_protocol::{Body, Counter, Event, Message, RelayMapId, Route};
+use kestrel_protocol::{Body, Counter, Event, Message, PublishError, RelayMapId, Route};
 use kestrel_shred::{BareShred, BlockRef, CodedSet, Slot};
 
-use crate::net::{Net, Sent, bytes, id_of, with_links};
+use crate::net::{Net, Sent, bytes, id_of, key, with_links};
 use crate::traffic::{is_status, message, shred_in, wave_shred};
 
 const NODES: usize = 16;
@@ -171,5 +171,38 @@ fn a_member_cannot_spoil_a_direct_set_with_bare_shreds() {
         (1..20).for_each(|index| net.inject(0, 1, Body::Bare(RelayMapId::DIRECT, bare(index))));
         net.run(5);
         assert_eq!(net.nodes[1].completed(id_of(&sets)), Some(false));
+    }
+}
+
+#[test]
+fn the_next_leader_and_the_named_members_have_a_relayed_block_first() {
+    for stripes in [false, true] {
+        let mut file = with_links(NODES, 1000);
+        (file.protocol.direct, file.protocol.stripes) = (true, Some(stripes));
+        file.leaders = [0, 5].map(|node| key(node).public()).into();
+        let mut net = Net::new(file);
+        net.distance = |_, _| HOP_MS;
+        net.run_to_slot(2);
+        let block = bytes(600_000, 1);
+        net.with(0, |it, now| {
+            it.begin_block(now, Slot(2), None)?;
+            let stranger = key(NODES).public();
+            assert_eq!(
+                it.serve_first(now, Slot(2), &[stranger]),
+                Err(PublishError::NotMember(stranger))
+            );
+            it.serve_first(now, Slot(2), &[0, 9, 9].map(|node| key(node).public()))?;
+            it.append_block(now, Slot(2), block.clone().into())?;
+            it.finish_block(now, Slot(2))
+        })
+        .unwrap();
+        let block = id_of(&net.shred(2, None, &block));
+        net.run(2 * HOP_MS);
+        assert_eq!(
+            Vec::from_iter((1..NODES).filter(|&it| net.nodes[it].completed(block).is_some())),
+            [5, 9]
+        );
+        net.run(HOP_MS);
+        assert!(net.nodes[1..].iter().all(|node| node.first_wave_sufficed(block)));
     }
 }

@@ -20,7 +20,7 @@ use super::batch::Run;
 use crate::relay::forward::whole_shred_spacing;
 
 /// How far shreds may run ahead of their recipients' links. It passes a policer.
-const BURST: Duration = ms(1);
+pub(super) const BURST: Duration = ms(1);
 
 /// Some members, and the shreds that each of them is still to be sent.
 #[derive(Default)]

@@ -6,3 +6,4 @@ mod direct;
 pub(super) mod first_wave;
 pub(super) mod laps;
 mod routes;
+pub(super) mod served_first;
