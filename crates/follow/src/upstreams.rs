@@ -472,12 +472,14 @@ impl Upstreams {
                 successor.avoided_until = now + AVOIDANCE;
             }
         }
-        // A feed that works is never left for an upstream that has withheld.
+        // A feed that works is never left for an upstream that has withheld, nor for one so deep that its own
+        // feed may come through this node, which would close a ring.
+        let may_descend = |it: &Upstream| it.rank(now).depth > self.depth(now).map(|own| own + 1);
         let has_working_feed = self.depth(now).is_some() && !self.is_withheld;
         let is_eligible = |it: &Upstream| {
             it.would_feed(now)
                 && it.guest.is_some_and(|(_, key)| !is_fed(&key))
-                && !(has_working_feed && it.withheld.is_some())
+                && !(has_working_feed && (it.withheld.is_some() || may_descend(it)))
         };
         let eligible = self.named.iter().enumerate().filter(|(_, it)| is_eligible(it));
         let best = eligible.min_by_key(|(_, it)| (it.rank(now), it.round_trip()));
