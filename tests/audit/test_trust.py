@@ -159,7 +159,8 @@ def test_altered_shreds_cost_no_true_one_and_are_never_passed_on(make_cluster, f
         k = whole[0].header.k
         true = chance.sample([shred for shred in whole if hops.parent(shred) != crook], k)
         never = [shred for shred in whole if shred not in true]
-        certain = maps.default_map(cluster.rules).shape.certain(cluster.rules, k, len(whole) - k)
+        shape = maps.default_map(cluster.rules).shape
+        certain = shape.certain(cluster.rules, k, len(whole) - k, whole[0].header.number)
         due |= {*true, *whole[:certain]}
         early, few = true[1 : k // 2], k // 4
         rogue.raw(node.index, hops.whole_datagram(true[0]))

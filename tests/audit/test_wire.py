@@ -51,8 +51,8 @@ def waves_that_explain(cluster, trees, heard, shred):
     # R3: a certain shred that a later wave helped to rebuild names map 2 in the first wave's tree.
     if heard.kind == wire.LATER_WAVE and heard.sender != cluster.leader(header.slot):
         first = first or trees(header.slot, maps.DEFAULT)
-        is_certain = shred.index < first.map.shape.certain(cluster.rules, header.k, header.r)
-        if is_certain and heard.body == shred and is_from_parent(first):
+        certain = first.map.shape.certain(cluster.rules, header.k, header.r, header.number)
+        if shred.index < certain and heard.body == shred and is_from_parent(first):
             ids.append(first.map.id)
     return ids
 

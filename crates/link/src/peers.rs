@@ -43,8 +43,10 @@ const ROUND_TRIP_SAMPLES: usize = 3;
 /// A peer is no longer hurried for a sample once it has left this many probes unanswered.
 const TRIES_FOR_A_SAMPLE: u32 = 8;
 /// The loss is an average over about this many probes, since runs of loss even out slowly.
-const LOSS_SAMPLES: u32 = 1000;
-const FEWEST_LOSS_SAMPLES: u32 = 30;
+const LOSS_SAMPLES: f64 = 1000.0;
+const FEWEST_LOSS_SAMPLES: f64 = 30.0;
+/// Where probes are few, it is over those of about this long, as far as this many are left.
+const LOSS_MEMORY: (Duration, f64) = (ms(60_000), 100.0);
 
 /// What a packet for a peer may do.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -151,7 +153,8 @@ pub struct Peers {
     watched: FxHashMap<ValidatorIndex, Watched>,
     /// The share of first probes that have lately gone unanswered, and how many that rests on.
     first_probes_lost: f64,
-    loss_samples: u32,
+    loss_samples: f64,
+    loss_sampled_at: Time,
 }
 
 impl Peers {
@@ -166,7 +169,8 @@ impl Peers {
             slow_challenge_period: CHALLENGE_PERIOD,
             watched,
             first_probes_lost: 0.0,
-            loss_samples: 0,
+            loss_samples: 0.0,
+            loss_sampled_at: now,
         };
         peers.follow_addresses(cluster, now);
         peers
@@ -356,10 +360,12 @@ impl Peers {
             && has_stake
             && is_prompt
         {
-            self.loss_samples = (self.loss_samples + 1).min(LOSS_SAMPLES);
+            let pause = now - std::mem::replace(&mut self.loss_sampled_at, now);
+            let remembered = self.loss_samples * (-pause.div_duration_f64(LOSS_MEMORY.0)).exp();
+            let kept = remembered.max(self.loss_samples.min(LOSS_MEMORY.1));
+            self.loss_samples = (kept + 1.0).min(LOSS_SAMPLES);
             let was_lost = f64::from(first < nonce.time());
-            self.first_probes_lost +=
-                (was_lost - self.first_probes_lost) / f64::from(self.loss_samples);
+            self.first_probes_lost += (was_lost - self.first_probes_lost) / self.loss_samples;
         }
         true
     }
@@ -371,7 +377,7 @@ impl Peers {
 
     /// The same, raised by `margin` standard errors of the estimate.
     pub fn loss_with_margin(&self, margin: f64) -> Option<f64> {
-        let (lost, samples) = (self.first_probes_lost, f64::from(self.loss_samples));
+        let (lost, samples) = (self.first_probes_lost, self.loss_samples);
         let round_trip_loss = lost + margin * (lost / samples).sqrt() + 1.0 / samples;
         (self.loss_samples >= FEWEST_LOSS_SAMPLES)
             .then(|| 1.0 - (1.0 - round_trip_loss.min(1.0)).sqrt())

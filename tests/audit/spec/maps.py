@@ -27,11 +27,11 @@ class Shape:
     def ignores_stake(self):
         return bool(self.flags & 2)
 
-    def certain(self, rules, k, r):
+    def certain(self, rules, k, r, number=0):
         """How many shreds of a set, from index 0, a first wave sends for certain."""
         full = rules.coding[0]
         spare = max(0, self.shreds_per_set - full)
-        short = k + max(20, math.isqrt(spare * spare * k // full))
+        short = k + max(20 if number else 1, math.isqrt(spare * spare * k // full))
         return min(k + r, self.shreds_per_set if k == full else short)
 
 

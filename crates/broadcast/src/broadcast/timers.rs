@@ -101,7 +101,9 @@ impl Broadcast {
         let (env, out) = (&link.env, &mut link.out);
         match timer {
             Timer::Probing => {
-                self.feedback.probing.tick(env, out);
+                self.feedback
+                    .probing
+                    .tick(env, out, |out, slot| self.leader.probe_gap(env, out, slot));
                 if !self.feedback.probing.own_slots().is_empty() {
                     self.leader.wake(env.now);
                 }

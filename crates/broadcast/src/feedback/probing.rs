@@ -5,7 +5,7 @@
 //! | the landmarks | always | two a second, in turn |
 //! | the [gauge's](kestrel_link::gauge) panel | always, so that its round trips are known without a queue | as often as a landmark |
 //! | every member | while this node may be named leader without notice | fifty a second, in turn |
-//! | every member | around this node's own slots | 5,000 a second, shared by stake |
+//! | every member | around this node's own slots | 5,000 a second, shared by stake; fewer for small direct blocks |
 //!
 //! Nodes that are near each other are about equally far from every landmark. That lets a leader sort the
 //! members into zones with no operator's help, and without anyone measuring all pairs.
@@ -105,7 +105,13 @@ impl Probing {
         self.own_slots.retain(is_near);
     }
 
-    pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
+    /// `least_gap` gives the time between two probes of one member that a slot's block is worth.
+    pub fn tick(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        least_gap: impl FnOnce(&Outputs, Slot) -> Duration,
+    ) {
         self.find_own_slots(env);
         let mut round =
             Round { env, out, wake_at: env.schedule().start(self.next_slot) - WATCH_BEFORE_SLOT };
@@ -123,7 +129,7 @@ impl Probing {
             .or(self.own_slots.last())
             .filter(|_| !env.is_idle())
         {
-            round.watch_closely(env.cluster.epoch(slot));
+            round.watch_closely(env.cluster.epoch(slot), least_gap(round.out, slot));
         } else if may_lead_unannounced && !env.is_idle() {
             let gap = (STANDBY_PROBE_SPACING * running.members().len() as u32).max(CLOSE_PROBE_GAP);
             round.watch(
@@ -159,13 +165,13 @@ struct Round<'a> {
 }
 
 impl Round<'_> {
-    fn watch_closely(&mut self, epoch: &Epoch) {
+    fn watch_closely(&mut self, epoch: &Epoch, least_gap: Duration) {
         let members = epoch.members().len();
         let longest_gap = CLOSE_PROBE_GAP * members.div_ceil(USUAL_MEMBERS).isqrt() as u32;
         let spacing = CLOSE_PROBE_SPACING.as_secs_f64() * epoch.total_stake() as f64;
         let gap = |stake: u64| {
             Duration::from_secs_f64((spacing / stake as f64).min(longest_gap.as_secs_f64()))
-                .max(PROBE_RETRY)
+                .max(least_gap)
         };
         self.watch(epoch, gap, members.max(USUAL_MEMBERS) / 10);
     }

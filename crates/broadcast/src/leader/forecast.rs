@@ -168,7 +168,13 @@ fn first_wave(
         FirstWavePlan::without_measurements(env, slot)
     };
     let full = env.cluster.settings().coding.full().data();
-    let of_last = certain_shreds(map.shape, full, last.data()).min(last.total());
+    let of_last = certain_shreds(
+        map.shape,
+        full,
+        last.data(),
+        env.cluster.settings().coding.sets(situation.block_bytes) == 1,
+    )
+    .min(last.total());
     Wave::new(env, slot, &map, [map.shape.shreds_per_set.into(), of_last], twice_to_head)
 }
 

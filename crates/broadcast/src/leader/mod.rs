@@ -359,6 +359,17 @@ impl Leader {
             .fold(false, |is_echo, it| it.note_status(now, from, status) | is_echo)
     }
 
+    /// The least time between two probes of one member, around this node's `slot`.
+    pub(crate) fn probe_gap(&self, env: &Env, out: &Outputs, slot: Slot) -> Duration {
+        let own = self.broadcasts.get(&slot).map(|it| it.throttle.outlook);
+        routing::hops::probe_gap(
+            env,
+            out,
+            slot,
+            own.unwrap_or_else(|| self.recent_blocks.outlook(env, slot)),
+        )
+    }
+
     /// Notes a block that has been completed here, whoever led it.
     pub(crate) fn note_block(&mut self, env: &Env, slot: Slot, bytes: usize) {
         self.recent_blocks.note(env, slot, bytes);

@@ -59,12 +59,18 @@ pub(crate) fn lap_map(cluster: &Cluster, slot: Slot, id: RelayMapId) -> RelayMap
 
 /// How many shreds a first wave sends of a set with `data` data shreds, where a full set has `full`.
 ///
-/// Luck evens out less in a short set, so its spare shreds shrink only with the square root of its size.
-pub(crate) fn certain_shreds(shape: WaveShape, full: usize, data: usize) -> usize {
-    const FEWEST_SPARE_IN_A_SHORT_SET: usize = 20;
+/// Luck evens out less in a short set, so its spare shreds shrink only with the square root of its size. Beside a
+/// full set a few more cost little, so it has a least number of them unless it `is_whole_block`.
+pub(crate) fn certain_shreds(
+    shape: WaveShape,
+    full: usize,
+    data: usize,
+    is_whole_block: bool,
+) -> usize {
+    let fewest_spare = if is_whole_block { 1 } else { 20 };
     let spare = usize::from(shape.shreds_per_set).saturating_sub(full);
     match data < full {
-        true => data + (spare * spare * data / full).isqrt().max(FEWEST_SPARE_IN_A_SHORT_SET),
+        true => data + (spare * spare * data / full).isqrt().max(fewest_spare),
         false => shape.shreds_per_set.into(),
     }
 }
@@ -216,6 +222,7 @@ impl WaveTrees {
             self.shape,
             self.data_shreds_per_set,
             header.shape.data(),
+            header.number == 0,
         ))
     }
 

@@ -41,3 +41,32 @@ fn fast_links_do_not_overrun_the_policers_of_slower_members() {
         assert!(report.after_last_byte_ms.max < Some(80.0), "{report}");
     }
 }
+
+#[test]
+fn a_tiny_block_takes_few_bytes_on_the_wire() {
+    let report = run("
+        slots = 150
+        validators = { count = 16, stake = 'equal' }
+        blocks = { size = '2kB', feed = 'burst' }
+        network = { latency = '25ms', link_mbit = 1000 }
+    ");
+    assert!(report.costs.wire_bytes_per_block_byte < Some(4.0), "{report}");
+}
+
+#[test]
+fn small_blocks_are_on_time_at_the_promised_bounds_whether_or_not_they_are_relayed() {
+    for direct in [false, true] {
+        let reports = both_ways(&format!(
+            "
+            slots = 150
+            protocol.direct = {direct}
+            blocks = {{ size = ['0B', '1B', '1024B', '1025B', '7kB', '30kB'], feed = 'burst' }}
+            network = {{ loss = 0.15, jitter_ms = 5, link_mbit = 1000 }}
+            fault = [{{ kind = 'crash', from_slot = 20.1, count = 2 }}]
+        "
+        ));
+        for report in reports {
+            assert_eq!((report.worst_block_on_time, report.repaired), (1.0, 0), "{report}");
+        }
+    }
+}

@@ -15,8 +15,8 @@ use kestrel_shred::{BareShred, Shape, Shred, Slot};
 use super::rate::enough_shreds;
 use crate::leader::outlook::Outlook;
 use crate::policy::{
-    COST_OF_A_FAILED_HEAD, DIRECT_MARGIN, DIRECT_SHARE_OF_SLOT, PROMISED_LOSS,
-    STREAM_QUEUES_ONE_IN, TIME_AT_A_HEAD, UNKNOWN_ROUND_TRIP,
+    COST_OF_A_FAILED_HEAD, DIRECT_MARGIN, DIRECT_SHARE_OF_SLOT, FULL_FOR, PROBE_RETRY,
+    PROMISED_LOSS, STREAM_QUEUES_ONE_IN, TIME_AT_A_HEAD, UNKNOWN_ROUND_TRIP,
 };
 use crate::relay::forward::whole_shred_spacing;
 use crate::tree::pace;
@@ -56,6 +56,21 @@ pub(in crate::leader) fn is_likely_direct(
 ) -> bool {
     let first_set = outlook.likely_bytes.min(env.cluster.settings().coding.set_bytes());
     goes_direct(env, out, slot, outlook, (first_set, true))
+}
+
+/// The least time between two probes of one member. A direct block does not depend on who is up, so a small one is
+/// worth only as many as keep the reports fresh, once the loss is known.
+pub(in crate::leader) fn probe_gap(
+    env: &Env,
+    out: &Outputs,
+    slot: Slot,
+    outlook: Outlook,
+) -> Duration {
+    let in_a_set = env.cluster.settings().coding.set_bytes() / outlook.likely_bytes.max(1);
+    match in_a_set > 1 && out.peers.loss().is_some() && is_likely_direct(env, out, slot, outlook) {
+        true => (PROBE_RETRY * in_a_set as u32).min(FULL_FOR / 2),
+        false => PROBE_RETRY,
+    }
 }
 
 /// How many shreds of a set a member is sent directly.

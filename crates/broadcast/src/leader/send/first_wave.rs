@@ -263,13 +263,14 @@ impl FirstWave {
 
         let runs = Vec::from_iter(sets.iter().map(|set| {
             let shape = set.header().shape;
+            let for_loss =
+                rate::for_a_set(env.cluster.settings(), planned as f64 * make_up, shape.data());
             let wanted = match &self.wave.routes {
                 Routes::Trees(trees) => {
-                    trees.first_wave_indices(set.header()).count() as f64 * make_up
+                    let certain = trees.first_wave_indices(set.header()).count() as f64 * make_up;
+                    if set.header().last { certain.max(for_loss) } else { certain }
                 }
-                Routes::Stripes(_) => {
-                    rate::for_a_set(env.cluster.settings(), planned as f64 * make_up, shape.data())
-                }
+                Routes::Stripes(_) => for_loss,
             };
             let count = (wanted as usize).min(shape.total());
             self.sets.push(SentSet {
