@@ -2,7 +2,7 @@
 //!
 //! A cluster broadcasts some blocks of 8 MB at 15% loss, and the datagrams that reach one node are recorded. Each
 //! sample gives them to a fresh copy of that node. Its jobs are run a batch late and timed apart. The quickest
-//! sample is reported, so a busy machine matters little.
+//! time of each batch counts, so a busy machine matters little.
 
 #![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
@@ -22,12 +22,12 @@ const NODES: usize = 40;
 const RECEIVER: usize = NODES - 1;
 const BLOCKS: u32 = 3;
 const BATCH: usize = 128;
-const SAMPLES: usize = 50;
+const SAMPLES: usize = 15;
 
 #[derive(Default)]
 struct Sample {
-    packet_thread: Duration,
-    workers: Duration,
+    /// For each batch, the time of the packet thread and that of the workers.
+    times: Vec<[Duration; 2]>,
     sent: usize,
     completed: u32,
 }
@@ -60,13 +60,18 @@ fn main() {
             assert_eq!(sample.completed, BLOCKS, "the recording completes every block");
             (sample, heap.count_total)
         };
-        let quickest = (0..SAMPLES).map(|_| sample()).min_by_key(|(it, _)| it.packet_thread);
-        let (Sample { packet_thread, workers, sent, .. }, allocations) = quickest.unwrap();
+        let samples = Vec::from_iter((0..SAMPLES).map(|_| sample()));
+        let (Sample { times, sent, .. }, allocations) = &samples[0];
+        let [packet_thread, workers] = [0, 1].map(|thread| -> Duration {
+            let quickest =
+                |batch: usize| samples.iter().map(|(it, _)| it.times[batch][thread]).min();
+            (0..times.len()).filter_map(quickest).sum()
+        });
         println!(
             "{count} workers: {:?} and {:.2} allocations a packet; for each block {:.2?} on the packet thread, \
              {:.2?} on workers, {} packets in and {} out",
             packet_thread / datagrams.len() as u32,
-            allocations as f64 / datagrams.len() as f64,
+            *allocations as f64 / datagrams.len() as f64,
             packet_thread / BLOCKS,
             workers / BLOCKS,
             datagrams.len() / BLOCKS as usize,
@@ -77,16 +82,17 @@ fn main() {
 
 #[inline(never)]
 fn replay(node: &mut Protocol, datagrams: &[(Time, Vec<u8>)]) -> Sample {
-    let (mut sample, mut jobs, began) = (Sample::default(), Vec::<Job>::new(), Instant::now());
+    let (mut sample, mut jobs) = (Sample::default(), Vec::<Job>::new());
     let mut now = datagrams[0].0;
     // The empty batches are for the last jobs.
     for batch in datagrams.chunks(BATCH).chain([&[][..]; 2]) {
+        let (began, mut workers) = (Instant::now(), Duration::ZERO);
         now = batch.last().map_or(now, |(at, _)| *at);
         node.receive_datagrams(now, &Vec::from_iter(batch.iter().map(|(_, it)| it.as_slice())));
         for job in jobs.drain(..) {
             let began = Instant::now();
             let done = job.run(&Uncached);
-            sample.workers += began.elapsed();
+            workers += began.elapsed();
             node.finish_job(now, done);
         }
         jobs.extend(std::iter::from_fn(|| node.poll_job()));
@@ -103,6 +109,7 @@ fn replay(node: &mut Protocol, datagrams: &[(Time, Vec<u8>)]) -> Sample {
                 _ => {}
             }
         }
+        sample.times.push([began.elapsed() - workers, workers]);
     }
-    Sample { packet_thread: began.elapsed() - sample.workers, ..sample }
+    sample
 }

@@ -89,9 +89,9 @@ impl Broadcast {
     }
 
     fn rival_of(&self, header: &SignedHeader) -> Option<Shred> {
-        self.witnesses(header.slot)
-            .find(|it| it.signed_header().conflict(header).is_some())
-            .cloned()
+        let conflicts = |shown: &&Shred| shown.signed_header().conflict(header).is_some();
+        let collected = self.ingest.assembly.conflict(header).map(|witness| &**witness);
+        collected.or_else(|| self.evidence.shown.get(&header.slot).filter(conflicts)).cloned()
     }
 
     /// Handles a shred that is part of a proof, or of a version that a peer shows.

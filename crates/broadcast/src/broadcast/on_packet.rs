@@ -4,6 +4,7 @@
 //! that hashes nothing (`handle_unhashed`). Messages go on to `on_message`.
 
 use std::collections::BTreeSet;
+use std::hint::black_box;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
@@ -34,6 +35,8 @@ type Outcome = Result<Accepted, DropReason>;
 impl Broadcast {
     /// Takes datagrams from the network. The more at once, the less each costs.
     pub fn receive_datagrams(&mut self, link: &mut Link, datagrams: &[&[u8]]) {
+        // Another core may have read them. Touching all their headers first lets the cache misses overlap.
+        black_box(datagrams.iter().flat_map(|it| it.first()).fold(0, |all, byte| all ^ byte));
         let mut batch = Batch::new();
         for datagram in datagrams {
             let parsed = UnhashedPacket::parse(datagram);

@@ -156,6 +156,8 @@ pub enum BareOutcome {
 struct SlotState {
     /// By set number, the versions of that set. There is one, unless the leader equivocated.
     places: Vec<Vec<SetState>>,
+    /// Every number below this one has a whole set, in some version, and this one has none.
+    whole_below: usize,
     /// When the last useful shred came.
     touched: Time,
     /// When the last useful shred came down a tree, or this node last sent a set down the trees.
@@ -172,9 +174,8 @@ impl SlotState {
     fn note_use(&mut self, env: &Env, place: Place, route: Route, outcome: &InsertOutcome) {
         if !outcome.is_useful() {
             return;
-        } else if matches!(outcome, InsertOutcome::Garbled) {
-            self.limit_searches(place.number, place.set);
         }
+        self.note_outcome(place.number, place.set, outcome);
         if route.is_repair() {
             self.touched = env.now;
         } else {
@@ -183,6 +184,28 @@ impl SlotState {
             self.touched = env.now.min(env.schedule().live(place.slot).end).max(self.touched);
             self.fed_by_tree = env.now;
         }
+    }
+
+    fn note_outcome(&mut self, number: u16, id: SetId, outcome: &InsertOutcome) {
+        match outcome {
+            InsertOutcome::Rebuilt(..) => self.note_whole(),
+            InsertOutcome::Garbled => self.limit_searches(number, id),
+            _ => {}
+        }
+    }
+
+    fn note_whole(&mut self) {
+        let onwards = self.places.iter().skip(self.whole_below);
+        let whole = onwards.take_while(|sets| sets.iter().any(SetState::is_whole)).count();
+        self.whole_below += whole;
+    }
+
+    /// Empties a set, whatever its stage.
+    fn reset(&mut self, number: u16, id: SetId) -> Option<&mut SetState> {
+        self.get_mut(number, id)?.stage = Stage::empty();
+        self.whole_below = self.whole_below.min(number.into());
+        self.note_whole();
+        self.get_mut(number, id)
     }
 
     /// Slows the search that a set has just begun, if the slot has had too many.
@@ -382,10 +405,12 @@ impl Assembly {
 
     /// Tries to rebuild a set from what a purge has left of it, since no further shred may come.
     pub fn try_again(&mut self, env: &Env, out: &mut Outputs, of: &Header) -> InsertOutcome {
-        let set = self.slots.get_mut(&of.slot).and_then(|it| it.get_mut(of.number, of.id()));
-        set.map_or(InsertOutcome::Spare, |set| {
+        let Some(state) = self.slots.get_mut(&of.slot) else { return InsertOutcome::Spare };
+        let outcome = state.get_mut(of.number, of.id()).map_or(InsertOutcome::Spare, |set| {
             set.advance(|partial, header| partial.rebuild_if_enough(env, out, header))
-        })
+        });
+        state.note_whole();
+        outcome
     }
 
     /// Takes the result of rebuilding a set, unless the set has been dropped or begun afresh since.
@@ -396,11 +421,10 @@ impl Assembly {
         let Some(set) = set else { return InsertOutcome::Spare };
         set.stage = Stage::empty();
         let outcome = set.advance(|partial, _| partial.take_back(out, rebuilt));
-        match outcome {
-            InsertOutcome::Rebuilt(..) => self.slabs.note_rebuilt(set.header.len as usize),
-            InsertOutcome::Garbled => state.limit_searches(number, id),
-            _ => {}
+        if matches!(outcome, InsertOutcome::Rebuilt(..)) {
+            self.slabs.note_rebuilt(set.header.len as usize);
         }
+        state.note_outcome(number, id, &outcome);
         outcome
     }
 
@@ -414,8 +438,8 @@ impl Assembly {
 
     /// Whether a last set of `slot` is known, and a set has been rebuilt for every number up to it.
     pub(crate) fn has_every_set(&self, slot: Slot) -> bool {
-        let last = self.sets(slot).next_back().filter(|set| set.header.last);
-        last.is_some_and(|last| self.whole_sets(slot).count() > last.header.number.into())
+        let state = self.slots.get(&slot).filter(|state| state.whole_below == state.places.len());
+        state.and_then(|state| state.sets().next_back()).is_some_and(|set| set.header.last)
     }
 
     /// Adds a whole shred to its set.
@@ -497,6 +521,7 @@ impl Assembly {
         let state = self.slots.entry(coded.header().slot).or_default();
         state.fed_by_tree = now;
         state.entry(&coded.shred(0)).stage = Stage::Writing;
+        state.note_whole();
     }
 
     /// Notes that this node's own sets of `slot` are still leaving, which takes seconds on a slow link.
@@ -567,16 +592,16 @@ impl Assembly {
 
     /// Starts a set afresh, since the store does not have it after all.
     pub fn reset_set(&mut self, slot: Slot, number: u16, id: SetId) {
-        if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.get_mut(number, id)) {
-            (set.stage, set.claimed) = (Stage::empty(), false);
+        if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.reset(number, id)) {
+            set.claimed = false;
         }
     }
 
     /// Starts a set afresh, since the disk has no room for it. The rest of its wave is not kept:
     /// those shreds are too few to rebuild it, and would wait in memory until the slot is forgotten.
     pub fn decline_set(&mut self, slot: Slot, number: u16, id: SetId) {
-        if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.get_mut(number, id)) {
-            (set.stage, set.declined) = (Stage::empty(), true);
+        if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.reset(number, id)) {
+            set.declined = true;
         }
     }
 

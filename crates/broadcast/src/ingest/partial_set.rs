@@ -162,7 +162,7 @@ pub struct PartialSet {
 impl PartialSet {
     /// How many shreds it holds.
     pub(crate) fn len(&self) -> usize {
-        self.held.count()
+        self.verified.len() + self.bare.len()
     }
 
     /// The indices that a repair request need not ask for. They are fewer than the set needs.
@@ -288,7 +288,7 @@ impl PartialSet {
         header: &VerifiedHeader,
     ) -> InsertOutcome {
         let needed = header.shape.data();
-        if self.held.count() < needed {
+        if self.len() < needed {
             return InsertOutcome::New;
         }
         let is_verified = self.verified.len() == needed;
