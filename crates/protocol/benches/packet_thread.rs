@@ -34,7 +34,8 @@ struct Sample {
 
 fn main() {
     let mut file = net::file([1; NODES]);
-    file.protocol.sets_per_tree = 16;
+    // In a replay, partners would be pushed far more than they were.
+    (file.protocol.sets_per_tree, file.protocol.later_waves) = (16, false);
     let mut net = Net::new(file);
     net.loss = 0.15;
     net.record();

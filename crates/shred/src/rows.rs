@@ -13,10 +13,13 @@ const CACHE_LINE: usize = 64;
 /// Allocators reuse shorter buffers well.
 const LEAST_KEPT_BYTES: usize = 64 << 10;
 
-/// The most that is kept unused: the data and parity of one block of 8 MB, whose sets are dropped together.
+/// This much may always be kept unused: the data and parity of one block of 8 MB, whose sets are dropped together.
 const MAX_IDLE_BYTES: usize = 16 << 20;
 
-static IDLE: Mutex<Idle> = Mutex::new(Idle { buffers: VecDeque::new(), bytes: 0 });
+/// A fast stream drops more at once, so one byte may also be kept for this many that are in use.
+const IN_USE_FOR_EACH_IDLE: usize = 3;
+
+static IDLE: Mutex<Idle> = Mutex::new(Idle { buffers: VecDeque::new(), bytes: 0, bytes_in_use: 0 });
 
 fn idle() -> MutexGuard<'static, Idle> {
     IDLE.lock().unwrap_or_else(PoisonError::into_inner)
@@ -27,10 +30,12 @@ struct Idle {
     /// The latest is last, and the likeliest to be in a cache.
     buffers: VecDeque<Box<[u8]>>,
     bytes: usize,
+    bytes_in_use: usize,
 }
 
 impl Idle {
     fn take(&mut self, len: usize) -> Option<Box<[u8]>> {
+        self.bytes_in_use += len;
         let Some(at) = self.buffers.iter().rposition(|buffer| buffer.len() == len) else {
             // A new buffer replaces an unused one, so there are never more than were once in use together.
             self.free_oldest();
@@ -42,8 +47,9 @@ impl Idle {
 
     fn keep(&mut self, buffer: Box<[u8]>) {
         self.bytes += buffer.len();
+        self.bytes_in_use = self.bytes_in_use.saturating_sub(buffer.len());
         self.buffers.push_back(buffer);
-        while self.bytes > MAX_IDLE_BYTES {
+        while self.bytes > MAX_IDLE_BYTES.max(self.bytes_in_use / IN_USE_FOR_EACH_IDLE) {
             self.free_oldest();
         }
     }
@@ -110,6 +116,16 @@ mod tests {
         (0..5).for_each(|mark| idle.keep(vec![mark; len].into()));
         let marks = std::iter::from_fn(|| Some(idle.take(len)?[0]));
         assert_eq!((Vec::from_iter(marks), idle.bytes), (vec![4, 3, 2], 0));
+    }
+
+    #[test]
+    fn more_is_kept_while_more_is_in_use() {
+        let (mut idle, len) = (Idle::default(), MAX_IDLE_BYTES);
+        (0..16).for_each(|_| assert_eq!(idle.take(len), None));
+        (0..4).for_each(|_| idle.keep(vec![0; len].into()));
+        assert_eq!(idle.buffers.len(), 4);
+        (4..16).for_each(|_| idle.keep(vec![0; len].into()));
+        assert_eq!(idle.buffers.len(), 1);
     }
 
     #[test]
