@@ -32,20 +32,6 @@ enum Memory {
     InSet(Arc<CodedSet>, u8),
 }
 
-static SPARE: std::sync::Mutex<Vec<Arc<Parsed>>> = std::sync::Mutex::new(Vec::new());
-
-impl Drop for Memory {
-    fn drop(&mut self) {
-        if let Self::Own(own) = self
-            && Arc::strong_count(own) == 1
-            && let Ok(mut spare) = SPARE.try_lock()
-            && spare.len() < 2048
-        {
-            spare.push(own.clone())
-        }
-    }
-}
-
 /// The bytes, and everything that follows from them alone, in one allocation.
 struct Parsed {
     header: SignedHeader,
@@ -153,13 +139,6 @@ impl Shred {
         digest: Hash,
         encode: impl FnOnce(&mut &mut [u8]),
     ) -> Self {
-        if let Some(mut spare) = SPARE.try_lock().ok().and_then(|mut it| it.pop())
-            && let Some(own) = Arc::get_mut(&mut spare)
-        {
-            (own.header, own.index, own.digest, own.leaf) = (*header, index, digest, leaf);
-            encode(&mut own.bytes.as_mut_slice());
-            return Self(Memory::Own(spare));
-        }
         let mut bytes = [0; _];
         encode(&mut bytes.as_mut_slice());
         Self(Memory::Own(Arc::new(Parsed { header: *header, index, digest, leaf, bytes })))
