@@ -20,7 +20,7 @@ use kestrel_link::wire::stripes::{Grant, Hint, STRIPES, StripeSet, Wish};
 
 use super::feeders::NEARLY_EQUAL;
 use super::leaves::WISH_LIFETIME;
-use super::watch::{LEAST_GAP, ROUND, Rota, TRIES, is_down};
+use super::watch::{LEAST_GAP, ROUND, TRIES, is_down};
 use super::{Part, Stripes};
 use crate::ingest::Ingest;
 use crate::partners::echo;
@@ -79,14 +79,11 @@ impl Stripes {
             self.send_wish(env, out, &current, peer);
         }
         let gap = if env.is_idle() { WISH_LIFETIME / 4 } else { LEAST_GAP };
-        for rota in self.watch.turns().into_iter().filter(|&it| it != Rota::Heads || !env.is_idle())
-        {
-            if self.watch.has_run_out(rota) {
-                self.watch.refill(rota, members_of(env, out, &self.parts[first], rota));
-            }
-            if let Some(peer) = self.watch.next(env.now - gap, &out.peers, rota) {
-                self.send_wish(env, out, &current, peer);
-            }
+        if self.watch.has_run_out() {
+            self.watch.refill(rota(env, out, &self.parts[first]));
+        }
+        if let Some(peer) = self.watch.next(env.now - gap, &out.peers) {
+            self.send_wish(env, out, &current, peer);
         }
     }
 
@@ -213,21 +210,20 @@ fn promising(
     (seats.any(|it| at_most < part.feeders.round_trip(it)) && is_untried()).then_some(carrier)
 }
 
-/// Those that `rota` is to go through next.
-fn members_of(env: &Env, out: &mut Outputs, part: &Part, rota: Rota) -> Vec<ValidatorIndex> {
+/// Those to probe in turn: the nearest members, which are the heads of this node's blocks; its feeders and the default
+/// ones; its echo's world panel; and some members at random.
+fn rota(env: &Env, out: &mut Outputs, part: &Part) -> Vec<ValidatorIndex> {
     let everyone = part.layout.everyone().iter().copied();
-    match rota {
-        Rota::Feeders if !part.layout.is_direct() => part.feeders.chosen().collect(),
-        Rota::Heads | Rota::Feeders => {
-            let mut timed =
-                Vec::from_iter(everyone.filter_map(|it| Some((out.peers.round_trip(it)?, it))));
-            timed.sort_unstable();
-            timed.into_iter().take(STRIPES).map(|(_, member)| member).collect()
-        }
-        Rota::Others => {
-            let panel = echo::world_panel_of(env.cluster.epoch_at(env.now), &env.public_key);
-            let some = out.rng.choose_multiple(everyone, STRIPES / 2);
-            part.feeders.defaults().chain(panel).chain(some).collect()
-        }
-    }
+    let mut timed =
+        Vec::from_iter(everyone.clone().filter_map(|it| Some((out.peers.round_trip(it)?, it))));
+    timed.sort_unstable();
+    let nearest = timed.into_iter().take(STRIPES).map(|(_, member)| member);
+    let panel = echo::world_panel_of(env.cluster.epoch_at(env.now), &env.public_key);
+    let some = out.rng.choose_multiple(everyone, STRIPES / 2);
+    nearest
+        .chain(part.feeders.chosen())
+        .chain(part.feeders.defaults())
+        .chain(panel)
+        .chain(some)
+        .collect()
 }
