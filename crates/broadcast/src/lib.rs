@@ -41,8 +41,8 @@ pub mod tree;
 
 pub use broadcast::Broadcast;
 pub use output::{Output, Stray};
+pub use relay::forward::for_a_leaf;
 pub use standalone::Standalone;
-pub use stripes::forward::for_a_leaf;
 
 /// Who sends a leader its echo, and how often.
 pub mod echo {

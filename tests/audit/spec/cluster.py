@@ -10,7 +10,7 @@ PROTOCOL_DEFAULTS = {
     "fanout": 200,
     "duty_cap_percent": 2.0,
     "link_cap_percent": 40,
-    "sets_per_tree": 1,
+    "sets_per_tree": 16,
     "bare_shreds": True,
 }
 NOT_LIMITED = 2**32 - 1

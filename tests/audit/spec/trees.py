@@ -50,7 +50,7 @@ class Trees:
         )
 
     def tree(self, number, index):
-        group = number // self._rules.protocol["sets_per_tree"]
+        group = number if self.map.id > 1 else number // self._rules.protocol["sets_per_tree"]
         draw = [(_mix(self._seed, 3 * group + c) + index * _STEPS[c]) % _WORD for c in range(3)]
         drawn = _holder(self._order, self.duty.head_chance, draw[0] >> 32)
         head = self.leader if drawn is None else drawn

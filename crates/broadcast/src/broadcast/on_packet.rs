@@ -53,6 +53,7 @@ impl Broadcast {
             }
         }
         self.receive_batch(link, &mut batch);
+        self.send_runs(link);
     }
 
     fn receive_batch(&mut self, link: &mut Link, batch: &mut Batch<UnhashedPacket>) {

@@ -67,6 +67,18 @@ impl Broadcast {
         link.env.lateness = Duration::ZERO;
     }
 
+    /// Sends on the shreds that have just come, unless they are to wait for others.
+    pub(super) fn send_runs(&mut self, link: &mut Link) {
+        for timer in [Timer::Stripes, Timer::Relay] {
+            let due_at = self.due_at(link, timer);
+            if link.env.now >= due_at {
+                link.env.lateness = (link.env.now - due_at).min(MOST_LATENESS);
+                self.run(link, timer);
+                link.env.lateness = Duration::ZERO;
+            }
+        }
+    }
+
     /// When [`tick`](Self::tick) is next needed.
     pub fn next_deadline(&self, link: &Link) -> Time {
         Timer::VARIANTS.iter().map(|&timer| self.due_at(link, timer)).fold(Time::NEVER, Time::min)

@@ -19,6 +19,7 @@ use super::routing::striped::StripedPlan;
 use super::routing::{FirstWavePlan, hops};
 use super::send::announcement::Announcement;
 use super::send::first_wave::FirstWave;
+use super::send::hold::Hold;
 use super::send::laps::Laps;
 use super::send::served_first::ServedFirst;
 use super::throttle::Throttle;
@@ -26,6 +27,7 @@ use super::turns::Turns;
 use crate::leader::notice::Notice;
 use crate::partners::echo::Echo;
 use crate::relay::maps::RelayMaps;
+use crate::tree::pace::largest_batch;
 
 /// What all of a leader's broadcasts share.
 pub(super) struct Shared<'a> {
@@ -56,6 +58,7 @@ pub(super) struct Broadcast {
     /// Whether no relay map has been announced, only because the block is expected to go directly.
     is_map_put_off: bool,
     served_first: ServedFirst,
+    hold: Hold,
     laps: Laps,
     pub(super) throttle: Throttle,
 }
@@ -88,6 +91,7 @@ impl Broadcast {
             first_wave,
             is_map_put_off,
             served_first: ServedFirst::default(),
+            hold: Hold::default(),
             laps,
             throttle,
         }
@@ -245,6 +249,9 @@ impl Broadcast {
         led: &mut Led,
     ) -> Option<Time> {
         loop {
+            let held_until = publication
+                .as_ref()
+                .and_then(|it| self.hold.until(env, &mut self.first_wave, it, &self.throttle));
             let go_on = self.first_wave.send(env, out, shared.first_wave_pace);
             let Some(publication) = publication.as_mut() else { return go_on };
             if let (None, Feed::Signed(block)) = (go_on, publication.feed) {
@@ -258,11 +265,12 @@ impl Broadcast {
             // waves, and goes in short batches, of which a wave that has begun at the same moment spoils little.
             let Throttle { links, outlook, .. } = &self.throttle;
             let is_long = links.is_far_exceeded_by(env, outlook.likely_bytes);
+            let most = if is_long { 2 } else { largest_batch(&env.cluster, links.common) as u16 };
             let is_taken = shared.is_sending || shared.turns.is_taken(env, self.slot, is_long);
             if self.throttle.holds_back(env, out, publication, is_taken, shared.notices) {
                 return go_on.or(Some(self.throttle.review_at));
             }
-            let most = if is_long { 2 } else { u16::MAX };
+            let go_on = go_on.or(held_until);
             let sets =
                 if go_on.is_none() { publication.take_signed(env, out, most) } else { Vec::new() };
             if sets.is_empty() {

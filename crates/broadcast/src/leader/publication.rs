@@ -22,7 +22,7 @@ use kestrel_shred::{
 use super::outlook::Outlook;
 use super::pieces::Pieces;
 use crate::leader::notice::Notice;
-use crate::tree::pace::largest_batch;
+use crate::tree::pace::batch_room;
 
 /// While sets are coded ahead of the first wave, the node does its other work for this long between
 /// two batches.
@@ -166,10 +166,12 @@ impl Publication {
 
     /// How many sets the next batch has. It has none while a job has one of them.
     fn codable_sets(&self, env: &Env) -> usize {
-        let full = self.pieces.bytes() / env.cluster.settings().coding.set_bytes();
+        let set_bytes = env.cluster.settings().coding.set_bytes();
+        let full = self.pieces.bytes() / set_bytes;
+        let room = batch_room(&env.cluster, (self.len - self.pieces.bytes()) / set_bytes);
         let sets = match self.feed {
-            Feed::Open => batch_of(env, full, false),
-            Feed::Closed => batch_of(env, full + 1, true),
+            Feed::Open => full.min(room),
+            Feed::Closed => (full + 1).min(room),
             Feed::Requested | Feed::Signed(_) | Feed::Over => 0,
         };
         if self.pieces.are_at_hand(sets) { sets } else { 0 }
@@ -199,7 +201,7 @@ impl Publication {
         }
     }
 
-    /// The next few sets for the first wave, as far as they have been signed, and not many more than `most`.
+    /// The next few sets for the first wave, as far as they have been signed, and no more than `most`.
     pub(super) fn take_signed(
         &mut self,
         env: &Env,
@@ -207,9 +209,11 @@ impl Publication {
         most: u16,
     ) -> Vec<Arc<CodedSet>> {
         let signed = self.requested.iter().take_while(|it| it.signed.is_some()).count();
-        let ends_block = self.feed == Feed::Requested && signed == self.requested.len();
-        let most = usize::from(most).next_multiple_of(env.cluster.settings().sets_per_tree.into());
-        let batch = self.requested.drain(..batch_of(env, signed, ends_block).min(most));
+        let room = self
+            .requested
+            .front()
+            .map_or(0, |it| batch_room(&env.cluster, it.set.header().number.into()));
+        let batch = self.requested.drain(..signed.min(room).min(most.into()));
         let sets = Vec::from_iter(
             batch.filter_map(|it| Some(Arc::new(it.set.with_signature(it.signed?)))),
         );
@@ -219,12 +223,4 @@ impl Publication {
         out.count_many(Counter::SignedSets, sets.len());
         sets
     }
-}
-
-/// How many of `available` sets make the next batch. Sets that share trees go together (L2), unless
-/// the block ends first.
-fn batch_of(env: &Env, available: usize, ends_block: bool) -> usize {
-    let shared = usize::from(env.cluster.settings().sets_per_tree);
-    let whole = if ends_block { available } else { available / shared * shared };
-    whole.min(largest_batch(&env.cluster))
 }

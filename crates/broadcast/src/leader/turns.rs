@@ -15,7 +15,7 @@ use kestrel_shred::{Header, Slot};
 
 use super::links::Links;
 use crate::ingest::assembly::{Assembly, SetState};
-use crate::tree::pace::largest_batch;
+use crate::tree::pace::{common_link, largest_batch};
 
 /// A wave is arriving while it takes this share of an ordinary link, with no pause longer than this.
 const BUSY_SHARE: f64 = 0.125;
@@ -42,10 +42,9 @@ pub struct Turns {
 impl Turns {
     /// Notes that a wave has brought the set with this `header`.
     pub fn note_set(&mut self, env: &Env, assembly: &Assembly, header: &Header) {
+        let batch = largest_batch(&env.cluster, common_link(&env.cluster, header.slot));
         let is_overdue = |set: &SetState| {
-            !set.is_whole()
-                && usize::from(set.header.number) + largest_batch(&env.cluster)
-                    < header.number.into()
+            !set.is_whole() && usize::from(set.header.number) + batch < header.number.into()
         };
         let stage = match header.last {
             false => Stage::Arriving,

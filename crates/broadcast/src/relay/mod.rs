@@ -2,12 +2,14 @@
 //!
 //! A shred is relayed at most once in each wave, whichever version of the slot it is of, and only
 //! when it comes from its parent in the tree or is rebuilt here (R1, R2). So nobody can make this
-//! node send more than its duty, or send in a loop. [`queue`] decides when the packets leave.
+//! node send more than its duty, or send in a loop. [`queue`] decides when the packets leave,
+//! and [`run`] which of them leave together.
 
 pub mod forward;
 pub(crate) mod maps;
 pub(crate) mod queue;
 mod recipients;
+pub(crate) mod run;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,11 +26,8 @@ use kestrel_shred::{CodedSet, Slot, VerifiedShred};
 use self::maps::RelayMaps;
 use self::queue::{Inflow, Origin, RelayQueue, Wave};
 use self::recipients::RecipientBudgets;
+use self::run::{MAX_WAITING, Pause};
 use crate::tree::compute::TreeCompute;
-
-/// The most shreds that wait in all queues together, which is about 28 MB. There is room for all that
-/// were parked, since those come at once when their relay map does.
-const MAX_WAITING: usize = 16_384;
 
 /// A node shows the first wave's map again whenever it has relayed this many more shreds under it. So the
 /// more harm a map of its own could do, the sooner it finds out (R4).
@@ -95,7 +94,7 @@ impl SlotRelay {
     }
 
     fn waiting(&self) -> usize {
-        self.waves.values().map(|wave| wave.queue.len()).sum()
+        self.waves.values().map(|wave| wave.queue.waiting()).sum()
     }
 }
 
@@ -105,6 +104,7 @@ pub(crate) struct Relay {
     /// At most one entry for each live slot, or two for each validator.
     inflows: BTreeMap<Account, Inflow>,
     recipients: RecipientBudgets,
+    pause: Pause,
     wake_at: Time,
 }
 
@@ -114,6 +114,7 @@ impl Relay {
             slots: BTreeMap::new(),
             inflows: BTreeMap::new(),
             recipients: RecipientBudgets::new(compute),
+            pause: Pause::default(),
             wake_at: Time::NEVER,
         }
     }
@@ -155,7 +156,7 @@ impl Relay {
         !trees.tree(number, index).has_duty(me) || self.slots.get(&slot).is_some_and(has_relayed)
     }
 
-    /// Sends on a shred that this node [owes](Self::owes) in this wave.
+    /// Queues a shred that this node [owes](Self::owes) in this wave.
     pub(crate) fn relay(
         &mut self,
         env: &Env,
@@ -166,22 +167,13 @@ impl Relay {
     ) {
         let (Some(me), Some(trees)) = (env.me, maps.trees(env, slot, id)) else { return };
         let wave = self.slots.entry(slot).or_default().waves.entry(id).or_default();
-        let inflow =
-            self.inflows.entry(Account::of(env, Wave { slot, id, trees, me })).or_default();
         let is_first = wave.claim(shred.signed_header().number, shred.index());
         assert!(is_first, "R2: a shred is relayed once in each wave");
         out.count(Counter::RelayedShreds);
         wave.passed_on += 1;
         let is_time_to_compare = wave.passed_on.is_multiple_of(SHREDS_BETWEEN_COMPARISONS);
-        wave.queue.push(env, shred.clone(), Origin::Parent);
-        let due = wave.queue.send_due(
-            env,
-            out,
-            Wave { slot, id, trees, me },
-            inflow,
-            &mut self.recipients,
-        );
-        self.resume_at(out, due);
+        wave.queue.push(env, out, Wave { slot, id, trees, me }, shred.clone(), Origin::Parent);
+        self.note_queued(env, out);
         if id == RelayMapId::FIRST_WAVE && is_time_to_compare {
             maps.show_again(env, out, slot);
         }
@@ -197,7 +189,7 @@ impl Relay {
         }
     }
 
-    /// Sends the first wave's shreds of a rebuilt set that this node owed and never got (R3). This
+    /// Queues the first wave's shreds of a rebuilt set that this node owed and never got (R3). This
     /// is what stops loss from compounding with depth.
     pub(crate) fn relay_rebuilt(
         &mut self,
@@ -220,41 +212,32 @@ impl Relay {
         }
         let Some(trees) = maps.trees(env, slot, id) else { return };
         let wave = state.waves.entry(id).or_default();
-        let comparisons = wave.rebuilt / SHREDS_BETWEEN_COMPARISONS;
+        let before = wave.rebuilt;
         for index in trees.first_wave_indices(header) {
             if trees.tree(header.number, index).has_duty(me) && wave.claim(header.number, index) {
                 out.count(Counter::RelayedRebuiltShreds);
                 wave.rebuilt += 1;
-                wave.queue.push(env, coded.shred(index), origin);
+                wave.queue.push(env, out, Wave { slot, id, trees, me }, coded.shred(index), origin);
             }
         }
-        let is_time_to_compare = wave.rebuilt / SHREDS_BETWEEN_COMPARISONS > comparisons;
-        let inflow =
-            self.inflows.entry(Account::of(env, Wave { slot, id, trees, me })).or_default();
-        let due = wave.queue.send_due(
-            env,
-            out,
-            Wave { slot, id, trees, me },
-            inflow,
-            &mut self.recipients,
-        );
-        self.resume_at(out, due);
+        let is_time_to_compare =
+            wave.rebuilt / SHREDS_BETWEEN_COMPARISONS > before / SHREDS_BETWEEN_COMPARISONS;
+        if wave.rebuilt > before {
+            self.note_queued(env, out);
+        }
         if id == RelayMapId::FIRST_WAVE && is_time_to_compare {
             maps.show_again(env, out, slot);
         }
     }
 
-    /// Notes when a queue that has just grown is to go on, and keeps the queues within their bound.
+    /// Has what was just queued leave at the end of the pause, and keeps the queues within their bound.
     /// The slot with the most shreds waiting gives way, so that a leader crowds out only its own.
-    fn resume_at(&mut self, out: &mut Outputs, due: Time) {
-        if due == Time::NEVER {
-            return;
-        }
-        self.wake_at = self.wake_at.min(due);
-        for _ in MAX_WAITING..self.slots.values().map(SlotRelay::waiting).sum() {
+    fn note_queued(&mut self, env: &Env, out: &mut Outputs) {
+        self.wake_at = self.wake_at.min(self.pause.end(env.now));
+        while self.slots.values().map(SlotRelay::waiting).sum::<usize>() > MAX_WAITING {
             let fullest = self.slots.values_mut().max_by_key(|state| state.waiting());
             let waves = &mut fullest.expect("shreds are waiting").waves;
-            let latest = waves.values_mut().rfind(|wave| !wave.queue.is_empty());
+            let latest = waves.values_mut().rfind(|wave| wave.queue.waiting() > 0);
             latest.expect("the slot has the most").queue.drop_newest(out);
         }
     }
@@ -263,7 +246,7 @@ impl Relay {
         self.wake_at
     }
 
-    /// Sends what has waited for the link: first waves before later ones, and old slots before new.
+    /// Sends what waits: first waves before later ones, and old slots before new.
     pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs, maps: &mut RelayMaps) {
         self.wake_at = Time::NEVER;
         let Some(me) = env.me else { return };
@@ -276,15 +259,10 @@ impl Relay {
             if maps.is_contested(slot, id) {
                 *queue = RelayQueue::default();
             } else if let Some(trees) = maps.trees(env, slot, id) {
-                let inflow =
-                    self.inflows.entry(Account::of(env, Wave { slot, id, trees, me })).or_default();
-                let due = queue.send_due(
-                    env,
-                    out,
-                    Wave { slot, id, trees, me },
-                    inflow,
-                    &mut self.recipients,
-                );
+                let wave = Wave { slot, id, trees, me };
+                let inflow = self.inflows.entry(Account::of(env, wave)).or_default();
+                let budgets = (inflow, &mut self.recipients);
+                let due = queue.send_due(env, out, wave, budgets, &mut self.pause);
                 self.wake_at = self.wake_at.min(due);
             }
         }

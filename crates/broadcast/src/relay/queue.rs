@@ -7,11 +7,9 @@
 //! rate. And since the leader chose the map, whatever is not a first wave at its proper time must also
 //! fit the [budget of its recipient](super::recipients).
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
-use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::{Outputs, Priority};
 use kestrel_link::rate_limiter::{Rate, RateLimiter};
@@ -20,8 +18,9 @@ use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::{BareShred, Slot, VerifiedShred};
 
-use super::forward::packets_owed;
+use super::forward::children_owed;
 use super::recipients::{Claim, RecipientBudgets, allowed_rate};
+use super::run::{Pause, Sending, Waiting, longest_run};
 use crate::policy::WAVES_END_AFTER;
 use crate::tree::duty::ONE;
 use crate::tree::{WaveTrees, pace};
@@ -32,7 +31,7 @@ const FIRST_WAVE_TRAVEL_TIME: Duration = ms(300);
 /// An honest first wave reaches no relay earlier than this before its slot, by the relay's clock.
 const LARGEST_CLOCK_ERROR: Duration = ms(400);
 
-/// How far a slot's shreds may run ahead of its rate.
+/// How far a slot's shreds may run ahead of its rate, unless those of one tree count for more.
 const INFLOW_BURST: Duration = ms(100);
 
 /// What a shred counts for at most. Otherwise one rare duty would hold up a relay's common ones.
@@ -43,9 +42,6 @@ const COST_OF_A_SKIPPED_PACKET: Duration = Duration::from_micros(2);
 
 /// How soon a first wave tries again, if a recipient's budget had no room.
 const RETRY_AFTER: Duration = ms(5);
-
-/// How long a shred may wait. An older one would come too late to be of use.
-const LONGEST_WAIT: Duration = ms(300);
 
 /// How a shred came to this node. Those that are rebuilt here come many at once, and may leave after the
 /// shreds that are passing through.
@@ -58,15 +54,8 @@ pub(super) enum Origin {
     RebuiltFromLaterWaves,
 }
 
-struct Waiting {
-    shred: VerifiedShred,
-    since: Time,
-    origin: Origin,
-    /// How many of its packets have been sent or left out.
-    sent: usize,
-    /// Whether any have been left out.
-    is_cut_short: bool,
-}
+/// What the shreds of a run have in common: their origin, and their [children](WaveTrees::children_key).
+type Key = (Origin, Option<(u16, u8)>);
 
 /// A slot's budget at this node, for each of its two duties. Members can give it more to do as a relay, by
 /// sending shreds that the leader never did. The later waves have only heads, so that does not delay them.
@@ -87,34 +76,40 @@ pub(super) struct Wave<'a> {
 
 #[derive(Default)]
 pub(super) struct RelayQueue {
-    waiting: VecDeque<Waiting>,
+    waiting: Waiting<Key>,
+    /// The run that is leaving, and what each of its shreds has cost.
+    sending: Option<(Sending, Costs)>,
     /// It is worked out when the wave first has spare traffic.
     allowed_rate: Option<Rate>,
 }
 
 impl RelayQueue {
     pub(super) fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting() == 0 && self.sending.is_none()
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.waiting.len()
+    /// How many shreds have not begun to leave.
+    pub(super) fn waiting(&self) -> usize {
+        self.waiting.shreds()
     }
 
-    /// Gives up the shred that came last.
+    /// Gives up the run that was begun last.
     pub(super) fn drop_newest(&mut self, out: &mut Outputs) {
-        self.waiting.pop_back();
-        out.count(Counter::UnrelayedShreds);
+        self.waiting.drop_newest(out);
     }
 
-    pub(super) fn push(&mut self, env: &Env, shred: VerifiedShred, origin: Origin) {
-        self.waiting.push_back(Waiting {
-            shred,
-            since: env.now,
-            origin,
-            sent: 0,
-            is_cut_short: false,
-        });
+    pub(super) fn push(
+        &mut self,
+        env: &Env,
+        out: &Outputs,
+        wave: Wave,
+        shred: VerifiedShred,
+        origin: Origin,
+    ) {
+        let children = wave.trees.children_key(shred.signed_header().number, shred.index());
+        // A recipient's budget may have room for only a few packets.
+        let most = if wave.is_spare_traffic(env) { 1 } else { longest_run(out.link_rate(env)) };
+        self.waiting.push(env.now, (origin, children), shred, most);
     }
 
     /// Sends what the link and the budgets allow. Returns when to go on.
@@ -123,55 +118,55 @@ impl RelayQueue {
         env: &Env,
         out: &mut Outputs,
         wave: Wave,
-        inflow: &mut Inflow,
-        recipients: &mut RecipientBudgets,
+        (inflow, recipients): (&mut Inflow, &mut RecipientBudgets),
+        pause: &mut Pause,
     ) -> Time {
-        while self.waiting.pop_front_if(|oldest| env.now > oldest.since + LONGEST_WAIT).is_some() {
-            out.count(Counter::UnrelayedShreds);
-        }
+        self.waiting.drop_stale(env.now, out);
         let priority = wave.priority(env);
         let claim = (wave.is_spare_traffic(env) && !self.is_empty()).then(|| {
             let rate = || allowed_rate(env, &*recipients.compute, wave.slot, wave.me);
             wave.claim(env, *self.allowed_rate.get_or_insert_with(rate))
         });
-        while let Some(Waiting { shred, origin, sent, is_cut_short, .. }) = self.waiting.front_mut()
-        {
-            let costs = wave.inflow_costs(env, shred);
-            if let Some(go_on) = inflow.is_full_until(env, costs).filter(|_| *sent == 0) {
-                return go_on;
-            }
-            let label = if *origin == Origin::RebuiltFromLaterWaves {
-                RelayMapId::later_wave(0)
-            } else {
-                wave.id
-            };
-            let owed = packets_owed(env.cluster.settings(), wave.trees, label, wave.me, shred);
-            for (child, body) in owed.skip(*sent) {
+        loop {
+            while let Some((sending, costs)) = &mut self.sending
+                && let Some((child, run)) = sending.next(env.now)
+            {
                 if let Some(go_on) = out.link_busy_until(env, priority) {
                     return go_on;
-                }
-                if claim.is_none_or(|claim| recipients.admit(env, claim, child, body.wire_len())) {
-                    match *origin != Origin::Parent || wave.id.is_later_wave() {
-                        true => out.send_bulk(env, child, body),
-                        false => out.send(env, child, body),
-                    }
+                } else if claim.is_none_or(|it| recipients.admit(env, it, child, run.wire_len())) {
+                    sending.send_next(env, out, pause);
                 } else if wave.id.is_later_wave() {
                     // One recipient must not hold up the others.
-                    inflow.charge(env, costs.each(COST_OF_A_SKIPPED_PACKET));
-                    *is_cut_short = true;
+                    inflow.charge(env, costs.map(|_| COST_OF_A_SKIPPED_PACKET));
+                    sending.skip_next();
                 } else {
                     // A first wave may only be waiting for its slot to be opened here.
                     return env.now + RETRY_AFTER;
                 }
-                if *sent == 0 {
-                    inflow.charge(env, costs);
-                }
-                *sent += 1;
             }
-            out.count_many(Counter::UnrelayedShreds, usize::from(*is_cut_short));
-            self.waiting.pop_front();
+            if let Some((sending, _)) = self.sending.take() {
+                sending.finish(out);
+            }
+            if let Err(go_on) = self.begin_next(env, wave, inflow) {
+                return go_on;
+            }
         }
-        Time::NEVER
+    }
+
+    /// Charges the oldest run to the slot's budget and begins it, or says when to try again.
+    fn begin_next(&mut self, env: &Env, wave: Wave, inflow: &mut Inflow) -> Result<(), Time> {
+        let costs = wave.inflow_costs(env, &self.waiting.oldest().ok_or(Time::NEVER)?.shreds[0]);
+        inflow.is_full_until(env, costs, wave.trees.sets_per_tree()).map_or(Ok(()), Err)?;
+        let group = self.waiting.take(|_| true).expect("there is an oldest");
+        inflow.charge(env, costs.map(|it| it * group.shreds.len() as u32));
+        let manner = match group.key.0 {
+            Origin::Parent => (wave.id, wave.id.is_later_wave()),
+            Origin::RebuiltFromFirstWave => (wave.id, true),
+            Origin::RebuiltFromLaterWaves => (RelayMapId::later_wave(0), true),
+        };
+        let children = children_owed(wave.trees, wave.me, &group.shreds[0]);
+        self.sending = Some((Sending::new(env, &group, manner, children), costs));
+        Ok(())
     }
 }
 
@@ -183,19 +178,19 @@ struct Costs {
 }
 
 impl Costs {
-    /// `cost` in each of the same duties.
-    fn each(self, cost: Duration) -> Self {
-        Self { as_head: self.as_head.and(Some(cost)), as_relay: self.as_relay.and(Some(cost)) }
+    fn map(self, change: impl Fn(Duration) -> Duration) -> Self {
+        Self { as_head: self.as_head.map(&change), as_relay: self.as_relay.map(&change) }
     }
 }
 
 impl Inflow {
-    /// When there will be room for a shred with these costs, unless there is now.
-    fn is_full_until(&self, env: &Env, costs: Costs) -> Option<Time> {
-        let needed =
-            [costs.as_head.and(Some(self.as_head)), costs.as_relay.and(Some(self.as_relay))];
-        let full = needed.into_iter().flatten().filter(|it| it.backlog(env.now) > INFLOW_BURST);
-        full.map(|it| it.drains_to(INFLOW_BURST)).max()
+    /// When there will be room for a shred with these costs, of which one tree has so `many`, unless there is now.
+    fn is_full_until(&self, env: &Env, costs: Costs, many: u16) -> Option<Time> {
+        let full_until = |(cost, budget): (Option<Duration>, RateLimiter)| {
+            Some(budget.drains_to(INFLOW_BURST.max(cost? * many.into())))
+        };
+        let needed = [(costs.as_head, self.as_head), (costs.as_relay, self.as_relay)];
+        needed.into_iter().filter_map(full_until).max().filter(|&it| it > env.now)
     }
 
     fn charge(&mut self, env: &Env, costs: Costs) {

@@ -126,7 +126,7 @@ impl RecipientBudgets {
         };
         budget.backlogs[own].current_until = current_until.max(budget.backlogs[own].current_until);
         let part = BURST * budget.backlogs[own].weight(env.now) / budget.total_weight(env.now);
-        let burst = part.max(cost * BURST_TREES * env.cluster.settings().sets_per_tree.into());
+        let burst = part.max(cost * BURST_TREES);
         let backlog = &mut budget.backlogs[own].time;
         let is_admitted = *backlog <= if is_later_wave { burst } else { burst / 2 };
         if is_admitted {

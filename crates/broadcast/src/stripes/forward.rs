@@ -5,10 +5,10 @@
 //! head keeps to its own share of what the carrier has spare.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
-use kestrel_link::cluster::settings::Settings;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
@@ -17,12 +17,14 @@ use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_link::wire::stripes::{Errand, STRIPES};
-use kestrel_shred::{BareShred, Slot, VerifiedShred};
+use kestrel_shred::{Slot, VerifiedShred};
 use rustc_hash::FxHashSet;
 
 use super::budget::{Claim, FairBudget};
 use super::layout::{Layout, Recipients};
-use crate::relay::forward::whole_shred_spacing;
+use crate::relay::forward::for_a_leaf;
+use crate::relay::run::{Group, MAX_WAITING, Pause, Sending, Waiting, longest_run};
+use crate::tree::Child;
 
 /// How far a carrier may run ahead of the stream, which lets a whole block pass at the speed of an ordinary link.
 pub(crate) const FEED_BURST: Duration = ms(280);
@@ -32,11 +34,6 @@ pub(super) const HEAD_BURST: Duration = ms(150);
 /// A first wave is urgent from this long before its slot until this long after it, which covers a wrong clock and the
 /// way across the world.
 const URGENT_AROUND: Duration = ms(400);
-
-/// How long a shred may wait for the link. An older one would come too late to be of use.
-const LONGEST_WAIT: Duration = ms(300);
-/// The most shreds that wait, which is about 28 MB.
-const MAX_WAITING: usize = 16_384;
 
 /// The duties in which a node sends each shred at most once.
 #[derive(Clone, Copy)]
@@ -52,15 +49,63 @@ impl From<Errand> for Duty {
     }
 }
 
-/// One shred on its way to its recipients.
-struct Job {
-    body: Body,
-    /// The same shred, for those who want no bare ones.
-    whole: VerifiedShred,
-    to: Recipients,
-    /// The packets that have yet to leave. Second copies follow all the first.
-    packets: std::ops::Range<usize>,
-    since: Time,
+/// In what form, and how often, each recipient is sent a shred.
+#[derive(Clone, Copy, PartialEq)]
+enum Hop {
+    ToCarriers { copies: usize },
+    ToLeaves,
+    Lap,
+}
+
+impl Hop {
+    fn copies(self) -> usize {
+        if let Self::ToCarriers { copies } = self { copies } else { 1 }
+    }
+
+    /// What `shred` takes of a recipient's link.
+    fn bytes(self, env: &Env, shred: &VerifiedShred) -> usize {
+        let body = match self {
+            Self::ToLeaves => for_a_leaf(env.cluster.settings(), RelayMapId::FIRST_WAVE, shred),
+            _ => Body::Shred(Route::FIRST_WAVE, shred.clone().into()),
+        };
+        self.copies() * (body.wire_len() + IP_UDP_BYTES)
+    }
+}
+
+/// What the shreds of a run have in common. They may be of any sets, lanes and leaders.
+struct Key(Hop, Recipients);
+
+impl PartialEq for Key {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0 && Arc::ptr_eq(&self.1, &other.1)
+    }
+}
+
+/// The urgent shreds, or the others.
+#[derive(Default)]
+struct Turns {
+    /// One for each leader, the next in turn first.
+    queues: VecDeque<(ValidatorIndex, Waiting<Key>)>,
+    sending: Option<Sending>,
+}
+
+impl Turns {
+    /// The oldest shreds of the leader whose turn it is, joined by those of others that go the same way.
+    fn next_group(&mut self, env: &Env, out: &mut Outputs) -> Option<Group<Key>> {
+        self.queues.retain_mut(|(_, waiting)| {
+            waiting.drop_stale(env.now, out);
+            waiting.shreds() > 0
+        });
+        let mut group = self.queues.front_mut()?.1.take(|_| true)?;
+        self.queues.rotate_left(1);
+        let most = longest_run(out.link_rate(env));
+        for (_, waiting) in &mut self.queues {
+            let room @ 1.. = most.saturating_sub(group.shreds.len()) else { break };
+            let other = waiting.take(|it| it.key == group.key && it.shreds.len() <= room);
+            group.shreds.extend(other.into_iter().flat_map(|it| it.shreds));
+        }
+        Some(group)
+    }
 }
 
 #[derive(Default)]
@@ -71,9 +116,9 @@ pub(super) struct Forwarder {
     as_carrier: BTreeMap<usize, FairBudget>,
     /// By stripe, or just one where all stripes go to the same members.
     as_head: Vec<FairBudget>,
-    /// The urgent queues and the others, one for each leader. Those of a kind take turns, and none is empty.
-    queues: [VecDeque<(Claim, VecDeque<Job>)>; 2],
-    waiting: usize,
+    /// The urgent ones first.
+    turns: [Turns; 2],
+    pause: Pause,
     /// The members that have asked for whole shreds only.
     only_whole: FxHashSet<ValidatorIndex>,
     go_on: Option<Time>,
@@ -116,14 +161,13 @@ impl Forwarder {
         shred: &VerifiedShred,
     ) {
         let Some(claim) = self.claim(env, Duty::Carrier, shred) else { return };
-        let body = for_a_leaf(env.cluster.settings(), shred);
-        let cost = layout.feed_rate().time_for(body.wire_len() + IP_UDP_BYTES);
+        let cost = layout.feed_rate().time_for(Hop::ToLeaves.bytes(env, shred));
         let budget = self.as_carrier.entry(stripe).or_default();
         if !budget.has_room(env.now, claim, cost, FEED_BURST) {
             return out.count(Counter::UnrelayedShreds);
         }
         budget.charge(env.now, claim, cost);
-        self.queue(env, out, claim, (shred, body), leaves, 1);
+        self.queue(env, out, claim, Key(Hop::ToLeaves, leaves.clone()), shred);
     }
 
     /// Does the `errand` on which its leader has sent `shred`, as a head that has this `share` of all duty.
@@ -136,14 +180,11 @@ impl Forwarder {
         shred: &VerifiedShred,
     ) {
         let Some(claim) = self.claim(env, errand.into(), shred) else { return };
-        let whole = |route| Body::Shred(route, shred.clone().into());
-        let (body, to, copies) = match errand {
-            Errand::Lap => (whole(Route::LATER_WAVE), layout.everyone(), 1),
-            _ if layout.is_direct() => {
-                (for_a_leaf(env.cluster.settings(), shred), layout.everyone(), 1)
-            }
+        let (hop, to) = match errand {
+            Errand::Lap => (Hop::Lap, layout.everyone()),
+            _ if layout.is_direct() => (Hop::ToLeaves, layout.everyone()),
             Errand::Spread { twice, .. } => {
-                (whole(Route::FIRST_WAVE), layout.carriers(stripe), 1 + usize::from(twice))
+                (Hop::ToCarriers { copies: 1 + usize::from(twice) }, layout.carriers(stripe))
             }
         };
         let budgets = if layout.is_direct() { 1 } else { STRIPES };
@@ -155,16 +196,13 @@ impl Forwarder {
             Errand::Lap => (0..budgets, layout.most_seats()),
             Errand::Spread { .. } => (own..own + 1, (STRIPES / budgets) as f64),
         };
-        let cost = layout
-            .seat_rate()
-            .times(share * seats)
-            .time_for(copies * (body.wire_len() + IP_UDP_BYTES));
+        let cost = layout.seat_rate().times(share * seats).time_for(hop.bytes(env, shred));
         let charged = &mut self.as_head[charged];
         if !charged.iter_mut().all(|it| it.has_room(env.now, claim, cost, HEAD_BURST)) {
             return out.count(Counter::ErrandsRefused);
         }
         charged.iter_mut().for_each(|it| it.charge(env.now, claim, cost));
-        self.queue(env, out, claim, (shred, body), to, copies);
+        self.queue(env, out, claim, Key(hop, to.clone()), shred);
     }
 
     fn queue(
@@ -172,31 +210,23 @@ impl Forwarder {
         env: &Env,
         out: &mut Outputs,
         claim: Claim,
-        (shred, body): (&VerifiedShred, Body),
-        to: &Recipients,
-        copies: usize,
+        key: Key,
+        shred: &VerifiedShred,
     ) {
         out.count(Counter::RelayedShreds);
-        // Starting anywhere spreads the wait for the link, and any run of losses, over the recipients.
-        let first = out.rng.usize(..=to.len());
-        let packets = first..first + copies * to.len();
-        let job = Job { body, whole: shred.clone(), to: to.clone(), packets, since: env.now };
-        let queues = &mut self.queues[usize::from(!claim.is_urgent)];
-        match queues.iter_mut().find(|it| it.0 == claim) {
-            Some((_, jobs)) => jobs.push_back(job),
-            None => queues.push_back((claim, [job].into())),
-        }
-        self.waiting += 1;
-        if self.waiting > MAX_WAITING {
+        let queues = &mut self.turns[usize::from(!claim.is_urgent)].queues;
+        let own = queues.iter().position(|it| it.0 == claim.leader).unwrap_or_else(|| {
+            queues.push_back((claim.leader, Waiting::default()));
+            queues.len() - 1
+        });
+        queues[own].1.push(env.now, key, shred.clone(), longest_run(out.link_rate(env)));
+        let all = self.turns.iter().flat_map(|it| &it.queues);
+        if all.map(|it| it.1.shreds()).sum::<usize>() > MAX_WAITING {
             // The longest queue gives way, so that a leader crowds out only its own shreds.
-            let all = self.queues.iter_mut().flatten().map(|(_, jobs)| jobs);
-            if let Some(jobs) = all.filter(|it| it.len() > 1).max_by_key(|it| it.len()) {
-                jobs.pop_back();
-                self.waiting -= 1;
-                out.count(Counter::UnrelayedShreds);
-            }
+            let all = self.turns.iter_mut().flat_map(|it| &mut it.queues);
+            all.max_by_key(|it| it.1.shreds()).expect("shreds are waiting").1.drop_newest(out);
         }
-        self.tick(env, out);
+        self.go_on = Some(self.wake_at().min(self.pause.end(env.now)));
     }
 
     /// Sends as much as the link allows.
@@ -204,52 +234,38 @@ impl Forwarder {
         self.go_on = self.send(env, out, true).or_else(|| self.send(env, out, false));
     }
 
-    /// Sends one shred of each leader in turn. Returns when to go on, unless none is left.
+    /// Sends one run of each leader in turn. Returns when to go on, unless none is left.
     fn send(&mut self, env: &Env, out: &mut Outputs, is_urgent: bool) -> Option<Time> {
-        let queues = &mut self.queues[usize::from(!is_urgent)];
+        let turns = &mut self.turns[usize::from(!is_urgent)];
         let priority = if is_urgent { Priority::RunningSlot } else { Priority::Spare };
-        while let Some((_, jobs)) = queues.front_mut() {
-            let job = jobs.front_mut().expect("no queue is empty");
-            while !job.packets.is_empty() && env.now <= job.since + LONGEST_WAIT {
+        loop {
+            while let Some(sending) = turns.sending.as_mut().filter(|it| it.next(env.now).is_some())
+            {
                 if let Some(go_on) = out.link_busy_until(env, priority) {
                     return Some(go_on);
                 }
-                let to = job.to[job.packets.start % job.to.len()];
-                job.packets.start += 1;
-                let body = match &job.body {
-                    Body::Bare(..) if self.only_whole.contains(&to) => {
-                        Body::Shred(Route::FIRST_WAVE, job.whole.clone().into())
-                    }
-                    body => body.clone(),
-                };
-                match is_urgent {
-                    _ if Some(to) == env.me => {}
-                    true => out.send(env, to, body),
-                    false => out.send_bulk(env, to, body),
-                }
+                sending.send_next(env, out, &mut self.pause);
             }
-            out.count_many(Counter::UnrelayedShreds, usize::from(!job.packets.is_empty()));
-            jobs.pop_front();
-            self.waiting -= 1;
-            match jobs.is_empty() {
-                true => drop(queues.pop_front()),
-                false => queues.rotate_left(1),
+            if let Some(sending) = turns.sending.take() {
+                sending.finish(out);
             }
+            let group = turns.next_group(env, out)?;
+            let Key(hop, to) = &group.key;
+            // Starting anywhere spreads the wait for the link, and any run of losses, over the recipients.
+            let (last, first) = to.split_at(out.rng.usize(..=to.len()));
+            let copies = first.iter().chain(last).cycle().take(hop.copies() * to.len());
+            let children = copies.filter(|&&it| Some(it) != env.me).map(|&validator| Child {
+                validator,
+                has_duty: *hop != Hop::ToLeaves || self.only_whole.contains(&validator),
+            });
+            let label =
+                if *hop == Hop::Lap { RelayMapId::later_wave(0) } else { RelayMapId::FIRST_WAVE };
+            turns.sending = Some(Sending::new(env, &group, (label, !is_urgent), children));
         }
-        None
     }
 
     /// Forgets the slots that `doomed` picks.
     pub(super) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.sent.retain(|&(slot, _), _| !doomed(slot));
-    }
-}
-
-/// A leaf needs only a few whole shreds of a set, for its header.
-pub fn for_a_leaf(settings: &Settings, shred: &VerifiedShred) -> Body {
-    let spacing = whole_shred_spacing(shred.signed_header().shape);
-    match settings.bare_shreds && usize::from(shred.index()) % spacing != 0 {
-        true => Body::Bare(RelayMapId::FIRST_WAVE, BareShred::from(shred)),
-        false => Body::Shred(Route::FIRST_WAVE, shred.clone().into()),
     }
 }

@@ -172,7 +172,9 @@ impl Heads {
         let row = u64::from(index) / STRIPES as u64;
         let draw = split_mix(header.slot.0, lap as u64)
             .wrapping_add(STEPS[2].wrapping_mul(stripe as u64))
-            .wrapping_add(STEPS[0].wrapping_mul(header.number.into()))
+            .wrapping_add(
+                STEPS[0].wrapping_mul((header.number / self.layout.sets_per_head()).into()),
+            )
             .wrapping_add(STEPS[1].wrapping_mul(row));
         let heads = if lap == 0 { &self.members[..self.near] } else { &self.members };
         let point = heads.last()?.1 * (draw as f64 / u64::MAX as f64);

@@ -9,10 +9,12 @@ use std::sync::Arc;
 use kestrel_link::cluster::Cluster;
 use kestrel_link::cluster::epoch::{Epoch, UNDECLARED_LINK_MBIT, ValidatorIndex};
 use kestrel_link::rate_limiter::Rate;
+use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_link::wire::stripes::{STRIPES, StripeSet};
 use kestrel_shred::Slot;
 use rustc_hash::FxHashMap;
 
+use super::forward::HEAD_BURST;
 use crate::tree::duty::ONE;
 use crate::tree::{pace, split_mix};
 
@@ -90,7 +92,8 @@ impl Layout {
     /// The stripe of the shred at `index` in set `number` of `slot`.
     pub fn stripe(&self, (slot, number, index): (Slot, u16, u8)) -> usize {
         let first = split_mix(split_mix(slot.0, 0), (number / self.sets_per_tree).into());
-        (first.wrapping_add(index.into()) % STRIPES as u64) as usize
+        // Sets that share stripes give the same ones a shred more than the rest. The step spreads those over the carriers.
+        (first.wrapping_add(39 * u64::from(index)) % STRIPES as u64) as usize
     }
 
     /// Whether the epoch is so small that heads serve every member, and nobody carries a stripe.
@@ -141,6 +144,13 @@ impl Layout {
     /// The most that a leaf is sent by all its feeders: the stream, with its envelopes.
     pub(crate) fn fastest_stream(&self) -> Rate {
         self.stream.times(9.0 / 8.0)
+    }
+
+    /// How many consecutive sets a leader gives the same heads. With second copies, their shreds take at most a quarter of
+    /// an average head's burst.
+    pub(super) fn sets_per_head(&self) -> u16 {
+        let cost = self.seat_rate().time_for(2 * MAX_DATAGRAM_BYTES * self.members.len());
+        1 << ((HEAD_BURST / 4).div_duration_f64(cost) as u16).clamp(1, self.sets_per_tree).ilog2()
     }
 
     /// The rate at which all heads together may send one carrier one stripe. That leaves the busiest carrier room

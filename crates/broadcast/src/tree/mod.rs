@@ -1,4 +1,4 @@
-//! Relay trees: the leader, one head, a few relays in each zone, and leaves. Every shred has its own.
+//! Relay trees: the leader, one head, a few relays in each zone, and leaves. Each shred of a set has its own.
 //!
 //! Nothing is shuffled for each shred. The members are shuffled once for each wave and grouped by
 //! zone, and their chances of being a relay are laid end to end. A shred draws one offset `u`, and
@@ -79,6 +79,14 @@ pub(crate) fn certain_shreds(
 /// the head.
 pub(crate) fn fewest_relays(recipients: usize) -> usize {
     recipients.checked_sub(1).map_or(0, |below| below.isqrt() + 1)
+}
+
+/// How many sets of `slot` share each tree of the map `id`. A lap's head serves everyone, so one shred is enough for it.
+fn sets_per_tree(cluster: &Cluster, slot: Slot, id: RelayMapId) -> u16 {
+    let settings = cluster.settings();
+    let most =
+        if id.is_later_wave() { 1 } else { settings.coding.sets(cluster.max_block_bytes(slot)) };
+    usize::from(settings.sets_per_tree).min(most) as u16
 }
 
 /// Where a zone lies among the places, and which relays are its own.
@@ -165,7 +173,7 @@ impl WaveTrees {
             shape: map.shape,
             duty,
             seed,
-            sets_per_tree: cluster.settings().sets_per_tree,
+            sets_per_tree: sets_per_tree(cluster, slot, id),
             data_shreds_per_set: cluster.settings().coding.full().data(),
             zones: Vec::new(),
             order: Vec::with_capacity(members.len()),
@@ -224,6 +232,17 @@ impl WaveTrees {
             header.shape.data(),
             header.number == 0,
         ))
+    }
+
+    /// How many sets share each tree.
+    pub(crate) fn sets_per_tree(&self) -> u16 {
+        self.sets_per_tree
+    }
+
+    /// A node with duty has the same children for all the shreds with one key. Without leaves, that is all shreds.
+    pub(crate) fn children_key(&self, number: u16, index: u8) -> Option<(u16, u8)> {
+        let has_leaves = self.zones.iter().any(|zone| zone.size.leaves() > 0);
+        has_leaves.then_some((number / self.sets_per_tree, index))
     }
 
     /// The tree of the shred at `index` in set `number`.

@@ -11,6 +11,7 @@ use kestrel_link::rate_limiter::Rate;
 use kestrel_shred::{Shred, Slot};
 
 use super::duty::stream_bits_per_slot;
+use crate::relay::run::longest_run;
 
 /// For traffic that lasts, a faster link counts as this fast, unless full blocks need more. Beyond it the limit is a
 /// node's processor, which nobody declares. A first wave is short, and may go [faster](first_wave_link).
@@ -22,16 +23,23 @@ const LEAST_SPARE_SHARE: f64 = 0.35;
 /// How many sets' shreds are mixed on the leader's link, when it has the bytes for that many.
 const MIXED_SETS: usize = 8;
 
-/// The most sets in one batch of a first wave. Sets that share trees go together (L2).
-pub(crate) fn largest_batch(cluster: &Cluster) -> usize {
-    MIXED_SETS.next_multiple_of(cluster.settings().sets_per_tree.into())
+/// The most sets in a batch of a first wave that begins with set `first`. It ends where the shared trees do (L2).
+pub(crate) fn batch_room(cluster: &Cluster, first: usize) -> usize {
+    let shared = cluster.settings().sets_per_tree.into();
+    MIXED_SETS.next_multiple_of(shared) - first % shared
+}
+
+/// The most sets in any batch, where an ordinary member has this `link`. More than fit a run would only hold up the first.
+pub(crate) fn largest_batch(cluster: &Cluster, link: Rate) -> usize {
+    batch_room(cluster, 0).min(longest_run(link).max(MIXED_SETS))
 }
 
 /// The longest that a batch takes at the leader's pace, or on the leader's own link if that is slower. A node sees
 /// all its sets when it begins.
 pub fn time_for_a_batch(cluster: &Cluster, slot: Slot) -> Duration {
     let coding = cluster.settings().coding;
-    let sets = largest_batch(cluster).min(coding.sets(cluster.max_block_bytes(slot)));
+    let sets = largest_batch(cluster, common_link(cluster, slot))
+        .min(coding.sets(cluster.max_block_bytes(slot)));
     let bytes = sets * coding.full().total() * Shred::MAX_BYTES;
     let (epoch, common) = (cluster.epoch(slot), common_link(cluster, slot));
     let leader = cluster.signer(slot).and_then(|key| epoch.member(cluster.index_of(key)?));

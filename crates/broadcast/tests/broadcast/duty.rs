@@ -39,10 +39,10 @@ fn map_without(cluster: &Cluster, is_spared: impl Fn(usize) -> bool) -> RelayMap
     map
 }
 
-/// The packets that each validator sends for each shred, over 64 full sets. One to a node that has
+/// The packets that each validator sends for each shred, over 64 full sets that share no trees. One to a node that has
 /// duty counts as `whole`.
 fn measured_load(trees: &WaveTrees, count: usize, whole: f64) -> Vec<f64> {
-    let all = (0..64).flat_map(|set| (0..=255).map(move |index| trees.tree(set, index)));
+    let all = (0..64).flat_map(|set| (0..=255).map(move |index| trees.tree(16 * set, index)));
     let sent = |node| {
         let children = all.clone().flat_map(|tree| tree.children(ValidatorIndex(node)));
         children.map(|child| if child.has_duty { whole } else { 1.0 }).sum::<f64>()

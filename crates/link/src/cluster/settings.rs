@@ -55,15 +55,9 @@ pub struct Settings {
     pub duty_cap_percent: f64,
     /// The most of a validator's declared link, in percent, that relaying full blocks takes.
     pub link_cap_percent: u8,
-    /// How many consecutive sets send the shred at one index down the same tree. Above 1, relays
-    /// have several packets for one peer at a time, which the kernel sends more cheaply. The leader
-    /// then waits until it has the bytes for all those sets.
-    ///
-    /// At 2, the node of most stake took about 600 ms of CPU for a block, against 850, and the
-    /// median node 71, against 79. It is off, at 1, because the wait matters most, and 2 added 3 ms
-    /// to it with version 1 of the protocol. Raise it if the largest validators are short of CPU.
-    /// It may also help where loss comes in bursts, but only one seed showed that. See
-    /// `journal/hot-path.md` and `journal/packet-io.md`.
+    /// How many consecutive sets of a first wave send the shred at one index the same way. Relays
+    /// then have several packets for one peer at a time, which the kernel sends more cheaply. With
+    /// 1, a leader holds no set back. See `journal/runs.md`.
     pub sets_per_tree: u16,
     /// Whether a node asks peers for what the trees did not bring.
     pub repair: bool,
@@ -90,7 +84,7 @@ impl Default for Settings {
             acknowledge: true,
             duty_cap_percent: 2.0,
             link_cap_percent: 40,
-            sets_per_tree: 1,
+            sets_per_tree: 16,
             repair: true,
             repair_delay_ms: 900,
         }
@@ -129,6 +123,7 @@ impl Settings {
             later_waves: false,
             acknowledge: false,
             duty_cap_percent: 100.0,
+            sets_per_tree: 1,
             ..Self::default()
         };
         match name {

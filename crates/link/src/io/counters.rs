@@ -76,6 +76,10 @@ pub enum Counter {
     RelayedShreds,
     /// Shreds that this node owed, never got, and relayed once it had rebuilt them.
     RelayedRebuiltShreds,
+    /// Runs of relayed shreds, once for each recipient.
+    RelayedRuns,
+    /// The packets in those runs. The more each run has, the less a packet costs.
+    RelayedPackets,
     /// Shreds that this node owed and gave up, because its link or the slot's budget had no room.
     UnrelayedShreds,
     /// Shreds that this node did not send on as a head, because their leader was over its budget.

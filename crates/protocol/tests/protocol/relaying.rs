@@ -249,10 +249,11 @@ fn nodes_that_missed_a_relay_map_ask_for_it_and_relay_all_the_same() {
 
 #[test]
 fn sets_that_share_their_trees_leave_the_leader_index_by_index() {
-    // Sets that are at hand are mixed too, but never so as to part those that share their trees.
+    // Sets that are at hand are mixed too, but never so as to part those that share their trees. A stream's first set
+    // leaves at once, since nothing shows yet how fast the others will come.
     for (sets_per_tree, len, streamed, groups) in [
         (2, 300_000, false, &[&[0, 1, 2][..]][..]),
-        (2, 600_000, true, &[&[0, 1], &[2, 3], &[4]]),
+        (2, 600_000, true, &[&[0], &[1], &[2, 3], &[4]]),
         (3, 1_400_000, false, &[&[0, 1, 2, 3, 4, 5, 6, 7, 8], &[9, 10]]),
     ] {
         let mut file = one_full_wave(10);

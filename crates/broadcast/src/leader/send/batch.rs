@@ -41,13 +41,23 @@ pub(in crate::leader) struct Wave {
     pub(super) routes: Routes,
     /// Each shred that starts a tree is charged this much, since everyone downstream must carry it.
     pub(super) time_per_shred: Duration,
+    /// The same for a slower pace of this wave's own, at which sets leave that have been [held](super::hold).
+    pub(super) time_per_held_shred: Duration,
+    held_pace: RateLimiter,
     batches: VecDeque<Batch>,
 }
 
 impl Wave {
     /// A wave whose map its recipients know, or are told by an announcement.
     pub(super) fn new(id: RelayMapId, routes: Routes, time_per_shred: Duration) -> Self {
-        Self { id, routes, time_per_shred, batches: VecDeque::new() }
+        Self {
+            id,
+            routes,
+            time_per_shred,
+            time_per_held_shred: Duration::ZERO,
+            held_pace: RateLimiter::default(),
+            batches: VecDeque::new(),
+        }
     }
 
     pub(super) fn push(&mut self, runs: Vec<Run>, is_twice: bool) {
@@ -79,16 +89,16 @@ impl Wave {
                 return Some(go_on);
             }
             let row = batch.sent % batch.rows;
-            let runs = batch.runs.iter().filter(|run| row < run.count);
+            let shreds = batch.runs.iter().filter(|run| row < run.count).count() as u32;
             // A second copy stops at the head, and so is no burden downstream.
-            if batch.sent < batch.rows
-                && !pace.admit(
-                    env.now,
-                    self.time_per_shred * runs.count() as u32,
-                    burst + env.lateness,
-                )
-            {
-                return Some(pace.drains_to(burst * 3 / 4));
+            if batch.sent < batch.rows {
+                let held_burst = self.time_per_held_shred * BURST_SHREDS;
+                if !held_burst.is_zero() && self.held_pace.backlog(env.now) > held_burst {
+                    return Some(self.held_pace.drains_to(held_burst * 3 / 4));
+                } else if !pace.admit(env.now, self.time_per_shred * shreds, burst + env.lateness) {
+                    return Some(pace.drains_to(burst * 3 / 4));
+                }
+                self.held_pace.charge(env.now, self.time_per_held_shred * shreds);
             }
             self.send_row(env, out);
         }

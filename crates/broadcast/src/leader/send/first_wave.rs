@@ -237,6 +237,19 @@ impl FirstWave {
         }
     }
 
+    /// How long a full set takes to leave.
+    pub(super) fn time_per_set(&self, env: &Env) -> Duration {
+        let copies = 1 + usize::from(self.twice_to_head);
+        let each =
+            env.link_rate.time_for(copies * MAX_DATAGRAM_BYTES).max(self.wave.time_per_shred);
+        each * self.wave.routes.shreds_per_set() as u32
+    }
+
+    /// Has each full set take at least this `time` from now on.
+    pub(super) fn spread_sets(&mut self, time: Duration) {
+        self.wave.time_per_held_shred = time / self.wave.routes.shreds_per_set() as u32;
+    }
+
     /// Queues newly signed sets, behind which the leader has the bytes for `waiting` more, of a block that may still be open.
     pub(in crate::leader) fn push(
         &mut self,
@@ -251,8 +264,10 @@ impl FirstWave {
         // for the first hop's losses in less time than second copies do.
         let link = self.own_limit.into_iter().fold(out.link_rate(env), Rate::min);
         let two_copies = 2 * link.time_for(MAX_DATAGRAM_BYTES);
-        let delay = two_copies.saturating_sub(self.wave.time_per_shred)
-            * ((sets.len() + waiting) * planned) as u32;
+        // The sets of an open block come together because there was time to hold them.
+        let delayed = waiting + if is_open { 1 } else { sets.len() };
+        let delay =
+            two_copies.saturating_sub(self.wave.time_per_shred) * (delayed * planned) as u32;
         let is_twice =
             self.twice_to_head && !is_link_short && delay <= LONGEST_DELAY_FOR_SECOND_COPIES;
         let make_up = if self.twice_to_head && !is_twice { 1.0 + self.loss } else { 1.0 };

@@ -4,6 +4,7 @@ pub(super) mod announcement;
 pub(super) mod batch;
 mod direct;
 pub(super) mod first_wave;
+pub(super) mod hold;
 pub(super) mod laps;
 mod routes;
 pub(super) mod served_first;

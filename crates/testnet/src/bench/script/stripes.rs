@@ -1,6 +1,8 @@
 //! The way of a shred by stripes: from its leader to a head, to the carriers of its stripe, and to their leaves.
 
-use kestrel_protocol::{Body, Cluster, Errand, Layout, Route, STRIPES, ValidatorIndex, for_a_leaf};
+use kestrel_protocol::{
+    Body, Cluster, Errand, Layout, RelayMapId, Route, STRIPES, ValidatorIndex, for_a_leaf,
+};
 use kestrel_shred::{Slot, VerifiedShred};
 
 use super::Writer;
@@ -61,7 +63,7 @@ impl Writer<'_> {
 
         let stripe = layout.stripe((self.slot, shred.signed_header().number, index));
         let whole = |route| Body::Shred(route, shred.clone().into());
-        let for_leaves = for_a_leaf(cluster.settings(), shred);
+        let for_leaves = for_a_leaf(cluster.settings(), RelayMapId::FIRST_WAVE, shred);
         let is_twice = matches!(left.route, Route::Head(Errand::Spread { twice: true, .. }));
         let (for_carriers, sent) = match layout.is_direct() {
             true => (for_leaves.clone(), Copies::from_iter([first])),

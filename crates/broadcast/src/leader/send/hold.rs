@@ -1,0 +1,73 @@
+//! Holding back the sets of a block that is being streamed, so that several go down their shared trees as one
+//! [run](crate::relay::run).
+//!
+//! Only the block's end decides how long anyone waits. So sets are held for as long as sending them takes under half
+//! of the time for which the wave would stand idle before that end. Runs therefore shrink as the end nears, and the
+//! last sets leave singly. Held sets leave at most twice as fast as they came, since links that carry the stream
+//! may not carry a burst.
+
+use std::time::Duration;
+
+use kestrel_link::io::env::Env;
+use kestrel_link::time::{Time, ms};
+
+use super::first_wave::FirstWave;
+use crate::leader::publication::{Feed, Publication};
+use crate::leader::throttle::Throttle;
+use crate::relay::run::longest_run;
+use crate::tree::pace;
+
+/// No set is held longer, even if the client stalls. At 20 MB/s, the bytes for 16 sets come within this time.
+const LONGEST_HOLD: Duration = ms(110);
+
+#[derive(Default)]
+pub(in crate::leader) struct Hold {
+    /// When the bytes for the block's first set were there.
+    began: Option<Time>,
+    /// The same for the first set that is held.
+    since: Option<Time>,
+    /// How many sets have been let go.
+    released: usize,
+}
+
+impl Hold {
+    /// Until when the sets that wait in `publication` are held back from `wave`, if no more come.
+    pub(in crate::leader) fn until(
+        &mut self,
+        env: &Env,
+        wave: &mut FirstWave,
+        publication: &Publication,
+        Throttle { outlook, links, .. }: &Throttle,
+    ) -> Option<Time> {
+        let (sent, held) = (wave.sets.len(), publication.waiting_sets(env));
+        if publication.feed != Feed::Open {
+            wave.spread_sets(Duration::ZERO);
+            return None;
+        } else if held == 0 || sent < self.released || wave.is_sending() {
+            return None;
+        }
+        let (settings, given) = (env.cluster.settings(), sent + held);
+        let shared = usize::from(settings.sets_per_tree);
+        let longest = longest_run(pace::common_link(&env.cluster, wave.slot));
+        let gap = (env.now - *self.began.get_or_insert(env.now)) / (given as u32 - 1).max(1);
+        let each = wave.time_per_set(env).max(gap / 2);
+        // Heads that serve everyone make runs of a single set's shreds. Links at their limit would take a run for a queue.
+        // And nothing foretells the end of a block that ends before its slot.
+        let may_hold = settings.uses_relays(env.cluster.epoch(wave.slot).members().len())
+            && links.median.or(links.own).is_none()
+            && !outlook.comes_whole;
+        if may_hold && held < longest.min(shared - sent % shared) && gap > each {
+            let to_come = settings.coding.sets(outlook.likely_bytes).saturating_sub(given) as u32;
+            let end = env.schedule().end(wave.slot).min(env.now + gap * to_come);
+            let catching_up = (2 * each * held as u32).mul_f64(gap.div_duration_f64(gap - each));
+            let until = (end - catching_up).min(*self.since.get_or_insert(env.now) + LONGEST_HOLD);
+            // Waiting is of use only if another set will have come by then.
+            if env.now + gap < until {
+                return Some(until);
+            }
+        }
+        wave.spread_sets(if self.since.is_some() { gap / 2 } else { Duration::ZERO });
+        (self.since, self.released) = (None, given);
+        None
+    }
+}

@@ -1,0 +1,90 @@
+//! Several packets for one peer at once: when runs form, and what waiting for them may cost.
+
+use std::collections::BTreeMap;
+
+use kestrel_protocol::{Counter, Event, Time, ValidatorFile};
+use kestrel_shred::{BlockRef, Lanes, Slot};
+
+use crate::net::{Net, bytes, ms, with_links};
+use crate::traffic::first_wave_shred;
+
+const SET: usize = 128 * 1024;
+
+/// Three layers, and no repair to hide behind.
+fn relayed(mbit: u32) -> ValidatorFile {
+    let mut file = with_links(16, mbit);
+    (file.protocol.fanout, file.protocol.repair) = (4, false);
+    file
+}
+
+/// How many packets the relays have sent in the mean run.
+fn mean_run(net: &Net) -> f64 {
+    let total = |counter| net.nodes.iter().map(|it| it.count(counter) as f64).sum::<f64>();
+    total(Counter::RelayedPackets) / total(Counter::RelayedRuns)
+}
+
+/// When the last node had `block`.
+fn completed_at(net: &Net, block: BlockRef) -> Time {
+    let is_it =
+        |event: &Event| matches!(event, Event::Complete { info, .. } if info.block == block);
+    net.nodes.iter().map(|node| node.when(is_it).unwrap()).max().unwrap()
+}
+
+/// Streams a block of this many `sets`, and returns the mean run and when the last node had the block.
+fn streamed(sets_per_tree: u16, sets: usize) -> (f64, Time) {
+    let mut file = ValidatorFile { max_block_bytes: sets * SET, ..relayed(10_000) };
+    file.protocol.sets_per_tree = sets_per_tree;
+    let mut net = Net::new(file);
+    let block = net.stream(0, &bytes(sets * SET, 1), SET);
+    net.run(300);
+    assert!(net.nodes[1..].iter().all(|node| node.first_wave_sufficed(block)));
+    (mean_run(&net), completed_at(&net, block))
+}
+
+#[test]
+fn a_streamed_block_travels_in_runs_and_ends_no_later_for_that() {
+    // The first block ends with its slot, and the second long before.
+    for sets in [62, 30] {
+        let ((single, expected), (run, at)) = (streamed(1, sets), streamed(16, sets));
+        // Here each packet comes by itself, so an idle relay sends the first of a run alone.
+        assert!(run > 1.2 * single, "runs of {single} and {run}");
+        assert!(at <= expected + ms(3), "{:?} later", at - expected);
+    }
+}
+
+#[test]
+fn sets_are_held_back_only_briefly_when_the_client_stalls() {
+    let mut net = Net::new(ValidatorFile { slot_ms: 5000, ..relayed(10_000) });
+    net.run_to_slot(0);
+    net.record();
+    net.with(0, |it, now| it.begin_block(now, Slot(0), None)).unwrap();
+    for _ in 0..4 {
+        net.with(0, |it, now| it.append_block(now, Slot(0), bytes(SET, 1).into())).unwrap();
+        net.run(10);
+    }
+    net.run(100);
+    let mut left_at = BTreeMap::new();
+    for sent in net.recorded().into_iter().rev() {
+        left_at.extend(first_wave_shred(&sent.body).map(|it| (it.number, sent.at)));
+    }
+    assert_eq!(left_at.len(), 4);
+    assert!(left_at[&0] + ms(30) < left_at[&1] && left_at[&1] == left_at[&3], "{left_at:?}");
+}
+
+/// The mean run when eight lanes each send a block of a single set at once.
+fn run_across_lanes(mbit: u32) -> f64 {
+    let mut file = ValidatorFile { max_block_bytes: SET, ..relayed(mbit) };
+    (file.lanes, file.slots_per_leader, file.leaders) = (Lanes::new(8).unwrap(), 0, Vec::new());
+    let mut net = Net::new(file);
+    let blocks =
+        Vec::from_iter((8..16).map(|place| net.publish(place, None, &bytes(100_000, place))));
+    net.run(300);
+    assert!(net.nodes.iter().all(|node| blocks.iter().all(|&it| node.completed(it).is_some())));
+    mean_run(&net)
+}
+
+#[test]
+fn a_carrier_joins_the_shreds_of_several_lanes_unless_its_link_is_slow() {
+    let (fast, slow) = (run_across_lanes(10_000), run_across_lanes(100));
+    assert!(fast > 1.4 && slow == 1.0, "runs of {fast} and {slow}");
+}
