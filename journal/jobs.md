@@ -47,7 +47,7 @@ one variant differs by up to a third between rounds. So compare within a column,
 - About one packet in seven waits, mostly for its header, since one shred in 22 is whole. Those payloads are copied twice, and so are those of whole shreds.
 - I expected to look up a set once for a run. But a run is one index of many sets, so each of its packets has another set. A bare shred needs no peer and no tree, which leaves only the slot, and that is still looked up for each packet.
 - Of the allocations that remain at a leaf, 0.18 for a packet are made while receiving: one for each whole shred and message, and about 20 for each set.
-- A pool for the memory of whole shreds (commit POOL) gave 700, 737 and 610 ns. In four further pairs, with many pushes, it won two and lost one. It was removed, and deserves a quiet machine.
+- A pool for the memory of whole shreds (commit `f3fed35c`) gave 700, 737 and 610 ns. In four further pairs, with many pushes, it won two and lost one. It was removed, and deserves a quiet machine.
 
 ## After that run
 
