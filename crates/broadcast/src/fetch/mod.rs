@@ -36,7 +36,7 @@ use self::catalogue::{Catalogue, Step};
 pub use self::catalogue::{steps_per_round, steps_per_walk};
 use self::requests::{RequestKey, Requests};
 pub use self::round::WINDOW;
-use self::round::{REFUSALS_FOR_SKIPPED, Round};
+use self::round::{REFUSALS_FOR_SKIPPED, Round, Summary};
 pub use self::search::{Search, Sought};
 use self::timing::Timing;
 pub use self::want::{Class, Fed, MAX_VERSIONS, Outline, Plan, Trust, Want};
@@ -45,10 +45,15 @@ use crate::ingest::assembly::{Assembly, Stage};
 /// Answers come in bursts, so after one packet the next round waits this long for the rest.
 const ROUND_DELAY: Duration = ms(3);
 
+/// A round is followed by a rest of this long for each set that it has visited, which is about twenty times what a
+/// visit takes. A node that is short of processor time lacks many sets, and must not spend that time on looking for them.
+const REST_PER_VISIT: Duration = Duration::from_micros(5);
+
 #[derive(Default)]
 pub struct Fetcher {
     wake_at: Time,
     latest_round: Time,
+    rests_until: Time,
     plan: Plan,
     feed: BTreeMap<Slot, Fed>,
     requests: Requests,
@@ -147,7 +152,7 @@ impl Fetcher {
 /// Rounds, and the answers to their requests.
 impl Fetcher {
     pub fn wake_at(&self) -> Time {
-        self.wake_at
+        self.wake_at.max(self.rests_until)
     }
 
     /// Runs one round: finds what is lacking, most important first, and sends the requests that are due.
@@ -159,10 +164,12 @@ impl Fetcher {
         self.requests.sweep(env.now);
         let timing = Timing { env, assembly, feed: &self.feed, is_following: out.is_following() };
         let round = Round::new(timing, out, &self.plan, &self.catalogue, &mut self.requests);
-        let (wake_at, named) = round.run();
+        let Summary { wake_at, named, visited } = round.run();
         self.requests.pace.end_round();
         self.wake_at = self.wake_at.min(wake_at).max(env.now + ROUND_DELAY);
         self.latest_round = env.now;
+        // A longer rest would leave some of the pace unused.
+        self.rests_until = env.now + (REST_PER_VISIT * visited as u32).min(pace::BURST);
         let before = std::mem::replace(&mut self.named, named);
         let newly_named = self.named.iter().filter(|&(set, it)| before.get(set) < Some(it));
         self.newly_named = newly_named.map(|(&set, _)| set).collect();

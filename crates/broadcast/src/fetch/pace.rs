@@ -22,7 +22,7 @@ use crate::fetch::want::Class;
 const STEADY_LINK: Rate = Rate::mbit(2000);
 const STEADY_SHARE: f64 = 0.5;
 const EARNED_SHARE: f64 = 0.75;
-const BURST: Duration = ms(15);
+pub(super) const BURST: Duration = ms(15);
 
 /// An answer earns nothing if it has waited longer. That is well short of what the gauge takes for a full link.
 const LONGEST_QUEUEING: Duration = STANDING_QUEUE.checked_div(3).unwrap();

@@ -60,6 +60,15 @@ impl Terms {
     }
 }
 
+/// What a round has found.
+pub(super) struct Summary {
+    /// When the next round is needed.
+    pub(super) wake_at: Time,
+    /// The unseen sets that the client's ids lead to.
+    pub(super) named: BTreeMap<SetId, Trust>,
+    pub(super) visited: usize,
+}
+
 pub(super) struct Round<'a> {
     env: &'a Env,
     out: &'a mut Outputs,
@@ -73,6 +82,8 @@ pub(super) struct Round<'a> {
     /// How many more sets may be requested, and how many more may be visited.
     window: usize,
     steps: usize,
+    /// The sets that all passes have visited.
+    visited: usize,
     pass: Pass,
     /// The overdue places of which no shred has come, as far as this pass has got.
     unseen: Vec<Slot>,
@@ -100,6 +111,7 @@ impl<'a> Round<'a> {
             named: BTreeMap::new(),
             window: WINDOW / 2,
             steps: steps_per_round(timing.env),
+            visited: 0,
             pass: Pass::Live,
             unseen: Vec::new(),
             held_back: false,
@@ -107,9 +119,8 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Sends the requests that are due. Returns when the next round is needed, and the unseen sets that
-    /// the client's ids lead to.
-    pub(super) fn run(mut self) -> (Time, BTreeMap<SetId, Trust>) {
+    /// Sends the requests that are due.
+    pub(super) fn run(mut self) -> Summary {
         let wants = self.plan.wants.iter();
         if wants.clone().any(|want| want.class == Class::Bulk) {
             self.blocks(Trust::is_named);
@@ -125,7 +136,7 @@ impl<'a> Round<'a> {
             self.unnamed();
         }
         last_in_line.for_each(|want| self.block(want));
-        (self.wake_at, self.named)
+        Summary { wake_at: self.wake_at, named: self.named, visited: self.visited }
     }
 
     /// The live pace is only for a block that `is_real`: the client needs it, or some of it has come. Otherwise empty
@@ -326,6 +337,7 @@ impl<'a> Round<'a> {
         let Terms { trust, with_shreds, headers_from: oldest, .. } = terms;
         let can_check = trust.is_named() || self.env.signer(slot).is_ok();
         self.steps = self.steps.checked_sub(1).filter(|_| can_check)?;
+        self.visited += 1;
         let Some(header) = self.catalogue.find(self.assembly, step) else {
             let request = Request::Headers { slot, set, oldest };
             self.pursue(RequestKey::Headers(slot, set), terms, request);
