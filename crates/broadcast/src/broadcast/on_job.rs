@@ -60,7 +60,8 @@ impl Broadcast {
         let is_in_wave = matches!(route, Route::Tree(_) | Route::Head(_)) && !from.is_guest();
         // A forger's budget is charged by the result, so its checks must not be under way many at once.
         let may_wait = is_in_wave && checks.may_begin() && !signatures.has_forged(from);
-        if may_wait && self.jobs.hands_out(env.now) {
+        // Every check counts towards the load, so that rebuilding is handed out at the same rate by any route.
+        if self.jobs.hands_out(env.now) && may_wait {
             let check = checks.begin(env.cluster.id(), *header, packet.clone());
             self.jobs.push(Work::CheckHeader(check.into()));
             self.ingest.await_job(env.now, header.id());
