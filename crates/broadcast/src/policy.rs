@@ -66,6 +66,8 @@ pub(crate) const DIRECT_MARGIN: f64 = 4.0;
 pub(crate) const DIRECT_SHARE_OF_SLOT: f64 = 0.5;
 /// Tuned (`small-blocks`): a head takes about this long to wake, to check a set's signature and to send it on.
 pub(crate) const TIME_AT_A_HEAD: Duration = ms(1);
+/// Derived: every node has seen a first wave this long after it began.
+pub(crate) const SEEN_WITHIN: Duration = ms(UNKNOWN_ROUND_TRIP.as_millis() as u64 / 2);
 
 /// Bound: what a node is taken to read, however fast its link, and the bytes of a block that wait in a socket of 4 MB.
 pub(crate) const READING_RATE: Rate = Rate::mbit(2000);

@@ -249,16 +249,16 @@ impl Gauge {
             let rate = fresh.map_or(rate, |it| Rate(it.0.midpoint(rate.0)));
             (self.seen, self.full_until) = (Some(Seen { rate, at: now }), now + FULL_FOR);
         } else if let Some(limit) = self.limit(now) {
-            if rate > limit.times(HEADROOM) {
-                // The node has carried clearly more than it was thought to.
+            // Leaders use under two thirds of a limit, so one that has proved too low must rise by more than that leaves free.
+            let excess = rate.0 as f64 / limit.0 as f64;
+            if excess > HEADROOM {
                 self.full_until = now;
             }
-            let shown = match self.is_full(now) {
-                true => rate,
-                // Leaders use under two thirds of a limit, so one that is too low must rise by more than that leaves free.
-                false if rate > limit => rate.times(2.0),
-                false => rate.times(HEADROOM),
-            };
+            let shown = rate.times(match self.is_full(now) {
+                true => excess,
+                false if excess > 1.0 => 2.0,
+                false => HEADROOM,
+            });
             self.seen = Some(Seen { rate: limit.max(shown), at: now });
         }
     }

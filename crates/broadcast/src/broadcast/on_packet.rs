@@ -488,7 +488,7 @@ impl Broadcast {
             self.feedback.judge.set_seen(&link.env, slot);
             self.feedback.service.note_set(link.env.now, slot);
             self.partners.statuses.note_set(link.env.now);
-            self.leader.turns.note_set(&link.env, &self.ingest.assembly, header);
+            self.leader.turns.note_set(link.env.now, header);
         }
         self.ingest.release(Awaited::Set(header.id()));
         Ok(Some(verified.admit(shred.clone()).expect("the header is the shred's own")))

@@ -153,8 +153,13 @@ impl Broadcast {
     /// Lets the leader code and send, and gives out the sets that have been signed.
     pub(super) fn lead(&mut self, link: &mut Link) {
         let (env, own_slots) = (&link.env, self.feedback.probing.own_slots());
-        let Led { requested, signed, outcomes, forgotten } =
-            self.leader.tick(env, &mut link.out, &mut self.relay_maps, own_slots);
+        let Led { requested, signed, outcomes, forgotten } = self.leader.tick(
+            env,
+            &mut link.out,
+            &mut self.relay_maps,
+            &self.ingest.assembly,
+            own_slots,
+        );
         self.pass_on_notices(env);
         self.leader.offer_coding(env.now, &mut self.jobs);
         outcomes.iter().for_each(|outcome| self.feedback.service.note(env, outcome));
@@ -164,11 +169,15 @@ impl Broadcast {
         for coded in signed {
             self.outputs.extend(coded.header().block().map(Output::Signed));
             self.tell_set_seen(&coded.shred(0));
+            self.leader.turns.note_set(env.now, coded.header());
             self.ingest.assembly.adopt(env.now, &coded);
             self.give_out(coded);
         }
         for slot in self.leader.sending() {
             self.ingest.assembly.note_sent(env.now, slot);
+            self.feedback.probing.note_sending(env.now);
+        }
+        if self.leader.awaits_capacity() {
             self.feedback.probing.note_sending(env.now);
         }
         self.outputs.extend(forgotten.into_iter().map(Output::Retired));

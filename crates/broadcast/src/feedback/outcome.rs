@@ -86,11 +86,11 @@ impl Judge {
     }
 
     /// When the next slot is due, and which it is. A wave that seems to have begun late, perhaps because this
-    /// node's clock is ahead, is given as long as any other.
+    /// node's clock is ahead, is given as long as any other. One that has been slowed down lasts until its last set.
     fn next(&self, env: &Env) -> Option<(Time, Slot)> {
-        let due = |(&slot, &(seen, _)): (&Slot, &(Time, Time))| {
+        let due = |(&slot, &(seen, latest)): (&Slot, &(Time, Time))| {
             let end_by_wave = seen + env.cluster.clock().slot_len - UNKNOWN_ROUND_TRIP / 2;
-            (env.schedule().end(slot).max(end_by_wave) + JUDGE_AFTER, slot)
+            (env.schedule().end(slot).max(end_by_wave).max(latest) + JUDGE_AFTER, slot)
         };
         self.waiting.iter().take(OLDEST_LOOKED_AT).map(due).min()
     }

@@ -55,7 +55,7 @@ impl Probing {
         &self.own_slots
     }
 
-    /// Keeps the members watched while a first wave runs on after its slot.
+    /// Keeps the members watched while a first wave runs on after its slot, or waits for their reports to rise.
     pub fn note_sending(&mut self, now: Time) {
         self.sent_at = now;
     }

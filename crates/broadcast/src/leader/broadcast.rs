@@ -24,6 +24,7 @@ use super::send::laps::Laps;
 use super::send::served_first::ServedFirst;
 use super::throttle::Throttle;
 use super::turns::Turns;
+use crate::ingest::assembly::Assembly;
 use crate::leader::notice::Notice;
 use crate::partners::echo::Echo;
 use crate::relay::maps::RelayMaps;
@@ -35,13 +36,16 @@ pub(super) struct Shared<'a> {
     pub key: &'a SecretKey,
     pub maps: &'a mut RelayMaps,
     pub notices: &'a mut Vec<Notice>,
-    pub turns: &'a mut Turns,
+    pub turns: &'a Turns,
+    pub assembly: &'a Assembly,
     pub first_wave_pace: &'a mut RateLimiter,
     pub spare_capacity_pace: &'a mut RateLimiter,
     /// Whether a lap of any slot is behind its pace, for want of the link.
     pub is_link_short: bool,
     /// Whether a first wave of this node is unfinished, among the earlier slots that this tick has been through.
     pub is_sending: bool,
+    /// Whether this node could begin a later block of the same lane.
+    pub has_later_block: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -261,15 +265,10 @@ impl Broadcast {
                 (self.stage, self.laps.first_wave_ended) = (Stage::Laps, env.now);
                 return None;
             }
-            // A block that takes several slots is too costly to lose. So it leaves the one before it the links for its later
-            // waves, and goes in short batches, of which a wave that has begun at the same moment spoils little.
-            let Throttle { links, outlook, .. } = &self.throttle;
-            let is_long = links.is_far_exceeded_by(env, outlook.likely_bytes);
-            let most = if is_long { 2 } else { largest_batch(&env.cluster, links.common) as u16 };
-            let is_taken = shared.is_sending || shared.turns.is_taken(env, self.slot, is_long);
-            if self.throttle.holds_back(env, out, publication, is_taken, shared.notices) {
+            if self.throttle.holds_back(env, out, shared, publication) {
                 return go_on.or(Some(self.throttle.review_at));
             }
+            let most = largest_batch(&env.cluster, self.throttle.links.common) as u16;
             let go_on = go_on.or(held_until);
             let sets =
                 if go_on.is_none() { publication.take_signed(env, out, most) } else { Vec::new() };

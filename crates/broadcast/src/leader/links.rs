@@ -38,7 +38,10 @@ pub(crate) struct Links {
     pub(super) spare_time_per_shred: Duration,
     /// The bytes of blocks a second that this node can get to everyone.
     pub(crate) capacity: f64,
-    /// Whether whoever sets that figure has lately been full.
+    /// The same for this node's link alone, and for the members' links with nothing to spare.
+    pub(super) led: f64,
+    pub(super) peak: f64,
+    /// Whether whoever sets the capacity has lately been full.
     pub(crate) is_full: bool,
 }
 
@@ -103,8 +106,9 @@ impl Links {
             ),
             false => relayed,
         };
-        let led = led.map_or(relayed, |own| shreds_per_second(own, MAX_DATAGRAM_BYTES));
-        let set_bytes = env.cluster.settings().coding.set_bytes() as f64;
+        let led = led.map_or(f64::INFINITY, |own| shreds_per_second(own, MAX_DATAGRAM_BYTES));
+        let bytes_per_shred =
+            env.cluster.settings().coding.set_bytes() as f64 / shreds_for_loss(env, loss);
         let spare = pace::spare_on(common, &env.cluster, slot);
         Self {
             reported: Vec::new(),
@@ -112,7 +116,9 @@ impl Links {
             median,
             common,
             spare_time_per_shred: spare.time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES),
-            capacity: relayed.min(led) * set_bytes / shreds_for_loss(env, loss),
+            capacity: relayed.min(led) * bytes_per_shred,
+            led: led * bytes_per_shred,
+            peak: relayed * bytes_per_shred / median.map_or(1.0, |_| USABLE_SHARE.powi(2)),
             is_full: false,
         }
     }

@@ -10,8 +10,8 @@
 //! | [`outlook`] | guesses how large the block will be, and how it will be handed over |
 //! | [`links`] | works out what the network carries, from what the members have measured |
 //! | [`throttle`] | slows a block down to that, and holds it back or refuses it if it is too large |
-//! | [`turns`] | tells whether an earlier block is still arriving |
 //! | [`routing`] | turns what the probes showed into the number of hops, and a relay map for each wave |
+//! | [`turns`] | divides the network among the lanes, and tells whether earlier blocks still take one |
 //! | [`send`] | paces the first wave, and sends more of the sets that the echo shows to be short |
 //! | [`pieces`] | holds a block's bytes, and codes them, on other threads if there are many |
 //! | [`publication`] | chains a block's sets, and has the signer sign them |
@@ -54,6 +54,7 @@ use self::publication::{Feed, Publication};
 pub(crate) use self::routing::hops::direct_shreds;
 use self::send::announcement::Announcement;
 use self::turns::Turns;
+use crate::ingest::assembly::Assembly;
 use crate::jobs::Jobs;
 use crate::leader::errors::{MOST_SERVED_FIRST, PublishError, SignerFault};
 use crate::leader::notice::{Led, Notice};
@@ -127,6 +128,13 @@ impl Leader {
         self.broadcasts.iter().filter(|(_, it)| it.is_sending()).map(|(&slot, _)| slot)
     }
 
+    /// Whether a block waits for the capacity to rise.
+    pub(crate) fn awaits_capacity(&self) -> bool {
+        self.publications.iter().any(|(slot, publication)| {
+            self.broadcasts.get(slot).is_some_and(|it| it.throttle.has_missed_turn(publication))
+        })
+    }
+
     /// Opens a block. Nothing of it is signed until the slot has its [permit](Self::permit).
     pub(crate) fn begin(
         &mut self,
@@ -159,7 +167,7 @@ impl Leader {
         for (slot, broadcast) in &self.broadcasts {
             if self.overdue_bytes(env) > most
                 && let Some(publication) = self.publications.get_mut(slot)
-                && broadcast.throttle.has_missed_turn(env, publication)
+                && broadcast.throttle.has_missed_turn(publication)
             {
                 broadcast.throttle.refuse(env, out, publication, &mut self.notices);
             }
@@ -444,6 +452,7 @@ impl Leader {
         env: &Env,
         out: &mut Outputs,
         maps: &mut RelayMaps,
+        assembly: &Assembly,
         own_slots: &[Slot],
     ) -> Led {
         let (now, schedule) = (env.now, env.schedule());
@@ -461,7 +470,9 @@ impl Leader {
             key: &self.key,
             maps,
             notices: &mut self.notices,
-            turns: &mut self.turns,
+            turns: &self.turns,
+            assembly,
+            has_later_block: false,
             first_wave_pace: &mut self.first_wave_pace,
             spare_capacity_pace: &mut self.spare_capacity_pace,
             is_sending: false,
@@ -503,6 +514,12 @@ impl Leader {
                 });
                 let is_in_turn = !must_rise
                     || !self.publications.range(..slot).any(|(_, it)| it.is_whole_and_unsigned());
+                shared.has_later_block =
+                    self.publications.range(slot.next()..).any(|(&later, it)| {
+                        env.lanes().lane_of(later) == env.lanes().lane_of(slot)
+                            && now >= schedule.start(later)
+                            && it.is_ready_to_sign(env)
+                    });
                 let publication = self.publications.get_mut(&slot);
                 let publication =
                     publication.filter(|it| it.is_recorded && now >= start && is_in_turn);

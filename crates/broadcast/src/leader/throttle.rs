@@ -1,7 +1,17 @@
-//! Slowing one block down to what the network carries (O4).
+//! Slowing one block down to its lane's share of what the network carries (O4).
 //!
-//! A block that fits a slot is only paced. A larger one also waits for its [turn](super::turns), and is refused if
-//! that does not come.
+//! A block that fits a slot is only paced. Two larger ones at once would each lose half of every set, so such a block
+//! first waits for its [turn](super::turns). That is decided before any of it is signed, and never again.
+//!
+//! ```text
+//!          the lane is free
+//! waiting ──────────────────────────────────────────► sent
+//!    │ the next block is about to begin                ▲
+//!    └──────────► missed ───── the capacity rises ─────┘
+//!                    └──────── it does not ──────────► refused
+//! ```
+
+use std::time::Duration;
 
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
@@ -9,31 +19,48 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::Time;
 use kestrel_shred::Slot;
 
+use super::broadcast::Shared;
 use super::links::Links;
 use super::outlook::Outlook;
-use super::publication::{Feed, Publication};
+use super::publication::Publication;
 use super::send::first_wave::FirstWave;
 use super::turns::Turns;
 use crate::leader::errors::PublishError;
 use crate::leader::notice::Notice;
-use crate::policy::{CALM_DOUBLING_TIME, REVIEW_PERIOD, SEND_BY};
+use crate::policy::{CALM_DOUBLING_TIME, HANDLING_TIME, REVIEW_PERIOD, SEEN_WITHIN, SEND_BY};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Turn {
+    Unasked,
+    WaitingSince(Time),
+    Missed,
+}
 
 pub(super) struct Throttle {
     slot: Slot,
     pub(super) outlook: Outlook,
     pub(super) links: Links,
-    /// When `links` is next brought up to date.
+    /// The part of the links that the block's lane may take.
+    share: f64,
+    /// When those two are next brought up to date.
     pub(super) review_at: Time,
     /// Since when the first wave has been slowed down without any queue in sight.
     calm_since: Time,
-    /// Whether it has had to wait for an earlier slot's.
-    has_waited: bool,
+    turn: Turn,
 }
 
 impl Throttle {
     pub(super) fn new(env: &Env, out: &Outputs, slot: Slot, outlook: Outlook) -> Self {
-        let links = Links::new(env, out, env.now, slot);
-        Self { slot, outlook, links, review_at: env.now, calm_since: env.now, has_waited: false }
+        let (links, now) = (Links::new(env, out, env.now, slot), env.now);
+        Self {
+            slot,
+            outlook,
+            links,
+            share: 1.0,
+            review_at: now,
+            calm_since: now,
+            turn: Turn::Unasked,
+        }
     }
 
     /// Has the first wave follow the members' latest reports.
@@ -41,58 +68,91 @@ impl Throttle {
         &mut self,
         env: &Env,
         out: &Outputs,
-        turns: &mut Turns,
+        turns: &Turns,
         first_wave: &mut FirstWave,
     ) {
         if env.now < self.review_at {
             return;
         }
         self.links = Links::new(env, out, env.now, self.slot);
+        // On links that carry what they declare, the carriers' budgets divide them among the lanes.
+        self.share =
+            self.links.median.map_or(1.0, |_| turns.share(env, self.slot, self.links.peak));
         self.review_at = env.now + REVIEW_PERIOD;
         // Only more traffic can show that the links have mended.
-        let is_slowed = first_wave.is_sending() && self.is_over_capacity(env);
-        if !(is_slowed && Links::are_calm(env, out, self.slot)) {
+        let is_slowed = self.is_over_capacity(env);
+        if !(is_slowed && first_wave.is_sending() && Links::are_calm(env, out, self.slot)) {
             self.calm_since = env.now;
         }
         let boost = (env.now - self.calm_since).div_duration_f64(CALM_DOUBLING_TIME).exp2();
-        first_wave.set_pace(env, &self.links, self.outlook.likely_bytes, boost);
-        turns.listen(env, out, &self.links);
+        let speed = if is_slowed { self.share * boost } else { 1.0 };
+        first_wave.set_pace(env, &self.links, self.outlook.likely_bytes, speed);
     }
 
-    /// Whether the block is likely to take the network longer than a slot.
+    /// The bytes that a block of this lane should keep within.
+    fn bytes_per_slot(&self, env: &Env) -> usize {
+        (self.links.bytes_per_slot(env) as f64 * self.share) as usize
+    }
+
+    /// Whether the block is likely to be larger than that.
     pub(super) fn is_over_capacity(&self, env: &Env) -> bool {
-        self.links.is_exceeded_by(env, self.outlook.likely_bytes)
+        self.outlook.likely_bytes > self.bytes_per_slot(env)
     }
 
-    /// Returns whether the block's next sets must wait, where `is_taken` says that an earlier wave has the turn.
+    /// Returns whether the block may not begin yet. It is refused once it could no longer be sent in time.
     pub(super) fn holds_back(
         &mut self,
         env: &Env,
         out: &mut Outputs,
+        shared: &mut Shared,
         publication: &mut Publication,
-        is_taken: bool,
-        notices: &mut Vec<Notice>,
     ) -> bool {
-        if self.has_missed_turn(env, publication) {
-            let last_chance =
-                env.schedule().start(self.slot) + SEND_BY - env.cluster.clock().slot_len / 2;
-            if env.now >= last_chance {
-                self.refuse(env, out, publication, notices);
-            }
-            return true;
+        if publication.may_have_signed() || !publication.is_ready_to_sign(env) {
+            return false;
         }
-        let must_wait = is_taken && self.is_over_capacity(env) && publication.feed != Feed::Over;
-        self.has_waited |= must_wait;
+        let (slot_len, rate) = (env.cluster.clock().slot_len, self.links.peak * self.share);
+        let (is_missed, bytes) = (self.turn == Turn::Missed, self.outlook.likely_bytes);
+        let needs = Duration::from_secs_f64(bytes as f64 / rate.min(self.links.led).max(1.0));
+        let must_wait = match is_missed {
+            true => bytes > self.bytes_per_slot(env),
+            false => {
+                self.is_over_capacity(env)
+                    && (shared.is_sending
+                        || shared.turns.is_taken(env, shared.assembly, self.slot, rate))
+            }
+        };
+        let left = env.schedule().start(self.slot) + SEND_BY - env.now;
+        match self.turn {
+            _ if !must_wait => {}
+            Turn::Unasked => self.turn = Turn::WaitingSince(env.now),
+            Turn::WaitingSince(since)
+                if needs > left || self.must_yield(env, out, shared, since) =>
+            {
+                self.turn = Turn::Missed;
+            }
+            Turn::Missed if left <= slot_len / 2 => {
+                self.refuse(env, out, publication, shared.notices)
+            }
+            _ => {}
+        }
         must_wait
     }
 
-    /// Whether the block is too large for a slot, and has waited through its own. The next leader is waiting by now,
-    /// and two that wait would begin together. So it is sent only if the capacity rises in time.
-    pub(super) fn has_missed_turn(&self, env: &Env, publication: &Publication) -> bool {
-        self.has_waited
-            && env.now >= env.schedule().start(self.slot) + env.cluster.clock().slot_len
-            && self.links.is_exceeded_by(env, publication.len)
-            && !publication.may_have_signed()
+    /// Whether a later block of the lane has the next turn. Another leader must see this block before its own is ready,
+    /// which is taken to be a slot after this one was, or the two would begin together.
+    fn must_yield(&self, env: &Env, out: &Outputs, shared: &Shared, ready_at: Time) -> bool {
+        let lanes = env.lanes();
+        let coming = env.schedule().running(env.now + SEEN_WITHIN).unwrap_or_default();
+        let next = lanes.place(lanes.slot_of(coming), lanes.lane_of(self.slot));
+        let rival = env.cluster.signer(next).and_then(|key| env.cluster.index_of(key));
+        let way = rival.and_then(|it| out.peers.round_trip(it)).map_or(SEEN_WITHIN, |it| it / 2);
+        let is_too_late = env.now + way + HANDLING_TIME >= ready_at + env.cluster.clock().slot_len;
+        shared.has_later_block || (next > self.slot && rival != env.me && is_too_late)
+    }
+
+    /// Whether the block has missed its turn, so that it is sent only if the capacity rises in time.
+    pub(super) fn has_missed_turn(&self, publication: &Publication) -> bool {
+        self.turn == Turn::Missed && !publication.may_have_signed()
     }
 
     pub(super) fn refuse(
@@ -104,7 +164,7 @@ impl Throttle {
     ) {
         publication.give_up();
         out.count(Counter::BlocksOverCapacity);
-        let why = PublishError::OverCapacity(self.links.bytes_per_slot(env));
+        let why = PublishError::OverCapacity(self.bytes_per_slot(env));
         notices.push(Notice::Failed(self.slot, why));
     }
 }

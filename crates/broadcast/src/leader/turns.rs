@@ -1,73 +1,79 @@
-//! Leaders take turns with blocks that the network cannot carry in one slot (O4).
+//! What the recent blocks take of the network: how much they leave for a lane, and whether its turn is free (O4).
 //!
-//! Two such first waves at once would each lose half of every set. So a leader holds its own back while an earlier
-//! slot's is still arriving. It goes by the bytes that it really receives, so that no leader can keep the others
-//! waiting without sending.
+//! Every node sees every signed set, so leaders need no message to take turns. A block counts only with the sets that
+//! its leader has shown, so no leader can keep the others waiting for longer than its block's bytes explain.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::Outputs;
-use kestrel_link::rate_limiter::RateLimiter;
-use kestrel_link::time::ms;
-use kestrel_shred::{Header, Slot};
+use kestrel_link::time::Time;
+use kestrel_shred::{Header, PAYLOAD_BYTES, Slot};
 
-use super::links::Links;
-use crate::ingest::assembly::{Assembly, SetState};
-use crate::tree::pace::{common_link, largest_batch};
+use crate::ingest::assembly::Assembly;
+use crate::partners::need;
+use crate::policy::{PROMISED_WITHIN, SEEN_WITHIN, SEND_BY};
 
-/// A wave is arriving while it takes this share of an ordinary link, with no pause longer than this.
-const BUSY_SHARE: f64 = 0.125;
-const LONGEST_PAUSE: Duration = ms(60);
-
-/// How far another leader's first wave has got, as this node sees it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Stage {
-    Arriving,
-    /// Its last set has been seen, but it has left an earlier batch unfinished.
-    NeedsLaterWaves,
-    Ending,
+struct Wave {
+    /// When its first set was seen.
+    began: Time,
+    /// The data of the sets that have been seen.
+    bytes: usize,
 }
 
+/// The first waves that have begun within [`SEND_BY`], this node's own among them.
 #[derive(Default)]
-pub struct Turns {
-    /// For each live slot that another leader has begun.
-    waves: BTreeMap<Slot, Stage>,
-    /// How many bytes this node had received when it last looked, and how far those ran ahead of [`BUSY_SHARE`].
-    received: u64,
-    inflow: RateLimiter,
-}
+pub struct Turns(BTreeMap<Slot, Wave>);
 
 impl Turns {
-    /// Notes that a wave has brought the set with this `header`.
-    pub fn note_set(&mut self, env: &Env, assembly: &Assembly, header: &Header) {
-        let batch = largest_batch(&env.cluster, common_link(&env.cluster, header.slot));
-        let is_overdue = |set: &SetState| {
-            !set.is_whole() && usize::from(set.header.number) + batch < header.number.into()
-        };
-        let stage = match header.last {
-            false => Stage::Arriving,
-            true if assembly.sets(header.slot).any(is_overdue) => Stage::NeedsLaterWaves,
-            true => Stage::Ending,
-        };
-        self.waves.entry(header.slot).and_modify(|it| *it = stage.max(*it)).or_insert(stage);
-        self.waves.retain(|&slot, _| env.schedule().live(slot).contains(&env.now));
+    /// Notes that a first wave has begun the set with this `header`.
+    pub fn note_set(&mut self, now: Time, header: &Header) {
+        while let Some(oldest) = self.0.first_entry().filter(|it| it.get().began + SEND_BY < now) {
+            oldest.remove();
+        }
+        let wave = self.0.entry(header.slot).or_insert(Wave { began: now, bytes: 0 });
+        wave.bytes += header.shape.data() * PAYLOAD_BYTES;
     }
 
-    /// Looks at what has arrived since the last call.
-    pub(super) fn listen(&mut self, env: &Env, out: &Outputs, links: &Links) {
-        let received = out.gauge.traffic.received - out.gauge.traffic.repaired;
-        let bytes = received - std::mem::replace(&mut self.received, received);
-        let seconds = 8.0 * bytes as f64 / links.common.times(BUSY_SHARE).0.max(1) as f64;
-        let room = LONGEST_PAUSE.saturating_sub(self.inflow.backlog(env.now));
-        self.inflow.charge(env.now, Duration::from_secs_f64(seconds.min(room.as_secs_f64())));
+    /// The share of `capacity`, in bytes a second, that the lane of `slot` may take. The lanes divide it evenly, and
+    /// what one has not lately used goes to the others.
+    pub(super) fn share(&self, env: &Env, slot: Slot, capacity: f64) -> f64 {
+        let (lanes, mut used) = (env.lanes(), BTreeMap::<_, usize>::new());
+        for (&place, wave) in self.0.iter().filter(|(_, it)| env.now < it.began + PROMISED_WITHIN) {
+            *used.entry(lanes.lane_of(place)).or_default() += wave.bytes;
+        }
+        used.remove(&lanes.lane_of(slot));
+        let mut used = Vec::from_iter(used.into_values());
+        used.sort_unstable();
+        let (mut left, mut takers) = (1.0, used.len() as f64 + 1.0);
+        for bytes in used {
+            left -= (bytes as f64 / PROMISED_WITHIN.as_secs_f64() / capacity).min(left / takers);
+            takers -= 1.0;
+        }
+        left
     }
 
-    /// Whether the first wave of a slot before `slot` is still arriving, or with `is_patient` the later waves that it needs.
-    pub(super) fn is_taken(&self, env: &Env, slot: Slot, is_patient: bool) -> bool {
-        let over = if is_patient { Stage::Ending } else { Stage::NeedsLaterWaves };
-        self.inflow.backlog(env.now) > LONGEST_PAUSE / 10
-            && self.waves.range(..slot).any(|(_, &stage)| stage < over)
+    /// Whether the blocks before `slot` still take its lane, which carries `rate` bytes a second.
+    ///
+    /// Together they take it for as long as their bytes need. One that is still arriving has up to four times that.
+    pub(super) fn is_taken(&self, env: &Env, assembly: &Assembly, slot: Slot, rate: f64) -> bool {
+        let time_for = |bytes: usize| Duration::from_secs_f64(bytes as f64 / rate.max(1.0));
+        // The next block begins a little early, since it too has to travel.
+        let is_arriving = |place| {
+            let lacking: usize =
+                assembly.sets(place).map(|set| usize::from(need(set).shreds)).sum();
+            assembly.sets(place).next_back().is_some_and(|set| !set.header.last)
+                || time_for(lacking * PAYLOAD_BYTES) > SEEN_WITHIN
+        };
+        let (lanes, mut free_at) = (env.lanes(), Time(0));
+        let earlier = self.0.range(..slot);
+        for (&place, wave) in earlier.filter(|(it, _)| lanes.lane_of(**it) == lanes.lane_of(slot)) {
+            let needs = time_for(wave.bytes);
+            if env.now < wave.began + 4 * needs && is_arriving(place) {
+                return true;
+            }
+            free_at = free_at.max(wave.began - SEEN_WITHIN) + needs;
+        }
+        env.now < free_at
     }
 }

@@ -25,6 +25,7 @@ use kestrel_link::wire::status::Status;
 use self::circle::Circle;
 use self::pushes::Pushes;
 use self::statuses::Statuses;
+pub(crate) use self::statuses::need;
 
 #[derive(Default)]
 pub struct Partners {

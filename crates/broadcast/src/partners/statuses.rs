@@ -183,7 +183,8 @@ fn open_block(assembly: &Assembly, slot: Slot) -> BlockStatus {
     BlockStatus::Open { slot, first: first as u16, sets }
 }
 
-fn need(set: &SetState) -> Need {
+/// What this node lacks of a set that it has seen.
+pub(crate) fn need(set: &SetState) -> Need {
     let Stage::PartialSet(partial) = &set.stage else { return Need::NOTHING };
     let held = partial.usable();
     let shreds = set.header.shape.data().saturating_sub(held.count()).max(1);

@@ -90,11 +90,9 @@ fn nothing_is_sent_of_a_block_that_is_refused_for_want_of_capacity() {
     assert!(failures.iter().all(|(.., was_begun)| !was_begun), "{failures:?}");
 }
 
-// Bug 480.
 #[test]
-#[should_panic(expected = "leaders spoiled each other's blocks")]
 fn blocks_that_the_network_cannot_carry_are_refused_before_any_of_them_is_sent() {
-    // Leaders collide in about one run in four. A microsecond more of jitter makes another run.
+    // A microsecond more of jitter makes another run.
     for run in 0..60 {
         let mut net = overstated();
         net.jitter_micros += run;

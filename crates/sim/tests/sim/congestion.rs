@@ -85,6 +85,31 @@ fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that
 }
 
 #[test]
+fn lanes_that_together_overload_the_network_deliver_most_of_what_it_carries() {
+    // Each block is small, but their 10 MB/s need links of about 140 Mbit/s.
+    let scenario = "
+        slots = 100
+        slot_ms = 100
+        settle_s = 3
+        validators = { count = 16, stake = 'equal' }
+        lanes = { count = 8, slots_per_leader = 4 }
+        blocks = { size = '125kB', max = '500kB', feed = 'burst' }
+        network = { jitter_ms = 5, loss = 0.01, link_mbit = 140, declared_link_mbit = 1000 }
+    ";
+    for overload in [1.25, 4.0] {
+        let record = run(scenario, &[&format!("network.link_mbit={:.0}", 140.0 / overload)]);
+        let span = record.script.time_of(50.0)..record.script.time_of(100.0);
+        let entries = record.parts[0].entries.iter().filter(|entry| span.contains(&entry.at));
+        let bytes = entries.map(|entry| match entry.event {
+            RecordEvent::Complete { len, repaired: false, .. } => len as f64,
+            _ => 0.0,
+        });
+        let (delivered, carried) = (bytes.sum::<f64>() / 16.0 / 5.0, 10e6 / overload);
+        assert!(delivered >= 0.8 * carried, "{delivered} of {carried} bytes a second");
+    }
+}
+
+#[test]
 fn a_node_that_restarts_near_the_limit_catches_up() {
     let report = check(&run(RESTART, &[]));
     assert_eq!(report.not_caught_up, 0, "{report}");
