@@ -8,8 +8,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::policy::{PARTNERS, QUIET_PERIOD};
-
 use kestrel_link::cluster::epoch::{Epoch, ValidatorIndex};
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
@@ -17,12 +15,14 @@ use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::KeyPrefix;
 
-use crate::policy::UNKNOWN_ROUND_TRIP;
+use super::next_beat;
+use super::statuses::LONGEST_PAUSE;
+use crate::policy::{PARTNERS, QUIET_PERIOD, UNKNOWN_ROUND_TRIP};
 use crate::tree::{scale, split_mix};
 
 /// A circle has about this many members with stake, so a region with a twentieth of the members has a few in it.
 const CIRCLE: usize = 64;
-/// How often a partner is probed, and a peer that has fallen silent.
+/// How often a partner is probed while it pushes, and a peer that has fallen silent. Other partners are probed half as often.
 const PROBE_PERIOD: Duration = ms(500);
 /// How often the rest of the circle is probed, and the partners are chosen afresh.
 const CIRCLE_PERIOD: Duration = ms(8000);
@@ -59,7 +59,7 @@ impl Peer {
         is_sure && self.tries < SILENT.end
     }
 
-    fn is_probe_due(&self, now: Time, is_partner: bool) -> bool {
+    fn is_probe_due(&self, now: Time, partner: Option<&Partner>) -> bool {
         let pause = if self.overdue_at.is_some_and(|at| (at <= now) != self.is_down()) {
             // Its statuses and its answers disagree. It may have chosen another partner, fallen silent, or come back.
             Duration::ZERO
@@ -67,8 +67,10 @@ impl Peer {
             Duration::ZERO
         } else if !self.is_down() && self.tries > 0 {
             self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + PROBE_PERIOD / TRIES
-        } else if is_partner || self.is_silent(now) {
+        } else if self.is_silent(now) || partner.is_some_and(|it| it.helped_at > self.probed_at) {
             PROBE_PERIOD
+        } else if partner.is_some() {
+            PROBE_PERIOD * 2
         } else {
             CIRCLE_PERIOD
         };
@@ -119,7 +121,7 @@ impl Circle {
     pub(super) fn note_status(&mut self, now: Time, from: ValidatorIndex) -> bool {
         self.peers
             .get_mut(&from)
-            .map(|it| it.overdue_at = Some(now + QUIET_PERIOD * 3 / 2))
+            .map(|it| it.overdue_at = Some(now + LONGEST_PAUSE + QUIET_PERIOD / 2))
             .is_some()
     }
 
@@ -147,8 +149,8 @@ impl Circle {
             self.chosen = (known, env.now);
         }
         for (&index, peer) in &mut self.peers {
-            let is_partner = self.partners.iter().any(|it| it.index == index);
-            if peer.is_probe_due(env.now, is_partner) && !env.is_idle() {
+            let partner = self.partners.iter().find(|it| it.index == index);
+            if peer.is_probe_due(env.now, partner) && !env.is_idle() {
                 if peer.is_down() {
                     peer.unanswered.remove(0);
                 }
@@ -156,7 +158,7 @@ impl Circle {
                 (peer.probed_at, peer.tries) = (env.now, peer.tries.saturating_add(1));
             }
         }
-        self.wake_at = env.now + PROBE_PERIOD / TRIES;
+        self.wake_at = next_beat(env, env.now);
     }
 
     /// Whether `nonce` is that of one of the circle's own probes, which `peer` has yet to answer.

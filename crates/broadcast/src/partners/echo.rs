@@ -22,7 +22,7 @@ use crate::tree::{WaveTrees, scale, split_mix};
 /// The seats of each panel. Attackers with a tenth of the stake and of the keys hold half of one world panel in 16,000.
 const SEATS: u64 = 16;
 /// A member is silent once this many of its statuses in a row have failed to come.
-pub(super) const MISSED_ECHOES: u32 = 3;
+const MISSED_ECHOES: u32 = 3;
 
 /// The time between two echoes. Where many lead at once it is longer, so that a node sends about as many of those as
 /// of statuses to its partners, even if every member has a lane.

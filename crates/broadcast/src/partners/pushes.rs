@@ -26,6 +26,7 @@ use kestrel_link::wire::status::{Need, Status};
 use kestrel_shred::{CodedSet, PAYLOAD_BYTES, Slot, VerifiedShred};
 
 use super::circle::Circle;
+use super::next_beat;
 use crate::policy::{PROMISED_WITHIN, QUIET_PERIOD, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::tree::pace;
 
@@ -262,6 +263,7 @@ impl Pushes {
     /// Sends what the links have room for, one shred to each ward in turn.
     pub fn tick(&mut self, env: &Env, out: &mut Outputs, circle: &Circle) {
         if env.now >= self.sweep_at {
+            self.sweep_at = next_beat(env, env.now);
             self.sweep(env.now);
             self.shrink_to(room(env));
             circle
@@ -298,11 +300,11 @@ impl Pushes {
     }
 
     fn sweep(&mut self, now: Time) {
-        self.sweep_at = now + QUIET_PERIOD / 2;
         self.wards.retain(|_, ward| now < ward.heard_at + PROMISED_WITHIN);
         self.kept.retain(|place, kept| {
             let is_lacked = self.wards.values().any(|it| it.pushes.contains_key(place));
-            now < kept.since + if is_lacked { PROMISED_WITHIN } else { UNKNOWN_ROUND_TRIP }
+            now < kept.since
+                + if is_lacked { PROMISED_WITHIN - QUIET_PERIOD } else { UNKNOWN_ROUND_TRIP }
         });
     }
 

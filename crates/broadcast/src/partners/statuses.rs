@@ -1,8 +1,10 @@
 //! Telling the partners, and the leaders on whose panels this node is, what it still lacks.
 //!
-//! One status covers every block, and is sent at a fixed rate. Nothing confirms it, since the next says it all again.
+//! One status covers every block. Nothing confirms it, since the next says it all again. Partners are told often only
+//! while a set has stalled. Otherwise a status can only show that the node has missed a set altogether.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::gauge::left_beside;
@@ -16,23 +18,37 @@ use kestrel_link::wire::status::{BlockStatus, Need, Status};
 use kestrel_shred::Slot;
 
 use super::circle::{Circle, Partner};
-use super::echo::{self, MISSED_ECHOES};
+use super::{echo, next_beat};
 use crate::ingest::assembly::{Assembly, SetState, Stage};
-use crate::policy::{PROMISED_WITHIN, QUIET_PERIOD, SEND_BY, STATUS_PERIOD};
+use crate::policy::{PARTNERS, PROMISED_WITHIN, QUIET_PERIOD, SEND_BY, STATUS_PERIOD};
 use crate::relay::Relay;
 use crate::relay::maps::RelayMaps;
 use crate::tree::pace::USABLE_SHARE;
 
+/// With little traffic the partners take turns, and each is told in one beat of this many.
+const QUIET_TURNS: usize = PARTNERS / 2;
+/// The longest time between two statuses to a partner.
+pub(super) const LONGEST_PAUSE: Duration = QUIET_PERIOD.saturating_mul(QUIET_TURNS as u32);
+/// From this rate on, all are told at every beat. That adds under 1% to the traffic, and lets them drop their sets sooner.
+const MUCH_TRAFFIC: Rate = Rate::mbit(50);
+/// A block that is whole is echoed this often, since the leader takes silence for a shortfall.
+const LAST_ECHOES: u32 = 2;
+
 #[derive(Default)]
 pub struct Statuses {
-    sent_at: Time,
+    /// What the node lacked when it last looked, and when that was.
+    latest: Status,
+    looked_at: Time,
+    /// When the next beat is due, and how many there have been.
+    beat_at: Time,
+    beats: usize,
     echoed_at: Time,
     /// Whether a block is arriving, and since when.
     is_busy: bool,
     busy_since: Time,
     /// Until when a ward's word shows that the cluster is not idle.
     roused_until: Time,
-    /// The bytes that the node had received by the last status, and has been pushed since.
+    /// The bytes that the node had received when it last looked, and has been pushed since.
     counted_bytes: u64,
 }
 
@@ -41,8 +57,11 @@ impl Statuses {
         if !env.cluster.settings().acknowledge || (env.is_idle() && env.now >= self.roused_until) {
             return Time::NEVER;
         }
-        (self.sent_at + if self.is_busy { STATUS_PERIOD } else { QUIET_PERIOD })
-            .max(self.busy_since)
+        (self.looked_at + STATUS_PERIOD).max(if self.is_busy {
+            self.busy_since
+        } else {
+            self.beat_at
+        })
     }
 
     /// Notes the status of a ward, which may have seen the first block after a pause although this node has not.
@@ -75,28 +94,32 @@ impl Statuses {
         let mut status = status(env, assembly);
         let echo_period =
             echo::period(&env.cluster, env.schedule().running(env.now).unwrap_or_default());
-        // A block that is whole is echoed a few more times, since the leader takes silence for a shortfall.
+        let is_open = |slot| status.need(slot, u16::MAX) != Some(Need::NOTHING);
         let arriving = Vec::from_iter(assembly.slots().filter(|&slot| {
-            let is_open = status.need(slot, u16::MAX) != Some(Need::NOTHING);
-            let patience =
-                if is_open { PROMISED_WITHIN } else { echo_period * (MISSED_ECHOES + 1) };
+            let patience = if is_open(slot) { PROMISED_WITHIN } else { echo_period * LAST_ECHOES };
             env.now < assembly.fed_by_tree(slot) + patience
         }));
         let received = out.gauge.traffic.received;
         let others = received.saturating_sub(std::mem::replace(&mut self.counted_bytes, received));
-        let spare = left_beside(
-            out.link_rate(env).times(USABLE_SHARE),
-            Rate::of(others, env.now - self.sent_at),
-        );
-        (self.sent_at, self.is_busy) = (env.now, !arriving.is_empty());
+        let traffic = Rate::of(others, env.now - self.looked_at);
+        let spare = left_beside(out.link_rate(env).times(USABLE_SHARE), traffic);
 
-        let mut leaders = BTreeSet::new();
-        if env.now >= self.echoed_at + echo_period {
-            self.echoed_at = env.now;
-            leaders.extend(
-                arriving.into_iter().filter_map(|slot| leader_to_echo(env, relay, maps, slot)),
-            );
+        let mut leaders = BTreeSet::from_iter(
+            arriving.iter().filter_map(|&slot| leader_to_echo(env, relay, maps, slot)),
+        );
+        self.is_busy = !leaders.is_empty() || arriving.iter().any(|&slot| is_open(slot));
+        match env.now >= self.echoed_at + echo_period {
+            true => self.echoed_at = env.now,
+            false => leaders.clear(),
         }
+        let has_stalled = arriving.iter().any(|&slot| has_stalled(slot, &self.latest, &status));
+        (self.latest, self.looked_at) = (status.clone(), env.now);
+        let is_beat = env.now + STATUS_PERIOD > self.beat_at;
+        if is_beat {
+            (self.beat_at, self.beats) =
+                (next_beat(env, env.now.max(self.beat_at)), self.beats + 1);
+        }
+
         // The partners divide what the link has spare, and most of it goes to those that are using their parts.
         let is_helping = |it: &Partner| env.now < it.helped_at + QUIET_PERIOD;
         let weight = |it: &Partner| if is_helping(it) { circle.partners().len() as u64 } else { 1 };
@@ -110,7 +133,13 @@ impl Statuses {
             out.send_message(env, to, &Message::Status(status.clone()));
             out.count(Counter::StatusesSent);
         };
-        for partner in circle.partners() {
+        for (nth, partner) in circle.partners().iter().enumerate() {
+            let is_in_turn =
+                traffic >= MUCH_TRAFFIC || (nth + self.beats).is_multiple_of(QUIET_TURNS);
+            let is_echo = leaders.remove(&partner.index);
+            if !(has_stalled || is_helped || is_echo || (is_beat && is_in_turn)) {
+                continue;
+            }
             // A partner's rivals are the others that are pushing. Until any is, they are those at about its distance.
             let rivals = circle.partners().iter().filter(|it| match is_helped {
                 _ if it.index == partner.index => false,
@@ -122,10 +151,22 @@ impl Statuses {
                 rivals.count(),
                 (spare.0 * weight(partner) / weights).div_ceil(Rate::mbit(1).0),
             );
-            leaders.remove(&partner.index);
         }
         leaders.into_iter().for_each(|leader| send(leader, 0, 0));
     }
+}
+
+/// Whether a set of `slot` would take longer than a beat to finish, at the pace that it has had between two looks.
+fn has_stalled(slot: Slot, before: &Status, now: &Status) -> bool {
+    let (Some(BlockStatus::Open { first, sets, .. }), looks) =
+        (before.entry(slot), QUIET_PERIOD.div_duration_f64(STATUS_PERIOD))
+    else {
+        return false;
+    };
+    (*first..=u16::MAX).zip(sets).any(|(number, was)| {
+        let left = now.need(slot, number).map_or(0, |it| it.shreds);
+        f64::from(was.shreds.saturating_sub(left)) * looks < f64::from(left)
+    })
 }
 
 /// The leader of `slot`, if this node has a seat in its echo.

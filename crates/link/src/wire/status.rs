@@ -160,7 +160,8 @@ impl Status {
         }
     }
 
-    fn entry(&self, slot: Slot) -> Option<&BlockStatus> {
+    /// What it says of `slot`, if the node has seen any of it.
+    pub fn entry(&self, slot: Slot) -> Option<&BlockStatus> {
         let at = self.blocks.partition_point(|it| it.slots().end <= slot);
         self.blocks.get(at).filter(|it| it.slots().contains(&slot))
     }

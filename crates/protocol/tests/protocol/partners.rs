@@ -58,6 +58,17 @@ fn a_first_wave_that_suffices_is_followed_by_nothing() {
 }
 
 #[test]
+fn a_node_that_gets_its_blocks_sends_twenty_statuses_a_second() {
+    let mut net = Net::new(partnered(40, 30));
+    net.run_to_slot(0);
+    let before = net.nodes[39].count(Counter::StatusesSent);
+    net.chain(0..10, 100_000);
+    net.run_to_slot(10);
+    let sent = net.nodes[39].count(Counter::StatusesSent) - before;
+    assert!((78..=82).contains(&sent), "{sent} in 4 s");
+}
+
+#[test]
 fn partners_serve_the_nodes_that_the_first_wave_missed_at_no_cost_to_the_leader() {
     let mut net = Net::new(partnered(40, 30));
     starve(&mut net, 35..40);
@@ -101,14 +112,14 @@ fn partners_that_have_died_are_replaced() {
     net.run(1500);
     let partners = |net: &mut Net| {
         net.record();
-        net.run(100);
+        net.run(400);
         let sent =
             net.recorded().into_iter().filter(|it| it.from == 39 && status_in(&it.body).is_some());
         BTreeSet::from_iter(sent.map(|it| it.to))
     };
     let dead = partners(&mut net);
     dead.iter().for_each(|&node| net.nodes[node].linked = false);
-    net.run(4000);
+    net.run(3700);
     let new = partners(&mut net);
     assert!(dead.len() == 8 && new.len() == 8 && new.is_disjoint(&dead), "{dead:?} {new:?}");
 }
