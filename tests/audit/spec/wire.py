@@ -200,7 +200,8 @@ def encode_status(spare_mbit, slot, lacking):
 
 
 def decode_status(data):
-    rest, done, lacking = bytearray(data[6:]), [], {}
+    start = 14 if data[5:6] >= b"\x80" else 6
+    rest, done, lacking = bytearray(data[start:]), [], {}
 
     def number():
         if not rest:

@@ -44,6 +44,8 @@ struct Peer {
     probed_at: Time,
     /// When its next status is overdue, if it is a ward. It stays one until it answers a probe after that.
     overdue_at: Option<Time>,
+    /// The stamp of its latest status.
+    stamp: Option<u64>,
 }
 
 impl Peer {
@@ -117,12 +119,20 @@ impl Circle {
         &self.partners
     }
 
-    /// Notes a status of `from`, and returns whether it is in the circle.
-    pub(super) fn note_status(&mut self, now: Time, from: ValidatorIndex) -> bool {
-        self.peers
-            .get_mut(&from)
-            .map(|it| it.overdue_at = Some(now + LONGEST_PAUSE + QUIET_PERIOD / 2))
-            .is_some()
+    /// Notes a status of `from`, and returns whether it is a new one from a member of the circle. An overdue ward may
+    /// have restarted with an earlier clock.
+    pub(super) fn note_status(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        stamp: Option<u64>,
+    ) -> bool {
+        let Some(peer) = self.peers.get_mut(&from) else { return false };
+        if stamp.is_some() && stamp <= peer.stamp && Some(now) < peer.overdue_at {
+            return false;
+        }
+        (peer.stamp, peer.overdue_at) = (stamp, Some(now + LONGEST_PAUSE + QUIET_PERIOD / 2));
+        true
     }
 
     pub(super) fn latest_round_trip(&self, peer: ValidatorIndex) -> Duration {

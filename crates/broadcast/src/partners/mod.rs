@@ -51,7 +51,7 @@ impl Partners {
         from: ValidatorIndex,
         status: &Status,
     ) -> bool {
-        if status.spare_mbit == 0 || !self.circle.note_status(env.now, from) {
+        if status.spare_mbit == 0 || !self.circle.note_status(env.now, from, status.stamp) {
             return false;
         }
         self.statuses.note_status(env.now, status);

@@ -206,7 +206,7 @@ fn status(env: &Env, assembly: &Assembly) -> Status {
     let running = schedule.running(env.now);
     let unopened = Some(running.map_or(Slot(0), Slot::next)).filter(|&it| env.awaits_opening(it));
     let until = unopened.unwrap_or_else(|| schedule.upcoming(env.now, PROMISED_WITHIN).end);
-    let mut status = Status { until, blocks, ..Status::default() };
+    let mut status = Status { until, blocks, stamp: Some(env.now.0), ..Status::default() };
     status.fit_around(running.unwrap_or_default());
     status
 }

@@ -206,6 +206,7 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
                 round_trip_ms: 40,
                 rivals: 1,
                 halvings: 0,
+                stamp: None,
                 blocks: vec![
                     BlockStatus::Done(Slot(1)..slot),
                     BlockStatus::Open {

@@ -13,11 +13,13 @@ use crate::wire::packet::{ENVELOPE_BYTES, MAX_DATAGRAM_BYTES};
 use crate::wire::shred_bitmap::ShredBitmap;
 
 /// What a datagram has left for blocks, after the message's type and the fields before them.
-const BYTES_FOR_BLOCKS: usize = MAX_DATAGRAM_BYTES - ENVELOPE_BYTES - 15;
+const BYTES_FOR_BLOCKS: usize = MAX_DATAGRAM_BYTES - ENVELOPE_BYTES - 23;
 /// The rest is kept for bitmaps, without which a partner must push up to twice as much.
 const BYTES_WITHOUT_BITMAPS: usize = BYTES_FOR_BLOCKS * 3 / 4;
 /// A status can always speak of eight sets of a block, which a leader sends together.
 const MOST_HALVINGS: u8 = 4;
+/// This is added to the halvings if a stamp follows them.
+const STAMPED: u8 = 0x80;
 
 /// What an entry is. Its first number is four times a count, plus this.
 #[derive(Clone, Copy)]
@@ -103,6 +105,8 @@ pub struct Status {
     pub rivals: u8,
     /// How many times [`Self::MOST_SETS`] has been halved to make the status fit.
     pub halvings: u8,
+    /// It rises with each status of a process, so that a replayed one can be ignored.
+    pub stamp: Option<u64>,
     /// In rising order, and none before `from`. The node has seen nothing of a slot that is left out.
     pub blocks: Vec<BlockStatus>,
 }
@@ -211,7 +215,8 @@ impl Status {
         out.put_u64_le(self.until.0);
         out.put_u16_le(self.spare_mbit);
         out.put_u16_le(self.round_trip_ms);
-        out.put_slice(&[self.rivals, self.halvings]);
+        out.put_slice(&[self.rivals, self.halvings | self.stamp.map_or(0, |_| STAMPED)]);
+        out.extend(self.stamp.into_iter().flat_map(u64::to_le_bytes));
         out.extend(self.entries((BYTES_FOR_BLOCKS - bare) / size_of::<ShredBitmap>()));
     }
 
@@ -230,7 +235,9 @@ impl Status {
         let (spare_mbit, round_trip_ms) =
             (rest.try_get_u16_le().ok()?, rest.try_get_u16_le().ok()?);
         let rivals = rest.try_get_u8().ok()?;
-        let halvings = rest.try_get_u8().ok().filter(|&it| it <= MOST_HALVINGS)?;
+        let flags = rest.try_get_u8().ok()?;
+        let halvings = Some(flags & !STAMPED).filter(|&it| it <= MOST_HALVINGS)?;
+        let stamp = if flags & STAMPED == 0 { None } else { Some(rest.try_get_u64_le().ok()?) };
         let from = Slot(number(rest)?);
         let (mut blocks, mut slot) = (Vec::new(), from);
         while !rest.is_empty() {
@@ -248,7 +255,7 @@ impl Status {
             }
             slot = end;
         }
-        Some(Self { from, until, spare_mbit, round_trip_ms, rivals, halvings, blocks })
+        Some(Self { from, until, spare_mbit, round_trip_ms, rivals, halvings, stamp, blocks })
     }
 }
 
