@@ -168,6 +168,12 @@ impl Links {
         bytes > self.bytes_per_slot(env)
     }
 
+    /// Whether it needs every member's link. Zones load some links with twice their part, and a measured limit is too
+    /// rough to plan that by.
+    pub(super) fn are_all_needed_for(&self, env: &Env, bytes: usize) -> bool {
+        self.is_exceeded_by(env, self.median.map_or(bytes, |_| 2 * bytes))
+    }
+
     /// Whether it takes several slots.
     pub(super) fn is_far_exceeded_by(&self, env: &Env, bytes: usize) -> bool {
         self.is_exceeded_by(env, bytes / 2)

@@ -29,11 +29,16 @@ use crate::leader::errors::PublishError;
 use crate::leader::notice::Notice;
 use crate::policy::{CALM_DOUBLING_TIME, HANDLING_TIME, REVIEW_PERIOD, SEEN_WITHIN, SEND_BY};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// The capacity of a full network wavers by up to this factor. If a smaller rise let a block that has missed its turn
+/// go after all, that block would spoil the one that has the turn.
+const WAVERING: f64 = 1.5;
+
+#[derive(Clone, Copy)]
 enum Turn {
     Unasked,
     WaitingSince(Time),
-    Missed,
+    /// With the bytes that fitted a slot at that time.
+    Missed(usize),
 }
 
 pub(super) struct Throttle {
@@ -111,11 +116,12 @@ impl Throttle {
             return false;
         }
         let (slot_len, rate) = (env.cluster.clock().slot_len, self.links.peak * self.share);
-        let (is_missed, bytes) = (self.turn == Turn::Missed, self.outlook.likely_bytes);
+        let (bytes, fitting) = (self.outlook.likely_bytes, self.bytes_per_slot(env));
         let needs = Duration::from_secs_f64(bytes as f64 / rate.min(self.links.led).max(1.0));
-        let must_wait = match is_missed {
-            true => bytes > self.bytes_per_slot(env),
-            false => {
+        let must_wait = match self.turn {
+            Turn::Missed(fitted) if (fitting as f64) < WAVERING * fitted as f64 => bytes > fitted,
+            Turn::Missed(_) => bytes > fitting,
+            _ => {
                 self.is_over_capacity(env)
                     && (shared.is_sending
                         || shared.turns.is_taken(env, shared.assembly, self.slot, rate))
@@ -128,9 +134,9 @@ impl Throttle {
             Turn::WaitingSince(since)
                 if needs > left || self.must_yield(env, out, shared, since) =>
             {
-                self.turn = Turn::Missed;
+                self.turn = Turn::Missed(fitting);
             }
-            Turn::Missed if left <= slot_len / 2 => {
+            Turn::Missed(_) if left <= slot_len / 2 => {
                 self.refuse(env, out, publication, shared.notices)
             }
             _ => {}
@@ -152,7 +158,7 @@ impl Throttle {
 
     /// Whether the block has missed its turn, so that it is sent only if the capacity rises in time.
     pub(super) fn has_missed_turn(&self, publication: &Publication) -> bool {
-        self.turn == Turn::Missed && !publication.may_have_signed()
+        matches!(self.turn, Turn::Missed(_)) && !publication.may_have_signed()
     }
 
     pub(super) fn refuse(
@@ -164,7 +170,9 @@ impl Throttle {
     ) {
         publication.give_up();
         out.count(Counter::BlocksOverCapacity);
-        let why = PublishError::OverCapacity(self.bytes_per_slot(env));
+        let fitted =
+            if let Turn::Missed(bytes) = self.turn { bytes } else { self.bytes_per_slot(env) };
+        let why = PublishError::OverCapacity(fitted);
         notices.push(Notice::Failed(self.slot, why));
     }
 }

@@ -96,10 +96,10 @@ impl FirstWavePlan {
         let path = Path { loss, has_relays: true, twice_to_head, twice_to_relays };
         let gear = choose_gear(epoch, observations, &demoted, path.delivery());
 
-        // A block that the network cannot carry in a slot needs every link, and gains nothing from short paths.
+        // A block that nearly fills the network needs every link, and gains nothing from short paths.
         let is_near = gear == Gear::Lean
             && settings.uses_zones()
-            && !links.is_exceeded_by(env, outlook.likely_bytes);
+            && !links.are_all_needed_for(env, outlook.likely_bytes);
         let zones =
             if is_near { zones::by_position(observations, &budgets) } else { vec![0; members] };
         let has_relays = is_near || settings.uses_relays(members);
