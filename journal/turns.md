@@ -13,7 +13,9 @@ Four faults were known, each from a test or a run.
 
 A fifth was found on the way. Each lane's block was compared with the whole capacity, so lanes were never slowed, and collapsed together.
 
-What went: the three stages of a wave, the meter of inflow, the patience and the short batches for long blocks, and pausing. The gauge, the links, the pace and its boost stay.
+The capacity also set aside up to a tenth of a limit for statuses. On links of 40 Mbit/s it was then about a fifth too low, and over 30% too low on 3 seeds of 16. That rule went, since the margins cover statuses.
+
+These went too: the three stages of a wave, the meter of inflow, the patience and the short batches for long blocks, and pausing. The gauge, the links, the pace and its boost stay.
 So the design has fewer states, but it is not the replacement that was hoped for. `forecast.rs` only serves `kestrel plan`, and has no part in this.
 
 ## Figures

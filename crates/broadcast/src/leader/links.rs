@@ -16,9 +16,7 @@ use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_shred::Slot;
 
 use super::routing::rate::{MEAN_PACKET_BYTES, shreds_for_loss};
-use crate::policy::{
-    BYTES_IN_A_SOCKET, MINORITY, PARTNERS, READING_RATE, STANDING_QUEUE, STATUS_PERIOD,
-};
+use crate::policy::{BYTES_IN_A_SOCKET, MINORITY, READING_RATE, STANDING_QUEUE};
 use crate::stripes::layout::has_carriers;
 use crate::tree::pace::{self, USABLE_SHARE};
 
@@ -93,7 +91,7 @@ impl Links {
         let shreds_per_second = |link: Rate, bytes: usize| link.0 as f64 / (8 * bytes) as f64;
         // A measurement grows until a queue shows, so it is a little too high on average. Relays need room for recovery too.
         let led = own.map(|it| it.times(USABLE_SHARE));
-        let relayed = median.map(|it| beside_statuses(it).times(USABLE_SHARE.powi(2)));
+        let relayed = median.map(|it| it.times(USABLE_SHARE.powi(2)));
         let relayed = shreds_per_second(relayed.unwrap_or(common), MEAN_PACKET_BYTES)
             * USABLE_SHARE
             / EVEN_DUTY;
@@ -182,11 +180,4 @@ impl Links {
     pub(super) fn bytes_per_slot(&self, env: &Env) -> usize {
         (self.capacity * env.cluster.clock().slot_len.as_secs_f64()) as usize
     }
-}
-
-/// What statuses leave of a measured `limit`. They fill their datagrams while many sets are unfinished, which takes a
-/// link that carries many sets.
-fn beside_statuses(limit: Rate) -> Rate {
-    let statuses = Rate::of((PARTNERS * MAX_DATAGRAM_BYTES) as u64, STATUS_PERIOD);
-    left_beside(limit, statuses).max(limit.times(USABLE_SHARE))
 }
