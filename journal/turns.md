@@ -15,7 +15,7 @@ A fifth was found on the way. Each lane's block was compared with the whole capa
 
 The capacity also set aside up to a tenth of a limit for statuses. On links of 40 Mbit/s it was then about a fifth too low, and over 30% too low on 3 seeds of 16. That rule went, since the margins cover statuses.
 
-These went too: the three stages of a wave, the meter of inflow, the patience and the short batches for long blocks, and pausing. The gauge, the links, the pace and its boost stay.
+These went too: the three stages of a wave, the meter of inflow, the short batches for long blocks, and pausing. The gauge, the links, the pace and its boost stay. A fresh limit that is exceeded now rises by as much again, whose gain by itself is not known.
 So the design has fewer states, but it is not the replacement that was hoped for. `forecast.rs` only serves `kestrel plan`, and has no part in this.
 
 ## Figures
@@ -37,6 +37,8 @@ One lane gains nothing, and may lose some. The runs above yielded a fixed 125 ms
 ## What failed, and what was not built
 
 - **Letting blocks just over the capacity go without waiting,** to refuse fewer on busy machines. They overlapped, and links lost a fifth more (last column). It was one comparison in `holds_back`, and was not committed.
+- **Beginning early after every block.** With 30 nodes on 49 Mbit/s, the overlap lost a block in four. Seeds 1 to 3 delivered 1.9, 1.8 and 1.7 MB/s. With 35 ms it was 2.3, 2.5 and 1.7, and with none 2.3, 2.1 and 2.3.
+  So the old design's patience came back, for blocks that take over a second.
 - **Not slowing at all.** [The small machines](small-machines.md) left the question whether their refusals were needless. Ten real processes with 8 MB blocks ran on three cores of a busy machine, in turns.
   With slowing, 41, 57 and 50% of pairs were within 1 s, and 12, 7 and 7 of 30 blocks failed at their leaders. With leaders that ignored all limits, it was 54, 30 and 64%, and 4, 4 and 3.
   The means are equal, so refusing fewer blocks only made others late. The small machines were not run again.

@@ -58,18 +58,20 @@ impl Turns {
     /// Together they take it for as long as their bytes need. One that is still arriving has up to four times that.
     pub(super) fn is_taken(&self, env: &Env, assembly: &Assembly, slot: Slot, rate: f64) -> bool {
         let time_for = |bytes: usize| Duration::from_secs_f64(bytes as f64 / rate.max(1.0));
-        // The next block begins a little early, since it too has to travel.
-        let is_arriving = |place| {
+        // The next block begins a little early, since it too has to travel. It does not after a block that is too
+        // long for pushes and laps to mend what the overlap loses.
+        let is_arriving = |place, needs| {
+            let overlap = if needs < PROMISED_WITHIN { SEEN_WITHIN } else { Duration::ZERO };
             let lacking: usize =
                 assembly.sets(place).map(|set| usize::from(need(set).shreds)).sum();
             assembly.sets(place).next_back().is_some_and(|set| !set.header.last)
-                || time_for(lacking * PAYLOAD_BYTES) > SEEN_WITHIN
+                || time_for(lacking * PAYLOAD_BYTES) > overlap
         };
         let (lanes, mut free_at) = (env.lanes(), Time(0));
         let earlier = self.0.range(..slot);
         for (&place, wave) in earlier.filter(|(it, _)| lanes.lane_of(**it) == lanes.lane_of(slot)) {
             let needs = time_for(wave.bytes);
-            if env.now < wave.began + 4 * needs && is_arriving(place) {
+            if env.now < wave.began + 4 * needs && is_arriving(place, needs) {
                 return true;
             }
             free_at = free_at.max(wave.began - SEEN_WITHIN) + needs;
