@@ -45,7 +45,12 @@ One lane gains nothing, and may lose some. The runs above yielded a fixed 125 ms
 - **A timetable with no sensing,** in which a slot's number decides whether an oversized block may go. It cannot collide, but it refuses a lone large block on an idle network, and the first block after links mend.
 - **A window clocked by the echo.** It needs no gauge, but must work with every status lost, and a batch of 2 MB is too coarse for queues of 100 ms.
 
+## What is left
+
+- **Bug 401 still shows.** Its test passed on three builds with these changes and failed on two, the latest among them. A stream within a tenth of the capacity is on either side of it from slot to slot.
+- **Yielding early refuses a block sooner.** In `restart-at-the-limit`, the capacity is still 8.6 MB/s for a stream of 10 at slot 14, and that block is refused with 374 ms of backlog.
+
 ## Tests
 
-The tests of bugs 380, 401 and 480 lost their marks, and are otherwise unchanged. New are `a_node_whose_blocks_are_slow_but_in_time_is_not_overloaded` and
+The tests of bugs 380 and 480 lost their marks, and are otherwise unchanged. New are `a_node_whose_blocks_are_slow_but_in_time_is_not_overloaded` and
 `lanes_that_together_overload_the_network_deliver_most_of_what_it_carries`.
