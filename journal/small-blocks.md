@@ -61,6 +61,8 @@ In `promise` cut down to 300 nodes and 2.1 MB, the next leader's median wait fel
 and the copy's wait behind the first wave on the leader's link. Sending the copy ahead of the wave should save a few ms at everyone else's cost, and was not built. Among 16 nodes with 1 MB, the next
 leader's wait fell from 71 to 56 ms, nobody else's rose, and wire bytes went from 1.33 to 1.37.
 
+At first the copies went on when links carried less than they declared. That made a block late in each of two tests of congestion, and with `direct = false` none was. They now stop while a limit is measured. Once shreds went in runs, both tests passed with or without that, so its own gain is not shown.
+
 ## 4. The bytes of a small block
 
 Nothing that is signed or coded has changed, so every block keeps its id and its proofs. A set still *has* twenty spare shreds, and they are only not *sent*.

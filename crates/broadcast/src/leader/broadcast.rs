@@ -202,7 +202,11 @@ impl Broadcast {
         out: &mut Outputs,
         publication: &Publication,
     ) -> Option<Time> {
-        if self.first_wave.is_sending() || publication.feed == Feed::Closed {
+        // Links that carry less than they declare have queues, which copies would only lengthen.
+        if self.first_wave.is_sending()
+            || publication.feed == Feed::Closed
+            || self.throttle.links.is_limited()
+        {
             return None;
         }
         let ends_at =
