@@ -17,7 +17,6 @@ use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::VerifiedShred;
-use rustc_hash::FxHashMap;
 
 use super::forward::for_a_leaf;
 use crate::tree::Child;
@@ -32,10 +31,6 @@ pub(crate) const MAX_WAITING: usize = 16_384;
 /// A send takes the kernel about a tenth of this, so sends take a tenth of a core until the pause is at its longest.
 const PAUSE_FOR_A_SEND: Duration = Duration::from_micros(40);
 const LONGEST_PAUSE: Duration = Duration::from_micros(1500);
-
-/// Second copies follow all the first, so that one burst of losses does not take both. But what only a second copy brings
-/// is then sent on by itself. So a run that is this long, and thus keeps the copies apart anyway, is repeated at once.
-pub(crate) const REPEATED_AT_ONCE: usize = 9;
 
 /// The most shreds that one peer is sent at once over `link`. They take no longer than the step between two
 /// [priorities](kestrel_link::io::outputs::Priority), so they hold up nothing more urgent, and pass a policer.
@@ -141,14 +136,7 @@ impl Sending {
         (label, is_bulk): (RelayMapId, bool),
         children: impl Iterator<Item = Child>,
     ) -> Self {
-        let mut children = VecDeque::from_iter(children);
-        if group.shreds.len() >= REPEATED_AT_ONCE {
-            let mut turns = FxHashMap::default();
-            children.make_contiguous().sort_by_cached_key(|child| {
-                let next = turns.len();
-                *turns.entry(child.validator).or_insert(next)
-            });
-        }
+        let children = VecDeque::from_iter(children);
         let run = |is_whole| {
             let mut bodies = Vec::from_iter(group.shreds.iter().map(|shred| match is_whole {
                 true => Body::Shred(Route::Tree(label), shred.clone().into()),

@@ -13,7 +13,6 @@ use kestrel_shred::CodedSet;
 
 use super::routes::Routes;
 use crate::policy::STANDING_QUEUE;
-use crate::relay::run::REPEATED_AT_ONCE;
 
 /// The shreds that may leave at once, ahead of the pace: a full set and a short one.
 const BURST_SHREDS: u32 = 320;
@@ -34,16 +33,6 @@ struct Batch {
     /// How many rows have been sent, and how many are to be, counting second copies.
     sent: usize,
     to_send: usize,
-}
-
-impl Batch {
-    /// The row that is sent next, and whether that is its first copy.
-    fn next_row(&self) -> (usize, bool) {
-        match self.to_send > self.rows && self.runs.len() >= REPEATED_AT_ONCE {
-            true => (self.sent / 2, self.sent.is_multiple_of(2)),
-            false => (self.sent % self.rows, self.sent < self.rows),
-        }
-    }
 }
 
 /// One wave's trees, and the shreds that wait to go down them.
@@ -99,10 +88,10 @@ impl Wave {
             if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
                 return Some(go_on);
             }
-            let (row, is_first_copy) = batch.next_row();
+            let row = batch.sent % batch.rows;
             let shreds = batch.runs.iter().filter(|run| row < run.count).count() as u32;
             // A second copy stops at the head, and so is no burden downstream.
-            if is_first_copy {
+            if batch.sent < batch.rows {
                 let held_burst = self.time_per_held_shred * BURST_SHREDS;
                 if !held_burst.is_zero() && self.held_pace.backlog(env.now) > held_burst {
                     return Some(self.held_pace.drains_to(held_burst * 3 / 4));
@@ -127,7 +116,7 @@ impl Wave {
     /// Sends the next shred of each set of the first batch.
     fn send_row(&mut self, env: &Env, out: &mut Outputs) {
         let Some(batch) = self.batches.front_mut() else { return };
-        let (row, _) = batch.next_row();
+        let row = batch.sent % batch.rows;
         for run in batch.runs.iter().filter(|run| row < run.count) {
             let shred =
                 run.set.shared_shred(((run.first + row) % run.set.header().shape.total()) as u8);
