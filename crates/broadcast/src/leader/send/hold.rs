@@ -1,7 +1,7 @@
 //! Holding back the sets of a block that is being streamed, so that several go down their shared trees as one
 //! [run](crate::relay::run).
 //!
-//! Only the block's end decides how long anyone waits. So sets are held for as long as sending them takes under half
+//! Only the block's end decides how long anyone waits. So sets are held for as long as sending them takes under a third
 //! of the time for which the wave would stand idle before that end. Runs therefore shrink as the end nears, and the
 //! last sets leave singly. Held sets leave at most twice as fast as they came, since links that carry the stream
 //! may not carry a burst.
@@ -59,7 +59,7 @@ impl Hold {
         if may_hold && held < longest.min(shared - sent % shared) && gap > each {
             let to_come = settings.coding.sets(outlook.likely_bytes).saturating_sub(given) as u32;
             let end = env.schedule().end(wave.slot).min(env.now + gap * to_come);
-            let catching_up = (2 * each * held as u32).mul_f64(gap.div_duration_f64(gap - each));
+            let catching_up = (3 * each * held as u32).mul_f64(gap.div_duration_f64(gap - each));
             let until = (end - catching_up).min(*self.since.get_or_insert(env.now) + LONGEST_HOLD);
             // Waiting is of use only if another set will have come by then.
             if env.now + gap < until {
