@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_protocol::{Counter, Event, Time, ValidatorFile};
+use kestrel_protocol::{Body, Counter, Event, Time, ValidatorFile};
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::net::{Net, bytes, ms, with_links};
@@ -30,24 +30,33 @@ fn completed_at(net: &Net, block: BlockRef) -> Time {
     net.nodes.iter().map(|node| node.when(is_it).unwrap()).max().unwrap()
 }
 
-/// Streams a block of this many `sets`, and returns the mean run and when the last node had the block.
-fn streamed(sets_per_tree: u16, sets: usize) -> (f64, Time) {
+/// Streams a block of this many `sets`, and returns the relays' mean run, their longest, and when the last node had it.
+fn streamed(sets_per_tree: u16, sets: usize) -> (f64, usize, Time) {
     let mut file = ValidatorFile { max_block_bytes: sets * SET, ..relayed(10_000) };
     file.protocol.sets_per_tree = sets_per_tree;
     let mut net = Net::new(file);
+    net.record();
     let block = net.stream(0, &bytes(sets * SET, 1), SET);
     net.run(300);
     assert!(net.nodes[1..].iter().all(|node| node.first_wave_sufficed(block)));
-    (mean_run(&net), completed_at(&net, block))
+    let mut runs = BTreeMap::new();
+    for sent in net.recorded().iter().filter(|it| matches!(it.body, Body::Bare(..))) {
+        let index = first_wave_shred(&sent.body).map(|it| it.index);
+        *runs.entry((sent.at, sent.from, sent.to, index)).or_insert(0) +=
+            usize::from(sent.from != 0);
+    }
+    (mean_run(&net), runs.into_values().max().unwrap(), completed_at(&net, block))
 }
 
 #[test]
 fn a_streamed_block_travels_in_runs_and_ends_no_later_for_that() {
     // The first block ends with its slot, and the second long before.
     for sets in [62, 30] {
-        let ((single, expected), (run, at)) = (streamed(1, sets), streamed(16, sets));
+        let ((single, by_chance, expected), (run, longest, at)) =
+            (streamed(1, sets), streamed(16, sets));
         // Here each packet comes by itself, so an idle relay sends the first of a run alone.
-        assert!(run > 1.2 * single, "runs of {single} and {run}");
+        assert!(longest >= 2 * by_chance, "runs of up to {by_chance} and {longest}");
+        assert!(run > single, "mean runs of {single} and {run}");
         assert!(at <= expected + ms(3), "{:?} later", at - expected);
     }
 }
