@@ -58,7 +58,7 @@ The simulator draws 5 ms of jitter for each packet, which pulls runs apart. So t
   serve everyone. That scenario has ten nodes, so it cannot show whether the first of those rules is enough for a large cluster.
 - **Batches of 16 sets upset the measured capacity** on links of 40 Mbit/s: its test failed on 6 seeds of 10. A batch is now no longer than a run that the links allow, or 8. The test fails on 1 seed of 16 with and without this work.
 - **Shared stripes made carriers uneven.** With 137 shreds over 64 stripes, nine neighbouring stripes had a third shred in every set, and a carrier's seats are neighbours too. Indices now step by 39 stripes.
-- **Sending a long run's second copy right behind the first** (the commit "Repeat long runs at once") took the most stake from 453 to 440 ms, and from 299 to 271 for whole blocks. Its cost under bursts of loss was not measured, so it was taken out.
+- **Sending a long run's second copy right behind the first** (`ee9f52f3`) took the most stake from 453 to 440 ms, and from 299 to 271 for whole blocks. Its cost under bursts of loss was not measured, so it was taken out.
 - **More relays are suspected:** 55 against 9 in the trial of `promise`. Probably one dead node now costs its partner in a tree 16 shreds. It was not traced.
 - **Whole and bare shreds differ in length,** so a carrier's run that has both is two sends.
 
