@@ -49,11 +49,14 @@ Filling in shares the fetcher, its pace and the window with catching up. It need
 
 The asker's packet thread was about 85% busy, at 3.7 µs for each shred. BLAKE3 took 27% of that, the coder 13%, copies 8% and signatures 5%. Each server's threads were under a quarter busy.
 The workers were idle, because a repaired set counted as one piece of work and not as two. It now counts as two.
+By itself that took 215, 233 and 235 MB/s to 243, 252 and 284, in alternating runs. That is less than the profile promised, and there is no later profile.
 
 - Answers of bare shreds would save one of the two hashes of each payload, and 23% of the bytes. They need a way to blame a peer that garbles them.
 - A long chain is traced before it is fetched, at 64 blocks or 264 sets for each round trip. Across the world that is the limit for small blocks.
-- `Publish` made 46 MB/s by every way, because the leader paced its block. So gRPC's own limit for it is unknown.
+- `Publish` makes 70 MB/s through the library and gRPC alike, since each call waits until the leader has paced its block out. So gRPC's own limit for it is unknown.
 - In the feed's trial the 16 validators themselves are late, with a p99 of 1.4 to 2.2 s before and after. It says little about the feed.
+- The audit's `test_a_node_catches_up_on_a_disk_smaller_than_the_chain` failed once on the clock, at a load of about 150, with 50 of its 60 blocks fetched. The disk also filled near its end.
+  At a load of about 70 the same binary passed in 94 s, beside one without these changes that took 108 s. The cause is not known.
 - Bugs 138, 425, 465 and 482 are in the timing of repair or in the old pace, which did not change. Bug 203 was not tried.
 
 ## Unread calls (bug 141)
