@@ -166,10 +166,9 @@ impl Links {
         bytes > self.bytes_per_slot(env)
     }
 
-    /// Whether it needs every member's link. Zones load some links with twice their part, and a measured limit is too
-    /// rough to plan that by.
-    pub(super) fn are_all_needed_for(&self, env: &Env, bytes: usize) -> bool {
-        self.is_exceeded_by(env, self.median.map_or(bytes, |_| 2 * bytes))
+    /// Whether it takes over half of what the members have measured. Zones load some links with twice their part.
+    pub(super) fn are_nearly_filled_by(&self, env: &Env, bytes: usize) -> bool {
+        self.median.is_some() && self.is_exceeded_by(env, 2 * bytes)
     }
 
     /// Whether it takes several slots.

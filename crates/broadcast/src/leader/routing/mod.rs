@@ -99,7 +99,8 @@ impl FirstWavePlan {
         // A block that nearly fills the network needs every link, and gains nothing from short paths.
         let is_near = gear == Gear::Lean
             && settings.uses_zones()
-            && !links.are_all_needed_for(env, outlook.likely_bytes);
+            && !links.is_exceeded_by(env, outlook.likely_bytes)
+            && !links.are_nearly_filled_by(env, outlook.likely_bytes);
         let zones =
             if is_near { zones::by_position(observations, &budgets) } else { vec![0; members] };
         let has_relays = is_near || settings.uses_relays(members);
@@ -107,6 +108,8 @@ impl FirstWavePlan {
         let reported = epoch.median(|rank| {
             observations[rank].report?.delivery_percent.filter(|_| observations[rank].is_up)
         });
+        // On links that are nearly full, what the members miss beyond the loss was dropped by their relays' queues.
+        let reported = reported.filter(|_| !links.are_nearly_filled_by(env, outlook.likely_bytes));
         let shreds_per_set = |has_relays: bool| {
             let expected = Path { has_relays, ..path }
                 .delivery()
