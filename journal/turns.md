@@ -39,6 +39,9 @@ One lane gains nothing, and may lose some. The runs above yielded a fixed 125 ms
 - **Letting blocks just over the capacity go without waiting,** to refuse fewer on busy machines. They overlapped, and links lost a fifth more (last column). It was one comparison in `holds_back`, and was not committed.
 - **Beginning early after every block.** With 30 nodes on 49 Mbit/s, the overlap lost a block in four. Seeds 1 to 3 delivered 1.9, 1.8 and 1.7 MB/s. With 35 ms it was 2.3, 2.5 and 1.7, and with none 2.3, 2.1 and 2.3.
   So the old design's patience came back, for blocks that take over a second.
+- **Waiting for any unfinished block.** One that had been lost kept its lane idle for four times its length, up to eleven slots. It now keeps its turn only while shreds of it come.
+- **Giving duty to the neighbouring leaders near the limit.** With 1.95 MB on links that shrink to 70 Mbit/s, six seeds had 33 late blocks and not 21.
+- **One zone as soon as an eighth of the members has a low limit.** `restart-at-the-limit` passed 7 seeds of 10 and not 6, but the shrinking links had 39 late blocks and not 35, on ten seeds.
 - **Not slowing at all.** [The small machines](small-machines.md) left the question whether their refusals were needless. Ten real processes with 8 MB blocks ran on three cores of a busy machine, in turns.
   With slowing, 41, 57 and 50% of pairs were within 1 s, and 12, 7 and 7 of 30 blocks failed at their leaders. With leaders that ignored all limits, it was 54, 30 and 64%, and 4, 4 and 3.
   The means are equal, so refusing fewer blocks only made others late. The small machines were not run again.
@@ -48,7 +51,8 @@ One lane gains nothing, and may lose some. The runs above yielded a fixed 125 ms
 ## What is left
 
 - **Bug 401 still shows.** Its test passed on three builds with these changes and failed on two, the latest among them. A stream within a tenth of the capacity is on either side of it from slot to slot.
-- **Yielding early refuses a block sooner.** In `restart-at-the-limit`, the capacity is still 8.6 MB/s for a stream of 10 at slot 14, and that block is refused with 374 ms of backlog.
+- **Yielding early refuses a block sooner.** In `restart-at-the-limit`, leaders sent 150 shreds a set and not 135, for a delivery that their relays' queues had lowered. They fell 374 ms behind, and block 14 was refused.
+  Nearly full links now ignore that delivery. Then 7 seeds of 10 have no late block outside the restart, and not 6.
 
 ## Tests
 

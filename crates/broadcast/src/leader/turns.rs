@@ -12,7 +12,7 @@ use kestrel_shred::{Header, PAYLOAD_BYTES, Slot};
 
 use crate::ingest::assembly::Assembly;
 use crate::partners::need;
-use crate::policy::{PROMISED_WITHIN, SEEN_WITHIN, SEND_BY};
+use crate::policy::{PROMISED_WITHIN, SEEN_WITHIN, SEND_BY, UNKNOWN_ROUND_TRIP};
 
 struct Wave {
     /// When its first set was seen.
@@ -68,10 +68,11 @@ impl Turns {
                 || time_for(lacking * PAYLOAD_BYTES) > overlap
         };
         let (lanes, mut free_at) = (env.lanes(), Time(0));
-        let earlier = self.0.range(..slot);
+        let earlier = self.0.range(..slot).filter(|(_, it)| env.now <= it.began + SEND_BY);
         for (&place, wave) in earlier.filter(|(it, _)| lanes.lane_of(**it) == lanes.lane_of(slot)) {
             let needs = time_for(wave.bytes);
-            if env.now < wave.began + 4 * needs && is_arriving(place, needs) {
+            let has_stopped = env.now > assembly.fed_by_tree(place) + UNKNOWN_ROUND_TRIP;
+            if env.now < wave.began + 4 * needs && !has_stopped && is_arriving(place, needs) {
                 return true;
             }
             free_at = free_at.max(wave.began - SEEN_WITHIN) + needs;
