@@ -50,7 +50,9 @@ One lane gains nothing, and may lose some. The runs above yielded a fixed 125 ms
 
 ## What is left
 
-- **Bug 401 still shows.** Its test passed on three builds with these changes and failed on two, the latest among them. A stream within a tenth of the capacity is on either side of it from slot to slot.
+- **Bug 380 is rarer, but not gone.** Three builds passed all 40 seeds. The latest fails seed 23, where block 37 is not sent. The cause is not traced.
+  One suspect is that a block which just missed its turn needs the capacity to rise by half.
+- **Bug 401 still shows.** Its test has both passed and failed with these changes, and fails on the latest. A stream within a tenth of the capacity is on either side of it from slot to slot.
 - **Yielding early refuses a block sooner.** In `restart-at-the-limit`, leaders sent 150 shreds a set and not 135, for a delivery that their relays' queues had lowered. They fell 374 ms behind, and block 14 was refused.
   Nearly full links now ignore that delivery. Then 7 seeds of 10 have no late block outside the restart, and not 6.
 
