@@ -62,7 +62,14 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [archive](archive.md) | How does the history fit a disk, when the root's ancestors may never be pruned, and how does a node join late? |
 | [api-cost](api-cost.md) | What do the allocator and the gRPC API cost? |
 | [api-limits](api-limits.md) | What can a stranger take from a node through its API, its metrics port or its log? |
-| [dependencies](dependencies.md) | Why are the fastest coder and hasher optional, and why is no version pinned? |
+| [dependencies](dependencies.md) | Why were the fastest coder and hasher optional, and why is no version pinned? |
+| [coder](coder.md) | How is the same code computed in GF(2⁸), in place and by default? |
+| [signature-checks](signature-checks.md) | How are a busy leader's signatures checked in half the time? |
+| [io-threads](io-threads.md) | Which threads read and send, when do they wake, and why is there no AF_XDP? |
+| [jobs](jobs.md) | What leaves the packet thread under load, and why is it still the limit? |
+| [runs](runs.md) | How do several shreds reach a peer in one send? |
+| [small-blocks](small-blocks.md) | When does a block take one hop, and what does one of 2 kB cost? |
+| [catching-up-fast](catching-up-fast.md) | How does catching up use a fast link? |
 | [log](log.md) | Why one log in place of twenty kinds of file, and what does it cost? |
 | [archive-of-segments](archive-of-segments.md) | How does the archive take whole segments, and how fast? |
 | [the-store-sets-the-pace](the-store-sets-the-pace.md) | Why does the store, and not the protocol, budget the disk? |
@@ -79,6 +86,8 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [exploring-epochs-and-readiness](exploring-epochs-and-readiness.md) | How do scenarios change the validator set, and what counts as a wrong answer? |
 | [explorer](explorer.md) | How are the calls, the store and the archive tested together, and which known defects did that find by itself? |
 | [test-crates](test-crates.md) | Why is the test code six crates, and what does an operator's build leave out? |
+| [turns](turns.md) | How are leaders and lanes slowed on a full network? |
+| [quiet-statuses](quiet-statuses.md) | What must a node that gets its blocks tell its partners? |
 | [small-machines](small-machines.md) | Do 125 machines at their limit still collapse? |
 | [lanes-in-scenarios](lanes-in-scenarios.md) | How do scripts, records and the checker take lanes? |
 | [fast-simulator](fast-simulator.md) | What does it take to simulate sixteen lanes? |

@@ -115,11 +115,13 @@ def run(leader: Node, other: Node) -> None:
     block = os.urandom(1_000_000)
     block_id = deliver(block)
     # Blocks leave memory in the order in which the node finished them, which need not be that of their slots.
-    while 1 not in other.served:
+    while True:
         for length in (0, 100, 2_000_000, 2_000_000):
             deliver(os.urandom(length))
         if read_block(leader.call("FetchBlock", proto.FetchBlockRequest(id=block_id)))[1] != block:
             sys.exit("the leader fetched different bytes")
+        if 1 in other.served:
+            break
     print("the leader has the first block again, from the other validator's store")
 
 

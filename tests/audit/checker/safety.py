@@ -169,13 +169,14 @@ def completed_blocks_stay(history):
     """A block is there to read, across restarts too, until a root that it loses to is given."""
     damaged = {block: e.t for e in reversed(history.all("archive_damaged")) for block in e.blocks}
     for disk in history.every_disk():
-        claimed, restored, roots, running = {}, set(), set(), False
+        claimed, lengths, restored, roots, running = {}, {}, set(), set(), False
         for e in disk:
             running = {"start": True, "kill": False}.get(e.op, running)
             if e.kind == "complete" and e.block not in history.usurped:
                 if e.block not in claimed and e.replayed and disk[0].disk == "backup":
                     restored.add(e.block)
                 claimed.setdefault(e.block, e.t)
+                lengths[e.block] = e.length
             elif e.op == "ask_root":
                 roots.add(e.block)
             elif e.op == "read" and e.code not in ("OK", "DEADLINE_EXCEEDED") and running:
@@ -183,10 +184,11 @@ def completed_blocks_stay(history):
                 harmed = disk[0].disk == "damaged" or e.asked in restored
                 excused = e.code == "DATA_LOSS" and (harmed or damaged.get(e.asked, inf) < e.t)
                 if e.code == "UNAVAILABLE" and _archive_was_away(history, e):
-                    # The root's ancestors can have moved, and any block that four have followed.
+                    # The root's ancestors can have moved, and what four of the largest blocks followed.
                     root = _root_named(history, e)
-                    later = sum(t > claimed.get(e.asked, inf) for t in claimed.values())
-                    excused = e.asked != root and e.asked in history.chain(root) or later >= 4
+                    later = sum(lengths[b] for b in claimed if claimed[b] > claimed.get(e.asked, inf))
+                    excused = e.asked != root and e.asked in history.chain(root)
+                    excused |= later >= 4 * history.rules.max_block_bytes
                 if claimed.get(e.asked, e.began) < e.began and not excused:
                     if not any(history.loses(e.asked, root) for root in roots):
                         yield f"node {e.node} completed {e.asked}, and then a read gave {e.code}"
