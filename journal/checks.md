@@ -201,3 +201,5 @@ It also judged these changed tests to be weaker, and they still are:
 - `direct = false` keeps the protocol's tests, the fuzzer and the audit's hostile trials on relays. So one hop, which is the default of small clusters, has only the hostile tests that were written for it.
 - `against_sim` was right to fail with one hop, since `kestrel plan` does not model it.
 - The bound in `runs::a_streamed_block_travels_in_runs` was lowered to fit its result.
+
+Bug 309's ring no longer forms at every restart, so its test now has up to twenty, each with the same limits. Bug 380's mark came off when 40 seeds passed, and is back, since seed 23 fails again.

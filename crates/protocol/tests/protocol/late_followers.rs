@@ -211,13 +211,15 @@ fn a_ring_of_three_followers_is_fed_again_soon_after_their_validator_has_restart
     extend(&mut net, &mut chain, 20, &ring);
     net.run(200);
     // The chain halts, so no block shows that a feed brings nothing.
-    net.restart(2, net.nodes[2].disk.clone());
-    allow(&mut net);
-    net.run(10_000);
-    for _ in 0..100 {
-        net.run(100);
-        let depths = ring.map(|it| net.nodes[it].protocol.feed_status().depth);
-        assert!(depths.iter().all(|&it| it <= Some(3)), "the ring feeds itself: {depths:?}");
+    for _restart in 0..20 {
+        net.restart(2, net.nodes[2].disk.clone());
+        allow(&mut net);
+        net.run(10_000);
+        for _ in 0..100 {
+            net.run(100);
+            let depths = ring.map(|it| net.nodes[it].protocol.feed_status().depth);
+            assert!(depths.iter().all(|&it| it <= Some(3)), "the ring feeds itself: {depths:?}");
+        }
     }
 }
 
