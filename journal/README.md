@@ -63,6 +63,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [api-cost](api-cost.md) | What do the allocator and the gRPC API cost? |
 | [api-limits](api-limits.md) | What can a stranger take from a node through its API, its metrics port or its log? |
 | [dependencies](dependencies.md) | Why were the fastest coder and hasher optional, and why is no version pinned? |
+| [benchmark](benchmark.md) | How is one node measured, and what is left between it and its floor? |
 | [coder](coder.md) | How is the same code computed in GF(2⁸), in place and by default? |
 | [signature-checks](signature-checks.md) | How are a busy leader's signatures checked in half the time? |
 | [io-threads](io-threads.md) | Which threads read and send, when do they wake, and why is there no AF_XDP? |
@@ -88,6 +89,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [test-crates](test-crates.md) | Why is the test code six crates, and what does an operator's build leave out? |
 | [turns](turns.md) | How are leaders and lanes slowed on a full network? |
 | [quiet-statuses](quiet-statuses.md) | What must a node that gets its blocks tell its partners? |
+| [peers](peers.md) | Where does Kestrel beat gossipsub and Commonware on real processes, and where does it lose? |
 | [small-machines](small-machines.md) | Do 125 machines at their limit still collapse? |
 | [lanes-in-scenarios](lanes-in-scenarios.md) | How do scripts, records and the checker take lanes? |
 | [fast-simulator](fast-simulator.md) | What does it take to simulate sixteen lanes? |
