@@ -37,8 +37,7 @@ impl SimDisk {
     pub fn write(&mut self, now: Nanos, write: Write) {
         let busy_until = self.writes.back().map_or(now, |&(_, end, _)| end.max(now));
         // A sync that has not begun yet covers this write too.
-        let shares_sync =
-            |(start, _, waiting): &(_, _, Write)| *start >= now && is_durable(waiting);
+        let mut waiting = self.writes.iter().rev().take_while(|(start, ..)| *start >= now);
         let cost = match &write {
             Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => {
                 transfer(set.data().len())
@@ -47,7 +46,7 @@ impl SimDisk {
                 transfer(witness.shred().map_or(SignedHeader::BYTES, |it| it.as_bytes().len()))
             }
             Write::Discard(_) => 0,
-            _ if self.writes.back().is_some_and(shares_sync) => 0,
+            _ if waiting.any(|(.., earlier)| is_durable(earlier)) => 0,
             _ => rates::SYNC,
         };
         self.writes.push_back((busy_until, busy_until + cost, write));
