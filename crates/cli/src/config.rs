@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use kestrel_api::server::{Options, RemoteSigner, Tls};
 use kestrel_api::{Address, BadToken, Token};
 use kestrel_node::{
-    BlockId, BlockRef, Cluster, Config, EpochSpec, FeedPolicy, History, PublicKey, Slot, Start,
+    BlockId, Cluster, Config, EpochSpec, FeedPolicy, History, Lanes, PublicKey, Slot, StartCut,
     TrustedUpstream, Upstream, read_key_file, read_validator_file,
 };
 use serde::de::DeserializeOwned;
@@ -85,26 +85,42 @@ fn refuse_mount_file<'de, D: Deserializer<'de>>(_: D) -> Result<(), D::Error> {
 #[serde(deny_unknown_fields)]
 struct StartTable {
     /// `ID` or `SLOT/ID`, with the whole id.
-    block: String,
+    block: Option<String>,
+    /// The same for each lane, or `none`.
+    cut: Option<Vec<String>>,
     epoch_file: Option<PathBuf>,
     fill_from_slot: Option<Slot>,
 }
 
 impl StartTable {
-    fn read(&self) -> Result<Start> {
-        let (slot, id) = self.block.split_once('/').unzip();
-        let id = id.unwrap_or(&self.block).parse::<BlockId>().ok();
-        let block = BlockRef::from(
-            id.context("block must be ID or SLOT/ID, with all 64 digits of the id")?,
-        );
-        ensure!(
-            slot.is_none_or(|slot| slot.parse() == Ok(block.slot.0)),
-            "block's id is of slot {}",
-            block.slot
-        );
+    fn read(&self, lanes: Lanes) -> Result<StartCut> {
+        let cut = match (&self.block, &self.cut) {
+            (Some(block), None) if lanes.is_one() => vec![Some(read_block(block, lanes)?)],
+            (None, Some(cut)) if cut.len() == lanes.count() => {
+                let tip = |it: &String| (it != "none").then(|| read_block(it, lanes)).transpose();
+                cut.iter().map(tip).collect::<Result<_>>().context("cut")?
+            }
+            _ if lanes.is_one() => bail!("give `block`, and no `cut`"),
+            _ => bail!(
+                "the cluster has {lanes} lanes, so give no `block`, and a `cut` with a block or \"none\" for each lane"
+            ),
+        };
         let epoch = self.epoch_file.as_deref().map(read_toml).transpose()?;
-        Ok(Start { block, epoch, fill_from: self.fill_from_slot })
+        Ok(StartCut { cut, epoch, fill_from: self.fill_from_slot })
     }
+}
+
+fn read_block(name: &str, lanes: Lanes) -> Result<BlockId> {
+    let (slot, id) = name.split_once('/').unzip();
+    let id = id.unwrap_or(name).parse::<BlockId>().ok();
+    let block =
+        lanes.block(id.context("block must be ID or SLOT/ID, with all 64 digits of the id")?);
+    ensure!(
+        slot.is_none_or(|slot| slot.parse() == Ok(block.slot.0)),
+        "block's id is of slot {}",
+        block.slot
+    );
+    Ok(block.id)
 }
 
 /// The `[history]` table.
@@ -211,7 +227,8 @@ impl NodeFile {
         config.cache_bytes = self.cache_bytes.unwrap_or(config.cache_bytes);
         config.scrub_bytes_per_second =
             self.scrub_bytes_per_second.unwrap_or(config.scrub_bytes_per_second);
-        config.start = self.start.as_ref().map(StartTable::read).transpose().context("[start]")?;
+        let start = self.start.as_ref().map(|start| start.read(config.cluster.lanes()));
+        config.start_cut = start.transpose().context("[start]")?;
         if let Some(HistoryTable { archive, local_limit_bytes }) = &self.history {
             let archive = kestrel_archive::open(archive).context("[history] archive")?;
             config.history = Some(History { archive, local_limit_bytes: *local_limit_bytes });

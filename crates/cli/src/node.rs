@@ -26,7 +26,7 @@ pub fn run(args: Args) -> Outcome {
     let mut signals = Signals::catch()?;
     let file = signals.exit_during(|| NodeFile::read(&args.config))?;
     let (config, api) = signals.exit_during(|| anyhow::Ok((file.node()?, file.api()?)))?;
-    let (cluster, joins_late) = (config.cluster.id(), config.start.is_some());
+    let (cluster, joins_late) = (config.cluster.id(), config.start_cut.is_some());
     file.log.around(|| {
         let node = signals.exit_during(|| match config.folder() {
             Ok(_) => Node::start(config).map(Transport::from),

@@ -53,6 +53,18 @@ impl From<BlockId> for Start {
     }
 }
 
+/// Like a [`Start`], for a cluster with several lanes.
+#[derive(Clone, Debug)]
+pub struct StartCut {
+    /// A recent final block of each lane, in order, or `None` for a lane that has none yet. Until a lane has
+    /// a root, its tip replaces any start that an earlier process was given. After that it is ignored.
+    pub cut: Vec<Option<BlockId>>,
+    /// As [`Start::epoch`]. If the tips are of several epochs, [add](crate::Transport::add_epoch) the others.
+    pub epoch: Option<EpochSpec>,
+    /// As [`Start::fill_from`].
+    pub fill_from: Option<Slot>,
+}
+
 /// How to run a node. Make one with [`Config::new`] or [`Config::without_ledger`], then change the fields that you need to.
 #[non_exhaustive]
 pub struct Config {
@@ -142,6 +154,8 @@ pub struct Config {
     /// measured. It is off because only consensus can name a final block, and the node then lacks
     /// the history. Set it to join a long chain. See `journal/archive.md`.
     pub start: Option<Start>,
+    /// The same for a cluster with several lanes. It takes the place of `start`.
+    pub start_cut: Option<StartCut>,
     /// Where old rooted blocks move. By default the node keeps every one on its local disk.
     ///
     /// An archive bounds the local disk: with a limit of 500 MB, no disk held over 479 MB during
@@ -184,6 +198,7 @@ impl Config {
             cache_bytes: 12_000_000,
             memory_bytes: 256_000_000,
             start: None,
+            start_cut: None,
             history: None,
             hook: None,
             clock_offset: None,
@@ -209,7 +224,7 @@ impl Config {
             ("trusted_upstreams", !self.trusted_upstreams.is_empty()),
             ("feed", self.feed != FeedPolicy::default()),
             ("max_root_age", self.max_root_age.is_some()),
-            ("start", self.start.is_some()),
+            ("start", self.start.is_some() || self.start_cut.is_some()),
             ("history", self.history.is_some()),
         ];
         settings.into_iter().find_map(|(name, is_set)| is_set.then_some(name))

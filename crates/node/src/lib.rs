@@ -98,7 +98,7 @@ pub use client::subscribers::TimedEvent;
 pub use client::subscription::Subscription;
 pub use client::votes::{Vote, Votes};
 pub use clock::ClockOffset;
-pub use config::{Config, History, Start};
+pub use config::{Config, History, Start, StartCut};
 pub use error::{Error, StartError};
 pub use files::{
     FileError, FileProblem, generate_key, read_key_file, read_validator_file, sync_name,

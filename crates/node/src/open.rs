@@ -5,10 +5,11 @@ use std::sync::Arc;
 use kestrel_protocol::{
     BadCluster, EpochSpec, Identity, NodeKeys, Protocol, Time, TreeCompute, WallOffset,
 };
-use kestrel_shred::PublicKey;
+use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::{Reader, Store};
 
-use crate::config::{Config, Start};
+use crate::client::numbering::blocks_of;
+use crate::config::{Config, Start, StartCut};
 use crate::error::{Error, StartError};
 use crate::files::sync_file_system;
 
@@ -74,10 +75,18 @@ pub(crate) fn open(
             "the feeds of full blocks cannot fit this node's link, so its followers may fall behind"
         );
     }
-    if let Some(mut start) = config.start.clone() {
+    let start = match (config.start_cut.clone(), config.start.clone()) {
+        (Some(StartCut { cut, epoch, fill_from }), _) => Some((blocks_of(&cut), epoch, fill_from)),
+        (None, Some(Start { block, epoch, fill_from })) => {
+            Some((vec![Some(block)], epoch, fill_from))
+        }
+        (None, None) => None,
+    };
+    if let Some((cut, epoch, fill_from)) = start {
         // The configuration is applied at every start, and must not undo a call that asked for more.
-        start.fill_from = start.fill_from.map(|slot| slot.min(stored_fill.unwrap_or(slot)));
-        join_late(&mut protocol, &store.reader(), now, start).map_err(StartError::Start)?;
+        let fill_from = fill_from.map(|slot| slot.min(stored_fill.unwrap_or(slot)));
+        join_late(&mut protocol, &store.reader(), now, &cut, epoch, fill_from)
+            .map_err(StartError::Start)?;
     }
     Ok(Opened { store, protocol })
 }
@@ -86,13 +95,13 @@ fn join_late(
     protocol: &mut Protocol,
     reader: &Reader,
     now: Time,
-    start: Start,
+    cut: &[Option<BlockRef>],
+    epoch: Option<EpochSpec>,
+    fill_from: Option<Slot>,
 ) -> Result<(), Error> {
     // The start comes first, or the epoch could make the node ready without it.
-    if !protocol.has_root() {
-        protocol.recall_start(now, start.block)?;
-    }
-    if let Some(epoch) = start.epoch {
+    protocol.recall_start_cut(now, cut)?;
+    if let Some(epoch) = epoch {
         warn_of_bad_entries(&epoch);
         match protocol.add_epoch(now, epoch.clone()) {
             Err(BadCluster::EpochUnchecked(first)) => {
@@ -102,7 +111,7 @@ fn join_late(
             answer => answer?,
         }
     }
-    if let Some(slot) = start.fill_from {
+    if let Some(slot) = fill_from {
         protocol.fill_from(now, slot);
     }
     Ok(())

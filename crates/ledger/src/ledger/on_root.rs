@@ -76,7 +76,8 @@ impl Ledger {
         link.env.lanes().iter().any(|lane| self.lane_has_root(lane))
     }
 
-    pub(super) fn lane_has_root(&self, lane: Lane) -> bool {
+    /// The same for one lane.
+    pub fn lane_has_root(&self, lane: Lane) -> bool {
         self.forks[lane].root().is_some()
             || self.finality[lane].promised(&self.forks[lane]).is_some()
     }

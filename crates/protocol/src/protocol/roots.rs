@@ -38,6 +38,21 @@ impl Protocol {
         self.name_cut(now, &[Some(block)], Naming::RecalledStart)
     }
 
+    /// The same for a cut. It is ignored in each lane that has a root, or is writing its first.
+    pub fn recall_start_cut(
+        &mut self,
+        now: Time,
+        cut: &[Option<BlockRef>],
+    ) -> Result<(), RootError> {
+        let lanes = self.link.env.lanes();
+        let is_open = |tip: &BlockRef| !self.ledger.lane_has_root(lanes.lane_of(tip.slot));
+        let cut = Vec::from_iter(cut.iter().map(|tip| tip.filter(is_open)));
+        if cut.iter().all(Option::is_none) {
+            return RootError::check_cut(lanes, &cut);
+        }
+        self.name_cut(now, &cut, Naming::RecalledStart).map(drop)
+    }
+
     /// Whether the node has a root, or is writing its first. Its start can then no longer be replaced.
     pub fn has_root(&self) -> bool {
         self.ledger.has_root(&self.link)
