@@ -1,6 +1,7 @@
 //! The end of a run. Once the faults are over every node must recover, give back every rooted
 //! block, and come to rest.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,8 +10,8 @@ use kestrel_node::Error;
 use kestrel_shred::BlockRef;
 
 use crate::clients::client::{Client, Naming};
-use crate::clients::proposals::clients;
-use crate::plan::{LIMIT_SLACK_BYTES, ms};
+use crate::clients::proposals::{clients, lane_clients};
+use crate::plan::{KEEPER, LIMIT_SLACK_BYTES, ms};
 use crate::story::{Checked, Failure, Weight, require};
 use crate::world::World;
 
@@ -28,7 +29,8 @@ pub async fn run(world: &Rc<World>) {
         world.note(node, Weight::Detail, world.nodes[node].machine.borrow().describe_disk());
         return world.judge(node, Err(failure));
     }
-    let audits = clients(world).map(async |client| world.judge(client.me, audit(&client).await));
+    let audits =
+        lane_clients(world).map(async |client| world.judge(client.me, audit(&client).await));
     join_all(audits).await;
     world.judge(None, stay_idle(world).await);
 }
@@ -49,16 +51,20 @@ async fn recover(world: &Rc<World>) -> Result<(), (usize, Failure)> {
         world.note(None, Weight::Fault, "consensus goes on".into());
         world.is_halted.set(false);
     }
-    let tip = world.ledger.borrow().tip();
+    let cut = world.cut();
     world.tasks.sleep(CALM_TIME).await;
     until_all(world, |client| {
         let (root, finalized) = (client.model().stored.root, client.ledger().tip());
-        require!(finalized > tip, "the chain does not grow", "its tip is {tip:?}");
-        require!(root > tip, "never catches up with a growing chain", "its root is {root:?}");
+        let tip = cut[usize::from(client.lane.0)];
+        let has_stalled = finalized == tip && world.is_stalled(client.lane);
+        require!(finalized > tip || has_stalled, "the chain does not grow", "its tip is {tip:?}");
+        let has_caught_up = root > tip || (has_stalled && root == tip);
+        require!(has_caught_up, "never catches up with a growing chain", "its root is {root:?}");
         let wrong = client.model().running.wrong_roots.first().copied();
         require!(wrong.is_none(), "never gives up a mistaken root", "{}", wrong.unwrap());
         require!(
-            client.model().running.is_current,
+            client.model().running.is_current
+                || world.plan.lanes.iter().all(|it| world.is_stalled(it)),
             "never becomes current",
             "its root is {root:?}"
         );
@@ -72,7 +78,7 @@ async fn recover(world: &Rc<World>) -> Result<(), (usize, Failure)> {
         has_settled(client, "at the end").and(has_working_disk(client, "at the end"))
     })
     .await?;
-    let equivocations = clients(world).flat_map(|it| it.model().equivocations(&it.ledger()));
+    let equivocations = lane_clients(world).flat_map(|it| it.model().equivocations(&it.ledger()));
     let equivocations = equivocations.collect();
     until_all(world, |client| client.model().check_reported(&client.ledger(), &equivocations)).await
 }
@@ -91,7 +97,7 @@ async fn settle_during_halt(world: &Rc<World>) -> Result<(), (usize, Failure)> {
 }
 
 fn is_held_back(client: &Client) -> bool {
-    !client.model().running.wrong_roots.is_empty()
+    client.has_wrong_root()
 }
 
 /// Whether connected forks have taken the node over its limit and have filled its disk, and it has nothing to move.
@@ -121,7 +127,9 @@ async fn until_all(
         let checked = (0..world.plan.nodes).try_for_each(|node| {
             let down = || Failure { kind: "does not start", detail: "in the calm".into() };
             let client = Client::of(world, node).ok_or_else(down);
-            client.and_then(|client| check(&client)).map_err(|failure| (node, failure))
+            client
+                .and_then(|client| client.in_each_lane().try_for_each(|it| check(&it)))
+                .map_err(|failure| (node, failure))
         });
         if checked.is_ok() || world.now() >= deadline {
             return checked;
@@ -137,7 +145,7 @@ fn has_settled(client: &Client, when: &str) -> Checked {
     require!(root == ledger.tip(), "never reaches the finalized root", "{when}: {root:?}");
     let protocol = machine.process.as_ref().expect("it is up").node.protocol();
     let readiness = protocol.readiness(world.now());
-    let is_joining = root.is_none() && client.engine().joins_late;
+    let is_joining = world.cut().iter().all(Option::is_none) && client.engine().joins_late;
     require!(readiness.is_ok() || is_joining, "never becomes ready", "{when}: {readiness:?}");
     let lacking = model.stored.first.and_then(|first| ledger.parent(first));
     let is_filled = model.stored.fill_from.zip(lacking).is_none_or(|(from, it)| it.slot < from);
@@ -173,11 +181,14 @@ async fn watch_limit(client: &Client) {
 /// Whether the node has moved every block before its root, and would be within its limit but for connected
 /// blocks that consensus has not finalized. The limit does not refuse those (D8).
 fn is_filled_by_forks(client: &Client, limit_bytes: u64) -> bool {
-    let (model, ledger) = (client.model(), client.ledger());
-    let machine = client.world.nodes[client.me].machine.borrow();
-    let connected = model.running.connected.iter().map(|block| block.slot);
-    let forks = connected.filter(|slot| !ledger.chain.contains_key(slot)).collect();
-    machine.slot_files().into_iter().all(|slot| Some(slot) >= model.root_slot())
+    let member = &client.world.nodes[client.me];
+    let (machine, mut forks) = (member.machine.borrow(), BTreeSet::new());
+    for client in client.in_each_lane() {
+        let (model, ledger) = (client.model(), client.ledger());
+        let connected = model.running.connected.iter().map(|block| block.slot);
+        forks.extend(connected.filter(|slot| !ledger.chain.contains_key(slot)));
+    }
+    machine.slot_files().into_iter().all(|it| Some(it) >= member.models[it].borrow().root_slot())
         && machine.block_bytes() - machine.bytes_of(forks) <= limit_bytes
 }
 
@@ -204,7 +215,9 @@ fn check_signatures(client: &Client, block: BlockRef) -> Checked {
     let machine = client.world.nodes[client.me].machine.borrow();
     let reader = machine.process.as_ref().expect("it is up").node.reader();
     let mut sets = reader.block_sets(block).into_iter().flatten().flatten();
-    sets.try_for_each(|set| client.world.ledger.borrow_mut().check_header(set.header()))
+    sets.try_for_each(|set| {
+        client.world.ledgers[block.slot].borrow_mut().check_header(set.header())
+    })
 }
 
 /// Checks that the nodes come to rest, and have by then answered every call and subscriber.
@@ -217,7 +230,7 @@ async fn stay_idle(world: &Rc<World>) -> Checked {
         world.sleep_ms(2000..=2000).await;
         let sent = (world.network.borrow().sent - sent) / 2 / world.plan.nodes as u64;
         let mut checks = Vec::new();
-        for client in clients(world) {
+        for client in lane_clients(world) {
             let is_writing = disk_steps(client.me) > steps[client.me];
             checks.extend(is_idle(&client, is_writing).map(|checked| (client.me, checked)));
         }
@@ -230,22 +243,39 @@ async fn stay_idle(world: &Rc<World>) -> Checked {
     }
 }
 
+/// The waits for blocks that nobody need hold, in a lane whose root will never reach them.
+fn endless_waits(world: &World) -> Vec<String> {
+    let is_endless = |block: &BlockRef| {
+        let (ledger, keeper) = (world.ledgers[block.slot].borrow(), &world.nodes[KEEPER]);
+        world.is_stalled(ledger.lane)
+            && ledger.chain.range(block.slot..).next().is_none()
+            && !keeper.models[block.slot].borrow().must_hold(&ledger, *block)
+    };
+    world.versions().into_iter().filter(is_endless).map(|it| Naming::Awaited.describe(it)).collect()
+}
+
 fn is_idle(client: &Client, is_writing: bool) -> [Checked; 3] {
-    let (world, engine) = (&client.world, client.engine());
+    let world = &client.world;
     let calls = || {
-        require!(engine.calls.is_empty(), "a call never returns", "{:?}", engine.calls);
+        let (mut calls, endless) = (client.engine().calls.clone(), endless_waits(world));
+        calls.retain(|call| !endless.contains(call));
+        require!(calls.is_empty(), "a call never returns", "{calls:?}");
         Ok(())
     };
     let disk = || {
         require!(!is_writing, "never stops writing", "");
-        let (machine, model) = (world.nodes[client.me].machine.borrow(), client.model());
+        let machine = world.nodes[client.me].machine.borrow();
         let bytes = machine.block_bytes();
         // The root stays, and so do the blocks before a late start until they are filled in.
-        let kept = model.stored.forks.iter().chain(&model.stored.root).map(|block| block.slot);
-        let is_bare = machine.slot_files().is_subset(&kept.collect());
+        let mut kept = BTreeSet::new();
+        for client in client.in_each_lane() {
+            let stored = &client.model().stored;
+            kept.extend(stored.forks.iter().chain(&stored.root).map(|block| block.slot));
+        }
+        let is_bare = machine.slot_files().is_subset(&kept);
         let fits = world.plan.archiving[client.me].is_none_or(|it| bytes <= it.limit_bytes);
         require!(fits || is_bare, "stays over its disk limit", "{bytes} bytes");
         Ok(())
     };
-    [calls(), disk(), engine.subscriber.check_agrees(&client.model(), &client.ledger())]
+    [calls(), disk(), client.subscriber().check_agrees(&client.model(), &client.ledger())]
 }

@@ -4,6 +4,8 @@
 //! dishonest validator that runs no node. Node 0 is the *keeper*. It crashes like the others, but
 //! never loses its data, and a block is finalized only once the keeper holds it. So whatever the
 //! faults, every finalized block can be fetched from somewhere.
+//!
+//! Throughout the explorer, the slot of a block is its *place*, which names its lane too.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -13,7 +15,7 @@ use fastrand::Rng;
 use kestrel_protocol::{
     Authenticator, Cluster, EpochSpec, ScheduleKind, Time, Validator, ValidatorFile,
 };
-use kestrel_shred::{ClusterId, CodingRule, PublicKey, SecretKey, Slot};
+use kestrel_shred::{ClusterId, CodingRule, Lane, Lanes, PublicKey, SecretKey, Slot};
 
 pub const KEEPER: usize = 0;
 
@@ -21,6 +23,9 @@ pub const GENESIS_MS: u64 = 1_800_000_000_000;
 
 /// In the seeds that have this bit, the nodes hand jobs to worker threads.
 pub const SEEDS_WITH_JOBS: u64 = 1 << 32;
+
+/// In the seeds that have this bit, the cluster has several lanes.
+pub const SEEDS_WITH_LANES: u64 = 1 << 33;
 
 /// A sparse slot is a height shifted by this much, plus a round.
 pub const ROUND_BITS: u32 = 16;
@@ -47,6 +52,9 @@ pub struct Archiving {
 pub struct Plan {
     pub seed: u64,
     pub nodes: usize,
+    pub lanes: Lanes,
+    /// From this place on, no node publishes in its lane.
+    dead_from: Option<Slot>,
     pub keys: Vec<SecretKey>,
     pub public_keys: Vec<PublicKey>,
     pub is_rogue_active: bool,
@@ -96,6 +104,15 @@ impl Plan {
         file.schedule = if is_clock { ScheduleKind::Clock } else { ScheduleKind::Consensus };
         file.slot_ms = if is_clock { pace.as_millis() as u32 } else { 200 };
         file.protocol.coding = CodingRule::new(3, 3).expect("the rule is valid");
+        let mut dead_from = None;
+        if seed & SEEDS_WITH_LANES != 0 {
+            let count = rng.u8(2..=4);
+            file.lanes = Lanes::new(count.into()).expect("the count is valid");
+            file.slots_per_leader = [0, 1, 1, 3][rng.usize(..4)];
+            file.protocol.direct = rng.bool();
+            let slot = Slot((first_height + rng.u64(..40).saturating_sub(10)) << shift);
+            dead_from = rng.bool().then(|| file.lanes.place(slot, Lane(rng.u8(..count))));
+        }
         let mut clusters = vec![Cluster::new(file).expect("the file is valid")];
         for epoch in &epochs[1..] {
             let next = clusters.last().unwrap().with_epoch(epoch.clone());
@@ -111,6 +128,8 @@ impl Plan {
         });
         Self {
             archiving: archiving.collect(),
+            lanes: clusters[0].lanes(),
+            dead_from,
             is_extended,
             is_rogue_active: rng.bool(),
             rogue_keys: Authenticator::new(&clusters[0], keys[nodes].clone()),
@@ -145,12 +164,22 @@ impl Plan {
     }
 
     pub fn slot_start(&self, slot: Slot) -> Time {
-        self.cluster().clock().start(slot)
+        self.cluster().clock().start(self.lanes.slot_of(slot))
+    }
+
+    /// The first place of the slot that is `count` slots after that of `place`.
+    pub fn slots_after(&self, place: Slot, count: u64) -> Slot {
+        self.lanes.later(self.lanes.first_place(self.lanes.slot_of(place)), count)
+    }
+
+    pub fn is_dead(&self, slot: Slot) -> bool {
+        self.dead_from
+            .is_some_and(|it| it <= slot && self.lanes.lane_of(it) == self.lanes.lane_of(slot))
     }
 
     /// The index of the epoch that governs `slot`.
     pub fn epoch_of(&self, slot: Slot) -> usize {
-        self.epochs.partition_point(|epoch| epoch.first_slot <= slot) - 1
+        self.epochs.partition_point(|epoch| epoch.first_slot <= self.lanes.slot_of(slot)) - 1
     }
 
     /// The indices of those later epochs that are among `specs` with their true ends.
@@ -160,19 +189,23 @@ impl Plan {
             .collect()
     }
 
-    /// The member that leads `slot`.
-    pub fn leader(&self, slot: Slot) -> usize {
+    /// The member that leads `slot`, unless its epoch has fewer leaders than lanes.
+    pub fn leader(&self, slot: Slot) -> Option<usize> {
         self.leader_under(self.epoch_of(slot), slot)
     }
 
     /// The member that a client would take to lead `slot` if it went by `epoch`.
-    pub fn leader_under(&self, epoch: usize, slot: Slot) -> usize {
+    pub fn leader_under(&self, epoch: usize, slot: Slot) -> Option<usize> {
+        let (spec, lane) = (&self.epochs[epoch], usize::from(self.lanes.lane_of(slot).0));
+        let is_named =
+            !self.is_clock() && (spec.leaders.is_empty() || epoch != self.epoch_of(slot));
         let named = || {
-            let staked = self.epochs[epoch].validators.iter().filter(|it| it.stake > 0);
-            let staked = Vec::from_iter(staked);
-            &staked[Rng::with_seed(self.seed ^ slot.0).usize(..staked.len())].key
+            let staked = Vec::from_iter(spec.validators.iter().filter(|it| it.stake > 0));
+            let first =
+                Rng::with_seed(self.seed ^ self.lanes.slot_of(slot).0).usize(..staked.len());
+            (is_named && lane < staked.len()).then(|| &staked[(first + lane) % staked.len()].key)
         };
-        self.member(self.clusters[epoch].signer(slot).unwrap_or_else(named))
+        self.clusters[epoch].signer(slot).or_else(named).map(|key| self.member(key))
     }
 
     pub fn member(&self, key: &PublicKey) -> usize {
@@ -216,6 +249,13 @@ impl fmt::Display for Plan {
         let rogue = if self.is_rogue_active { "cheats" } else { "is silent" };
         writeln!(f, "seed {seed}: {nodes} nodes; member {nodes} {rogue}")?;
         writeln!(f, "slots follow {schedule}, about {pace:?} apart, from slot {first_slot}")?;
+        if !self.lanes.is_one() {
+            let Self { lanes, dead_from, .. } = self;
+            writeln!(
+                f,
+                "{lanes} lanes, so slots are told as places; a lane dies at {dead_from:?}"
+            )?;
+        }
         for (index, epoch) in self.epochs.iter().enumerate() {
             let stakes = Vec::from_iter(epoch.validators.iter().map(|it| it.stake));
             let leaders = Vec::from_iter(epoch.leaders.iter().map(|key| self.member(key)));

@@ -36,7 +36,7 @@ pub fn run(seed: u64) -> Story {
     }
     world.tasks.end(|_| true);
     let mut story = world.story.take();
-    story.counts.finalized = world.ledger.borrow().chain.len() as u64;
+    story.counts.finalized = world.ledgers.values().map(|it| it.borrow().chain.len() as u64).sum();
     story
 }
 

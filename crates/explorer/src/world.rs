@@ -1,6 +1,7 @@
 //! The rig and the model together. Tasks share one world, and never hold a borrow while they wait.
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{Cell, Ref, RefCell, RefMut};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use kestrel_node::rig::Worker;
 use kestrel_protocol::{Body, Event, Time, WallOffset};
-use kestrel_shred::Slot;
+use kestrel_shred::{BlockRef, Lane, PerLane, Slot};
 use kestrel_testkit::{FrailArchive, Image};
 
 use crate::model::ledger::Ledger;
@@ -33,7 +34,7 @@ pub const RECOVERY_TIME: Duration = ms(3000);
 /// What a node's operator and engine remember, even while the node is down.
 #[derive(Default)]
 pub struct Engine {
-    pub subscriber: Subscriber,
+    pub subscribers: BTreeMap<Lane, Subscriber>,
     /// Whether the disk is an old or a new one, and the node has not confirmed a true floor since.
     pub owes_floor: bool,
     /// Whether the node is to start from a recent block if it has no root.
@@ -44,10 +45,26 @@ pub struct Engine {
 
 pub struct Member {
     pub machine: RefCell<Machine>,
-    pub model: RefCell<NodeModel>,
+    pub models: PerLane<RefCell<NodeModel>>,
     pub engine: RefCell<Engine>,
     /// An earlier copy of the disk, and what the node had confirmed by then.
-    pub backup: RefCell<Option<(Image, Stored)>>,
+    pub backup: RefCell<Option<(Image, PerLane<Stored>)>>,
+}
+
+impl Member {
+    /// A model in which to look up what holds for the whole node.
+    pub fn whole(&self) -> Ref<'_, NodeModel> {
+        self.models[Lane(0)].borrow()
+    }
+
+    pub fn has_moved_any(&self) -> bool {
+        self.models.values().any(|model| !model.borrow().stored.moved.is_empty())
+    }
+
+    /// Notes something that holds for the whole node.
+    pub fn note(&self, mut note: impl FnMut(&mut NodeModel)) {
+        self.models.values().for_each(|model| note(&mut model.borrow_mut()));
+    }
 }
 
 pub struct World {
@@ -56,9 +73,9 @@ pub struct World {
     pub rng: RefCell<Rng>,
     pub network: RefCell<Network>,
     pub nodes: Vec<Member>,
-    pub ledger: RefCell<Ledger>,
+    pub ledgers: PerLane<RefCell<Ledger>>,
     pub story: RefCell<Story>,
-    /// The slot that consensus is in.
+    /// The slot that consensus is in. This is no place.
     pub slot: Cell<Option<Slot>>,
     /// Whether consensus has stopped proposing and finalizing.
     pub is_halted: Cell<bool>,
@@ -73,7 +90,7 @@ impl World {
         let (plan, archives) = (Rc::new(plan), [1, 2].map(FrailArchive::new));
         let nodes = Vec::from_iter((0..plan.nodes).map(|me| Member {
             machine: Machine::new(&plan, me, &archives, &mut rng).into(),
-            model: NodeModel { me, ..NodeModel::default() }.into(),
+            models: PerLane::new(plan.lanes, |_| NodeModel { me, ..NodeModel::default() }.into()),
             engine: RefCell::default(),
             backup: RefCell::default(),
         }));
@@ -83,7 +100,7 @@ impl World {
             tasks: Tasks::new(BEGINNING),
             rng: rng.into(),
             network: Network::new(plan.nodes + 1).into(),
-            ledger: Ledger::new(plan.clone()).into(),
+            ledgers: PerLane::new(plan.lanes, |lane| Ledger::new(plan.clone(), lane).into()),
             story: story.into(),
             slot: Cell::new(None),
             is_halted: Cell::new(false),
@@ -96,6 +113,32 @@ impl World {
 
     pub fn now(&self) -> Time {
         self.tasks.now()
+    }
+
+    /// The last final block of each lane.
+    pub fn cut(&self) -> Vec<Option<BlockRef>> {
+        self.ledgers.values().map(|ledger| ledger.borrow().tip()).collect()
+    }
+
+    /// Every block that has been made, in any lane.
+    pub fn versions(&self) -> Vec<BlockRef> {
+        self.ledgers
+            .values()
+            .flat_map(|it| Vec::from_iter(it.borrow().versions.keys().copied()))
+            .collect()
+    }
+
+    /// The lane's place in the slot that consensus is in.
+    pub fn place(&self, lane: Lane) -> Option<Slot> {
+        self.slot.get().map(|slot| self.plan.lanes.place(slot, lane))
+    }
+
+    /// Whether this is one of several lanes, and no node is to publish in it now.
+    pub fn is_stalled(&self, lane: Lane) -> bool {
+        let plan = &self.plan;
+        let is_led =
+            |slot| !plan.is_dead(slot) && plan.leader(slot).is_some_and(|it| it != plan.rogue());
+        !plan.lanes.is_one() && !self.place(lane).is_some_and(is_led)
     }
 
     pub fn chance(&self, probability: f64) -> bool {
@@ -133,10 +176,20 @@ impl World {
         }
     }
 
-    /// Runs a check against a node's model, and records its failure.
-    pub fn check(&self, node: usize, check: impl FnOnce(&mut NodeModel, &Ledger) -> Checked) {
-        let checked = check(&mut self.nodes[node].model.borrow_mut(), &self.ledger.borrow());
+    /// Runs a check against a node's model of one lane, and records its failure.
+    pub fn check(
+        &self,
+        node: usize,
+        lane: Lane,
+        check: impl FnOnce(&mut NodeModel, &Ledger) -> Checked,
+    ) {
+        let checked =
+            check(&mut self.nodes[node].models[lane].borrow_mut(), &self.ledgers[lane].borrow());
         self.judge(node, checked);
+    }
+
+    pub fn check_lanes(&self, node: usize, check: impl Fn(&mut NodeModel, &Ledger) -> Checked) {
+        self.plan.lanes.iter().for_each(|lane| self.check(node, lane, &check));
     }
 
     /// When one of the node's threads next has work.
@@ -164,7 +217,7 @@ impl World {
             Thread::Worker(worker) => {
                 process.node.work(worker);
                 if worker == Worker::Write && machine.is_nearly_full() {
-                    self.nodes[node].model.borrow_mut().excuse_disk(now + RECOVERY_TIME);
+                    self.nodes[node].note(|model| model.excuse_disk(now + RECOVERY_TIME));
                 }
             }
             Thread::Scrub => {
@@ -186,21 +239,26 @@ impl World {
         }
         for transmit in &turn.packets {
             if let Body::Shred(_, shred) = &transmit.packet.body {
-                self.judge(node, self.ledger.borrow_mut().check_header(shred.signed_header()));
+                let header = shred.signed_header();
+                self.judge(node, self.ledgers[header.slot].borrow_mut().check_header(header));
             }
             let (rng, to) = (&mut self.rng.borrow_mut(), transmit.to.get());
             self.network.borrow_mut().send(rng, now, node, to, &transmit.packet);
         }
         // Filling in causes no events, and may have moved the start before any of these.
-        let start = process.node.protocol().start().map(|start| start.block);
-        self.nodes[node].model.borrow_mut().note_first(&self.ledger.borrow(), start);
+        let note_first = |model: &mut NodeModel, ledger: &Ledger| {
+            let start = process.node.protocol().start_of(ledger.lane);
+            model.note_first(ledger, start.map(|start| start.block));
+            Ok(())
+        };
+        self.check_lanes(node, note_first);
         self.counts().events += turn.events.len() as u64;
         for event in &turn.events {
             describe(event).into_iter().for_each(|text| self.note(node, Weight::Detail, text));
-            self.check(node, |model, ledger| model.observe(ledger, now, event));
+            self.check_lanes(node, |model, ledger| model.observe(ledger, now, event));
         }
-        self.check(node, |model, ledger| {
-            model.note_first(ledger, start);
+        self.check_lanes(node, |model, ledger| {
+            note_first(model, ledger)?;
             require!(
                 process.restless_turns < MAX_RESTLESS_TURNS,
                 "spins",
@@ -214,7 +272,11 @@ impl World {
             if let Event::Complete { info, .. } = event
                 && machine.snapshot().has_partly_moved(info.block)
             {
-                self.nodes[node].model.borrow_mut().stored.moved.insert(info.block);
+                self.nodes[node].models[info.block.slot]
+                    .borrow_mut()
+                    .stored
+                    .moved
+                    .insert(info.block);
             }
         }
     }
@@ -241,7 +303,7 @@ impl World {
             if !places.contains_key(&block) || old_places.iter().any(has_gone) {
                 self.note(node, Weight::Detail, format!("removes its copy of {block}"));
                 self.counts().moves += 1;
-                self.check(node, |model, _| {
+                self.check(node, self.plan.lanes.lane_of(block.slot), |model, _| {
                     model.check_move(block, read_before(block).ok(), &read)
                 });
             }

@@ -3,14 +3,15 @@
 use std::cell::{Ref, RefMut};
 use std::rc::Rc;
 
-use kestrel_node::{BlockReader, Error, Node, RootOutcome};
-use kestrel_protocol::EpochSpec;
-use kestrel_protocol::Time;
-use kestrel_shred::{BlockId, BlockRef, Slot};
+use kestrel_node::{BlockReader, Error, Node};
+use kestrel_protocol::{EpochSpec, OpenError, Time};
+use kestrel_shred::{BlockId, BlockRef, Lane, Slot};
 
 use crate::model::ledger::{Ledger, Version};
 use crate::model::node::NodeModel;
+use crate::model::places::InLane;
 use crate::model::reads::Read;
+use crate::model::subscriber::Subscriber;
 use crate::story::{Checked, Weight};
 use crate::world::{Engine, World};
 
@@ -23,11 +24,20 @@ pub enum Naming {
     Awaited,
 }
 
-/// A client of one process. Its tasks end when that process does.
+impl Naming {
+    /// How the story tells of such a read.
+    pub fn describe(self, block: BlockRef) -> String {
+        format!("read {block} ({self:?})")
+    }
+}
+
+/// A client of one process, in one lane. Its tasks end when that process does.
 #[derive(Clone)]
 pub struct Client {
     pub world: Rc<World>,
     pub me: usize,
+    pub lane: Lane,
+    /// The handle for all lanes.
     pub node: Node,
 }
 
@@ -42,10 +52,36 @@ impl Drop for Pending<'_> {
 }
 
 impl Client {
-    /// A client of the node, if that is up.
+    /// A client of the node in the first lane, if that is up.
     pub fn of(world: &Rc<World>, me: usize) -> Option<Self> {
         let node = world.nodes[me].machine.borrow().process.as_ref()?.handle.clone();
-        Some(Self { world: world.clone(), me, node })
+        Some(Self { world: world.clone(), me, lane: Lane(0), node })
+    }
+
+    pub fn in_lane_of(&self, slot: Slot) -> Self {
+        Self { lane: self.world.plan.lanes.lane_of(slot), ..self.clone() }
+    }
+
+    pub fn in_each_lane(&self) -> impl Iterator<Item = Self> + use<> {
+        let client = self.clone();
+        self.world.plan.lanes.iter().map(move |lane| Self { lane, ..client.clone() })
+    }
+
+    /// The handle for the client's lane.
+    pub fn handle(&self) -> Node {
+        self.node.lane(self.lane).expect("the lane exists")
+    }
+
+    pub fn places(&self) -> InLane {
+        InLane(self.world.plan.lanes, self.lane)
+    }
+
+    fn slot_of(&self, place: Slot) -> Slot {
+        self.world.plan.lanes.slot_of(place)
+    }
+
+    pub fn has_wrong_root(&self) -> bool {
+        self.in_each_lane().any(|it| !it.model().running.wrong_roots.is_empty())
     }
 
     pub fn spawn(&self, task: impl AsyncFnOnce(Self) + 'static) {
@@ -53,7 +89,11 @@ impl Client {
     }
 
     pub fn model(&self) -> RefMut<'_, NodeModel> {
-        self.world.nodes[self.me].model.borrow_mut()
+        self.world.nodes[self.me].models[self.lane].borrow_mut()
+    }
+
+    pub fn subscriber(&self) -> RefMut<'_, Subscriber> {
+        RefMut::map(self.engine(), |engine| engine.subscribers.entry(self.lane).or_default())
     }
 
     pub fn engine(&self) -> RefMut<'_, Engine> {
@@ -61,11 +101,17 @@ impl Client {
     }
 
     pub fn ledger(&self) -> Ref<'_, Ledger> {
-        self.world.ledger.borrow()
+        self.world.ledgers[self.lane].borrow()
     }
 
     pub fn check(&self, check: impl FnOnce(&mut NodeModel, &Ledger, Time) -> Checked) {
-        self.world.check(self.me, |model, ledger| check(model, ledger, self.world.now()));
+        self.world
+            .check(self.me, self.lane, |model, ledger| check(model, ledger, self.world.now()));
+    }
+
+    /// Checks an answer that is about the whole node.
+    fn check_whole(&self, check: impl Fn(&mut NodeModel, Time) -> Checked) {
+        self.world.check_lanes(self.me, |model, _| check(model, self.world.now()));
     }
 
     /// Makes a call that must return in the end, unless it is dropped.
@@ -84,39 +130,6 @@ impl Client {
         answer
     }
 
-    pub async fn set_root(&self, block: BlockRef, by_id: bool) {
-        self.model().running.roots_asked.push(block);
-        let answer = match by_id {
-            true => {
-                self.call(format!("set_root_by_id {block}"), self.node.set_root_by_id(block.id))
-                    .await
-            }
-            false => self.call(format!("set_root {block}"), self.node.set_root(block)).await,
-        };
-        self.check(|model, ledger, now| model.check_root(ledger, now, block, &answer));
-    }
-
-    /// Names the last block that is final, which takes back a mistaken root.
-    pub async fn name_last_root(&self) {
-        let Some(block) = self.ledger().tip() else {
-            self.model().running.was_told = true;
-            _ = self.call("set_last_root none".into(), self.node.set_last_root(None)).await;
-            return;
-        };
-        self.model().running.roots_asked.push(block);
-        let call = self.node.set_last_root(Some(block));
-        let answer = self.call(format!("set_last_root {block}"), call).await;
-        self.check(|model, ledger, now| model.check_root(ledger, now, block, &answer));
-    }
-
-    pub async fn start_from(&self, block: BlockRef) -> Result<RootOutcome, Error> {
-        self.model().running.roots_asked.push(block);
-        self.model().stored.ask_start(block);
-        let answer = self.call(format!("start_from {block}"), self.node.start_from(block)).await;
-        self.check(|model, ledger, now| model.check_start(ledger, now, block, &answer));
-        answer
-    }
-
     pub async fn open_slot(&self, slot: Slot, leader: usize) {
         let plan = &self.world.plan;
         let before = {
@@ -126,61 +139,82 @@ impl Client {
             model.stored.opened_for_rogue.extend((leader == plan.rogue()).then_some(slot));
             (model.told_leader(plan, slot), model.has_epoch_of(plan, slot))
         };
-        let call = self.node.open_slot(slot, plan.public_keys[leader]);
+        let handle = self.handle();
+        let call = handle.open_slot(self.slot_of(slot), plan.public_keys[leader]);
         let answer = self.call(format!("open_slot {slot}, led by {leader}"), call).await;
+        if let Err(Error::Open(OpenError::TwoLanes { lane, .. })) = answer {
+            let other = plan.lanes.place(self.slot_of(slot), lane);
+            if other != slot
+                && self.in_lane_of(other).model().running.openings_asked.contains(&(other, leader))
+            {
+                return;
+            }
+        }
         self.check(|model, ledger, now| {
             model.check_opening(ledger, now, (slot, leader), before, &answer)
         });
     }
 
     pub async fn add_epoch(&self, epoch: usize) {
-        self.model().stored.epochs_asked.insert(epoch);
+        self.world.nodes[self.me].note(|model| _ = model.stored.epochs_asked.insert(epoch));
         let spec = &self.world.plan.epochs[epoch];
         if self.world.plan.is_extended[epoch] {
             let call =
                 self.node.add_epoch(EpochSpec { last_slot: spec.first_slot, ..spec.clone() });
             let answer = self.call(format!("add_epoch {epoch}, for one slot"), call).await;
             if answer.is_err() {
-                self.check(|model, _, now| model.check_epoch(now, epoch, &answer));
+                self.check_whole(|model, now| model.check_epoch(now, epoch, &answer));
             }
         }
         let answer =
             self.call(format!("add_epoch {epoch}"), self.node.add_epoch(spec.clone())).await;
-        self.check(|model, _, now| model.check_epoch(now, epoch, &answer));
+        self.check_whole(|model, now| model.check_epoch(now, epoch, &answer));
     }
 
+    /// `floor` is the first place of a slot.
     pub async fn allow_signing_from(&self, floor: Slot) -> bool {
-        let asked = self.model().stored.floor_asked;
-        self.model().stored.floor_asked = asked.max(Some(floor));
-        self.model().running.is_floor_asked = true;
-        let call = self.node.allow_signing_from(floor);
+        self.world.nodes[self.me].note(|model| {
+            model.stored.floor_asked = model.stored.floor_asked.max(Some(floor));
+            model.running.is_floor_asked = true;
+        });
+        let call = self.node.allow_signing_from(self.slot_of(floor));
         let answer = self.call(format!("allow_signing_from {floor}"), call).await;
-        self.check(|model, _, now| model.check_floor(now, floor, &answer));
+        self.check_whole(|model, now| model.check_floor(now, floor, &answer));
         answer.is_ok()
     }
 
     pub async fn fill_from(&self, slot: Slot) {
+        let slot = self.world.plan.slots_after(slot, 0);
         // Until this call is confirmed, the node may be working on either request.
-        self.model().stored.fill_from = None;
-        self.model().running.fill_asked = Some(slot);
-        let answer = self.call(format!("fill_from {slot}"), self.node.fill_from(slot)).await;
-        self.check(|model, _, now| model.check_fill(now, slot, &answer));
+        self.world.nodes[self.me]
+            .note(|it| (it.stored.fill_from, it.running.fill_asked) = (None, Some(slot)));
+        let call = self.node.fill_from(self.slot_of(slot));
+        let answer = self.call(format!("fill_from {slot}"), call).await;
+        self.check_whole(|model, now| model.check_fill(now, slot, &answer));
     }
 
     /// Publishes a version, in two pieces with a pause between them.
     pub async fn publish(&self, version: &Version) -> Result<BlockRef, Error> {
         let Version { block, parent, ref bytes, .. } = *version;
-        let attempt = self.model().begin_attempt(&self.ledger(), self.world.now(), version);
+        let plan = &self.world.plan;
+        let attempt = self.model().before_attempt(&self.ledger(), self.world.now(), block.slot);
+        self.world.nodes[self.me].note(|model| model.note_attempt(plan, block.slot));
         let call = async {
             let split = self.world.draw(0..=bytes.len() as u64) as usize;
-            let mut publisher = self.node.begin_block(block.slot, parent).await?;
+            // A parent may be named by its slot, or as `id.into()` names it.
+            let parent =
+                parent.map(|it| if split.is_multiple_of(2) { plan.lanes.block(it.id) } else { it });
+            let mut publisher = self.handle().begin_block(self.slot_of(block.slot), parent).await?;
             publisher.append(bytes.slice(..split)).await?;
             self.world.sleep_ms(0..=20).await;
             publisher.append(bytes.slice(split..)).await?;
-            publisher.finish().await
+            let mut published = publisher.finish().await?;
+            self.places().slot(&mut published.slot);
+            Ok(published)
         };
         let on = parent.map_or("genesis".into(), |parent| parent.to_string());
         let answer = self.call(format!("publish {block} on {on}"), call).await;
+        let answer = answer.map_err(|error| self.places().error(error));
         self.check(|model, ledger, now| {
             model.check_publish(ledger, now, &attempt, version, &answer)
         });
@@ -194,13 +228,18 @@ impl Client {
         let asked_at = self.world.now();
         let call = async {
             let reader: BlockReader = match naming {
-                Naming::SlotAndId | Naming::SlotOnly => self.node.block(block.slot, id).await?,
+                Naming::SlotAndId | Naming::SlotOnly => {
+                    self.handle().block(self.slot_of(block.slot), id).await?
+                }
                 Naming::IdOnly => self.node.block_by_id(block.id).await?,
                 Naming::Awaited => self.node.await_block(block.id).await?,
             };
-            Ok((reader.info(), reader.is_rooted(), reader.read_to_end().await?))
+            let mut info = reader.info();
+            self.places().info(&mut info);
+            Ok((info, reader.is_rooted(), reader.read_to_end().await?))
         };
-        let answer = self.call(format!("read {block} ({naming:?})"), call).await;
+        let answer = self.call(naming.describe(block), call).await;
+        let answer = answer.map_err(|error| self.places().error(error));
         self.world.counts().blocks_read += u64::from(answer.is_ok());
         self.check(|model, ledger, now| {
             model.check_read(ledger, now, (block.slot, id), (asked_at, &before), &answer)
@@ -211,20 +250,27 @@ impl Client {
     /// Asks for the status, and returns whether the node is ready.
     pub async fn status(&self) -> bool {
         let (asked_at, lacking) = (self.world.now(), self.model().lacking_roots(&self.ledger()));
-        let Ok(status) = self.call("status".into(), self.node.status()).await else { return false };
+        let Ok(mut status) = self.call("status".into(), self.handle().status()).await else {
+            return false;
+        };
+        status.root.iter_mut().for_each(|root| self.places().slot(&mut root.slot));
         self.check(|model, ledger, _| model.check_status(ledger, (asked_at, &lacking), &status));
         status.readiness.is_ok()
     }
 
     pub async fn forks(&self) {
-        if let Ok(forks) = self.call("forks".into(), self.node.forks()).await {
+        if let Ok(mut forks) = self.call("forks".into(), self.handle().forks()).await {
+            forks.blocks.iter_mut().for_each(|fork| self.places().info(&mut fork.info));
             self.check(|model, ledger, now| model.check_forks(ledger, now, &forks));
         }
     }
 
     pub async fn proofs(&self) {
-        let listed = self.call("proofs".into(), self.node.sound_proofs(Slot(0), 1000)).await;
-        if let Ok((proofs, _)) = listed {
+        let listed = self.call("proofs".into(), self.handle().sound_proofs(Slot(0), 1000)).await;
+        if let Ok((mut proofs, _)) = listed {
+            self.check(|_, _, _| {
+                proofs.iter_mut().try_for_each(|it| self.places().proof(&mut it.proof))
+            });
             self.check(|model, ledger, _| model.check_proofs(ledger, &proofs));
         }
     }

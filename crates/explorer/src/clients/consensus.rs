@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{Lane, Slot};
 
 use crate::clients::proposals::{candidates, clients};
 use crate::clients::{engine, rogue};
@@ -18,7 +18,8 @@ pub async fn run(world: Rc<World>) {
         while world.is_halted.get() && !plan.is_clock() {
             world.tasks.sleep(plan.pace).await;
         }
-        begin(&world, slot);
+        world.slot.set(Some(slot));
+        plan.lanes.iter().for_each(|lane| begin(&world, plan.lanes.place(slot, lane)));
         let pace = plan.pace.as_millis() as u64;
         let length = match plan.is_clock() {
             true => pace,
@@ -36,10 +37,9 @@ pub async fn run(world: Rc<World>) {
 }
 
 fn begin(world: &Rc<World>, slot: Slot) {
-    let leader = world.plan.leader(slot);
-    world.slot.set(Some(slot));
+    let Some(leader) = world.plan.leader(slot) else { return };
     world.note(None, Weight::Detail, format!("slot {slot} begins, led by {leader}"));
-    for client in clients(world) {
+    for client in clients(world).map(|client| client.in_lane_of(slot)) {
         if world.plan.is_clock() {
             client.model().expect_verdict(world.now(), slot);
         }
@@ -50,13 +50,23 @@ fn begin(world: &Rc<World>, slot: Slot) {
     }
 }
 
-/// Finalizes one of the latest candidates, if there is any.
+/// Finalizes a cut, if any lane has a candidate.
 fn finalize(world: &Rc<World>) -> bool {
-    let Some(block) = world.pick(candidates(world).into_iter().rev().take(2)) else { return false };
+    let before = world.cut();
+    world.plan.lanes.iter().for_each(|lane| finalize_lane(world, lane));
+    let has_moved = world.cut() != before;
+    for client in clients(world).filter(|_| has_moved) {
+        let cut = world.cut();
+        client.spawn(async move |client| engine::finalize(&client, &cut).await);
+    }
+    has_moved
+}
+
+/// Finalizes one of the lane's latest candidates, if there is any.
+fn finalize_lane(world: &World, lane: Lane) {
+    let Some(block) = world.pick(candidates(world, lane).into_iter().rev().take(2)) else { return };
     world.note(None, Weight::Detail, format!("{block} is final"));
-    let mut ledger = world.ledger.borrow_mut();
+    let mut ledger = world.ledgers[lane].borrow_mut();
     let path = Vec::from_iter(ledger.ancestry(block).take_while(|&it| !ledger.is_final(it)));
     ledger.chain.extend(path.into_iter().map(|block| (block.slot, block)));
-    clients(world).for_each(|it| it.spawn(async move |it| engine::finalize(&it, block).await));
-    true
 }

@@ -1,20 +1,25 @@
 //! A node's consensus engine. It keeps to the documents, but it is late, skips slots and roots,
 //! gives epochs in any order, and loses its subscription. Once the faults end it is prompt.
 
-use kestrel_node::Error;
+use kestrel_node::{Error, Subscription, TimedEvent};
 use kestrel_protocol::PublishError;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::clients::client::Client;
 use crate::clients::proposals;
+use crate::clients::roots::{Claim, describe, ids};
+use crate::model::places::place_event;
 use crate::model::subscriber::{Cursor, next_event};
 use crate::plan::{KEEPER, ms};
+use crate::story::Checked;
 
 /// Runs the engine of a process that has just started.
 pub async fn run(client: Client) {
     lag(&client, 0.3).await;
-    if let Some(slot) = client.world.slot.get().filter(|_| !client.world.plan.is_clock()) {
-        client.spawn(async move |client| enter(&client, slot).await);
+    for client in client.in_each_lane().filter(|it| !it.world.plan.is_clock()) {
+        if let Some(slot) = client.world.place(client.lane) {
+            client.spawn(async move |client| enter(&client, slot).await);
+        }
     }
     loop {
         catch_up(&client).await;
@@ -44,16 +49,21 @@ async fn catch_up(client: &Client) {
     for epoch in epochs {
         client.add_epoch(epoch).await;
     }
-    let tip = client.ledger().tip();
-    if tip.is_none() && !client.model().running.was_told {
+    let cut = world.cut();
+    let is_unnamed = |it: Client| {
+        it.ledger().tip().is_some_and(|tip| !it.model().running.roots_named.contains(&tip))
+    };
+    // No later root will show the node its mistake.
+    let is_stuck =
+        |it: Client| world.is_stalled(it.lane) && !it.model().running.wrong_roots.is_empty();
+    if cut.iter().all(Option::is_none) && !client.model().running.was_told {
         client.name_last_root().await;
     } else if is_joining(client) {
         join(client).await;
-    } else if let Some(tip) = tip
-        && !client.model().running.roots_named.contains(&tip)
-        && !world.mishap(0.7)
-    {
-        client.set_root(tip, false).await;
+    } else if world.is_calm.get() && client.in_each_lane().any(is_stuck) {
+        client.name_last_root().await;
+    } else if client.in_each_lane().any(is_unnamed) && !world.mishap(0.7) {
+        client.name_root(&cut, Claim::Final).await;
     }
 }
 
@@ -64,28 +74,40 @@ async fn give_floor(client: &Client) {
         client.allow_signing_from(Slot(0)).await;
         return;
     }
-    let floor = client.model().attempts.last_key_value().map_or(Slot(0), |(slot, _)| slot.next());
+    let last = client.model().attempts.keys().next_back().copied();
+    let floor = last.map_or(Slot(0), |slot| client.world.plan.slots_after(slot, 1));
     if client.allow_signing_from(floor).await {
         client.engine().owes_floor = false;
     }
 }
 
-/// Whether the node is to join late, and has not confirmed a start that is final.
+/// Whether the node is to join late, and has not confirmed a start that is final in each lane that was given one.
 pub fn is_joining(client: &Client) -> bool {
-    let stored = &client.model().stored;
-    let has_start = stored.start.is_some_and(|start| client.ledger().is_final(start));
-    client.engine().joins_late && stored.root.is_none() && !has_start
+    let has_joined = |it: &Client| {
+        let stored = &it.model().stored;
+        stored.root.is_some() || stored.start.is_some_and(|start| it.ledger().is_final(start))
+    };
+    let (joined, others): (Vec<_>, Vec<_>) = client.in_each_lane().partition(has_joined);
+    let is_unfinished = others.iter().any(|it| !it.model().stored.all_starts.is_empty());
+    client.engine().joins_late && (joined.is_empty() || is_unfinished)
 }
 
 async fn join(client: &Client) {
     let world = &client.world;
-    let recent = world.pick(client.ledger().chain.values().rev().take(4).copied());
-    let Some(start) = recent.filter(|_| !world.mishap(0.5)) else { return };
-    if !client.model().has_epoch_of(&world.plan, start.slot) {
-        client.add_epoch(world.plan.epoch_of(start.slot)).await;
+    let recent = |it: Client| world.pick(it.ledger().chain.values().rev().take(4).copied());
+    let mut cut = Vec::from_iter(client.in_each_lane().map(recent));
+    if cut.iter().all(Option::is_none) || world.mishap(0.5) {
+        return;
     }
-    let start = if world.mishap(0.25) { proposals::misname(client, start) } else { start };
-    if client.start_from(start).await.is_ok() && world.chance(0.5) {
+    for start in cut.iter_mut().flatten() {
+        if !client.model().has_epoch_of(&world.plan, start.slot) {
+            client.add_epoch(world.plan.epoch_of(start.slot)).await;
+        }
+        if world.mishap(0.25) {
+            *start = proposals::misname(client, *start);
+        }
+    }
+    if client.name_root(&cut, Claim::Start).await && world.chance(0.5) {
         client.fill_from(Slot(0)).await;
     }
 }
@@ -93,6 +115,7 @@ async fn join(client: &Client) {
 /// Opens a slot that has begun, and publishes if this node leads it.
 pub async fn enter(client: &Client, slot: Slot) {
     let (world, plan) = (&client.world, &client.world.plan);
+    let Some(leader) = plan.leader(slot) else { return };
     lag(client, 0.08).await;
     if !plan.is_clock() {
         if client.me != KEEPER && world.mishap(0.1) {
@@ -102,22 +125,27 @@ pub async fn enter(client: &Client, slot: Slot) {
         if !client.model().has_epoch_of(plan, slot) {
             if client.me == KEEPER || !world.mishap(0.7) {
                 client.add_epoch(epoch).await;
-            } else if world.chance(0.3) {
-                client.open_slot(slot, plan.leader_under(epoch - 1, slot)).await;
+            } else if world.chance(0.3)
+                && let Some(former) = plan.leader_under(epoch - 1, slot)
+            {
+                client.open_slot(slot, former).await;
                 client.add_epoch(epoch).await;
             }
         }
-        client.open_slot(slot, plan.leader(slot)).await;
+        client.open_slot(slot, leader).await;
     }
-    if plan.leader(slot) == client.me && !world.is_halted.get() {
+    if leader == client.me && !world.is_halted.get() {
         lead(client, slot).await;
     }
 }
 
 pub async fn lead(client: &Client, slot: Slot) {
     let world = &client.world;
+    if world.plan.is_dead(slot) {
+        return;
+    }
     let (parent, bytes) = (proposals::choose_parent(world, slot), proposals::new_bytes(world));
-    let version = world.ledger.borrow_mut().make(client.me, slot, parent, bytes);
+    let version = world.ledgers[slot].borrow_mut().make(client.me, slot, parent, bytes);
     let patience = ms(if world.mishap(0.05) { world.draw(0..=30) } else { 1_000_000 });
     match world.tasks.within(patience, client.publish(&version)).await {
         Some(Ok(block)) => proposals::propose(world, block),
@@ -127,20 +155,22 @@ pub async fn lead(client: &Client, slot: Slot) {
 }
 
 /// Names a root that has just been finalized.
-pub async fn finalize(client: &Client, block: BlockRef) {
+pub async fn finalize(client: &Client, cut: &[Option<BlockRef>]) {
     lag(client, 0.05).await;
     if !is_joining(client) && !client.world.mishap(0.15) {
         let by_id = client.world.chance(0.4);
-        let is_last = client.ledger().tip() == Some(block);
+        let is_last = client.world.cut() == cut;
         let says_so = match client.world.is_calm.get() {
             // That would take back a mistaken root, which the node is to give up by itself.
-            true => client.model().running.wrong_roots.is_empty(),
+            true => !client.has_wrong_root(),
             false => !by_id,
         };
-        match is_last && says_so && !client.world.plan.is_clock() {
-            true => client.name_last_root().await,
-            false => client.set_root(block, by_id).await,
-        }
+        let claim = match is_last && says_so && !client.world.plan.is_clock() {
+            true => Claim::Last,
+            false if by_id => Claim::FinalById,
+            false => Claim::Final,
+        };
+        client.name_root(cut, claim).await;
         if client.world.chance(0.2) {
             client.status().await;
         }
@@ -152,29 +182,50 @@ pub async fn subscribe(client: &Client) {
     let world = &client.world;
     loop {
         lag(client, 0.5).await;
-        let mut cursor = Cursor::before(&client.model(), &client.ledger());
-        let from = client.engine().subscriber.root.map_or(Slot(0), |root| root.slot);
-        let call = client.node.subscribe(Some(from));
-        let Ok(mut events) = client.call(format!("subscribe {from}"), call).await else { continue };
-        cursor.begin(&client.model());
+        let before = |it: Client| {
+            let cursor = Cursor::before(&it.model(), &it.ledger());
+            (it, cursor)
+        };
+        let mut cursors = Vec::from_iter(client.in_each_lane().map(before));
+        let Ok(mut events) = resume(client).await else { continue };
+        for (client, cursor) in &mut cursors {
+            cursor.begin(&client.model());
+            client.subscriber().resume(&client.model());
+        }
         while !world.mishap(0.015) {
             let timed = next_event(&mut events).await;
             world.counts().delivered += 1;
-            let mut is_sound = false;
-            client.check(|model, ledger, now| {
-                is_sound = timed.is_err();
-                let timed = match &timed {
-                    Ok(timed) => timed,
-                    Err(error) => return model.check_subscription_end(error),
-                };
-                cursor.check(model, ledger, now, timed)?;
-                is_sound = true;
-                client.engine().subscriber.learn(ledger, &timed.event)
-            });
-            if !is_sound || timed.is_err() {
+            let checked = match timed {
+                Ok(timed) => take_in(client, &mut cursors, timed),
+                Err(error) => client.model().check_subscription_end(&error),
+            };
+            if checked.is_err() {
+                world.judge(client.me, checked);
                 world.sleep_ms(500..=500).await;
                 break;
             }
         }
     }
+}
+
+async fn resume(client: &Client) -> Result<Subscription, Error> {
+    let cut = Vec::from_iter(client.in_each_lane().map(|it| it.subscriber().root));
+    if let [root] = cut[..] {
+        let from = root.map_or(Slot(0), |root| root.slot);
+        return client.call(format!("subscribe {from}"), client.node.subscribe(Some(from))).await;
+    }
+    let what = format!("subscribe {}", describe(&cut, "none"));
+    client.call(what, client.node.subscribe_from_cut(&ids(&cut))).await
+}
+
+/// Gives an event to the subscriber of its lane, or to all of them if it is about the whole node.
+fn take_in(client: &Client, cursors: &mut [(Client, Cursor)], mut timed: TimedEvent) -> Checked {
+    place_event(client.world.plan.lanes, &mut timed)?;
+    for (client, cursor) in cursors {
+        if timed.lane.is_none_or(|lane| lane == client.lane) {
+            cursor.check(&client.model(), &client.ledger(), client.world.now(), &timed)?;
+            client.subscriber().learn(&client.ledger(), &timed.event)?;
+        }
+    }
+    Ok(())
 }

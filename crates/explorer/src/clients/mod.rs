@@ -9,11 +9,13 @@ pub mod consensus;
 pub mod engine;
 pub mod proposals;
 pub mod rogue;
+pub mod roots;
 pub mod stray_calls;
+mod wrong_lanes;
 
 /// Starts all who call a process that has just started.
 pub fn start(client: &client::Client) {
     client.spawn(async |client| engine::subscribe(&client).await);
-    client.spawn(async |client| stray_calls::run(&client).await);
+    client.in_each_lane().for_each(|it| it.spawn(async |it| stray_calls::run(&it).await));
     client.spawn(engine::run);
 }

@@ -3,17 +3,18 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lane, Slot};
 
 use crate::clients::client::{Client, Naming};
 use crate::plan::{KEEPER, ms};
 use crate::world::World;
 
 /// The blocks that may be finalized: the keeper holds them, and so on back to the finalized chain.
-pub fn candidates(world: &World) -> Vec<BlockRef> {
-    let (ledger, keeper) = (world.ledger.borrow(), world.nodes[KEEPER].model.borrow());
+pub fn candidates(world: &World, lane: Lane) -> Vec<BlockRef> {
+    let (ledger, keeper) =
+        (world.ledgers[lane].borrow(), world.nodes[KEEPER].models[lane].borrow());
     let mut candidates = Vec::new();
-    for &block in keeper.stored.forks.iter().filter(|it| Some(it.slot) <= world.slot.get()) {
+    for &block in keeper.stored.forks.iter().filter(|it| Some(it.slot) <= world.place(lane)) {
         let parent = ledger.parent(block);
         let follows = parent == ledger.tip() || parent.is_some_and(|it| candidates.contains(&it));
         if follows && keeper.must_hold(&ledger, block) {
@@ -25,8 +26,9 @@ pub fn candidates(world: &World) -> Vec<BlockRef> {
 
 /// A parent for a block of `slot`: usually the latest candidate, and sometimes one that forks.
 pub fn choose_parent(world: &World, slot: Slot) -> Option<BlockRef> {
-    let finalized = world.ledger.borrow().chain.range(..slot).next_back().map(|(_, &it)| it);
-    let earlier = candidates(world).into_iter().filter(|block| block.slot < slot).map(Some);
+    let finalized = world.ledgers[slot].borrow().chain.range(..slot).next_back().map(|(_, &it)| it);
+    let candidates = candidates(world, world.plan.lanes.lane_of(slot));
+    let earlier = candidates.into_iter().filter(|block| block.slot < slot).map(Some);
     let parents = Vec::from_iter([finalized].into_iter().chain(earlier));
     if world.chance(0.15) { world.pick(parents)? } else { *parents.last()? }
 }
@@ -47,13 +49,20 @@ pub fn new_bytes(world: &World) -> Bytes {
 /// Tells the engines of a proposal, as a vote would. Some of them wait for its block.
 pub fn propose(world: &Rc<World>, block: BlockRef) {
     for client in clients(world).filter(|client| client.me == KEEPER || world.chance(0.4)) {
-        client.spawn(async move |client| await_proposal(&client, block).await);
+        client
+            .in_lane_of(block.slot)
+            .spawn(async move |client| await_proposal(&client, block).await);
     }
 }
 
 /// A client of each node that is up.
 pub fn clients(world: &Rc<World>) -> impl Iterator<Item = Client> {
     (0..world.plan.nodes).filter_map(|node| Client::of(world, node))
+}
+
+/// The same in each lane.
+pub fn lane_clients(world: &Rc<World>) -> impl Iterator<Item = Client> {
+    clients(world).flat_map(|client| client.in_each_lane())
 }
 
 /// Waits for a proposed block, as an engine does before it votes.
@@ -72,6 +81,8 @@ pub fn made_up(client: &Client, mut block: BlockRef) -> BlockRef {
 /// A name for a block that does not exist: it has a made-up id, or the wrong slot.
 pub fn misname(client: &Client, block: BlockRef) -> BlockRef {
     match client.world.draw(0..=4) {
+        // A cut has only ids.
+        _ if !client.world.plan.lanes.is_one() => made_up(client, block),
         0 => BlockRef { slot: block.slot.next(), ..block },
         1 => BlockRef { slot: Slot(u64::MAX), ..block },
         _ => made_up(client, block),

@@ -32,8 +32,10 @@ pub async fn run(world: Rc<World>) {
         for (from, datagram) in arrived {
             hear(&world, from, Packet::parse(&datagram).expect("a node sent it").body);
         }
-        if let Some(current) = world.slot.get().filter(|_| world.mishap(0.01)) {
-            let recent = world.pick(world.ledger.borrow().chain.keys().rev().take(3).copied());
+        let places = plan.lanes.iter().filter_map(|lane| world.place(lane));
+        for current in places.filter(|_| world.mishap(0.01)) {
+            let recent =
+                world.pick(world.ledgers[current].borrow().chain.keys().rev().take(3).copied());
             lead(&world, recent.filter(|_| world.chance(0.3)).unwrap_or(current));
         }
     }
@@ -44,7 +46,7 @@ pub fn lead(world: &Rc<World>, slot: Slot) {
     let plan = &world.plan;
     for _ in 0..if plan.is_rogue_active { world.draw(1..=2) } else { 0 } {
         let (parent, bytes) = (choose_parent(world, slot), new_bytes(world));
-        let version = world.ledger.borrow_mut().make(plan.rogue(), slot, parent, bytes);
+        let version = world.ledgers[slot].borrow_mut().make(plan.rogue(), slot, parent, bytes);
         world.note(None, Weight::Detail, format!("the rogue signs {}", version.block));
         for node in 0..plan.nodes {
             let share = world.pick([0.0, 0.2, 1.0, 1.0]).unwrap();
@@ -90,7 +92,7 @@ fn answer(world: &World, to: usize, nonce: Nonce, request: Request) {
 }
 
 fn version_of(world: &World, set: SetId) -> Option<Rc<Version>> {
-    world.ledger.borrow().version_of_set(set).cloned()
+    world.ledgers[set.slot()].borrow().version_of_set(set).cloned()
 }
 
 fn send_set(world: &World, to: usize, route: Route, set: &CodedSet, is_forged: bool) {

@@ -7,8 +7,10 @@ use futures_util::future::join_all;
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::clients::client::{Client, Naming};
-use crate::clients::engine;
 use crate::clients::proposals::{made_up, misname};
+use crate::clients::roots::Claim;
+use crate::clients::{engine, wrong_lanes};
+use crate::model::places::place_event;
 use crate::model::reads::check_piece;
 use crate::model::subscriber::{Cursor, next_event};
 use crate::plan::{KEEPER, ms};
@@ -47,7 +49,7 @@ async fn look(client: &Client) {
         (6, Some(block)) => _ = client.read(block, Naming::Awaited).await,
         (7, Some(block)) => _ = client.read(made_up(client, block), Naming::SlotAndId).await,
         (8, Some(block)) => {
-            let slot = Slot(block.slot.0 + world.draw(0..=2));
+            let slot = world.plan.lanes.later(block.slot, world.draw(0..=2));
             _ = client.read(BlockRef { slot, ..block }, Naming::SlotOnly).await;
         }
         (_, Some(block)) => _ = client.read(block, Naming::SlotAndId).await,
@@ -56,10 +58,12 @@ async fn look(client: &Client) {
 
 /// Takes a few pieces of blocks as they arrive.
 async fn follow_bytes(client: &Client) {
-    let call = client.call("follow_bytes".into(), client.node.follow_bytes());
+    let handle = client.handle();
+    let call = client.call("follow_bytes".into(), handle.follow_bytes());
     let (Ok(mut stream), mut given) = (call.await, Vec::new()) else { return };
     for _ in 0..client.world.draw(1..=20) {
-        let piece = stream.next().await;
+        let mut piece = stream.next().await.map_err(|error| client.places().error(error));
+        piece.iter_mut().for_each(|it| it.slot = client.world.plan.lanes.place(it.slot, it.lane));
         client.world.counts().delivered += 1;
         if let Err(kestrel_node::Error::LeftOut(block)) = piece {
             return client.check(|model, ledger, _| model.check_left_out(ledger, &given, block));
@@ -72,11 +76,12 @@ async fn follow_bytes(client: &Client) {
 /// Takes a few events of a subscription that has no replay.
 async fn follow_live_events(client: &Client) {
     let mut cursor = Cursor::before(&client.model(), &client.ledger());
-    let call = client.call("subscribe".into(), client.node.subscribe(None));
+    let handle = client.handle();
+    let call = client.call("subscribe".into(), handle.subscribe(None));
     let Ok(mut events) = call.await else { return };
     cursor.begin(&client.model());
     for _ in 0..client.world.draw(1..=20) {
-        let timed = next_event(&mut events).await;
+        let mut timed = next_event(&mut events).await;
         client.world.counts().delivered += 1;
         client.check(|model, ledger, now| {
             require!(
@@ -84,6 +89,7 @@ async fn follow_live_events(client: &Client) {
                 "ends a subscription",
                 "{timed:?}"
             );
+            timed.iter_mut().try_for_each(|timed| place_event(ledger.plan.lanes, timed))?;
             timed.iter().try_for_each(|timed| cursor.check(model, ledger, now, timed))
         });
     }
@@ -92,31 +98,38 @@ async fn follow_live_events(client: &Client) {
 /// Makes a call that may change the node.
 async fn change(client: &Client) {
     let (world, plan) = (&client.world, &client.world.plan);
-    let Some((block, current)) = any_block(client).zip(world.slot.get()) else { return };
+    let Some((block, current)) = any_block(client).zip(world.place(client.lane)) else { return };
     let slot = if world.chance(0.5) { block.slot.min(current) } else { current };
     match world.draw(0..=15) {
-        0 | 1 => client.open_slot(slot, plan.leader(slot)).await,
+        0 | 1 => {
+            if let Some(leader) = plan.leader(slot) {
+                client.open_slot(slot, leader).await;
+            }
+        }
         2 if client.model().told_leader(plan, slot).is_some() && client.me != KEEPER => {
             client.open_slot(slot, world.draw(0..=plan.rogue() as u64) as usize).await;
         }
         3 | 4 => engine::lead(client, slot).await,
         5 => {
             let own = world.pick(client.model().attempts.keys().rev().take(3).copied());
-            engine::lead(client, own.unwrap_or(slot)).await;
+            let slot = own.unwrap_or(slot);
+            engine::lead(&client.in_lane_of(slot), slot).await;
         }
         6 if world.chance(0.3) => {
             let attempted = client.model().attempts.last_key_value().map(|(&slot, _)| slot);
-            let floor = Slot(attempted.unwrap_or(slot).max(slot).0 + world.draw(1..=4));
+            let floor = plan.slots_after(attempted.unwrap_or(slot).max(slot), world.draw(1..=4));
             client.allow_signing_from(floor).await;
         }
         7 => client.fill_from(if world.chance(0.5) { Slot(0) } else { slot }).await,
         8 => {
             let block = if world.chance(0.3) { made_up(client, block) } else { block };
-            _ = client.call(format!("fetch {block}"), client.node.fetch(block)).await;
+            let call = client.node.fetch(plan.lanes.block(block.id));
+            _ = client.call(format!("fetch {block}"), call).await;
         }
         9 => repeat_or_change_epoch(client).await,
         10 if world.chance(0.03) => give_up_many_waits(client, block).await,
         11 | 12 if !engine::is_joining(client) => set_stray_root(client, block).await,
+        13..=15 if !plan.lanes.is_one() => wrong_lanes::call(client, block).await,
         _ => {}
     }
 }
@@ -129,12 +142,17 @@ fn any_block(client: &Client) -> Option<BlockRef> {
 
 /// Names an old root again, or a block that has lost to this node's root, or no block at all.
 async fn set_stray_root(client: &Client, block: BlockRef) {
-    let root = client.model().stored.root;
-    if client.ledger().is_final(block) || client.ledger().loses_to(block, root) {
-        client.set_root(block, client.world.chance(0.3)).await;
-    } else if client.world.chance(0.15) {
-        client.set_root(misname(client, block), false).await;
-    }
+    let (world, root) = (&client.world, client.model().stored.root);
+    let (tip, claim) = if client.ledger().is_final(block) || client.ledger().loses_to(block, root) {
+        (block, if world.chance(0.3) { Claim::FinalById } else { Claim::Final })
+    } else if world.chance(0.15) {
+        (misname(client, block), Claim::Final)
+    } else {
+        return;
+    };
+    let mut cut = world.cut();
+    cut[usize::from(client.lane.0)] = Some(tip);
+    client.name_root(&cut, claim).await;
 }
 
 /// Gives an epoch again, or another one for the same slots.

@@ -19,9 +19,9 @@ pub async fn inflict(world: &World, node: usize) {
     let users =
         Vec::from_iter((0..world.plan.nodes).filter(|&it| archive_of(it) == archive_of(node)));
     let excuse =
-        |node: usize| world.nodes[node].model.borrow_mut().excuse_archive(end + RECOVERY_TIME);
+        |node: usize| world.nodes[node].note(|model| model.excuse_archive(end + RECOVERY_TIME));
     // A node that has moved nothing yet cannot know which archive is its own.
-    let has_moved = !world.nodes[node].model.borrow().stored.moved.is_empty();
+    let has_moved = world.nodes[node].has_moved_any();
     match world.draw(0..=6) {
         0 => {
             machine.borrow_mut().latency.archive_ms = world.draw(50..=1000);
@@ -47,11 +47,11 @@ pub async fn inflict(world: &World, node: usize) {
         }
         4 if !users.contains(&KEEPER) => {
             let count = world.draw(1..=8);
-            for slot in (0..count).flat_map(|_| tamper(world, node, home)).map(Some) {
+            for slot in (0..count).flat_map(|_| tamper(world, node, home)) {
                 for member in users.iter().map(|&user| &world.nodes[user]) {
-                    member.model.borrow_mut().note_damage(slot);
+                    member.models[slot].borrow_mut().note_damage(Some(slot));
                     for (_, stored) in member.backup.borrow_mut().iter_mut() {
-                        stored.damaged_slots.extend(slot);
+                        stored[slot].damaged_slots.insert(slot);
                     }
                 }
             }
@@ -76,7 +76,7 @@ fn tamper(world: &World, node: usize, archive: &FrailArchive) -> Vec<Slot> {
     let blocks =
         objects.iter_mut().filter(|(name, _)| name.contains('-') && !name.ends_with("receipt"));
     let Some((name, object)) = world.pick(blocks) else { return Vec::new() };
-    let slots = world.ledger.borrow().slots_in(object);
+    let slots = world.ledgers.values().flat_map(|it| it.borrow().slots_in(object)).collect();
     let body = &object[..object.len() - 4];
     let reach = if world.chance(0.5) { body.len().min(200) } else { body.len() };
     let body = flipped(body, world.draw(0..=reach as u64 - 1) as usize);

@@ -13,6 +13,7 @@ use kestrel_protocol::{PublishError, Time, Uncached, WallOffset};
 use kestrel_shred::Slot;
 use kestrel_testkit::FrailDisk;
 
+use crate::clients::roots::ids;
 use crate::plan::{Plan, ms};
 use crate::rig::machine::{config, format};
 use crate::story::{Checked, require};
@@ -22,7 +23,8 @@ use crate::world::World;
 const MAX_TURNS: usize = 200;
 
 pub fn inflict(world: &World, node: usize) {
-    let Some(slot) = world.ledger.borrow().last_signed_by(node) else { return };
+    let signed = world.ledgers.values().filter_map(|it| it.borrow().last_signed_by(node));
+    let Some(slot) = signed.max() else { return };
     world.judge(node, start_unmounted(&world.plan, node, slot));
     let wiped = FrailDisk::default();
     format(&world.plan, node, &wiped);
@@ -47,8 +49,11 @@ fn ask_again(world: &World, node: usize, slot: Slot, disk: &FrailDisk) -> Checke
     for epoch in &plan.epochs[1..=plan.epoch_of(slot)] {
         process.call(handle.add_epoch(epoch.clone()));
     }
-    let root = process.node.protocol().root();
-    process.call(handle.set_last_root(root));
+    let (lane, slot) = (plan.lanes.lane_of(slot), plan.lanes.slot_of(slot));
+    let (handle, cut) =
+        (handle.lane(lane).expect("it exists"), ids(&process.node.protocol().cut()));
+    let root = cut[usize::from(lane.0)].map(|id| plan.lanes.block(id));
+    process.call(handle.set_last_cut(&cut));
     if !plan.is_clock() {
         process.call(handle.open_slot(slot, handle.key()));
     }

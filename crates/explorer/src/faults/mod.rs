@@ -157,6 +157,6 @@ async fn last_until(world: &World, node: usize, what: String, end: Time) {
 /// Like [`last`], for a fault that holds up the node's writes.
 async fn last_on_disk(world: &World, node: usize, what: &str) {
     let end = draw_end(world);
-    world.nodes[node].model.borrow_mut().excuse_disk(end + RECOVERY_TIME);
+    world.nodes[node].note(|model| model.excuse_disk(end + RECOVERY_TIME));
     last_until(world, node, what.into(), end).await;
 }

@@ -1,17 +1,17 @@
 //! Crashes, and the disks that nodes come back on: kept, old, empty or damaged.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::rc::Rc;
 
-use kestrel_node::{Start, StartError};
-use kestrel_shred::Slot;
+use kestrel_node::{StartCut, StartError};
+use kestrel_shred::{PerLane, Slot};
 use kestrel_store::Error::{Io, LostIdentity, NeedsRecovery};
 use kestrel_testkit::Image;
 
 use super::{draw_end, fail_one_read, wait_until};
 use crate::clients::client::Client;
+use crate::clients::roots::{describe, ids};
 use crate::model::node::Stored;
-use crate::model::subscriber::Subscriber;
 use crate::plan::{KEEPER, ms};
 use crate::rig::machine::{BLOCKS, format};
 use crate::rig::snapshot::Place;
@@ -86,16 +86,23 @@ fn lose_late_writes(world: &World, node: usize) {
 
 fn empty_disk(world: &World, node: usize) {
     world.note(node, Weight::Fault, "gets an empty disk".into());
-    replace_disk(world, node, Image::default(), Stored::default());
+    replace_disk(
+        world,
+        node,
+        Image::default(),
+        PerLane::new(world.plan.lanes, |_| Stored::default()),
+    );
     format(&world.plan, node, &world.nodes[node].machine.borrow().disk);
     world.nodes[node].engine.borrow_mut().joins_late = world.chance(0.6);
 }
 
-fn replace_disk(world: &World, node: usize, image: Image, stored: Stored) {
+fn replace_disk(world: &World, node: usize, image: Image, stored: PerLane<Stored>) {
     let member = &world.nodes[node];
-    let joins_late = stored.start.is_some() || !stored.starts_asked.is_empty();
+    let joins_late = stored.values().any(|it| it.start.is_some() || !it.starts_asked.is_empty());
     *member.engine.borrow_mut() = Engine { joins_late, owes_floor: true, ..Engine::default() };
-    member.model.borrow_mut().stored = stored;
+    for lane in world.plan.lanes.iter() {
+        member.models[lane].borrow_mut().stored = stored[lane].clone();
+    }
     let machine = member.machine.borrow();
     machine.disk.machine().image = image;
     // A new disk is set up with the right archive.
@@ -106,7 +113,8 @@ fn replace_disk(world: &World, node: usize, image: Image, stored: Stored) {
 pub fn back_up(world: &World, node: usize) {
     let member = &world.nodes[node];
     let image = member.machine.borrow().image().after_power_cut(0);
-    *member.backup.borrow_mut() = Some((image, member.model.borrow().stored.clone()));
+    let stored = PerLane::new(world.plan.lanes, |it| member.models[it].borrow().stored.clone());
+    *member.backup.borrow_mut() = Some((image, stored));
     world.note(node, Weight::Fault, "has a backup taken".into());
 }
 
@@ -140,9 +148,10 @@ pub fn damage(world: &World, node: usize) {
     let has_other_bytes = ((0..).zip(machine.image().read(&path).iter()).skip(page).take(4096))
         .any(|(at, &byte)| byte != 0 && !owned.iter().any(|it| it.1.contains(&at)));
     let (kind, is_down) = (world.draw(0..=3), machine.process.is_none());
-    let mut model = world.nodes[node].model.borrow_mut();
+    let member = &world.nodes[node];
     // A second bad sector outside the blocks may take the other copy of a page. That needs an operator, who acts at a start.
-    let is_second = slots.is_empty() && !model.stored.damaged_files.insert(path.clone());
+    let is_second = slots.is_empty() && member.whole().stored.damaged_files.contains(&path);
+    member.note(|it| it.stored.damaged_files.extend(slots.is_empty().then(|| path.clone())));
     if is_second && !is_down {
         return;
     }
@@ -169,12 +178,12 @@ pub fn damage(world: &World, node: usize) {
     };
     if (slots.is_empty() || has_other_bytes) && !is_down && path.starts_with(BLOCKS) {
         // The sector may have a set whose block has yet to be completed.
-        let ledger = world.ledger.borrow();
-        slots
-            .extend(ledger.versions.keys().filter(|it| !places.contains_key(it)).map(|it| it.slot));
+        slots.extend(
+            world.versions().iter().filter(|it| !places.contains_key(it)).map(|it| it.slot),
+        );
     }
-    slots.into_iter().for_each(|slot| model.note_damage(Some(slot)));
-    drop((model, disk));
+    slots.into_iter().for_each(|slot| member.models[slot].borrow_mut().note_damage(Some(slot)));
+    drop(disk);
     if is_second || is_down && kind < 2 {
         note_ruin(world, node, &path);
     }
@@ -183,12 +192,16 @@ pub fn damage(world: &World, node: usize) {
 
 /// Notes that a file may have lost both copies of a page. Only a segment has anything that a recovery cannot make again.
 fn note_ruin(world: &World, node: usize, path: &Path) {
-    let stored = &mut world.nodes[node].model.borrow_mut().stored;
-    stored.ruined_files.insert(path.into());
-    if path.starts_with(BLOCKS) {
-        (stored.may_lose_records, stored.is_log_ruined, stored.floor) = (true, true, None);
-        stored.damaged_slots.extend(world.ledger.borrow().versions.keys().map(|block| block.slot));
-        stored.damaged_proofs.extend(stored.proofs.clone());
+    for lane in world.plan.lanes.iter() {
+        let stored = &mut world.nodes[node].models[lane].borrow_mut().stored;
+        stored.ruined_files.insert(path.into());
+        if path.starts_with(BLOCKS) {
+            (stored.may_lose_records, stored.is_log_ruined, stored.floor) = (true, true, None);
+            stored
+                .damaged_slots
+                .extend(world.ledgers[lane].borrow().versions.keys().map(|it| it.slot));
+            stored.damaged_proofs.extend(stored.proofs.clone());
+        }
     }
 }
 
@@ -196,7 +209,7 @@ fn note_ruin(world: &World, node: usize, path: &Path) {
 pub async fn boot(world: &Rc<World>, node: usize) {
     let member = &world.nodes[node];
     // A start does not read the whole index, so its operator has learnt of this from `kestrel inspect --verify`.
-    if member.model.borrow().stored.ruined_files.iter().any(|it| it.starts_with("/data/index")) {
+    if member.whole().stored.ruined_files.iter().any(|it| it.starts_with("/data/index")) {
         recover(world, node);
     }
     loop {
@@ -225,9 +238,9 @@ pub async fn boot(world: &Rc<World>, node: usize) {
             return;
         };
         world.note(node, Weight::Fault, format!("does not start: {error}"));
-        let is_disk_troubled = now < member.model.borrow().disk_excused_until;
+        let is_disk_troubled = now < member.whole().disk_excused_until;
         let needs_operator = matches!(error, StartError::Store(NeedsRecovery(_) | LostIdentity(_)));
-        let ruined = member.model.borrow().stored.ruined_files.clone();
+        let ruined = member.whole().stored.ruined_files.clone();
         let names_ruin =
             matches!(&error, StartError::Store(Io { path, .. }) if ruined.contains(path));
         if names_ruin || needs_operator && !ruined.is_empty() {
@@ -244,7 +257,8 @@ fn recover(world: &World, node: usize) {
     let member = &world.nodes[node];
     let (disk, copy) = (member.machine.borrow().disk.clone(), member.machine.borrow().snapshot());
     copy.disk.machine().random = disk.machine().random.fork();
-    let ruined = std::mem::take(&mut member.model.borrow_mut().stored.ruined_files);
+    let ruined = member.whole().stored.ruined_files.clone();
+    member.note(|model| model.stored.ruined_files.clear());
     let failure = match copy.recover() {
         Err(LostIdentity(path) | Io { path, .. })
             if path.ends_with("identity") && ruined.contains(&path) =>
@@ -253,9 +267,9 @@ fn recover(world: &World, node: usize) {
         }
         // It is right to refuse while the archive is away, and the operator tries again.
         Err(kestrel_node::store::Error::WrongArchive(_))
-            if world.now() < member.model.borrow().archive_excused_until =>
+            if world.now() < member.whole().archive_excused_until =>
         {
-            member.model.borrow_mut().stored.ruined_files = ruined;
+            member.note(|model| model.stored.ruined_files = ruined.clone());
             None
         }
         Err(error) => Some(error.to_string()),
@@ -267,16 +281,15 @@ fn recover(world: &World, node: usize) {
             );
             disk.machine().image = copy.disk.machine().image.clone();
             // What an earlier recovery has reported excuses no further loss.
-            let is_new =
-                |it: &PathBuf| member.model.borrow_mut().stored.lost_files.insert(it.clone());
-            report.incomplete.retain(is_new);
-            let stored = member.model.borrow().stored.clone();
-            report.incomplete.iter().for_each(|segment| note_ruin(world, node, segment));
-            let now = &mut member.model.borrow_mut().stored;
-            (now.floor, now.ruined_files) = Default::default();
+            report.incomplete.retain(|it| !member.whole().stored.lost_files.contains(it));
+            member.note(|model| model.stored.lost_files.extend(report.incomplete.clone()));
             // An archived segment may have been tampered with.
-            let is_explained = stored.is_log_ruined
-                || !stored.moved.is_empty() && !stored.damaged_slots.is_empty();
+            let has_damage =
+                member.models.values().any(|it| !it.borrow().stored.damaged_slots.is_empty());
+            let is_explained =
+                member.whole().stored.is_log_ruined || member.has_moved_any() && has_damage;
+            report.incomplete.iter().for_each(|segment| note_ruin(world, node, segment));
+            member.note(|it| (it.stored.floor, it.stored.ruined_files) = Default::default());
             report
                 .incomplete
                 .first()
@@ -291,34 +304,40 @@ fn recover(world: &World, node: usize) {
 }
 
 /// Sometimes a node that is to join late has its start in its config.
-fn configured_start(world: &World, node: usize) -> Option<Start> {
+fn configured_start(world: &World, node: usize) -> Option<StartCut> {
     let (member, plan) = (&world.nodes[node], &world.plan);
-    let stored = &mut member.model.borrow_mut().stored;
-    let is_joining = member.engine.borrow().joins_late && stored.root.is_none();
-    let block = world.ledger.borrow().tip().filter(|_| is_joining && world.chance(0.3))?;
-    stored.ask_start(block);
+    let has_root = member.models.values().any(|it| it.borrow().stored.root.is_some());
+    let (is_joining, cut) = (member.engine.borrow().joins_late && !has_root, world.cut());
+    let block = cut.iter().flatten().max().filter(|_| is_joining && world.chance(0.3))?;
+    cut.iter().flatten().for_each(|&it| member.models[it.slot].borrow_mut().stored.ask_start(it));
     let epoch = Some(plan.epoch_of(block.slot)).filter(|&epoch| epoch > 0);
     let fill_from = world.chance(0.5).then_some(Slot(0));
-    Some(Start { block, epoch: epoch.map(|epoch| plan.epochs[epoch].clone()), fill_from })
+    Some(StartCut {
+        cut: ids(&cut),
+        epoch: epoch.map(|epoch| plan.epochs[epoch].clone()),
+        fill_from,
+    })
 }
 
-fn check_start(world: &Rc<World>, node: usize, start: Option<Start>) {
+fn check_start(world: &Rc<World>, node: usize, start: Option<StartCut>) {
     let machine = world.nodes[node].machine.borrow();
     let stepped = &machine.process.as_ref().expect("it has started").node;
-    let root = stepped.protocol().root().map_or("genesis".into(), |root| root.to_string());
+    let root = describe(&stepped.protocol().cut(), "genesis");
+    let start = start.map(|it| Vec::from_iter(it.cut.iter().map(|tip| tip.map(Into::into))));
     let from =
-        start.as_ref().map_or(String::new(), |it| format!(", told to start from {}", it.block));
+        start.map_or(String::new(), |it| format!(", told to start from {}", describe(&it, "none")));
     world.note(node, Weight::Fault, format!("starts, with the root at {root}{from}"));
     world.counts().starts += 1;
     let joins_late = world.nodes[node].engine.borrow().joins_late;
-    let is_log_ruined = world.nodes[node].model.borrow().stored.is_log_ruined;
-    if joins_late && is_log_ruined && stepped.protocol().root().is_none() {
+    let is_log_ruined = world.nodes[node].whole().stored.is_log_ruined;
+    if joins_late && is_log_ruined {
         // If damage has taken the node's chain, the engine joins again, and its chain begins anew.
-        let subscriber = &mut world.nodes[node].engine.borrow_mut().subscriber;
-        if subscriber.root.is_some() {
-            *subscriber = Subscriber::default();
-        }
+        let subscribers = &mut world.nodes[node].engine.borrow_mut().subscribers;
+        subscribers
+            .retain(|&lane, it| it.root.is_none() || stepped.protocol().root_of(lane).is_some());
     }
-    world.check(node, |model, ledger| model.restart(ledger, stepped.protocol(), &stepped.reader()));
+    world.check_lanes(node, |model, ledger| {
+        model.restart(ledger, stepped.protocol(), &stepped.reader())
+    });
     crate::clients::start(&Client::of(world, node).expect("it has started"));
 }

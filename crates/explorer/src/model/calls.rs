@@ -21,6 +21,7 @@ impl NodeModel {
         block: BlockRef,
         answer: &Result<RootOutcome, Error>,
     ) -> Checked {
+        self.running.roots_refused.extend(matches!(answer, Err(Error::Root(_))).then_some(block));
         let is_rooted = *answer == Ok(RootOutcome::Rooted);
         if !ledger.is_final(block) {
             require!(!is_rooted, "roots a block that is not final", "{block}");
@@ -96,7 +97,7 @@ impl NodeModel {
             let mut named = self.running.openings_asked.range((slot, 0)..=(slot, usize::MAX));
             let has_rival = epoch.leaders.is_empty()
                 && named.any(|&(_, other)| other != leader && has_stake(other));
-            let is_right = !plan.is_clock() && had_epoch && leader == plan.leader(slot);
+            let is_right = !plan.is_clock() && had_epoch && Some(leader) == plan.leader(slot);
             let is_excused = !is_right || has_rival;
             require!(is_excused, "refuses a right opening", "slot {slot}: {answer:?}");
         }

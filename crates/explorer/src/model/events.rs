@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{BlockInfo, Event, Time};
+use kestrel_protocol::{BlockInfo, Event, PublishError, Time};
 use kestrel_shred::{BlockRef, EquivocationProof, Slot};
 
 use crate::model::ledger::Ledger;
 use crate::model::node::{NodeModel, Stored};
+use crate::model::places::lane_of;
 use crate::plan::ms;
 use crate::story::{Checked, require};
 
@@ -25,6 +26,13 @@ pub fn check_info(ledger: &Ledger, info: BlockInfo) -> Checked {
 impl NodeModel {
     /// Checks an event as it happens, and notes what it confirms.
     pub fn observe(&mut self, ledger: &Ledger, now: Time, event: &Event) -> Checked {
+        if let Event::Rooted(_) = event {
+            self.running.rooted_at = Some(now);
+        }
+        self.running.event_count += usize::from(!matches!(event, Event::SetAvailable { .. }));
+        if lane_of(ledger.plan.lanes, event).is_some_and(|lane| lane != ledger.lane) {
+            return Ok(());
+        }
         let checked = self.check_event(ledger, now, event);
         let (stored, running) = (&mut self.stored, &mut self.running);
         match *event {
@@ -34,13 +42,18 @@ impl NodeModel {
                 stored.completed.insert(info.block);
                 running.judged.insert(info.block.slot);
             }
+            Event::Missing(slot)
+                if !ledger.plan.is_clock() && stored.root.is_some_and(|it| it.slot > slot) =>
+            {
+                running.judged.insert(slot);
+                running.late_verdicts.push((slot, running.event_count));
+            }
             Event::Missing(slot) | Event::Invalid(slot) => _ = running.judged.insert(slot),
             Event::Connected(block) => _ = running.connected.insert(block),
             Event::Rooted(block) => {
                 stored.forks.remove(&block);
                 stored.first.get_or_insert(block);
                 stored.root = Some(block);
-                running.rooted_at = Some(now);
                 stored.highest_root = stored.highest_root.max(stored.root);
             }
             Event::Pruned(block) | Event::Voided(block) => {
@@ -64,7 +77,7 @@ impl NodeModel {
             Event::UnconfirmedProof(ref proof) => _ = stored.proofs.insert(proof.slot()),
             // The event does not say which end of an extended epoch is on disk.
             Event::EpochAdded(slot) => {
-                let epoch = ledger.plan.epoch_of(slot);
+                let epoch = ledger.plan.epoch_of(ledger.plan.lanes.first_place(slot));
                 stored.epochs.extend((!ledger.plan.is_extended[epoch]).then_some(epoch));
             }
             Event::Ready => running.was_ready = true,
@@ -72,7 +85,13 @@ impl NodeModel {
             Event::NotCurrent(_) => running.is_current = false,
             _ => {}
         }
-        running.events.push(event.clone());
+        let mut event = event.clone();
+        if let Event::PublishFailed(_, PublishError::BelowSigningFloor { lowest, .. }) = &mut event
+        {
+            // A floor has no lane.
+            *lowest = ledger.plan.slots_after(*lowest, 0);
+        }
+        running.events.push(event);
         checked
     }
 
@@ -166,6 +185,12 @@ impl NodeModel {
             require!(may_start, "begins its chain elsewhere than at its start", "{block}");
         }
         require!(self.stored.forks.contains(&block), "roots a block that it lacks", "{block}");
+        let reaching = |roots: &[BlockRef]| roots.iter().filter(|it| it.slot >= block.slot).count();
+        let (asked, refused) =
+            (reaching(&self.running.roots_asked), reaching(&self.running.roots_refused));
+        let is_named =
+            refused == 0 || asked > refused || self.stored.all_starts.last() >= Some(&block);
+        require!(is_named, "roots a tip of a cut that it refused", "{block}");
         Ok(())
     }
 
@@ -193,7 +218,7 @@ impl NodeModel {
         let is_real = proof.verify(plan.cluster().id(), &plan.public_keys[plan.rogue()]).is_ok();
         require!(is_real, "reports a proof that is forged or accuses a node", "slot {slot}");
         let has_led =
-            plan.leader(slot) == plan.rogue() || self.stored.opened_for_rogue.contains(&slot);
+            plan.leader(slot) == Some(plan.rogue()) || self.stored.opened_for_rogue.contains(&slot);
         require!(has_led || !leader_confirmed, "confirms a key that did not lead", "slot {slot}");
         Ok(())
     }

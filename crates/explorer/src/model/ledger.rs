@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use kestrel_shred::{BlockRef, CodedSet, Set, SetId, Shredder, SignedHeader, Slot};
+use kestrel_shred::{BlockRef, CodedSet, Lane, Set, SetId, Shredder, SignedHeader, Slot};
 
 use crate::plan::Plan;
 use crate::story::{Checked, require};
@@ -20,6 +20,7 @@ pub struct Version {
 
 pub struct Ledger {
     pub plan: Rc<Plan>,
+    pub lane: Lane,
     pub versions: BTreeMap<BlockRef, Rc<Version>>,
     /// The version that each set belongs to.
     sets: BTreeMap<SetId, Rc<Version>>,
@@ -30,9 +31,14 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(plan: Rc<Plan>) -> Self {
+    pub fn new(plan: Rc<Plan>, lane: Lane) -> Self {
         let (versions, sets, signed, chain) = Default::default();
-        Self { plan, versions, sets, signed, chain }
+        Self { plan, lane, versions, sets, signed, chain }
+    }
+
+    /// Whether `slot` is of this ledger's lane.
+    pub fn covers(&self, slot: Slot) -> bool {
+        self.plan.lanes.lane_of(slot) == self.lane
     }
 
     /// Works out the block that `signer` is about to be asked to sign.
@@ -76,7 +82,7 @@ impl Ledger {
 
     /// Whether the block exists, and the leader of its slot signed it.
     pub fn is_rightful(&self, block: BlockRef) -> bool {
-        self.versions.get(&block).is_some_and(|it| it.signer == self.plan.leader(block.slot))
+        self.versions.get(&block).is_some_and(|it| Some(it.signer) == self.plan.leader(block.slot))
     }
 
     /// The block and its ancestors, as far as they exist, newest first.

@@ -3,11 +3,15 @@
 //! The [`ledger`] is the truth: every block that was ever signed, and the finalized chain. A
 //! [`node::NodeModel`] is what one node has been asked and has confirmed. The other modules check
 //! an event or an answer against those two, and note what it confirms.
+//!
+//! Each lane makes the promises of a cluster with one lane. So it has a ledger of its own, and a model
+//! of its own at each node. What holds for a whole node is noted in the models of all its lanes.
 
 pub mod calls;
 pub mod events;
 pub mod ledger;
 pub mod node;
+pub mod places;
 pub mod proofs;
 pub mod publishing;
 pub mod reads;

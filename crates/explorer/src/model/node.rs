@@ -77,6 +77,8 @@ pub struct Running {
     pub roots_named: BTreeSet<BlockRef>,
     /// Every block that was offered as a root or a start, in order.
     pub roots_asked: Vec<BlockRef>,
+    /// Those of them whose calls were refused, once for each refusal.
+    pub roots_refused: Vec<BlockRef>,
     /// The blocks that are not final, were accepted as roots, and have not been refused yet.
     pub wrong_roots: BTreeSet<BlockRef>,
     /// The mistaken starts that the loss of later instructions may have brought back.
@@ -92,7 +94,7 @@ pub struct Running {
     pub has_floor: bool,
     /// What the node's latest event on the matter said.
     pub is_current: bool,
-    /// When this process last moved its root.
+    /// When this process last moved its root, in any lane.
     pub rooted_at: Option<Time>,
     /// Whether the client has said that no block is final.
     pub was_told: bool,
@@ -100,6 +102,10 @@ pub struct Running {
     pub mended_at: BTreeMap<BlockRef, Time>,
     /// Every event so far, as a subscriber gets it.
     pub events: Vec<Event>,
+    /// How many of those all lanes have had together.
+    pub event_count: usize,
+    /// The slots that were opened only after the root had passed them, with that count at their verdicts.
+    pub late_verdicts: Vec<(Slot, usize)>,
 }
 
 #[derive(Default)]
@@ -109,7 +115,7 @@ pub struct NodeModel {
     pub running: Running,
     /// The slots that any process of this node was asked to open.
     pub ever_opened: BTreeSet<Slot>,
-    /// The slots that any process of this node was asked to publish, and how often.
+    /// The slots that any process of this node was asked to publish, in any lane, and how often.
     pub attempts: BTreeMap<Slot, usize>,
     /// Until when the effects of a failing, full or slow disk are excused.
     pub disk_excused_until: Time,
@@ -219,7 +225,7 @@ impl NodeModel {
     /// Whether nothing that the node was told, or may have been, contradicts the true leader.
     pub fn is_undeceived(&self, plan: &Plan, slot: Slot) -> bool {
         let mut named = self.running.openings_asked.range((slot, 0)..=(slot, usize::MAX));
-        self.has_epoch_of(plan, slot) && named.all(|&(_, leader)| leader == plan.leader(slot))
+        self.has_epoch_of(plan, slot) && named.all(|&(_, leader)| Some(leader) == plan.leader(slot))
     }
 
     /// Whether the node has confirmed this block, and can have had no reason to drop it since.

@@ -13,8 +13,9 @@ impl NodeModel {
     fn knows_leader(&self, ledger: &Ledger, slot: Slot) -> bool {
         let plan = &ledger.plan;
         let is_scheduled = plan.is_clock()
+            && ledger.covers(slot)
             && slot >= self.stored.highest_start
-            && self.told_leader(plan, slot) == Some(plan.leader(slot));
+            && self.told_leader(plan, slot) == plan.leader(slot);
         is_scheduled || ledger.chain.get(&slot).is_some_and(|&it| self.has_rooted(ledger, it))
     }
 
@@ -28,7 +29,7 @@ impl NodeModel {
         let proven = stored.proofs.difference(&stored.damaged_proofs);
         let slots = twice.map(|it| it[0]).chain(proven.copied());
         slots
-            .filter(|&it| plan.leader(it) == plan.rogue() && self.knows_leader(ledger, it))
+            .filter(|&it| plan.leader(it) == Some(plan.rogue()) && self.knows_leader(ledger, it))
             .collect()
     }
 

@@ -6,7 +6,7 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::model::ledger::{Ledger, Version};
 use crate::model::node::NodeModel;
-use crate::plan::ms;
+use crate::plan::{Plan, ms};
 use crate::story::{Checked, require};
 
 /// What held when a node was asked to publish.
@@ -22,11 +22,8 @@ pub struct Attempt {
 }
 
 impl NodeModel {
-    pub fn begin_attempt(&mut self, ledger: &Ledger, now: Time, version: &Version) -> Attempt {
-        let slot = version.block.slot;
-        *self.attempts.entry(slot).or_default() += 1;
-        self.stored.has_run_out_of_ranges |= self.ranges_above_root() >= LedSlots::MAX_RANGES;
-        let attempt = Attempt {
+    pub fn before_attempt(&self, ledger: &Ledger, now: Time, slot: Slot) -> Attempt {
+        Attempt {
             asked_at: now,
             told_leader: self.told_leader(&ledger.plan, slot),
             floor: self.stored.floor,
@@ -34,9 +31,17 @@ impl NodeModel {
             was_ready: self.running.was_ready,
             had_epoch: self.has_epoch_of(&ledger.plan, slot),
             floor_asked: self.stored.floor_asked,
-        };
-        self.stored.floor_asked = self.stored.floor_asked.map(|floor| floor.max(slot.next()));
-        attempt
+        }
+    }
+
+    /// Notes an attempt in any lane.
+    pub fn note_attempt(&mut self, plan: &Plan, slot: Slot) {
+        *self.attempts.entry(slot).or_default() += 1;
+        // One lane's root does not show that the gaps below it are of no use to the others.
+        let root = self.root_slot().filter(|_| plan.lanes.is_one());
+        self.stored.has_run_out_of_ranges |= self.ranges_above(root) >= LedSlots::MAX_RANGES;
+        self.stored.floor_asked =
+            self.stored.floor_asked.map(|it| it.max(plan.slots_after(slot, 1)));
     }
 
     pub fn check_publish(
@@ -98,7 +103,7 @@ impl NodeModel {
             PublishError::BeforeStart(_) => plan.is_clock(),
             PublishError::TooLate(_) => {
                 let is_passed = match plan.is_clock() {
-                    true => now >= plan.slot_start(slot.next()),
+                    true => now >= plan.slot_start(plan.slots_after(slot, 1)),
                     false => self.ever_opened.last() > Some(&slot) || self.has_waited(now, slot),
                 };
                 is_passed || root_asked >= Some(slot) || self.has_root_above(slot)
@@ -110,11 +115,11 @@ impl NodeModel {
     /// The most ranges of signed slots that can begin above the root. A full record gives up the gaps
     /// below the root first. A failed attempt may or may not be in the record, so only a confirmed one
     /// shows that the next slot begins no range.
-    fn ranges_above_root(&self) -> usize {
+    fn ranges_above(&self, root: Option<Slot>) -> usize {
         let follows_published = |it: Slot| {
             it.0.checked_sub(1).is_some_and(|before| self.stored.published.contains(&Slot(before)))
         };
-        let above_root = self.attempts.keys().filter(|&&it| Some(it) > self.root_slot());
+        let above_root = self.attempts.keys().filter(|&&it| Some(it) > root);
         above_root.filter(|&&it| !follows_published(it)).count()
     }
 

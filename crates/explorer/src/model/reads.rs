@@ -157,8 +157,10 @@ impl NodeModel {
     ) -> Checked {
         let is_recent = match ledger.plan.is_clock() {
             true => status
-                .root
-                .is_some_and(|it| status.now < status.clock.start(it.slot) + status.max_root_age),
+                .lanes
+                .iter()
+                .filter_map(|lane| lane.root)
+                .any(|it| status.now < status.clock.start(it.slot) + status.max_root_age),
             false => self.running.rooted_at.is_some_and(|at| asked_at < at + status.max_root_age),
         };
         require!(

@@ -14,26 +14,31 @@ impl NodeModel {
     /// Checks that a node which has just started has all that it confirmed. A crash may have let it
     /// keep more than it confirmed, so the model then takes on what the node has.
     pub fn restart(&mut self, ledger: &Ledger, node: &Protocol, store: &Reader) -> Checked {
-        let plan = &ledger.plan;
+        let (plan, root) = (&ledger.plan, node.root_of(ledger.lane));
         let mut forks = BTreeSet::from_iter(store.forks().iter().map(|info| info.block));
-        forks.retain(|block| !node.voided_blocks(block.slot).contains(block));
+        forks.retain(|block| {
+            ledger.covers(block.slot) && !node.voided_blocks(block.slot).contains(block)
+        });
         let known = || node.cluster().epochs()[1..].iter().map(|it| it.spec());
         let epochs = plan.whole_epochs(known());
-        let first = node.start().map(|start| start.block);
-        let first = first.or(node.root().and(ledger.chain.values().next().copied()));
-        let proofs = BTreeSet::from_iter(store.proofs().into_iter().map(|(slot, _)| slot));
+        let first = node.start_of(ledger.lane).map(|start| start.block);
+        let first = first.or(root.and(ledger.chain.values().next().copied()));
+        let proofs = BTreeSet::from_iter(
+            store.proofs().into_iter().map(|(slot, _)| slot).filter(|&it| ledger.covers(it)),
+        );
         let checked = self
-            .check_recovered(ledger, (first, node.root()), &forks, &epochs)
+            .check_recovered(ledger, (first, root), &forks, &epochs)
             .and(self.check_proofs_kept(&proofs));
 
         self.running = Running::default();
         self.running.connected.extend(node.forks().filter(|it| it.1).map(|(info, _)| info.block));
         self.running.judged.extend(forks.iter().map(|block| block.slot));
         let stored = &mut self.stored;
-        (stored.first, stored.root, stored.forks) = (first, node.root(), forks);
+        (stored.first, stored.root, stored.forks) = (first, root, forks);
         // An epoch from the node's config is in force, and is not on disk yet.
         stored.epochs = plan.whole_epochs(store.epochs().iter());
-        stored.epochs_asked = known().map(|it| plan.epoch_of(it.first_slot)).collect();
+        stored.epochs_asked =
+            known().map(|it| plan.epoch_of(plan.lanes.first_place(it.first_slot))).collect();
         // A backup or a failing disk may have kept a proof without what confirmed it. It is then confirmed anew.
         stored.confirmed_proofs.retain(|&slot| {
             let proof = store.read_proof(slot, plan.public_keys[plan.rogue()]).ok().flatten();
@@ -47,7 +52,7 @@ impl NodeModel {
             stored.fill_from = None;
         }
         // Losing the latest instructions brings back the start of those before.
-        let awaited = node.start_slot();
+        let awaited = node.start_slot_of(ledger.lane);
         if stored.is_log_ruined && stored.root.is_none() {
             let revived = stored.all_starts.iter().filter(|it| it.slot == awaited);
             stored.starts_asked.extend(revived.clone());

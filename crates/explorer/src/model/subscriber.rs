@@ -15,6 +15,9 @@ use crate::model::ledger::Ledger;
 use crate::model::node::NodeModel;
 use crate::story::{Checked, require};
 
+/// How many of the latest events a node replays exactly.
+const REMEMBERED_EVENTS: usize = 2048;
+
 #[derive(Default)]
 pub struct Subscriber {
     pub root: Option<BlockRef>,
@@ -100,6 +103,16 @@ impl Cursor {
 }
 
 impl Subscriber {
+    /// Notes a new subscription. A slot that was opened behind the subscriber's root is replayed only while
+    /// the node remembers its event.
+    pub fn resume(&mut self, node: &NodeModel) {
+        let is_lost = |(slot, count): &&(Slot, usize)| {
+            self.root.is_some_and(|root| root.slot > *slot)
+                && count + REMEMBERED_EVENTS <= node.running.event_count
+        };
+        self.judged.extend(node.running.late_verdicts.iter().filter(is_lost).map(|it| it.0));
+    }
+
     /// Takes in an event, which it may have had before.
     pub fn learn(&mut self, ledger: &Ledger, event: &Event) -> Checked {
         match *event {
@@ -141,6 +154,7 @@ impl Subscriber {
 
         let from = first.slot.max(stored.highest_start);
         let by_clock = (from.0..root.slot.0).map(Slot).take_while(|_| ledger.plan.is_clock());
+        let by_clock = by_clock.filter(|&slot| ledger.covers(slot));
         let mut judged = node.running.judged.range(from..).copied().chain(by_clock);
         let untold = judged.find(|slot| *slot <= root.slot && !self.judged.contains(slot));
         require!(untold.is_none(), "a subscriber misses a verdict", "slot {}", untold.unwrap());

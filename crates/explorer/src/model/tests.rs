@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use kestrel_node::Error;
 use kestrel_protocol::{BlockInfo, Event, Time};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lane, Slot};
 
 use crate::model::ledger::Ledger;
 use crate::model::node::NodeModel;
@@ -13,7 +13,7 @@ use crate::plan::Plan;
 
 /// A finalized chain in slots 0, 2, 4 and 6, and a node that has rooted its first two blocks.
 fn scene() -> (Ledger, NodeModel, [BlockRef; 4]) {
-    let mut ledger = Ledger::new(Rc::new(Plan::draw(0, &mut fastrand::Rng::with_seed(0))));
+    let mut ledger = Ledger::new(Rc::new(Plan::draw(0, &mut fastrand::Rng::with_seed(0))), Lane(0));
     let chain = [0, 2, 4, 6].map(|slot| {
         let block = ledger.make(0, Slot(slot), ledger.tip(), "a block".into()).block;
         ledger.chain.insert(block.slot, block);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use kestrel_node::rig::SteppedNode;
-use kestrel_node::{Config, History, Node, PendingSignature, Signer, Start, StartError};
+use kestrel_node::{Config, History, Node, PendingSignature, Signer, Start, StartCut, StartError};
 use kestrel_protocol::{Time, Uncached, WallOffset};
 use kestrel_shred::{PublicKey, SecretKey, Slot};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
@@ -63,14 +63,19 @@ impl Machine {
         &mut self,
         plan: &Plan,
         node: usize,
-        start: Option<Start>,
+        start: Option<StartCut>,
         rng: &mut Rng,
         now: Time,
     ) -> Result<(), StartError> {
         let mut config = config(plan, node);
         self.data_disk = DataDisk::new(self.disk.clone());
         config.disk = Some(Arc::new(self.data_disk.clone()));
-        config.start = start;
+        match start {
+            Some(StartCut { cut, epoch, fill_from }) if plan.lanes.is_one() => {
+                config.start = cut[0].map(|id| Start { block: id.into(), epoch, fill_from });
+            }
+            start => config.start_cut = start,
+        }
         config.cache_bytes = [0, 30_000][rng.usize(..2)];
         config.history = (self.mount.clone().zip(plan.archiving[node]))
             .map(|(archive, it)| History { archive, local_limit_bytes: it.limit_bytes });

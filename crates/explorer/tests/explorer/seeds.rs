@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use kestrel_explorer::{Counts, SEEDS_WITH_JOBS, run, search};
+use kestrel_explorer::{Counts, SEEDS_WITH_JOBS, SEEDS_WITH_LANES, run, search};
 
 #[test]
 fn whole_nodes_keep_their_promises_under_random_calls_and_faults() {
@@ -28,6 +28,23 @@ fn they_do_so_too_when_jobs_come_back_late_and_in_any_order() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(counts.finalized > 500 && counts.blocks_read > 2500, "{counts:?}");
     assert!(run(SEEDS_WITH_JOBS) == run(SEEDS_WITH_JOBS));
+}
+
+#[test]
+fn they_do_so_in_each_of_several_lanes() {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    for first in [SEEDS_WITH_LANES, SEEDS_WITH_LANES | SEEDS_WITH_JOBS] {
+        search(first..first + 8, NonZeroUsize::new(2).unwrap(), |story| {
+            counts += story.counts;
+            failures.extend((!story.failures.is_empty()).then(|| story.abridged()));
+        });
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(
+        counts.finalized > 800 && counts.blocks_read > 4000 && counts.starts > 70,
+        "{counts:?}"
+    );
+    assert!(run(SEEDS_WITH_LANES) == run(SEEDS_WITH_LANES));
 }
 
 #[test]

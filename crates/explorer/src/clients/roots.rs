@@ -1,0 +1,91 @@
+//! The calls that name the root. With several lanes they take a cut, and with one a block.
+
+use kestrel_node::{Error, RootOutcome};
+use kestrel_shred::{BlockId, BlockRef};
+
+use crate::clients::client::Client;
+use crate::model::node::NodeModel;
+
+/// What a call says of the blocks that it names.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Claim {
+    Final,
+    /// The same, by the call that takes only an id.
+    FinalById,
+    Last,
+    Start,
+}
+
+pub fn ids(cut: &[Option<BlockRef>]) -> Vec<Option<BlockId>> {
+    cut.iter().map(|tip| tip.map(|tip| tip.id)).collect()
+}
+
+pub fn describe(cut: &[Option<BlockRef>], none: &str) -> String {
+    Vec::from_iter(cut.iter().map(|tip| tip.map_or(none.into(), |it| it.to_string()))).join(" ")
+}
+
+impl Client {
+    /// Names the last cut that is final, which takes back a mistaken root.
+    pub async fn name_last_root(&self) {
+        self.name_root(&self.world.cut(), Claim::Last).await;
+    }
+
+    /// Returns whether the node has accepted the cut.
+    pub async fn name_root(&self, cut: &[Option<BlockRef>], claim: Claim) -> bool {
+        for (client, &tip) in self.in_each_lane().zip(cut) {
+            let model = &mut *client.model();
+            model.running.roots_asked.extend(tip);
+            model.running.was_told |= tip.is_none();
+            if let (Some(start), Claim::Start) = (tip, claim) {
+                model.stored.ask_start(start);
+            }
+        }
+        let answer = self.call_with(cut, claim).await;
+        let check =
+            if claim == Claim::Start { NodeModel::check_start } else { NodeModel::check_root };
+        let checks = Vec::from_iter(self.in_each_lane().zip(cut).filter_map(|(client, &tip)| {
+            Some(check(&mut client.model(), &client.ledger(), self.world.now(), tip?, &answer))
+        }));
+        // One tip that may be refused explains the refusal of all.
+        if answer.is_ok() || checks.iter().all(Result::is_err) {
+            checks.into_iter().for_each(|checked| self.world.judge(self.me, checked));
+        }
+        answer.is_ok()
+    }
+
+    async fn call_with(
+        &self,
+        cut: &[Option<BlockRef>],
+        claim: Claim,
+    ) -> Result<RootOutcome, Error> {
+        let name = match claim {
+            Claim::Final => "set_root",
+            Claim::FinalById => "set_root_by_id",
+            Claim::Last => "set_last_root",
+            Claim::Start => "start_from",
+        };
+        let call = async {
+            match (claim, cut) {
+                (Claim::Final, &[Some(block)]) => self.node.set_root(block).await,
+                (Claim::FinalById, &[Some(block)]) => self.node.set_root_by_id(block.id).await,
+                (Claim::Last, &[block]) => self.node.set_last_root(block).await,
+                (Claim::Start, &[Some(block)]) => self.node.start_from(block).await,
+                _ => self.name_ids(&ids(cut), claim).await,
+            }
+        };
+        self.call(format!("{name} {}", describe(cut, "none")), call).await
+    }
+
+    /// Names a cut without the model's knowledge.
+    pub async fn name_ids(
+        &self,
+        cut: &[Option<BlockId>],
+        claim: Claim,
+    ) -> Result<RootOutcome, Error> {
+        match claim {
+            Claim::Final | Claim::FinalById => self.node.set_cut(cut).await,
+            Claim::Last => self.node.set_last_cut(cut).await,
+            Claim::Start => self.node.start_from_cut(cut).await,
+        }
+    }
+}
