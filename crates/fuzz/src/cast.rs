@@ -21,18 +21,29 @@ pub static KEYS: LazyLock<Vec<SecretKey>> = LazyLock::new(|| {
 /// The last slot of the validator file's epoch. Inputs can name later slots, and give their epochs.
 pub const FIRST_EPOCHS_END: Slot = Slot(15);
 
-pub static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| {
+pub static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| cluster(false));
+
+/// The same members, leaders and clock, with stripes in place of relay maps.
+pub static STRIPED_CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| cluster(true));
+
+fn cluster(stripes: bool) -> Arc<Cluster> {
     let EpochSpec { validators, leaders, .. } = epoch(Slot(0)..=FIRST_EPOCHS_END, STAKES);
     let coding = CodingRule::new(2, 2).unwrap();
     let file = ValidatorFile {
         last_slot: Some(FIRST_EPOCHS_END),
         leaders,
         max_block_bytes: 7000,
-        protocol: Settings { coding, fanout: 3, direct: false, ..Settings::default() },
+        protocol: Settings {
+            coding,
+            fanout: 3,
+            direct: false,
+            stripes: Some(stripes),
+            ..Settings::default()
+        },
         ..ValidatorFile::new(ID, 1_700_000_000_000, validators)
     };
     Arc::new(Cluster::new(file).unwrap())
-});
+}
 
 pub static AUTHENTICATORS: LazyLock<Vec<Authenticator>> =
     LazyLock::new(|| KEYS.iter().map(|key| Authenticator::new(&CLUSTER, key.clone())).collect());

@@ -19,7 +19,7 @@ use arbitrary::{Arbitrary, Unstructured};
 
 pub use files::{config, scenario};
 pub use following::{following, following_counters};
-pub use node::{protocol, protocol_counters};
+pub use node::{protocol, protocol_counters, stripes, stripes_counters};
 pub use recovery::store;
 pub use wire::{datagram, message, proof};
 

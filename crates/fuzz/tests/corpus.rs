@@ -16,7 +16,7 @@ macro_rules! replay {
 mod no_kept_input_breaks {
     use super::replay;
 
-    replay!(datagram, message, proof, config, scenario, store, protocol, following);
+    replay!(datagram, message, proof, config, scenario, store, protocol, stripes, following);
 }
 
 // Bug 320.
@@ -70,6 +70,22 @@ mod the_corpus_still_reaches {
     fn a_feed_that_is_taken_and_passed_on() {
         let mut runs = inputs("following").map(|it| kestrel_fuzz::following_counters(&it));
         assert!(runs.any(|run| run[Counter::FeedsTaken] > 0 && run[Counter::FedShreds] > 0));
+    }
+
+    #[test]
+    fn wishes_and_the_relaying_and_vetting_of_stripes() {
+        let runs = Vec::from_iter(inputs("stripes").map(|it| kestrel_fuzz::stripes_counters(&it)));
+        for counter in [
+            Counter::WishesRefused,
+            Counter::PacketShredParked,
+            Counter::PacketShredNotFromParent,
+            Counter::SetsRechecked,
+            Counter::RelayedShreds,
+            Counter::FirstWaveShreds,
+            Counter::LapShreds,
+        ] {
+            assert!(runs.iter().any(|run| run[counter] > 0), "no input reaches {counter:?}");
+        }
     }
 
     #[test]

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use kestrel_protocol::{
-    BlockInfo, Body, Event, MAX_BLOCK_BYTES, MAX_DATAGRAM_BYTES, Message, Recovered, RelayMap,
-    RelayMapId, Route, Time, Transmit, ValidatorIndex, Write,
+    BlockInfo, Body, Errand, Event, MAX_BLOCK_BYTES, MAX_DATAGRAM_BYTES, Message, Recovered,
+    RelayMap, RelayMapId, Route, Time, Transmit, ValidatorIndex, Write,
 };
 use kestrel_shred::{BareShred, BlockRef, CodedSet, Header, SetId, SignedHeader, Slot};
 use kestrel_store::Reader;
@@ -27,6 +27,8 @@ pub struct Judge {
     covered: BTreeMap<SetId, SignedHeader>,
     /// The waves for which a leader has signed a map that has heads send twice to relays.
     sent_twice: BTreeSet<(Slot, RelayMapId)>,
+    /// The most copies of each shred that the node has been asked to send as the head of a first wave.
+    copies_as_head: BTreeMap<(Slot, u16, u8), usize>,
     /// Slots that the node has recorded as its own.
     led: BTreeSet<Slot>,
     /// The headers that the node has asked its signer to sign, whether or not they were signed.
@@ -63,6 +65,14 @@ impl Judge {
     pub fn signed_map(&mut self, slot: Slot, id: RelayMapId, map: &RelayMap) {
         if map.shape.twice_to_relays {
             self.sent_twice.insert((slot, id));
+        }
+    }
+
+    pub fn handed_over(&mut self, header: &Header, index: u8, errand: Errand) {
+        if let Errand::Spread { twice, .. } = errand {
+            let copies =
+                self.copies_as_head.entry((header.slot, header.number, index)).or_default();
+            *copies = (1 + usize::from(twice)).max(*copies);
         }
     }
 
@@ -142,6 +152,10 @@ impl Judge {
             Body::Message(bytes) => return self.sent_message(now, *to, bytes),
         };
         self.check_header(&header);
+        assert!(
+            leads(header.slot) || !matches!(route, Route::Head(_)),
+            "only a leader names heads"
+        );
         match route.wave(header.slot) {
             Some((slot, _)) if leads(slot) => {
                 assert!(now >= CLUSTER.clock().start(slot), "L1: signed early");
@@ -149,7 +163,12 @@ impl Judge {
             Some((slot, map)) => {
                 assert!(is_within_rule(&header), "I2: relayed a set outside the rule");
                 let hop = (slot, header.number, index, map, *to);
-                let allowed = 1 + usize::from(self.sent_twice.contains(&(slot, map)));
+                let as_head = self
+                    .copies_as_head
+                    .get(&(slot, header.number, index))
+                    .filter(|_| route == Route::FIRST_WAVE);
+                let allowed =
+                    1 + as_head.unwrap_or(&0) + usize::from(self.sent_twice.contains(&(slot, map)));
                 let copies = self.process.relayed.entry(hop).or_default();
                 *copies += 1;
                 assert!(*copies <= allowed, "R2: relayed twice: {hop:?}");

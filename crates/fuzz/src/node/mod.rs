@@ -7,6 +7,7 @@
 mod judge;
 mod peers;
 mod rig;
+mod stripes;
 mod waves;
 
 use arbitrary::Arbitrary;
@@ -15,7 +16,8 @@ use kestrel_protocol::EpochSpec;
 
 use self::peers::{PeerAction, Peers};
 use self::rig::Rig;
-use crate::cast::{self, CLUSTER, STAKES};
+use self::stripes::StripeAction;
+use crate::cast::{self, CLUSTER, STAKES, STRIPED_CLUSTER};
 use crate::script;
 
 /// One step of an input. Most steps name a slot by its distance from the current slot, and a block
@@ -65,6 +67,13 @@ enum Step {
     },
 }
 
+/// One step where the cluster uses stripes.
+#[derive(Arbitrary, Debug)]
+enum StripedStep {
+    Common(Step),
+    Peer(u8, StripeAction),
+}
+
 /// Plays the steps that `input` encodes.
 pub fn protocol(input: &[u8]) {
     protocol_counters(input);
@@ -72,9 +81,27 @@ pub fn protocol(input: &[u8]) {
 
 /// Plays `input` as [`protocol`] does. The counters of the node's last process show what it reached.
 pub fn protocol_counters(input: &[u8]) -> Counters {
-    let (mut rig, mut peers) = (Rig::new(), Peers::default());
+    let (mut rig, mut peers) = (Rig::new(&CLUSTER), Peers::default());
     for step in script::<Step>(input, 100) {
         play(step, &mut rig, &mut peers);
+        rig.drain();
+    }
+    rig.node.counters().clone()
+}
+
+/// Like [`protocol`], in a cluster that uses stripes.
+pub fn stripes(input: &[u8]) {
+    stripes_counters(input);
+}
+
+/// Like [`protocol_counters`], for [`stripes()`].
+pub fn stripes_counters(input: &[u8]) -> Counters {
+    let (mut rig, mut peers) = (Rig::new(&STRIPED_CLUSTER), Peers::default());
+    for step in script::<StripedStep>(input, 100) {
+        match step {
+            StripedStep::Common(step) => play(step, &mut rig, &mut peers),
+            StripedStep::Peer(from, action) => action.play(&mut rig, &mut peers, from),
+        }
         rig.drain();
     }
     rig.node.counters().clone()

@@ -9,6 +9,7 @@ use kestrel_protocol::{
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
 use super::rig::Rig;
+use super::stripes::granted;
 use super::waves::{AnyMap, Burst, SignedMaps, relay_map_id, route_of_wave};
 use super::{bits, ms};
 use crate::cast::{self, CLUSTER, ID, KEYS, STAKES};
@@ -100,6 +101,20 @@ pub struct AnyReport {
     suspects: u8,
 }
 
+impl From<AnyReport> for Report {
+    fn from(report: AnyReport) -> Self {
+        let AnyReport { round_trips, delivery_percent, suspects } = report;
+        Self {
+            position: Position([round_trips; LANDMARKS]),
+            delivery_percent: Some(delivery_percent).filter(|&percent| percent <= 100),
+            carries: RateCode(round_trips ^ delivery_percent),
+            is_full: delivery_percent > 100,
+            has_overflowed: delivery_percent > 200,
+            suspects: bits(suspects).map(usize::from).collect(),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Peers {
     sent: Vec<(ValidatorIndex, Body)>,
@@ -112,6 +127,11 @@ pub fn slot_near(now: Time, offset: i8) -> Slot {
     Slot(running.0.saturating_add_signed((offset % 20).into()))
 }
 
+/// Any member but the node.
+pub fn peer(number: u8) -> ValidatorIndex {
+    ValidatorIndex(u32::from(number) % (STAKES.len() as u32 - 1) + 1)
+}
+
 /// The key with which the peers sign for `slot`, and whether that is the true leader's key.
 fn signer(slot: Slot) -> (&'static SecretKey, bool) {
     let leader = CLUSTER.leader(slot).get();
@@ -120,7 +140,7 @@ fn signer(slot: Slot) -> (&'static SecretKey, bool) {
 
 impl Peers {
     pub fn act(&mut self, rig: &mut Rig, from: u8, action: PeerAction) {
-        let mut from = ValidatorIndex(u32::from(from) % (STAKES.len() as u32 - 1) + 1);
+        let mut from = peer(from);
         let bodies = match action {
             PeerAction::Sign { slot, parent, len, fill, send } => {
                 let shreds = sign(rig, slot, parent, &vec![fill; usize::from(len % 8192)]);
@@ -207,7 +227,7 @@ impl Peers {
         }
     }
 
-    fn send(&mut self, rig: &mut Rig, from: ValidatorIndex, bodies: Vec<Body>) {
+    pub fn send(&mut self, rig: &mut Rig, from: ValidatorIndex, bodies: Vec<Body>) {
         for body in bodies {
             self.sent.push((from, body.clone()));
             rig.deliver(from, body);
@@ -285,22 +305,16 @@ impl Reply {
         let Self::Alive { knows_challenge, report } = self else {
             return Message::Alive(nonce, probe.challenge, None);
         };
-        let AnyReport { round_trips, delivery_percent, suspects } = report;
-        let report = Report {
-            position: Position([round_trips; LANDMARKS]),
-            delivery_percent: Some(delivery_percent).filter(|&percent| percent <= 100),
-            carries: RateCode(round_trips ^ delivery_percent),
-            is_full: delivery_percent > 100,
-            has_overflowed: delivery_percent > 200,
-            suspects: bits(suspects).map(usize::from).collect(),
-        };
-        Message::Alive(nonce, probe.challenge ^ u64::from(!knows_challenge), Some(report))
+        Message::Alive(nonce, probe.challenge ^ u64::from(!knows_challenge), Some(report.into()))
     }
 
     fn to(self, rig: &Rig, request: &Message) -> Vec<Body> {
         let (nonce, ask) = match request {
             Message::Request(nonce, ask) => (*nonce, ask),
             Message::Probe(nonce, probe) => return vec![self.answer_probe(*nonce, probe).encode()],
+            Message::Wish(nonce, wish) => {
+                return vec![Message::Grant(*nonce, granted(wish)).encode()];
+            }
             _ => return Vec::new(),
         };
         let judge = &rig.judge;

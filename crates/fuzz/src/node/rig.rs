@@ -18,7 +18,7 @@ use crate::folder::Folder;
 /// The most packets and actions that one input or one tick may cause.
 const MAX_OUTPUTS: usize = 2000;
 
-/// How many of the node's latest requests and probes the peers remember.
+/// How many of the node's latest requests, probes and wishes the peers remember.
 const MAX_HEARD: usize = 32;
 
 /// Computes the node's pair keys once, instead of for every input.
@@ -43,6 +43,7 @@ pub struct Rig {
     pub folder: Folder,
     pub slow_disk: bool,
     pub heard: Vec<(ValidatorIndex, Message)>,
+    cluster: Arc<Cluster>,
     store: Store,
     writes: VecDeque<Write>,
     queries: Vec<Query>,
@@ -50,16 +51,21 @@ pub struct Rig {
 }
 
 impl Rig {
-    pub fn new() -> Self {
-        Self::boot(CLUSTER.clock().genesis - ms(1), Folder::default(), Judge::default())
+    pub fn new(cluster: &Arc<Cluster>) -> Self {
+        Self::boot(
+            cluster.clone(),
+            CLUSTER.clock().genesis - ms(1),
+            Folder::default(),
+            Judge::default(),
+        )
     }
 
-    fn boot(now: Time, folder: Folder, mut judge: Judge) -> Self {
+    fn boot(cluster: Arc<Cluster>, now: Time, folder: Folder, mut judge: Judge) -> Self {
         let (store, recovered) = folder.open_store().unwrap();
         judge.started(&recovered);
         let identity = Identity::with_one_key(KEYS[0].clone(), 0);
         let node =
-            Protocol::new(CLUSTER.clone(), identity, recovered, Arc::new(CachedPairKeys), now);
+            Protocol::new(cluster.clone(), identity, recovered, Arc::new(CachedPairKeys), now);
         let (heard, writes, queries, sign_requests) = Default::default();
         let mut node = node.unwrap();
         // This floor rules nothing out, so the disk's record alone must keep a slot from being signed twice.
@@ -72,6 +78,7 @@ impl Rig {
             folder,
             slow_disk: false,
             heard,
+            cluster,
             store,
             writes,
             queries,
@@ -85,7 +92,12 @@ impl Rig {
             self.folder = Folder::default();
             self.judge.lost_disk();
         }
-        *self = Self::boot(self.now, self.folder.clone(), std::mem::take(&mut self.judge));
+        *self = Self::boot(
+            self.cluster.clone(),
+            self.now,
+            self.folder.clone(),
+            std::mem::take(&mut self.judge),
+        );
     }
 
     pub fn deliver(&mut self, from: ValidatorIndex, body: Body) {
@@ -185,7 +197,8 @@ impl Rig {
             self.judge.sent(self.now, &transmit);
             if let Body::Message(bytes) = transmit.packet.body {
                 let message = Message::parse(&bytes).expect("a node's own messages parse");
-                if matches!(message, Message::Request(..) | Message::Probe(..)) {
+                if matches!(message, Message::Request(..) | Message::Probe(..) | Message::Wish(..))
+                {
                     self.heard.push((transmit.to, message));
                 }
             }

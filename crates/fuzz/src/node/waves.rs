@@ -10,14 +10,14 @@ use kestrel_protocol::{
     Assignment, Body, RelayMap, RelayMapId, Route, ValidatorIndex, WaveShape, WaveTrees,
     default_map, fixed_map,
 };
-use kestrel_shred::{BareShred, CodedSet, PAYLOAD_BYTES, Place, Slot};
+use kestrel_shred::{BareShred, CodedSet, Header, PAYLOAD_BYTES, Place, Slot};
 
 use super::bits;
 use super::rig::Rig;
 use crate::cast::{AUTHENTICATORS, STAKES};
 use crate::pick;
 
-const NODE: ValidatorIndex = ValidatorIndex(0);
+pub const NODE: ValidatorIndex = ValidatorIndex(0);
 
 /// The first map that the peers signed under each id, which is the one that the node keeps.
 pub type SignedMaps = BTreeMap<(Slot, RelayMapId), RelayMap>;
@@ -94,15 +94,37 @@ impl Burst {
         let map = fixed_map(cluster, slot, id)
             .or(signed.cloned())
             .unwrap_or_else(|| default_map(cluster, slot));
-        let trees = WaveTrees::new(cluster, slot, id, &map);
+        let (trees, number) = (WaveTrees::new(cluster, slot, id, &map), header.number);
+        self.send_by(rig, route, actor, |index| trees.tree(number, index).parent(NODE));
+    }
+
+    pub fn header(&self, rig: &Rig) -> Option<Header> {
+        pick(&rig.judge.sets, self.set).map(|set| **set.header())
+    }
+
+    pub fn indices(&self) -> impl Iterator<Item = u8> {
+        bits(self.sent)
+    }
+
+    /// Sends each shred by `route`, from the `parent` of its index.
+    pub fn send_by(
+        &self,
+        rig: &mut Rig,
+        route: Route,
+        actor: ValidatorIndex,
+        parent: impl Fn(u8) -> Option<ValidatorIndex>,
+    ) {
+        let Some(set) = pick(&rig.judge.sets, self.set) else { return };
 
         let datagram = |index: u8| {
             let harm = bits(self.harmed).any(|bit| bit == index).then_some(&self.harm);
-            let parent = trees.tree(header.number, index).parent(NODE);
+            let parent = parent(index).filter(|&parent| parent != NODE);
             let sender = parent.filter(|_| !matches!(harm, Some(Harm::Usurp))).unwrap_or(actor);
-            let body = match bits(self.bare).any(|bit| bit == index) {
-                true => Body::Bare(id, bare_shred(rig, set, index, harm)),
-                false => Body::Shred(route, set.shred(index).into()),
+            let body = match route {
+                Route::Tree(id) if bits(self.bare).any(|bit| bit == index) => {
+                    Body::Bare(id, bare_shred(rig, set, index, harm))
+                }
+                _ => Body::Shred(route, set.shred(index).into()),
             };
             let mut bytes = AUTHENTICATORS[sender.get()].seal(NODE, body).to_bytes();
             if let Some(&Harm::Corrupt { at, flip }) = harm {
@@ -111,7 +133,8 @@ impl Burst {
             }
             bytes
         };
-        let indices = bits(self.sent).filter(|&index| usize::from(index) < header.shape.total());
+        let indices =
+            self.indices().filter(|&index| usize::from(index) < set.header().shape.total());
         let datagrams = Vec::from_iter(indices.map(datagram));
         rig.receive(&Vec::from_iter(datagrams.iter().map(Vec::as_slice)));
     }
