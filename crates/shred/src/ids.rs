@@ -153,6 +153,8 @@ impl BlockRef {
     }
 }
 
+/// Every call accepts such a name. But with several lanes its `slot` is the block's place, so it does not equal the
+/// name that a node gives. [`Lanes::block`](crate::Lanes::block) makes that one.
 impl From<BlockId> for BlockRef {
     fn from(id: BlockId) -> Self {
         Self { slot: id.slot(), id }

@@ -94,8 +94,8 @@ impl RootError {
 #[non_exhaustive]
 pub enum NotReady {
     #[error(
-        "the node has not been given the root since it started; name the last final block (SetRoot, or \
-         `kestrel set-root`), or say that there is none (`last` with no block, or `kestrel set-root --none`); \
+        "the node has not been given the root since it started; name the last final block or cut (SetRoot, \
+         set_root, set_cut or `kestrel set-root`), or say that there is none (`last` with no block, or `kestrel set-root --none`); \
          nothing before the node's own root counts"
     )]
     Unconfirmed,
