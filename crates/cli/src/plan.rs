@@ -36,6 +36,9 @@ pub struct Args {
     /// The largest block [default: the file's, or 8MB]
     #[arg(long, value_name = "SIZE")]
     block_size: Option<Size>,
+    /// How many validators lead each slot, each with a block of that size [default: the file's, or 1]
+    #[arg(long, value_name = "N")]
+    lanes: Option<u64>,
     /// The length of a slot [default: the file's, or 400]
     #[arg(long, value_name = "MS")]
     slot_ms: Option<u32>,
@@ -61,11 +64,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let mut file = args.validators()?;
-    anyhow::ensure!(
-        file.lanes.is_one(),
-        "the model has one leader in each slot, and the file has {} lanes; run a scenario with `[lanes]` in `kestrel sim` instead",
-        file.lanes
-    );
+    file.lanes = args.lanes.map_or(Ok(file.lanes), TryInto::try_into)?;
     file.slot_ms = args.slot_ms.unwrap_or(file.slot_ms);
     file.max_block_bytes = args.block_size.map_or(file.max_block_bytes, |size| size.0 as usize);
     file.protocol = args.settings(&file.protocol)?;

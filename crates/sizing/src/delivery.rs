@@ -43,9 +43,10 @@ pub(crate) enum Rounds {
 
 impl Waves {
     /// The waves that every node can rely on. Withholders can claim a place in one zone and become
-    /// nearly all of its relays, and then the first wave brings that zone nothing.
+    /// nearly all of its relays, and then the first wave brings that zone nothing. With stripes they can
+    /// be the nearest carriers of some leaves.
     pub(crate) fn reliable(cluster: &Cluster, has_withholders: bool) -> Self {
-        match (has_withholders, cluster.settings().uses_zones()) {
+        match (has_withholders, cluster.settings().uses_zones() || cluster.uses_stripes()) {
             (false, _) => Self::All(Rounds::Usual),
             (true, false) => Self::All(Rounds::Sure),
             (true, true) => Self::LaterOnly(Rounds::Sure),
@@ -122,12 +123,12 @@ impl Path {
             (1.0 - down - share_of(Role::Fails, chances)).max(0.0) * (1.0 + down)
         };
         let has_relays = wave.is_behind_relays.contains(&true);
-        let relay_chances = wave.duty.relay_chance.iter().zip(&wave.is_behind_relays);
+        let relay_chances = wave.relay_chance.iter().zip(&wave.is_behind_relays);
         let relay_chances =
             Vec::from_iter(relay_chances.map(|(&it, &counts)| it * u64::from(counts)));
-        let leader_is_head = wave.duty.head_chance.iter().all(|&chance| chance == 0);
+        let leader_is_head = wave.head_chance.iter().all(|&chance| chance == 0);
         Self {
-            working_heads: working(&wave.duty.head_chance),
+            working_heads: working(&wave.head_chance),
             to_head: if leader_is_head { 1.0 } else { hop(twice_to_head) },
             relays: has_relays.then(|| Relays {
                 working: working(&relay_chances),

@@ -6,6 +6,7 @@
 //! | `delivery` | how likely are those waves to leave nodes short of a set? |
 //! | `traffic` | how many bytes do they put on each link? |
 //! | `withholding` | how many validators must stop relaying to make a block late? |
+//! | `splitting` | with stripes, how much duty does stake gain by being split into many keys? |
 //! | `plan`, `summary` | all of that together, as data and as text |
 //!
 //! What a leader sends is not modelled here. It comes from the protocol's own code, through
@@ -18,6 +19,7 @@ mod delivery;
 mod odds;
 mod plan;
 mod sample;
+mod splitting;
 mod summary;
 mod traffic;
 mod withholding;
@@ -33,6 +35,7 @@ use rayon::prelude::*;
 
 pub use crate::conditions::Conditions;
 pub use crate::plan::{Plan, Risk};
+pub use crate::splitting::{SplitStake, Splitting};
 pub use crate::traffic::{Bandwidth, Traffic};
 pub use crate::withholding::{Attacker, Threshold, Withholding};
 

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
+use kestrel_protocol::forecast::led_lanes;
 use kestrel_protocol::{Cluster, Settings, ValidatorFile};
+use kestrel_shred::Slot;
 use serde::Serialize;
 
 use crate::BadInput;
 use crate::conditions::Conditions;
 use crate::delivery::{Outcome, Waves, outcome};
 use crate::sample::{Sample, Trouble, mean};
+use crate::splitting::Splitting;
 use crate::traffic::{Bandwidth, Traffic};
 use crate::withholding::Withholding;
 
@@ -19,6 +22,8 @@ pub struct Plan {
     pub conditions: Conditions,
     /// The length of a slot.
     pub slot_ms: u32,
+    /// How many blocks each slot has.
+    pub lanes: usize,
     /// The protocol's settings.
     pub protocol: Settings,
     /// Whether the chance of a late block is within the target, and no link is too slow.
@@ -29,6 +34,8 @@ pub struct Plan {
     pub sudden_outage: Risk,
     /// The withholding that the cluster survives.
     pub withholding: Withholding,
+    /// What splitting stake into keys gains, if the cluster uses stripes and has enough members.
+    pub splitting: Option<Splitting>,
     /// What first waves cost.
     pub traffic: Traffic,
 }
@@ -54,6 +61,8 @@ impl Plan {
         let mut plan = Self {
             conditions,
             slot_ms: file.slot_ms,
+            lanes: led_lanes(&cluster, Slot(0)),
+            splitting: cluster.uses_stripes().then(|| Splitting::new(&file)).flatten(),
             feasible: false,
             steady: Risk::new(&cluster, &usual, &conditions),
             sudden_outage: Risk::new(&cluster, &sudden, &conditions),

@@ -6,12 +6,12 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use kestrel_protocol::forecast::{Forecast, Situation};
+use kestrel_protocol::forecast::{Forecast, Situation, led_lanes};
 use kestrel_protocol::{Cluster, Epoch, Position};
 use kestrel_scenario::rng;
 use kestrel_scenario::scenario::Scenario;
 use kestrel_scenario::world::World;
-use kestrel_shred::Slot;
+use kestrel_shred::{Lane, Slot};
 use rayon::prelude::*;
 
 use crate::conditions::Conditions;
@@ -80,7 +80,9 @@ impl Sample {
         let members = epoch.members();
         let is_attacker = |rank: usize| matches!(trouble, Trouble::Attack(flags) if flags[rank]);
         let leader = |slot| epoch.rank(cluster.leader(slot)).expect("a leader is a member");
-        let mut slots = (number << 32..).map(Slot);
+        let lanes = led_lanes(cluster, Slot(0)) as u64;
+        let place = |(slot, turn)| cluster.lanes().place(Slot(slot), Lane((turn % lanes) as u8));
+        let mut slots = (number << 32..).zip(number..).map(place);
         let slot =
             slots.find(|&slot| !is_attacker(leader(slot))).expect("someone honest has stake");
 
@@ -90,7 +92,8 @@ impl Sample {
         let mut honest = Vec::from_iter((0..members.len()).filter(|&it| roles[it] == Role::Honest));
         rng.shuffle(&mut honest);
         let down = ((conditions.down * members.len() as f64).round() as usize).min(honest.len());
-        let is_known = cluster.settings().relay_maps && !matches!(trouble, Trouble::SuddenOutage);
+        let is_known = (cluster.settings().relay_maps || cluster.uses_stripes())
+            && !matches!(trouble, Trouble::SuddenOutage);
         for &rank in &honest[..down] {
             roles[rank] = if is_known { Role::Down } else { Role::Fails };
         }

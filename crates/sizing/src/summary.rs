@@ -6,6 +6,7 @@ use kestrel_scenario::scenario::Size;
 
 use crate::conditions::Conditions;
 use crate::plan::{Plan, Risk};
+use crate::splitting::Splitting;
 use crate::traffic::Bandwidth;
 use crate::withholding::Threshold;
 
@@ -19,7 +20,9 @@ impl Display for Plan {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         let Conditions { block_bytes, loss, down, withholding, .. } = self.conditions;
         let (nodes, size) = (self.traffic.validators.len(), Size(block_bytes as u64));
-        writeln!(f, "{nodes} validators, with a block of {size} every {} ms", self.slot_ms)?;
+        let blocks =
+            if self.lanes == 1 { "a block".into() } else { format!("{} blocks", self.lanes) };
+        writeln!(f, "{nodes} validators, with {blocks} of {size} every {} ms", self.slot_ms)?;
         let [loss, down, withholding] = [loss, down, withholding].map(percent);
         writeln!(
             f,
@@ -29,6 +32,7 @@ impl Display for Plan {
         self.write_bandwidth(f)?;
         self.write_risks(f)?;
         self.write_withholding(f)?;
+        self.write_splitting(f)?;
         self.write_verdict(f)
     }
 }
@@ -47,9 +51,10 @@ impl Plan {
             traffic.wire_bytes_per_block_byte
         )?;
         let largest = traffic.largest_block_bytes as f64 / 1e6;
+        let digits = if largest < 1.0 { 3 } else { 1 };
         writeln!(
             f,
-            "The largest block that the links and the protocol carry is about {largest:.1} MB."
+            "The largest block that the links and the protocol carry is about {largest:.digits$} MB."
         )
     }
 
@@ -107,6 +112,39 @@ impl Plan {
                 &format!("by an attacker with {}", stake(attacker.stake_percent as usize)),
                 attacker.keys,
                 &keys,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_splitting(&self, f: &mut Formatter<'_>) -> Result {
+        let Some(Splitting { keys, even_from_block_bytes, stakes }) = &self.splitting else {
+            return Ok(());
+        };
+        let split = format!("in {keys} keys");
+        writeln!(
+            f,
+            "\n{:<30}{:>14}{split:>16}{:>20}",
+            "Share of all duty that goes to", "in one key", "same, at low rates"
+        )?;
+        for it in stakes {
+            let label = format!("{}% of the stake", it.stake_percent);
+            let [one, split, low] = [it.in_one_key, it.split, it.split_at_a_low_rate]
+                .map(|share| format!("{:.1}%", 100.0 * share));
+            writeln!(f, "  {label:<28}{one:>14}{split:>16}{low:>20}")?;
+        }
+        let Some(from) = *even_from_block_bytes else {
+            return writeln!(f, "No size of block forces even duty on these links.");
+        };
+        writeln!(
+            f,
+            "The rate forces nearly even duty if blocks may have about {} kB or more.",
+            from / 1000
+        )?;
+        if self.conditions.block_bytes >= from {
+            writeln!(
+                f,
+                "These may, so keys count more than stake: the ledger must limit keys too."
             )?;
         }
         Ok(())

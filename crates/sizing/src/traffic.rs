@@ -1,13 +1,13 @@
-//! The bytes that first waves put on each link, while there is a block in every slot.
+//! The bytes that first waves put on each link, while there is a block in every slot and lane.
 //!
 //! Rates include IPv4 and UDP headers. Probes, relay maps and statuses come on top. So do
 //! repair, pushes, and all but one lap.
 
 use kestrel_protocol::duty::ONE;
-use kestrel_protocol::forecast::{Forecast, USABLE_SHARE, lap_for};
+use kestrel_protocol::forecast::{Forecast, USABLE_SHARE, lap_for, led_lanes};
 use kestrel_protocol::{Cluster, ENVELOPE_BYTES, MAX_BLOCK_BYTES};
 use kestrel_scenario::link::OVERHEAD_BYTES;
-use kestrel_shred::{BareShred, PublicKey, Shred};
+use kestrel_shred::{BareShred, PublicKey, Shred, Slot};
 use serde::Serialize;
 
 use crate::sample::{Role, Sample, epoch, mean};
@@ -40,7 +40,7 @@ pub struct Bandwidth {
     pub out_mbit: f64,
     /// To relay, in its busiest slots: those whose leader is near it.
     pub peak_out_mbit: f64,
-    /// To lead. With twice as much, it can send second copies when the network is lossy.
+    /// To lead, and to relay any other lanes meanwhile. With twice as much, it can send second copies when the network is lossy.
     pub leading_mbit: f64,
     /// To send or receive, beside those, the lap that makes up for the nodes that fail at once.
     pub outage_mbit: f64,
@@ -85,9 +85,9 @@ impl Stream {
     fn received_by(&self, forecast: &Forecast, rank: usize) -> f64 {
         let wave = &forecast.first_wave;
         let has_relays = wave.is_behind_relays[rank];
-        let as_head = share(wave.duty.head_chance[rank]);
+        let as_head = share(wave.head_chance[rank]);
         let as_relay =
-            if has_relays { share(wave.duty.relay_chance[rank]) * (1.0 - as_head) } else { 0.0 };
+            if has_relays { share(wave.relay_chance[rank]) * (1.0 - as_head) } else { 0.0 };
         let copies = |is_twice: bool| if is_twice { 2.0 } else { 1.0 };
         let whole = as_head * copies(wave.twice_to_head) + as_relay * copies(wave.twice_to_relays);
         whole * self.whole + (1.0 - as_head - as_relay) * self.to_leaf
@@ -110,8 +110,21 @@ fn headroom(cluster: &Cluster, forecast: &Forecast) -> f64 {
     USABLE_SHARE * link / mbit(cluster, Stream::new(forecast, OVERHEAD_BYTES).whole)
 }
 
+fn lanes(cluster: &Cluster) -> f64 {
+    led_lanes(cluster, Slot(0)) as f64
+}
+
+/// Like [`headroom`], for the first waves of all lanes together.
+fn headroom_of_lanes(cluster: &Cluster, forecast: &Forecast) -> f64 {
+    let link = epoch(cluster).common_link_mbit().map_or(f64::INFINITY, f64::from);
+    let carried = forecast.carried_share.map_or(f64::INFINITY, |share| share * link);
+    headroom(cluster, forecast)
+        .min(carried / mbit(cluster, Stream::new(forecast, OVERHEAD_BYTES).to_leaf))
+        / lanes(cluster)
+}
+
 pub(crate) fn fits_common_link(cluster: &Cluster, forecast: &Forecast) -> bool {
-    headroom(cluster, forecast) >= 1.0
+    headroom_of_lanes(cluster, forecast) >= 1.0
 }
 
 /// Whether the leader wants to send second copies, and an ordinary link has room for them.
@@ -131,7 +144,7 @@ impl Traffic {
             received.sum::<f64>() / sample.receivers().max(1) as f64
         });
         let ranks = 0..epoch(cluster).members().len();
-        let largest_block = headroom(cluster, forecast) * block_bytes;
+        let largest_block = headroom_of_lanes(cluster, forecast) * block_bytes;
         Self {
             shreds_per_set: forecast.first_wave.shreds[0],
             wire_bytes_per_block_byte: wire_bytes / block_bytes,
@@ -156,17 +169,23 @@ fn bandwidth(cluster: &Cluster, samples: &[Sample], down: f64, rank: usize) -> B
     let stream = Stream::new(&samples[0].forecast, OVERHEAD_BYTES);
     let forecasts = samples.iter().filter(|it| it.roles[rank] != Role::Down).map(|it| &it.forecast);
     let received = forecasts.clone().map(|forecast| stream.received_by(forecast, rank));
-    let sent = forecasts.clone().map(|it| share(it.first_wave.duty.load[rank]) * stream.to_leaf);
+    let sent = forecasts.clone().map(|it| share(it.first_wave.load[rank]) * stream.to_leaf);
     let slots = forecasts.count().max(1) as f64;
+    let (lanes, mean_sent) = (lanes(cluster), sent.clone().sum::<f64>() / slots);
+    let for_other_lanes = (lanes - 1.0) * mean_sent;
     let mut bandwidth = Bandwidth {
         key: *cluster.key(member.index),
         stake: member.stake,
         link_mbit: member.link_mbit,
-        in_mbit: mbit(cluster, (received.sum::<f64>() / slots).max(stream.to_leaf)),
-        out_mbit: mbit(cluster, sent.clone().sum::<f64>() / slots),
-        peak_out_mbit: mbit(cluster, sent.fold(0.0, f64::max)),
-        leading_mbit: if member.stake > 0 { mbit(cluster, stream.whole) } else { 0.0 },
-        outage_mbit: mbit(cluster, outage_bytes(cluster, &samples[0].forecast, down)),
+        in_mbit: lanes * mbit(cluster, (received.sum::<f64>() / slots).max(stream.to_leaf)),
+        out_mbit: lanes * mbit(cluster, mean_sent),
+        peak_out_mbit: mbit(cluster, sent.fold(0.0, f64::max) + for_other_lanes),
+        leading_mbit: if member.stake > 0 {
+            mbit(cluster, stream.whole + for_other_lanes)
+        } else {
+            0.0
+        },
+        outage_mbit: lanes * mbit(cluster, outage_bytes(cluster, &samples[0].forecast, down)),
         too_slow: false,
     };
     bandwidth.too_slow =

@@ -25,7 +25,7 @@ use crate::delivery::{Rounds, Waves, outcome};
 use crate::sample::{Sample, Trouble, epoch, mean};
 
 /// The shares of all stake, in percent, for which an attacker's keys are counted.
-const ATTACKER_STAKE_PERCENTS: [u32; 4] = [1, 5, 20, 33];
+pub(crate) const ATTACKER_STAKE_PERCENTS: [u32; 4] = [1, 5, 20, 33];
 
 /// The largest share of the stake, in percent, that is tried for random validators.
 const MOST_STAKE_PERCENT: usize = 90;
@@ -137,7 +137,11 @@ impl Threshold {
 ///
 /// The keys are taken evenly from large validators and small, so that the honest stakes keep their
 /// proportions. The largest validator stays honest.
-fn infiltrate(file: &ValidatorFile, keys: usize, stake_percent: u32) -> (Arc<Cluster>, Vec<bool>) {
+pub(crate) fn infiltrate(
+    file: &ValidatorFile,
+    keys: usize,
+    stake_percent: u32,
+) -> (Arc<Cluster>, Vec<bool>) {
     const ALL_STAKE: f64 = 1e15;
     let mut file = ValidatorFile { leaders: Vec::new(), ..file.clone() };
     file.validators.sort_by_key(|validator| Reverse(validator.stake));

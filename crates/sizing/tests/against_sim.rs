@@ -61,6 +61,7 @@ impl Case {
     fn plan(&self) -> Plan {
         let file = ValidatorFile {
             protocol: self.scenario.settings().unwrap(),
+            lanes: self.scenario.lanes.count,
             max_block_bytes: self.scenario.max_block_len() as usize,
             ..made_up_file(&self.scenario).unwrap()
         };
@@ -260,12 +261,72 @@ fn it_flags_links_that_cannot_carry_the_blocks() {
 }
 
 #[test]
+fn with_lanes_it_predicts_the_traffic_to_each_node() {
+    for (shape, conditions) in TREE_SHAPES.into_iter().flat_map(|it| [(it, CALM), (it, PROMISE)]) {
+        let case = Case::new(shape, conditions).set("lanes.count=4").set("slots=30");
+        let case = case.set("protocol.later_waves=false").set("protocol.direct=false");
+        let predicted = case.plan().traffic.wire_bytes_per_block_byte;
+        let measured = case.simulate().costs.wire_bytes_per_block_byte.unwrap();
+        println!("{shape}: {measured}, {predicted}");
+        assert!((0.95..1.15).contains(&(measured / predicted)), "{shape}: {measured}, {predicted}");
+    }
+}
+
+#[test]
+fn with_lanes_no_block_is_late_at_the_loss_or_the_withholding_that_it_calls_safe() {
+    for shape in TREE_SHAPES {
+        let keys = format!("{shape}\nlanes.count = 4\nvalidators.stake = 'equal'");
+        let lossy = (10..70)
+            .step_by(4)
+            .map(|it| Case::new(&keys, Conditions { loss: percent(it), ..CALM }));
+        let lossy = lossy.take_while(|case| case.plan().feasible).last().unwrap();
+        let loss = lossy.conditions.loss;
+        assert!(loss > 0.2 && lossy.failures(is_late) == 0.0, "{shape}: at a loss of {loss}");
+        let safe = Case::new(&keys, PROMISE).plan().withholding.random_stake_percent.safe as u32;
+        let withheld = Case::new(&keys, Conditions { withholding: percent(safe), ..PROMISE });
+        println!("{shape}: {loss}, {safe}");
+        assert!(safe >= 10 && withheld.failures(is_late) == 0.0, "{shape}: at {safe}%");
+    }
+}
+
+#[test]
+fn it_flags_links_that_carry_one_lane_and_not_all() {
+    for shape in TREE_SHAPES {
+        let case = |lanes| {
+            Case::new(&format!("{shape}\nnetwork.link_mbit = 100\nlanes.count = {lanes}"), PROMISE)
+        };
+        assert!(case(2).plan().feasible && case(2).failures(is_late) == 0.0, "{}", case(2).plan());
+        assert!(!case(16).plan().feasible && case(16).simulate().within_1s_share < 0.9);
+    }
+}
+
+#[test]
+fn it_says_from_which_size_of_block_keys_count_more_than_stake() {
+    let splitting = |bytes: usize| {
+        let case = Case::new(
+            "network.link_mbit = 1000\nlanes.count = 16\nvalidators.stake = 'equal'",
+            CALM,
+        );
+        case.set(&format!("blocks.size={bytes}B")).plan().splitting.unwrap()
+    };
+    let (light, heavy) = (splitting(50_000), splitting(2_000_000));
+    // At the highest rate, the other two thirds of the keys have room for nine eighths of an equal share.
+    assert!((light.stakes[0].split - 0.01).abs() < 0.001, "{light:?}");
+    assert!(heavy.stakes[0].split > 0.249 && heavy.stakes[0].in_one_key < 0.011, "{heavy:?}");
+    let from = light.even_from_block_bytes.unwrap();
+    let [below, at] = [from * 9 / 10, from].map(|bytes| splitting(bytes).stakes[0].split);
+    assert!(below < 1.0 / 6.0 && at >= 1.0 / 6.0, "{below} and {at}, at {from}");
+    assert_eq!(Case::new("", CALM).plan().splitting, None);
+}
+
+#[test]
 fn the_smallest_clusters_and_the_harshest_conditions_get_an_answer() {
     for stakes in [&[1][..], &[1, 0], &[1, 1], &[1, 0, 0], &[u64::MAX, 1, 0], &[5, 5, 5]] {
         let mut file = made_up_file(&Scenario::default()).unwrap();
         file.validators.truncate(stakes.len());
         file.validators.iter_mut().zip(stakes).for_each(|(it, &stake)| it.stake = stake);
-        for share in [0.0, 0.1, 0.9] {
+        for (share, lanes) in [0.0, 0.1, 0.9].into_iter().flat_map(|it| [(it, 1), (it, 4)]) {
+            file.lanes = lanes.try_into().unwrap();
             let conditions = Conditions { loss: share, down: share, withholding: share, ..CALM };
             let plan = Plan::new(file.clone(), conditions).unwrap();
             let chances = [plan.steady, plan.sudden_outage].map(|risk| risk.late_chance);

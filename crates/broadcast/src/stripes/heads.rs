@@ -76,7 +76,16 @@ impl Heads {
             (is_up && share > 0.0 && Some(member) != env.me)
                 .then(|| (reach.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP), member, share))
         });
-        let mut usable = Vec::from_iter(usable);
+        self.choose_among(env, usable.collect(), load);
+    }
+
+    /// Chooses among the members that are `usable`, each of which has its round trip and its share.
+    pub(crate) fn choose_among(
+        &mut self,
+        env: &Env,
+        mut usable: Vec<(Duration, ValidatorIndex, f64)>,
+        load: Load,
+    ) {
         self.twice = load.twice;
         // If hardly anyone answers, it is this node that was cut off.
         if 4 * usable.len() >= self.members.len().max(1) {
@@ -166,6 +175,21 @@ impl Heads {
         Some((head, Body::Shred(Route::Head(errand), shred.clone().into())))
     }
 
+    fn of_lap(&self, lap: usize) -> &[(ValidatorIndex, f64)] {
+        if lap == 0 { &self.members[..self.near] } else { &self.members }
+    }
+
+    /// By rank: the chance of being a shred's head in `lap`.
+    pub(crate) fn chances(&self, lap: usize) -> Vec<f64> {
+        let (heads, mut before) = (self.of_lap(lap), 0.0);
+        let mut chances = vec![0.0; self.layout.everyone().len()];
+        for &(head, sum) in heads {
+            let rank = self.layout.rank(head).expect("a head is a member");
+            (chances[rank], before) = ((sum - before) / heads[heads.len() - 1].1, sum);
+        }
+        chances
+    }
+
     /// A head has a budget for each stripe. So the draws are spread evenly along each stripe, as well as across them.
     pub fn head_of(&self, header: &Header, index: u8, lap: usize) -> Option<ValidatorIndex> {
         let stripe = self.layout.stripe((header.slot, header.number, index));
@@ -176,7 +200,7 @@ impl Heads {
                 STEPS[0].wrapping_mul((header.number / self.layout.sets_per_head()).into()),
             )
             .wrapping_add(STEPS[1].wrapping_mul(row));
-        let heads = if lap == 0 { &self.members[..self.near] } else { &self.members };
+        let heads = self.of_lap(lap);
         let point = heads.last()?.1 * (draw as f64 / u64::MAX as f64);
         Some(heads[heads.partition_point(|it| it.1 < point)].0)
     }

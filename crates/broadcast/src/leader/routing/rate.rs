@@ -29,7 +29,7 @@ pub(super) struct Path {
 
 /// The shreds of each full set that the first wave should send, if this share of them reaches a
 /// leaf. `block_bytes` is the size of the largest recent block, and `link` what an ordinary member carries.
-pub(super) fn shreds_per_set(
+pub(in crate::leader) fn shreds_per_set(
     env: &Env,
     link: Rate,
     loss: f64,

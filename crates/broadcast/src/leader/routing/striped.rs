@@ -17,6 +17,7 @@ use crate::policy::{FULLEST_LINK, HANDLING_TIME, LOSS_WORTH_A_SECOND_COPY, UNNOT
 use crate::stripes::Stripes;
 use crate::stripes::forward::FEED_BURST;
 use crate::stripes::heads::{Heads, Load, has_time_for_recovery};
+use crate::stripes::layout::Layout;
 use crate::tree::pace::USABLE_SHARE;
 
 /// The heads of a block that is being streamed are chosen afresh this often.
@@ -36,6 +37,19 @@ pub(in crate::leader) struct StripedPlan {
     pub detour: Duration,
 }
 
+/// Whether the `measured` loss calls for second copies, and the share of the shreds that then reach a leaf.
+pub(in crate::leader) fn expected_path(
+    env: &Env,
+    layout: &Layout,
+    measured: Option<f64>,
+) -> (bool, f64) {
+    let twice = env.cluster.settings().second_copy
+        && measured.is_none_or(|it| it >= LOSS_WORTH_A_SECOND_COPY);
+    let (loss, has_relays) = (measured.unwrap_or(0.0), !layout.is_direct());
+    let path = Path { loss, has_relays, twice_to_head: twice, twice_to_relays: twice };
+    (twice, path.delivery() * (1.0 - UNNOTICED_FAILURES))
+}
+
 impl StripedPlan {
     /// Plans the first wave of `slot`, which this node leads.
     pub(in crate::leader) fn new(
@@ -47,15 +61,12 @@ impl StripedPlan {
     ) -> Self {
         let (epoch, layout) = (env.cluster.epoch(slot), stripes.layout(env, slot));
         let measured = out.peers.loss();
-        let twice = env.cluster.settings().second_copy
-            && measured.is_none_or(|it| it >= LOSS_WORTH_A_SECOND_COPY);
-        let (loss, has_relays) = (measured.unwrap_or(0.0), !layout.is_direct());
-        let path = Path { loss, has_relays, twice_to_head: twice, twice_to_relays: twice };
+        let (loss, (twice, by_loss)) =
+            (measured.unwrap_or(0.0), expected_path(env, &layout, measured));
         let reported = epoch.median(|rank| {
             out.peers.fresh_report(env.now, epoch.members()[rank].index)?.delivery_percent
         });
-        let expected = (path.delivery() * (1.0 - UNNOTICED_FAILURES))
-            .min(f64::from(reported.unwrap_or(100)) / 100.0);
+        let expected = by_loss.min(f64::from(reported.unwrap_or(100)) / 100.0);
         // A leader that has measured nothing sends every shred, and so does one that would have no second chance.
         let is_lean = measured.is_some() && has_time_for_recovery(&layout, &out.peers);
         let delivery = if is_lean { expected } else { 0.0 };

@@ -41,7 +41,7 @@ const LONGEST_DELAY_FOR_SECOND_COPIES: Duration = ms(10);
 const LEAST_TAIL_EXTRA: f64 = 0.2;
 
 /// A small block is all tail, so with stripes the extra shreds add at most this share to the whole first wave.
-const MOST_TAIL_EXTRA: f64 = 0.08;
+pub(in crate::leader) const MOST_TAIL_EXTRA: f64 = 0.08;
 
 /// One part in this many of the duty may be with links that are slower than the pace.
 const DUTY_THAT_MAY_QUEUE: u128 = 5;

@@ -3,6 +3,8 @@
 //! `kestrel plan` builds its model on this. The rate, the heads and everyone's duty come from the
 //! code that a real leader runs, so the model follows when that code changes.
 
+mod striped;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,15 +23,16 @@ use super::links::Links;
 use super::outlook::Outlook;
 use super::routing::FirstWavePlan;
 use super::routing::rate::to_full_margin;
-use super::send::first_wave::tail_extra;
+use super::send::first_wave::{MOST_TAIL_EXTRA, tail_extra};
 use super::send::laps::lap_size;
 pub use crate::policy::PARTNERS;
 use crate::policy::{LAST_RESORT_AFTER, PARTNERS_TAKE};
 use crate::relay::forward::whole_shred_spacing;
+use crate::stripes::layout::Layout;
 pub use crate::tree::MAPS_PER_LAP;
 use crate::tree::certain_shreds;
 use crate::tree::duty::Duty;
-use crate::tree::{LAPS, lap_map};
+use crate::tree::{LAPS, lap_map, pace};
 
 /// What the leader is supposed to know when it plans its waves.
 #[derive(Clone, Copy, Debug)]
@@ -58,8 +61,12 @@ pub struct Sets {
 /// One wave of a block.
 #[derive(Clone, Debug)]
 pub struct Wave {
-    /// Each member's duty in it.
-    pub duty: Duty,
+    /// By rank: the chance of being a shred's head, as in a [`Duty`].
+    pub head_chance: Vec<u64>,
+    /// The same for getting it from its head, as a relay or a carrier.
+    pub relay_chance: Vec<u64>,
+    /// The same for the copies of each shred that the member sends.
+    pub load: Vec<u64>,
     /// By rank: whether the member is in a zone that has relays between the heads and its leaves.
     pub is_behind_relays: Vec<bool>,
     /// How many shreds it sends of each set, for each entry of [`Forecast::sets`].
@@ -77,7 +84,16 @@ impl Wave {
         let is_behind_relays =
             map.members.iter().map(|it| it.zone().is_some_and(has_leaves)).collect();
         let twice_to_relays = map.shape.twice_to_relays;
-        Self { duty, is_behind_relays, shreds, twice_to_head, twice_to_relays }
+        let Duty { head_chance, relay_chance, load, .. } = duty;
+        Self {
+            head_chance,
+            relay_chance,
+            load,
+            is_behind_relays,
+            shreds,
+            twice_to_head,
+            twice_to_relays,
+        }
     }
 }
 
@@ -94,6 +110,8 @@ pub struct Forecast {
     pub tail_shreds: usize,
     /// A wave for each map of each lap, if the echo stays short of every set for as long as laps last.
     pub laps: Vec<Wave>,
+    /// The share of an ordinary link that carriers let all lanes' first waves fill, if they limit that.
+    pub carried_share: Option<f64>,
 }
 
 impl Forecast {
@@ -121,7 +139,12 @@ impl Forecast {
             let spacing = if settings.bare_shreds { whole_shred_spacing(shape) } else { 1 };
             Sets { shape, count, whole_share: 1.0 / spacing as f64 }
         });
-        let first_wave = first_wave(&env, slot, situation, &observations, last);
+        let layout =
+            cluster.uses_stripes().then(|| Arc::new(Layout::new(cluster, cluster.epoch(slot))));
+        let (striped, lap) =
+            layout.as_ref().map(|it| striped::waves(&env, it, slot, situation, last)).unzip();
+        let first_wave =
+            striped.unwrap_or_else(|| first_wave(&env, slot, situation, &observations, last));
         let sets_in_last = |time: Duration| {
             time.div_duration_f64(cluster.clock().slot_len).min(1.0) * sets[0].count as f64
         };
@@ -130,12 +153,20 @@ impl Forecast {
             ((lean as f64 * to_full_margin(settings, lean)) as usize).min(rule.full().total());
         let tail_shreds = sets_in_last(PARTNERS_TAKE) * (awaited - lean) as f64
             + sets_in_last(ms(settings.tail_ms.into())) * tail_extra(rule.full(), awaited) as f64;
+        let most_extra = if layout.is_some() {
+            MOST_TAIL_EXTRA * (lean * sets[0].count) as f64
+        } else {
+            f64::INFINITY
+        };
+        let limited = layout.filter(|it| !it.is_direct() && !cluster.lanes().is_one());
         Self {
             block_bytes,
             sets,
-            tail_shreds: tail_shreds as usize,
+            tail_shreds: tail_shreds.min(most_extra) as usize,
+            carried_share: limited
+                .map(|it| it.fastest_stream().0 as f64 / pace::common_link(cluster, slot).0 as f64),
             first_wave,
-            laps: laps(&env, slot, situation.loss, sets),
+            laps: laps(&env, slot, situation.loss, sets, lap),
         }
     }
 }
@@ -143,6 +174,13 @@ impl Forecast {
 /// The shreds of a set of this shape that a lap sends, once this `share` of the first wave is lost.
 pub fn lap_for(shape: Shape, share: f64) -> usize {
     lap_size(shape, (shape.data() as f64 * share).ceil() as usize)
+}
+
+/// How many lanes have a leader in the epoch of `slot`.
+pub fn led_lanes(cluster: &Cluster, slot: Slot) -> usize {
+    let epoch = cluster.epoch(slot);
+    let listed = Some(epoch.spec().leaders.len()).filter(|&count| count > 0);
+    cluster.lanes().count().min(listed.unwrap_or(epoch.staked().len()))
 }
 
 fn first_wave(
@@ -179,14 +217,18 @@ fn first_wave(
 }
 
 /// Laps keep to the spare rate, for the slot and the last resort. One that does not fit is cut short.
-fn laps(env: &Env, slot: Slot, loss: f64, sets: [Sets; 2]) -> Vec<Wave> {
+fn laps(env: &Env, slot: Slot, loss: f64, sets: [Sets; 2], striped: Option<Wave>) -> Vec<Wave> {
     let time = env.cluster.clock().slot_len + LAST_RESORT_AFTER;
     let shreds = time.div_duration_f64(Links::declared(env, slot, loss).spare_time_per_shred);
     let whole_lap: usize = sets.iter().map(|it| it.count * it.shape.total()).sum();
+    let whole_lap = whole_lap * led_lanes(&env.cluster, slot);
     let count = if env.cluster.settings().later_waves { LAPS * MAPS_PER_LAP } else { 0 };
     let wave = |nth| {
         let share = (shreds / whole_lap as f64 - (nth / MAPS_PER_LAP) as f64).clamp(0.0, 1.0);
         let shreds = sets.map(|it| (it.shape.total() as f64 * share) as usize / MAPS_PER_LAP);
+        if let Some(lap) = &striped {
+            return Wave { shreds, ..lap.clone() };
+        }
         let map = lap_map(&env.cluster, slot, RelayMapId::later_wave(nth));
         Wave::new(env, slot, &map, shreds, false)
     };
