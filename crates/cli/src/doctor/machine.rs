@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_node::Config;
 use kestrel_node::net::Socket;
-use kestrel_protocol::{Cluster, MAX_DATAGRAM_BYTES, Time};
+use kestrel_protocol::{Cluster, MAX_BLOCK_BYTES, MAX_DATAGRAM_BYTES, Time};
 
 use super::Finding;
 
@@ -112,7 +112,8 @@ fn synchronized() -> Finding {
 }
 
 pub fn disk(config: &Config) -> Finding {
-    let (dir, len) = (&config.data_dir, config.cluster.largest_block_bytes());
+    let (dir, all) = (&config.data_dir, slot_bytes(&config.cluster));
+    let len = all.min(MAX_BLOCK_BYTES);
     let (took, free) = match try_disk(dir, len) {
         Ok(figures) => figures,
         Err(error) => {
@@ -124,10 +125,26 @@ pub fn disk(config: &Config) -> Finding {
         let fix = "mount its disk; or, if the disk is new, run `kestrel format`".into();
         return Finding::Failure(format!("there is no data folder at {}", dir.display()), fix);
     }
-    let slot_len = config.cluster.clock().slot_len;
-    let hours = slot_len.as_secs_f64() * (free / len as u64) as f64 / 3600.0;
+    judge_disk(config, took.mul_f64(all as f64 / len as f64), free)
+}
+
+/// The bytes of a full block in each lane.
+fn slot_bytes(cluster: &Cluster) -> usize {
+    cluster.largest_block_bytes() * cluster.lanes().count()
+}
+
+/// Judges a disk that `took` this long for one slot's full blocks, and has so many bytes `free`.
+fn judge_disk(config: &Config, took: Duration, free: u64) -> Finding {
+    let (slot_len, lanes) = (config.cluster.clock().slot_len, config.cluster.lanes());
+    let hours =
+        slot_len.as_secs_f64() * (free / slot_bytes(&config.cluster) as u64) as f64 / 3600.0;
+    let blocks = if lanes.is_one() {
+        "a full block is".into()
+    } else {
+        format!("a slot's {lanes} full blocks are")
+    };
     let seen = format!(
-        "a full block is written and synced in {} ms; there is room for {hours:.1} hours of full blocks",
+        "{blocks} written and synced in {} ms; there is room for {hours:.1} hours of full blocks",
         took.as_millis()
     );
     // Half of the disk's time is left for forks, catching up and serving repair.

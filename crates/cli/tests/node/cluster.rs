@@ -357,3 +357,31 @@ fn a_kept_devnet_takes_a_file_within_two_slots_at_a_fixed_address_and_its_root_m
     launcher.wait().unwrap();
     assert!(bench.is_clean());
 }
+
+#[test]
+fn a_kept_devnet_with_lanes_takes_a_file_and_the_root_of_each_lane_moves() {
+    let bench = Bench::new("");
+    let mut devnet =
+        bench.cluster("--slots 1 --keep --set lanes.count=2 --set lanes.slots_per_leader=0");
+    let mut launcher = devnet.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(launcher.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let publish = lines.find(|line| line.contains("kestrel publish ")).unwrap();
+
+    let file = "a block of the user's own\n".repeat(1000);
+    fs::write(bench.path("FILE"), &file).unwrap();
+    let published = bench.kestrel(publish.rsplit_once("kestrel ").unwrap().1).output().unwrap();
+    assert!(published.status.success(), "{}", text(&published));
+    let shown = lines.find(|line| line.contains(&format!(" {} bytes", file.len()))).unwrap();
+    let slot: u64 = shown.split_whitespace().nth(1).unwrap().parse().unwrap();
+    eventually("each lane's root passes it", || {
+        let mut status = bench.kestrel("status --json --api unix:data/kestrel-run-devnet/api.sock");
+        let status: Value = serde_json::from_slice(&status.output().unwrap().stdout).unwrap();
+        let root =
+            |lane: usize| status["lanes"][lane]["root"].as_str()?.split_once('/')?.0.parse().ok();
+        root(0).min(root(1)) >= Some(slot)
+    });
+    signal(&launcher, Signal::INT);
+    lines.for_each(drop);
+    launcher.wait().unwrap();
+    assert!(bench.is_clean());
+}

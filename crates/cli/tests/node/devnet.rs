@@ -113,7 +113,7 @@ pub fn resident_bytes(process: &Child) -> usize {
 #[derive(Debug)]
 pub struct Ran {
     code: Option<i32>,
-    stdout: String,
+    pub stdout: String,
     stderr: String,
 }
 

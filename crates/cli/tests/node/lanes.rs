@@ -178,3 +178,40 @@ fn a_folder_is_refused_under_another_number_of_lanes() {
     net.edit("validators.toml", "lanes = 3", "lanes = 257");
     net.at(0, "node").says(2, "1 to 256 lanes");
 }
+
+#[tokio::test]
+async fn a_node_joins_from_the_cut_in_its_config() {
+    let (mut net, _clients, chains) = three_chains().await;
+    net.signal(3, Signal::KILL);
+    std::fs::remove_dir_all(net.path("node-3/data")).unwrap();
+    net.at(3, "format").ok();
+    let config = std::fs::read_to_string(net.path("node-3/node.toml")).unwrap();
+    let configure =
+        |keys: &str| net.write("node-3/node.toml", format!("{config}\n[start]\n{keys}\n"));
+    let (first, last) = (chains[0][2].id, chains[2][3].id);
+    for (keys, refusal) in [
+        (format!("block = '{first}'"), "the cluster has 3 lanes"),
+        (format!("cut = ['{first}', 'none']"), "the cluster has 3 lanes"),
+        (format!("cut = ['6/{first}', 'none', 'none']"), "is of slot 2"),
+        (format!("cut = ['{first}', '{last}', 'none']"), "is a block of lane 2"),
+    ] {
+        configure(&keys);
+        net.at(3, "node").says(2, refusal);
+    }
+    configure(&format!("cut = ['2/{first}', 'none', '{last}']"));
+    net.start(3);
+    let client = net.up(3).await;
+    eventually(async || (cut_of(&client).await == [Some(first), None, Some(last)]).then_some(()))
+        .await;
+    let starts = Vec::from_iter(client.status().await.unwrap().lanes.iter().map(|it| it.start));
+    assert_eq!(starts, [Some(chains[0][2]), None, Some(chains[2][3])]);
+}
+
+#[test]
+fn the_doctor_and_the_planner_count_every_lane() {
+    let net = Devnet::with_options(4, "--nodes 4 --lanes 3");
+    let doctor = net.at(0, "doctor");
+    assert!(doctor.stdout.contains("a slot's 3 full blocks"), "{}", doctor.stdout);
+    let plan = net.run("plan validators.toml --down 0 --loss 0").ok();
+    assert!(plan.contains("4 validators, with 3 blocks of"), "{plan}");
+}

@@ -7,9 +7,10 @@
 //!
 //! Only a slot's leader can take a block. So that a user need not wait for a node's turn, one node,
 //! the *entry*, leads every second slot after the scenario's. The validator file lists the first of those slots,
-//! since nobody knows when the devnet will begin, and an epoch lists the rest.
+//! since nobody knows when the devnet will begin, and an epoch lists the rest. A scenario that has a `[lanes]`
+//! table keeps its own schedule, and its entry is one of the nodes that lead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::io::Write;
 use std::ops::Range;
@@ -21,7 +22,7 @@ use kestrel_api::{Address, Client, Code, Target};
 use kestrel_protocol::{BlockInfo, Cluster, EpochSpec, ValidatorFile};
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{self, Micros, SECOND, Span};
-use kestrel_shred::{BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockRef, Lane, PerLane, PublicKey, Slot};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -55,13 +56,21 @@ struct Seen {
     spread: Span,
 }
 
+/// The blocks of one lane.
+struct Chain {
+    /// Those above the root.
+    blocks: BTreeMap<Slot, Seen>,
+    root: Option<BlockRef>,
+    tip: Option<BlockRef>,
+    /// The slot of a user's block that is being waited for, and when to give up on it.
+    awaited: Option<(Slot, Micros)>,
+}
+
 struct Devnet<'a> {
     run: &'a Run,
     cluster: Cluster,
     clients: BTreeMap<usize, Client>,
-    /// The blocks above the root.
-    blocks: BTreeMap<Slot, Seen>,
-    tip: Option<BlockRef>,
+    chains: PerLane<Chain>,
     next_shown: Slot,
     footer: ProgressBar,
 }
@@ -69,7 +78,7 @@ struct Devnet<'a> {
 /// Runs the devnet on the nodes in `pids` for ever.
 pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()> {
     let cluster = kestrel_node::read_validator_file(&run.layout.validators());
-    let cluster = cluster.map_err(io::Error::other)?;
+    let mut cluster = cluster.map_err(io::Error::other)?;
     let (completions, mut seen_events) = mpsc::channel(1024);
     let (mut tasks, mut clients) = (JoinSet::new(), BTreeMap::new());
     for &node in pids.keys() {
@@ -78,48 +87,46 @@ pub(super) async fn keep(run: &Run, pids: BTreeMap<usize, u32>) -> io::Result<()
             clients.insert(node, client);
         }
     }
-    let entry = fittest(&run.script, clients.keys().copied());
-    let entry = entry.ok_or_else(|| io::Error::other("no node is left to keep"))?;
-    let listed = cluster.epoch(Slot(0)).spec();
-    let first = listed.last_slot.next();
-    let epoch = EpochSpec {
-        leaders: alternate(
-            cluster.keys()[entry],
-            listed.leaders[first.0.saturating_sub(LISTED_SLOTS) as usize..].to_vec(),
-        ),
-        ..EpochSpec::new(first..=LAST_SLOT, listed.validators.clone())
-    };
-    let cluster = cluster.with_epoch(epoch.clone()).map_err(io::Error::other)?;
-    add_everywhere(&clients, &epoch).await;
+    let keeps_schedule = keeps_schedule(&run.script);
+    let leading = leading_soon(&cluster, next_slot(run));
+    let leaders = clients.keys().copied().filter(|node| !keeps_schedule || leading.contains(node));
+    let entry = fittest(&run.script, leaders);
+    let entry = entry.ok_or_else(|| io::Error::other("no node that can lead is left to keep"))?;
+    if !keeps_schedule {
+        let epoch = entrys_epoch(&cluster, entry);
+        add_everywhere(&clients, &epoch).await;
+        cluster = cluster.with_epoch(epoch).map_err(io::Error::other)?;
+    }
     let footer = pin(commands(run, &pids, &run.layout.link_api(entry)?).unwrap_or_default());
-    let (tip, next_shown) = (run.script.chain.last().copied(), next_slot(run));
-    let mut devnet =
-        Devnet { run, cluster, clients, blocks: BTreeMap::new(), tip, next_shown, footer };
-    // The slot of a user's block that is being waited for, and when to give up on it.
-    let mut awaited = None;
+    let lanes = cluster.lanes();
+    let chains = PerLane::new(lanes, |lane| {
+        let tip = run.script.chain.iter().rfind(|block| lanes.lane_of(block.slot) == lane);
+        let tip = tip.map(|tip| lanes.block(tip.id));
+        Chain { blocks: BTreeMap::new(), root: tip, tip, awaited: None }
+    });
+    let mut devnet = Devnet { run, cluster, clients, chains, next_shown: next_slot(run), footer };
     loop {
         let slot = next_slot(run);
-        let start = run.script.span_of(slot).from;
+        let start = start_of(run, slot);
         loop {
             tokio::select! {
-                Some((info, at)) = seen_events.recv() => devnet.count(info, at),
+                Some((lane, info, at)) = seen_events.recv() => devnet.chains[lane].count(info, at),
                 () = run.clock.sleep_until(start + USERS_FIRST) => break,
             }
         }
         // This comes before publishing, because the tip's parent is known only from its event.
         while tasks.try_join_next().is_some() {}
         devnet.move_root(start - ROOT_AFTER, &mut tasks);
-        awaited =
-            awaited.filter(|&(slot, until)| !devnet.blocks.contains_key(&slot) && start < until);
-        if awaited.is_none() && devnet.publish(slot).await == Err(Code::AlreadyExists) {
-            awaited = Some((slot, start + CALL_TIMEOUT.as_micros() as Micros));
-        }
+        devnet.publish(slot).await;
         devnet.show(start - SHOW_AFTER);
     }
 }
 
 /// Has the validator file list the leaders that are drawn for the scenario's slots, and the devnet's first.
 pub(super) fn list_first_leaders(script: &Script, file: &mut ValidatorFile) {
+    if keeps_schedule(script) {
+        return;
+    }
     let drawn = Cluster::new(file.clone()).expect("the scenario has been checked");
     let leaders =
         |slots: Range<u64>| Vec::from_iter(slots.map(|it| *drawn.key(drawn.leader(Slot(it)))));
@@ -128,6 +135,31 @@ pub(super) fn list_first_leaders(script: &Script, file: &mut ValidatorFile) {
     let later = alternate(drawn.keys()[entry], leaders(first..first + LISTED_SLOTS));
     file.leaders = [leaders(0..first), later].concat();
     file.last_slot = Some(Slot(first + LISTED_SLOTS - 1));
+}
+
+fn keeps_schedule(script: &Script) -> bool {
+    script.scenario.lanes != Default::default()
+}
+
+/// The epoch that follows the validator file's, in which `entry` leads every second slot.
+fn entrys_epoch(cluster: &Cluster, entry: usize) -> EpochSpec {
+    let listed = cluster.epoch(Slot(0)).spec();
+    let first = listed.last_slot.next();
+    let leaders = listed.leaders[first.0.saturating_sub(LISTED_SLOTS) as usize..].to_vec();
+    EpochSpec {
+        leaders: alternate(cluster.keys()[entry], leaders),
+        ..EpochSpec::new(first..=LAST_SLOT, listed.validators.clone())
+    }
+}
+
+fn leader(cluster: &Cluster, slot: Slot, lane: Lane) -> usize {
+    cluster.leader(cluster.lanes().place(slot, lane)).get()
+}
+
+/// The nodes that lead any of the slots just after `first`.
+fn leading_soon(cluster: &Cluster, first: Slot) -> BTreeSet<usize> {
+    let of_slot = |slot| cluster.lanes().iter().map(move |lane| leader(cluster, Slot(slot), lane));
+    (first.0..first.0 + LISTED_SLOTS).flat_map(of_slot).collect()
 }
 
 /// The best entry of these nodes: one without a lasting fault, and among those the one with the most stake.
@@ -154,11 +186,19 @@ fn next_slot(run: &Run) -> Slot {
     Slot((run.clock.now() / run.script.time_of(1.0)) as u64).next()
 }
 
-async fn listen(client: Client, clock: super::clock::Clock, to: mpsc::Sender<(BlockInfo, Micros)>) {
+fn start_of(run: &Run, slot: Slot) -> Micros {
+    run.script.span_of(run.script.lanes().first_place(slot)).from
+}
+
+async fn listen(
+    client: Client,
+    clock: super::clock::Clock,
+    to: mpsc::Sender<(Lane, BlockInfo, Micros)>,
+) {
     let Ok(mut events) = client.subscribe(None).await else { return };
     while let Ok(notice) = events.next().await {
         if let Event::Complete { info, .. } = notice.event
-            && to.send((info, clock.now())).await.is_err()
+            && to.send((notice.lane.unwrap_or_default(), info, clock.now())).await.is_err()
         {
             return;
         }
@@ -194,7 +234,7 @@ fn pin(text: String) -> ProgressBar {
     footer
 }
 
-impl Devnet<'_> {
+impl Chain {
     fn count(&mut self, info: BlockInfo, at: Micros) {
         let seen = self.blocks.entry(info.block.slot).or_insert(Seen {
             info,
@@ -205,40 +245,77 @@ impl Devnet<'_> {
         self.tip = self.tip.max(Some(info.block));
     }
 
-    async fn publish(&mut self, slot: Slot) -> Result<(), Code> {
-        let leader = self.clients.get(&self.cluster.leader(slot).get()).ok_or(Code::Unavailable)?;
-        let bytes = format!("The devnet's own block for slot {}.\n", slot.0);
-        let published = timeout(CALL_TIMEOUT, leader.publish(slot, self.tip, bytes)).await;
-        self.tip = Some(published.map_err(|_| Code::Unavailable)?.map_err(|status| status.code())?);
-        Ok(())
+    /// Makes the tip's latest ancestor that `is_old` the root, if there is one.
+    fn move_root(&mut self, is_old: impl Fn(&BlockRef) -> bool) {
+        let parent = |block: &BlockRef| self.blocks.get(&block.slot)?.info.parent;
+        let Some(root) = std::iter::successors(self.tip, parent).find(is_old) else { return };
+        (self.root, self.blocks) = (Some(root), self.blocks.split_off(&root.slot.next()));
     }
+}
 
-    /// Prints a line for each slot that started by `until`.
-    fn show(&mut self, until: Micros) {
-        while self.run.script.span_of(self.next_shown).from <= until {
-            let slot = self.next_shown;
-            let fate = self.blocks.get(&slot).map_or("skipped".into(), |seen| {
-                let ms = time::to_ms(seen.spread.until - seen.spread.from);
-                let (len, nodes, all) = (seen.info.len, seen.nodes, self.clients.len());
-                format!("{len:>8} bytes on {nodes} of {all} nodes in {ms:.0} ms")
+impl Devnet<'_> {
+    /// Publishes in each lane in which no user's block is being waited for.
+    async fn publish(&mut self, slot: Slot) {
+        let (start, mut calls) = (start_of(self.run, slot), JoinSet::new());
+        for lane in self.cluster.lanes().iter() {
+            let Chain { blocks, tip, awaited, .. } = &mut self.chains[lane];
+            *awaited = awaited.filter(|(slot, until)| !blocks.contains_key(slot) && start < *until);
+            let leader = self.clients.get(&leader(&self.cluster, slot, lane));
+            let Some(leader) = leader.filter(|_| awaited.is_none()) else { continue };
+            let (leader, parent) = (leader.lane(lane), *tip);
+            let bytes = format!("The devnet's own block for slot {}.\n", slot.0);
+            calls.spawn(async move {
+                (lane, timeout(CALL_TIMEOUT, leader.publish(slot, parent, bytes)).await)
             });
-            let leader = self.cluster.leader(slot).get();
-            let line = format!("slot {:<6} leader {leader:<4} {fate}", slot.0);
-            self.footer.suspend(|| _ = writeln!(std::io::stdout(), "{line}"));
-            self.next_shown = slot.next();
+        }
+        for (lane, published) in calls.join_all().await {
+            match published {
+                Ok(Ok(block)) => self.chains[lane].tip = Some(block),
+                Ok(Err(refusal)) if refusal.code() == Code::AlreadyExists => {
+                    self.chains[lane].awaited =
+                        Some((slot, start + CALL_TIMEOUT.as_micros() as Micros));
+                }
+                _ => {}
+            }
         }
     }
 
-    /// Roots the tip's latest ancestor that started by `until`.
+    /// Prints a line for each lane of each slot that started by `until`.
+    fn show(&mut self, until: Micros) {
+        while start_of(self.run, self.next_shown) <= until {
+            for lane in self.cluster.lanes().iter() {
+                let line = self.describe(self.next_shown, lane);
+                self.footer.suspend(|| _ = writeln!(std::io::stdout(), "{line}"));
+            }
+            self.next_shown = self.next_shown.next();
+        }
+    }
+
+    fn describe(&self, slot: Slot, lane: Lane) -> String {
+        let fate = self.chains[lane].blocks.get(&slot).map_or("skipped".into(), |seen| {
+            let ms = time::to_ms(seen.spread.until - seen.spread.from);
+            let (len, nodes, all) = (seen.info.len, seen.nodes, self.clients.len());
+            format!("{len:>8} bytes on {nodes} of {all} nodes in {ms:.0} ms")
+        });
+        let leader = leader(&self.cluster, slot, lane);
+        let lane = if self.cluster.lanes().is_one() {
+            String::new()
+        } else {
+            format!("lane {:<3} ", lane.0)
+        };
+        format!("slot {:<6} {lane}leader {leader:<4} {fate}", slot.0)
+    }
+
+    /// Roots each tip's latest ancestor that started by `until`.
     fn move_root(&mut self, until: Micros, tasks: &mut JoinSet<()>) {
-        let parent = |block: &BlockRef| self.blocks.get(&block.slot)?.info.parent;
-        let old = |block: &BlockRef| self.run.script.span_of(block.slot).from <= until;
-        let Some(root) = std::iter::successors(self.tip, parent).find(old) else { return };
-        self.blocks = self.blocks.split_off(&root.slot.next());
+        for chain in self.chains.values_mut() {
+            chain.move_root(|block| start_of(self.run, block.slot) <= until);
+        }
+        let cut = Vec::from_iter(self.chains.values().map(|chain| chain.root.map(|root| root.id)));
         for client in self.clients.values() {
-            let client = client.clone();
+            let (client, cut) = (client.clone(), cut.clone());
             // A node that the user has killed does not answer, and that is no error.
-            tasks.spawn(async move { drop(timeout(CALL_TIMEOUT, client.set_root(root)).await) });
+            tasks.spawn(async move { drop(timeout(CALL_TIMEOUT, client.set_cut(&cut)).await) });
         }
     }
 }

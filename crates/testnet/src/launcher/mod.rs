@@ -85,11 +85,6 @@ pub enum ClusterError {
     /// The launcher cannot shape the links of followers.
     #[error("the scenario has a `[followers]` table, which only `kestrel sim` can run")]
     Followers,
-    /// A devnet goes on building a single chain, with leaders that it lists itself.
-    #[error(
-        "`--keep` builds a single chain; leave it out, or remove the scenario's `[lanes]` table"
-    )]
-    DevnetWithLanes,
     /// The record could not be written.
     #[error(transparent)]
     Record(#[from] RecordError),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use kestrel_api::{Client, Status};
-use kestrel_shred::{Lane, Slot};
+use kestrel_shred::Slot;
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, KeyCode, KeyModifiers};
 use tokio::time::{sleep, timeout};
@@ -23,7 +23,7 @@ use crate::Outcome;
 
 /// Show a node's slots, waits, loss, traffic and peers as they change. Press q to leave.
 ///
-/// With several lanes, the slots are those of lane 0, or of --lane.
+/// With several lanes, a slot's row has the bytes of all, and the outcome and wait of the worst. --lane shows one.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -37,10 +37,11 @@ const DRAW_EVERY: Duration = Duration::from_millis(100);
 pub async fn run(args: Args) -> Outcome {
     let advice = "for a script, use `status`, `peers` or `watch`, with --json";
     ensure!(io::stdout().is_terminal(), "this needs a terminal; {advice}");
-    let client = args.node.open().await?.lane(Lane(args.node.lane.unwrap_or(0)));
+    let client = args.node.open().await?;
     let first = ask(&client).await?;
     let (sender, news) = mpsc::channel();
-    let from = first.status.slot.map(|slot| Slot(slot.0.saturating_sub(model::KEPT as u64)));
+    let recalled = (model::KEPT / first.status.lane_count().shares()) as u64;
+    let from = first.status.slot.map(|slot| Slot(slot.0.saturating_sub(recalled)));
     tokio::spawn(follow_events(client.clone(), from, sender.clone()));
     tokio::spawn(keep_asking(client, sender));
 

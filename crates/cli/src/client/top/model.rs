@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_api::client::{Event, NodeStatus, TimedEvent};
 use kestrel_protocol::{PeerTable, Time};
-use kestrel_shred::Slot;
+use kestrel_shred::{Lane, Slot};
 
 /// How many slots and samples are kept, which is enough for a wide terminal.
 pub const KEPT: usize = 200;
@@ -21,7 +21,7 @@ pub enum News {
     Unreachable(String),
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct SlotRow {
     /// How the slot's latest block came, or why it has none.
     pub outcome: &'static str,
@@ -43,7 +43,7 @@ pub struct Model {
     pub latest: Snapshot,
     /// Why the node has not answered since then, if it has not.
     pub failure: Option<String>,
-    pub slots: BTreeMap<Slot, SlotRow>,
+    pub slots: BTreeMap<Slot, BTreeMap<Lane, SlotRow>>,
     /// The latest first.
     pub samples: VecDeque<Sample>,
 }
@@ -59,6 +59,17 @@ impl Model {
             News::Event(event) => self.note_event(*event),
             News::Unreachable(why) => self.failure = Some(why),
         }
+    }
+
+    /// Each slot, the latest first, with its worst lane and that lane's row. The row has the bytes of all lanes.
+    pub fn rows(&self) -> impl Iterator<Item = (Slot, Lane, SlotRow)> {
+        self.slots.iter().rev().filter_map(|(&slot, lanes)| {
+            let (&lane, &worst) = lanes.iter().max_by_key(|(_, it)| {
+                (it.is_equivocated, it.bytes.is_none(), it.is_trouble, it.wait)
+            })?;
+            let bytes = lanes.values().filter_map(|row| row.bytes).reduce(u32::saturating_add);
+            Some((slot, lane, SlotRow { bytes, ..worst }))
+        })
     }
 
     fn note_snapshot(&mut self, snapshot: Snapshot) {
@@ -77,13 +88,13 @@ impl Model {
         (self.latest, self.failure) = (snapshot, None);
     }
 
-    fn note_event(&mut self, TimedEvent { at, event, .. }: TimedEvent) {
-        let status = &self.latest.status;
+    fn note_event(&mut self, TimedEvent { at, lane, event, .. }: TimedEvent) {
+        let (status, lane) = (&self.latest.status, lane.unwrap_or_default());
         match event {
             Event::Complete { info, repaired, later_wave } => {
                 // An event that is replayed from the disk says neither when nor how its block came.
                 let is_recalled = at != Time(0);
-                let row = self.slots.entry(info.block.slot).or_default();
+                let row = self.slots.entry(info.block.slot).or_default().entry(lane).or_default();
                 row.outcome = match () {
                     () if info.signer == status.key => "led",
                     () if repaired => "repaired",
@@ -95,10 +106,15 @@ impl Model {
                 row.wait = (is_recalled && !status.slots_follow_consensus)
                     .then(|| at - status.clock.start(info.block.slot));
             }
-            Event::Missing(slot) => self.note_trouble(slot, "missing"),
-            Event::Invalid(slot) => self.note_trouble(slot, "invalid"),
+            Event::Missing(slot) => self.note_trouble(slot, lane, "missing"),
+            Event::Invalid(slot) => self.note_trouble(slot, lane, "invalid"),
             Event::Equivocation(proof) => {
-                self.slots.entry(proof.slot()).or_default().is_equivocated = true;
+                self.slots
+                    .entry(proof.slot())
+                    .or_default()
+                    .entry(lane)
+                    .or_default()
+                    .is_equivocated = true;
             }
             _ => {}
         }
@@ -107,8 +123,8 @@ impl Model {
         }
     }
 
-    fn note_trouble(&mut self, slot: Slot, outcome: &'static str) {
-        let row = self.slots.entry(slot).or_default();
+    fn note_trouble(&mut self, slot: Slot, lane: Lane, outcome: &'static str) {
+        let row = self.slots.entry(slot).or_default().entry(lane).or_default();
         (row.outcome, row.is_trouble) = (outcome, true);
     }
 }

@@ -16,7 +16,8 @@ pub fn draw(frame: &mut Frame, model: &Model) {
     let header = header(model);
     let [top, middle, bottom] =
         Layout::vertical([Length(header.len() as u16), Fill(3), Fill(2)]).areas(frame.area());
-    let [left, right] = Layout::horizontal([Length(38), Fill(1)]).spacing(2).areas(middle);
+    let width = if has_lanes(model) { 44 } else { 38 };
+    let [left, right] = Layout::horizontal([Length(width), Fill(1)]).spacing(2).areas(middle);
     frame.render_widget(Paragraph::new(header), top);
     frame.render_widget(slots(model), left);
     draw_charts(frame, model, right);
@@ -39,26 +40,40 @@ fn header(model: &Model) -> Vec<Line<'static>> {
         Line::from(vec![format!("{:.8} ", status.key).bold(), state.bold()]),
         Line::from(format!("slot     {slot}; the tip is {tip}, and the root is {root}")),
     ];
-    lines.into_iter().chain(text::summary(peers).into_iter().map(Line::from)).collect()
+    let roots = status.lanes.iter().map(|lane| lane.root.map(|root| root.slot)).zip(0..);
+    let oldest =
+        roots.min().filter(|_| has_lanes(model) && !status.without_ledger).map(|(root, lane)| {
+            let root = root.map_or("genesis".into(), |slot| slot.to_string());
+            format!("lanes    {}; lane {lane} has the oldest root, {root}", status.lanes.len())
+        });
+    lines
+        .into_iter()
+        .chain(oldest.into_iter().chain(text::summary(peers)).map(Line::from))
+        .collect()
+}
+
+fn has_lanes(model: &Model) -> bool {
+    !model.latest.status.lane_count().is_one()
 }
 
 fn slots(model: &Model) -> Table<'static> {
-    let rows = model.slots.iter().rev().map(|(slot, row)| {
+    let rows = model.rows().map(|(slot, lane, row)| {
         let outcome = if row.is_equivocated { "equivocated" } else { row.outcome };
         let size = row.bytes.map(|bytes| format!("{:.2}MB", f64::from(bytes) / 1e6));
         let wait =
             row.bytes.map(|_| or_unknown(row.wait.map(|it| format!("{}ms", it.as_millis()))));
         let [size, wait] = [size, wait].map(|cell| format!("{:>7}", cell.unwrap_or_default()));
-        Row::new([slot.to_string(), outcome.into(), size, wait])
+        Row::new([slot.to_string(), outcome.into(), size, wait, format!("{:>5}", lane.0)])
             .style(red_if(row.is_trouble || row.is_equivocated))
     });
-    Table::new(rows, [Fill(1), Length(11), Length(7), Length(7)])
-        .header(Row::new(["SLOT", "OUTCOME", "   SIZE", "   WAIT"]).bold())
+    let widths = [Fill(1), Length(11), Length(7), Length(7)];
+    Table::new(rows, widths.into_iter().chain(has_lanes(model).then_some(Length(5))))
+        .header(Row::new(["SLOT", "OUTCOME", "   SIZE", "   WAIT", "WORST"]).bold())
         .block(titled(" slots ".into()))
 }
 
 fn draw_charts(frame: &mut Frame, model: &Model, area: Rect) {
-    let waits = model.slots.values().rev().map(|row| Some(row.wait?.as_secs_f64() * 1e3));
+    let waits = model.rows().map(|(.., row)| Some(row.wait?.as_secs_f64() * 1e3));
     let sampled =
         |value: fn(&Sample) -> Option<f64>| Vec::from_iter(model.samples.iter().map(value));
     let charts = [

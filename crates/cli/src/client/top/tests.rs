@@ -3,7 +3,7 @@ use std::time::Duration;
 use kestrel_api::client::{Event, TimedEvent};
 use kestrel_api::proto;
 use kestrel_protocol::{BlockInfo, Contact, MemberRow, PeerTable, Time};
-use kestrel_shred::{BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockRef, Lane, PublicKey, Slot};
 use ratatui::Terminal;
 use ratatui::backend::TestBackend;
 
@@ -106,4 +106,21 @@ fn the_history_is_bounded() {
         model.note(News::Snapshot(snapshot(step, 0).into()));
     }
     assert_eq!((model.slots.len(), model.samples.len()), (KEPT, KEPT));
+}
+
+#[test]
+fn with_lanes_a_slot_shows_the_bytes_of_all_and_the_outcome_of_the_worst() {
+    let mut first = snapshot(1, 0);
+    let lane = |root| {
+        let root = Some(BlockRef::made_up(Slot(root), 1));
+        kestrel_api::client::LaneStatus { root, start: None, tip: root }
+    };
+    first.status.lanes = [7, 3, 7].map(lane).into();
+    let mut model = Model::new(first);
+    for (lane, event) in [(0, repaired(8)), (1, Event::Missing(Slot(8))), (2, repaired(8))] {
+        let timed = TimedEvent { lane: Some(Lane(lane)), at: Time(1), replayed: false, event };
+        model.note(News::Event(timed.into()));
+    }
+    assert_shows(&model, "8 missing 4.00MB ? 1");
+    assert_shows(&model, "lane 1 has the oldest root, 3");
 }
