@@ -56,6 +56,10 @@ simulator's tests failed, in a run that left out the random searches. Two of the
 
 Until the rates change, a simulated node carries about twice the stream that a real one does.
 
-The model of the disk errs the other way. It shares a sync only with the write just before, so sets that come in between make each block pay 2 ms, and a node completes
-about 500 blocks a second. The real log shares each commit among all that wait. `all-propose`, with 1,500 blocks a second, is therefore late in the simulator for a reason
-that no real node has. The second commit mends that too.
+## The disk
+
+The model of the disk erred the other way. It shared a sync only with the write just before, so sets that came in between made each block pay 2 ms, and a node completed
+about 500 blocks a second. The real log shares each commit among all that wait. `all-propose`, with 1,500 blocks a second, was therefore late for a reason that no real node has.
+
+The disk's change is now in force by itself. The three tests above pass with it, so their failures came from the processor's rates. One run of the whole `all-propose` (seed 602)
+had every block on time, with a p99 of 174 ms and 1.67 wire bytes. Its worst lane had 255 ms, and its worst region 233. The same code was not run with the old disk.

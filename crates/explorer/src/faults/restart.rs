@@ -330,11 +330,14 @@ fn check_start(world: &Rc<World>, node: usize, start: Option<StartCut>) {
     world.counts().starts += 1;
     let joins_late = world.nodes[node].engine.borrow().joins_late;
     let is_log_ruined = world.nodes[node].whole().stored.is_log_ruined;
-    if joins_late && is_log_ruined {
-        // If damage has taken the node's chain, the engine joins again, and its chain begins anew.
+    if is_log_ruined {
+        // If damage has taken the blocks after the subscriber's root, and the chain now begins later, so does the subscriber.
+        let can_resume = |lane, seen| match stepped.protocol().root_of(lane) {
+            None => !joins_late,
+            Some(_) => stepped.protocol().start_of(lane).is_none_or(|it| it.parent <= Some(seen)),
+        };
         let subscribers = &mut world.nodes[node].engine.borrow_mut().subscribers;
-        subscribers
-            .retain(|&lane, it| it.root.is_none() || stepped.protocol().root_of(lane).is_some());
+        subscribers.retain(|&lane, it| it.root.is_none_or(|seen| can_resume(lane, seen)));
     }
     world.check_lanes(node, |model, ledger| {
         model.restart(ledger, stepped.protocol(), &stepped.reader())
