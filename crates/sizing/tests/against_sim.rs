@@ -307,12 +307,15 @@ fn it_says_from_which_size_of_block_keys_count_more_than_stake() {
             "network.link_mbit = 1000\nlanes.count = 16\nvalidators.stake = 'equal'",
             CALM,
         );
-        case.set(&format!("blocks.size={bytes}B")).plan().splitting.unwrap()
+        case.set("blocks.size=1kB").set(&format!("blocks.max={bytes}B")).plan().splitting.unwrap()
     };
     let (light, heavy) = (splitting(50_000), splitting(2_000_000));
-    // At the highest rate, the other two thirds of the keys have room for nine eighths of an equal share.
+    // The stream takes a third of a link and duty may take 40%, so the other two thirds of the keys carry four fifths.
     assert!((light.stakes[0].split - 0.01).abs() < 0.001, "{light:?}");
-    assert!(heavy.stakes[0].split > 0.249 && heavy.stakes[0].in_one_key < 0.011, "{heavy:?}");
+    assert!(
+        (heavy.stakes[0].split - 0.2).abs() < 0.001 && heavy.stakes[0].in_one_key < 0.011,
+        "{heavy:?}"
+    );
     let from = light.even_from_block_bytes.unwrap();
     let [below, at] = [from * 9 / 10, from].map(|bytes| splitting(bytes).stakes[0].split);
     assert!(below < 1.0 / 6.0 && at >= 1.0 / 6.0, "{below} and {at}, at {from}");
