@@ -105,8 +105,8 @@ pub struct NetworkStats {
     /// The GSO batches that the kernel refused and then took one datagram at a time, as it does when
     /// a route's MTU is too small.
     pub gso_refusals: u64,
-    /// The datagrams that the kernel dropped because the receive buffer was full. A GRO batch
-    /// counts as one. Only Linux reports this.
+    /// The datagrams that the kernel dropped because the receive buffer was full. With GRO this is
+    /// an estimate, since the kernel counts only batches. Only Linux reports this.
     pub socket_drops: u64,
     /// Datagrams not sent, since the send queue or the send buffer stayed full.
     pub send_drops: u64,

@@ -24,7 +24,11 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
         ("socket_sent_bytes", "UDP payload bytes sent.", network.bytes_sent),
         ("socket_gso_packets", "Datagrams sent with GSO.", network.packets_sent_with_gso),
         ("gso_refusals", "GSO batches that a route took only singly.", network.gso_refusals),
-        ("socket_drops", "Datagrams lost to a full receive buffer.", network.socket_drops),
+        (
+            "socket_drops",
+            "Datagrams lost to a full receive buffer; an estimate with GRO.",
+            network.socket_drops,
+        ),
         ("send_drops", "Datagrams lost to a full send queue or buffer.", network.send_drops),
         ("send_errors", "Datagrams that the kernel refused to send.", network.send_errors),
         ("disk_failed_writes", "Writes to the store that failed.", disk.failed_writes),

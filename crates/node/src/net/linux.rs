@@ -161,8 +161,8 @@ pub fn claim_arrivals(receiver: &UdpSocket) -> io::Result<()> {
 }
 
 /// How many datagrams or GRO batches the kernel has dropped because the receive buffer was full.
-pub fn overflows(socket: &UdpSocket) -> u64 {
-    memory_info(socket, libc::SK_MEMINFO_DROPS).into()
+pub fn overflows(socket: &UdpSocket) -> u32 {
+    memory_info(socket, libc::SK_MEMINFO_DROPS)
 }
 
 /// The memory of the socket's datagrams that have not yet left the machine. It is more than their length.

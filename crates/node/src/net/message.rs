@@ -34,3 +34,9 @@ pub struct RecvMeta {
     pub len: usize,
     pub datagram_len: usize,
 }
+
+impl RecvMeta {
+    pub fn datagrams(&self) -> usize {
+        self.len.div_ceil(self.datagram_len.max(1)).max(1)
+    }
+}

@@ -12,6 +12,7 @@ mod message;
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]
 mod os;
 pub(crate) mod outbox;
+mod overflows;
 pub(crate) mod readers;
 pub(crate) mod resolver;
 mod sending;

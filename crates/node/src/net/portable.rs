@@ -44,6 +44,6 @@ pub fn queued_bytes(_: &UdpSocket) -> usize {
     0
 }
 
-pub fn overflows(_: &UdpSocket) -> u64 {
+pub fn overflows(_: &UdpSocket) -> u32 {
     0
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -11,6 +11,7 @@ use socket2::{Domain, SockRef, Type};
 
 use crate::net::message::{BATCH, GsoBatch, RecvMeta};
 use crate::net::os;
+use crate::net::overflows::Overflows;
 use crate::net::sending::Sending;
 
 /// The size of one receive buffer. GRO can fill 64 KiB. The extra bytes keep the buffers from all
@@ -58,6 +59,7 @@ pub struct Socket {
     address: SocketAddr,
     gso: bool,
     gro: bool,
+    overflows: Mutex<Overflows>,
 }
 
 impl Socket {
@@ -78,7 +80,8 @@ impl Socket {
         socket.bind(&address.into())?;
         let udp = Arc::new(UdpSocket::from(socket));
         let (gso, gro) = (offloads && os::has_gso(&udp), offloads && os::enable_gro(&udp));
-        Ok(Self { address: udp.local_addr()?, sending: Sending::new(udp.clone()), udp, gso, gro })
+        let (sending, overflows) = (Sending::new(udp.clone()), Mutex::default());
+        Ok(Self { address: udp.local_addr()?, sending, udp, gso, gro, overflows })
     }
 
     /// The address to which the socket is bound.
@@ -102,6 +105,11 @@ impl Socket {
         let buffers = inbox.buffers.chunks_mut(RECV_BUFFER_BYTES);
         // An error only says that nothing is waiting, or that an earlier datagram bounced.
         let _ = os::receive(&self.udp, buffers, &mut inbox.metas);
+        if !inbox.metas.is_empty() {
+            let datagrams = inbox.metas.iter().map(RecvMeta::datagrams).sum();
+            let mut overflows = self.overflows.lock().expect("no holder panics");
+            overflows.weigh(os::overflows(&self.udp), datagrams, inbox.metas.len());
+        }
     }
 
     /// Sends as many of `gso_batches` as the kernel takes, in order, and returns how many.
@@ -144,10 +152,10 @@ impl Socket {
         SockRef::from(&self.udp).recv_buffer_size().unwrap_or(0)
     }
 
-    /// How many datagrams or GRO batches the kernel has dropped because the receive buffer was
-    /// full. It is 0 on systems that do not report this.
+    /// How many datagrams the kernel has dropped because the receive buffer was full. With GRO it is estimated from
+    /// the batches that were received. It is 0 on systems that do not report drops.
     pub fn overflows(&self) -> u64 {
-        os::overflows(&self.udp)
+        self.overflows.lock().expect("no holder panics").datagrams(os::overflows(&self.udp))
     }
 }
 

@@ -47,3 +47,20 @@ fn datagrams_that_overflow_the_receive_buffer_are_counted() {
     assert_eq!(sender.send(&[batch; 50]).unwrap(), 50);
     assert!((30..50).contains(&receiver.overflows()));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn every_datagram_of_a_dropped_gro_batch_is_counted() {
+    let (sender, receiver) =
+        (bind("127.0.0.1:0", 1 << 20, true), bind("127.0.0.1:0", 30_000, true));
+    let (mut inbox, mut lost) = (Inbox::default(), 0);
+    for datagrams in [40, 1, 7].map(|it| if sender.has_gso() { it } else { 1 }) {
+        let bytes = &vec![0; datagrams * 1000];
+        let batch = GsoBatch { to: receiver.address(), bytes, datagram_len: 1000 };
+        lost += datagrams * sender.send(&[batch; 60]).unwrap();
+        receiver.receive(&mut inbox);
+        lost -= inbox.datagrams().count();
+        assert_eq!(receiver.overflows(), lost as u64);
+    }
+    assert!(lost > 0);
+}
