@@ -333,6 +333,20 @@ pub(crate) fn not_ready(number: i32) -> NotReady {
     }
 }
 
+impl From<kestrel_protocol::Term> for proto::Term {
+    fn from(term: kestrel_protocol::Term) -> Self {
+        Self { number: term.number, holder: name_bytes(term.holder.0), floor: term.floor.0 }
+    }
+}
+
+impl TryFrom<proto::Term> for kestrel_protocol::Term {
+    type Error = Status;
+
+    fn try_from(proto::Term { number, holder, floor }: proto::Term) -> Result<Self, Status> {
+        Ok(Self { number, holder: PublicKey(name("holder", &holder)?), floor: Slot(floor) })
+    }
+}
+
 impl proto::SignRequest {
     /// The request as a signer is shown it, in a cluster that has so many lanes.
     pub fn new(request: SignRequest, lanes: Lanes) -> Self {
@@ -345,6 +359,7 @@ impl proto::SignRequest {
             number: header.number.into(),
             set_id: name_bytes(header.id().0),
             message: request.message().to_vec().into(),
+            ..Self::default()
         }
     }
 }

@@ -33,6 +33,8 @@ pub struct NodeFile {
     /// The validator's public key, if a client of the API holds its secret.
     #[serde(default, deserialize_with = "remote_signer")]
     remote_signer: Option<RemoteSigner>,
+    /// A key of this host's own, which makes the node a hot spare.
+    pub spare_key_file: Option<PathBuf>,
     pub validator_file: PathBuf,
     /// `false` runs the transport alone. That spares a team with its own store a second copy of each block, and the wait
     /// for its sync. It must be said, so that a config which has lost its `data_dir` is refused. See journal/transport.md.
@@ -169,6 +171,7 @@ impl NodeFile {
         let optional = [
             &mut file.data_dir,
             &mut file.signing_key_file,
+            &mut file.spare_key_file,
             token_file,
             tls_certificate_file,
             tls_key_file,
@@ -211,6 +214,8 @@ impl NodeFile {
             (None, Some(remote)) => Some(Arc::new(remote.clone())),
             (Some(_), Some(_)) => bail!("give signing_key_file or remote_signer, and not both"),
         };
+        let spare_key = self.spare_key_file.as_deref().map(read_key_file);
+        config.spare_key = spare_key.transpose().context("spare_key_file")?;
         (config.bind, config.public_ip) = (self.bind, self.public_ip);
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
         config.trusted_upstreams = self.trusted_upstreams.clone();

@@ -327,6 +327,19 @@ impl Link {
         self.out.peers.follow_addresses(&self.env.cluster, self.env.now);
     }
 
+    /// Goes on under other keys of its own, as when a spare becomes the validator.
+    pub fn change_keys(&mut self, keys: NodeKeys) {
+        let cluster = self.env.cluster.clone();
+        let everyone = Vec::from_iter(cluster.indices());
+        let pair_keys = self.env.compute.pair_keys(&cluster, &keys, &everyone);
+        self.out.authenticator_mut().change_own_key(&keys.transport_key.public(), pair_keys);
+        (self.env.public_key, self.keys) = (keys.key, keys);
+        self.env.set_cluster(cluster);
+        self.env.update_link_rate();
+        self.note_earlier_process();
+        self.env.me.into_iter().for_each(|me| self.forget_peer(me));
+    }
+
     /// Takes the time of an input, and puts the addresses and transport keys of the running epoch in force if
     /// another has begun to run.
     ///

@@ -81,6 +81,12 @@ pub struct Config {
     /// each block waits for it once: 5 ms more with a signer that takes 5 ms. Set it if the key
     /// lives in a hardware module or on another machine. See `journal/keys.md`.
     pub signer: Option<Arc<dyn Signer>>,
+    /// A key of this host's own, which makes the node a hot spare. It follows under this key, through its
+    /// `upstreams`, until it [takes over](crate::Node::take_over) as the validator of `key` and `signer`.
+    ///
+    /// A spare leads within two slots of a takeover, with nothing to catch up on. It is off because a validator's
+    /// first host must start as the validator. Set it on every further host. See `journal/hot-spare.md`.
+    pub spare_key: Option<SecretKey>,
     /// Where blocks are kept. [`Node::format`](crate::Node::format) makes it, and only one node can have it open.
     /// It is empty if there is no ledger.
     pub data_dir: PathBuf,
@@ -180,6 +186,7 @@ impl Config {
             cluster,
             key,
             signer: None,
+            spare_key: None,
             data_dir: data_dir.into(),
             bind: None,
             upstreams: Vec::new(),
@@ -220,6 +227,7 @@ impl Config {
     pub(crate) fn setting_for_ledger(&self) -> Option<&'static str> {
         let settings = [
             ("data_dir", self.folder().is_ok()),
+            ("spare_key", self.spare_key.is_some()),
             ("upstreams", !self.upstreams.is_empty()),
             ("trusted_upstreams", !self.trusted_upstreams.is_empty()),
             ("feed", self.feed != FeedPolicy::default()),

@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use kestrel_protocol::{BadCluster, FetchError, OpenError, PublishError, RootError, VoteError};
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 
+use crate::takeover::TakeoverError;
+
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
@@ -36,6 +38,8 @@ pub enum StartError {
     NoFolder,
     #[error("`{0}` needs the ledger; remove it from the config, or run a full node")]
     NeedsLedger(&'static str),
+    #[error("the spare key is a validator's key; give the spare one of its own (`kestrel keygen`)")]
+    SpareKeyInUse,
     #[error("cannot listen on UDP {0}: {1}")]
     Bind(SocketAddr, io::Error),
     #[error("cannot start the node's threads: {0}")]
@@ -62,6 +66,8 @@ pub enum Error {
     Open(#[from] OpenError),
     #[error(transparent)]
     Vote(#[from] VoteError),
+    #[error(transparent)]
+    Takeover(#[from] TakeoverError),
     #[error("block {0} cannot exist, because its id is that of a block of another slot")]
     WrongSlot(BlockRef),
     #[error(

@@ -83,6 +83,7 @@ mod signer;
 mod start;
 mod stats;
 mod status;
+mod takeover;
 mod transport;
 mod workers;
 
@@ -107,8 +108,8 @@ pub use files::{
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{
     self as protocol, BlockInfo, Cluster, EpochSpec, Event, FeedPolicy, FeedStatus, HeldProof,
-    MAX_VOTE_BYTES, NotCurrent, NotReady, PathReport, PeerTable, ScheduleKind, SignerFault, Time,
-    Topic, Validator, ValidatorFile, VoteError,
+    MAX_VOTE_BYTES, NotCurrent, NotReady, PathReport, PeerTable, ScheduleKind, SignerFault, Term,
+    Time, Topic, Validator, ValidatorFile, VoteError,
 };
 pub use kestrel_shred::{
     self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, Lane, Lanes, PublicKey,
@@ -121,9 +122,10 @@ pub use net::resolver::{BadTrustedUpstream, BadUpstream, TrustedUpstream, Upstre
 pub use node::{Node, RootOutcome};
 pub use pollster::block_on;
 pub use serving::{BlockRequest, BlockRequests, MAX_OPEN_BLOCK_REQUESTS};
-pub use signer::{PendingSignature, Signer};
+pub use signer::{Fencing, PendingSignature, Signer};
 pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, OutcomeStats, Stats};
 pub use status::{Fork, Forks, LaneStatus, Status, UNSERVED_ADVICE};
+pub use takeover::{TakeoverError, Ticket};
 pub use transport::Transport;
 
 /// Compiles and runs the README's example with the documentation tests.

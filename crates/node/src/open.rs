@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::{
-    BadCluster, EpochSpec, Identity, NodeKeys, Protocol, Time, TreeCompute, WallOffset,
-};
+use kestrel_protocol::{BadCluster, EpochSpec, Identity, Protocol, Time, TreeCompute, WallOffset};
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::{Reader, Store};
 
@@ -12,6 +10,7 @@ use crate::client::numbering::blocks_of;
 use crate::config::{Config, Start, StartCut};
 use crate::error::{Error, StartError};
 use crate::files::sync_file_system;
+use crate::takeover::HostKeys;
 
 /// A node that has no socket or threads yet.
 pub(crate) struct Opened {
@@ -55,12 +54,18 @@ pub(crate) fn open(
 
     let (now, wall) = read_clock();
     let cluster = Arc::new(config.cluster.clone().with_wall_offset(wall));
-    let identity = Identity { keys: NodeKeys { key, transport_key: config.key.clone() }, seed };
+    let host = HostKeys::new(config, key);
+    let identity = Identity { keys: host.in_term(None), seed };
     let stored_fill = recovered.instructions.fill_from;
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
     if !store.is_new() {
         protocol.note_earlier_process();
     }
+    let is_taken = |it| protocol.me().is_some() || [key, config.key.public()].contains(&it);
+    if host.spare_key().is_some_and(is_taken) {
+        return Err(StartError::SpareKeyInUse);
+    }
+    protocol.change_keys(now, host.in_term(protocol.term()));
 
     store.keep_reserve(protocol.cluster().largest_block_bytes());
     protocol.declare_link(config.link_mbit);

@@ -169,10 +169,10 @@ impl SteppedNode {
         let (client_reads, reads, archive_reads) = Reads::new();
         let (alive, running) = watch::channel(());
         let address = watch::channel(NO_ADDRESS).1;
-        let (signing, signer_queue) = Signing::new(config.signer(), mailer.for_signer());
+        let (signing, signer_queue) = Signing::new(&config, key, mailer.clone());
         let transport = Transport::new(
             &config,
-            key,
+            signing.host.clone(),
             address,
             mailer.clone(),
             Some(client_reads.clone()),

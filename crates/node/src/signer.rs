@@ -3,14 +3,20 @@
 //! The signing key signs set headers and nothing else, so only publishing ever waits for a signer.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::{fmt, io, thread};
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::SignerFault;
+use kestrel_protocol::{SignerFault, Term};
 use kestrel_shred::{PublicKey, SecretKey, SignRequest, Signature, Slot, VerifiedHeader};
 
+use crate::client::command::LedgerCommand;
+use crate::client::mailbox::Mailer;
+use crate::config::Config;
 use crate::layers::Layers;
+use crate::reply::Reply;
+use crate::takeover::HostKeys;
 
 /// The most requests that may wait for the signer's thread. The largest block makes 257 with the
 /// default coding rule.
@@ -56,7 +62,24 @@ pub trait Signer: Send + Sync {
     fn sign_at_once(&self, _request: &SignRequest) -> Option<VerifiedHeader> {
         None
     }
+
+    /// Fences the validator's other hosts for a [takeover](crate::Node::take_over). A signer that the hosts do not
+    /// share keeps the default, and a takeover then needs a handover.
+    ///
+    /// Refuse unless the `claim` has a higher number than the latest term, or is that term. Before you answer, make it
+    /// durable that only the claim's holder is signed for. Answer with the claim, its floor raised above every slot
+    /// that has been signed.
+    fn begin_term(&self, _claim: Term) -> Option<Fencing> {
+        None
+    }
+
+    /// Takes a function to call with the latest term, now and whenever another begins. That is how a node learns that
+    /// it has been fenced, and stands by.
+    fn report_terms(&self, _report: Box<dyn Fn(Term) + Send + Sync>) {}
 }
+
+/// The coming answer to [`Signer::begin_term`]: the term, or why it was refused.
+pub type Fencing = Pin<Box<dyn Future<Output = Result<Term, String>> + Send>>;
 
 impl Signer for SecretKey {
     fn public_key(&self) -> PublicKey {
@@ -135,6 +158,7 @@ impl fmt::Debug for PendingSignature {
 
 /// The packet thread's end of the way to the signer. No method waits.
 pub(crate) struct Signing {
+    pub(crate) host: Arc<HostKeys>,
     signer: Arc<dyn Signer>,
     queue: Sender<PendingSignature>,
     report: Report,
@@ -143,14 +167,18 @@ pub(crate) struct Signing {
 }
 
 impl Signing {
-    /// `report` must bring each answer to the packet thread.
-    pub(crate) fn new(
-        signer: Arc<dyn Signer>,
-        report: impl Fn(Answer) + Send + Sync + 'static,
-    ) -> (Self, SignerQueue) {
+    /// Whatever the signer of the validator `key` says is posted to `mailer`.
+    pub(crate) fn new(config: &Config, key: PublicKey, mailer: Mailer) -> (Self, SignerQueue) {
+        let (signer, host) = (config.signer(), Arc::new(HostKeys::new(config, key)));
+        let report = Arc::new(mailer.for_signer());
+        if config.folder().is_ok() {
+            signer.report_terms(Box::new(move |term| {
+                mailer.send_now(LedgerCommand::EnterTerm(term, Reply::new().0).into())
+            }));
+        }
         let (queue, requests) = crossbeam_channel::unbounded();
         let other_end = SignerQueue { signer: signer.clone(), requests };
-        (Self { signer, queue, report: Arc::new(report), blocks: BTreeMap::new() }, other_end)
+        (Self { host, signer, queue, report, blocks: BTreeMap::new() }, other_end)
     }
 
     /// Returns the signature, if the signer gives it at once. Otherwise the answer is reported later.

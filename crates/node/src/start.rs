@@ -100,12 +100,14 @@ fn launch(
     mut layers: Layers,
     back: impl FnOnce(Mailer) -> io::Result<Backing>,
 ) -> Result<Transport, StartError> {
-    let listed = default_bind(layers.cluster(), &key, clock.now());
-    let listener = listen(&config, key, listed)?;
+    let own_key = config.spare_key.as_ref().map_or(key, |it| it.public());
+    let listed = default_bind(layers.cluster(), &own_key, clock.now());
+    let listener = listen(&config, own_key, listed)?;
     let (address, socket) = (listener.watch_address(), listener.socket.clone());
 
     let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
-    let (signing, signer_queue) = Signing::new(config.signer(), mailer.for_signer());
+    let (signing, signer_queue) = Signing::new(&config, key, mailer.clone());
+    let host = signing.host.clone();
     if config.signer.is_some() {
         signer_queue.start().map_err(StartError::Threads)?;
     }
@@ -130,7 +132,7 @@ fn launch(
         .name("kestrel-packets".into())
         .spawn(run)
         .map_err(StartError::Threads)?;
-    Ok(Transport::new(&config, key, address, mailer, reads, running))
+    Ok(Transport::new(&config, host, address, mailer, reads, running))
 }
 
 fn listen(

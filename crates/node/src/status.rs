@@ -28,8 +28,13 @@ pub const UNSERVED_ADVICE: &str = "check the block's id and the network, and giv
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Status {
-    /// The node's public key.
+    /// The node's public key. That of a spare is its validator's.
     pub key: PublicKey,
+    /// Whether another host is that validator. The node then has no stake and no leader slots, until it
+    /// [takes over](crate::Node::take_over).
+    pub stands_by: bool,
+    /// The latest takeover that it knows of.
+    pub term: Option<kestrel_protocol::Term>,
     /// The address to which its UDP socket is bound.
     pub address: SocketAddr,
     /// Whether it has a ledger. Without one it has no root or tip, is never current, and is ready whenever it has the
@@ -137,6 +142,8 @@ impl Status {
         };
         Self {
             key,
+            stands_by: protocol.keys().key != key,
+            term: ledger.and_then(Protocol::term),
             address,
             has_ledger: ledger.is_some(),
             cluster: cluster.id(),
@@ -181,7 +188,7 @@ impl Status {
             .flat_map(|slot| view.shown().map(move |lane| (slot, lane)))
             .take(MOST_LEADERS_LOOKED_UP);
         let led = places.filter(|&(slot, lane)| {
-            cluster.signer(view.lanes.place(slot, lane)) == Some(&self.key)
+            !self.stands_by && cluster.signer(view.lanes.place(slot, lane)) == Some(&self.key)
         });
         let (next_leader_slots, next_leader_lanes) = led.take(MAX_LISTED_LEADER_SLOTS).unzip();
         Self { next_leader_slots, next_leader_lanes, ..self }

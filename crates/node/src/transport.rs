@@ -25,6 +25,7 @@ use crate::serving::BlockRequests;
 use crate::signer::Signer;
 use crate::stats::Stats;
 use crate::status::Status;
+use crate::takeover::HostKeys;
 
 /// The part of a validator that sends and receives blocks and votes. It runs [alone](Self::start), or inside a [`Node`](crate::Node).
 /// Clones refer to the same one, which stops when the last clone is dropped.
@@ -35,6 +36,7 @@ use crate::status::Status;
 #[derive(Clone)]
 pub struct Transport {
     pub(crate) key: PublicKey,
+    pub(crate) host: Arc<HostKeys>,
     pub(crate) view: View,
     pub(crate) signer: Option<Arc<dyn Signer>>,
     pub(crate) address: watch::Receiver<SocketAddr>,
@@ -48,7 +50,7 @@ pub struct Transport {
 impl Transport {
     pub(crate) fn new(
         config: &Config,
-        key: PublicKey,
+        host: Arc<HostKeys>,
         address: watch::Receiver<SocketAddr>,
         mailer: Mailer,
         reads: Option<Reads>,
@@ -56,7 +58,7 @@ impl Transport {
     ) -> Self {
         let (view, signer) = (View::of_all(config.cluster.lanes()), config.signer.clone());
         let stop_on_drop = Arc::new(StopOnDrop(mailer));
-        Self { key, view, signer, address, stop_on_drop, reads, running }
+        Self { key: host.validator.key, host, view, signer, address, stop_on_drop, reads, running }
     }
 
     /// How many lanes the cluster has.
@@ -85,7 +87,7 @@ impl Transport {
         let _closed = self.running.clone().changed().await;
     }
 
-    /// This validator's key.
+    /// This validator's key, also while the node [stands by](Status::stands_by).
     pub fn key(&self) -> PublicKey {
         self.key
     }

@@ -363,6 +363,11 @@ impl History {
         let fill_from = Some(Slot(0));
         Instructions {
             signing_floor: Some(Slot(u64::MAX)),
+            term: Some(kestrel_protocol::Term {
+                number: 2,
+                holder: kestrel_shred::PublicKey([3; 32]),
+                floor: Slot(4),
+            }),
             starts: Vec::from_iter(start),
             fill_from,
             file_digest: Some(78),

@@ -185,6 +185,10 @@ pub struct NodeStatus {
     pub unserved_slot: Option<Slot>,
     /// The floor below which it signs nothing; `None` while it waits for one, and so does not lead.
     pub signing_floor: Option<Slot>,
+    /// Whether another host is the validator `key`.
+    pub stands_by: bool,
+    /// The latest takeover that the node knows of.
+    pub term: Option<kestrel_protocol::Term>,
     pub disk_free_bytes: u64,
     pub disk_filling: bool,
     pub archive: Option<proto::ArchiveStatus>,
@@ -267,6 +271,8 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             signer_fault: Some(status.signer_fault).filter(|why| !why.is_empty()),
             signer_down: status.signer_down,
             signing_floor: status.signing_floor.map(Slot),
+            stands_by: status.stands_by,
+            term: status.term.map(TryInto::try_into).transpose()?,
             unserved_slot: status.unserved_slot.map(Slot),
             disk_free_bytes: status.disk_free_bytes,
             disk_filling: status.disk_filling,

@@ -29,7 +29,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use kestrel_node::{Block, Delivery, Topic};
-use kestrel_protocol::{BlockInfo, EpochSpec, HeldProof, PeerTable};
+use kestrel_protocol::{BlockInfo, EpochSpec, HeldProof, PeerTable, Term};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 use tokio::net::lookup_host;
 use tokio::sync::mpsc;
@@ -42,7 +42,9 @@ use tonic::{Request, Status};
 pub use self::answers::{Event, Forks, LaneStatus, NodeStatus, Piece, TimedEvent};
 pub use self::blocks::{BlockRange, BlockRequests, Deliveries};
 use self::connection::Connection;
-pub use self::streams::{BlockReader, ByteStream, Publisher, SignRequests, Subscription, Votes};
+pub use self::streams::{
+    BlockReader, ByteStream, Publisher, SignRequests, SignerTask, Subscription, Votes,
+};
 use crate::convert::{keys, name_bytes};
 use crate::proto;
 use crate::proto::turbine_client::TurbineClient;
@@ -408,9 +410,43 @@ impl Client {
         started: SystemTime,
         is_returning: bool,
     ) -> Result<SignRequests, Status> {
-        let (answers, messages) = SignRequests::messages(key, started, is_returning);
+        self.sign(SignRequests::greeting(key, started, is_returning)).await
+    }
+
+    /// Like [`Self::sign_since`], for a signer that the validator's hosts share, and whose latest term is `term`.
+    /// Read the call with [`SignRequests::next_task`].
+    pub async fn sign_in_terms(
+        &self,
+        key: PublicKey,
+        started: SystemTime,
+        is_returning: bool,
+        term: Option<Term>,
+    ) -> Result<SignRequests, Status> {
+        let first = SignRequests::greeting(key, started, is_returning);
+        let latest_term = term.map(Into::into);
+        self.sign(proto::SignerMessage { keeps_terms: true, latest_term, ..first }).await
+    }
+
+    async fn sign(&self, first: proto::SignerMessage) -> Result<SignRequests, Status> {
+        let (answers, messages) = SignRequests::messages(first);
         let requests = self.stub().sign(self.request(messages)).await?.into_inner();
         Ok(SignRequests { requests, answers })
+    }
+
+    /// A spare's bid to be the validator, for [`Self::take_over`]. Making one changes nothing.
+    pub async fn bid(&self) -> Result<proto::Ticket, Status> {
+        Ok(self.stub().bid(self.request(proto::Nothing {})).await?.into_inner())
+    }
+
+    /// Makes the validator stand by in favour of the spare that has made `bid`, and returns that one's ticket.
+    pub async fn hand_over(&self, bid: proto::Ticket) -> Result<proto::Ticket, Status> {
+        Ok(self.stub().hand_over(self.request(bid)).await?.into_inner())
+    }
+
+    /// Makes a spare the validator. Give it its own bid if the hosts share a signer, and otherwise
+    /// the old host's [answer](Self::hand_over) to that.
+    pub async fn take_over(&self, ticket: proto::Ticket) -> Result<Term, Status> {
+        self.stub().take_over(self.request(ticket)).await?.into_inner().try_into()
     }
 
     /// The completed blocks above the root.

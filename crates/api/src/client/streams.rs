@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use kestrel_node::Vote;
-use kestrel_protocol::{BlockInfo, MAX_BLOCK_BYTES};
+use kestrel_protocol::{BlockInfo, MAX_BLOCK_BYTES, Term};
 use kestrel_shred::{BlockRef, Lane, PublicKey, SignRequest, Signature, Slot};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -153,19 +153,26 @@ pub struct SignRequests {
 }
 
 impl SignRequests {
-    /// The messages of the signer that has `key`, and the way to add its answers to them.
-    pub(super) fn messages(
+    /// The first message of the signer that has `key`.
+    pub(super) fn greeting(
         key: PublicKey,
         started: SystemTime,
         is_returning: bool,
-    ) -> (mpsc::Sender<signer_message::Part>, impl Stream<Item = SignerMessage>) {
-        let (answers, rest) = mpsc::channel(WAITING_MESSAGES);
-        let first = SignerMessage {
+    ) -> SignerMessage {
+        SignerMessage {
             part: Some(signer_message::Part::Key(name_bytes(key.0))),
             started_unix_nanos: started.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos()
                 as u64,
             is_returning,
-        };
+            ..SignerMessage::default()
+        }
+    }
+
+    /// A signer's messages, and the way to add its answers to them.
+    pub(super) fn messages(
+        first: SignerMessage,
+    ) -> (mpsc::Sender<signer_message::Part>, impl Stream<Item = SignerMessage>) {
+        let (answers, rest) = mpsc::channel(WAITING_MESSAGES);
         let rest = ReceiverStream::new(rest);
         let rest = rest.map(|part| SignerMessage { part: Some(part), ..SignerMessage::default() });
         (answers, tokio_stream::once(first).chain(rest))
@@ -185,6 +192,38 @@ impl SignRequests {
         let answer = signer_message::Answer { set_id, outcome: Some(outcome) };
         let _ = self.answers.send(signer_message::Part::Answer(answer)).await;
     }
+
+    /// Like [`Self::next`], for a signer that keeps terms. Cancel-safe.
+    pub async fn next_task(&mut self) -> Result<SignerTask, Status> {
+        let request = self.requests.message().await?.ok_or_else(ended)?;
+        if let Some(claim) = request.claim {
+            return claim.try_into().map(SignerTask::Claim);
+        }
+        let spare_key = Some(&request.spare_key).filter(|it| !it.is_empty());
+        let spare_key =
+            spare_key.map(|it| crate::convert::name("spare_key", it).map(PublicKey)).transpose()?;
+        Ok(SignerTask::Sign(request.try_into()?, spare_key))
+    }
+
+    /// Answers the oldest open claim with the term that has begun, or with the reason for refusing it.
+    pub async fn answer_claim(&self, answer: Result<Term, String>) {
+        use signer_message::Part::{ClaimRefusal, Granted};
+        let _ = self.answers.send(answer.map_or_else(ClaimRefusal, |it| Granted(it.into()))).await;
+    }
+
+    /// Tells the node that a term has begun, at whichever host.
+    pub async fn report_term(&self, term: Term) {
+        let _ = self.answers.send(signer_message::Part::TermBegun(term.into())).await;
+    }
+}
+
+/// What a node asks of a signer that keeps terms.
+#[derive(Clone, Copy, Debug)]
+pub enum SignerTask {
+    /// To sign, for the host with this spare key. Once a term has begun, sign only for its holder.
+    Sign(SignRequest, Option<PublicKey>),
+    /// To begin this term. Refuse unless it has a higher number than the latest, or is the latest.
+    Claim(Term),
 }
 
 pub(super) fn ended() -> Status {

@@ -1,7 +1,7 @@
 //! The gRPC status code for each of the node's errors, as the .proto lists them.
 
 use kestrel_node::protocol::RootError;
-use kestrel_node::{Error, VoteError};
+use kestrel_node::{Error, TakeoverError, VoteError};
 use kestrel_protocol::{BadCluster, PublishError};
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
@@ -49,6 +49,10 @@ fn code(error: &Error) -> Code {
         Error::Epoch(BadCluster::TooManyWaiting) => Code::ResourceExhausted,
         Error::Epoch(_) | Error::BadParts => Code::InvalidArgument,
         Error::Open(_) | Error::NoLedger | Error::HasLedger => Code::FailedPrecondition,
+        Error::Takeover(TakeoverError::BadTicket) => Code::InvalidArgument,
+        Error::Takeover(TakeoverError::Overtaken(_)) => Code::Aborted,
+        Error::Takeover(TakeoverError::Signer(_)) => Code::Unavailable,
+        Error::Takeover(_) => Code::FailedPrecondition,
         Error::Replaced => Code::Aborted,
         Error::Fetch(_) => Code::ResourceExhausted,
 
@@ -73,6 +77,7 @@ fn publish_code(error: &PublishError) -> Code {
         | PublishError::TooLate(_)
         | PublishError::Unopened(_)
         | PublishError::NoSigningFloor
+        | PublishError::StandsBy
         | PublishError::BeforeStart(_) => Code::FailedPrecondition,
         PublishError::AlreadySigned(_) | PublishError::BelowSigningFloor { .. } => {
             Code::AlreadyExists

@@ -4,16 +4,18 @@
 //! connection which has died unnoticed cannot lock out a signer that has restarted. Only a signer
 //! that comes back after it was replaced does not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::stream::{self, Stream};
-use kestrel_node::{PendingSignature, Signer};
-use kestrel_shred::{Lanes, PublicKey, SetId, SignRequest};
+use kestrel_node::{Fencing, PendingSignature, Signer, Term};
+use kestrel_shred::{Lanes, PublicKey, SetId};
 use tokio::sync::mpsc::{self, error::TrySendError};
+use tokio::sync::oneshot;
 use tonic::{Status, Streaming};
 
-use crate::convert::name;
+use crate::convert::{name, name_bytes};
 use crate::proto::signer_message::{Answer, Part, answer::Outcome};
 use crate::proto::{self, SignerMessage};
 
@@ -31,18 +33,41 @@ pub struct RemoteSigner {
     key: PublicKey,
     /// The way to the latest client. It is closed once that client's call has ended.
     client: Arc<Mutex<Option<Client>>>,
+    reporter: TermReporter,
 }
+
+/// Tells the node of the terms that its signer knows.
+#[derive(Clone, Default)]
+struct TermReporter(Arc<Mutex<Option<Report>>>);
+
+type Report = Box<dyn Fn(Term) + Send + Sync>;
+
+impl TermReporter {
+    fn report(&self, term: Term) {
+        self.0.lock().expect("no holder panics").iter().for_each(|report| report(term));
+    }
+}
+
+impl fmt::Debug for TermReporter {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("TermReporter(..)")
+    }
+}
+
+type ClaimReplier = oneshot::Sender<Result<Term, String>>;
 
 #[derive(Clone, Debug)]
 struct Client {
     requests: mpsc::Sender<PendingSignature>,
+    /// It is `None` unless the client keeps terms.
+    claims: Option<mpsc::Sender<(Term, ClaimReplier)>>,
     started_unix_nanos: u64,
 }
 
 impl RemoteSigner {
     /// The signer of the validator `key`, which is down until a client connects.
     pub fn new(key: PublicKey) -> Self {
-        Self { key, client: Arc::default() }
+        Self { key, client: Arc::default(), reporter: TermReporter::default() }
     }
 
     fn client(&self) -> MutexGuard<'_, Option<Client>> {
@@ -54,7 +79,7 @@ impl RemoteSigner {
         &self,
         mut messages: Streaming<SignerMessage>,
     ) -> Result<Call, Status> {
-        let SignerMessage { part, started_unix_nanos, is_returning } =
+        let SignerMessage { part, started_unix_nanos, is_returning, keeps_terms, latest_term } =
             messages.message().await?.unwrap_or_default();
         let Some(Part::Key(key)) = part else {
             return Err(Status::invalid_argument("the first message must be `key`"));
@@ -64,6 +89,8 @@ impl RemoteSigner {
             let why = format!("this node is the validator {}, and not {key}", self.key);
             return Err(Status::failed_precondition(why));
         }
+        let latest_term = latest_term.map(Term::try_from).transpose()?;
+        let (claimer, claims) = mpsc::channel(1);
         let (sender, requests) = mpsc::channel(MAX_UNREAD_REQUESTS);
         let mut client = self.client();
         let is_later =
@@ -71,9 +98,12 @@ impl RemoteSigner {
         if is_returning && client.as_ref().is_some_and(is_later) {
             return Err(replaced());
         }
-        *client = Some(Client { requests: sender, started_unix_nanos });
+        latest_term.into_iter().for_each(|term| self.reporter.report(term));
+        let claimer = keeps_terms.then_some(claimer);
+        *client = Some(Client { requests: sender, claims: claimer, started_unix_nanos });
         tracing::info!("a signer has connected");
-        Ok(Call { messages, requests, unanswered: BTreeMap::new() })
+        let (reporter, (unanswered, open_claims)) = (self.reporter.clone(), Default::default());
+        Ok(Call { messages, requests, unanswered, claims, open_claims, reporter })
     }
 }
 
@@ -94,6 +124,23 @@ impl Signer for RemoteSigner {
     fn is_down(&self) -> bool {
         self.client().as_ref().is_none_or(|client| client.requests.is_closed())
     }
+
+    fn begin_term(&self, claim: Term) -> Option<Fencing> {
+        let claims = match self.client().clone().filter(|it| !it.requests.is_closed()) {
+            Some(client) => Some(client.claims?),
+            None => None,
+        };
+        Some(Box::pin(async move {
+            let (replier, reply) = oneshot::channel();
+            let gone = "it is not connected; start `kestrel sign` for this node, and try again";
+            claims.ok_or(gone)?.send((claim, replier)).await.or(Err(gone))?;
+            reply.await.or(Err(gone))?
+        }))
+    }
+
+    fn report_terms(&self, report: Report) {
+        *self.reporter.0.lock().expect("no holder panics") = Some(report);
+    }
 }
 
 const NOT_CONNECTED: &str = "it is not connected";
@@ -102,12 +149,20 @@ fn replaced() -> Status {
     Status::aborted("another signer has connected")
 }
 
+fn printable(refusal: &str) -> String {
+    refusal.chars().filter(|it| !it.is_control()).take(MAX_REFUSAL_CHARS).collect()
+}
+
 /// One client's `Sign` call. Dropping it fails the requests that the client has not answered.
 pub(super) struct Call {
     messages: Streaming<SignerMessage>,
     requests: mpsc::Receiver<PendingSignature>,
     /// At most the sets of the blocks that the node is publishing.
     unanswered: BTreeMap<SetId, PendingSignature>,
+    claims: mpsc::Receiver<(Term, ClaimReplier)>,
+    /// The claims that have been sent and not answered, in order.
+    open_claims: VecDeque<ClaimReplier>,
+    reporter: TermReporter,
 }
 
 impl Call {
@@ -115,23 +170,36 @@ impl Call {
     pub(super) fn into_requests(
         self,
         lanes: Lanes,
+        spare_key: Option<PublicKey>,
         stopped: impl Future<Output = ()>,
     ) -> impl Stream<Item = Result<proto::SignRequest, Status>> {
         stream::try_unfold((self, Box::pin(stopped)), move |(mut call, mut stopped)| async move {
             let request = tokio::select! {
-                request = call.next_request() => request?,
+                request = call.next_request(lanes, spare_key) => request?,
                 () = &mut stopped => return Err(Status::unavailable("the node has stopped")),
             };
-            Ok(request.map(|request| (proto::SignRequest::new(request, lanes), (call, stopped))))
+            Ok(request.map(|request| (request, (call, stopped))))
         })
     }
 
     /// Takes answers until there is a request to send; `None` if the client has ended its stream.
-    async fn next_request(&mut self) -> Result<Option<SignRequest>, Status> {
+    async fn next_request(
+        &mut self,
+        lanes: Lanes,
+        spare_key: Option<PublicKey>,
+    ) -> Result<Option<proto::SignRequest>, Status> {
         loop {
             tokio::select! {
                 message = self.messages.message() => match message?.map(|it| it.part) {
                     Some(Some(Part::Answer(answer))) => self.take_answer(answer)?,
+                    Some(Some(Part::Granted(term))) => {
+                        let term = term.try_into()?;
+                        // The caller may have given up, but the old host is fenced all the same.
+                        self.reporter.report(term);
+                        self.settle_claim(Ok(term));
+                    }
+                    Some(Some(Part::ClaimRefusal(why))) => self.settle_claim(Err(printable(&why))),
+                    Some(Some(Part::TermBegun(term))) => self.reporter.report(term.try_into()?),
                     Some(_) => return Err(Status::invalid_argument("expected an `answer`")),
                     None => return Ok(None),
                 },
@@ -141,10 +209,23 @@ impl Call {
                     if pending.is_wanted() {
                         let request = *pending.request();
                         self.unanswered.insert(request.header.id(), pending);
-                        return Ok(Some(request));
+                        let spare_key = spare_key.map(|it| name_bytes(it.0)).unwrap_or_default();
+                        let request = proto::SignRequest::new(request, lanes);
+                        return Ok(Some(proto::SignRequest { spare_key, ..request }));
                     }
                 }
+                Some((claim, replier)) = self.claims.recv() => {
+                    self.open_claims.push_back(replier);
+                    let claim = Some(claim.into());
+                    return Ok(Some(proto::SignRequest { claim, ..Default::default() }));
+                }
             }
+        }
+    }
+
+    fn settle_claim(&mut self, answer: Result<Term, String>) {
+        if let Some(replier) = self.open_claims.pop_front() {
+            let _ = replier.send(answer);
         }
     }
 
@@ -158,10 +239,7 @@ impl Call {
                 Ok(signature) => pending.answer(signature),
                 Err(_) => pending.fail("its signature is not 64 bytes long"),
             },
-            Some(Outcome::Refusal(why)) => {
-                let printable = why.chars().filter(|it| !it.is_control());
-                pending.fail(String::from_iter(printable.take(MAX_REFUSAL_CHARS)))
-            }
+            Some(Outcome::Refusal(why)) => pending.fail(printable(&why)),
             None => pending.fail("its answer has no `signature` or `refusal`"),
         }
         Ok(())

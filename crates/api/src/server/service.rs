@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use kestrel_node::{Delivery, Error, Node, Publisher, RootOutcome, SignerFault, Topic, Transport};
+use kestrel_node::{
+    Delivery, Error, Node, Publisher, RootOutcome, SignerFault, Ticket, Topic, Transport,
+};
 use kestrel_protocol::PublishError;
 use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use tonic::{Request, Response, Status, Streaming};
@@ -312,10 +314,27 @@ impl Turbine for Service {
         let messages = self.change(request)?;
         let is_local = || Status::failed_precondition("this node holds its own signing key");
         let call = self.signer.as_ref().ok_or_else(is_local)?.connect(messages).await?;
-        let node = self.node.clone();
-        Ok(Response::new(
-            call.into_requests(node.lanes(), async move { node.stopped().await }).boxed(),
-        ))
+        let (node, lanes) = (self.node.clone(), self.node.lanes());
+        let spare_key = node.ledger().ok().and_then(|it| it.spare_key());
+        let stopped = async move { node.stopped().await };
+        Ok(Response::new(call.into_requests(lanes, spare_key, stopped).boxed()))
+    }
+
+    async fn bid(&self, request: Request<proto::Nothing>) -> Answer<proto::Ticket> {
+        self.change(request)?;
+        let bid = self.ledger(None)?.bid().await.map_err(refusal)?;
+        Ok(Response::new(proto::Ticket { ticket: bid.0.into() }))
+    }
+
+    async fn hand_over(&self, request: Request<proto::Ticket>) -> Answer<proto::Ticket> {
+        let bid = Ticket(self.change(request)?.ticket.into());
+        let answer = self.ledger(None)?.hand_over(&bid).await.map_err(refusal)?;
+        Ok(Response::new(proto::Ticket { ticket: answer.0.into() }))
+    }
+
+    async fn take_over(&self, request: Request<proto::Ticket>) -> Answer<proto::Term> {
+        let ticket = Ticket(self.change(request)?.ticket.into());
+        Ok(Response::new(self.ledger(None)?.take_over(&ticket).await.map_err(refusal)?.into()))
     }
 
     async fn list_forks(
@@ -402,6 +421,8 @@ impl Turbine for Service {
             root_age_ms: status.root_age.map(|age| age.as_millis() as u64),
             max_root_age_ms: status.max_root_age.as_millis().try_into().unwrap_or(u64::MAX),
             disk_fault: status.disk_fault,
+            stands_by: status.stands_by,
+            term: status.term.map(Into::into),
             signing_floor: status.signing_floor.map(|slot| slot.0),
             paths: Some((&status.paths).into()),
             unserved_slot: status.unserved_slot.map(|slot| slot.0),

@@ -1,6 +1,7 @@
 //! The way of this node's own block: the checks before it is begun, its bytes, its permit and its signatures.
 
 use kestrel_link::Link;
+use kestrel_link::cluster::auth::NodeKeys;
 use kestrel_link::io::env::Env;
 use kestrel_shred::{BlockRef, PublicKey, SignRequest, Slot, VerifiedHeader};
 
@@ -26,6 +27,23 @@ impl Broadcast {
     /// The highest floor that this process has been given.
     pub fn signing_floor(&self) -> Option<Slot> {
         self.guard.floor
+    }
+
+    /// The slot from which on this key has signed nothing, if this process has been given a floor.
+    pub fn first_unsigned_slot(&self, link: &Link) -> Option<Slot> {
+        let led = self.guard.led.ranges().last().map(|it| link.env.lanes().slot_of(*it.end()));
+        self.guard.floor.map(|floor| led.map_or(floor, |slot| floor.max(slot.next())))
+    }
+
+    /// Goes on under other keys. The blocks that are not fully signed end in [`Output::Failed`].
+    pub fn change_keys(&mut self, link: &mut Link, keys: NodeKeys) {
+        let sent = self.leader.change_key(&link.env, &mut link.out, keys.transport_key.clone());
+        self.pass_on_notices(&link.env);
+        self.outputs.extend(sent.into_iter().map(Output::Retired));
+        link.change_keys(keys);
+        self.advance_to(link, link.env.now);
+        self.forget_waves(|_| true);
+        self.feedback.probing.reschedule(&link.env);
     }
 
     /// Says which slots an earlier process may have signed. Call it before any block is begun.

@@ -71,6 +71,11 @@ pub enum PublishError {
         "the block for slot {0} was sent, and peers may have it, but it could not be stored on this node's disk"
     )]
     NotStored(Slot),
+    #[error(
+        "this node stands by, and another host is the validator; to change that, call TakeOver \
+         (Node::take_over), or run `kestrel take-over`"
+    )]
+    StandsBy,
     #[error("slot {0} was not signed: {1}")]
     Signer(Slot, SignerFault),
 }

@@ -396,6 +396,17 @@ impl Leader {
         self.drop_slots(env, out, |slot| slot < first, PublishError::TooLate);
     }
 
+    /// Ends all blocks, and signs later maps with another transport key. Returns the blocks that were sent.
+    pub(crate) fn change_key(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        key: SecretKey,
+    ) -> Vec<BlockRef> {
+        (self.key, self.signer_fault) = (key, None);
+        self.drop_slots(env, out, |_| true, |_| PublishError::StandsBy)
+    }
+
     /// Has the leader look at its slots again, since one has been opened or has come near.
     pub(crate) fn wake(&mut self, now: Time) {
         self.send_at = now;

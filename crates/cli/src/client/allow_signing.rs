@@ -54,6 +54,7 @@ pub async fn run(args: Args) -> Outcome {
 /// What the node signs, for `kestrel status`.
 pub(super) fn describe(status: &NodeStatus) -> String {
     match status.signing_floor {
+        _ if status.stands_by => "nothing, since it stands by until `kestrel take-over`".into(),
         Some(floor) => format!("from slot {floor} on"),
         None if status.stake == 0 => "nothing".into(),
         None => "nothing, until it has a floor from `kestrel allow-signing` or its client".into(),

@@ -14,6 +14,7 @@ mod publish;
 mod set_root;
 pub mod sign;
 mod status;
+mod take_over;
 mod top;
 mod votes;
 mod watch;
@@ -52,6 +53,7 @@ pub enum Command {
     SendVote(votes::SendArgs),
     Votes(votes::ReadArgs),
     Sign(sign::Args),
+    TakeOver(take_over::Args),
 }
 
 pub async fn run(command: Command) -> Outcome {
@@ -72,6 +74,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::SendVote(args) => votes::send(args).await,
         Command::Votes(args) => votes::read(args).await,
         Command::Sign(args) => sign::run(args).await,
+        Command::TakeOver(args) => take_over::run(args).await,
     }
 }
 

@@ -165,7 +165,8 @@ fn as_text(status: &NodeStatus) -> String {
     });
     let needs_ledger = ["tip", "root", "start", "feed", "disk"];
     let rows = rows.iter().filter(|row| !(status.without_ledger && needs_ledger.contains(&row.0)));
-    rows.map(|(label, value)| format!("{label:8} {value}\n")).chain(lanes).collect()
+    let term = status.term.map(|it| format!("term     {}, of the host {}\n", it.number, it.holder));
+    rows.map(|(label, value)| format!("{label:8} {value}\n")).chain(term).chain(lanes).collect()
 }
 
 fn feed_as_text(feed: &FeedStatus) -> String {
@@ -231,6 +232,8 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "disk_fault": status.disk_fault,
         "signer_fault": status.signer_fault,
         "signing_floor": status.signing_floor,
+        "stands_by": status.stands_by,
+        "term": status.term,
         "unserved_slot": status.unserved_slot,
         "paths": paths_as_json(&status.paths),
         "disk_free_bytes": status.disk_free_bytes,

@@ -70,7 +70,7 @@ async fn paths_of_running_node(file: &NodeFile) -> PathReport {
 
 async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Finding> {
     let (cluster, key) = (&config.cluster, config.validator_key());
-    if cluster.index_of(&key).is_none()
+    if (cluster.index_of(&key).is_none() || config.spare_key.is_some())
         && config.upstreams.len() + config.trusted_upstreams.len() > 0
     {
         let advice = "this node is a follower; `kestrel status` says how many upstreams answer it";

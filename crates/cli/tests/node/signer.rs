@@ -15,7 +15,7 @@ use crate::devnet::*;
 use crate::operating::http_get;
 
 /// A `kestrel sign` process, which is killed when this is dropped.
-struct Signer(Child);
+pub struct Signer(pub Child);
 
 impl Drop for Signer {
     fn drop(&mut self) {

@@ -20,6 +20,20 @@ pub struct Instructions {
     pub fill_from: Option<Slot>,
     /// The digest of the validator file's leaders at the last start, by which the next refuses a changed file (I8).
     pub file_digest: Option<u64>,
+    /// The latest takeover that the node knows of.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub term: Option<Term>,
+}
+
+/// The time from one takeover to the next, in which one of a validator's hosts is the validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Term {
+    /// It rises with each takeover, from 1.
+    pub number: u64,
+    /// The spare key of that host.
+    pub holder: PublicKey,
+    /// The hosts of earlier terms have signed no slot from this one on.
+    pub floor: Slot,
 }
 
 /// Something that is taken out of the store, and why.

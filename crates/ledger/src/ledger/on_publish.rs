@@ -6,6 +6,7 @@ use kestrel_broadcast::leader::errors::PublishError;
 use kestrel_link::Link;
 use kestrel_shred::{BlockRef, Slot};
 
+use crate::io::storage::Term;
 use crate::ledger::Ledger;
 
 impl Ledger {
@@ -17,6 +18,22 @@ impl Ledger {
             *stored = Some(lowest);
         }
         broadcast.allow_signing_from(link, stored.unwrap_or_default());
+        self.records.write_next(&mut self.out);
+    }
+
+    /// The latest takeover that the node knows of.
+    pub fn term(&self) -> Option<Term> {
+        self.records.instructions.term
+    }
+
+    /// Stores a term, and raises the floor to the term's. A process that has no floor still needs one.
+    pub fn record_term(&mut self, link: &Link, broadcast: &mut Broadcast, term: Term) {
+        let stored = &mut self.records.instructions;
+        stored.term = Some(term);
+        stored.signing_floor = stored.signing_floor.max(Some(term.floor));
+        if broadcast.signing_floor().is_some() {
+            broadcast.allow_signing_from(link, term.floor);
+        }
         self.records.write_next(&mut self.out);
     }
 

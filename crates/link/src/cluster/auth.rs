@@ -98,6 +98,11 @@ impl Authenticator {
         self.keys = (0..len).map(key).collect();
     }
 
+    /// Takes another transport key, and its pair keys. The guests stay, since they have keys of their own.
+    pub(crate) fn change_own_key(&mut self, transport_key: &PublicKey, keys: Arc<[PairKey]>) {
+        (self.prefix, self.keys) = (transport_key.into(), keys);
+    }
+
     /// Forgets whether `peer` has been seen to hold its secret key.
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.key_holders.lock().expect("no holder panics").retain(|_, known| {

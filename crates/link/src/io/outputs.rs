@@ -438,6 +438,10 @@ impl Outputs {
         self.auth.set_keys(peers, keys);
     }
 
+    pub(crate) fn authenticator_mut(&mut self) -> &mut Authenticator {
+        &mut self.auth
+    }
+
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.auth.forget_peer(peer);
         self.peers.forget_peer(peer);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, Cluster, EpochSpec, PeerTable, RootStatus, Topic};
+use kestrel_protocol::{BlockInfo, Cluster, EpochSpec, PeerTable, RootStatus, Term, Topic};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 
 use crate::block::Block;
@@ -96,6 +96,10 @@ pub(crate) enum LedgerCommand {
     /// Answered when the request is on disk.
     FillFrom(Slot, Replier<()>),
     GetForks(Lane, Replier<Forks>),
+    /// Answered when the term is on disk.
+    EnterTerm(Term, Replier<()>),
+    /// Answered at once, with the bidder's term and whether it is new.
+    HandOver(Term, Replier<(Term, bool)>),
 }
 
 impl From<LedgerCommand> for Command {

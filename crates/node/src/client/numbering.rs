@@ -233,6 +233,7 @@ impl InSlots for PublishError {
             }
             Self::NotReady
             | Self::NoSigningFloor
+            | Self::StandsBy
             | Self::BadParent
             | Self::Backlog
             | Self::OverCapacity(_)

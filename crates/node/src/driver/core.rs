@@ -58,7 +58,7 @@ pub(crate) struct Core<H> {
     pub(crate) now: Time,
     /// The wall clock's offset at that time.
     wall: WallOffset,
-    signing: Signing,
+    pub(super) signing: Signing,
     pub(super) subscribers: Subscribers,
     pub(super) block_readers: BlockReaders,
     /// It is empty unless blocks have a reader.

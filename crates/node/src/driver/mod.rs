@@ -9,6 +9,7 @@ pub(crate) mod core;
 mod log;
 pub(crate) mod machine;
 mod on_mail;
+mod on_term;
 mod unsynced;
 mod wake_ups;
 mod with_ledger;

@@ -117,6 +117,9 @@ impl<H: Host> Core<H> {
         parent: Option<BlockRef>,
         outcome: Replier<BlockRef>,
     ) -> Result<(), Error> {
+        if self.stands_by() {
+            return Err(PublishError::StandsBy.into());
+        }
         // An event that ends an earlier attempt at this slot must not be taken for this one's.
         self.drain();
         self.protocol.begin_block(self.now, attempt.slot, parent)?;

@@ -7,6 +7,7 @@ mod layers;
 mod publish;
 mod roots;
 mod store;
+mod terms;
 
 use std::sync::Arc;
 

@@ -1,5 +1,6 @@
 //! `kestrel sign`.
 
+mod fence;
 mod guard;
 mod records;
 
@@ -10,6 +11,7 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
+use kestrel_api::client::{SignRequests, SignerTask};
 use kestrel_api::{Client, Code, Status};
 use kestrel_node::{ClusterId, SecretKey, read_key_file};
 
@@ -24,6 +26,9 @@ use crate::log_queue::LogQueue;
 ///
 /// The signer connects again whenever the node restarts. It keeps its own guard against signing two
 /// versions of a slot, so a node that has been broken into cannot make the validator equivocate.
+///
+/// For a hot spare, run a second signer of the same key file, with a --record of its own. After
+/// `kestrel take-over`, both sign only for the host that has taken over.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file with the validator's signing key.
@@ -43,6 +48,9 @@ pub struct Args {
 }
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+
+/// How often the signer looks whether another host has taken over, to tell its node. No signature relies on this.
+const LOOK_FOR_TERM_EVERY: Duration = Duration::from_millis(50);
 
 /// What outlasts a connection.
 struct Life {
@@ -64,6 +72,7 @@ pub async fn run(args: Args) -> Outcome {
     let key = read_key_file(&args.key_file)?;
     let record = args.record.clone().unwrap_or(default_record(&args.key_file));
     let records = Records::open(&args.key_file, key.public(), &record, args.cluster)?;
+    records.fence.read()?;
     let mut guard = Guard::new(records, args.cluster, args.lanes.try_into()?, key.public());
     let (started, log) = (SystemTime::now(), LogQueue::start(io::stderr()));
     let mut life = Life { started, has_connected: false, complaint: String::new(), log };
@@ -123,15 +132,48 @@ async fn serve(
     // One that has had to wait for the node may have been replaced meanwhile, even if it has never signed.
     let is_returning =
         life.has_connected || life.started.elapsed().is_ok_and(|it| it >= RECONNECT_AFTER);
-    let mut requests = client.sign_since(key.public(), life.started, is_returning).await?;
-    life.log(format!("signing as {}", key.public()));
+    let (public, started) = (key.public(), life.started);
+    // If the term cannot be read, each request is refused with the reason.
+    let mut told = guard.records.term().unwrap_or_default();
+    let mut requests = match guard.records.is_shared() {
+        true => client.sign_in_terms(public, started, is_returning, told).await?,
+        false => client.sign_since(public, started, is_returning).await?,
+    };
+    life.log(format!("signing as {public}"));
     life.has_connected = true;
     life.complaint.clear();
     loop {
-        let request = requests.next().await?;
-        let answer = guard.admit(&request).map(|()| key.sign(&request.message()));
-        let answer = answer.map_err(|why| format!("{why:#}"));
-        let answer = answer.inspect_err(|why| life.log(format!("refused: {why}")));
-        requests.answer(&request, answer).await;
+        if let Ok(task) = tokio::time::timeout(LOOK_FOR_TERM_EVERY, requests.next_task()).await {
+            answer(task?, &requests, key, guard, life).await;
+        }
+        if guard.records.fence.read().is_ok_and(|it| it != told.map(|it| (it.number, it.holder)))
+            && let Ok(Some(term)) = guard.records.term()
+        {
+            life.log(format!("term {} has begun, for the host {}", term.number, term.holder));
+            requests.report_term(term).await;
+            told = Some(term);
+        }
+    }
+}
+
+async fn answer(
+    task: SignerTask,
+    requests: &SignRequests,
+    key: &SecretKey,
+    guard: &mut Guard,
+    life: &mut Life,
+) {
+    let refuse = |why: anyhow::Error| {
+        life.log(format!("refused: {why:#}"));
+        format!("{why:#}")
+    };
+    match task {
+        SignerTask::Sign(request, host) => {
+            let answer = guard.admit_for(&request, host).map(|()| key.sign(&request.message()));
+            requests.answer(&request, answer.map_err(refuse)).await;
+        }
+        SignerTask::Claim(claim) => {
+            requests.answer_claim(guard.records.begin_term(claim).map_err(refuse)).await;
+        }
     }
 }

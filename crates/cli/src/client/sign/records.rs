@@ -13,8 +13,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_node::sync_name;
+use kestrel_node::{Term, sync_name};
 use kestrel_shred::{ClusterId, PublicKey, Slot};
+
+use super::fence::Fence;
 
 /// Every line is written at this length and lies in one sector, so it is written all or nothing.
 const LINE_BYTES: usize = 21;
@@ -104,6 +106,7 @@ pub(super) struct Records {
     own: Record,
     /// Absent if the key is kept where nothing can be written.
     shared: Option<Record>,
+    pub(super) fence: Fence,
     /// What this signer last read or wrote.
     highest: Option<Slot>,
 }
@@ -155,7 +158,7 @@ impl Records {
             Some(own) => own,
             None => Record::open_created(own_path, create(own_path, highest))?,
         };
-        let mut records = Self { own, shared, highest: None };
+        let mut records = Self { own, shared, fence: Fence::beside(&shared_path), highest: None };
         records.raise(highest)?;
         records.unlock_shared()?;
         Ok(records)
@@ -165,18 +168,54 @@ impl Records {
         self.highest
     }
 
-    /// Durably counts `slot` as signed. If another signer of the key file has signed since the last
+    /// Durably counts `slot` as signed for `host`. If another signer of the key file has signed since the last
     /// call, this returns the highest slot of theirs, and only later ones are this signer's to sign.
-    pub(super) fn claim(&mut self, slot: Slot) -> Result<Option<Slot>> {
+    pub(super) fn claim(&mut self, slot: Slot, host: Option<PublicKey>) -> Result<Option<Slot>> {
+        self.with_lock(|records, found| {
+            records.fence.check(host)?;
+            let others = found.filter(|_| found > records.highest);
+            records.raise(Some(slot).max(others))?;
+            Ok(others)
+        })
+    }
+
+    /// Whether other signers of the key file would hear of a term that this one begins.
+    pub(super) fn is_shared(&self) -> bool {
+        self.shared.is_some()
+    }
+
+    /// The latest term, with a floor above all that has been signed by now.
+    pub(super) fn term(&mut self) -> Result<Option<Term>> {
+        let Some((number, holder)) = self.fence.read()? else { return Ok(None) };
+        let signed = self.with_lock(|records, found| Ok(found.max(records.highest)))?;
+        Ok(Some(Term { number, holder, floor: signed.map_or(Slot(0), Slot::next) }))
+    }
+
+    /// Durably fences every host but the holder of `claim`, unless a later term has begun.
+    pub(super) fn begin_term(&mut self, claim: Term) -> Result<Term> {
+        self.with_lock(|records, found| {
+            let (number, holder) = records.fence.read()?.unwrap_or((0, claim.holder));
+            ensure!(
+                claim.number > number || (claim.number, claim.holder) == (number, holder),
+                "the host {holder} has taken over since, in term {number}; to take over from it, begin again"
+            );
+            let signed = found.max(records.highest).max(claim.floor.0.checked_sub(1).map(Slot));
+            records.shared.iter().try_for_each(|record| record.write(signed))?;
+            records.fence.write(claim.number, claim.holder)?;
+            Ok(Term { floor: signed.map_or(Slot(0), Slot::next), ..claim })
+        })
+    }
+
+    /// Does `work` while the other signers of the key file wait. It is given the slot in the shared record.
+    fn with_lock<T>(
+        &mut self,
+        work: impl FnOnce(&mut Self, Option<Slot>) -> Result<T>,
+    ) -> Result<T> {
         self.shared.iter().try_for_each(Record::lock)?;
         let found = self.shared.as_ref().map_or(Ok(None), Record::read);
-        let others = found.and_then(|found| {
-            let others = found.filter(|_| found > self.highest);
-            self.raise(Some(slot).max(others))?;
-            Ok(others)
-        });
+        let outcome = found.and_then(|found| work(self, found));
         self.unlock_shared()?;
-        others
+        outcome
     }
 
     fn raise(&mut self, slot: Option<Slot>) -> Result<()> {
@@ -323,7 +362,7 @@ mod tests {
             })
         };
         hold_briefly();
-        assert_eq!(first.claim(Slot(7)).unwrap(), None);
+        assert_eq!(first.claim(Slot(7), None).unwrap(), None);
         hold_briefly();
         assert_eq!(open("second").unwrap().highest(), Some(Slot(7)));
         assert!(open("first").is_err(), "a signer's own record is its alone");

@@ -1,0 +1,65 @@
+//! `kestrel take-over`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use kestrel_api::{Client, Target};
+
+use super::{Connection, Deadline, NotConnected, allow_signing, target};
+use crate::Outcome;
+use crate::config::{NodeFile, read, read_token};
+
+/// Make a hot spare the validator.
+///
+/// If the hosts share a signer, that fences the old host, which may be dead or cut off. Otherwise the old host
+/// must hand over, so name it with --from or --from-api. If the command is interrupted, run it again.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The config of the node that is to hand over.
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
+    /// That node's HOST:PORT or unix:PATH, instead of its config.
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "from")]
+    from_api: Option<String>,
+    /// The file with that node's token.
+    #[arg(long, value_name = "FILE", requires = "from_api")]
+    from_token_file: Option<PathBuf>,
+    /// Use TLS to that node, and trust this PEM certificate.
+    #[arg(long, value_name = "FILE", requires = "from_api")]
+    from_ca_file: Option<PathBuf>,
+    /// Give up if a node or the signer has not answered after this long.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    wait: u32,
+    #[command(flatten)]
+    node: Connection,
+}
+
+pub async fn run(args: Args) -> Outcome {
+    Deadline::after(Some(args.wait)).call(take_over(&args)).await?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn take_over(args: &Args) -> Result<()> {
+    let spare = args.node.open().await?;
+    let mut ticket = spare.bid().await?;
+    if let Some(old) = args.old_host()? {
+        let old = Client::connect(&old).await.context(NotConnected)?;
+        ticket = old.hand_over(ticket).await.context("the old host has not handed over")?;
+    }
+    let term = spare.take_over(ticket).await?.number;
+    let signs = allow_signing::describe(&spare.status().await?);
+    confirm!("the node is the validator, in term {term}, and signs {signs}");
+    Ok(())
+}
+
+impl Args {
+    fn old_host(&self) -> Result<Option<Target>> {
+        let Some(address) = &self.from_api else {
+            return self.from.as_ref().map(|config| target(&NodeFile::read(config)?)).transpose();
+        };
+        let token = self.from_token_file.as_deref().map(read_token).transpose()?;
+        let authority = self.from_ca_file.as_deref().map(read).transpose()?;
+        Ok(Some(Target { token, authority, ..Target::new(address) }))
+    }
+}

@@ -1,0 +1,255 @@
+//! `kestrel take-over`, between the hosts of one validator.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::process::Stdio;
+use std::time::Duration;
+
+use kestrel_api::{Client, Code, Status};
+use kestrel_node::{BlockRef, Lane, PublicKey, Slot, ValidatorFile};
+use rustix::process::Signal;
+
+use crate::devnet::*;
+use crate::signer::Signer;
+
+/// Validator 0's first host, and its two spares. Nodes 1 and 2 are other validators.
+const HOSTS: [u16; 3] = [OLD, SPARE, OTHER];
+const OLD: u16 = 0;
+const SPARE: u16 = 3;
+const OTHER: u16 = 4;
+const PEER: u16 = 1;
+
+struct Hosts {
+    net: RefCell<Devnet>,
+    file: ValidatorFile,
+    signers: RefCell<BTreeMap<u16, Signer>>,
+    has_signers: bool,
+}
+
+impl Hosts {
+    async fn launch(lanes: u8, has_signers: bool) -> Self {
+        let signers = if has_signers { " --remote-signers" } else { "" };
+        let options = "--nodes 3 --followers 2 --consensus-slots --slot-ms 120000";
+        let net = Devnet::with_options(5, &format!("{options} --lanes {lanes}{signers}"));
+        let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+        let signer = format!("remote_signer = \"{}\"\n", file.validators[0].key);
+        let signer = if has_signers { &signer } else { "" };
+        let keys = format!("{signer}key_file = \"../node-0/node.key\"\nspare_key_file =");
+        for spare in [SPARE, OTHER] {
+            net.edit(&format!("node-{spare}/node.toml"), "key_file =", &keys);
+        }
+        let hosts = Self { net: net.into(), file, signers: RefCell::default(), has_signers };
+        for node in 0..5 {
+            hosts.start(node).await;
+        }
+        for host in HOSTS {
+            hosts.start_signer(host).await;
+        }
+        hosts
+    }
+
+    fn key(&self) -> PublicKey {
+        self.file.validators[0].key
+    }
+
+    async fn connect(&self, node: u16) -> Result<Client, Status> {
+        let target = self.net.borrow().target(node);
+        Client::connect(&target).await
+    }
+
+    async fn client(&self, node: u16) -> Client {
+        eventually(async || self.connect(node).await.ok()).await
+    }
+
+    /// Starts a node, whose engine knows nothing of what has been signed.
+    async fn start(&self, node: u16) {
+        self.net.borrow_mut().start(node);
+        let client = self.client(node).await;
+        client.set_last_root(None).await.unwrap();
+        client.allow_signing_from(Slot(0)).await.unwrap();
+    }
+
+    fn kill(&self, node: u16) {
+        self.signers.borrow_mut().remove(&node);
+        self.net.borrow_mut().signal(node, Signal::KILL);
+    }
+
+    async fn start_signer(&self, host: u16) {
+        if self.has_signers {
+            self.stop_signer(host).await;
+            let (cluster, lanes) = (self.file.cluster, self.file.lanes);
+            let mut command = self.net.borrow().command(&format!(
+                "sign node-0/signing.key --cluster {cluster} --lanes {lanes} --record record-{host} \
+                 --config node-{host}/node.toml"
+            ));
+            let signer = Signer(command.stderr(Stdio::null()).spawn().unwrap());
+            self.signers.borrow_mut().insert(host, signer);
+            self.until(host, |status| !status.signer_down).await;
+        }
+    }
+
+    async fn stop_signer(&self, host: u16) {
+        self.signers.borrow_mut().remove(&host);
+        self.until(host, |status| status.signer_down).await;
+    }
+
+    async fn until(&self, node: u16, holds: fn(&kestrel_api::client::NodeStatus) -> bool) {
+        let client = self.client(node).await;
+        eventually(async || client.status().await.ok().filter(holds)).await;
+    }
+
+    fn at(&self, node: u16, line: &str) -> Ran {
+        self.net.borrow().at(node, line)
+    }
+
+    /// Has `host` sign a block of its own making. Each host picks another lane.
+    async fn sign(&self, host: u16, slot: u64) -> Result<BlockRef, Status> {
+        let lane = Lane((usize::from(host) % self.file.lanes.count()) as u8);
+        let client = self.connect(host).await?.lane(lane);
+        client.open_slot(Slot(slot), self.key()).await?;
+        patiently(client.broadcast(Slot(slot), None, random_bytes(300_000))).await
+    }
+
+    /// The same, and waits until a peer has the block.
+    async fn publish(&self, host: u16, slot: u64) {
+        let block = self.sign(host, slot).await.unwrap();
+        let peer = self.client(PEER).await.lane(self.file.lanes.lane_of(block.id.slot()));
+        peer.open_slot(Slot(slot), self.key()).await.unwrap();
+        patiently(peer.await_block(block.id)).await.unwrap();
+    }
+
+    async fn assert_refuses(&self, host: u16, slot: u64, why: &str) {
+        let refusal = self.sign(host, slot).await.unwrap_err();
+        assert!(refusal.message().contains(why), "{refusal}");
+    }
+}
+
+// Bug 335.
+#[tokio::test]
+async fn the_signer_fences_an_old_host_that_was_cut_off_whatever_restarts() {
+    for lanes in [1, 2] {
+        let hosts = Hosts::launch(lanes, true).await;
+        hosts.publish(OLD, 5).await;
+        hosts.at(SPARE, "status").says(0, "stands by until `kestrel take-over`");
+        hosts.stop_signer(OLD).await;
+        hosts.at(SPARE, "take-over").says(0, "in term 1, and signs from slot 6 on");
+        hosts.publish(SPARE, 6).await;
+
+        hosts.start_signer(SPARE).await;
+        hosts.start_signer(OLD).await;
+        hosts.assert_refuses(OLD, 7, "stands by").await;
+        hosts.kill(OLD);
+        std::fs::remove_dir_all(hosts.net.borrow().path("node-0/data")).unwrap();
+        hosts.at(OLD, "format").ok();
+        hosts.start(OLD).await;
+        hosts.start_signer(OLD).await;
+        hosts.assert_refuses(OLD, 7, "stands by").await;
+        hosts.publish(SPARE, 7).await;
+    }
+}
+
+#[tokio::test]
+async fn a_running_host_stands_by_once_another_has_taken_over_and_can_take_over_again() {
+    let hosts = Hosts::launch(1, true).await;
+    let spare = hosts.client(SPARE).await;
+    let held_up = spare.bid().await.unwrap();
+    hosts.at(OTHER, "take-over").says(0, "in term 1");
+    assert!(spare.take_over(held_up).await.unwrap_err().message().contains("has taken over since"));
+    hosts.until(OLD, |status| status.stands_by).await;
+    hosts.until(SPARE, |status| status.term.is_some()).await;
+    for (term, new, old) in [(2, SPARE, OTHER), (3, OTHER, SPARE)] {
+        for _ in 0..2 {
+            hosts.at(new, "take-over").says(0, &format!("in term {term}"));
+        }
+        hosts.until(old, |status| status.stands_by && status.feed.fed_by.is_some()).await;
+        hosts.publish(new, term).await;
+    }
+}
+
+#[tokio::test]
+async fn without_a_signer_that_keeps_terms_the_old_host_must_hand_over() {
+    let hosts = Hosts::launch(1, false).await;
+    hosts.publish(OLD, 5).await;
+    hosts.at(OLD, "take-over").says(1, "spare_key_file");
+    hosts.at(SPARE, "take-over").says(1, "kestrel take-over --from");
+    hosts.at(SPARE, "take-over --from node-1/node.toml").says(1, "of the same validator");
+    let from = format!("take-over --from-api {}", hosts.net.borrow().target(OLD).address);
+    hosts.at(SPARE, &from).says(1, "token");
+    hosts.at(SPARE, &format!("{from} --from-token-file node-0/api.token")).says(0, "slot 6 on");
+    hosts.kill(OLD);
+    hosts.start(OLD).await;
+    hosts.assert_refuses(OLD, 6, "stands by").await;
+    hosts.publish(SPARE, 6).await;
+}
+
+#[tokio::test]
+async fn a_signer_that_is_down_or_keeps_no_terms_begins_none() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.stop_signer(SPARE).await;
+    hosts.at(SPARE, "take-over").says(1, "start `kestrel sign`");
+    let spare = hosts.client(SPARE).await;
+    let _signer = spare.sign_for(hosts.key()).await.unwrap();
+    let refusal = spare.take_over(spare.bid().await.unwrap()).await.unwrap_err();
+    assert_eq!(refusal.code(), Code::FailedPrecondition);
+    hosts.publish(OLD, 1).await;
+}
+
+/// Every host is asked to sign every slot, while takeovers are interrupted by kills.
+async fn take_over_amid_kills(lanes: u8, has_signers: bool) {
+    let hosts = Hosts::launch(lanes, has_signers).await;
+    let latest_signer = Cell::new(None);
+    let load = async {
+        for slot in 1.. {
+            let [a, b, c] = HOSTS.map(async |host| hosts.sign(host, slot).await.ok().map(|_| host));
+            let signers = <[_; 3]>::from(tokio::join!(a, b, c));
+            match Vec::from_iter(signers.into_iter().flatten())[..] {
+                [] => {}
+                [host] => latest_signer.set(Some(host)),
+                ref several => panic!("slot {slot} was signed by the nodes {several:?}"),
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let takeovers = async {
+        let mut old = OLD;
+        for round in 0..12 {
+            let new = [SPARE, OTHER][round % 2];
+            let from = format!(" --from node-{old}/node.toml");
+            let line = format!("take-over --config node-{new}/node.toml");
+            let line = line + if has_signers { "" } else { &from };
+            let mut command = hosts.net.borrow().command(&line);
+            let command = command.stdout(Stdio::null()).stderr(Stdio::null());
+            let interrupted = Signer(command.spawn().unwrap());
+            tokio::time::sleep(Duration::from_millis(fastrand::u64(..40))).await;
+            let victim = [old, new, old][round % 3];
+            if round % 3 < 2 {
+                hosts.kill(victim);
+                hosts.start(victim).await;
+            }
+            drop(interrupted);
+            hosts.start_signer(victim).await;
+            hosts.start_signer(new).await;
+            hosts.net.borrow().run(&line).says(0, &format!("in term {}", round + 1));
+            latest_signer.set(None);
+            eventually(async || latest_signer.get().filter(|&it| it == new)).await;
+            hosts.until(old, |status| status.stands_by).await;
+            old = new;
+        }
+    };
+    tokio::select! {
+        () = load => {}
+        () = takeovers => {}
+    }
+}
+
+#[tokio::test]
+async fn no_slot_is_signed_twice_whatever_is_killed_during_a_takeover_through_the_signer() {
+    take_over_amid_kills(1, true).await;
+    take_over_amid_kills(2, true).await;
+}
+
+#[tokio::test]
+async fn no_slot_is_signed_twice_whatever_is_killed_during_a_handover() {
+    take_over_amid_kills(1, false).await;
+    take_over_amid_kills(2, false).await;
+}

@@ -1,0 +1,186 @@
+//! A spare takes over from a validator that holds its own signing key.
+
+use std::net::Ipv4Addr;
+
+use kestrel_node::protocol::PublishError;
+use kestrel_node::{
+    BlockRef, Config, Error, FeedPolicy, Lane, Node, ScheduleKind, SecretKey, Slot, StartError,
+    TakeoverError, Ticket, generate_key,
+};
+
+use crate::rig::*;
+
+const SPARE: usize = 2;
+const STANDS_BY: Result<BlockRef, Error> = Err(Error::Publish(PublishError::StandsBy));
+
+/// Validator 0 on its first host, a peer, and a spare of validator 0. No slot ends within a test.
+struct Hosts {
+    rig: Rig,
+    old: Node,
+    peer: Node,
+    spare: Node,
+}
+
+fn config(rig: &Rig, index: usize) -> Config {
+    let mut config = rig.config(index);
+    config.feed = FeedPolicy { anyone_up_to: 4, ..FeedPolicy::default() };
+    if index >= SPARE {
+        config.spare_key = Some(std::mem::replace(&mut config.key, rig.keys[0].clone()));
+        config.upstreams = vec![rig.file.validators[1].address.to_string().parse().unwrap()];
+        config.bind = Some(free_address(Ipv4Addr::LOCALHOST.into()));
+    }
+    config
+}
+
+async fn start(config: Config) -> Result<Node, Error> {
+    let node = Node::start(config).unwrap();
+    node.set_last_root(None).await?;
+    node.ready().await?;
+    node.lane(Lane(node.lanes().count() as u8 - 1))
+}
+
+impl Hosts {
+    async fn start(lanes: u64) -> Result<Self, Error> {
+        let mut rig = Rig::new(2);
+        rig.keys.extend([generate_key(), generate_key()]);
+        (rig.file.schedule, rig.file.slot_ms) = (ScheduleKind::Consensus, 120_000);
+        (rig.file.lanes, rig.file.leaders) = (lanes.try_into().unwrap(), Vec::new());
+        let (old, peer) = (start(config(&rig, 0)).await?, start(config(&rig, 1)).await?);
+        old.allow_signing_from(Slot(0)).await?;
+        Ok(Self { spare: start(config(&rig, SPARE)).await?, old, peer, rig })
+    }
+
+    async fn restart(&self, node: &Node, index: usize) -> Result<Node, Error> {
+        node.shutdown().await;
+        start(config(&self.rig, index)).await
+    }
+
+    /// Returns once the peer has the block.
+    async fn publish(&self, host: &Node, slot: u64) -> Result<BlockRef, Error> {
+        for node in [&self.peer, host] {
+            node.open_slot(Slot(slot), host.key()).await?;
+        }
+        let block = host.publish(Slot(slot), None, generate_key().seed().to_vec()).await?;
+        self.peer.await_block(block.id).await.map(|_| block)
+    }
+}
+
+fn is_below_floor(outcome: Result<BlockRef, Error>) -> bool {
+    matches!(outcome, Err(Error::Publish(PublishError::BelowSigningFloor { .. })))
+}
+
+// Bug 335.
+#[test]
+fn a_spare_follows_and_then_leads_only_after_a_handover() {
+    for lanes in [1, 2] {
+        run(async {
+            let hosts = Hosts::start(lanes).await?;
+            let Hosts { old, spare, .. } = &hosts;
+            spare.allow_signing_from(Slot(0)).await?;
+            spare.await_block(hosts.publish(old, 5).await?.id).await?;
+            assert_eq!(hosts.publish(spare, 6).await, STANDS_BY);
+            let bid = spare.bid().await?;
+            assert_eq!(spare.take_over(&bid).await, Err(TakeoverError::NoFence.into()));
+
+            let term = spare.take_over(&old.hand_over(&bid).await?).await?;
+            assert_eq!((term.number, term.floor), (1, Slot(6)));
+            assert!(is_below_floor(hosts.publish(spare, 4).await));
+            assert_eq!(hosts.publish(old, 6).await, STANDS_BY);
+            hosts.publish(spare, 6).await?;
+
+            let old = hosts.restart(old, 0).await?;
+            old.allow_signing_from(Slot(0)).await?;
+            assert_eq!(hosts.publish(&old, 7).await, STANDS_BY);
+            let spare = hosts.restart(spare, SPARE).await?;
+            spare.allow_signing_from(Slot(7)).await?;
+            hosts.publish(&spare, 7).await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_handover_ends_a_block_that_is_partly_signed_and_bars_its_slot() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let Hosts { old, spare, .. } = &hosts;
+        old.open_slot(Slot(3), old.key()).await?;
+        let mut bytes = old.follow_bytes().await?;
+        let mut publisher = old.begin_block(Slot(3), None).await?;
+        publisher.append(contents(400_000, 1)).await?;
+        bytes.next().await?;
+        let term = spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        assert_eq!((publisher.finish().await, term.floor), (STANDS_BY, Slot(4)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_handover_is_finished_after_both_hosts_have_restarted_and_the_ticket_is_lost() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        hosts.publish(&hosts.old, 5).await?;
+        hosts.old.hand_over(&hosts.spare.bid().await?).await?;
+        let old = hosts.restart(&hosts.old, 0).await?;
+        let spare = hosts.restart(&hosts.spare, SPARE).await?;
+        let other = start(config(&hosts.rig, SPARE + 1)).await?;
+        assert_eq!(old.hand_over(&other.bid().await?).await, Err(TakeoverError::StandsBy.into()));
+
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        assert_eq!(hosts.publish(&spare, 6).await, Err(PublishError::NoSigningFloor.into()));
+        spare.allow_signing_from(Slot(0)).await?;
+        assert!(is_below_floor(hosts.publish(&spare, 4).await));
+        hosts.publish(&spare, 6).await.map(drop)
+    });
+}
+
+#[test]
+fn a_ticket_that_is_used_again_lets_nothing_be_signed() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let (spare, other) = (&hosts.spare, start(config(&hosts.rig, SPARE + 1)).await?);
+        let ticket = hosts.old.hand_over(&spare.bid().await?).await?;
+        spare.take_over(&ticket).await?;
+        let term = other.take_over(&spare.hand_over(&other.bid().await?).await?).await?;
+        assert_eq!(spare.take_over(&ticket).await, Err(TakeoverError::Overtaken(term).into()));
+
+        spare.shutdown().await;
+        std::fs::remove_dir_all(config(&hosts.rig, SPARE).data_dir).unwrap();
+        let wiped = start(config(&hosts.rig, SPARE)).await?;
+        wiped.take_over(&ticket).await?;
+        assert_eq!(wiped.status().await?.signing_floor, None);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_takeover_that_could_not_work_is_refused_before_the_validator_is_disturbed() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let (bid, bad) = (hosts.spare.bid().await?, Err(TakeoverError::BadTicket.into()));
+        assert_eq!(hosts.old.bid().await, Err(TakeoverError::NoSpareKey.into()));
+        assert_eq!(hosts.peer.hand_over(&bid).await, bad);
+        assert_eq!(hosts.spare.hand_over(&bid).await, bad);
+        for byte in 0..bid.0.len() {
+            let mut forged = bid.clone();
+            forged.0[byte] ^= 1;
+            assert_eq!(hosts.old.hand_over(&forged).await, bad);
+            assert_eq!(hosts.spare.take_over(&forged).await.err(), bad.clone().err());
+            assert_eq!(hosts.old.hand_over(&Ticket(bid.0[..byte].into())).await, bad);
+        }
+
+        let mut other = config(&hosts.rig, SPARE + 1);
+        let key: SecretKey = std::mem::replace(&mut other.key, generate_key());
+        other.signer = Some(std::sync::Arc::new(key.clone()));
+        let other = start(other).await?;
+        assert_eq!(other.bid().await, Err(TakeoverError::WrongKeys(key.public()).into()));
+        other.shutdown().await;
+        let mut other = config(&hosts.rig, SPARE + 1);
+        other.spare_key = Some(key);
+        assert!(matches!(Node::start(other), Err(StartError::SpareKeyInUse)));
+
+        let old = hosts.restart(&hosts.old, 0).await?;
+        assert_eq!(old.hand_over(&bid).await, Err(PublishError::NoSigningFloor.into()));
+        assert!(!old.status().await?.stands_by);
+        Ok(())
+    });
+}
