@@ -43,6 +43,7 @@ pub struct NodeFile {
     #[serde(default, rename = "mount_file", deserialize_with = "refuse_mount_file")]
     _mount_file: (),
     bind: Option<SocketAddr>,
+    public_address: Option<SocketAddr>,
     #[serde(default)]
     upstreams: Vec<Upstream>,
     #[serde(default)]
@@ -217,6 +218,7 @@ impl NodeFile {
         let spare_key = self.spare_key_file.as_deref().map(read_key_file);
         config.spare_key = spare_key.transpose().context("spare_key_file")?;
         (config.bind, config.public_ip) = (self.bind, self.public_ip);
+        config.public_address = self.public_address;
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
         config.trusted_upstreams = self.trusted_upstreams.clone();
         config.link_mbit = self.link_mbit;

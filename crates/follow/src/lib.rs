@@ -146,6 +146,7 @@ impl Follow {
                 Ok(())
             }
             GreetingStep::Join => admission.join(env, out, secrets, leases, from, greeting),
+            GreetingStep::Move => Err(DropReason::GuestRefused),
         }
     }
 

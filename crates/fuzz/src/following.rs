@@ -218,7 +218,7 @@ impl Rig {
             match greeting.step {
                 GreetingStep::Hello => heard.hello = Some(greeting),
                 GreetingStep::Cookie => heard.cookie = Some(greeting),
-                GreetingStep::Join => {}
+                GreetingStep::Join | GreetingStep::Move => {}
             }
             self.proven.insert(to);
         }

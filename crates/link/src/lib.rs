@@ -9,6 +9,7 @@
 //! | `wire` | the formats of packets and messages, and the refusal of replays |
 //! | `cluster` | the validators, their epochs and settings, and the authentication of each hop |
 //! | `peers`, `peer_table` | what probes have shown of each peer, and what the operator is told of that |
+//! | `moves` | finding the members that are not at their listed addresses |
 //! | `gauge`, `paths`, `policy` | measuring what this node carries, and whether full-size datagrams pass |
 //! | `io` | what the layers read, send and count |
 //! | `signature_budget` | checking leaders' signatures, within a budget of failures for each peer |
@@ -20,6 +21,7 @@ pub mod cluster;
 pub mod gauge;
 pub mod io;
 mod link;
+mod moves;
 pub mod paths;
 pub mod peer_table;
 pub mod peers;
@@ -32,3 +34,4 @@ pub mod votes;
 pub mod wire;
 
 pub use link::{Change, Identity, Link, SWEEP_PERIOD};
+pub use moves::Twin;

@@ -1,6 +1,7 @@
 //! One node's end of the network: who it is, whom it hears, and the packets that it sends.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +13,12 @@ use crate::cluster::Cluster;
 use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::compute::Compute;
-use crate::io::counters::Counters;
+use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::{Outputs, Transmit};
 use crate::io::run::Parcel;
+use crate::moves::{Moves, Twin};
 use crate::paths::Paths;
 use crate::paths::report::PathReport;
 use crate::peers::Peers;
@@ -25,6 +27,7 @@ use crate::signature_budget::SignatureBudget;
 use crate::time::{Time, ms};
 use crate::votes::{ReceivedVote, VoteError, Votes};
 use crate::wire::freshness::Freshness;
+use crate::wire::greeting::Greeting;
 use crate::wire::message::Message;
 use crate::wire::vote::{Topic, VoteBody};
 
@@ -86,6 +89,7 @@ pub struct Link {
     /// The peers that have probed this node lately.
     probers: FxHashMap<ValidatorIndex, RateLimiter>,
     paths: Paths,
+    moves: Moves,
     votes: Votes,
     /// The first slot of the epoch whose addresses and transport keys are in force.
     addressed_by: Slot,
@@ -116,6 +120,7 @@ impl Link {
             signatures: SignatureBudget::default(),
             probers: FxHashMap::default(),
             paths: Paths::default(),
+            moves: Moves::default(),
             votes: Votes::default(),
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             released: Vec::new(),
@@ -193,6 +198,21 @@ impl Link {
         self.paths.report()
     }
 
+    /// Tells the members from now on that this node is at `address`, wherever it is listed (M1). `None` ends that.
+    pub fn announce_address(&mut self, address: Option<SocketAddr>) {
+        self.moves.announce(&self.env, address);
+    }
+
+    /// Where the members should reach this node: at the address that it announces, or else at its listed one.
+    pub fn own_address(&self) -> Option<SocketAddr> {
+        Some(self.moves.own_address(&self.env, self.env.me?))
+    }
+
+    /// Another process with this node's keys, for as long as it answers at another address (M4).
+    pub fn twin(&self) -> Option<Twin> {
+        self.moves.twin(&self.env, &self.out)
+    }
+
     /// Says that the socket or the queue for sending has dropped packets since the last call, for want of room.
     pub fn note_overflow(&mut self) {
         self.out.gauge.note_overflow(self.env.now);
@@ -250,6 +270,12 @@ impl Link {
         Ok(None)
     }
 
+    /// Takes a greeting that carries a [`Move`](crate::wire::moves::Move). Its source address does not matter.
+    pub fn receive_move(&mut self, greeting: &Greeting) {
+        let outcome = self.moves.receive(&mut self.env, &mut self.out, greeting);
+        self.out.count(outcome.map_or_else(Counter::from, |()| Counter::PacketMessage));
+    }
+
     /// Whether `peer` may have another answer to a probe, or to a question that costs as little.
     pub fn admit_probe(&mut self, peer: ValidatorIndex) -> bool {
         self.probers.entry(peer).or_default().admit(self.env.now, PROBE_COST, PROBE_BURST)
@@ -265,7 +291,11 @@ impl Link {
 
     /// When [`send_urgent`](Self::send_urgent) or [`send_spare`](Self::send_spare) is next needed.
     pub fn wake_at(&self) -> Time {
-        self.votes.wake_at().min(self.out.guests_wake_at(&self.env)).min(self.paths.wake_at())
+        self.votes
+            .wake_at()
+            .min(self.out.guests_wake_at(&self.env))
+            .min(self.paths.wake_at())
+            .min(self.moves.wake_at())
     }
 
     /// Sends what is due and goes ahead of shreds.
@@ -281,6 +311,9 @@ impl Link {
         if self.env.now >= self.paths.wake_at() {
             self.paths.tick(&self.env, &mut self.out);
         }
+        if self.env.now >= self.moves.wake_at() {
+            self.moves.tick(&self.env, &mut self.out);
+        }
     }
 
     /// Drops the state that has expired, and frees the released indices that have rested and are not `in_use`.
@@ -290,6 +323,7 @@ impl Link {
         self.out.gauge.sweep(now, self.env.link_rate);
         self.out.clocks.sweep(now);
         self.freshness.sweep(now);
+        self.moves.sweep(&mut self.env, &mut self.out);
         self.probers.retain(|_, spent| !spent.backlog(now).is_zero());
         let is_done = |&mut (peer, rests_until): &mut _| now >= rests_until && !in_use(peer);
         for (peer, _) in Vec::from_iter(self.released.extract_if(.., is_done)) {
@@ -372,6 +406,7 @@ impl Link {
         self.freshness.forget_peer(self.env.now, peer);
         self.probers.remove(&peer);
         self.paths.forget_peer(peer);
+        self.moves.forget_peer(&mut self.env, &mut self.out, peer);
         self.votes.forget_peer(peer);
         self.changes.push_back(Change::PeerForgotten(peer));
     }

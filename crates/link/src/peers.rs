@@ -148,7 +148,7 @@ pub struct Peers {
     addresses: Vec<Address>,
     latest_generation: u32,
     allowance_bytes: usize,
-    slow_challenge_period: Duration,
+    pub(crate) slow_challenge_period: Duration,
     /// At most one entry for each validator.
     watched: FxHashMap<ValidatorIndex, Watched>,
     /// The share of first probes that have lately gone unanswered, and how many that rests on.
@@ -176,7 +176,7 @@ impl Peers {
         peers
     }
 
-    /// Takes back the confirmation of every peer whose address an epoch has changed, and notes the new peers.
+    /// Takes back the confirmation of every peer whose address has changed, and notes the new peers.
     pub fn follow_addresses(&mut self, cluster: &Cluster, now: Time) {
         let members = cluster.epoch_at(now).members().len();
         self.allowance_bytes = (CLUSTER_ALLOWANCE_BYTES / members).max(LEAST_ALLOWANCE_BYTES);
@@ -210,6 +210,14 @@ impl Peers {
         if self.round_trip(peer).is_some() {
             self.watched.remove(&peer);
         }
+    }
+
+    /// Confirms the new address of `peer`, which has answered a challenge that was sent at `asked_at`. Its silence at the old
+    /// one no longer counts.
+    pub(crate) fn note_found(&mut self, peer: ValidatorIndex, asked_at: Time) {
+        self.watched.remove(&peer);
+        let address = &mut self.addresses[peer.get()];
+        (address.confirmed_until, address.used_bytes) = (asked_at + CONFIRMATION_LIFETIME, 0);
     }
 
     /// Gives the next holder of the index `peer` an allowance of its own, and none of the last one's silence.
@@ -283,7 +291,7 @@ impl Peers {
         ProcessClock { process, ahead: self.mac(("process clock", started.0)) }
     }
 
-    fn mac(&self, value: impl Hash) -> u64 {
+    pub(crate) fn mac(&self, value: impl Hash) -> u64 {
         let mut mac = SipHasher24::new_with_key(self.key.expose());
         value.hash(&mut mac);
         mac.finish()

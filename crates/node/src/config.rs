@@ -95,6 +95,9 @@ pub struct Config {
     /// With the default, the node also moves when an epoch lists another port. A follower that no
     /// epoch lists takes any free port, so one that feeds others must be given an address.
     pub bind: Option<SocketAddr>,
+    /// Where the other validators reach this one, if it has moved from its listed address. The node announces it, and
+    /// by default listens on its port. See `journal/moving-validators.md` for why the node does not find it out.
+    pub public_address: Option<SocketAddr>,
     /// The nodes through which this one follows whenever the running epoch does not list it, or it
     /// hears from no other member. It takes a
     /// feed from one of them at a time, and fails over to the others.
@@ -189,6 +192,7 @@ impl Config {
             spare_key: None,
             data_dir: data_dir.into(),
             bind: None,
+            public_address: None,
             upstreams: Vec::new(),
             trusted_upstreams: Vec::new(),
             public_ip: None,

@@ -40,6 +40,11 @@ pub enum StartError {
     NeedsLedger(&'static str),
     #[error("the spare key is a validator's key; give the spare one of its own (`kestrel keygen`)")]
     SpareKeyInUse,
+    #[error(
+        "public_address is {0}, to which nobody can send; give the IP address and port at which \
+         the other validators reach this node"
+    )]
+    PublicAddress(SocketAddr),
     #[error("cannot listen on UDP {0}: {1}")]
     Bind(SocketAddr, io::Error),
     #[error("cannot start the node's threads: {0}")]

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::{io, thread};
 
-use kestrel_protocol::{Identity, NodeKeys, Standalone, Uncached, Workers};
+use kestrel_protocol::{Identity, NodeKeys, Standalone, Uncached, Workers, is_unicast};
 use kestrel_shred::PublicKey;
 use tokio::sync::watch;
 
@@ -20,7 +20,7 @@ use crate::error::StartError;
 use crate::files;
 use crate::layers::Layers;
 use crate::net::link_watch::LinkWatch;
-use crate::net::listener::{Listener, SocketOptions, default_bind, every_interface};
+use crate::net::listener::{Listener, SocketOptions, bind_for, default_bind, every_interface};
 use crate::net::outbox::Outbox;
 use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
@@ -103,6 +103,7 @@ fn launch(
     let own_key = config.spare_key.as_ref().map_or(key, |it| it.public());
     let listed = default_bind(layers.cluster(), &own_key, clock.now());
     let listener = listen(&config, own_key, listed)?;
+    layers.announce_address(config.public_address);
     let (address, socket) = (listener.watch_address(), listener.socket.clone());
 
     let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
@@ -142,11 +143,15 @@ fn listen(
 ) -> Result<Listener, StartError> {
     let has_upstreams = !config.upstreams.is_empty() || !config.trusted_upstreams.is_empty();
     let any_port = || has_upstreams.then(|| (every_interface(), 0).into());
-    let bind = config.bind.or(listed).or_else(any_port).ok_or(StartError::Unlisted(key))?;
+    if let Some(address) = config.public_address.filter(|&it| !is_unicast(it)) {
+        return Err(StartError::PublicAddress(address));
+    }
+    let configured = config.bind.or(config.public_address.map(bind_for));
+    let bind = configured.or(listed).or_else(any_port).ok_or(StartError::Unlisted(key))?;
     let options = SocketOptions {
         buffer_bytes: config.socket_buffer_bytes,
         offloads: config.offloads,
-        follows_epochs: config.bind.is_none(),
+        follows_epochs: configured.is_none(),
     };
     Listener::bind(bind, options).map_err(|error| StartError::Bind(bind, error))
 }

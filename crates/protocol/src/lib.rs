@@ -39,6 +39,7 @@ pub use kestrel_ledger::io::storage::{
 };
 pub use kestrel_link::Identity;
 pub use kestrel_link::Link;
+pub use kestrel_link::Twin;
 pub use kestrel_link::cluster::auth::{Authenticator, NodeKeys, PathKeys};
 pub use kestrel_link::cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
@@ -64,6 +65,7 @@ pub use kestrel_link::wire::feedback::{Bitmap, LANDMARKS, Position, RateCode, Re
 pub use kestrel_link::wire::greeting::{Greeting, GreetingStep};
 pub use kestrel_link::wire::lease::{FeedPlace, Follow, MAX_DEPTH, Offer};
 pub use kestrel_link::wire::message::{Digests, Message, Probe, Request};
+pub use kestrel_link::wire::moves::{Challenge, Move, Rank, is_unicast};
 pub use kestrel_link::wire::nonce::{Nonce, ProcessId};
 pub use kestrel_link::wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, PairKey, Route,

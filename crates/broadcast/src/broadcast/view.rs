@@ -79,7 +79,7 @@ impl Broadcast {
         let (owed, delivered) = counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         MemberRow {
             key: *key,
-            address: member.address,
+            address: link.env.cluster.address(index, now),
             stake: member.stake,
             zone: self.latest_zone(index),
             contact: link.out.peers.contact(now, index),

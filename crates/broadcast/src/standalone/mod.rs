@@ -13,6 +13,7 @@ use kestrel_link::cluster::{BadCluster, Cluster};
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::{Time, WallOffset};
 use kestrel_link::votes::VoteError;
+use kestrel_link::wire::greeting::{Greeting, GreetingStep};
 use kestrel_link::wire::message::{Message, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::vote::Topic;
@@ -100,6 +101,14 @@ impl Standalone {
     /// Takes datagrams from the network. The more at once, the less each costs.
     pub fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
         self.at(now, |broadcast, link| broadcast.receive_datagrams(link, datagrams));
+    }
+
+    /// Takes a datagram that [`Greeting::parse`] has accepted. A transport has no guests, so only a member's move counts.
+    pub fn receive_greeting(&mut self, now: Time, greeting: Greeting) {
+        self.at(now, |_, link| match greeting.step {
+            GreetingStep::Move => link.receive_move(&greeting),
+            _ => link.out.count_outcome(Err(DropReason::GuestRefused)),
+        });
     }
 
     /// Says what the driver has for running jobs. It must then drain [`Self::poll_job`] after each input.

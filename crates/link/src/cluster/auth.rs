@@ -16,6 +16,7 @@ pub use crate::cluster::path_keys::PathKeys;
 use crate::cluster::path_keys::{Sealer, mac, tag};
 use crate::time::Time;
 use crate::wire::greeting::{Greeting, GreetingStep};
+use crate::wire::moves::Move;
 use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey};
 
 /// A packet names its sender by a prefix of its transport key. If several members share that, this
@@ -55,6 +56,10 @@ impl NodeKeys {
         let material = [&cluster.id().0[..], &low.0, &high.0, secret.expose()];
         Secret::derive("kestrel turbine v1 pair key", &material)
     }
+}
+
+fn move_tag(key: &PairKey, greeting: &Greeting) -> u64 {
+    mac(key, (&greeting.key).into(), &greeting.signature, GREETING)
 }
 
 /// Seals the packets that one validator sends, and opens those that it receives.
@@ -154,13 +159,33 @@ impl Authenticator {
         source: SocketAddr,
         greeting: &Greeting,
     ) -> Precedence {
-        if greeting.step == GreetingStep::Cookie && self.guests.awaits_cookie(greeting.challenge) {
+        if (greeting.step == GreetingStep::Cookie && self.guests.awaits_cookie(greeting.challenge))
+            || self.open_move(cluster, now, greeting).is_some()
+        {
             Precedence::Greeted
         } else if cluster.lists_at(&greeting.key, source, now) {
             Precedence::Validator
         } else {
             Precedence::Stranger
         }
+    }
+
+    /// The greeting in which this node, the validator with the key `own`, sends `step` to the member `to`.
+    pub fn seal_move(&self, own: PublicKey, to: ValidatorIndex, step: Move) -> Greeting {
+        let untagged = step.to_greeting(own);
+        Greeting { tag: move_tag(&self.keys[to.get()], &untagged), ..untagged }
+    }
+
+    /// The member that sealed a [`Move`] for this node. It may be another process with this node's own keys.
+    pub(crate) fn open_move(
+        &self,
+        cluster: &Cluster,
+        now: Time,
+        greeting: &Greeting,
+    ) -> Option<ValidatorIndex> {
+        let key = (greeting.step == GreetingStep::Move).then_some(&greeting.key)?;
+        let from = cluster.index_of(key).filter(|&from| cluster.hears(from, now))?;
+        (greeting.tag == move_tag(self.keys.get(from.get())?, greeting)).then_some(from)
     }
 
     /// The tags that `hello` can have between this node and the validators whose transport key is `peer`.

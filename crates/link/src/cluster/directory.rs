@@ -24,7 +24,9 @@ use crate::wire::packet::KeyPrefix;
 pub(super) struct Holder {
     /// Its address in the latest epoch that lists it.
     pub(super) address: SocketAddr,
-    /// Its transport key in that epoch.
+    /// The address that it has announced and answered at, which goes before any listed one.
+    pub(super) found_at: Option<SocketAddr>,
+    /// Its transport key in the latest epoch that lists it.
     pub(super) latest_transport_key: PublicKey,
     /// The transport key by which its packets are authenticated now.
     pub(super) transport_key: PublicKey,
@@ -50,11 +52,17 @@ impl Directory {
     /// Gives the entry's key the lowest free index, unless it holds one already.
     pub(super) fn enrol(&mut self, entry: &Validator) -> ValidatorIndex {
         let (key, address, transport_key) = (entry.key, entry.address, entry.transport_key());
-        let holder =
-            Holder { address, latest_transport_key: transport_key, transport_key, left_at: None };
+        let holder = Holder {
+            address,
+            found_at: None,
+            latest_transport_key: transport_key,
+            transport_key,
+            left_at: None,
+        };
         if let Some(&index) = self.indices.get(&key) {
             let known = &mut self.holders[index.get()];
-            *known = Holder { transport_key: known.transport_key, ..holder };
+            *known =
+                Holder { transport_key: known.transport_key, found_at: known.found_at, ..holder };
             return index;
         }
         let index = self.free.pop_first().unwrap_or_else(|| {
@@ -73,6 +81,10 @@ impl Directory {
         self.remove_sender(index);
         self.holders[index.get()].transport_key = transport_key;
         self.add_sender(index);
+    }
+
+    pub(super) fn relocate(&mut self, index: ValidatorIndex, to: Option<SocketAddr>) {
+        self.holders[index.get()].found_at = to;
     }
 
     fn add_sender(&mut self, index: ValidatorIndex) {

@@ -315,7 +315,7 @@ impl Cluster {
     }
 
     /// A number that rises whenever the epochs change, the holders of the validator indices, or
-    /// their transport keys.
+    /// their transport keys or addresses.
     pub fn revision(&self) -> u64 {
         self.revision
     }
@@ -562,7 +562,7 @@ impl Cluster {
         self.heard_with(*key, now).next().is_some()
     }
 
-    /// Whether `key` is the transport key of a validator that is heard, and is listed at `address`.
+    /// Whether `key` is the transport key of a validator that is heard, and is at `address`.
     pub fn lists_at(&self, key: &PublicKey, address: SocketAddr, now: Time) -> bool {
         self.heard_with(*key, now).any(|peer| self.address(peer, now) == address)
     }
@@ -582,8 +582,19 @@ impl Cluster {
         self.directory.index_of(key)
     }
 
-    /// The address of `validator` in the running epoch, or else in the latest epoch that lists it.
+    /// Where `validator` is sent its packets: at the address to which it has moved, or else at its listed one.
     pub fn address(&self, validator: ValidatorIndex, now: Time) -> SocketAddr {
+        let found_at = self.directory.holder(validator).found_at;
+        found_at.unwrap_or_else(|| self.listed_address(validator, now))
+    }
+
+    /// Puts the address to which `validator` has moved in force, or with `None` its listed one.
+    pub(crate) fn relocate(&mut self, validator: ValidatorIndex, to: Option<SocketAddr>) {
+        self.directory_mut().relocate(validator, to);
+    }
+
+    /// The address of `validator` in the running epoch, or else in the latest epoch that lists it.
+    pub fn listed_address(&self, validator: ValidatorIndex, now: Time) -> SocketAddr {
         let running = self.epoch_at(now).member(validator);
         running.map_or(self.directory.holder(validator).address, |member| member.address)
     }

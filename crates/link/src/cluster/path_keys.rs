@@ -1,11 +1,12 @@
 //! A packet's MAC, and the keys that a follower and an upstream make it with (F1).
 
 use crate::wire::greeting::{Greeting, GreetingStep};
+use crate::wire::moves::address_bytes;
 use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey, WIRE_VERSION};
 use kestrel_shred::{PublicKey, Secret};
 use siphasher::sip::SipHasher24;
 use std::hash::Hasher;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 /// The MAC of a packet. It covers the sender's prefix, so a packet cannot be reflected back at its
 /// sender.
@@ -86,11 +87,7 @@ impl PathKeys {
 
     fn address_tag(&self, join: &Greeting, address: SocketAddr) -> [u8; 8] {
         let words = [join.serial, join.challenge, join.cookie].map(u64::to_le_bytes);
-        let ip = match address.ip() {
-            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
-            IpAddr::V6(ip) => ip,
-        };
-        let covered = [words.as_flattened(), &ip.octets(), &address.port().to_le_bytes()].concat();
+        let covered = [words.as_flattened(), &address_bytes(address)].concat();
         mac(&self.key, self.own, &covered, GREETING).to_le_bytes()
     }
 }

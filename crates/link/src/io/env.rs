@@ -40,6 +40,8 @@ pub struct Env {
     pub public_key: PublicKey,
     /// This node's index; `None` until an epoch lists the node.
     pub me: Option<ValidatorIndex>,
+    /// Rises each time that another host takes this node's key over. Of two hosts, members send to that of the higher term.
+    pub term: u64,
     pub compute: Arc<dyn Compute>,
     /// The capacity of this node's link, as the running epoch declares it.
     pub link_rate: Rate,
@@ -70,6 +72,7 @@ impl Env {
             cluster,
             first_known_slot: Slot(0),
             public_key,
+            term: 0,
             compute,
             lateness: Duration::ZERO,
             ticked_at: now,

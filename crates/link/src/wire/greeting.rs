@@ -17,6 +17,8 @@ pub enum GreetingStep {
     Cookie = 2,
     /// The follower repeats the cookie, with a MAC under the key of the path.
     Join = 3,
+    /// No part of a greeting: it carries a [`Move`](crate::wire::moves::Move) between two members.
+    Move = 4,
 }
 
 /// One datagram of a greeting. The fields that its step does not use are zero.
@@ -79,7 +81,8 @@ impl Greeting {
         else {
             return None;
         };
-        let steps = [GreetingStep::Hello, GreetingStep::Cookie, GreetingStep::Join];
+        let steps =
+            [GreetingStep::Hello, GreetingStep::Cookie, GreetingStep::Join, GreetingStep::Move];
         let step = steps.into_iter().find(|&it| it as u8 == step)?;
         let (&key, mut words) = rest.split_first_chunk()?;
         let [path, serial, challenge, cookie, tag] = [(); 5].map(|()| words.get_u64_le());

@@ -6,6 +6,7 @@ pub mod freshness;
 pub mod greeting;
 pub mod lease;
 pub mod message;
+pub mod moves;
 pub mod nonce;
 pub mod packet;
 pub mod path_probe;

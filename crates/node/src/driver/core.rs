@@ -132,9 +132,7 @@ impl<H: Host> Core<H> {
     pub(super) fn drain(&mut self) {
         loop {
             self.hand_out_jobs();
-            while let Layers::Full(protocol) = &mut self.protocol
-                && let Some((to, greeting)) = protocol.poll_greeting()
-            {
+            while let Some((to, greeting)) = self.protocol.out.next_greeting() {
                 self.host.greet(self.now, &mut self.protocol, to, greeting);
             }
             while let Some(parcel) = self.protocol.poll_parcel() {

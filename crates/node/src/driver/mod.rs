@@ -18,7 +18,7 @@ mod without_ledger;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Counter, Greeting, ValidatorIndex};
+use kestrel_protocol::{Greeting, ValidatorIndex};
 use kestrel_shred::Slot;
 
 use self::core::Core;
@@ -161,7 +161,7 @@ impl Driver {
         }
     }
 
-    /// Gives the outbox every validator's address, whenever an epoch has been added or has begun.
+    /// Gives the outbox every validator's address, whenever one may have changed.
     fn follow_addresses(&mut self) {
         let (cluster, now) = (self.core.protocol.cluster(), self.core.now);
         let epochs = Some((cluster.revision(), cluster.epoch_at(now).spec().first_slot));
@@ -225,7 +225,7 @@ impl Driver {
             stats.network.bytes_received += datagram.len() as u64;
             match (Greeting::parse(datagram), &mut *protocol) {
                 (Some(greeting), Layers::Full(it)) => it.receive_greeting(*now, source, greeting),
-                (Some(_), it) => it.out.count(Counter::PacketGuestRefused),
+                (Some(greeting), Layers::Transport(it)) => it.receive_greeting(*now, greeting),
                 (None, _) => {
                     datagrams.push(datagram);
                     caller = Some(source);

@@ -71,7 +71,7 @@ impl Listener {
         self.former.take_if(|(_, close_at)| Instant::now() >= *close_at);
         let Some(me) = protocol.me().filter(|_| self.options.follows_epochs) else { return false };
         let cluster = protocol.cluster();
-        let listed = Some(cluster.address(me, now + OPEN_AHEAD));
+        let listed = Some(cluster.listed_address(me, now + OPEN_AHEAD));
         if listed == self.serves || self.retry_at.is_some_and(|at| Instant::now() < at) {
             return false;
         }
@@ -116,9 +116,13 @@ impl Listener {
 /// It serves IPv6 as well as IPv4 wherever the machine has both, since any epoch may bring the first
 /// IPv6 address, and the port could not be bound again without losing packets.
 pub fn default_bind(cluster: &Cluster, key: &PublicKey, now: Time) -> Option<SocketAddr> {
-    let listed = cluster.address(cluster.index_of(key)?, now);
-    let ip = if listed.ip().is_loopback() { listed.ip() } else { every_interface() };
-    Some(SocketAddr::new(ip, listed.port()))
+    Some(bind_for(cluster.listed_address(cluster.index_of(key)?, now)))
+}
+
+/// The same for a node that its peers reach at `address`.
+pub fn bind_for(address: SocketAddr) -> SocketAddr {
+    let ip = if address.ip().is_loopback() { address.ip() } else { every_interface() };
+    SocketAddr::new(ip, address.port())
 }
 
 pub(crate) fn every_interface() -> IpAddr {

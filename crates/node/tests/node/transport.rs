@@ -508,3 +508,33 @@ fn a_full_node_learns_from_its_polls_of_transports_that_it_has_other_settings() 
         Ok(())
     });
 }
+
+// Bug 336.
+#[test]
+fn a_transport_that_has_moved_is_found_by_its_peers_and_gets_their_blocks() {
+    let rig = under_consensus(3);
+    let address = free_address(std::net::Ipv4Addr::LOCALHOST.into());
+    let nodes = [None, None, Some(address)].into_iter().enumerate();
+    let nodes =
+        Vec::from_iter(nodes.map(|(n, at)| start_with(&rig, n, |it| it.public_address = at)));
+    assert_eq!(nodes[2].address(), address);
+    run(async {
+        for peer in &nodes[..2] {
+            while peer.peers().await?.members.iter().all(|row| row.address != address) {
+                pause().await;
+            }
+        }
+        let name = publish(&nodes, 1, &contents(300_000, 1)).await?;
+        assert!(nodes[2].fetch_block(name.id).await?.to_vec() == contents(300_000, 1));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_public_address_to_which_nobody_can_send_is_refused() {
+    for address in ["0.0.0.0:9000", "[::]:9000", "127.0.0.1:0"] {
+        let mut config = config(&under_consensus(1), 0);
+        config.public_address = address.parse().ok();
+        assert!(matches!(Transport::start(config), Err(StartError::PublicAddress(_))));
+    }
+}

@@ -7,7 +7,7 @@ use kestrel_ledger::Naming;
 use kestrel_link::cluster::BadCluster;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::time::Time;
-use kestrel_link::wire::greeting::Greeting;
+use kestrel_link::wire::greeting::{Greeting, GreetingStep};
 use kestrel_shred::{PublicKey, Slot};
 
 use crate::protocol::Protocol;
@@ -63,7 +63,10 @@ impl Protocol {
     /// Takes a datagram that [`Greeting::parse`] has accepted, with its source address.
     pub fn receive_greeting(&mut self, now: Time, from: SocketAddr, greeting: Greeting) {
         self.advance_to(now);
-        self.follow.receive_greeting(&mut self.link, from, greeting);
+        match greeting.step {
+            GreetingStep::Move => self.link.receive_move(&greeting),
+            _ => self.follow.receive_greeting(&mut self.link, from, greeting),
+        }
     }
 
     /// Notes where a datagram that is no greeting came from. A node that can get a block from nobody that

@@ -1,0 +1,334 @@
+//! Finding the members that are not at their listed addresses, and being found (M1 to M4).
+//!
+//! The rule is that a member is sent its packets where it has answered a challenge. If it answers at two addresses,
+//! the host of the higher [`Rank`] counts.
+//!
+//! ```text
+//! mover ── Notice ──► peer ── Challenge, to the new address ──► mover ── Answer ──► peer
+//! ```
+//!
+//! Nothing is stored. The mover repeats its notices in *rounds*, which makes up for loss, restarts and absences alike.
+//! A notice proves nothing, so one member may also send it about another. That is how two movers find each other, and
+//! how a node finds a [`Twin`]. See journal/moving-validators.md.
+
+mod budget;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::budget::{Budget, Work};
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::env::Env;
+use crate::io::outcome::DropReason;
+use crate::io::outputs::Outputs;
+use crate::time::{Time, ms};
+use crate::wire::greeting::Greeting;
+use crate::wire::moves::{Challenge, Move, Rank, canonical};
+use crate::wire::nonce::ProcessId;
+
+/// A round's notices are spread over it, so many at a time.
+const NOTICES_AT_ONCE: usize = 32;
+
+/// An address is *silent* once it has answered no challenge of so many rounds, or of this time if that is longer.
+const SILENT_AFTER: (u32, Duration) = (3, ms(2000));
+
+/// Another process that holds this node's keys, and has just answered this node's own challenge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Twin {
+    /// Where it answered.
+    pub address: SocketAddr,
+    /// The term in which it holds the key.
+    pub term: u64,
+    /// Whether its term, or else its announcement, is later than this node's, so that the members send to it.
+    pub is_later: bool,
+}
+
+/// An address that has answered.
+#[derive(Clone, Copy)]
+struct Answered {
+    address: SocketAddr,
+    rank: Rank,
+    /// When the latest challenge that it answered was sent.
+    asked_at: Time,
+}
+
+impl Answered {
+    fn is_silent(&self, env: &Env, out: &Outputs) -> bool {
+        env.now > self.asked_at + patience(out)
+    }
+}
+
+/// A member that has been found at an address which it announced.
+struct Mover {
+    at: Answered,
+    /// Its listed address when it last answered.
+    listed: SocketAddr,
+    /// The other mover that it was last told of.
+    told_of: ValidatorIndex,
+}
+
+/// This node's own announcement.
+#[derive(Default)]
+struct Announcement {
+    /// It is `None` for the listed address, which is announced only while there is a twin.
+    address: Option<SocketAddr>,
+    since: Time,
+    /// When it was last needed. Rounds go on a little longer, for the members that have missed some.
+    needed_at: Time,
+    /// The index whose notice is next, and when that is due.
+    turn: usize,
+    wake_at: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct Moves {
+    own: Announcement,
+    twin: Option<Answered>,
+    /// At most one entry for each validator.
+    movers: BTreeMap<ValidatorIndex, Mover>,
+    budget: Budget,
+}
+
+/// This node's own address.
+impl Moves {
+    pub(crate) fn announce(&mut self, env: &Env, address: Option<SocketAddr>) {
+        self.own = address.map_or_else(Announcement::default, |address| Announcement {
+            address: Some(canonical(address)),
+            since: env.cluster.clock().wall.to_wall(env.now),
+            needed_at: env.now,
+            turn: 0,
+            wake_at: Some(env.now),
+        });
+    }
+
+    /// Where this node expects the members to reach it.
+    pub(crate) fn own_address(&self, env: &Env, me: ValidatorIndex) -> SocketAddr {
+        self.own.address.unwrap_or_else(|| listed(env, me))
+    }
+
+    fn own_rank(&self, env: &Env) -> Rank {
+        Rank { term: env.term, since: self.own.since }
+    }
+
+    pub(crate) fn twin(&self, env: &Env, out: &Outputs) -> Option<Twin> {
+        let Answered { address, rank, .. } = self.twin.filter(|twin| !twin.is_silent(env, out))?;
+        Some(Twin { address, term: rank.term, is_later: rank > self.own_rank(env) })
+    }
+
+    pub(crate) fn wake_at(&self) -> Time {
+        self.own.wake_at.unwrap_or(Time::NEVER)
+    }
+
+    /// Sends the next notices. The one for this node's own key goes to where a twin would be.
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        let (own, all) = (&mut self.own, env.cluster.keys().len());
+        let turns = own.turn..all.min(own.turn + NOTICES_AT_ONCE);
+        own.turn = turns.end % all;
+        own.wake_at = Some(env.now + round(out) * turns.len() as u32 / all as u32);
+        let Some(me) = env.me else { return };
+        let address = self.own_address(env, me);
+        let rival = self.twin(env, out).map_or_else(|| listed(env, me), |twin| twin.address);
+        if rival != address {
+            self.own.needed_at = env.now;
+        } else if env.now > self.own.needed_at + patience(out) {
+            return;
+        }
+        for peer in turns.map(|index| ValidatorIndex(index as u32)) {
+            let to = if peer == me { rival } else { env.cluster.address(peer, env.now) };
+            if env.cluster.hears(peer, env.now) {
+                send(env, out, (peer, to), Move::Notice(env.public_key, address));
+            }
+        }
+    }
+}
+
+/// The exchange.
+impl Moves {
+    pub(crate) fn receive(
+        &mut self,
+        env: &mut Env,
+        out: &mut Outputs,
+        greeting: &Greeting,
+    ) -> Result<(), DropReason> {
+        let from = out.authenticator().open_move(&env.cluster, env.now, greeting);
+        let (from, me) = from.zip(env.me).ok_or(DropReason::Unauthenticated)?;
+        match Move::of(greeting).ok_or(DropReason::Malformed)? {
+            Move::Notice(key, address) => {
+                let subject = env.cluster.index_of(&key).ok_or(DropReason::NoEpoch)?;
+                // A mover's own notices keep its address from counting as silent.
+                if (subject == from && from != me) || address != self.address_of(env, subject) {
+                    self.challenge(env, out, from, (subject, address));
+                }
+            }
+            // Otherwise a stranger could pass a challenge on, and have its own address confirmed.
+            Move::Challenge(challenge, _) if challenge.address != self.own_address(env, me) => {
+                return Err(DropReason::Unsolicited);
+            }
+            Move::Challenge(challenge, reply_to) => {
+                let answer = Move::Answer(challenge, self.own_rank(env), process(env, out));
+                self.reply(env, out, from, (from, reply_to), answer);
+            }
+            Move::Answer(Challenge { address, sent_at, cookie }, rank, answerer) => {
+                let answered = Answered { address, rank, asked_at: sent_at };
+                if cookie != self::cookie(env, out, (from, address), sent_at) {
+                    return Err(DropReason::Unsolicited);
+                } else if answered.is_silent(env, out) {
+                    return Err(DropReason::Replayed);
+                } else if from != me {
+                    self.weigh(env, out, (me, from), answered);
+                } else if answerer != process(env, out) {
+                    self.twin = Some(answered);
+                    self.own.wake_at.get_or_insert(env.now);
+                }
+                if let Some(subject) = self.news_for(env, from, address) {
+                    let notice =
+                        Move::Notice(*env.cluster.key(subject), self.address_of(env, subject));
+                    self.reply(env, out, from, (from, address), notice);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies the rule to a fresh answer.
+    fn weigh(
+        &mut self,
+        env: &mut Env,
+        out: &mut Outputs,
+        (me, peer): (ValidatorIndex, ValidatorIndex),
+        new: Answered,
+    ) {
+        let is_outweighed = |Mover { at: old, .. }: &Mover| match old.address == new.address {
+            true => old.asked_at >= new.asked_at,
+            false => old.rank >= new.rank && !old.is_silent(env, out),
+        };
+        let listed = listed(env, peer);
+        // A member that announces nothing is wherever this node's own epochs say.
+        let is_claimed = new.rank.since > Time(0) || new.address == listed;
+        if !is_claimed || self.movers.get(&peer).is_some_and(is_outweighed) {
+            return;
+        }
+        if new.address != self.address_of(env, peer) {
+            if !self.budget.admit(env.now, round(out), peer, Work::Change) {
+                return;
+            }
+            relocate(env, out, peer, Some(new.address));
+            out.peers.note_found(peer, new.asked_at);
+        }
+        let told_of = self.movers.get(&peer).map_or(me, |mover| mover.told_of);
+        self.movers.insert(peer, Mover { at: new, listed, told_of });
+    }
+
+    /// The validator of whose address to tell `peer`, which has answered at `address`. That is the peer itself if
+    /// it counts as being elsewhere, and otherwise each of the other movers in turn.
+    fn news_for(
+        &mut self,
+        env: &Env,
+        peer: ValidatorIndex,
+        address: SocketAddr,
+    ) -> Option<ValidatorIndex> {
+        if address != self.address_of(env, peer) {
+            return Some(peer);
+        }
+        let after = ValidatorIndex(self.movers.get(&peer)?.told_of.0 + 1);
+        let in_turn = self.movers.range(after..).chain(self.movers.range(..after));
+        let next = in_turn.map(|(&other, _)| other).find(|&other| other != peer)?;
+        self.movers.get_mut(&peer)?.told_of = next;
+        Some(next)
+    }
+
+    fn address_of(&self, env: &Env, peer: ValidatorIndex) -> SocketAddr {
+        match env.me == Some(peer) {
+            true => self.own_address(env, peer),
+            false => canonical(env.cluster.address(peer, env.now)),
+        }
+    }
+
+    fn challenge(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        asker: ValidatorIndex,
+        to @ (_, address): (ValidatorIndex, SocketAddr),
+    ) {
+        let Some(me) = env.me else { return };
+        let cookie = cookie(env, out, to, env.now);
+        let challenge = Challenge { address, sent_at: env.now, cookie };
+        self.reply(env, out, asker, to, Move::Challenge(challenge, self.own_address(env, me)));
+    }
+
+    /// Sends what `asker` has drawn, within its budget. Replays must not silence a member at its own address, so
+    /// that also gets whatever challenges and answers the link has to spare.
+    fn reply(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        asker: ValidatorIndex,
+        to @ (_, address): (ValidatorIndex, SocketAddr),
+        step: Move,
+    ) {
+        let is_free =
+            address == self.address_of(env, asker) && out.link_is_spare_at(env) <= env.now;
+        let (work, is_free) = match step {
+            Move::Notice(..) => (Work::Notice(address), false),
+            Move::Challenge(..) => (Work::Challenge(address), is_free),
+            Move::Answer(..) => (Work::Answer(address), is_free),
+        };
+        if is_free || self.budget.admit(env.now, round(out) / 2, asker, work) {
+            send(env, out, to, step);
+        }
+    }
+
+    /// Looks for each silent mover at its listed address. One whose entry has changed meanwhile is taken to be there.
+    pub(crate) fn sweep(&mut self, env: &mut Env, out: &mut Outputs) {
+        self.budget.sweep(env.now);
+        let silent = self.movers.iter().filter(|(_, mover)| mover.at.is_silent(env, out));
+        let silent = Vec::from_iter(silent.map(|(&peer, it)| (peer, it.at.address, it.listed)));
+        for (peer, found_at, was_listed) in silent {
+            if found_at == was_listed || was_listed != listed(env, peer) {
+                self.forget_peer(env, out, peer);
+            } else if env.cluster.hears(peer, env.now) {
+                self.challenge(env, out, peer, (peer, was_listed));
+            }
+        }
+    }
+
+    pub(crate) fn forget_peer(&mut self, env: &mut Env, out: &mut Outputs, peer: ValidatorIndex) {
+        if self.movers.remove(&peer).is_some() {
+            relocate(env, out, peer, None);
+        }
+    }
+}
+
+fn relocate(env: &mut Env, out: &mut Outputs, peer: ValidatorIndex, to: Option<SocketAddr>) {
+    Arc::make_mut(&mut env.cluster).relocate(peer, to);
+    out.peers.follow_addresses(&env.cluster, env.now);
+}
+
+fn send(env: &Env, out: &mut Outputs, (peer, address): (ValidatorIndex, SocketAddr), step: Move) {
+    let greeting = out.authenticator().seal_move(env.public_key, peer, step);
+    out.greet(env, address, greeting);
+}
+
+fn cookie(env: &Env, out: &Outputs, to: (ValidatorIndex, SocketAddr), sent_at: Time) -> u64 {
+    out.peers.mac(("move", env.cluster.key(to.0), to.1, sent_at.0))
+}
+
+fn listed(env: &Env, peer: ValidatorIndex) -> SocketAddr {
+    canonical(env.cluster.listed_address(peer, env.now))
+}
+
+fn process(env: &Env, out: &Outputs) -> ProcessId {
+    out.peers.process_clock(env.started).process
+}
+
+/// How long a round takes. All the members together then challenge a mover no faster than any silent address.
+fn round(out: &Outputs) -> Duration {
+    out.peers.slow_challenge_period
+}
+
+fn patience(out: &Outputs) -> Duration {
+    (round(out) * SILENT_AFTER.0).max(SILENT_AFTER.1)
+}
