@@ -4,6 +4,7 @@
 //! catching up goes at whatever pace the store takes them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kestrel_broadcast::ingest::assembly::Assembly;
@@ -80,13 +81,22 @@ impl BulkRule {
     }
 }
 
+type Key = (Age, u64, SetId);
+
+struct Queued {
+    /// `None` while the store has it.
+    set: Option<Set>,
+    weight: usize,
+}
+
 #[derive(Default)]
 pub struct BulkQueue {
-    /// A set that the store has is `None`.
-    sets: BTreeMap<(Age, u64, SetId), Option<Set>>,
+    sets: BTreeMap<Key, Queued>,
     /// Their bytes, by age.
     bytes: [usize; 2],
-    /// How many of those bytes the store has.
+    /// The sets that the store has, and will then discard. They are not among `sets`, so they can be offered again.
+    doomed: Vec<SetId>,
+    /// How many bytes of both kinds the store has.
     handed_bytes: usize,
     retry_at: Option<Time>,
     /// Whether the store has last put off a set because its archive fails.
@@ -105,10 +115,18 @@ impl BulkQueue {
 
     /// Whether the store has yet to take a set of `slot`.
     pub fn has(&self, slot: Slot) -> bool {
-        let keys = |age: Age| {
-            (age, age.place(slot), SetId([0; 32]))..=(age, age.place(slot), SetId([u8::MAX; 32]))
-        };
-        Age::ALL.into_iter().any(|age| self.sets.range(keys(age)).next().is_some())
+        Age::ALL.into_iter().any(|age| self.sets.range(keys_of(age, slot)).next().is_some())
+    }
+
+    /// Notes that the store has been told to discard the unclaimed sets of `slot`.
+    pub fn note_discard(&mut self, slot: Slot) {
+        for age in Age::ALL {
+            let handed = self.sets.extract_if(keys_of(age, slot), |_, it| it.set.is_none());
+            for ((.., id), queued) in handed {
+                self.bytes[age as usize] -= queued.weight;
+                self.doomed.push(id);
+            }
+        }
     }
 
     /// Takes a set, unless too many wait. Returns whether it did.
@@ -140,14 +158,19 @@ impl BulkQueue {
 
     fn insert(&mut self, age: Age, set: Set) {
         self.bytes[age as usize] += weight(&set);
-        self.sets.insert(key(age, &set), Some(set));
+        self.sets.insert(key(age, &set), Queued { weight: weight(&set), set: Some(set) });
     }
 
     fn take_back(&mut self, set: &Set) {
+        self.handed_bytes -= weight(set);
+        // The store answers in order, so a doomed copy comes back before a later one.
+        if let Some(doomed) = self.doomed.iter().position(|&it| it == set.header().id()) {
+            self.doomed.swap_remove(doomed);
+            return;
+        }
         let age = self.age_of(set).expect("the store has answered a write that it was not given");
         self.sets.remove(&key(age, set));
         self.bytes[age as usize] -= weight(set);
-        self.handed_bytes -= weight(set);
     }
 
     pub fn wake_at(&self) -> Time {
@@ -160,7 +183,7 @@ impl BulkQueue {
     }
 
     fn hand_over(&mut self, out: &mut Actions) {
-        let mut waiting = self.sets.values_mut().filter_map(Option::take);
+        let mut waiting = self.sets.values_mut().filter_map(|it| it.set.take());
         while self.retry_at.is_none()
             && self.handed_bytes < MAX_BYTES / 4
             && let Some(set) = waiting.next()
@@ -171,8 +194,12 @@ impl BulkQueue {
     }
 }
 
-fn key(age: Age, set: &Set) -> (Age, u64, SetId) {
+fn key(age: Age, set: &Set) -> Key {
     (age, age.place(set.header().slot), set.header().id())
+}
+
+fn keys_of(age: Age, slot: Slot) -> RangeInclusive<Key> {
+    (age, age.place(slot), SetId([0; 32]))..=(age, age.place(slot), SetId([u8::MAX; 32]))
 }
 
 fn weight(set: &Set) -> usize {

@@ -77,7 +77,7 @@ impl Ledger {
                 next = known.filter(|it| window.has_room_after(it.1)).and_then(|it| it.0);
             }
         }
-        // The store may have discarded the sets that came before the chain had its start.
+        // A block that was whole before it was wanted would never be stored, so it is collected afresh.
         if !begun.is_empty() {
             broadcast.forget_slots(|slot| begun.contains(&slot));
         }

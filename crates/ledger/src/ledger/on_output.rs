@@ -28,6 +28,7 @@ impl Ledger {
             }
             Output::Abandoned(slot) => {
                 self.out.write(Write::Discard(slot));
+                self.write_queue.bulk.note_discard(slot);
                 self.compare_witnessed(broadcast, slot, 0);
             }
             Output::Conflict(proof) => {

@@ -1,0 +1,16 @@
+# Bug 562: filling in was taken for a disk fault
+
+**Seen.** A node on a fresh folder in memory was given a start, told to fill in, and then given a floor. The last call answered "the node
+cannot write to its disk". That happened once, on a busy machine, and the node's log was lost. About a hundred more late joins on real
+processes did not show it again, and nor did a sweep of 48 timings with a slow model disk.
+
+**Cause,** found by reading and then forced in a test. A set of the start's parent arrives just behind the start, and waits for the disk.
+Filling in collects that slot afresh, and so tells the store to discard its sets. If the set is fetched again before the store has answered for
+the first copy, the queue of bulk sets took the second copy for a repeat, and did not write it. The block's claim then lacked a set, and any
+failed write is a disk fault. Nothing was lost, and the fault ended by itself. That this is what happened in the one real run is likely, but not shown.
+
+**Fix.** A discard takes the slot's copies that the store has out of the queue's keys, so a later copy is written.
+`a_set_that_is_fetched_again_while_its_first_copy_waits_for_the_disk_is_no_disk_fault` fails without that.
+
+**Not chosen.** Calling no failed claim a disk fault would have hidden this and any later slip of the kind from the explorer.
+Dropping the slot's waiting sets as well would have let repair fetch them again and again while an archive is down.
