@@ -180,7 +180,7 @@ impl Admission {
         out: &mut Outputs,
         secrets: &Secrets,
         leases: &mut Leases,
-        from: SocketAddr,
+        (from, asked_at): (SocketAddr, Option<IpAddr>),
         join: Greeting,
     ) -> Result<(), DropReason> {
         let Greeting { key, path, serial, .. } = join;
@@ -219,7 +219,8 @@ impl Admission {
             (false, true) => Precedence::Validator,
             (false, false) => Precedence::Stranger,
         };
-        let guest = Guest { key, pair_key, path, path_keys, address: from, serials, precedence };
+        let guest =
+            Guest { key, pair_key, path, path_keys, address: from, asked_at, serials, precedence };
         leases.open(env, secrets, (out.guests().admit(guest), key), has_moved);
         Ok(())
     }

@@ -148,7 +148,8 @@ impl Greeter {
         let join = if hello.allows_nat { join } else { Greeting { tag: 0, ..join } };
         out.greet(env, address, path_keys.bind(join, &self.own_addresses));
         let (serials, precedence) = (Serials::default(), Precedence::Greeted);
-        let guest = Guest { key, pair_key, path, path_keys, address, serials, precedence };
+        let guest =
+            Guest { key, pair_key, path, path_keys, address, asked_at: None, serials, precedence };
         let peer = out.guests().admit(guest);
         self.joined.insert(peer, env.now);
         let news = Some(peer).filter(|peer| !hello.joined.contains(peer));

@@ -41,7 +41,7 @@ mod upstreams;
 
 use kestrel_link::cluster::epoch::EpochSpec;
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
@@ -131,7 +131,7 @@ impl Follow {
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        from: SocketAddr,
+        ends @ (from, _): (SocketAddr, Option<IpAddr>),
         greeting: Greeting,
     ) -> Result<(), DropReason> {
         let Self { secrets, admission, leases, upstreams, greeter, stand_ins, .. } = self;
@@ -145,7 +145,7 @@ impl Follow {
                 }
                 Ok(())
             }
-            GreetingStep::Join => admission.join(env, out, secrets, leases, from, greeting),
+            GreetingStep::Join => admission.join(env, out, secrets, leases, ends, greeting),
             GreetingStep::Move => Err(DropReason::GuestRefused),
         }
     }

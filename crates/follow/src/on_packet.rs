@@ -1,6 +1,6 @@
 //! The calls for followers and their upstreams, and what is let in from a guest.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use kestrel_broadcast::Broadcast;
@@ -56,8 +56,13 @@ impl Follow {
     }
 
     /// Takes a datagram that [`Greeting::parse`] has accepted, with its source address.
-    pub fn receive_greeting(&mut self, link: &mut Link, from: SocketAddr, greeting: Greeting) {
-        let outcome = self.handle_greeting(&link.env, &mut link.out, from, greeting);
+    pub fn receive_greeting(
+        &mut self,
+        link: &mut Link,
+        ends: (SocketAddr, Option<IpAddr>),
+        greeting: Greeting,
+    ) {
+        let outcome = self.handle_greeting(&link.env, &mut link.out, ends, greeting);
         link.out.count(outcome.map_or_else(Counter::from, |()| Counter::PacketGreeting));
     }
 

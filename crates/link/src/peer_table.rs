@@ -56,7 +56,7 @@ pub struct Contact {
 pub struct MemberRow {
     /// Its public key.
     pub key: PublicKey,
-    /// Its listed address.
+    /// Where it is sent its packets: its listed address, unless it has moved.
     pub address: SocketAddr,
     /// Its stake.
     pub stake: u64,

@@ -117,7 +117,7 @@ pub use kestrel_shred::{
 };
 pub use kestrel_store as store;
 pub use layers::Layers;
-pub use net::listener::default_bind;
+pub use net::listener::{address_advice, bind_for, default_bind};
 pub use net::resolver::{BadTrustedUpstream, BadUpstream, TrustedUpstream, Upstream};
 pub use node::{Node, RootOutcome};
 pub use pollster::block_on;

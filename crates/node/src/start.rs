@@ -59,7 +59,8 @@ fn with_ledger(mut config: Config) -> Result<Node, StartError> {
         open(&config, key, seed, compute.clone(), || (clock.now(), clock.wall_offset()))?;
 
     let (upstreams, trusted) = (config.upstreams.clone(), config.trusted_upstreams.clone());
-    let resolver = Resolver::new(upstreams, trusted, config.public_ip, &mut protocol, clock.now());
+    let public_ip = config.public_ip.or(config.public_address.map(|it| it.ip()));
+    let resolver = Resolver::new(upstreams, trusted, public_ip, &mut protocol, clock.now());
     let options = DiskOptions {
         folder: config.data_dir.clone(),
         scrub_bytes_per_second: config.scrub_bytes_per_second,

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use kestrel_api::Client;
 use kestrel_api::client::NodeStatus;
 use kestrel_node::net::Socket;
-use kestrel_node::{Config, default_bind};
+use kestrel_node::{Config, address_advice, bind_for, default_bind};
 use kestrel_protocol::{
     Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, NodeKeys, Nonce, Packet,
     PathCheck, PathReport, PathWidth, ProcessId, Time, ValidatorIndex,
@@ -91,11 +91,16 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
         ));
     }
     let listed = cluster.address(me, now());
-    let bind = config.bind.unwrap_or(usual);
+    let bind = config.bind.or(config.public_address.map(bind_for)).unwrap_or(usual);
     let socket = match listen_on(bind, config.socket_buffer_bytes) {
         Ok(socket) => socket,
         Err(error) => return Err(cannot_bind(file, bind, error).await),
     };
+    if let Some(moved) = config.public_address.filter(|&it| it != listed) {
+        return Err(Finding::Unknown(format!(
+            "peers answer at {moved} only once the node has announced it; start it, and see `kestrel peers`"
+        )));
+    }
     let auth = Authenticator::new(cluster, NodeKeys { key, transport_key: config.key.clone() });
     let members = cluster.epoch_at(now()).members();
     let peers = Vec::from_iter(members.iter().filter(|peer| peer.index != me).copied());
@@ -268,6 +273,8 @@ impl Prober<'_> {
                 "if they are running, let UDP through to {listed}, and check that they have the \
                  same validator file and that the clocks agree"
             );
+            let advice = self.socket.local_addr().ok().and_then(|it| address_advice(listed, it));
+            let fix = advice.map(|it| it + "; otherwise, ").unwrap_or_default() + &fix;
             return Finding::Failure(format!("none of the {all} peers answers"), fix);
         };
         let slowest = slowest.as_millis();

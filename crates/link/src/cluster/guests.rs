@@ -13,7 +13,7 @@
 //! claims another's key, adds a guest that is of no use, and changes nothing about any other.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, RwLock};
 
 use kestrel_shred::{ClusterId, PublicKey, Secret, SecretKey};
@@ -65,6 +65,8 @@ pub struct Guest {
     pub path: u64,
     pub path_keys: PathKeys,
     pub address: SocketAddr,
+    /// The address of this machine that it has greeted, from which its packets must leave to pass its firewall.
+    pub asked_at: Option<IpAddr>,
     pub serials: Serials,
     pub precedence: Precedence,
 }

@@ -15,20 +15,19 @@ mod wake_ups;
 mod with_ledger;
 mod without_ledger;
 
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::{Greeting, ValidatorIndex};
 use kestrel_shred::Slot;
 
-use self::core::Core;
+use self::core::{Core, Host};
 use self::machine::{Backing, Machine};
 use self::wake_ups::WakeUps;
 use crate::client::mailbox::Mailbox;
 use crate::layers::Layers;
-use crate::net::BATCH;
 use crate::net::link_watch::Sample;
 use crate::net::socket::{Inbox, Socket};
+use crate::net::{BATCH, Ends};
 use crate::signer::Signing;
 
 /// In the long run, timers wake the thread no more often than this.
@@ -195,7 +194,7 @@ impl Driver {
         while count < max_datagrams
             && let Some(buffer) = self.core.host.readers.take()
         {
-            count += self.deliver(buffer.with_sources());
+            count += self.deliver(buffer.with_ends());
             self.core.host.readers.give_back(buffer);
         }
         count
@@ -207,7 +206,7 @@ impl Driver {
         let mut count = 0;
         while count < max_datagrams {
             socket.receive(inbox);
-            count += self.deliver(inbox.with_sources());
+            count += self.deliver(inbox.with_ends());
             if !inbox.is_full() {
                 break;
             }
@@ -216,15 +215,23 @@ impl Driver {
     }
 
     /// Hands datagrams to the protocol, and returns how many.
-    fn deliver<'a>(&mut self, arrived: impl Iterator<Item = (&'a SocketAddr, &'a [u8])>) -> usize {
+    fn deliver<'a>(&mut self, arrived: impl Iterator<Item = (&'a Ends, &'a [u8])>) -> usize {
         let Core { protocol, now, stats, host, .. } = &mut self.core;
         let (mut count, mut datagrams) = (0, Vec::with_capacity(BATCH));
         let mut caller = None;
-        for (&source, datagram) in arrived {
+        for (&ends, datagram) in arrived {
+            let source = ends.peer;
             count += 1;
             stats.network.bytes_received += datagram.len() as u64;
             match (Greeting::parse(datagram), &mut *protocol) {
-                (Some(greeting), Layers::Full(it)) => it.receive_greeting(*now, source, greeting),
+                (Some(greeting), Layers::Full(it)) => {
+                    it.receive_greeting_at(*now, (source, ends.own), greeting);
+                    host.outbox.answering = Some(ends);
+                    while let Some((to, greeting)) = protocol.out.next_greeting() {
+                        host.greet(*now, protocol, to, greeting);
+                    }
+                    host.outbox.answering = None;
+                }
                 (Some(greeting), Layers::Transport(it)) => it.receive_greeting(*now, greeting),
                 (None, _) => {
                     datagrams.push(datagram);

@@ -7,43 +7,33 @@ use std::os::fd::AsRawFd;
 use std::{io, mem, ptr};
 
 use arrayvec::ArrayVec;
-use libc::{c_int, cmsghdr, iovec, mmsghdr, sockaddr_in6};
+use libc::{c_int, iovec, mmsghdr, sockaddr_in6};
 use socket2::{Domain, SockAddr, SockRef, Type};
 
-use crate::net::message::{BATCH, GsoBatch, RecvMeta};
-
-/// A control message that holds one integer, laid out as `CMSG_DATA` and `CMSG_SPACE` expect.
-#[repr(C)]
-#[derive(Clone, Copy)]
-struct Control<T> {
-    header: cmsghdr,
-    value: T,
-}
+use crate::net::linux_controls::{Controls, JOINED, SEGMENT};
+use crate::net::message::{BATCH, Ends, GsoBatch, RecvMeta};
 
 /// The arguments of one `recvmmsg` or `sendmmsg` call.
-struct Headers<T> {
+struct Headers {
     messages: [mmsghdr; BATCH],
     vectors: [iovec; BATCH],
-    controls: [Control<T>; BATCH],
+    controls: [Controls; BATCH],
 }
 
-impl<T: Into<c_int>> Headers<T> {
+impl Headers {
     fn zeroed() -> Self {
         // SAFETY: it is made of integers and raw pointers, for which all zeros is a value.
         unsafe { mem::zeroed() }
     }
 
-    /// Points each of the first `count` messages at its `iovec`, and at its control message if that
-    /// is `wanted`. Returns the pointer to pass to the system call.
-    fn link(&mut self, count: usize, wanted: impl Fn(&Control<T>) -> bool) -> *mut mmsghdr {
+    /// Points each of the first `count` messages at its `iovec` and its control messages. Returns the pointer to
+    /// pass to the system call.
+    fn link(&mut self, count: usize) -> *mut mmsghdr {
         let parts = self.vectors.iter_mut().zip(&mut self.controls);
-        for (message, (vector, control)) in self.messages[..count].iter_mut().zip(parts) {
+        for (message, (vector, controls)) in self.messages[..count].iter_mut().zip(parts) {
             message.msg_hdr.msg_iov = vector;
             message.msg_hdr.msg_iovlen = 1;
-            if wanted(control) {
-                message.msg_hdr.msg_control = ptr::from_mut(control).cast();
-                message.msg_hdr.msg_controllen = size_of::<Control<T>>() as _;
-            }
+            message.msg_hdr.msg_control = ptr::from_mut(controls).cast();
         }
         self.messages.as_mut_ptr()
     }
@@ -55,7 +45,7 @@ pub fn receive<'a>(
     buffers: impl Iterator<Item = &'a mut [u8]>,
     metas: &mut Vec<RecvMeta>,
 ) -> io::Result<()> {
-    let mut headers = Headers::<c_int>::zeroed();
+    let mut headers = Headers::zeroed();
     let mut count = 0;
     for (vector, buffer) in headers.vectors.iter_mut().zip(buffers) {
         *vector = iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
@@ -66,18 +56,19 @@ pub fn receive<'a>(
     for (message, source) in headers.messages.iter_mut().zip(&mut sources) {
         message.msg_hdr.msg_name = ptr::from_mut(source).cast();
         message.msg_hdr.msg_namelen = size_of::<sockaddr_in6>() as _;
+        message.msg_hdr.msg_controllen = size_of::<Controls>() as _;
     }
-    let (fd, messages) = (socket.as_raw_fd(), headers.link(count, |_| true));
+    let (fd, messages) = (socket.as_raw_fd(), headers.link(count));
     // SAFETY: `count` messages point into `headers` and `sources`, which have not moved, and at
     // distinct buffers that are borrowed mutably for the whole of this function.
     let received = unsafe { libc::recvmmsg(fd, messages, count as _, 0, ptr::null_mut()) };
     let filled = headers.messages.iter().zip(&headers.controls).take(checked(received)?);
-    metas.extend(filled.zip(&sources).map(|((message, control), source)| {
+    metas.extend(filled.zip(&sources).map(|((message, controls), source)| {
         let len = message.msg_len as usize;
-        let kind = (control.header.cmsg_level, control.header.cmsg_type);
-        let joined = kind == (libc::SOL_UDP, libc::UDP_GRO);
-        let datagram_len = if joined { control.value as usize } else { len };
-        RecvMeta { source: address_in(source), len, datagram_len }
+        let datagram_len =
+            controls.find(&message.msg_hdr, JOINED).map_or(len, |it: c_int| it as usize);
+        let ends = Ends { peer: address_in(source), own: controls.destination(&message.msg_hdr) };
+        RecvMeta { ends, len, datagram_len }
     }));
     Ok(())
 }
@@ -95,7 +86,7 @@ fn address_in(raw: &sockaddr_in6) -> SocketAddr {
 /// Sends as many of `gso_batches` as the kernel takes, in order, and returns how many. An error
 /// means that the first could not be sent.
 pub fn send(socket: &UdpSocket, gso_batches: &[GsoBatch]) -> io::Result<usize> {
-    let mut headers = Headers::<u16>::zeroed();
+    let mut headers = Headers::zeroed();
     let count = gso_batches.len().min(BATCH);
     let addresses =
         ArrayVec::<_, BATCH>::from_iter(gso_batches[..count].iter().map(|p| SockAddr::from(p.to)));
@@ -104,14 +95,15 @@ pub fn send(socket: &UdpSocket, gso_batches: &[GsoBatch]) -> io::Result<usize> {
         headers.vectors[i] = iovec { iov_base, iov_len: gso_batch.bytes.len() };
         headers.messages[i].msg_hdr.msg_name = address.as_ptr().cast_mut().cast();
         headers.messages[i].msg_hdr.msg_namelen = address.len();
+        let (message, controls) = (&mut headers.messages[i].msg_hdr, &mut headers.controls[i]);
         if gso_batch.datagrams() > 1 {
-            let Control { header, value } = &mut headers.controls[i];
-            header.cmsg_len = (size_of::<cmsghdr>() + size_of::<u16>()) as _;
-            (header.cmsg_level, header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
-            *value = gso_batch.datagram_len as u16;
+            controls.push(message, SEGMENT, gso_batch.datagram_len as u16);
+        }
+        if let Some(source) = gso_batch.from {
+            controls.push_source(message, source);
         }
     }
-    let messages = headers.link(count, |control| control.value != 0);
+    let messages = headers.link(count);
     // SAFETY: `count` messages point into `headers`, which has not moved, and at addresses and
     // bytes that outlive the call. The kernel writes to the messages alone.
     checked(unsafe { libc::sendmmsg(socket.as_raw_fd(), messages, count as _, 0) })
@@ -126,6 +118,15 @@ pub fn has_gso(socket: &UdpSocket) -> bool {
 /// supports it.
 pub fn enable_gro(socket: &UdpSocket) -> bool {
     set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
+}
+
+/// Has each received message say to which of this machine's addresses it was sent.
+pub fn report_destinations(socket: &UdpSocket) -> io::Result<()> {
+    let is_set = match socket.local_addr()? {
+        SocketAddr::V4(_) => set_option(socket, libc::SOL_IP, libc::IP_PKTINFO, 1),
+        SocketAddr::V6(_) => set_option(socket, libc::SOL_IPV6, libc::IPV6_RECVPKTINFO, 1),
+    };
+    is_set.then_some(()).ok_or_else(io::Error::last_os_error)
 }
 
 /// Opens another socket at the address of `receiver`, for sending. [`claim_arrivals`] must have succeeded.

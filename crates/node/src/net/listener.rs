@@ -125,6 +125,25 @@ pub fn bind_for(address: SocketAddr) -> SocketAddr {
     SocketAddr::new(ip, address.port())
 }
 
+/// Why a socket that is `bound` there may get nothing of what peers send to the address where it is `expected`, and the
+/// fix. NAT may make up for the difference, so say this only of a node that hears nobody.
+pub fn address_advice(expected: SocketAddr, bound: SocketAddr) -> Option<String> {
+    let (ip, own) = (expected.ip().to_canonical(), bound.ip().to_canonical());
+    let covers_ip = own == ip || (own.is_unspecified() && (own.is_ipv6() || ip.is_ipv4()));
+    let cause = if !covers_ip || bound.port() != expected.port() {
+        format!("it listens on {bound}; correct `bind`")
+    } else if UdpSocket::bind((ip, 0)).is_err_and(|it| it.kind() == io::ErrorKind::AddrNotAvailable)
+    {
+        "this machine does not have that address; forward it here".into()
+    } else {
+        return None;
+    };
+    Some(format!(
+        "peers send this node's packets to {expected}, and {cause}, or if the node has moved, set \
+         `public_address` to where they reach it now"
+    ))
+}
+
 pub(crate) fn every_interface() -> IpAddr {
     let has_ipv6 = UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
     if has_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() }

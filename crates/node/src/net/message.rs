@@ -1,6 +1,6 @@
 //! The messages of the batched system calls, each of which may hold several datagrams.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 /// The most messages that one system call sends or receives.
 pub const BATCH: usize = 64;
@@ -11,6 +11,8 @@ pub const BATCH: usize = 64;
 pub struct GsoBatch<'a> {
     /// The peer's address, as [`Socket::route`](crate::net::Socket::route) gives it.
     pub to: SocketAddr,
+    /// The address of this machine from which they leave, if not the one that the route gives. Only Linux heeds it.
+    pub from: Option<IpAddr>,
     /// The datagrams.
     pub bytes: &'a [u8],
     /// The length of each datagram.
@@ -27,10 +29,18 @@ impl GsoBatch<'_> {
     }
 }
 
+/// The addresses between which a datagram travels.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Ends {
+    pub peer: SocketAddr,
+    /// Which of this machine's addresses, if that is known and the socket has several.
+    pub own: Option<IpAddr>,
+}
+
 /// What the kernel put in one receive buffer: `len` bytes in all, as datagrams of `datagram_len`
 /// bytes. The last datagram may be shorter.
 pub struct RecvMeta {
-    pub source: SocketAddr,
+    pub ends: Ends,
     pub len: usize,
     pub datagram_len: usize,
 }

@@ -5,6 +5,8 @@
 //! offload (GRO), which pass several datagrams for one peer through the kernel as one buffer.
 
 pub(crate) mod link_watch;
+#[cfg(target_os = "linux")]
+mod linux_controls;
 pub(crate) mod listener;
 mod load;
 mod message;
@@ -18,5 +20,6 @@ pub(crate) mod resolver;
 mod sending;
 pub(crate) mod socket;
 
+pub(crate) use message::Ends;
 pub use message::{BATCH, GsoBatch};
 pub use socket::{Inbox, Socket};

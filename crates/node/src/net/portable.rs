@@ -4,7 +4,7 @@
 use std::io;
 use std::net::UdpSocket;
 
-use crate::net::message::{GsoBatch, RecvMeta};
+use crate::net::message::{Ends, GsoBatch, RecvMeta};
 
 pub fn receive<'a>(
     socket: &UdpSocket,
@@ -12,8 +12,8 @@ pub fn receive<'a>(
     metas: &mut Vec<RecvMeta>,
 ) -> io::Result<()> {
     for buffer in buffers {
-        let (len, source) = socket.recv_from(buffer)?;
-        metas.push(RecvMeta { source, len, datagram_len: len });
+        let (len, peer) = socket.recv_from(buffer)?;
+        metas.push(RecvMeta { ends: Ends { peer, own: None }, len, datagram_len: len });
     }
     Ok(())
 }
@@ -30,6 +30,10 @@ pub fn has_gso(_: &UdpSocket) -> bool {
 
 pub fn enable_gro(_: &UdpSocket) -> bool {
     false
+}
+
+pub fn report_destinations(_: &UdpSocket) -> io::Result<()> {
+    Ok(())
 }
 
 pub fn open_twin(_: &UdpSocket) -> io::Result<UdpSocket> {

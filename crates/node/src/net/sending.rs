@@ -150,7 +150,7 @@ mod tests {
             let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
             replace(&sending);
             let to = peer.local_addr().unwrap();
-            sending.send(&[GsoBatch { to, bytes: &[nth], datagram_len: 1 }]).unwrap();
+            sending.send(&[GsoBatch { to, from: None, bytes: &[nth], datagram_len: 1 }]).unwrap();
             let (_, source) = peer.recv_from(&mut [0]).unwrap();
             assert_eq!(source, sending.receiver.local_addr().unwrap());
             peer.send_to(&[nth], source).unwrap();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, SockRef, Type};
 
-use crate::net::message::{BATCH, GsoBatch, RecvMeta};
+use crate::net::message::{BATCH, Ends, GsoBatch, RecvMeta};
 use crate::net::os;
 use crate::net::overflows::Overflows;
 use crate::net::sending::Sending;
@@ -33,15 +33,19 @@ impl Default for Inbox {
 impl Inbox {
     /// The datagrams of the latest [`Socket::receive`].
     pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
-        self.with_sources().map(|(_, datagram)| datagram)
+        self.with_ends().map(|(_, datagram)| datagram)
     }
 
     /// The same, each with its source address.
     pub fn with_sources(&self) -> impl Iterator<Item = (&SocketAddr, &[u8])> {
+        self.with_ends().map(|(ends, datagram)| (&ends.peer, datagram))
+    }
+
+    pub(crate) fn with_ends(&self) -> impl Iterator<Item = (&Ends, &[u8])> {
         let filled = self.buffers.chunks(RECV_BUFFER_BYTES).zip(&self.metas);
-        filled.flat_map(|(buffer, &RecvMeta { ref source, len, datagram_len })| {
+        filled.flat_map(|(buffer, &RecvMeta { ref ends, len, datagram_len })| {
             let datagrams = buffer[..len].chunks(datagram_len.max(1));
-            datagrams.chain((len == 0).then_some(&[][..])).map(move |datagram| (source, datagram))
+            datagrams.chain((len == 0).then_some(&[][..])).map(move |datagram| (ends, datagram))
         })
     }
 
@@ -79,6 +83,9 @@ impl Socket {
         sizes().find(|&size| socket.set_send_buffer_size(size).is_ok());
         socket.bind(&address.into())?;
         let udp = Arc::new(UdpSocket::from(socket));
+        if address.ip().is_unspecified() {
+            os::report_destinations(&udp)?;
+        }
         let (gso, gro) = (offloads && os::has_gso(&udp), offloads && os::enable_gro(&udp));
         let (sending, overflows) = (Sending::new(udp.clone()), Mutex::default());
         Ok(Self { address: udp.local_addr()?, sending, udp, gso, gro, overflows })

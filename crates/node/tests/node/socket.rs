@@ -23,7 +23,10 @@ fn a_parcel_arrives_as_its_datagrams_with_or_without_gro() {
     for offloads in [false, true] {
         let receiver = bind("127.0.0.1:0", 1 << 20, offloads);
         let (to, bytes) = (receiver.address(), &datagrams.concat());
-        assert_eq!(sender.send(&[GsoBatch { to, bytes, datagram_len: 1432 }]).unwrap(), 1);
+        assert_eq!(
+            sender.send(&[GsoBatch { to, from: None, bytes, datagram_len: 1432 }]).unwrap(),
+            1
+        );
         assert_eq!(receive(&receiver, count), datagrams);
     }
 }
@@ -35,7 +38,7 @@ fn an_ipv6_socket_reaches_ipv4_peers() {
     }
     let (sender, receiver) = (bind("[::]:0", 1 << 20, true), bind("127.0.0.1:0", 1 << 20, true));
     let to = sender.route(receiver.address());
-    sender.send(&[GsoBatch { to, bytes: b"hello", datagram_len: 5 }]).unwrap();
+    sender.send(&[GsoBatch { to, from: None, bytes: b"hello", datagram_len: 5 }]).unwrap();
     assert_eq!(receive(&receiver, 1), [b"hello"]);
 }
 
@@ -43,7 +46,8 @@ fn an_ipv6_socket_reaches_ipv4_peers() {
 #[test]
 fn datagrams_that_overflow_the_receive_buffer_are_counted() {
     let (sender, receiver) = (bind("127.0.0.1:0", 1 << 20, true), bind("127.0.0.1:0", 4096, true));
-    let batch = GsoBatch { to: receiver.address(), bytes: &[0; 1000], datagram_len: 1000 };
+    let batch =
+        GsoBatch { to: receiver.address(), from: None, bytes: &[0; 1000], datagram_len: 1000 };
     assert_eq!(sender.send(&[batch; 50]).unwrap(), 50);
     assert!((30..50).contains(&receiver.overflows()));
 }
@@ -56,7 +60,7 @@ fn every_datagram_of_a_dropped_gro_batch_is_counted() {
     let (mut inbox, mut lost) = (Inbox::default(), 0);
     for datagrams in [40, 1, 7].map(|it| if sender.has_gso() { it } else { 1 }) {
         let bytes = &vec![0; datagrams * 1000];
-        let batch = GsoBatch { to: receiver.address(), bytes, datagram_len: 1000 };
+        let batch = GsoBatch { to: receiver.address(), from: None, bytes, datagram_len: 1000 };
         lost += datagrams * sender.send(&[batch; 60]).unwrap();
         receiver.receive(&mut inbox);
         lost -= inbox.datagrams().count();

@@ -1,6 +1,6 @@
 //! The calls for followers and their upstreams.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use kestrel_follow::{FeedPolicy, FeedStatus, Told};
 use kestrel_ledger::Naming;
@@ -62,10 +62,20 @@ impl Protocol {
 
     /// Takes a datagram that [`Greeting::parse`] has accepted, with its source address.
     pub fn receive_greeting(&mut self, now: Time, from: SocketAddr, greeting: Greeting) {
+        self.receive_greeting_at(now, (from, None), greeting);
+    }
+
+    /// The same on a machine with several addresses, with the one to which it was sent.
+    pub fn receive_greeting_at(
+        &mut self,
+        now: Time,
+        ends: (SocketAddr, Option<IpAddr>),
+        greeting: Greeting,
+    ) {
         self.advance_to(now);
         match greeting.step {
             GreetingStep::Move => self.link.receive_move(&greeting),
-            _ => self.follow.receive_greeting(&mut self.link, from, greeting),
+            _ => self.follow.receive_greeting(&mut self.link, ends, greeting),
         }
     }
 

@@ -1,10 +1,11 @@
 //! A validator moves to another address without an epoch (M1 to M4).
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use kestrel_protocol::{
-    Challenge, EpochSpec, Greeting, Move, ProcessId, Rank, Time, Twin, ValidatorFile,
-    ValidatorIndex,
+    Challenge, Cluster, EpochSpec, Greeting, Identity, Link, Move, ProcessId, Rank, Time, Twin,
+    Uncached, ValidatorFile, ValidatorIndex,
 };
 use kestrel_shred::{Lanes, Slot};
 
@@ -372,4 +373,21 @@ fn neither_a_member_nor_a_replay_makes_a_node_believe_in_a_twin() {
         net.run(100);
         assert_eq!(twin_of(&net, MOVER), None);
     }
+}
+
+#[test]
+fn one_round_reaches_all_of_2000_members_in_a_second_and_in_small_bursts() {
+    let cluster = Cluster::new(file(vec![1; 2000])).unwrap().into();
+    let (identity, start) = (Identity::with_one_key(key(MOVER), 0), Time::from_unix_ms(GENESIS_MS));
+    let mut link = Link::new(cluster, identity, Arc::new(Uncached), start);
+    link.announce_address(Some(elsewhere(1)));
+    let mut told = Vec::new();
+    while link.wake_at() < start + ms(1000) {
+        link.advance_to(link.wake_at());
+        link.send_spare();
+        let burst = Vec::from_iter(std::iter::from_fn(|| link.out.next_greeting()));
+        assert!(burst.len() <= 32);
+        told.extend(burst.into_iter().map(|(to, _)| to));
+    }
+    assert!(told.into_iter().eq((0..2000).map(address)));
 }

@@ -105,7 +105,7 @@ fn runs<'a>(stage: &Stage, account: &Account, bytes: &'a [u8]) -> Vec<GsoBatch<'
         let to = stage.cast.validators[child.get()].address;
         (0..count).step_by(GsoBatch::MAX_DATAGRAMS).map(move |sent| {
             let bytes = &bytes[..(count - sent).min(GsoBatch::MAX_DATAGRAMS) * datagram_len];
-            GsoBatch { to, bytes, datagram_len }
+            GsoBatch { to, from: None, bytes, datagram_len }
         })
     });
     runs.collect()

@@ -23,6 +23,7 @@ use self::pile::{Batch, OpenPile};
 use self::sender::{Sender, Unsent};
 use self::threads::SendThreads;
 use crate::layers::Layers;
+use crate::net::message::Ends;
 use crate::net::socket::Socket;
 use crate::stats::NetworkStats;
 
@@ -42,13 +43,15 @@ const RANKS: usize = 3;
 enum Destination {
     Member(ValidatorIndex),
     /// A guest, or a node that is being greeted.
-    Address(SocketAddr),
+    Address(Ends),
 }
 
 /// The datagrams of the current turn, and the threads that help to send them.
 pub(crate) struct Outbox {
     /// Each validator's address, by validator index. The driver updates these when the epoch changes.
     pub(crate) addresses: Arc<[SocketAddr]>,
+    /// The ends of the greeting that is being handled. Its answer goes back between the same two.
+    pub(crate) answering: Option<Ends>,
     /// By rank.
     piles: [OpenPile; RANKS],
     sender: Sender,
@@ -59,6 +62,7 @@ impl Outbox {
     pub(crate) fn new(socket: Arc<Socket>, max_threads: usize) -> Self {
         Self {
             addresses: Arc::default(),
+            answering: None,
             piles: Default::default(),
             sender: Sender::new(socket),
             threads: SendThreads::new(max_threads),
@@ -81,13 +85,20 @@ impl Outbox {
     ) {
         if !to.is_guest() {
             self.push_for(Destination::Member(to), datagrams, is_bulk);
-        } else if let Some(address) = protocol.guest_address(to) {
-            self.push_for(Destination::Address(address), datagrams, is_bulk);
+        } else if let Some(guest) = protocol.out.guests().get(to) {
+            let ends = Ends { peer: guest.address, own: guest.asked_at };
+            self.push_for(Destination::Address(ends), datagrams, is_bulk);
         }
     }
 
     pub(crate) fn push_greeting(&mut self, to: SocketAddr, greeting: Greeting) {
-        self.push_for(Destination::Address(to), Datagrams::Raw(greeting.to_bytes().into()), false);
+        let ends =
+            self.answering.filter(|it| it.peer == to).unwrap_or(Ends { peer: to, own: None });
+        self.push_for(
+            Destination::Address(ends),
+            Datagrams::Raw(greeting.to_bytes().into()),
+            false,
+        );
     }
 
     fn push_for(&mut self, peer: Destination, datagrams: Datagrams, is_bulk: bool) {

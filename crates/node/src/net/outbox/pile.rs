@@ -9,7 +9,7 @@ use kestrel_protocol::{Body, MAX_DATAGRAM_BYTES, Packet, Parcel};
 use rustc_hash::FxHashMap;
 
 use super::Destination;
-use crate::net::message::GsoBatch;
+use crate::net::message::{Ends, GsoBatch};
 
 /// About how long it takes to send a GSO batch, and each datagram in it. See journal/io-threads.md.
 const TIME_PER_BATCH: Duration = Duration::from_micros(4);
@@ -81,10 +81,10 @@ pub(super) struct Pile {
 }
 
 impl Pile {
-    pub(super) fn address(&self, batch: &Batch) -> SocketAddr {
+    pub(super) fn ends(&self, batch: &Batch) -> Ends {
         match batch.to {
-            Destination::Member(member) => self.addresses[member.get()],
-            Destination::Address(address) => address,
+            Destination::Member(member) => Ends { peer: self.addresses[member.get()], own: None },
+            Destination::Address(ends) => ends,
         }
     }
 

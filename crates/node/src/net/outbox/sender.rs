@@ -100,7 +100,8 @@ impl Sender {
             staged.extend((0..messages).map(|nth| (batch, start + nth * len, len)));
         }
         let messages = staged[unsent.skipped..].iter().map(|&(batch, start, len)| GsoBatch {
-            to: self.socket.route(pile.address(batch)),
+            to: self.socket.route(pile.ends(batch).peer),
+            from: pile.ends(batch).own,
             bytes: &self.staging[start..][..len],
             datagram_len: batch.datagram_len,
         });

@@ -139,7 +139,7 @@ fn a_peer_that_cannot_be_reached_costs_the_others_nothing() {
 fn without_gso_sending_goes_on_from_the_middle_of_a_batch() {
     let socket = Socket::bind(([127, 0, 0, 1], 0).into(), 4 << 20, false).unwrap();
     let (peer, mut open) = (bind(), OpenPile::default());
-    let to = Destination::Address(peer.address());
+    let to = Destination::Address(Ends { peer: peer.address(), own: None });
     (0..100).for_each(|nth| open.push(to, Datagrams::Raw(vec![nth].into())));
     let mut unsent = Unsent { skipped: 7, ..Unsent::all(&open.pile) };
     assert!(Sender::new(socket.into()).send(&open.pile, &mut unsent) && unsent.is_empty());

@@ -206,13 +206,13 @@ impl Reader {
     fn pass_on(&self, inbox: &Inbox, filter: Option<&Filter>) {
         let verdicts = filter.map(|it| it.judge(inbox)).into_iter().flatten();
         let verdicts = verdicts.chain(std::iter::repeat(Ok(Precedence::Member)));
-        let mut arrived = inbox.with_sources().zip(verdicts).peekable();
+        let mut arrived = inbox.with_ends().zip(verdicts).peekable();
         while arrived.peek().is_some() {
             // The lock is given up every few microseconds, so that the packet thread does not wait for long.
             let State { queue, dropped, .. } = &mut *self.shared.state();
-            for ((&source, datagram), verdict) in arrived.by_ref().take(BATCH) {
+            for ((&ends, datagram), verdict) in arrived.by_ref().take(BATCH) {
                 if verdict.is_ok_and(|precedence| queue.len() < queue_limit(precedence)) {
-                    queue.push(source, datagram);
+                    queue.push(ends, datagram);
                 } else {
                     dropped.outcomes.add(verdict.err().unwrap_or(Counter::PacketGuestRefused), 1);
                     dropped.packets += 1;

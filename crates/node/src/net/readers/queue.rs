@@ -1,10 +1,11 @@
 //! The datagrams that have been read and wait for the packet thread, laid end to end in reused buffers.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use kestrel_protocol::MAX_DATAGRAM_BYTES;
+
+use crate::net::message::Ends;
 
 const DATAGRAMS_PER_BUFFER: usize = 128;
 
@@ -16,7 +17,7 @@ const KEPT_BYTES: usize = MAX_DATAGRAM_BYTES + 1;
 
 pub(crate) struct Buffer {
     bytes: Vec<u8>,
-    datagrams: Vec<(SocketAddr, Range<usize>)>,
+    datagrams: Vec<(Ends, Range<usize>)>,
 }
 
 impl Buffer {
@@ -27,8 +28,8 @@ impl Buffer {
         }
     }
 
-    pub(crate) fn with_sources(&self) -> impl Iterator<Item = (&SocketAddr, &[u8])> {
-        self.datagrams.iter().map(|(source, place)| (source, &self.bytes[place.clone()]))
+    pub(crate) fn with_ends(&self) -> impl Iterator<Item = (&Ends, &[u8])> {
+        self.datagrams.iter().map(|(ends, place)| (ends, &self.bytes[place.clone()]))
     }
 }
 
@@ -45,14 +46,14 @@ impl Queue {
         self.len
     }
 
-    pub(super) fn push(&mut self, source: SocketAddr, datagram: &[u8]) {
+    pub(super) fn push(&mut self, ends: Ends, datagram: &[u8]) {
         if self.filled.back().is_none_or(|it| it.datagrams.len() == DATAGRAMS_PER_BUFFER) {
             self.filled.push_back(self.spare.pop().unwrap_or_else(Buffer::new));
         }
         let Buffer { bytes, datagrams } = self.filled.back_mut().expect("one has room");
         let start = bytes.len();
         bytes.extend_from_slice(&datagram[..datagram.len().min(KEPT_BYTES)]);
-        datagrams.push((source, start..bytes.len()));
+        datagrams.push((ends, start..bytes.len()));
         self.len += 1;
     }
 

@@ -17,7 +17,7 @@ fn queued(readers: &Readers) -> usize {
 fn take_all(readers: &Readers) -> Vec<Vec<u8>> {
     let mut taken = Vec::new();
     while let Some(buffer) = readers.take() {
-        taken.extend(buffer.with_sources().map(|(_, datagram)| datagram.to_vec()));
+        taken.extend(buffer.with_ends().map(|(_, datagram)| datagram.to_vec()));
         readers.give_back(buffer);
     }
     taken

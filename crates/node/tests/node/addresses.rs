@@ -1,0 +1,74 @@
+//! Machines with several addresses, and nodes that are not at their listed ones.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::thread;
+
+use kestrel_node::{FeedPolicy, Node, address_advice, generate_key};
+
+use crate::rig::{Rig, contents, free_address, pause, publish, read, run};
+
+/// A stateful firewall between `inside` and `outside`, which lets in only what comes from the very address that was
+/// asked. Returns the address at which it stands in for `outside`.
+fn firewall(inside: SocketAddr, outside: SocketAddr) -> SocketAddr {
+    let sides = [inside, outside].map(|peer| {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(peer).unwrap();
+        socket
+    });
+    for way in [[0, 1], [1, 0]] {
+        let [from, to] = way.map(|side| sides[side].try_clone().unwrap());
+        thread::spawn(move || {
+            let mut datagram = [0; 2000];
+            loop {
+                _ = from.recv(&mut datagram).and_then(|len| to.send(&datagram[..len]));
+            }
+        });
+    }
+    sides[0].local_addr().unwrap()
+}
+
+// Bug 337.
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "only Linux reports where a datagram was sent")]
+fn an_upstream_that_is_asked_at_its_second_address_feeds_a_follower_behind_a_firewall() {
+    let families = ["0.0.0.0:0", "[::]:0"].into_iter().filter(|it| UdpSocket::bind(it).is_ok());
+    for every_interface in families {
+        let mut rig = Rig::new(1);
+        rig.keys.push(generate_key());
+        let mut config = rig.config(0);
+        config.bind = every_interface.parse().ok();
+        config.feed = FeedPolicy { keys: Vec::new(), anyone_up_to: 1 };
+        let upstream = Node::start(config).unwrap();
+
+        let inside = free_address(Ipv4Addr::LOCALHOST.into());
+        let second = SocketAddr::from(([127, 0, 0, 2], upstream.address().port()));
+        let mut config = rig.config(1);
+        config.bind = Some(inside);
+        config.upstreams = vec![firewall(inside, second).to_string().parse().unwrap()];
+        let follower = Node::start(config).unwrap();
+        run(async {
+            while follower.status().await?.feed.fed_by.is_none() {
+                pause().await;
+            }
+            let block = publish(&upstream, None, &contents(30_000, 1)).await?;
+            assert!(read(&follower, block).await? == contents(30_000, 1));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn advice_is_given_for_each_socket_that_cannot_hear_its_address_and_for_no_other() {
+    for (expected, bound, cause) in [
+        ("127.0.0.1:9", "127.0.0.1:9", None),
+        ("127.0.0.1:9", "0.0.0.0:9", None),
+        ("127.0.0.1:9", "[::]:9", None),
+        ("127.0.0.1:9", "[::]:8", Some("listens on [::]:8")),
+        ("127.0.0.1:9", "127.0.0.2:9", Some("listens on 127.0.0.2:9")),
+        ("[::1]:9", "0.0.0.0:9", Some("listens on 0.0.0.0:9")),
+    ] {
+        let advice = address_advice(expected.parse().unwrap(), bound.parse().unwrap());
+        assert_eq!(advice.is_some(), cause.is_some(), "{expected} at {bound}");
+        assert!(advice.zip(cause).is_none_or(|(advice, cause)| advice.contains(cause)));
+    }
+}
