@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::thread;
 
-use kestrel_node::{FeedPolicy, Node, address_advice, generate_key};
+use kestrel_node::{Error, FeedPolicy, Node, address_advice, generate_key};
 
 use crate::rig::{Rig, contents, free_address, pause, publish, read, run};
 
@@ -51,6 +51,9 @@ fn an_upstream_that_is_asked_at_its_second_address_feeds_a_follower_behind_a_fir
                 pause().await;
             }
             let block = publish(&upstream, None, &contents(30_000, 1)).await?;
+            while matches!(read(&follower, block).await, Err(Error::NotYetKnown(_))) {
+                pause().await;
+            }
             assert!(read(&follower, block).await? == contents(30_000, 1));
             Ok(())
         });
