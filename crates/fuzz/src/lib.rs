@@ -8,8 +8,10 @@ mod cast;
 mod files;
 mod folder;
 mod following;
+mod migration;
 mod node;
 mod recovery;
+mod stored;
 mod trees;
 mod wire;
 
@@ -19,8 +21,10 @@ use arbitrary::{Arbitrary, Unstructured};
 
 pub use files::{config, scenario};
 pub use following::{following, following_counters};
+pub use migration::migration;
 pub use node::{protocol, protocol_counters, stripes, stripes_counters};
 pub use recovery::store;
+pub use stored::stored;
 pub use wire::{datagram, message, proof};
 
 /// Decodes `input` as up to `most` steps. If `FUZZ_TRACE` is set, each step is printed as it is

@@ -71,7 +71,7 @@ fn root() -> Write {
 }
 
 #[derive(Arbitrary, Debug)]
-enum Harm {
+pub enum Harm {
     Overwrite {
         at: u16,
         bytes: [u8; 4],
@@ -93,7 +93,7 @@ enum Harm {
 }
 
 impl Harm {
-    fn apply(self, folder: &Folder, file: u8) {
+    pub fn apply(self, folder: &Folder, file: u8) {
         let files = Vec::from_iter(folder.disk.machine().image.files().into_keys());
         let Some(path) = pick(&files, file) else { return };
         let page_at = |page: u8| usize::from(page % 8) * PAGE;

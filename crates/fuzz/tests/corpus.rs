@@ -17,6 +17,7 @@ mod no_kept_input_breaks {
     use super::replay;
 
     replay!(datagram, message, proof, config, scenario, store, protocol, stripes, following);
+    replay!(stored, migration);
 }
 
 // Bug 320.
