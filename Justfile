@@ -85,6 +85,10 @@ seeds count="20":
 audit *args:
     tests/audit/run "$@"
 
+# The audit's heavy trials, which CI does not run: lanes and transports under faults, and kills of the store.
+trials *args:
+    tests/audit/run -n 2 -o 'python_files=trial_*.py' "$@"
+
 # Run four nodes on one archive, with kills: half an hour by default. Needs Python. See `--help`.
 history *args:
     tests/history/run "$@"

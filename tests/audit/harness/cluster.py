@@ -52,9 +52,11 @@ class Cluster:
     ends at `last_slot`. A `rogue` is there to watch the relays, so its cluster relays every block.
     """
 
+    node_kind = Node
+
     def __init__(
         self, stakes, rogue=False, leaders=(), slot_ms=400, limit=8_000_000, link_mbit=0,
-        schedule="clock", guarded=(), last_slot=None, **protocol,
+        schedule="clock", guarded=(), last_slot=None, lanes=1, **protocol,
     ):  # fmt: skip
         self.folder = Path(tempfile.mkdtemp(prefix="kestrel-audit-"))
         self.base_port = next(_BASE_PORTS)
@@ -82,6 +84,8 @@ class Cluster:
             self.file["validator"][n]["transport_key"] = self.transport_key(n).hex()
         if last_slot is not None:
             self.file["last_slot"] = last_slot
+        if lanes > 1:
+            self.file["lanes"] = lanes
         if leaders:
             self.file["leaders"] = [self.key(n).hex() for n in leaders]
         (self.folder / "validators.toml").write_text(_toml(self.file))
@@ -91,7 +95,9 @@ class Cluster:
         honest_keys = [self.key(n).hex() for n in honest]
         self.record.note("setup", file=self.file, nodes=list(honest), honest_keys=honest_keys)
         self.network = Network(self.base_port, len(stakes))
-        self.nodes = [Node(self, n, self.transport_keys.get(n, self.keys[n])) for n in honest]
+        self.nodes = [
+            self.node_kind(self, n, self.transport_keys.get(n, self.keys[n])) for n in honest
+        ]
         self.rogue = Rogue(self, len(honest)) if rogue else None
         for node in (node for node in self.nodes if stakes[node.index] is None):
             node.configure(before=f'bind = "{self.address(node.index)}"\n')

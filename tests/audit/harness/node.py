@@ -110,14 +110,8 @@ class Node:
             start = dict(block=self._start_in_config, start=True)
             self.note("ask_root", **start)
             self.note("set_root", code="OK", began=time.time(), **start)
-        with open(self.folder / "log", "a") as log:
-            self.process = subprocess.Popen(
-                [*self.launcher, KESTREL, "node", "--config", "node.toml"],
-                cwd=self.folder, stderr=log, env=os.environ | self.environment,
-            )  # fmt: skip
-        wait_for(self._listens, f"node {self.index} to start")
-        self._channel, self.api = connect(f"unix:{self.folder}/api.sock")
-        self.life, self.disk = self.life + 1, self.disk + (disk != "kept")
+        self._spawn()
+        self._connect(disk)
         stream = self.api.Subscribe(pb.SubscribeRequest(from_slot=0))
         self._follower = threading.Thread(target=self._follow, args=[stream])
         self._follower.start()
@@ -128,6 +122,18 @@ class Node:
         self.status()
         self.note("up")
         self.is_up = True
+
+    def _spawn(self):
+        with open(self.folder / "log", "a") as log:
+            self.process = subprocess.Popen(
+                [*self.launcher, KESTREL, "node", "--config", "node.toml"],
+                cwd=self.folder, stderr=log, env=os.environ | self.environment,
+            )  # fmt: skip
+
+    def _connect(self, disk):
+        wait_for(self._listens, f"node {self.index} to start")
+        self._channel, self.api = connect(f"unix:{self.folder}/api.sock")
+        self.life, self.disk = self.life + 1, self.disk + (disk != "kept")
 
     def _listens(self):
         assert self.process.poll() is None, (self.folder / "log").read_text()[-2000:]
