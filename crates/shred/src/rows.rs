@@ -16,10 +16,7 @@ const LEAST_KEPT_BYTES: usize = 64 << 10;
 /// This much may always be kept unused: the data and parity of one block of 8 MB, whose sets are dropped together.
 const MAX_IDLE_BYTES: usize = 16 << 20;
 
-/// A fast stream drops more at once, so one byte may also be kept for this many that are in use.
-const IN_USE_FOR_EACH_IDLE: usize = 3;
-
-static IDLE: Mutex<Idle> = Mutex::new(Idle { buffers: VecDeque::new(), bytes: 0, bytes_in_use: 0 });
+static IDLE: Mutex<Idle> = Mutex::new(Idle { buffers: VecDeque::new(), bytes: 0, parity_bytes: 0 });
 
 fn idle() -> MutexGuard<'static, Idle> {
     IDLE.lock().unwrap_or_else(PoisonError::into_inner)
@@ -30,12 +27,14 @@ struct Idle {
     /// The latest is last, and the likeliest to be in a cache.
     buffers: VecDeque<Box<[u8]>>,
     bytes: usize,
-    bytes_in_use: usize,
+    /// The parity that is in use. Only sets in flight have any, so it grows with the stream's rate, and not with the
+    /// blocks that a client keeps. A fast stream drops more at once, so half as much may be kept unused.
+    parity_bytes: usize,
 }
 
 impl Idle {
-    fn take(&mut self, len: usize) -> Option<Box<[u8]>> {
-        self.bytes_in_use += len;
+    fn take(&mut self, len: usize, is_parity: bool) -> Option<Box<[u8]>> {
+        self.parity_bytes += len * usize::from(is_parity);
         let Some(at) = self.buffers.iter().rposition(|buffer| buffer.len() == len) else {
             // A new buffer replaces an unused one, so there are never more than were once in use together.
             self.free_oldest();
@@ -45,11 +44,11 @@ impl Idle {
         self.buffers.remove(at)
     }
 
-    fn keep(&mut self, buffer: Box<[u8]>) {
+    fn keep(&mut self, buffer: Box<[u8]>, was_parity: bool) {
         self.bytes += buffer.len();
-        self.bytes_in_use = self.bytes_in_use.saturating_sub(buffer.len());
+        self.parity_bytes -= buffer.len() * usize::from(was_parity);
         self.buffers.push_back(buffer);
-        while self.bytes > MAX_IDLE_BYTES.max(self.bytes_in_use / IN_USE_FOR_EACH_IDLE) {
+        while self.bytes > MAX_IDLE_BYTES.max(self.parity_bytes / 2) {
             self.free_oldest();
         }
     }
@@ -64,15 +63,25 @@ pub(crate) struct Rows {
     /// It is one cache line longer than the rows, which begin at `start`.
     buffer: Box<[u8]>,
     start: usize,
+    is_parity: bool,
 }
 
 impl Rows {
-    /// So many rows, which may hold the bytes of an earlier set.
+    /// So many rows for data, which may hold the bytes of an earlier set.
     pub fn new(count: usize) -> Self {
+        Self::take(count, false)
+    }
+
+    /// The same for parity.
+    pub fn for_parity(count: usize) -> Self {
+        Self::take(count, true)
+    }
+
+    fn take(count: usize, is_parity: bool) -> Self {
         let len = count * PAYLOAD_BYTES + CACHE_LINE;
-        let reused = if len >= LEAST_KEPT_BYTES { idle().take(len) } else { None };
+        let reused = if len >= LEAST_KEPT_BYTES { idle().take(len, is_parity) } else { None };
         let buffer = reused.unwrap_or_else(|| vec![0; len].into());
-        Self { start: buffer.as_ptr().addr().wrapping_neg() % CACHE_LINE, buffer }
+        Self { start: buffer.as_ptr().addr().wrapping_neg() % CACHE_LINE, buffer, is_parity }
     }
 }
 
@@ -92,7 +101,7 @@ impl AsMut<[u8]> for Rows {
 impl Drop for Rows {
     fn drop(&mut self) {
         if self.buffer.len() >= LEAST_KEPT_BYTES {
-            idle().keep(std::mem::take(&mut self.buffer));
+            idle().keep(std::mem::take(&mut self.buffer), self.is_parity);
         }
     }
 }
@@ -113,27 +122,35 @@ mod tests {
     #[test]
     fn only_the_latest_buffers_are_kept_and_the_last_is_used_first() {
         let (mut idle, len) = (Idle::default(), MAX_IDLE_BYTES / 3);
-        (0..5).for_each(|mark| idle.keep(vec![mark; len].into()));
-        let marks = std::iter::from_fn(|| Some(idle.take(len)?[0]));
+        (0..5).for_each(|mark| idle.keep(vec![mark; len].into(), false));
+        let marks = std::iter::from_fn(|| Some(idle.take(len, false)?[0]));
         assert_eq!((Vec::from_iter(marks), idle.bytes), (vec![4, 3, 2], 0));
     }
 
     #[test]
     fn more_is_kept_while_more_is_in_use() {
         let (mut idle, len) = (Idle::default(), MAX_IDLE_BYTES);
-        (0..16).for_each(|_| assert_eq!(idle.take(len), None));
-        (0..4).for_each(|_| idle.keep(vec![0; len].into()));
+        (0..16).for_each(|_| assert_eq!(idle.take(len, true), None));
+        (0..4).for_each(|_| idle.keep(vec![0; len].into(), true));
         assert_eq!(idle.buffers.len(), 4);
-        (4..16).for_each(|_| idle.keep(vec![0; len].into()));
+        (4..16).for_each(|_| idle.keep(vec![0; len].into(), true));
         assert_eq!(idle.buffers.len(), 1);
+    }
+
+    #[test]
+    fn the_blocks_that_stay_in_memory_do_not_keep_the_buffers_of_a_burst() {
+        let _blocks = Vec::from_iter((0..2048).map(|_| Rows::new(128)));
+        drop(Vec::from_iter((0..1024).map(|_| Rows::for_parity(128))));
+        let kept = idle().bytes;
+        assert!(kept <= MAX_IDLE_BYTES, "{kept} bytes are kept");
     }
 
     #[test]
     fn buffers_of_lengths_that_are_not_asked_for_again_do_not_pile_up() {
         let mut idle = Idle::default();
         for len in 1..100 {
-            assert_eq!(idle.take(len), None);
-            idle.keep(vec![0; len].into());
+            assert_eq!(idle.take(len, false), None);
+            idle.keep(vec![0; len].into(), false);
         }
         assert_eq!(idle.bytes, 99);
     }

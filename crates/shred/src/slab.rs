@@ -28,7 +28,7 @@ impl Slab {
     }
 
     pub(crate) fn with_data(shape: Shape, data: Rows) -> Self {
-        Self { shape, data, parity: Rows::new(shape.recovery()) }
+        Self { shape, data, parity: Rows::for_parity(shape.recovery()) }
     }
 
     /// A slab whose data rows hold `bytes`, and then zeros.
