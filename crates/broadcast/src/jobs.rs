@@ -63,8 +63,8 @@ impl Job {
 pub struct Workers {
     /// How many there are.
     pub count: usize,
-    /// Whether they get work at any load. That only wastes wake-ups, so it is for tests of the orders in which
-    /// results can come. See journal/jobs.md.
+    /// Whether they get work at any load. That wastes wake-ups, so it is for a driver that has fallen behind, and for
+    /// tests of the orders in which results can come. See journal/jobs.md.
     pub at_any_load: bool,
 }
 

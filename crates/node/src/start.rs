@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::{io, thread};
 
-use kestrel_protocol::{Identity, NodeKeys, Standalone, Uncached, Workers, is_unicast};
+use kestrel_protocol::{Identity, NodeKeys, Standalone, Uncached, is_unicast};
 use kestrel_shred::PublicKey;
 use tokio::sync::watch;
 
@@ -121,8 +121,8 @@ fn launch(
     let outbox = Outbox::new(socket.clone(), config.max_send_threads);
     let readers = Readers::new(socket, config.flood_filter_threads);
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
-    layers.use_workers(Workers { count: config.max_worker_threads, at_any_load: false });
     let workers = WorkerPool::new(config.max_worker_threads, mailer.clone());
+    layers.use_workers(workers.offer(false));
     let machine = Machine { listener, clock, hook, readers, outbox, link_watch, backing, workers };
     let driver = Driver::new(layers, signing, machine, config.memory_bytes);
     let (alive, running) = watch::channel(());

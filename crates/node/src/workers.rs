@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::{Job, Time, Uncached};
+use kestrel_protocol::{Job, Time, Uncached, Workers};
 
 use crate::client::command::Command;
 use crate::client::mailbox::{Mail, Mailer};
@@ -29,6 +29,11 @@ impl WorkerPool {
     pub(crate) fn new(most_threads: usize, mailer: Mailer) -> Self {
         let queue = crossbeam_channel::unbounded();
         Self { most_threads, mailer, queue, threads: 0, used_at: Time(0) }
+    }
+
+    /// What to tell the protocol of these threads.
+    pub(crate) fn offer(&self, at_any_load: bool) -> Workers {
+        Workers { count: self.most_threads, at_any_load }
     }
 
     /// Has `job` run, and its result posted. If no thread can be started, this one runs it.

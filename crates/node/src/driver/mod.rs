@@ -179,12 +179,11 @@ impl Driver {
             true => self.take_from_readers(max_datagrams),
             false => self.read(&self.core.host.listener.socket.clone(), inbox, max_datagrams),
         };
-        self.core.host.readers.adjust(
-            self.core.now,
-            &self.core.protocol,
-            count,
-            count >= max_datagrams,
-        );
+        let Core { protocol, now, host, .. } = &mut self.core;
+        let is_behind = count >= max_datagrams;
+        // The protocol goes by the sets that it has handled, so it would give a slow thread help late or never.
+        protocol.use_workers(host.workers.offer(is_behind && host.readers.is_heavy()));
+        host.readers.adjust(*now, protocol, count, is_behind);
         count
     }
 

@@ -87,6 +87,38 @@ fn worker_threads_start_only_for_a_burst_of_sets_and_end_after_it() {
     });
 }
 
+/// Keeps its node behind. It is slow, and sends the node a short datagram for each that arrives and some more.
+struct Treadmill;
+
+impl Hook for Treadmill {
+    fn incoming(&mut self, wire: &mut Wire, datagrams: &[&[u8]]) {
+        let own = wire.protocol().cluster().address(wire.protocol().me().unwrap(), wire.now());
+        let socket = std::net::UdpSocket::bind((own.ip(), 0)).unwrap();
+        (0..(2 * datagrams.len()).min(128)).for_each(|_| _ = socket.send_to(b"?", own));
+        std::thread::sleep(Duration::from_millis(4));
+        wire.deliver(datagrams);
+    }
+}
+
+#[test]
+fn a_node_that_falls_behind_gets_workers_however_few_sets_it_has_handled() {
+    let rig = under_consensus(2);
+    let slow = |it: &mut Config| {
+        (it.max_worker_threads, it.flood_filter_threads) = (1, 1);
+        it.hook = Some(Box::new(Treadmill));
+    };
+    let nodes = [start_with(&rig, 0, |_| {}), start_with(&rig, 1, slow)];
+    run(async {
+        let mut number = 0;
+        while nodes[1].stats().await?.protocol[Counter::WorkerJobs] == 0 {
+            number += 1;
+            let name = publish(&nodes, number, b"small").await?;
+            assert_eq!(nodes[1].fetch_block(name.id).await?.to_vec(), b"small");
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn blocks_of_any_size_are_delivered_at_every_node_and_none_is_called_complete() {
     let nodes = start_all(&under_consensus(3));
