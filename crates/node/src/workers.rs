@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{Job, Time, Uncached, Workers};
+use kestrel_shred::{Shape, Slab};
 
 use crate::client::command::Command;
 use crate::client::mailbox::{Mail, Mailer};
@@ -18,6 +19,8 @@ const LONG_QUEUE: usize = 8;
 
 pub(crate) struct WorkerPool {
     most_threads: usize,
+    /// The shape of a full set.
+    shape: Shape,
     mailer: Mailer,
     /// The threads end when this is replaced or dropped, once they have run the jobs that are in it.
     queue: (Sender<Job>, Receiver<Job>),
@@ -26,9 +29,9 @@ pub(crate) struct WorkerPool {
 }
 
 impl WorkerPool {
-    pub(crate) fn new(most_threads: usize, mailer: Mailer) -> Self {
+    pub(crate) fn new(most_threads: usize, shape: Shape, mailer: Mailer) -> Self {
         let queue = crossbeam_channel::unbounded();
-        Self { most_threads, mailer, queue, threads: 0, used_at: Time(0) }
+        Self { most_threads, shape, mailer, queue, threads: 0, used_at: Time(0) }
     }
 
     /// What to tell the protocol of these threads.
@@ -59,9 +62,14 @@ impl WorkerPool {
     }
 
     fn start_thread(&mut self) {
-        let (jobs, mailer) = (self.queue.1.clone(), self.mailer.clone());
+        let (jobs, shape, mailer) = (self.queue.1.clone(), self.shape, self.mailer.clone());
         let work = move || {
-            let run_all = AssertUnwindSafe(|| jobs.iter().for_each(|job| run(job, &mailer)));
+            let run_all = AssertUnwindSafe(|| {
+                for job in &jobs {
+                    run(job, &mailer);
+                    Slab::stock(shape);
+                }
+            });
             if catch_unwind(run_all).is_err() {
                 mailer.send_now(Command::Stop);
             }
