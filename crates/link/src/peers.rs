@@ -469,8 +469,13 @@ impl Peers {
     /// What is known of each member of `epoch`, by rank. If hardly anyone answers, it is this node
     /// that is cut off or was paused, and then everyone counts as up.
     pub fn observations(&self, now: Time, epoch: &Epoch) -> Vec<Observation<'_>> {
-        let mut all = Vec::from_iter(epoch.members().iter().map(|member| {
-            let watched = self.watched.get(&member.index);
+        (0..epoch.members().len()).map(self.observer(now, epoch)).collect()
+    }
+
+    /// The same for any one rank, which costs far less if only a few are wanted.
+    pub fn observer<'a>(&'a self, now: Time, epoch: &Epoch) -> impl Fn(usize) -> Observation<'a> {
+        let observe = move |rank: usize| {
+            let watched = self.watched.get(&epoch.members()[rank].index);
             let round_trip = watched.and_then(|it| it.round_trips.iter().min().copied());
             let patience = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + UNRESPONSIVE_AFTER;
             Observation {
@@ -483,11 +488,12 @@ impl Peers {
                     .filter(|it| it.report_for == epoch.spec().first_slot)
                     .and_then(|it| it.report.as_deref()),
             }
-        }));
-        let has_answered = |rank: usize| all[rank].is_up && all[rank].round_trip.is_some();
-        if epoch.voice_of(has_answered) < MINORITY {
-            all.iter_mut().for_each(|observation| observation.is_up = true);
+        };
+        let has_answered = |it: Observation| it.is_up && it.round_trip.is_some();
+        let is_cut_off = !epoch.has_voice_of(MINORITY, |rank| has_answered(observe(rank)));
+        move |rank| {
+            let seen = observe(rank);
+            Observation { is_up: seen.is_up || is_cut_off, ..seen }
         }
-        all
     }
 }

@@ -138,16 +138,16 @@ impl Echo {
     }
 
     /// Takes what the probes show of the members of `epoch`, by rank, and the times by which to judge.
-    pub(crate) fn observe(
+    pub(crate) fn observe<'a>(
         &mut self,
         now: Time,
         (began, is_last_resort): (Time, bool),
         epoch: &Epoch,
-        observations: &[Observation],
+        observe: impl Fn(usize) -> Observation<'a>,
     ) {
         (self.now, self.began) = (now, began);
         let mut queues = Vec::new();
-        let observed = |seat: &Seat| epoch.rank(seat.member).map(|rank| observations[rank]);
+        let observed = |seat: &Seat| epoch.rank(seat.member).map(&observe);
         // If nobody answers, all may still be able to receive.
         let is_any_up = self.panels.iter().flatten().filter_map(observed).any(|it| it.is_up);
         for (panel, detour) in self.panels.iter_mut().zip(&mut self.detours) {

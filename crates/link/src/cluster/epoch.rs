@@ -178,6 +178,15 @@ impl Epoch {
         (0..self.staked_count).filter(|&rank| picked(rank)).map(|rank| self.voice(rank)).sum()
     }
 
+    /// Whether that voice is at least `wanted`. It asks about no more members than it must, the heaviest first.
+    pub fn has_voice_of(&self, wanted: f64, picked: impl Fn(usize) -> bool) -> bool {
+        let mut voice = 0.0;
+        (0..self.staked_count).filter(|&rank| picked(rank)).any(|rank| {
+            voice += self.voice(rank);
+            voice >= wanted
+        })
+    }
+
     /// The median by voice of a value that some members, given by rank, have.
     pub fn median<T: Ord + Copy>(&self, value: impl Fn(usize) -> Option<T>) -> Option<T> {
         let weight = |rank| (self.voice(rank) * u32::MAX as f64) as u64;
@@ -302,12 +311,33 @@ pub fn weighted_quantile<T: Ord + Copy>(
     parts: u128,
 ) -> Option<T> {
     let mut weighted = Vec::from_iter(weighted);
-    weighted.sort_unstable();
-    let (total, mut so_far) =
-        (weighted.iter().map(|&(_, weight)| u128::from(weight)).sum::<u128>(), 0);
-    let reaches = |&(_, weight): &(T, u64)| {
-        so_far += u128::from(weight);
-        parts * so_far >= total
-    };
-    weighted.into_iter().find(reaches).map(|(value, _)| value)
+    let sum = |some: &[(T, u64)]| some.iter().map(|&(_, weight)| u128::from(weight)).sum::<u128>();
+    let (total, mut so_far, mut rest) = (sum(&weighted), 0, &mut weighted[..]);
+    // Halving takes linear time, where a sort would not.
+    while let half @ 1.. = rest.len() / 2 {
+        rest.select_nth_unstable_by_key(half, |&(value, _)| value);
+        let (lower, upper) = rest.split_at_mut(half);
+        let with_lower = so_far + sum(lower);
+        (so_far, rest) =
+            if parts * with_lower >= total { (so_far, lower) } else { (with_lower, upper) };
+    }
+    rest.first().map(|&(value, _)| value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_weighted_quantile_is_the_least_value_that_has_its_part_of_the_weight() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for len in (0..40).cycle().take(2000) {
+            let all = Vec::from_iter((0..len).map(|_| (rng.u8(..12), rng.u64(..4))));
+            let up_to = |most| all.iter().filter(|it| it.0 <= most).map(|it| it.1).sum::<u64>();
+            let parts = rng.u64(1..9);
+            let enough =
+                all.iter().map(|it| it.0).filter(|&it| parts * up_to(it) >= up_to(u8::MAX));
+            assert_eq!(weighted_quantile(all.iter().copied(), parts.into()), enough.min());
+        }
+    }
 }

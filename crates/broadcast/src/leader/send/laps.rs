@@ -55,7 +55,7 @@ pub(in crate::leader) struct Laps {
     delivery: Option<(usize, f64)>,
     /// The top-ups, and then each lap. The sets of a queue take turns, which spreads a run of losses over them.
     queues: [VecDeque<Run>; 1 + LAPS],
-    /// By rank, as of the last review.
+    /// By rank, as of the last review that left shreds queued.
     is_up: Vec<bool>,
     review_at: Time,
     /// Whether queued shreds were last held up by the leader's own link.
@@ -142,9 +142,8 @@ impl Laps {
             env.now >= self.first_wave_ended.max(self.last_byte_at + LAST_RESORT_AFTER);
         self.review_at = env.now + REVIEW_PERIOD;
         let epoch = env.cluster.epoch(self.slot);
-        let observations = out.peers.observations(env.now, epoch);
-        self.echo.observe(env.now, (sets[0].sent_at, is_last_resort), epoch, &observations);
-        self.is_up = observations.iter().map(|it| it.is_up).collect();
+        let observe = out.peers.observer(env.now, epoch);
+        self.echo.observe(env.now, (sets[0].sent_at, is_last_resort), epoch, &observe);
         self.extras.resize(sets.len(), Extra::default());
         // Relays hold back a first wave that comes long after its slot (R6).
         let may_top_up = self.echo.are_heads_near()
@@ -169,6 +168,9 @@ impl Laps {
                     (wanted, extra.queued + count, indices.end);
                 self.queues[lap].push_back(Run { number, indices });
             }
+        }
+        if self.queues.iter().any(|it| !it.is_empty()) {
+            self.is_up = (0..epoch.members().len()).map(|rank| observe(rank).is_up).collect();
         }
     }
 
