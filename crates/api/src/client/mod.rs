@@ -50,9 +50,9 @@ use crate::proto;
 use crate::proto::turbine_client::TurbineClient;
 use crate::token::Token;
 
-/// The largest HTTP/2 frame that the client accepts. With the default of 16 KiB, the node would
-/// spend CPU time on many frames for each set of a block.
-const MAX_FRAME_BYTES: u32 = 512 << 10;
+/// The largest HTTP/2 frame that the client accepts, and the node on a Unix socket. With the default of 16 KiB, the
+/// node would spend CPU time on many frames for each set of a block.
+pub(crate) const MAX_FRAME_BYTES: u32 = 512 << 10;
 
 /// How much of its answers a connection may have unread: the most that HTTP/2 allows. Each stream has a
 /// window of 2 MiB, which bounds the memory. If those could fill this one, a few streams that are not

@@ -239,6 +239,10 @@ impl GrpcListener {
             .max_concurrent_streams(MAX_CALLS)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_max_pending_accept_reset_streams(Some(usize::MAX));
+        // A frame's header reserves its whole length, which strangers on TCP could do on every connection.
+        if let Address::Unix(_) = address {
+            transport = transport.max_frame_size(crate::client::MAX_FRAME_BYTES);
+        }
         if let (Address::Tcp(_), Some(Tls(identity))) = (address, &options.tls) {
             let tls = ServerTlsConfig::new().identity(identity.clone()).timeout(KEEPALIVE);
             transport = transport.tls_config(tls).map_err(ServeError::Tls)?;
