@@ -1,11 +1,15 @@
 //! The threads that run the protocol's [jobs](Job). They start one by one as jobs queue up, and end when none has
 //! come for a while. The protocol bounds the jobs that are out, and so both their queue and their results' mail.
+//!
+//! A wake-up costs about a third of a job. So a thread is woken only for a queue that is too long for those that are
+//! awake, and the packet thread only when the queue is empty.
 
+use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{Job, Time, Uncached, Workers};
 use kestrel_shred::{Shape, Slab};
 
@@ -14,24 +18,59 @@ use crate::client::mailbox::{Mail, Mailer};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Another thread starts when this many jobs wait for each that runs, which is about half a millisecond's work.
+/// Another thread is needed when more jobs than this wait for each that is awake, which is about half a millisecond's work.
 const LONG_QUEUE: usize = 8;
+
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<Job>,
+    /// The threads that work or have been called, and the calls that no thread has answered yet.
+    awake: usize,
+    calls: usize,
+    is_closed: bool,
+}
+
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    is_called: Condvar,
+}
+
+impl Shared {
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().expect("no holder panics")
+    }
+
+    /// Sleeps until a thread is called. Returns false if none ever will be.
+    fn answer_call(&self) -> bool {
+        let queue = self.is_called.wait_while(self.queue(), |it| it.calls == 0 && !it.is_closed);
+        let mut queue = queue.expect("no holder panics");
+        let is_called = queue.calls > 0;
+        queue.calls -= usize::from(is_called);
+        is_called
+    }
+
+    /// If there is none, the thread no longer counts as awake.
+    fn next_job(&self) -> Option<Job> {
+        let mut queue = self.queue();
+        queue.awake -= usize::from(queue.jobs.is_empty());
+        queue.jobs.pop_front()
+    }
+}
 
 pub(crate) struct WorkerPool {
     most_threads: usize,
     /// The shape of a full set.
     shape: Shape,
     mailer: Mailer,
-    /// The threads end when this is replaced or dropped, once they have run the jobs that are in it.
-    queue: (Sender<Job>, Receiver<Job>),
+    shared: Arc<Shared>,
     threads: usize,
     used_at: Time,
 }
 
 impl WorkerPool {
     pub(crate) fn new(most_threads: usize, shape: Shape, mailer: Mailer) -> Self {
-        let queue = crossbeam_channel::unbounded();
-        Self { most_threads, shape, mailer, queue, threads: 0, used_at: Time(0) }
+        Self { most_threads, shape, mailer, shared: Arc::default(), threads: 0, used_at: Time(0) }
     }
 
     /// What to tell the protocol of these threads.
@@ -42,18 +81,26 @@ impl WorkerPool {
     /// Has `job` run, and its result posted. If no thread can be started, this one runs it.
     pub(crate) fn run(&mut self, now: Time, job: Job) {
         self.used_at = now;
-        if self.threads < self.most_threads && self.queue.0.len() >= self.threads * LONG_QUEUE {
-            self.start_thread();
+        let mut queue = self.shared.queue();
+        let is_long = queue.jobs.len() >= queue.awake * LONG_QUEUE;
+        if is_long && queue.awake == self.threads && self.threads < self.most_threads {
+            self.threads += usize::from(self.start_thread());
         }
-        match self.threads {
-            0 => run(job, &self.mailer),
-            _ => self.queue.0.send(job).expect("the pool holds a receiver"),
+        if self.threads == 0 {
+            drop(queue);
+            return self.mailer.post(Mail::Job(job.run(&Uncached)));
+        }
+        queue.jobs.push_back(job);
+        if is_long && queue.awake < self.threads {
+            (queue.awake, queue.calls) = (queue.awake + 1, queue.calls + 1);
+            drop(queue);
+            self.shared.is_called.notify_one();
         }
     }
 
     pub(crate) fn end_if_idle(&mut self, now: Time) {
         if self.threads > 0 && now > self.used_at + IDLE_TIMEOUT {
-            (self.queue, self.threads) = (crossbeam_channel::unbounded(), 0);
+            self.end_threads();
         }
     }
 
@@ -61,24 +108,36 @@ impl WorkerPool {
         self.threads
     }
 
-    fn start_thread(&mut self) {
-        let (jobs, shape, mailer) = (self.queue.1.clone(), self.shape, self.mailer.clone());
-        let work = move || {
-            let run_all = AssertUnwindSafe(|| {
-                for job in &jobs {
-                    run(job, &mailer);
-                    Slab::stock(shape);
-                }
-            });
-            if catch_unwind(run_all).is_err() {
+    /// They first run the jobs that wait.
+    fn end_threads(&mut self) {
+        self.shared.queue().is_closed = true;
+        self.shared.is_called.notify_all();
+        (self.shared, self.threads) = (Arc::default(), 0);
+    }
+
+    fn start_thread(&self) -> bool {
+        let (shared, shape, mailer) = (self.shared.clone(), self.shape, self.mailer.clone());
+        let guarded = move || {
+            if catch_unwind(AssertUnwindSafe(|| work(&shared, shape, &mailer))).is_err() {
                 mailer.send_now(Command::Stop);
             }
         };
-        let started = thread::Builder::new().name("kestrel-worker".into()).spawn(work);
-        self.threads += usize::from(started.is_ok());
+        thread::Builder::new().name("kestrel-worker".into()).spawn(guarded).is_ok()
     }
 }
 
-fn run(job: Job, mailer: &Mailer) {
-    mailer.post(Mail::Job(job.run(&Uncached)));
+impl Drop for WorkerPool {
+    fn drop(&mut self) {
+        self.end_threads();
+    }
+}
+
+fn work(shared: &Shared, shape: Shape, mailer: &Mailer) {
+    while shared.answer_call() {
+        while let Some(job) = shared.next_job() {
+            mailer.post_quietly(Mail::Job(job.run(&Uncached)));
+            Slab::stock(shape);
+        }
+        mailer.wake();
+    }
 }

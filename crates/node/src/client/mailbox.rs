@@ -61,7 +61,17 @@ pub(crate) struct Mailer {
 impl Mailer {
     /// Posts mail at once.
     pub(crate) fn post(&self, mail: Mail) {
-        if self.sender.send(mail).is_ok() && self.waker.asleep.swap(false, SeqCst) {
+        self.post_quietly(mail);
+        self.wake();
+    }
+
+    /// Leaves mail for the packet thread's next turn. [`Self::wake`] must follow soon.
+    pub(crate) fn post_quietly(&self, mail: Mail) {
+        let _ = self.sender.send(mail);
+    }
+
+    pub(crate) fn wake(&self) {
+        if self.waker.asleep.swap(false, SeqCst) {
             // This write cannot fail: the pipe is never full, and both its ends live in the waker.
             let _ = (&self.waker.pipe.1).write(&[0]);
         }
