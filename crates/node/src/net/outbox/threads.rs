@@ -1,7 +1,8 @@
 //! The send threads, and what waits for them.
 //!
 //! A pile is cut into *chunks*. As many threads are started or woken as will send all that waits in
-//! [`TIME_PER_THREAD`], so a light load costs one wake-up and a heavy one gets every thread.
+//! [`TIME_PER_THREAD`], so a light load costs one wake-up and a heavy one gets every thread. The packet thread wakes
+//! only the first, and each wakes the next if enough is still waiting.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -70,8 +71,15 @@ pub(super) struct Backlog {
     pub(super) chunks: [VecDeque<Chunk>; RANKS],
     pub(super) bytes: usize,
     time_to_send: Duration,
-    sleeping_threads: usize,
+    /// The threads that are sending a chunk.
+    busy_threads: usize,
     is_closed: bool,
+}
+
+impl Backlog {
+    fn wanted_threads(&self) -> usize {
+        self.time_to_send.div_duration_f32(TIME_PER_THREAD).ceil() as usize
+    }
 }
 
 #[derive(Default)]
@@ -85,16 +93,25 @@ impl Shared {
         self.backlog.lock().expect("no holder panics")
     }
 
+    fn wake_one_if_wanted(&self, backlog: MutexGuard<'_, Backlog>) {
+        let is_wanted = backlog.busy_threads < backlog.wanted_threads();
+        drop(backlog);
+        if is_wanted {
+            self.has_work.notify_one();
+        }
+    }
+
     /// Waits for the most urgent chunk; `None` once there will be no more.
     fn next(&self) -> Option<Chunk> {
         let mut backlog = self.backlog();
-        backlog.sleeping_threads += 1;
+        backlog.busy_threads -= 1;
         let is_idle = |it: &mut Backlog| it.bytes == 0 && !it.is_closed;
         backlog = self.has_work.wait_while(backlog, is_idle).expect("no holder panics");
-        backlog.sleeping_threads -= 1;
+        backlog.busy_threads += 1;
         let chunk = backlog.chunks.iter_mut().find_map(VecDeque::pop_front)?;
         backlog.bytes -= chunk.bytes;
         backlog.time_to_send -= chunk.time_to_send;
+        self.wake_one_if_wanted(backlog);
         Some(chunk)
     }
 }
@@ -132,11 +149,9 @@ impl SendThreads {
             backlog.time_to_send += chunk.time_to_send;
             backlog.chunks[rank].push_back(chunk);
         }
-        let wanted = backlog.time_to_send.div_duration_f32(TIME_PER_THREAD).ceil() as usize;
-        let (started, sleeping) = (self.running.0.len(), backlog.sleeping_threads);
-        drop(backlog);
-        (started - sleeping..wanted.min(started)).for_each(|_| self.shared.has_work.notify_one());
-        if started < wanted.min(self.max_threads) {
+        let wanted = backlog.wanted_threads();
+        self.shared.wake_one_if_wanted(backlog);
+        if self.running.0.len() < wanted.min(self.max_threads) {
             self.start(sender.clone());
         }
     }
@@ -144,8 +159,10 @@ impl SendThreads {
     /// If the system refuses a thread, the next hand-over tries again.
     fn start(&mut self, mut sender: Sender) {
         let shared = self.shared.clone();
-        let serve =
-            move || std::iter::from_fn(|| shared.next()).for_each(|it| it.send(&mut sender));
+        let serve = move || {
+            shared.backlog().busy_threads += 1;
+            std::iter::from_fn(|| shared.next()).for_each(|it| it.send(&mut sender));
+        };
         self.running.0.extend(thread::Builder::new().name("kestrel-send".into()).spawn(serve));
     }
 
