@@ -5,8 +5,6 @@
 //! of the time for which the wave would stand idle before that end. Runs therefore shrink as the end nears, and the
 //! last sets leave singly. Held sets leave at most twice as fast as they came, since links that carry the stream
 //! may not carry a burst.
-//!
-//! In a fast stream a whole run leaves within a few milliseconds, and processors are the limit. Such runs do not shrink.
 
 use std::time::Duration;
 
@@ -21,9 +19,6 @@ use crate::tree::pace;
 
 /// No set is held longer, even if the client stalls. At 20 MB/s, the bytes for 16 sets come within this time.
 const LONGEST_HOLD: Duration = ms(110);
-
-/// A run that leaves within this time is worth its delay even at the block's end. At 20 MB/s two sets take longer.
-const HARMLESS_DELAY: Duration = ms(5);
 
 #[derive(Default)]
 pub(in crate::leader) struct Hold {
@@ -65,9 +60,7 @@ impl Hold {
             let to_come = settings.coding.sets(outlook.likely_bytes).saturating_sub(given) as u32;
             let end = env.schedule().end(wave.slot).min(env.now + gap * to_come);
             let catching_up = (3 * each * held as u32).mul_f64(gap.div_duration_f64(gap - each));
-            let is_harmless = each * (held as u32 + 1) <= HARMLESS_DELAY;
-            let latest = if is_harmless { end + HARMLESS_DELAY } else { end - catching_up };
-            let until = latest.min(*self.since.get_or_insert(env.now) + LONGEST_HOLD);
+            let until = (end - catching_up).min(*self.since.get_or_insert(env.now) + LONGEST_HOLD);
             // Waiting is of use only if another set will have come by then.
             if env.now + gap < until {
                 return Some(until);
