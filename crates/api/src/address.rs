@@ -5,9 +5,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::str::FromStr;
 
+use kestrel_node::resolve_address;
 use serde::{Deserialize, Serialize};
 
-/// `IP:PORT` or `unix:PATH`.
+/// `HOST:PORT` or `unix:PATH`. Parsing one [looks up](resolve_address) a host name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 #[non_exhaustive]
@@ -20,7 +21,7 @@ pub enum Address {
 
 /// The text is not a valid [`Address`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is neither IP:PORT nor unix:PATH")]
+#[error("{0} (a Unix socket is unix:PATH)")]
 pub struct BadAddress(String);
 
 impl Default for Address {
@@ -44,7 +45,7 @@ impl FromStr for Address {
     fn from_str(text: &str) -> Result<Self, BadAddress> {
         match text.strip_prefix("unix:") {
             Some(path) if !path.is_empty() => Ok(Self::Unix(path.into())),
-            _ => text.parse().map(Self::Tcp).map_err(|_| BadAddress(text.into())),
+            _ => resolve_address(text).map(Self::Tcp).map_err(|why| BadAddress(why.to_string())),
         }
     }
 }

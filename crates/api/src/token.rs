@@ -40,9 +40,9 @@ impl Token {
 impl FromStr for Token {
     type Err = BadToken;
 
-    /// White space around the token, such as a file's last newline, is ignored.
+    /// White space around the token, such as a file's last newline, is ignored. So is a byte-order mark.
     fn from_str(text: &str) -> Result<Self, BadToken> {
-        let text = text.trim();
+        let text = text.trim_start_matches('\u{feff}').trim();
         if text.len() < MIN_LEN || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Err(BadToken);
         }

@@ -10,9 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use kestrel_api::server::{Options, RemoteSigner, Tls};
 use kestrel_api::{Address, BadToken, Token};
 use kestrel_node::{
-    BlockId, Cluster, Config, EpochSpec, FeedPolicy, History, Lanes, PublicKey, Slot, StartCut,
-    TrustedUpstream, Upstream, read_key_file, read_validator_file,
+    BlockId, Cluster, Config, EpochSpec, FeedPolicy, FileProblem, History, Lanes, PublicKey, Slot,
+    StartCut, TrustedUpstream, Upstream, read_key_file, read_validator_file, resolve_address,
 };
+use kestrel_protocol::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use zeroize::Zeroizing;
@@ -42,7 +43,9 @@ pub struct NodeFile {
     data_dir: Option<PathBuf>,
     #[serde(default, rename = "mount_file", deserialize_with = "refuse_mount_file")]
     _mount_file: (),
+    #[serde(default, deserialize_with = "host_and_port")]
     bind: Option<SocketAddr>,
+    #[serde(default, deserialize_with = "host_and_port")]
     public_address: Option<SocketAddr>,
     #[serde(default)]
     upstreams: Vec<Upstream>,
@@ -52,14 +55,17 @@ pub struct NodeFile {
     #[serde(default)]
     link_mbit: u32,
     max_root_age_ms: Option<u64>,
+    #[serde(default, deserialize_with = "Size::as_usize")]
     socket_buffer_bytes: Option<usize>,
     offloads: Option<bool>,
     turn_us: Option<u64>,
     max_send_threads: Option<usize>,
     max_worker_threads: Option<usize>,
     flood_filter_threads: Option<usize>,
-    scrub_bytes_per_second: Option<u64>,
+    scrub_bytes_per_second: Option<Size>,
+    #[serde(default, deserialize_with = "Size::as_usize")]
     cache_bytes: Option<usize>,
+    #[serde(default, deserialize_with = "Size::as_usize")]
     memory_bytes: Option<usize>,
     #[serde(default)]
     feed: FeedPolicy,
@@ -74,6 +80,10 @@ pub struct NodeFile {
 
 fn remote_signer<'de, D: Deserializer<'de>>(key: D) -> Result<Option<RemoteSigner>, D::Error> {
     PublicKey::deserialize(key).map(|key| Some(RemoteSigner::new(key)))
+}
+
+fn host_and_port<'de, D: Deserializer<'de>, T: From<SocketAddr>>(text: D) -> Result<T, D::Error> {
+    resolve_address(&String::deserialize(text)?).map(T::from).map_err(serde::de::Error::custom)
 }
 
 fn refuse_mount_file<'de, D: Deserializer<'de>>(_: D) -> Result<(), D::Error> {
@@ -132,7 +142,7 @@ fn read_block(name: &str, lanes: Lanes) -> Result<BlockId> {
 struct HistoryTable {
     /// A folder, or `s3://BUCKET/PREFIX`.
     archive: String,
-    local_limit_bytes: u64,
+    local_limit_bytes: Size,
 }
 
 /// The `[api]` table.
@@ -156,6 +166,7 @@ impl Default for Api {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Metrics {
+    #[serde(deserialize_with = "host_and_port")]
     listen: SocketAddr,
 }
 
@@ -233,12 +244,12 @@ impl NodeFile {
         config.memory_bytes = self.memory_bytes.unwrap_or(config.memory_bytes);
         config.cache_bytes = self.cache_bytes.unwrap_or(config.cache_bytes);
         config.scrub_bytes_per_second =
-            self.scrub_bytes_per_second.unwrap_or(config.scrub_bytes_per_second);
+            self.scrub_bytes_per_second.map_or(config.scrub_bytes_per_second, |size| size.0);
         let start = self.start.as_ref().map(|start| start.read(config.cluster.lanes()));
         config.start_cut = start.transpose().context("[start]")?;
         if let Some(HistoryTable { archive, local_limit_bytes }) = &self.history {
             let archive = kestrel_archive::open(archive).context("[history] archive")?;
-            config.history = Some(History { archive, local_limit_bytes: *local_limit_bytes });
+            config.history = Some(History { archive, local_limit_bytes: local_limit_bytes.0 });
         }
         Ok(config)
     }
@@ -270,6 +281,11 @@ impl NodeFile {
 fn beside(config: &Path, path: &Path) -> Result<PathBuf> {
     let text = path.to_string_lossy();
     ensure!(
+        !text.is_empty(),
+        "{}: a path is empty; fill it in, or remove its key",
+        config.display()
+    );
+    ensure!(
         !(text.starts_with(['~', '$']) || text.contains("/$")),
         "{}: no shell reads this file, so the `~` or `$` in \"{text}\" would be taken as a name; \
          write the whole path",
@@ -288,7 +304,12 @@ fn read_secret(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_slice(&read(path)?).with_context(|| path.display().to_string())
+    toml::from_str(&read_text(path)?).with_context(|| path.display().to_string())
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    let text = String::from_utf8(read(path)?).or(Err(FileProblem::NotUtf8));
+    text.with_context(|| path.display().to_string())
 }
 
 pub fn read_token(path: &Path) -> Result<Token> {

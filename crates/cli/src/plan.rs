@@ -79,8 +79,7 @@ pub fn run(args: Args) -> Outcome {
 impl Args {
     fn validators(&self) -> anyhow::Result<ValidatorFile> {
         if let Some(path) = &self.file {
-            let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
-            return read().with_context(|| path.display().to_string());
+            return Ok(kestrel_node::parse_validator_file(path)?);
         }
         let count = self.nodes.context("give a validator file, or --nodes")?;
         let validators = Validators { count, stake: self.stake.clone(), ..Validators::default() };

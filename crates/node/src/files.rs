@@ -5,9 +5,13 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use kestrel_protocol::{BadCluster, Cluster};
+use kestrel_protocol::{BadCluster, Cluster, ValidatorFile};
 use kestrel_shred::SecretKey;
+use serde::Deserialize;
+use toml::de::{DeTable, DeValue, Deserializer};
 use zeroize::Zeroizing;
+
+use crate::net::host_name::resolve_address;
 
 /// No more than this is read of a key file.
 const MAX_KEY_FILE_BYTES: usize = 1024;
@@ -35,6 +39,8 @@ pub enum FileProblem {
     Exposed(u32),
     #[error("a key file holds 64 hexadecimal digits")]
     NotAKey,
+    #[error("this is not text in UTF-8; save it as that")]
+    NotUtf8,
     #[error(transparent)]
     Syntax(#[from] Box<toml::de::Error>),
     #[error(transparent)]
@@ -124,17 +130,45 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey, FileError> {
         let mut text = Zeroizing::new(Vec::with_capacity(2 * MAX_KEY_FILE_BYTES));
         file.take(MAX_KEY_FILE_BYTES as u64).read_to_end(&mut text)?;
         let mut seed = Zeroizing::new([0; 32]);
-        hex::decode_to_slice(text.trim_ascii(), &mut *seed).or(Err(FileProblem::NotAKey))?;
+        let text = str::from_utf8(&text).or(Err(FileProblem::NotUtf8))?;
+        let text = text.trim_start_matches('\u{feff}').trim();
+        let digits = text.strip_prefix("0x").unwrap_or(text);
+        hex::decode_to_slice(digits, &mut *seed).or(Err(FileProblem::NotAKey))?;
         Ok(SecretKey::from_seed(*seed))
     })
 }
 
-/// Reads and checks a [`ValidatorFile`](crate::ValidatorFile), written as TOML.
+/// Reads and checks a [`ValidatorFile`], written as TOML. It [looks up](resolve_address) any host names.
 pub fn read_validator_file(path: &Path) -> Result<Cluster, FileError> {
+    let file = parse_validator_file(path)?;
+    with_file(path, || Ok(Cluster::new(file)?))
+}
+
+/// Like [`read_validator_file`], but does not check that the file makes a cluster.
+pub fn parse_validator_file(path: &Path) -> Result<ValidatorFile, FileError> {
     with_file(path, || {
-        let file = toml::from_str(&fs::read_to_string(path)?).map_err(Box::new)?;
-        Ok(Cluster::new(file)?)
+        let text = String::from_utf8(fs::read(path)?).or(Err(FileProblem::NotUtf8))?;
+        let mut table = DeTable::parse(&text).map_err(Box::new)?;
+        resolve_host_names(table.get_mut())?;
+        ValidatorFile::deserialize(Deserializer::from(table)).map_err(|mut error| {
+            error.set_input(Some(&text));
+            Box::new(error).into()
+        })
     })
+}
+
+fn resolve_host_names(file: &mut DeTable) -> io::Result<()> {
+    let Some(DeValue::Array(entries)) = file.get_mut("validator").map(|it| it.get_mut()) else {
+        return Ok(());
+    };
+    for entry in entries.iter_mut() {
+        if let DeValue::Table(entry) = entry.get_mut()
+            && let Some(DeValue::String(address)) = entry.get_mut("address").map(|it| it.get_mut())
+        {
+            *address = resolve_address(address)?.to_string().into();
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

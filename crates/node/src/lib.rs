@@ -102,8 +102,8 @@ pub use clock::ClockOffset;
 pub use config::{Config, History, Start, StartCut};
 pub use error::{Error, StartError};
 pub use files::{
-    FileError, FileProblem, generate_key, read_key_file, read_validator_file, sync_name,
-    write_key_file,
+    FileError, FileProblem, generate_key, parse_validator_file, read_key_file, read_validator_file,
+    sync_name, write_key_file,
 };
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{
@@ -117,6 +117,7 @@ pub use kestrel_shred::{
 };
 pub use kestrel_store as store;
 pub use layers::Layers;
+pub use net::host_name::resolve_address;
 pub use net::listener::{address_advice, bind_for, default_bind};
 pub use net::resolver::{BadTrustedUpstream, BadUpstream, TrustedUpstream, Upstream};
 pub use node::{Node, RootOutcome};

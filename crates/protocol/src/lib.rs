@@ -48,6 +48,7 @@ pub use kestrel_link::cluster::guests::{Precedence, guest_pair_key};
 pub use kestrel_link::cluster::horizon::Horizon;
 pub use kestrel_link::cluster::opening::OpenError;
 pub use kestrel_link::cluster::settings::{BadSettings, Settings};
+pub use kestrel_link::cluster::size::Size;
 pub use kestrel_link::cluster::{
     BadCluster, Cluster, KEPT_EPOCHS, MAX_BLOCK_BYTES, MAX_VALIDATORS, MIN_SLOT_MS, ValidatorFile,
 };

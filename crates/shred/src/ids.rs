@@ -58,7 +58,8 @@ macro_rules! name {
             type Err = BadHex;
 
             fn from_str(text: &str) -> Result<Self, BadHex> {
-                hex::FromHex::from_hex(text).map(Self).map_err(|_| BadHex)
+                let digits = text.strip_prefix("0x").unwrap_or(text);
+                hex::FromHex::from_hex(digits).map(Self).map_err(|_| BadHex)
             }
         }
 

@@ -37,7 +37,7 @@ fn a_bad_config_is_refused_with_the_file_and_the_cause() {
     let net = Devnet::init(1, 0);
     for (file, good, bad, complaint) in [
         (CONFIG, "data_dir", "data_folder", "unknown field `data_folder`"),
-        (CONFIG, "[\"127.0.0.1", "[\"localhost", "neither IP:PORT nor unix:PATH"),
+        (CONFIG, "[\"127.0.0.1", "[\"http://localhost", "write HOST:PORT"),
         (CONFIG, "\"node.key", "\"absent.key", "key_file: node-0/absent.key"),
         (CONFIG, "\"api.token", "\"node.toml", "token_file: node-0/node.toml: a token must be"),
         (CONFIG, "[api]", "[api]\ntls_key_file = \"a\"", "both tls_certificate_file and"),

@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::leaders::Rota;
 use crate::cluster::settings::Settings;
+use crate::cluster::size::Size;
 use crate::cluster::spec::Validator;
+use crate::cluster::written;
 use crate::schedule::ScheduleKind;
 
 /// The file that defines a cluster. Every node must be given the same one.
@@ -36,6 +38,7 @@ pub struct ValidatorFile {
     pub slots_per_leader: u64,
     /// The largest block, up to [`MAX_BLOCK_BYTES`](super::MAX_BLOCK_BYTES), in every epoch that names none of its own.
     #[serde(default = "ValidatorFile::default_max_block_bytes")]
+    #[serde(deserialize_with = "Size::as_usize")]
     pub max_block_bytes: usize,
     /// The last slot of the first validator set, as [`EpochSpec::last_slot`](super::epoch::EpochSpec::last_slot). Without one the set is
     /// *fixed*: it governs every slot, and the cluster takes no epochs.
@@ -50,7 +53,7 @@ pub struct ValidatorFile {
     #[serde(default, deserialize_with = "Settings::deserialize_table")]
     pub protocol: Settings,
     /// The first validator set.
-    #[serde(rename = "validator")]
+    #[serde(rename = "validator", deserialize_with = "written::validators")]
     pub validators: Vec<Validator>,
 }
 

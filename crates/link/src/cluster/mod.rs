@@ -11,7 +11,9 @@ mod leaders;
 pub mod opening;
 pub(crate) mod path_keys;
 pub mod settings;
+pub mod size;
 mod spec;
+mod written;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;

@@ -6,6 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
+use crate::cluster::size::Size;
+use crate::cluster::written;
+
 /// One entry of a validator set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -60,7 +63,7 @@ pub struct EpochSpec {
     /// Its members. Their order matters only [if a key is repeated](BadEntry::RepeatedKey), or if
     /// they keep their lanes. A file
     /// may list them as the validator file does.
-    #[serde(alias = "validator")]
+    #[serde(alias = "validator", deserialize_with = "written::validators")]
     pub validators: Vec<Validator>,
     /// The leaders of the slots from `first_slot` on, as a list that repeats. A slot takes one for each
     /// lane. If the list is empty, leaders are drawn by stake.
@@ -69,6 +72,7 @@ pub struct EpochSpec {
     /// The largest block of its slots, up to [`MAX_BLOCK_BYTES`](crate::cluster::MAX_BLOCK_BYTES). Without
     /// one, the validator file's value holds, whatever the epoch before has said.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "Size::as_usize")]
     pub max_block_bytes: Option<usize>,
 }
 

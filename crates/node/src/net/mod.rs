@@ -4,6 +4,7 @@
 //! Where the kernel offers them, the socket also uses UDP segmentation offload (GSO) and receive
 //! offload (GRO), which pass several datagrams for one peer through the kernel as one buffer.
 
+pub(crate) mod host_name;
 pub(crate) mod link_watch;
 #[cfg(target_os = "linux")]
 mod linux_controls;

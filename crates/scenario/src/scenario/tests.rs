@@ -145,3 +145,10 @@ fn every_scenario_that_the_project_ships_loads_under_its_own_name() {
         assert_eq!(scenario.validators.stake, stake);
     }
 }
+
+#[test]
+fn a_size_may_be_a_plain_number() {
+    let read = |size: &str| Scenario::parse(&format!("blocks.size = {size}")).unwrap();
+    assert_eq!(read("200000"), read("'200kB'"));
+    assert_eq!(read("[200_000, '1MB']"), read("['200kB', '1MB']"));
+}

@@ -6,6 +6,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
 
+pub use kestrel_protocol::Size;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::time::{self, Micros};
@@ -27,7 +28,7 @@ macro_rules! serde_as_text {
     )*};
 }
 
-serde_as_text!(Size, Stake, Latency, Region, Pick);
+serde_as_text!(Stake, Latency, Region, Pick);
 
 /// Parses a number followed by one of `units`, and returns it in the smallest unit.
 fn quantity(text: &str, units: &[(&str, f64)]) -> Option<f64> {
@@ -37,32 +38,6 @@ fn quantity(text: &str, units: &[(&str, f64)]) -> Option<f64> {
     (number >= 0.0).then_some((number * scale).round())
 }
 
-/// A number of bytes. `kB` and `MB` are decimal; `KiB` and `MiB` are binary.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Size(pub u64);
-
-impl FromStr for Size {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let units =
-            [("", 1.0), ("B", 1.0), ("kB", 1e3), ("MB", 1e6), ("KiB", 1024.0), ("MiB", 1048576.0)];
-        quantity(text, &units)
-            .map(|bytes| Self(bytes as u64))
-            .ok_or_else(|| format!("`{text}` is not a size such as 0B, 50kB, 8MB, 64KiB or 1MiB"))
-    }
-}
-
-impl fmt::Display for Size {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (scale, unit) = [(1_000_000, "MB"), (1_000, "kB")]
-            .into_iter()
-            .find(|&(scale, _)| self.0 > 0 && self.0.is_multiple_of(scale))
-            .unwrap_or((1, "B"));
-        f.pad(&format!("{}{unit}", self.0 / scale))
-    }
-}
-
 /// One size, or a list to draw from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(transparent)]
@@ -70,18 +45,12 @@ pub struct Sizes(pub Vec<Size>);
 
 impl<'de> Deserialize<'de> for Sizes {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        #[derive(Deserialize)]
-        #[serde(untagged, expecting = "expected a size such as \"8MB\", or a list of them")]
-        enum Written {
-            One(String),
-            Many(Vec<String>),
-        }
-        let texts = match Written::deserialize(deserializer)? {
-            Written::One(text) => vec![text],
-            Written::Many(texts) => texts,
+        let sizes = match toml::Value::deserialize(deserializer)? {
+            toml::Value::Array(many) => many,
+            one => vec![one],
         };
-        let sizes: Result<_, _> = texts.iter().map(|text| text.parse()).collect();
-        sizes.map(Self).map_err(de::Error::custom)
+        let sizes: Result<_, _> = sizes.into_iter().map(Size::deserialize).collect();
+        sizes.map(Self).map_err(|error| de::Error::custom(error.message()))
     }
 }
 
@@ -184,7 +153,8 @@ impl FromStr for Region {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let index = Self::NAMES.iter().position(|&name| name == text);
+        let written = text.to_lowercase().replace([' ', '_'], "-");
+        let index = Self::NAMES.iter().position(|&name| name == written);
         let unknown = || format!("`{text}` is not one of the regions {}", Self::NAMES.join(", "));
         index.map(|index| Self::ALL[index]).ok_or_else(unknown)
     }

@@ -4,7 +4,7 @@
 //! time for each kilometre of great-circle distance, which is higher on routes where the cables
 //! take detours.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use serde::Deserialize;
@@ -123,7 +123,11 @@ impl Atlas {
             to: String,
             rtt_ms: f64,
         }
-        let rows: Vec<Row> = read_csv(path, &["from", "to", "rtt_ms"])?;
+        let mut rows: Vec<Row> = read_csv(path, &["rtt_ms", "from", "to"])?;
+        let mut spellings = BTreeMap::new();
+        for name in rows.iter_mut().flat_map(|row| [&mut row.from, &mut row.to]) {
+            *name = spellings.entry(name.to_ascii_lowercase()).or_insert(name.clone()).clone();
+        }
         let names: BTreeSet<_> = rows.iter().flat_map(|row| [&row.from, &row.to]).collect();
         let cities: Vec<String> = names.into_iter().cloned().collect();
         let index = |name: &String| cities.partition_point(|city| city < name);

@@ -32,8 +32,8 @@ pub(super) const MAINNET: [(f64, f64); 9] = [
 
 /// A validator's stake, and its location if a stake file gives one.
 #[derive(Clone, Deserialize)]
-pub(super) struct Holder {
-    pub stake: u64,
+pub(super) struct Holder<Amount = u64> {
+    pub stake: Amount,
     pub city: Option<String>,
     pub region: Option<Region>,
 }
@@ -83,19 +83,18 @@ fn zipf(exponent: f64, count: usize) -> Vec<Holder> {
 /// Resamples a stake file to `count` nodes. Each node takes its location from one of the rows whose
 /// stake it represents, so large stakes stay in the cities where the file has them.
 fn resample(path: &Path, count: usize, seed: u64) -> Result<Vec<Holder>, ScenarioError> {
-    let mut rows: Vec<Holder> = read_csv(path, &["stake", "city", "region"])?;
+    let mut rows: Vec<Holder<f64>> = read_csv(path, &["stake", "city", "region"])?;
     if let [others @ .., last] = &rows[..]
         && others.len() > 1
-        && last.stake > 0
-        && others.iter().map(|row| u128::from(row.stake)).sum::<u128>() == last.stake.into()
+        && (others.iter().map(|row| row.stake).sum::<f64>() / last.stake - 1.0).abs() < 1e-9
     {
         let why = "the last row is the total of the others: remove it, or if it is a validator, move it up";
         return Err(ScenarioError::file(path, why));
     }
-    rows.sort_by_key(|row| Reverse(row.stake));
+    rows.sort_by(|a, b| b.stake.total_cmp(&a.stake));
     let mut above = vec![0.0];
     for (index, row) in rows.iter().enumerate() {
-        above.push(above[index] + row.stake as f64);
+        above.push(above[index] + row.stake);
     }
     let total = above[rows.len()];
     if total == 0.0 {
@@ -108,12 +107,12 @@ fn resample(path: &Path, count: usize, seed: u64) -> Result<Vec<Holder>, Scenari
     };
     let curve = |nodes| {
         let (row, part) = locate(nodes);
-        (above[row] + part * rows[row].stake as f64) / total
+        (above[row] + part * rows[row].stake) / total
     };
     let mut rng = rng::stream(seed, "resample", 0);
     let placed = cut(curve, count).enumerate().map(|(node, holder)| {
         let (row, _) = locate((node as f64 + rng.f64()) / count as f64);
-        Holder { stake: holder.stake, ..rows[row].clone() }
+        Holder { city: rows[row].city.clone(), region: rows[row].region, ..holder }
     });
     Ok(placed.collect())
 }

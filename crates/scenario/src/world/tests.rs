@@ -127,10 +127,17 @@ fn files_from_a_spreadsheet_give_the_same_world() {
         STAKES.replace("city,region", "City,Region"),
         STAKES.replace("10,Here", "10,here"),
         STAKES.replace('\n', ",note\r\n"),
+        STAKES.replace(',', ";"),
+        STAKES.replace(',', "\t"),
+        STAKES.replace("europe", "Europe"),
+        STAKES.replace("70", "17.5").replace("20", "5").replace("10", "2.5"),
+        STAKES.replace("0,", "0000000000000000000,"),
+        format!("Stakes in May\n\n{STAKES}"),
         format!("\u{feff},,\n{STAKES},,\n"),
     ] {
         assert_eq!(world_of_files(&stakes, TIMES).unwrap(), clean, "{stakes}");
     }
+    assert_eq!(world_of_files(STAKES, &format!("{TIMES}THERE,here,80\n")).unwrap(), clean);
 }
 
 #[test]
@@ -138,7 +145,11 @@ fn files_that_could_be_misread_are_refused_with_the_cause() {
     let refusal = |stakes: &str, times: &str| world_of_files(stakes, times).unwrap_err();
     assert!(refusal(&format!("{STAKES}100,,\n"), TIMES).contains("the total of the others"));
     assert!(refusal(&STAKES.replace("city", "town"), TIMES).contains("no column `city`"));
-    assert!(refusal(&STAKES.replace(',', ";"), TIMES).contains("with commas between"));
+    let with_semicolons = |stake| refusal(&STAKES.replace(',', ";").replace("70", stake), TIMES);
+    assert!(with_semicolons("7.000").contains("line 2: `7.000` has two meanings"));
+    assert!(with_semicolons("7,5").contains("line 2: `7,5` is not a plain number"));
+    assert!(refusal("stake\n7,000\n20\n", TIMES).contains("line 2: it has more cells"));
+    assert!(refusal("70\n20\n", TIMES).contains("no line names a column `stake`"));
     assert!(refusal(STAKES, &format!("{TIMES}Here,There,20\n")).contains("two different times"));
 
     let empty = tempfile::NamedTempFile::new().unwrap();
