@@ -24,10 +24,10 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 pub use kestrel_store::{Archive, archive_id, init_archive};
 pub use object_store;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::folder::Folder;
@@ -65,9 +65,17 @@ pub fn s3(bucket: AmazonS3Builder, prefix: &str) -> io::Result<Arc<dyn Archive>>
     // This fails only if the process has already chosen its cryptography, which is as good.
     #[allow(deprecated, reason = "the gRPC API uses ring too, and rustls needs a single default")]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let retry = RetryConfig { max_retries: S3_RETRIES, ..RetryConfig::default() };
-    let bucket = bucket.with_retry(retry).build().map_err(io::Error::other)?;
+    let bucket = with_limits(bucket).build().map_err(io::Error::other)?;
     from_store(Arc::new(PrefixStore::new(bucket, prefix)))
+}
+
+/// By itself the client would give a request only 30 s, its whole body included.
+fn with_limits(bucket: AmazonS3Builder) -> AmazonS3Builder {
+    let retry = RetryConfig { max_retries: S3_RETRIES, ..RetryConfig::default() };
+    let timeout = format!("{}s", CALL_TIMEOUT.as_secs());
+    bucket
+        .with_retry(retry)
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout)
 }
 
 /// An archive in any object store whose writes are durable once they have succeeded.
@@ -88,7 +96,13 @@ impl Remote {
     fn wait<T>(&self, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
         let runtime = self.runtime.as_ref().expect("the archive has not been dropped");
         let result = runtime.block_on(async { tokio::time::timeout(CALL_TIMEOUT, call).await })?;
-        result.map_err(io::Error::other)
+        result.map_err(|error| match error {
+            object_store::Error::PermissionDenied { .. }
+            | object_store::Error::Unauthenticated { .. } => {
+                io::Error::new(io::ErrorKind::PermissionDenied, error)
+            }
+            error => error.into(),
+        })
     }
 }
 
@@ -243,7 +257,13 @@ mod tests {
 
     #[test]
     fn a_bucket_that_is_absent_is_down_and_an_object_that_is_absent_is_not() -> io::Result<()> {
-        for (code, is_down) in [("NoSuchKey", false), ("NoSuchBucket", true)] {
+        use io::ErrorKind::{NotFound, PermissionDenied};
+        for (status, code, expected) in [
+            (404, "NoSuchKey", Ok(None)),
+            (404, "NoSuchBucket", Err(NotFound)),
+            (403, "AccessDenied", Err(PermissionDenied)),
+            (401, "Unauthorized", Err(PermissionDenied)),
+        ] {
             let listener = TcpListener::bind("127.0.0.1:0")?;
             let bucket = AmazonS3Builder::new()
                 .with_endpoint(format!("http://{}", listener.local_addr()?))
@@ -255,11 +275,11 @@ mod tests {
                 let head = format!("content-length: {}\r\nconnection: close", body.len());
                 for mut stream in listener.incoming().flatten() {
                     BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-                    let _ = write!(stream, "HTTP/1.1 404 Not Found\r\n{head}\r\n\r\n{body}");
+                    let _ = write!(stream, "HTTP/1.1 {status} {code}\r\n{head}\r\n\r\n{body}");
                 }
             });
             let read = s3(bucket, "")?.get("a", 0..10);
-            assert_eq!(read.ok(), (!is_down).then_some(None), "{code}");
+            assert_eq!(read.map_err(|error| error.kind()), expected, "{code}");
         }
         Ok(())
     }

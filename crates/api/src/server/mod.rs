@@ -49,9 +49,17 @@ use crate::proto::turbine_server::TurbineServer;
 /// that wait must not be able to take them all.
 const MAX_CALLS: u32 = connections::MAX_WAITING_CALLS as u32 + 16;
 
-/// How much of its requests a connection may have unread. The transport also charges each small frame up to 256 bytes
-/// against half of this, and ends the connection beyond that. So 65,000 can wait, as when a block comes in small messages.
-const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
+/// How much of its request one call may have unread. A `Publish` carries no more than this in each round trip.
+const CALL_WINDOW_BYTES: u32 = 4 << 20;
+
+/// The same for a connection, so that 31 calls can leave their requests unread and not hold up another. The transport also
+/// charges each small frame up to 256 bytes against half of this, and ends the connection beyond that. So a call's whole
+/// window can wait in frames of 16 bytes, as when a block comes in small messages.
+const CONNECTION_WINDOW_BYTES: u32 = 32 * CALL_WINDOW_BYTES;
+
+/// A connection is ended once its client has given up this many calls that the server has yet to look at. An honest client
+/// does that with many while the node is paused. A stranger's cannot pile up, since its socket is read a little at a time.
+const MAX_CANCELLED_CALLS: usize = 100_000;
 
 /// The largest gRPC message. It is a little over the largest block, so that a client that sends a
 /// slightly oversized block gets the node's clear error, and not the transport's.
@@ -233,12 +241,11 @@ impl Server {
 impl GrpcListener {
     async fn open(options: &Options, address: &Address) -> Result<Self, ServeError> {
         let access = options.access(address)?;
-        // A client may give up any number of calls while the node is paused. A stranger's cannot pile
-        // up, since its socket is read only a little at a time.
         let mut transport = transport::Server::builder()
             .max_concurrent_streams(MAX_CALLS)
+            .initial_stream_window_size(CALL_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .http2_max_pending_accept_reset_streams(Some(usize::MAX));
+            .http2_max_pending_accept_reset_streams(Some(MAX_CANCELLED_CALLS));
         // A frame's header reserves its whole length, which strangers on TCP could do on every connection.
         if let Address::Unix(_) = address {
             transport = transport.max_frame_size(crate::client::MAX_FRAME_BYTES);

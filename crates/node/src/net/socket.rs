@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -61,7 +62,7 @@ pub struct Socket {
     udp: Arc<UdpSocket>,
     sending: Sending,
     address: SocketAddr,
-    gso: bool,
+    gso: AtomicBool,
     gro: bool,
     overflows: Mutex<Overflows>,
 }
@@ -86,7 +87,8 @@ impl Socket {
         if address.ip().is_unspecified() {
             os::report_destinations(&udp)?;
         }
-        let (gso, gro) = (offloads && os::has_gso(&udp), offloads && os::enable_gro(&udp));
+        let gso = AtomicBool::new(offloads && os::has_gso(&udp));
+        let gro = offloads && os::enable_gro(&udp);
         let (sending, overflows) = (Sending::new(udp.clone()), Mutex::default());
         Ok(Self { address: udp.local_addr()?, sending, udp, gso, gro, overflows })
     }
@@ -146,7 +148,12 @@ impl Socket {
 
     /// Whether a [`GsoBatch`] may hold several datagrams.
     pub fn has_gso(&self) -> bool {
-        self.gso
+        self.gso.load(Relaxed)
+    }
+
+    /// Turns GSO off for good, and returns whether it was on.
+    pub(super) fn end_gso(&self) -> bool {
+        self.gso.swap(false, Relaxed)
     }
 
     /// Whether the kernel may join a peer's datagrams on the way in.

@@ -121,13 +121,21 @@ impl Sender {
     /// Sends the datagrams of a refused GSO batch one by one. That works if the route is too narrow
     /// for them, since the kernel cuts a single datagram into fragments but not those of a batch.
     ///
-    /// The refusal is not remembered. A route changes, and one forged ICMP message can narrow it,
-    /// so the next batch is offered whole again, at the cost of one system call.
-    fn send_singly(&self, refused: &GsoBatch, error: &io::Error) -> usize {
+    /// That refusal is not remembered. A route changes, and one forged ICMP message can narrow it,
+    /// so the next batch is offered whole again, at the cost of one system call. Only `EIO` is
+    /// remembered: with it Linux says that the device cannot offload checksums, or uses IPsec.
+    pub(super) fn send_singly(&self, refused: &GsoBatch, error: &io::Error) -> usize {
         let singles = refused.bytes.chunks(refused.datagram_len.max(1));
         let singles = Vec::from_iter(singles.map(|bytes| GsoBatch { bytes, ..*refused }));
         let sent = self.count(&singles[..self.socket.send(&singles).unwrap_or(0)]);
-        if sent > 1 {
+        if sent > 1 && error.raw_os_error() == Some(libc::EIO) {
+            if self.socket.end_gso() {
+                tracing::warn!(
+                    "the network device refuses GSO, so it is off until a restart; see whether \
+                     `ethtool -k` shows tx-checksumming"
+                );
+            }
+        } else if sent > 1 {
             let refusals = self.counters.gso_refusals.fetch_add(1, Relaxed) + 1;
             // Ever rarer lines keep a lasting fault from filling the log.
             if refusals.is_power_of_two() {

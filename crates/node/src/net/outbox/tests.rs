@@ -7,6 +7,7 @@ use kestrel_protocol::{KeyPrefix, MAX_DATAGRAM_BYTES, Message, Nonce, Packet, To
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::*;
+use crate::net::message::GsoBatch;
 use crate::net::socket::Inbox;
 
 const OWN_TIME: Duration = Duration::from_micros(500);
@@ -144,4 +145,16 @@ fn without_gso_sending_goes_on_from_the_middle_of_a_batch() {
     let mut unsent = Unsent { skipped: 7, ..Unsent::all(&open.pile) };
     assert!(Sender::new(socket.into()).send(&open.pile, &mut unsent) && unsent.is_empty());
     assert_eq!(receive(&peer, 93).concat(), Vec::from_iter(7..100));
+}
+
+#[test]
+fn a_device_that_refuses_gso_ends_it_and_a_narrow_route_does_not() {
+    for (errno, keeps_gso) in [(libc::EINVAL, true), (libc::EMSGSIZE, true), (libc::EIO, false)] {
+        let (peer, sender) = (bind(), Sender::new(bind().into()));
+        let had_gso = sender.socket.has_gso();
+        let batch = GsoBatch { to: peer.address(), from: None, bytes: &[1, 2, 3], datagram_len: 1 };
+        sender.send_singly(&batch, &std::io::Error::from_raw_os_error(errno));
+        assert_eq!(receive(&peer, 3).concat(), [1, 2, 3]);
+        assert_eq!(sender.socket.has_gso(), had_gso && keeps_gso);
+    }
 }
