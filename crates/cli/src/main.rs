@@ -4,6 +4,9 @@
 //! a promise was broken, a check failed, or the node refused. It exits with 2 if its input or
 //! set-up is at fault, as when no node answers at the address that it was given.
 
+// `json!` recurses for each key of the status.
+#![recursion_limit = "256"]
+
 /// Like `eprintln!`, but a full or closed standard error does not end the command half way.
 macro_rules! say {
     ($($line:tt)*) => {{
@@ -50,12 +53,18 @@ mod verify_proof;
 
 use std::io;
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let (wire, disk) = (kestrel_protocol::WIRE_VERSION, kestrel_store::FORMAT);
+    format!("{} (wire format {wire}, disk format {disk})", env!("CARGO_PKG_VERSION"))
+});
+
 /// Coded block broadcast over relay trees.
 #[derive(Parser)]
-#[command(name = "kestrel", version, max_term_width = 100)]
+#[command(name = "kestrel", version = &**VERSION, max_term_width = 100)]
 struct Cli {
     #[command(subcommand)]
     command: Command,

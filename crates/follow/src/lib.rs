@@ -127,6 +127,14 @@ impl Follow {
         self.leases.set_policy(policy);
     }
 
+    pub fn refuses(&self, follower: &PublicKey) -> bool {
+        !self.leases.may_follow(follower)
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.secrets.key.public()
+    }
+
     fn handle_greeting(
         &mut self,
         env: &Env,

@@ -100,6 +100,7 @@ pub use client::subscription::Subscription;
 pub use client::votes::{Vote, Votes};
 pub use clock::ClockOffset;
 pub use config::{Config, History, Start, StartCut};
+pub use driver::warnings::other_format_advice;
 pub use error::{Error, StartError};
 pub use files::{
     FileError, FileProblem, generate_key, parse_validator_file, read_key_file, read_validator_file,

@@ -69,6 +69,9 @@ pub struct Status {
     /// The slot of a block that its client has named or that it must mend, if no peer has sent that for
     /// 10 s. See [`UNSERVED_ADVICE`].
     pub unserved_slot: Option<Slot>,
+    /// What looks wrong with the set-up, each with its fix: a member with another wire format, a follower that is
+    /// not allowed, or upstreams that are all silent. These are for people, and a stranger can cause the first two.
+    pub warnings: Vec<String>,
     /// The end of its rooted chain.
     pub root: Option<BlockRef>,
     /// The first block of its rooted chain, if it joined late and lacks the blocks before that.
@@ -159,6 +162,7 @@ impl Status {
             signer_fault: broadcast.signer_fault().cloned(),
             signing_floor: ledger.map_or(broadcast.signing_floor(), Protocol::signing_floor),
             unserved_slot: ledger.and_then(|it| it.unserved_slot(now)).in_slots(view.lanes),
+            warnings: Vec::new(),
             root: latest(|it| it.root),
             start: latest(|it| it.start),
             tip: latest(|it| it.tip),

@@ -183,6 +183,7 @@ pub struct NodeStatus {
     pub signer_fault: Option<String>,
     pub signer_down: bool,
     pub unserved_slot: Option<Slot>,
+    pub warnings: Vec<String>,
     /// The floor below which it signs nothing; `None` while it waits for one, and so does not lead.
     pub signing_floor: Option<Slot>,
     /// Whether another host is the validator `key`.
@@ -274,6 +275,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             stands_by: status.stands_by,
             term: status.term.map(TryInto::try_into).transpose()?,
             unserved_slot: status.unserved_slot.map(Slot),
+            warnings: status.warnings.clone(),
             disk_free_bytes: status.disk_free_bytes,
             disk_filling: status.disk_filling,
             archive: status.archive,

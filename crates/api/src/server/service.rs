@@ -426,6 +426,7 @@ impl Turbine for Service {
             signing_floor: status.signing_floor.map(|slot| slot.0),
             paths: Some((&status.paths).into()),
             unserved_slot: status.unserved_slot.map(|slot| slot.0),
+            warnings: status.warnings.clone(),
             signer_down: status.signer_fault == Some(SignerFault::Down),
             signer_fault: status.signer_fault.map(|why| why.to_string()).unwrap_or_default(),
             disk_free_bytes: stats.history.disk_free_bytes,

@@ -165,8 +165,13 @@ fn as_text(status: &NodeStatus) -> String {
     });
     let needs_ledger = ["tip", "root", "start", "feed", "disk"];
     let rows = rows.iter().filter(|row| !(status.without_ledger && needs_ledger.contains(&row.0)));
+    let warnings = status.warnings.iter().map(|it| format!("warning  {it}\n"));
     let term = status.term.map(|it| format!("term     {}, of the host {}\n", it.number, it.holder));
-    rows.map(|(label, value)| format!("{label:8} {value}\n")).chain(term).chain(lanes).collect()
+    rows.map(|(label, value)| format!("{label:8} {value}\n"))
+        .chain(term)
+        .chain(lanes)
+        .chain(warnings)
+        .collect()
 }
 
 fn feed_as_text(feed: &FeedStatus) -> String {
@@ -216,6 +221,17 @@ fn paths_as_json(paths: &PathReport) -> serde_json::Value {
     json!({ "wide": paths.wide, "narrow": paths.narrow, "own_link": paths.is_own_link })
 }
 
+fn feed_as_json(feed: &FeedStatus) -> serde_json::Value {
+    json!({
+        "depth": feed.depth,
+        "fed_by": feed.fed_by.map(|(key, address)| format!("{key}@{address}")),
+        "upstreams_answering": feed.upstreams_answering,
+        "feeding": feed.feeding,
+        "followers": feed.followers,
+        "refusal": feed.refusal,
+    })
+}
+
 fn as_json(status: &NodeStatus) -> serde_json::Value {
     let lanes = status.lanes.iter().map(|it| {
         let [root, tip, start] = [it.root, it.tip, it.start].map(|it| it.map(in_full));
@@ -235,6 +251,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "stands_by": status.stands_by,
         "term": status.term,
         "unserved_slot": status.unserved_slot,
+        "warnings": status.warnings,
         "paths": paths_as_json(&status.paths),
         "disk_free_bytes": status.disk_free_bytes,
         "disk_filling": status.disk_filling,
@@ -262,14 +279,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "next_leader_lanes": status.next_leader_lanes,
         "lanes": Vec::from_iter(lanes),
         "first_wave": status.first_wave.as_ref().map(first_wave::as_json),
-        "feed": {
-            "depth": status.feed.depth,
-            "fed_by": status.feed.fed_by.map(|(key, address)| format!("{key}@{address}")),
-            "upstreams_answering": status.feed.upstreams_answering,
-            "feeding": status.feed.feeding,
-            "followers": status.feed.followers,
-            "refusal": status.feed.refusal,
-        },
+        "feed": feed_as_json(&status.feed),
         "epochs": status.epochs,
         "epochs_last_slot": status.epochs_last_slot,
         "epochs_ending": status.epochs_ending,

@@ -12,10 +12,10 @@ use std::time::{Duration, Instant};
 use kestrel_api::Client;
 use kestrel_api::client::NodeStatus;
 use kestrel_node::net::Socket;
-use kestrel_node::{Config, address_advice, bind_for, default_bind};
+use kestrel_node::{Config, address_advice, bind_for, default_bind, other_format_advice};
 use kestrel_protocol::{
     Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, NodeKeys, Nonce, Packet,
-    PathCheck, PathReport, PathWidth, ProcessId, Time, ValidatorIndex,
+    PathCheck, PathReport, PathWidth, ProcessId, Time, ValidatorIndex, WIRE_VERSION,
 };
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
@@ -105,8 +105,18 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
     let members = cluster.epoch_at(now()).members();
     let peers = Vec::from_iter(members.iter().filter(|peer| peer.index != me).copied());
     let (round_trips, clocks, nonce_offsets, checks) = Default::default();
-    let mut prober =
-        Prober { cluster, listed, socket, auth, peers, round_trips, clocks, nonce_offsets, checks };
+    let mut prober = Prober {
+        other_format: None,
+        cluster,
+        listed,
+        socket,
+        auth,
+        peers,
+        round_trips,
+        clocks,
+        nonce_offsets,
+        checks,
+    };
     for _ in 0..ROUNDS {
         prober.ask().await;
         let _over = timeout(ROUND, prober.listen()).await;
@@ -151,6 +161,8 @@ struct Prober<'a> {
     clocks: BTreeMap<ValidatorIndex, (Time, Time)>,
     /// How far the clock by which a peer judges nonces is ahead of ours, for each peer that has told it.
     nonce_offsets: BTreeMap<ValidatorIndex, u64>,
+    /// A peer that has sent a datagram of another wire format, and that format.
+    other_format: Option<(SocketAddr, u8)>,
     /// The path checks that are under way.
     checks: BTreeMap<ValidatorIndex, PathCheck>,
 }
@@ -214,8 +226,13 @@ impl Prober<'_> {
     async fn listen(&mut self) {
         let mut datagram = [0; MAX_DATAGRAM_BYTES];
         loop {
-            if let Ok(len) = self.socket.recv(&mut datagram).await
-                && let Ok(packet) = Packet::parse(&datagram[..len])
+            let Ok((len @ 1.., from)) = self.socket.recv_from(&mut datagram).await else {
+                continue;
+            };
+            let from = SocketAddr::new(from.ip().to_canonical(), from.port());
+            if datagram[0] != WIRE_VERSION && self.peers.iter().any(|peer| peer.address == from) {
+                self.other_format = Some((from, datagram[0]));
+            } else if let Ok(packet) = Packet::parse(&datagram[..len])
                 && let Some(from) = self.auth.open(self.cluster, now(), &packet)
                 && let Body::Message(message) = &packet.body
                 && let Ok(message) = Message::parse(message)
@@ -265,6 +282,11 @@ impl Prober<'_> {
 
     fn finding(&self) -> Finding {
         let (answered, all, listed) = (self.round_trips.len(), self.peers.len(), self.listed);
+        if let Some((peer, version)) = self.other_format {
+            let finding = if answered == 0 { Finding::Failure } else { Finding::Warning };
+            let seen = format!("{answered} of {all} peers answer");
+            return finding(seen, other_format_advice(peer, version));
+        }
         let Some(slowest) = self.round_trips.values().max() else {
             if all == 0 {
                 return Finding::Good("this node is the only member".into());

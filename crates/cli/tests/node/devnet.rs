@@ -270,6 +270,12 @@ impl Devnet {
         kill_process(Pid::from_child(&self.running[&node]), Signal::CONT).unwrap();
     }
 
+    /// Waits until the node's log has `text`.
+    pub async fn logs(&self, node: u16, text: &str) {
+        let log = format!("node-{node}/log");
+        eventually(async || self.text(&log).contains(text).then_some(())).await;
+    }
+
     /// The node's TCP listener, with its token.
     pub fn target(&self, node: u16) -> Target {
         let token = self.text(&format!("node-{node}/api.token")).parse().ok();

@@ -13,16 +13,16 @@ use rustix::process::Signal;
 use crate::devnet::*;
 use crate::proofs::two_versions;
 
-fn key(net: &Devnet, node: u16) -> PublicKey {
+pub fn key(net: &Devnet, node: u16) -> PublicKey {
     read_key_file(&net.path(&format!("node-{node}/node.key"))).unwrap().public()
 }
 
-fn by_name(net: &Devnet, node: u16) -> String {
+pub fn by_name(net: &Devnet, node: u16) -> String {
     format!("localhost:{}", net.port + node)
 }
 
 /// Replaces the upstreams that `kestrel init` gave a follower, and adds the lines of `more`.
-fn follow(net: &Devnet, node: u16, upstreams: &[String], more: &str) {
+pub fn follow(net: &Devnet, node: u16, upstreams: &[String], more: &str) {
     let config = format!("node-{node}/node.toml");
     let text = net.text(&config);
     let named = text.lines().find(|line| line.starts_with("upstreams")).unwrap();
@@ -30,7 +30,7 @@ fn follow(net: &Devnet, node: u16, upstreams: &[String], more: &str) {
 }
 
 /// Waits until the follower has a feed from the node with `upstream`, at `depth`.
-async fn fed(follower: &Client, upstream: PublicKey, depth: u8) {
+pub async fn fed(follower: &Client, upstream: PublicKey, depth: u8) {
     eventually(async || {
         let feed = follower.status().await.unwrap().feed;
         (feed.fed_by?.0 == upstream && feed.depth == Some(depth)).then_some(())
@@ -39,7 +39,7 @@ async fn fed(follower: &Client, upstream: PublicKey, depth: u8) {
 }
 
 /// Extends the chain until the follower has had a block without repair. A busy machine may make it ask.
-async fn publish_until_pushed(leader: &Client, follower: &Client, chain: &mut Vec<BlockRef>) {
+pub async fn publish_until_pushed(leader: &Client, follower: &Client, chain: &mut Vec<BlockRef>) {
     let mut events = follower.subscribe(None).await.unwrap();
     eventually(async || {
         let bytes = random_bytes(300_000);

@@ -11,6 +11,7 @@ use kestrel_shred::{BlockInfo, BlockRef, SignRequest};
 
 use super::log::EventLog;
 use super::unsynced::UnsyncedSets;
+use super::warnings::Warnings;
 use crate::block::Block;
 use crate::client::deliveries::BlockReaders;
 use crate::client::mailbox::Mail;
@@ -69,6 +70,7 @@ pub(crate) struct Core<H> {
     pub(super) vote_readers: VoteReaders,
     pub(super) waiters: Waiters,
     log: EventLog,
+    pub(super) warnings: Warnings,
     /// The block bytes that have been stored since a new root last woke the archiver.
     pub(super) stored_bytes: usize,
 
@@ -99,6 +101,7 @@ impl<H: Host> Core<H> {
             vote_readers: VoteReaders::default(),
             waiters: Waiters::default(),
             log: EventLog::default(),
+            warnings: Warnings::default(),
             stored_bytes: 0,
 
             stats: Stats::default(),
@@ -159,6 +162,7 @@ impl<H: Host> Core<H> {
                     protocol.cluster().lanes(),
                     protocol.unserved_slot(self.now),
                 );
+                self.warnings.note_upstreams(self.now, protocol);
                 self.waiters.poll(protocol, self.now);
             }
             Layers::Transport(_) => self.settle_without_ledger(),

@@ -12,6 +12,7 @@ mod on_mail;
 mod on_term;
 mod unsynced;
 mod wake_ups;
+pub(crate) mod warnings;
 mod with_ledger;
 mod without_ledger;
 
@@ -215,7 +216,7 @@ impl Driver {
 
     /// Hands datagrams to the protocol, and returns how many.
     fn deliver<'a>(&mut self, arrived: impl Iterator<Item = (&'a Ends, &'a [u8])>) -> usize {
-        let Core { protocol, now, stats, host, .. } = &mut self.core;
+        let Core { protocol, now, stats, host, warnings, .. } = &mut self.core;
         let (mut count, mut datagrams) = (0, Vec::with_capacity(BATCH));
         let mut caller = None;
         for (&ends, datagram) in arrived {
@@ -224,6 +225,7 @@ impl Driver {
             stats.network.bytes_received += datagram.len() as u64;
             match (Greeting::parse(datagram), &mut *protocol) {
                 (Some(greeting), Layers::Full(it)) => {
+                    warnings.note_greeting(*now, it, source, &greeting);
                     it.receive_greeting_at(*now, (source, ends.own), greeting);
                     host.outbox.answering = Some(ends);
                     while let Some((to, greeting)) = protocol.out.next_greeting() {
@@ -232,7 +234,8 @@ impl Driver {
                     host.outbox.answering = None;
                 }
                 (Some(greeting), Layers::Transport(it)) => it.receive_greeting(*now, greeting),
-                (None, _) => {
+                (None, it) => {
+                    warnings.note_datagram(*now, it.cluster(), source, datagram);
                     datagrams.push(datagram);
                     caller = Some(source);
                 }

@@ -93,6 +93,7 @@ impl<H: Host> Core<H> {
             Command::GetStatus(key, view, reply) => {
                 let address = self.host.address();
                 let status = Status::of(&self.protocol, view, key, address, now, self.wall_time());
+                let status = Status { warnings: self.warnings.list(now), ..status };
                 answer(reply, Ok((status, self.protocol.cluster().clone())));
             }
             Command::GetPeers(reply) => answer(reply, Ok(self.protocol.peers(now))),

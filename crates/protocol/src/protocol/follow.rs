@@ -49,6 +49,21 @@ impl Protocol {
         self.follow.set_policy(&self.link.env, policy);
     }
 
+    /// Whether the feed policy has no place for a follower with this transport key.
+    pub fn refuses_follower(&self, key: &PublicKey) -> bool {
+        self.follow.refuses(key)
+    }
+
+    /// Whether the node needs its upstreams, and none of them answers.
+    pub fn follows_in_vain(&self) -> bool {
+        self.link.out.is_following() && self.feed_status().upstreams_answering == 0
+    }
+
+    /// The key by which upstreams know this node.
+    pub fn follower_key(&self) -> PublicKey {
+        self.follow.key()
+    }
+
     /// The Mbit/s that full blocks would take with every feed in use, and those that the link has, if
     /// that is less. A member's own blocks are included, as if it led every slot.
     pub fn feeds_exceed_link(&self) -> Option<(u64, u64)> {

@@ -1,0 +1,126 @@
+//! Faults in the set-up that would otherwise show only as silence: another wire format, and a feed that is not allowed.
+//!
+//! The evidence can be forged or replayed, so it is only told to the operator, and decides nothing.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use kestrel_protocol::{Cluster, Greeting, GreetingStep, Protocol, Time, WIRE_VERSION};
+
+/// The evidence for each kind of fault is looked at no more often than this, so a flood of it costs little.
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
+
+/// How long a warning outlasts its evidence. A follower that gets no answer greets at least every 2 s.
+const LIFETIME: Duration = Duration::from_secs(5);
+
+/// How long all upstreams must have been silent.
+const SILENCE: Duration = Duration::from_secs(3);
+
+const LOG_PERIOD: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fault {
+    OtherFormat,
+    RefusedFollower,
+    SilentUpstreams,
+}
+
+#[derive(Default)]
+struct Warning {
+    text: String,
+    ends: Time,
+    next_look: Time,
+    next_log: Time,
+}
+
+impl Warning {
+    fn raise(&mut self, now: Time, text: String) {
+        if now >= self.next_log {
+            self.next_log = now + LOG_PERIOD;
+            tracing::warn!("{text}");
+        }
+        (self.text, self.ends) = (text, now + LIFETIME);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Warnings {
+    all: BTreeMap<Fault, Warning>,
+    unanswered_since: Option<Time>,
+}
+
+/// What to tell an operator of a `member` whose datagrams begin with another `version` than this program's.
+pub fn other_format_advice(member: SocketAddr, version: u8) -> String {
+    format!(
+        "the member at {member} speaks wire format {version}, and this node speaks {WIRE_VERSION}; \
+         run programs whose `kestrel --version` gives the same format"
+    )
+}
+
+impl Warnings {
+    pub(super) fn list(&self, now: Time) -> Vec<String> {
+        self.all.values().filter(|it| now < it.ends).map(|it| it.text.clone()).collect()
+    }
+
+    fn if_due(&mut self, now: Time, fault: Fault) -> Option<&mut Warning> {
+        let warning = Some(self.all.entry(fault).or_default()).filter(|it| now >= it.next_look)?;
+        warning.next_look = now + LOOK_PERIOD;
+        Some(warning)
+    }
+
+    pub(super) fn note_datagram(
+        &mut self,
+        now: Time,
+        cluster: &Cluster,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) {
+        if let Some(&version) = datagram.first().filter(|&&it| it != WIRE_VERSION)
+            && let Some(warning) = self.if_due(now, Fault::OtherFormat)
+        {
+            let from = SocketAddr::new(from.ip().to_canonical(), from.port());
+            if cluster.epoch_at(now).spec().validators.iter().any(|it| it.address == from) {
+                warning.raise(now, other_format_advice(from, version));
+            }
+        }
+    }
+
+    pub(super) fn note_greeting(
+        &mut self,
+        now: Time,
+        protocol: &Protocol,
+        from: SocketAddr,
+        greeting: &Greeting,
+    ) {
+        let (cluster, key) = (protocol.cluster(), greeting.key);
+        if greeting.step == GreetingStep::Hello
+            && protocol.refuses_follower(&key)
+            // A validator greets in order to repair, which needs no feed.
+            && !cluster.hears_key(&key, now)
+            && let Some(warning) = self.if_due(now, Fault::RefusedFollower)
+            && greeting.is_signed(cluster.id())
+        {
+            let ip = from.ip().to_canonical();
+            let fix = "to feed it, add its key to `keys` or raise `anyone_up_to`";
+            warning.raise(now, format!("[feed] does not allow the follower {key} at {ip}; {fix}"));
+        }
+    }
+
+    pub(super) fn note_upstreams(&mut self, now: Time, protocol: &Protocol) {
+        let since = self.unanswered_since.unwrap_or(now);
+        let Some(warning) = self.if_due(now, Fault::SilentUpstreams) else { return };
+        let is_unanswered = protocol.follows_in_vain();
+        if !is_unanswered {
+            warning.ends = now;
+        } else if now >= since + SILENCE {
+            let key = protocol.follower_key();
+            let text = format!(
+                "no upstream answers; check that one runs at its address, with this cluster's validator \
+                 file and wire format {WIRE_VERSION}, and that its [feed] allows the key {key}"
+            );
+            warning.raise(now, text);
+        }
+        self.unanswered_since = is_unanswered.then_some(since);
+    }
+}
