@@ -37,6 +37,13 @@ impl Token {
     }
 }
 
+/// The comparison takes constant time.
+impl PartialEq for Token {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.as_bytes().ct_eq(other.0.as_bytes()).into()
+    }
+}
+
 impl FromStr for Token {
     type Err = BadToken;
 

@@ -76,6 +76,9 @@ pub struct NodeFile {
     metrics: Option<Metrics>,
     #[serde(default)]
     pub log: Log,
+    /// All of the above, as it was written.
+    #[serde(skip)]
+    pub table: toml::Table,
 }
 
 fn remote_signer<'de, D: Deserializer<'de>>(key: D) -> Result<Option<RemoteSigner>, D::Error> {
@@ -173,7 +176,9 @@ struct Metrics {
 impl NodeFile {
     /// Reads the config file, but none of the files that it names.
     pub fn read(path: &Path) -> Result<Self> {
-        let mut file: Self = read_toml(path)?;
+        let text = read_text(path)?;
+        let mut file: Self = toml::from_str(&text).with_context(|| path.display().to_string())?;
+        file.table = text.parse()?;
         let Api { listen, token_file, tls_certificate_file, tls_key_file } = &mut file.api;
         let sockets = listen.iter_mut().filter_map(|address| match address {
             Address::Unix(path) => Some(path),
@@ -307,7 +312,7 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     toml::from_str(&read_text(path)?).with_context(|| path.display().to_string())
 }
 
-fn read_text(path: &Path) -> Result<String> {
+pub fn read_text(path: &Path) -> Result<String> {
     let text = String::from_utf8(read(path)?).or(Err(FileProblem::NotUtf8));
     text.with_context(|| path.display().to_string())
 }

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use serde::{Deserialize, Deserializer};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
+use tracing_subscriber::{Registry, reload};
 
 use crate::Outcome;
 use crate::log_queue::LogQueue;
@@ -16,7 +17,7 @@ use crate::log_queue::LogQueue;
 #[serde(default, deny_unknown_fields)]
 pub struct Log {
     #[serde(deserialize_with = "level")]
-    level: LevelFilter,
+    pub level: LevelFilter,
     format: Format,
 }
 
@@ -37,11 +38,25 @@ impl Default for Log {
     }
 }
 
+/// Changes the level of the process's log.
+pub struct LogLevel(reload::Handle<Targets, Registry>);
+
+impl LogLevel {
+    pub fn set(&self, level: LevelFilter) {
+        self.0.reload(filter(level)).expect("the process's log is never dropped");
+    }
+}
+
+/// The libraries log only warnings and errors, because their other lines would bury the node's own.
+fn filter(level: LevelFilter) -> Targets {
+    Targets::new().with_target("kestrel", level).with_default(level.min(LevelFilter::WARN))
+}
+
 impl Log {
     /// Makes this the process's log, runs `node`, and waits for its last lines to be written.
-    pub fn around(&self, node: impl FnOnce() -> Outcome) -> Outcome {
-        let queue = self.install();
-        let outcome = node();
+    pub fn around(&self, node: impl FnOnce(LogLevel) -> Outcome) -> Outcome {
+        let (queue, level) = self.install();
+        let outcome = node(level);
         if !queue.drain() && outcome.is_err() {
             // Printing the error would block for as long as standard error does.
             return Ok(ExitCode::from(2));
@@ -49,27 +64,25 @@ impl Log {
         outcome
     }
 
-    fn install(&self) -> LogQueue {
+    fn install(&self) -> (LogQueue, LogLevel) {
         let queue = LogQueue::start(io::stderr());
         let lines = tracing_subscriber::fmt::layer().with_writer(queue.lines.clone());
         let lines = match self.format {
             Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
             Format::Json => lines.json().flatten_event(true).boxed(),
         };
-        // The libraries log only warnings and errors, because their other lines would bury the
-        // node's own.
-        let libraries = self.level.min(LevelFilter::WARN);
-        let filter = Targets::new().with_target("kestrel", self.level).with_default(libraries);
-        tracing_subscriber::registry().with(lines).with(filter).init();
+        let (filter, handle) = reload::Layer::new(filter(self.level));
+        tracing_subscriber::registry().with(filter).with(lines).init();
         // The default hook writes to standard error. If that blocked, a thread that had panicked
         // would never end, and the node would hang where it should exit.
-        if self.level != LevelFilter::OFF {
-            let queue = queue.clone();
-            std::panic::set_hook(Box::new(move |panic| {
-                tracing::error!(backtrace = %Backtrace::capture(), "{panic}");
-                queue.drain();
-            }));
-        }
-        queue
+        let (log, default_hook) = (queue.clone(), std::panic::take_hook());
+        std::panic::set_hook(Box::new(move |panic| {
+            if LevelFilter::current() == LevelFilter::OFF {
+                return default_hook(panic);
+            }
+            tracing::error!(backtrace = %Backtrace::capture(), "{panic}");
+            log.drain();
+        }));
+        (queue, LogLevel(handle))
     }
 }

@@ -47,6 +47,7 @@ mod node;
 mod plan;
 mod progress;
 mod recover;
+mod reload;
 mod systemd;
 mod verdict;
 mod verify_proof;

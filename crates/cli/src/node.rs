@@ -11,8 +11,11 @@ use crate::Outcome;
 use crate::client::sign::note_use_in_node;
 use crate::config::NodeFile;
 use crate::launch_note::{LaunchNote, NoRootNote};
+use crate::reload::{Reloader, Settings};
 
 /// Run one validator or follower, until SIGTERM or Ctrl-C.
+///
+/// SIGHUP reloads the feed policy, the upstreams, the token, the TLS certificate and the log level.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's config, as `kestrel init` writes it.
@@ -24,10 +27,11 @@ pub fn run(args: Args) -> Outcome {
     crate::allocator::tune_for_a_node();
     // A start has no client to tell and has confirmed nothing, so it is safe to end anywhere.
     let mut signals = Signals::catch()?;
+    let hangups = signals.catch_hangups()?;
     let file = signals.exit_during(|| NodeFile::read(&args.config))?;
-    let (config, api) = signals.exit_during(|| anyhow::Ok((file.node()?, file.api()?)))?;
+    let (config, settings) = signals.exit_during(|| Settings::read(&file))?;
     let (cluster, joins_late) = (config.cluster.id(), config.start_cut.is_some());
-    file.log.around(|| {
+    file.log.around(|log| {
         let node = signals.exit_during(|| match config.folder() {
             Ok(_) => Node::start(config).map(Transport::from),
             Err(_) => Transport::start(config),
@@ -42,8 +46,14 @@ pub fn run(args: Args) -> Outcome {
         let no_root = NoRootNote::beside(&file.validator_file);
         let is_new_cluster = no_root.exists() && !joins_late;
         signals.exit_during(|| block_on(launch(&node, &note, is_new_cluster)))?;
-        signals.serve_with(node.clone(), &api, async {
-            tokio::join!(crate::systemd::report(node.clone()), no_root.remove_at_first_root(&node));
+        signals.serve_with(node.clone(), &settings.api, async |credentials| {
+            let (config, started_with) = (&*args.config, &settings);
+            let reloader = Reloader { config, started_with, node: &node, credentials, log };
+            tokio::join!(
+                crate::systemd::report(node.clone()),
+                no_root.remove_at_first_root(&node),
+                reloader.run(hangups)
+            );
         })?;
         Ok(ExitCode::SUCCESS)
     })

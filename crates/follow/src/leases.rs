@@ -62,9 +62,19 @@ pub(crate) struct Leases {
 }
 
 impl Leases {
+    /// The followers for which the new policy has room notice nothing. Those with the oldest feeds go first.
     pub(crate) fn set_policy(&mut self, policy: FeedPolicy) {
-        // Followers that the new policy allows greet this node again.
-        *self = Self { policy, ..Self::default() };
+        (self.policy, self.unlisted) = (policy, BTreeSet::new());
+        let mut former = Vec::from_iter(std::mem::take(&mut self.leases));
+        former.sort_by_key(|(_, lease)| lease.fed_since.unwrap_or(Time::NEVER));
+        for (peer, lease) in former {
+            if self.may_follow(&lease.key) {
+                let is_listed = self.policy.keys.contains(&lease.key);
+                self.unlisted.extend((!is_listed).then_some(lease.key));
+                self.leases.insert(peer, Lease { is_listed, ..lease });
+                self.displace_stranger();
+            }
+        }
     }
 
     pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {

@@ -24,6 +24,13 @@ impl Follow {
         self.upstreams.add(&link.env, &mut link.out, pinned)
     }
 
+    pub fn remove_upstream(&mut self, link: &mut Link, number: usize) {
+        if self.upstreams.is_trusted(number) {
+            self.trust.forget_requests();
+        }
+        self.upstreams.remove(&link.env, &mut link.out, number);
+    }
+
     /// Gives the addresses to which an upstream's name resolves.
     pub fn locate_upstream(&mut self, now: Time, number: usize, addresses: Vec<SocketAddr>) {
         self.upstreams.locate(now, number, addresses);

@@ -191,6 +191,11 @@ impl Trust {
         self.refusal.clone().filter(|(at, _)| now < *at + 2 * REFUSAL_LIFETIME).map(|(_, why)| why)
     }
 
+    /// Closes every open request, so that no answer that is on its way counts.
+    pub(crate) fn forget_requests(&mut self) {
+        self.sources.clear();
+    }
+
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.sources.remove(&peer);
     }

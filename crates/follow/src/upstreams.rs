@@ -64,6 +64,8 @@ struct Upstream {
     pinned: Option<PublicKey>,
     /// Whether the node takes its roots and epochs, and so stays its guest even as a member.
     is_trusted: bool,
+    /// A removed upstream keeps its number, so that a late answer on one of its paths is not taken for another's.
+    is_removed: bool,
     addresses: Vec<SocketAddr>,
     /// Its index and key, once it has answered a greeting.
     guest: Option<(ValidatorIndex, PublicKey)>,
@@ -196,6 +198,14 @@ impl Upstreams {
         self.named.len() - 1
     }
 
+    pub(crate) fn remove(&mut self, env: &Env, out: &mut Outputs, number: usize) {
+        self.named[number] = Upstream { is_removed: true, ..Upstream::default() };
+        self.feeder.take_if(|feeder| *feeder == number);
+        self.successor.take_if(|(successor, _)| *successor == number);
+        self.list_for_requests(env, out);
+        self.wake_at = Some(env.now);
+    }
+
     pub(crate) fn trust(&mut self, number: usize) {
         self.named[number].is_trusted = true;
     }
@@ -264,7 +274,8 @@ impl Upstreams {
 
     /// The upstreams, for the operator.
     pub(crate) fn rows(&self, now: Time, guests: &Guests) -> Vec<GuestRow> {
-        let rows = self.named.iter().enumerate().map(|(number, upstream)| {
+        let named = self.named.iter().enumerate().filter(|(_, it)| !it.is_removed);
+        let rows = named.map(|(number, upstream)| {
             let guest = upstream.peer().and_then(|peer| guests.get(peer));
             GuestRow {
                 key: upstream.guest.map(|(_, key)| key).or(upstream.pinned),
@@ -399,7 +410,8 @@ impl Upstreams {
         let has_peers =
             env.cluster.epoch_at(env.now).staked().iter().any(|it| Some(it.index) != env.me);
         let silence = out.members_silence(env.now);
-        !env.is_member() || (has_peers && silence > LONGEST_RUN_OF_LOSSES)
+        self.named.iter().any(|it| !it.is_removed)
+            && (!env.is_member() || (has_peers && silence > LONGEST_RUN_OF_LOSSES))
     }
 
     /// Chooses a feed, and asks the upstreams that are due. A node that does not follow asks only those that it trusts. Its
@@ -430,7 +442,7 @@ impl Upstreams {
                 !offers_nothing && !is_avoided
             });
         for number in 0..self.named.len() {
-            if !are_needed && !self.named[number].is_trusted {
+            if self.named[number].is_removed || (!are_needed && !self.named[number].is_trusted) {
                 continue;
             }
             let is_standby = is_content && !self.wants_feed(number);

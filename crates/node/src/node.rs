@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use kestrel_protocol::{HeldProof, RootError, RootStatus};
+use kestrel_protocol::{FeedPolicy, HeldProof, RootError, RootStatus};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 use kestrel_store::{Recovery, RecoveryReport, Store};
 
@@ -16,6 +16,7 @@ use crate::client::rooted_chain::RootedChain;
 use crate::config::Config;
 use crate::disk::reads::Reads;
 use crate::error::{Error, StartError};
+use crate::net::resolver::{TrustedUpstream, Upstream};
 use crate::status::Forks;
 use crate::transport::Transport;
 
@@ -289,6 +290,21 @@ impl Node {
     /// [`Status::start`](crate::Status::start) moves back with each.
     pub async fn fill_from(&self, slot: Slot) -> Result<(), Error> {
         self.mailer().call(|reply| LedgerCommand::FillFrom(slot, reply)).await
+    }
+
+    /// Replaces [`Config::feed`] until the node stops. The followers that are still allowed keep their feeds.
+    pub async fn set_feed_policy(&self, policy: FeedPolicy) -> Result<(), Error> {
+        self.mailer().call(|reply| LedgerCommand::SetFeedPolicy(policy, reply)).await
+    }
+
+    /// Replaces [`Config::upstreams`] and [`Config::trusted_upstreams`] until the node stops. An upstream that is named
+    /// just as before keeps feeding the node. The roots and epochs that a removed one has given stand.
+    pub async fn set_upstreams(
+        &self,
+        upstreams: Vec<Upstream>,
+        trusted: Vec<TrustedUpstream>,
+    ) -> Result<(), Error> {
+        self.mailer().call(|reply| LedgerCommand::SetUpstreams(upstreams, trusted, reply)).await
     }
 
     async fn root(&self, cut: Vec<Option<BlockRef>>, kind: RootKind) -> Result<RootOutcome, Error> {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::{BadCluster, EpochSpec, Identity, Protocol, Time, TreeCompute, WallOffset};
+use kestrel_protocol::{
+    BadCluster, EpochSpec, FeedPolicy, Identity, Protocol, Time, TreeCompute, WallOffset,
+};
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 use kestrel_store::{Reader, Store};
 
@@ -72,14 +74,7 @@ pub(crate) fn open(
     if let Some(age) = config.max_root_age {
         protocol.set_max_root_age(age);
     }
-    protocol.set_feed_policy(config.feed.clone());
-    if let Some((needed_mbit, link_mbit)) = protocol.feeds_exceed_link() {
-        tracing::warn!(
-            needed_mbit,
-            link_mbit,
-            "the feeds of full blocks cannot fit this node's link, so its followers may fall behind"
-        );
-    }
+    set_feed_policy(&mut protocol, config.feed.clone());
     let start = match (config.start_cut.clone(), config.start.clone()) {
         (Some(StartCut { cut, epoch, fill_from }), _) => Some((blocks_of(&cut), epoch, fill_from)),
         (None, Some(Start { block, epoch, fill_from })) => {
@@ -94,6 +89,17 @@ pub(crate) fn open(
             .map_err(StartError::Start)?;
     }
     Ok(Opened { store, protocol })
+}
+
+pub(crate) fn set_feed_policy(protocol: &mut Protocol, policy: FeedPolicy) {
+    protocol.set_feed_policy(policy);
+    if let Some((needed_mbit, link_mbit)) = protocol.feeds_exceed_link() {
+        tracing::warn!(
+            needed_mbit,
+            link_mbit,
+            "the feeds of full blocks cannot fit this node's link, so its followers may fall behind"
+        );
+    }
 }
 
 fn join_late(

@@ -25,6 +25,7 @@ use crate::disk::steps::{self, Scrub};
 use crate::driver::core::{Core, Host};
 use crate::error::StartError;
 use crate::layers::Layers;
+use crate::net::resolver::Resolver;
 use crate::node::Node;
 use crate::open::{Opened, open};
 use crate::serving::Serving;
@@ -76,6 +77,8 @@ struct Queues {
     jobs: VecDeque<kestrel_protocol::Job>,
     reads: Reads,
     largest_block: LargestBlock,
+    /// It is never polled, so no name is looked up.
+    resolver: Resolver,
 }
 
 impl Host for Queues {
@@ -112,6 +115,10 @@ impl Host for Queues {
 
     fn largest_block(&self) -> &LargestBlock {
         &self.largest_block
+    }
+
+    fn resolver(&mut self) -> &mut Resolver {
+        &mut self.resolver
     }
 
     fn serving(&self) -> &Serving {
@@ -189,6 +196,7 @@ impl SteppedNode {
             jobs: VecDeque::new(),
             reads: client_reads,
             largest_block,
+            resolver: Resolver::default(),
         };
         let stepped = Self {
             core: Core::new(

@@ -7,6 +7,7 @@
 
 mod admission;
 mod connections;
+mod credentials;
 mod events;
 mod listen;
 mod metrics;
@@ -22,7 +23,7 @@ use std::convert::Infallible;
 use std::thread;
 use std::time::Duration;
 
-use futures_util::stream;
+use futures_util::{StreamExt, stream};
 use kestrel_node::Transport;
 use kestrel_protocol::MAX_BLOCK_BYTES;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -31,9 +32,10 @@ use tokio::task::JoinSet;
 use tonic::Request;
 use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{self, ServerTlsConfig};
+use tonic::transport;
 use tonic_health::pb::health_server::HealthServer;
 
+pub use self::credentials::Credentials;
 use self::listen::Listener;
 use self::monitor::Monitor;
 use self::options::Access;
@@ -94,6 +96,11 @@ impl Signals {
         Ok(Self { terminate, interrupt, runtime })
     }
 
+    /// From now on SIGHUP does not end the process either. The task of [`Self::serve_with`] can await it.
+    pub fn catch_hangups(&self) -> Result<Signal, ServeError> {
+        self.runtime.block_on(async { signal(SignalKind::hangup()) }).map_err(ServeError::Runtime)
+    }
+
     /// Does `work`, which may block. A signal meanwhile ends the process at once, with exit code 0.
     pub fn exit_during<T>(&mut self, work: impl FnOnce() -> T) -> T {
         let Self { terminate, interrupt, runtime } = self;
@@ -115,7 +122,7 @@ impl Signals {
 
     /// Like [`run`].
     pub fn serve(self, node: impl Into<Transport>, options: &Options) -> Result<(), ServeError> {
-        self.serve_with(node, options, async {})
+        self.serve_with(node, options, async |_| {})
     }
 
     /// The same, and runs `task` once the listeners are open. The task must end when the node stops.
@@ -123,12 +130,13 @@ impl Signals {
         self,
         node: impl Into<Transport>,
         options: &Options,
-        task: impl Future<Output = ()>,
+        task: impl AsyncFnOnce(Credentials),
     ) -> Result<(), ServeError> {
         let node = node.into();
         let Self { mut terminate, mut interrupt, runtime } = self;
         runtime.block_on(async {
             let server = Server::bind(options).await?;
+            let task = task(server.credentials());
             let mut serving =
                 std::pin::pin!(async { tokio::join!(server.serve(node.clone()), task) });
             tokio::select! {
@@ -179,6 +187,7 @@ impl ListenerThread {
 pub struct Server {
     listeners: Vec<GrpcListener>,
     metrics: Option<(Listener, ListenerThread)>,
+    credentials: Credentials,
 }
 
 /// One gRPC listener.
@@ -187,6 +196,8 @@ struct GrpcListener {
     access: Access,
     signer: Option<RemoteSigner>,
     transport: transport::Server,
+    /// It has these if it speaks TLS.
+    tls: Option<Credentials>,
     /// A Unix socket has none, and is served on the caller's runtime.
     thread: Option<ListenerThread>,
 }
@@ -194,9 +205,9 @@ struct GrpcListener {
 impl Server {
     /// Checks the options and opens every socket.
     pub async fn bind(options: &Options) -> Result<Self, ServeError> {
-        let mut listeners = Vec::new();
+        let (credentials, mut listeners) = (Credentials::new(options)?, Vec::new());
         for address in &options.listen {
-            listeners.push(GrpcListener::open(options, address).await?);
+            listeners.push(GrpcListener::open(options, &credentials, address).await?);
         }
         let mut metrics = None;
         if let Some(address) = options.metrics {
@@ -204,7 +215,12 @@ impl Server {
             tracing::info!(address = %listener.address, "serving metrics");
             metrics = Some((listener, ListenerThread::start().await?));
         }
-        Ok(Self { listeners, metrics })
+        Ok(Self { listeners, metrics, credentials })
+    }
+
+    /// The handle by which the token and the TLS identity can be replaced.
+    pub fn credentials(&self) -> Credentials {
+        self.credentials.clone()
     }
 
     /// Where gRPC is served, with the ports that the kernel chose where 0 was asked for.
@@ -239,8 +255,12 @@ impl Server {
 }
 
 impl GrpcListener {
-    async fn open(options: &Options, address: &Address) -> Result<Self, ServeError> {
-        let access = options.access(address)?;
+    async fn open(
+        options: &Options,
+        credentials: &Credentials,
+        address: &Address,
+    ) -> Result<Self, ServeError> {
+        let access = Access::at(address, credentials);
         let mut transport = transport::Server::builder()
             .max_concurrent_streams(MAX_CALLS)
             .initial_stream_window_size(CALL_WINDOW_BYTES)
@@ -250,22 +270,25 @@ impl GrpcListener {
         if let Address::Unix(_) = address {
             transport = transport.max_frame_size(crate::client::MAX_FRAME_BYTES);
         }
-        if let (Address::Tcp(_), Some(Tls(identity))) = (address, &options.tls) {
-            let tls = ServerTlsConfig::new().identity(identity.clone()).timeout(KEEPALIVE);
-            transport = transport.tls_config(tls).map_err(ServeError::Tls)?;
+        let has_tls = matches!(address, Address::Tcp(_)) && options.tls.is_some();
+        let tls = has_tls.then(|| credentials.clone());
+        if has_tls {
             transport = transport.http2_keepalive_interval(Some(KEEPALIVE));
         }
         let listener = bind(address).await?;
         tracing::info!(address = %listener.address, "serving the API");
         let thread = match address {
-            Address::Tcp(_) => Some(ListenerThread::start().await?),
+            Address::Tcp(_) => {
+                credentials.guard(listener.connections.clone());
+                Some(ListenerThread::start().await?)
+            }
             Address::Unix(_) => None,
         };
-        Ok(Self { listener, access, signer: options.signer.clone(), transport, thread })
+        Ok(Self { listener, access, signer: options.signer.clone(), transport, tls, thread })
     }
 
     async fn serve(self, node: Transport, standard: Routes) {
-        let Self { listener, access, signer, mut transport, .. } = self;
+        let Self { listener, access, signer, mut transport, tls, .. } = self;
         let readings = Readings::default();
         let service = Service { node: node.clone(), access: access.clone(), signer, readings };
         let service = TurbineServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
@@ -277,10 +300,17 @@ impl GrpcListener {
         let routes = admission::guard(routes, listener.connections.clone(), access);
         let router = transport.add_routes(routes);
         let address = listener.address.clone();
-        let incoming = stream::unfold(listener, async |listener| {
-            Some((Ok::<_, Infallible>(listener.next().await), listener))
-        });
-        let served = router.serve_with_incoming_shutdown(incoming, node.stopped()).await;
+        let incoming =
+            stream::unfold(listener, async |listener| Some((listener.next().await, listener)));
+        let served = match tls {
+            Some(tls) => {
+                router.serve_with_incoming_shutdown(tls.secure(incoming), node.stopped()).await
+            }
+            None => {
+                let incoming = incoming.map(Ok::<_, Infallible>);
+                router.serve_with_incoming_shutdown(incoming, node.stopped()).await
+            }
+        };
         if let Err(error) = served {
             tracing::error!(%address, %error, "the API has failed");
         }

@@ -8,10 +8,18 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
+use axum::BoxError;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ServerConfig, crypto};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
+use zeroize::Zeroizing;
 
+use super::credentials::Credentials;
 use super::remote_signer::RemoteSigner;
 use crate::address::Address;
 use crate::token::Token;
@@ -48,12 +56,33 @@ pub struct Options {
 
 /// A server's TLS identity. Its key is never printed.
 #[derive(Clone)]
-pub struct Tls(pub(super) tonic::transport::Identity);
+pub struct Tls {
+    certificate: Vec<u8>,
+    key: Zeroizing<Vec<u8>>,
+}
 
 impl Tls {
     /// The identity with this certificate chain and private key.
     pub fn from_pem(certificate: &[u8], key: &[u8]) -> Self {
-        Self(tonic::transport::Identity::from_pem(certificate, key))
+        let unmarked = |pem: &[u8]| pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(pem).to_vec();
+        Self { certificate: unmarked(certificate), key: unmarked(key).into() }
+    }
+
+    pub(super) fn acceptor(&self) -> Result<TlsAcceptor, ServeError> {
+        self.config().map(|config| Arc::new(config).into()).map_err(ServeError::Tls)
+    }
+
+    fn config(&self) -> Result<ServerConfig, BoxError> {
+        let chain = CertificateDer::pem_slice_iter(&self.certificate).collect::<Result<_, _>>()?;
+        let chosen = crypto::CryptoProvider::get_default().cloned();
+        #[allow(deprecated, reason = "tonic uses ring too, and one provider is enough")]
+        let provider = chosen.unwrap_or_else(|| crypto::ring::default_provider().into());
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, PrivateKeyDer::from_pem_slice(&self.key)?)?;
+        config.alpn_protocols = vec![b"h2".into()];
+        Ok(config)
     }
 }
 
@@ -76,7 +105,10 @@ pub enum ServeError {
     Listen(Address, #[source] std::io::Error),
     /// The certificate or its key is unusable.
     #[error("cannot use the TLS certificate and key")]
-    Tls(#[source] tonic::transport::Error),
+    Tls(#[source] BoxError),
+    /// [`Credentials::replace`] was given a TLS identity where there was none, or the reverse.
+    #[error("turning TLS on or off needs a restart")]
+    TlsSwitched,
     /// The process could not set up its runtime or signal handlers.
     #[error("cannot set up the API's runtime")]
     Runtime(#[source] std::io::Error),
@@ -88,31 +120,38 @@ pub enum ServeError {
 impl Options {
     /// Refuses options that would expose the node. [`Server::bind`](super::Server::bind) does too.
     pub fn check(&self) -> Result<(), ServeError> {
-        self.listen.iter().try_for_each(|address| self.access(address).map(drop))
-    }
-
-    pub(super) fn access(&self, address: &Address) -> Result<Access, ServeError> {
-        let &Address::Tcp(address) = address else { return Ok(Access::Open) };
-        match self.token.clone() {
-            token if address.ip().to_canonical().is_loopback() => Ok(Access::OpenToRead(token)),
-            Some(token) if self.tls.is_some() => Ok(Access::Closed(token)),
-            _ => Err(ServeError::Exposed(address)),
-        }
+        let is_guarded = self.token.is_some() && self.tls.is_some();
+        self.listen.iter().try_for_each(|address| match *address {
+            Address::Tcp(it) if !is_guarded && !is_loopback(it) => Err(ServeError::Exposed(it)),
+            _ => Ok(()),
+        })
     }
 }
 
+fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
 /// Who may call at one listener.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub(super) enum Access {
     /// Anyone who can connect may make any call.
     Open,
     /// Anyone may read. Changing the node needs the token, and is impossible if there is none.
-    OpenToRead(Option<Token>),
+    OpenToRead(Credentials),
     /// Every call needs the token.
-    Closed(Token),
+    Closed(Credentials),
 }
 
 impl Access {
+    pub(super) fn at(address: &Address, credentials: &Credentials) -> Self {
+        match *address {
+            Address::Unix(_) => Self::Open,
+            Address::Tcp(address) if is_loopback(address) => Self::OpenToRead(credentials.clone()),
+            Address::Tcp(_) => Self::Closed(credentials.clone()),
+        }
+    }
+
     /// Whether a call may change the node. Such a caller is exempt from the limits on anonymous
     /// clients.
     pub(super) fn trusts(&self, metadata: &MetadataMap) -> bool {
@@ -122,15 +161,17 @@ impl Access {
     pub(super) fn check_read(&self, metadata: &MetadataMap) -> Result<(), Status> {
         match self {
             Self::Open | Self::OpenToRead(_) => Ok(()),
-            Self::Closed(token) => require(token, metadata),
+            Self::Closed(_) => self.check_change(metadata),
         }
     }
 
     pub(super) fn check_change(&self, metadata: &MetadataMap) -> Result<(), Status> {
-        match self {
-            Self::Open => Ok(()),
-            Self::OpenToRead(Some(token)) | Self::Closed(token) => require(token, metadata),
-            Self::OpenToRead(None) => Err(Status::permission_denied(
+        let (Self::OpenToRead(credentials) | Self::Closed(credentials)) = self else {
+            return Ok(());
+        };
+        match credentials.token() {
+            Some(token) => require(&token, metadata),
+            None => Err(Status::permission_denied(
                 "this node has no token, so only its Unix socket takes calls that change it",
             )),
         }

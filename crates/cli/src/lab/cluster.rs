@@ -133,7 +133,7 @@ fn unix_ms(text: &str) -> anyhow::Result<u64> {
 }
 
 pub fn run_node(args: NodeArgs) -> Outcome {
-    Log::default().around(|| {
+    Log::default().around(|_| {
         launcher::run_node(&args.folder, args.node).map_err(|error| anyhow!(error))?;
         Ok(ExitCode::SUCCESS)
     })

@@ -266,6 +266,10 @@ impl Devnet {
         eventually(async || waitpid(Some(Pid::from_child(child)), stopped).unwrap()).await;
     }
 
+    pub fn hang_up(&self, node: u16) {
+        kill_process(Pid::from_child(&self.running[&node]), Signal::HUP).unwrap();
+    }
+
     pub fn resume(&self, node: u16) {
         kill_process(Pid::from_child(&self.running[&node]), Signal::CONT).unwrap();
     }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{BlockInfo, Cluster, EpochSpec, PeerTable, RootStatus, Term, Topic};
+use kestrel_protocol::{
+    BlockInfo, Cluster, EpochSpec, FeedPolicy, PeerTable, RootStatus, Term, Topic,
+};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 
 use crate::block::Block;
@@ -14,6 +16,7 @@ use crate::client::numbering::View;
 use crate::client::subscription::Subscription;
 use crate::client::votes::Votes;
 use crate::client::waiters::Attempt;
+use crate::net::resolver::{TrustedUpstream, Upstream};
 use crate::reply::{Replier, Reply};
 use crate::serving::BlockRequests;
 use crate::stats::Stats;
@@ -100,6 +103,8 @@ pub(crate) enum LedgerCommand {
     EnterTerm(Term, Replier<()>),
     /// Answered at once, with the bidder's term and whether it is new.
     HandOver(Term, Replier<(Term, bool)>),
+    SetFeedPolicy(FeedPolicy, Replier<()>),
+    SetUpstreams(Vec<Upstream>, Vec<TrustedUpstream>, Replier<()>),
 }
 
 impl From<LedgerCommand> for Command {

@@ -23,6 +23,7 @@ use crate::client::votes::VoteReaders;
 use crate::client::waiters::Waiters;
 use crate::disk::history::LargestBlock;
 use crate::disk::reads::Reads;
+use crate::net::resolver::Resolver;
 use crate::reply::Replier;
 use crate::serving::Serving;
 use crate::signer::Signing;
@@ -47,6 +48,8 @@ pub(crate) trait Host {
     fn largest_block(&self) -> &LargestBlock;
     /// What answers peers in place of the disk, if there is no ledger.
     fn serving(&self) -> &Serving;
+    /// What holds the names of the upstreams, if there is a ledger.
+    fn resolver(&mut self) -> &mut Resolver;
     fn address(&self) -> SocketAddr;
     /// Adds what the host has counted.
     fn add_stats(&self, stats: &mut Stats);

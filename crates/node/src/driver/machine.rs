@@ -119,6 +119,13 @@ impl Host for Machine {
         serving
     }
 
+    fn resolver(&mut self) -> &mut Resolver {
+        let Backing::Ledger { resolver, .. } = &mut self.backing else {
+            panic!("only a ledger has upstreams")
+        };
+        resolver
+    }
+
     fn address(&self) -> SocketAddr {
         self.listener.socket.address()
     }

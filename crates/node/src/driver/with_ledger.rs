@@ -60,6 +60,14 @@ impl<H: Host> Core<H> {
                 Ok(()) => answer(reply, Ok(())),
                 Err(_) => self.waiters.add(Awaited::Current, reply),
             },
+            LedgerCommand::SetFeedPolicy(policy, reply) => {
+                crate::open::set_feed_policy(protocol, policy);
+                answer(reply, Ok(()));
+            }
+            LedgerCommand::SetUpstreams(upstreams, trusted, reply) => {
+                self.host.resolver().set_upstreams(upstreams, trusted, protocol, now);
+                answer(reply, Ok(()));
+            }
             LedgerCommand::FollowBytes(view, reply) => answer(reply, self.follow_bytes(view)),
             LedgerCommand::GetStanding(slot, id, reply) => {
                 answer(reply, Ok(Standing::of(protocol, now, slot, id)))

@@ -112,7 +112,8 @@ impl TryFrom<String> for TrustedUpstream {
 struct Name {
     /// The upstream's number at the protocol.
     number: usize,
-    address: String,
+    upstream: Upstream,
+    is_trusted: bool,
     lookup: Option<JoinHandle<io::Result<Found>>>,
     /// This node's addresses, as of the latest lookup that succeeded.
     own: Vec<SocketAddr>,
@@ -121,11 +122,23 @@ struct Name {
     has_failed: bool,
 }
 
+impl Name {
+    fn add(upstream: Upstream, is_trusted: bool, protocol: &mut Protocol, now: Time) -> Self {
+        let number = match upstream.key {
+            Some(key) if is_trusted => protocol.add_trusted_upstream(now, key),
+            pinned => protocol.add_upstream(now, pinned),
+        };
+        let (lookup, own) = (None, Vec::new());
+        Self { number, upstream, is_trusted, lookup, own, due_at: now, has_failed: false }
+    }
+}
+
 struct Found {
     upstream: Vec<SocketAddr>,
     own: Vec<SocketAddr>,
 }
 
+#[derive(Default)]
 pub(crate) struct Resolver {
     names: Vec<Name>,
     public_ip: Option<IpAddr>,
@@ -134,33 +147,42 @@ pub(crate) struct Resolver {
 impl Resolver {
     /// Gives the protocol its upstreams.
     pub(crate) fn new(
-        mut upstreams: Vec<Upstream>,
+        upstreams: Vec<Upstream>,
         trusted: Vec<TrustedUpstream>,
         public_ip: Option<IpAddr>,
         protocol: &mut Protocol,
         now: Time,
     ) -> Self {
+        let mut this = Self { names: Vec::new(), public_ip };
+        this.set_upstreams(upstreams, trusted, protocol, now);
+        this
+    }
+
+    /// Replaces the protocol's upstreams, and leaves those alone that are named just as before.
+    pub(crate) fn set_upstreams(
+        &mut self,
+        mut upstreams: Vec<Upstream>,
+        trusted: Vec<TrustedUpstream>,
+        protocol: &mut Protocol,
+        now: Time,
+    ) {
         // An upstream that is in both lists takes only one place at that upstream.
         upstreams.retain(|it| !trusted.iter().any(|other| other.address == it.address));
-        let name = |number, address| Name {
-            number,
-            address,
-            lookup: None,
-            own: Vec::new(),
-            due_at: now,
-            has_failed: false,
-        };
-        let mut names = Vec::from_iter(
-            upstreams.into_iter().map(|it| name(protocol.add_upstream(now, it.key), it.address)),
-        );
-        names.extend(
-            trusted
-                .into_iter()
-                .map(|it| name(protocol.add_trusted_upstream(now, it.key), it.address)),
-        );
-        let this = Self { names, public_ip };
-        protocol.locate_self(this.own_addresses());
-        this
+        let trusted =
+            trusted.into_iter().map(|it| Upstream { key: Some(it.key), address: it.address });
+        let wanted =
+            upstreams.into_iter().map(|it| (it, false)).chain(trusted.map(|it| (it, true)));
+        let mut former = std::mem::take(&mut self.names);
+        for (upstream, is_trusted) in wanted {
+            let kept =
+                former.iter().position(|it| it.upstream == upstream && it.is_trusted == is_trusted);
+            self.names.push(match kept {
+                Some(place) => former.swap_remove(place),
+                None => Name::add(upstream, is_trusted, protocol, now),
+            });
+        }
+        former.iter().for_each(|name| protocol.remove_upstream(now, name.number));
+        protocol.locate_self(self.own_addresses());
     }
 
     fn own_addresses(&self) -> Vec<SocketAddr> {
@@ -180,7 +202,7 @@ impl Resolver {
                 }
                 // The addresses that the name had before are still tried.
                 Some(Err(error)) if !std::mem::replace(&mut name.has_failed, true) => {
-                    tracing::warn!(upstream = name.address, %error, "cannot resolve an upstream's name");
+                    tracing::warn!(upstream = name.upstream.address, %error, "cannot resolve an upstream's name");
                 }
                 _ => {}
             }
@@ -188,7 +210,7 @@ impl Resolver {
                 && name.lookup.is_none()
                 && protocol.misses_upstream(now, name.number)
             {
-                let (address, bound) = (name.address.clone(), socket.address());
+                let (address, bound) = (name.upstream.address.clone(), socket.address());
                 let look_up = move || look_up(address, bound);
                 name.lookup =
                     thread::Builder::new().name("kestrel-resolve".into()).spawn(look_up).ok();

@@ -21,6 +21,15 @@ impl Protocol {
         self.follow.add_upstream(&mut self.link, pinned)
     }
 
+    /// Stops asking and trusting an upstream. The others keep their numbers.
+    ///
+    /// # Panics
+    /// If [`add_upstream`](Self::add_upstream) has not returned `number`.
+    pub fn remove_upstream(&mut self, now: Time, number: usize) {
+        self.advance_to(now);
+        self.follow.remove_upstream(&mut self.link, number);
+    }
+
     /// Gives the addresses to which an upstream's name resolves. The first of them to answer is used.
     ///
     /// # Panics
@@ -44,7 +53,7 @@ impl Protocol {
         self.follow.misses_upstream(&self.link, &self.broadcast, now, number)
     }
 
-    /// Says whom this node feeds. Any followers that it has must greet it again.
+    /// Says whom this node feeds. The followers that are still allowed keep their feeds.
     pub fn set_feed_policy(&mut self, policy: FeedPolicy) {
         self.follow.set_policy(&self.link.env, policy);
     }

@@ -1180,3 +1180,38 @@ fn strangers_that_ask_for_all_they_can_do_not_use_up_a_listed_followers_repair()
     let (alone, crowded) = (ms_to_catch_up(0), ms_to_catch_up(8));
     assert!(crowded <= alone * 3 / 2, "{crowded} ms among the strangers, and {alone} ms alone");
 }
+
+#[test]
+fn a_new_policy_ends_only_the_feeds_that_it_has_no_room_for() {
+    let mut net = open_net();
+    let [older, newer] = [(); 2].map(|()| {
+        let node = follower(&mut net, &[0]);
+        net.run(2000);
+        node
+    });
+    let mut fed_under = |listed: &[usize], anyone_up_to| {
+        allow(&mut net, 0, listed, anyone_up_to);
+        let at_once = status(&net, 0).feeding;
+        net.run(2000);
+        assert_eq!(status(&net, 0).feeding, at_once);
+        [older, newer].map(|node| at_once.contains(&key(node).public()))
+    };
+    assert_eq!(fed_under(&[], 3), [true, true]);
+    assert_eq!(fed_under(&[], 1), [true, false]);
+    assert_eq!(fed_under(&[older], 0), [true, false]);
+    assert_eq!(fed_under(&[], 0), [false, false]);
+    assert_eq!(net.nodes[older].count(Counter::FeedsTaken), 1);
+}
+
+#[test]
+fn a_follower_whose_feeder_is_removed_moves_to_another_upstream() {
+    let mut net = open_net();
+    let node = follower(&mut net, &[0, 1]);
+    net.run(2000);
+    let first = feeder(&net, node).unwrap();
+    net.with(node, |protocol, now| protocol.remove_upstream(now, first));
+    net.run(1000);
+    assert_eq!(feeder(&net, node), Some(1 - first));
+    net.run(6000);
+    assert_eq!((status(&net, first).followers, status(&net, node).upstreams_answering), (0, 1));
+}

@@ -371,3 +371,19 @@ fn epochs_with_the_same_members_are_taken_without_a_pause() {
     net.run(4000);
     assert!(epochs.iter().all(|spec| holds(&net, node, spec)));
 }
+
+#[test]
+fn a_removed_upstream_gives_no_further_root() {
+    let mut net = net_on(ScheduleKind::Clock);
+    let [kept, removed] = [(); 2].map(|()| follower(&mut net, &[UPSTREAM]));
+    name_upstreams(&mut net, removed, &[0]);
+    let blocks = net.chain(5..7, 1000);
+    net.run(1000);
+    net.set_root(UPSTREAM, blocks[0]);
+    net.run(1000);
+    net.with(removed, |protocol, now| protocol.remove_upstream(now, 0));
+    net.set_root(UPSTREAM, blocks[1]);
+    net.run(1000);
+    let roots = [removed, kept].map(|node| net.nodes[node].protocol.root().unwrap());
+    assert_eq!(roots[..], blocks);
+}

@@ -181,6 +181,13 @@ impl Connections {
         connection
     }
 
+    /// Closes the connections that have shown the token.
+    pub(super) fn close_trusted(&self) {
+        let mut table = self.table();
+        let trusted = table.open.extract_if(.., |_, entry| entry.standing == Standing::Trusted);
+        trusted.for_each(|(_, entry)| entry.control.close());
+    }
+
     /// Lets a call begin on connection `id`. The call takes its `places` until the result is dropped.
     pub(super) fn begin_call(
         &self,
