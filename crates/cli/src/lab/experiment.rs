@@ -1,6 +1,6 @@
 //! The arguments that the test subcommands share: which scenario to run, and where its report goes.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -13,7 +13,7 @@ use crate::Outcome;
 
 #[derive(clap::Args)]
 pub struct ScenarioArgs {
-    /// The scenario file [default: 20 nodes, 25 blocks of 1 MB, no faults]
+    /// The scenario file, or `demo` for the built-in one [default: 20 nodes, 25 blocks of 1 MB, no faults]
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
     #[command(flatten)]
@@ -25,8 +25,16 @@ pub struct ScenarioArgs {
 
 impl ScenarioArgs {
     pub fn load(&self) -> Result<Scenario, ScenarioError> {
-        let scenario = self.scenario.as_deref().map(Scenario::load).transpose()?;
+        let scenario = self.scenario.as_deref().map(load_scenario).transpose()?;
         self.changes.apply(scenario.unwrap_or_default(), self.seed)
+    }
+}
+
+/// Reads a scenario. The demo is built in, so that an installed command has it. A file of that name is `./demo`.
+pub fn load_scenario(path: &Path) -> Result<Scenario, ScenarioError> {
+    match path.as_os_str() == "demo" {
+        true => Scenario::parse(include_str!("demo.toml")),
+        false => Scenario::load(path),
     }
 }
 

@@ -46,7 +46,8 @@ pub fn run(args: Args) -> Outcome {
     let seeds = first..first.saturating_add(args.seeds.get().into());
     let mut scenarios = Vec::new();
     for file in &args.files {
-        let scenario = args.changes.apply(Scenario::load(file)?, Some(seeds.end - 1))?;
+        let scenario =
+            args.changes.apply(super::experiment::load_scenario(file)?, Some(seeds.end - 1))?;
         scenarios.extend(seeds.clone().map(|seed| Scenario { seed, ..scenario.clone() }));
     }
 
