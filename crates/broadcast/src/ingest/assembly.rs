@@ -7,6 +7,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
@@ -24,10 +25,10 @@ use crate::ingest::slabs::Slabs;
 use crate::policy::PROMISED_WITHIN;
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
-const UNFINISHED_BLOCK_TIMEOUT: std::time::Duration = ms(10_000);
+const UNFINISHED_BLOCK_TIMEOUT: Duration = ms(10_000);
 
 /// How long a slot whose sets all belong to stored blocks is kept after its last useful shred.
-const FINISHED_SLOT_TIMEOUT: std::time::Duration = ms(1000);
+const FINISHED_SLOT_TIMEOUT: Duration = ms(1000);
 
 /// An overloaded node gets a part of every set. Once the waves are over, it keeps such parts until
 /// they add up to the shreds of the largest block, or to this many if that is more.
@@ -158,6 +159,8 @@ struct SlotState {
     places: Vec<Vec<SetState>>,
     /// Every number below this one has a whole set, in some version, and this one has none.
     whole_below: usize,
+    /// Whether the highest set ends a block. Every status asks that of every slot, and the sets are seldom in a cache.
+    is_ended: bool,
     /// When the last useful shred came.
     touched: Time,
     /// When the last useful shred came down a tree, or this node last sent a set down the trees.
@@ -198,6 +201,10 @@ impl SlotState {
         let onwards = self.places.iter().skip(self.whole_below);
         let whole = onwards.take_while(|sets| sets.iter().any(SetState::is_whole)).count();
         self.whole_below += whole;
+    }
+
+    fn has_every_set(&self) -> bool {
+        self.is_ended && self.whole_below == self.places.len()
     }
 
     /// Empties a set, whatever its stage.
@@ -243,8 +250,12 @@ impl SlotState {
         if self.places.len() <= number {
             self.places.resize_with(number + 1, Vec::new);
         }
+        let is_highest = number + 1 == self.places.len();
         let versions = &mut self.places[number];
         let at = versions.iter().position(|set| set.header.id() == id).unwrap_or_else(|| {
+            if is_highest {
+                self.is_ended = shred.signed_header().last;
+            }
             versions.reserve_exact(1);
             versions.push(SetState {
                 header: shred.header(),
@@ -438,8 +449,17 @@ impl Assembly {
 
     /// Whether a last set of `slot` is known, and a set has been rebuilt for every number up to it.
     pub(crate) fn has_every_set(&self, slot: Slot) -> bool {
-        let state = self.slots.get(&slot).filter(|state| state.whole_below == state.places.len());
-        state.and_then(|state| state.sets().next_back()).is_some_and(|set| set.header.last)
+        self.slots.get(&slot).is_some_and(SlotState::has_every_set)
+    }
+
+    /// Each of the [`slots`](Self::slots), and whether it [has every set](Self::has_every_set).
+    pub(crate) fn completeness(&self) -> impl Iterator<Item = (Slot, bool)> {
+        self.slots.iter().map(|(&slot, state)| (slot, state.has_every_set()))
+    }
+
+    /// The slots that a tree has [fed](Self::fed_by_tree) within `time` before `now`.
+    pub(crate) fn lately_fed(&self, now: Time, time: Duration) -> impl Iterator<Item = Slot> {
+        self.slots.iter().filter(move |(_, it)| now < it.fed_by_tree + time).map(|(&slot, _)| slot)
     }
 
     /// Adds a whole shred to its set.

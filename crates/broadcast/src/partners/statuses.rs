@@ -95,7 +95,9 @@ impl Statuses {
         let echo_period =
             echo::period(&env.cluster, env.schedule().running(env.now).unwrap_or_default());
         let is_open = |slot| status.need(slot, u16::MAX) != Some(Need::NOTHING);
-        let arriving = Vec::from_iter(assembly.slots().filter(|&slot| {
+        let lately_fed =
+            assembly.lately_fed(env.now, PROMISED_WITHIN.max(echo_period * LAST_ECHOES));
+        let arriving = Vec::from_iter(lately_fed.filter(|&slot| {
             let patience = if is_open(slot) { PROMISED_WITHIN } else { echo_period * LAST_ECHOES };
             env.now < assembly.fed_by_tree(slot) + patience
         }));
@@ -191,11 +193,11 @@ fn leader_to_echo(
 fn status(env: &Env, assembly: &Assembly) -> Status {
     let schedule = env.schedule();
     let mut blocks = Vec::new();
-    for slot in assembly
-        .slots()
-        .filter(|&slot| schedule.live(slot).contains(&env.now) && slot < slot.next())
+    for (slot, has_every_set) in assembly
+        .completeness()
+        .filter(|&(slot, _)| schedule.live(slot).contains(&env.now) && slot < slot.next())
     {
-        let is_done = assembly.has_every_set(slot) || env.now >= schedule.end(slot) + SEND_BY;
+        let is_done = has_every_set || env.now >= schedule.end(slot) + SEND_BY;
         match blocks.last_mut() {
             _ if !is_done => blocks.push(open_block(assembly, slot)),
             Some(BlockStatus::Done(run)) if run.end == slot => run.end = slot.next(),
