@@ -4,6 +4,7 @@
 //! that hashes nothing (`handle_unhashed`). Messages go on to `on_message`.
 
 use std::collections::BTreeSet;
+use std::hint::black_box;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
@@ -24,7 +25,6 @@ use crate::ingest::Standing;
 use crate::ingest::assembly::BareOutcome;
 use crate::ingest::parked::{Awaited, Waiting};
 use crate::ingest::partial_set::InsertOutcome;
-use crate::ingest::prefetch::prefetch;
 use crate::ingest::unopened::Kept;
 use crate::output::Output;
 use crate::relay::UnknownMap;
@@ -35,7 +35,8 @@ type Outcome = Result<Accepted, DropReason>;
 impl Broadcast {
     /// Takes datagrams from the network. The more at once, the less each costs.
     pub fn receive_datagrams(&mut self, link: &mut Link, datagrams: &[&[u8]]) {
-        prefetch(&self.ingest.assembly, datagrams);
+        // Another core may have read them. Touching all their headers first lets the cache misses overlap.
+        black_box(datagrams.iter().flat_map(|it| it.first()).fold(0, |all, byte| all ^ byte));
         let mut batch = Batch::new();
         for datagram in datagrams {
             let parsed = UnhashedPacket::parse(datagram);

@@ -16,8 +16,8 @@ use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{MAX_DATAGRAM_BYTES, Route, UnhashedBarePacket};
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
-    BlockInfo, BlockRef, CodedSet, Header, PAYLOAD_BYTES, Payload, Place, SetId, Shred, Slot,
-    Unhashed, VerifiedHeader, VerifiedShred,
+    BlockInfo, BlockRef, CodedSet, Header, PAYLOAD_BYTES, Place, SetId, Shred, Slot, Unhashed,
+    VerifiedHeader, VerifiedShred,
 };
 
 use crate::ingest::partial_set::{InsertOutcome, PartialSet, Rebuilt};
@@ -355,14 +355,6 @@ impl Assembly {
     pub fn verified_shreds(&self, slot: Slot, id: SetId) -> Option<&[VerifiedShred]> {
         match &self.find(slot, None, id)?.stage {
             Stage::PartialSet(partial_set) => Some(partial_set.verified()),
-            _ => None,
-        }
-    }
-
-    /// The row of a slab that a bare shred for `place` would be copied to.
-    pub(super) fn free_row(&self, place: Place) -> Option<&Payload> {
-        match &self.find(place.slot, Some(place.number), place.set)?.stage {
-            Stage::PartialSet(partial) => partial.free_row(place.index),
             _ => None,
         }
     }

@@ -15,7 +15,6 @@ pub mod assembly;
 pub(crate) mod header_checks;
 pub(crate) mod parked;
 pub(crate) mod partial_set;
-pub(crate) mod prefetch;
 mod slabs;
 pub(crate) mod unopened;
 mod unvetted;

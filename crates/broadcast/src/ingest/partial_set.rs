@@ -199,13 +199,6 @@ impl PartialSet {
         self.verified_indices.contains(index)
     }
 
-    /// The slab's row at `index`, unless the set has that shred.
-    pub(super) fn free_row(&self, index: u8) -> Option<&Payload> {
-        let (slab, _) = self.slab.as_ref()?;
-        let is_free = usize::from(index) < slab.shape().total() && !self.held.contains(index);
-        is_free.then(|| slab.row(index))
-    }
-
     /// The shreds that may be served to peers.
     pub(crate) fn verified(&self) -> &[VerifiedShred] {
         &self.verified
