@@ -32,6 +32,9 @@ pub(crate) const MAX_WAITING: usize = 16_384;
 const PAUSE_FOR_A_SEND: Duration = Duration::from_micros(40);
 const LONGEST_PAUSE: Duration = Duration::from_micros(1500);
 
+/// A relay among 2,000 has fewer children than this. Growing their list step by step took a third of making a run.
+const USUAL_CHILDREN: usize = 128;
+
 /// The most shreds that one peer is sent at once over `link`. They take no longer than the step between two
 /// [priorities](kestrel_link::io::outputs::Priority), so they hold up nothing more urgent, and pass a policer.
 pub(crate) fn longest_run(link: Rate) -> usize {
@@ -136,7 +139,8 @@ impl Sending {
         (label, is_bulk): (RelayMapId, bool),
         children: impl Iterator<Item = Child>,
     ) -> Self {
-        let children = VecDeque::from_iter(children);
+        let (owed, mut children) = (children, VecDeque::with_capacity(USUAL_CHILDREN));
+        children.extend(owed);
         let run = |is_whole| {
             let mut bodies = Vec::from_iter(group.shreds.iter().map(|shred| match is_whole {
                 true => Body::Shred(Route::Tree(label), shred.clone().into()),

@@ -26,9 +26,10 @@ use self::machine::{Backing, Machine};
 use self::wake_ups::WakeUps;
 use crate::client::mailbox::Mailbox;
 use crate::layers::Layers;
+use crate::net::Ends;
 use crate::net::link_watch::Sample;
+use crate::net::readers::DATAGRAMS_PER_BUFFER;
 use crate::net::socket::{Inbox, Socket};
-use crate::net::{BATCH, Ends};
 use crate::signer::Signing;
 
 /// In the long run, timers wake the thread no more often than this.
@@ -217,7 +218,7 @@ impl Driver {
     /// Hands datagrams to the protocol, and returns how many.
     fn deliver<'a>(&mut self, arrived: impl Iterator<Item = (&'a Ends, &'a [u8])>) -> usize {
         let Core { protocol, now, stats, host, warnings, .. } = &mut self.core;
-        let (mut count, mut datagrams) = (0, Vec::with_capacity(BATCH));
+        let (mut count, mut datagrams) = (0, Vec::with_capacity(DATAGRAMS_PER_BUFFER));
         let mut caller = None;
         for (&ends, datagram) in arrived {
             let source = ends.peer;

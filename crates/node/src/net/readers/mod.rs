@@ -16,6 +16,7 @@ use std::time::Duration;
 use kestrel_protocol::{Counter, Counters, Link, Precedence, Time};
 
 use self::flood::{Filter, FloodWatch, queue_limit};
+pub(crate) use self::queue::DATAGRAMS_PER_BUFFER;
 use self::queue::{Buffer, Queue};
 use crate::joiner::Joiner;
 use crate::net::message::BATCH;

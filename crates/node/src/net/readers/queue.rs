@@ -7,7 +7,7 @@ use kestrel_protocol::MAX_DATAGRAM_BYTES;
 
 use crate::net::message::Ends;
 
-const DATAGRAMS_PER_BUFFER: usize = 128;
+pub(crate) const DATAGRAMS_PER_BUFFER: usize = 128;
 
 /// So many emptied buffers are kept from one burst to the next.
 const KEPT_BUFFERS: usize = 16;
