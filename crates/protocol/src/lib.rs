@@ -70,7 +70,7 @@ pub use kestrel_link::wire::moves::{Challenge, Move, Rank, is_unicast};
 pub use kestrel_link::wire::nonce::{Nonce, ProcessId};
 pub use kestrel_link::wire::packet::{
     BadPacket, Body, ENVELOPE_BYTES, KeyPrefix, MAX_DATAGRAM_BYTES, Packet, PairKey, Route,
-    WIRE_VERSION,
+    UnhashedPacket, WIRE_VERSION,
 };
 pub use kestrel_link::wire::path_probe::PathProbe;
 pub use kestrel_link::wire::relay_map::{

@@ -112,7 +112,7 @@ impl Readers {
         state.wanted > 0 && state.filter.is_some()
     }
 
-    /// Takes the oldest datagrams that have been read.
+    /// Takes the next datagrams that have been read.
     pub(crate) fn take(&self) -> Option<Buffer> {
         self.shared.state().queue.take()
     }

@@ -1,9 +1,13 @@
 //! The datagrams that have been read and wait for the packet thread, laid end to end in reused buffers.
+//!
+//! A wave comes in bursts that can take the packet thread tens of milliseconds. The few shreds that it may have to relay
+//! have a line of their own, so that its children do not wait that long too. The two lines take turns, so neither can
+//! starve the other. Probes stay in the long line, since their delay is how a node learns that it is overloaded.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use kestrel_protocol::MAX_DATAGRAM_BYTES;
+use kestrel_protocol::{MAX_DATAGRAM_BYTES, Route, UnhashedPacket};
 
 use crate::net::message::Ends;
 
@@ -35,7 +39,10 @@ impl Buffer {
 
 #[derive(Default)]
 pub(super) struct Queue {
-    filled: VecDeque<Buffer>,
+    /// The second has the shreds that may be owed to others.
+    lines: [VecDeque<Buffer>; 2],
+    /// The line that was served last.
+    served: usize,
     spare: Vec<Buffer>,
     len: usize,
 }
@@ -47,19 +54,23 @@ impl Queue {
     }
 
     pub(super) fn push(&mut self, ends: Ends, datagram: &[u8]) {
-        if self.filled.back().is_none_or(|it| it.datagrams.len() == DATAGRAMS_PER_BUFFER) {
-            self.filled.push_back(self.spare.pop().unwrap_or_else(Buffer::new));
+        let line = &mut self.lines[usize::from(may_be_owed(datagram))];
+        if line.back().is_none_or(|it| it.datagrams.len() == DATAGRAMS_PER_BUFFER) {
+            line.push_back(self.spare.pop().unwrap_or_else(Buffer::new));
         }
-        let Buffer { bytes, datagrams } = self.filled.back_mut().expect("one has room");
+        let Buffer { bytes, datagrams } = line.back_mut().expect("one has room");
         let start = bytes.len();
         bytes.extend_from_slice(&datagram[..datagram.len().min(KEPT_BYTES)]);
         datagrams.push((ends, start..bytes.len()));
         self.len += 1;
     }
 
-    /// Takes the oldest buffer.
+    /// Takes the oldest buffer of the line whose turn it is.
     pub(super) fn take(&mut self) -> Option<Buffer> {
-        self.filled.pop_front().inspect(|it| self.len -= it.datagrams.len())
+        if !self.lines[1 - self.served].is_empty() {
+            self.served = 1 - self.served;
+        }
+        self.lines[self.served].pop_front().inspect(|it| self.len -= it.datagrams.len())
     }
 
     pub(super) fn give_back(&mut self, mut used: Buffer) {
@@ -71,4 +82,11 @@ impl Queue {
     pub(super) fn shrink(&mut self) {
         self.spare.truncate(KEPT_BUFFERS);
     }
+}
+
+fn may_be_owed(datagram: &[u8]) -> bool {
+    let Ok(UnhashedPacket::Shred { route, .. }) = UnhashedPacket::parse(datagram) else {
+        return false;
+    };
+    matches!(route, Route::Tree(_) | Route::Head(_)) && route != Route::DIRECT
 }

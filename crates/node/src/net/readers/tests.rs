@@ -3,8 +3,8 @@
 use std::net::UdpSocket;
 
 use kestrel_protocol::{
-    Body, Cluster, Greeting, GreetingStep, Identity, PathKeys, Protocol, Recovered, Route,
-    Uncached, Validator, ValidatorFile, guest_pair_key,
+    Body, Cluster, Greeting, GreetingStep, Identity, KeyPrefix, Packet, PathKeys, Protocol,
+    Recovered, Route, Uncached, Validator, ValidatorFile, guest_pair_key,
 };
 use kestrel_shred::{ClusterId, SecretKey, Shredder, Slot};
 
@@ -109,6 +109,25 @@ fn what_a_full_queue_cannot_take_waits_in_the_socket() {
     });
     taken.sort();
     assert!(taken == sent);
+}
+
+#[test]
+fn shreds_to_relay_overtake_a_backlog_and_cannot_starve_it() {
+    let mut node = Loaded::new();
+    node.run(300);
+    let (cluster, key) = (node.link.cluster(), SecretKey::from_seed([1; 32]));
+    let set =
+        Shredder::new(cluster.id(), key, cluster.settings().coding, Slot(2), None).next_set(b"a");
+    let body = Body::Shred(Route::FIRST_WAVE, set.shred(0).into());
+    let shred = Packet { sender: KeyPrefix(0), tag: 0, body }.to_bytes();
+    let other = b"other".to_vec();
+    let buffers =
+        |order: [&Vec<u8>; 4]| order.map(|it| vec![it.clone(); DATAGRAMS_PER_BUFFER]).concat();
+    for (nth, some) in (1..).zip(buffers([&other, &other, &shred, &shred]).chunks(16)) {
+        some.iter().for_each(|datagram| _ = node.sender.send(datagram).unwrap());
+        wait_until(|| queued(&node.readers) == nth * some.len());
+    }
+    assert!(take_all(&node.readers) == buffers([&shred, &other, &shred, &other]));
 }
 
 // Bug 57.
