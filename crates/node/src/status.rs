@@ -70,7 +70,8 @@ pub struct Status {
     /// 10 s. See [`UNSERVED_ADVICE`].
     pub unserved_slot: Option<Slot>,
     /// What looks wrong with the set-up, each with its fix: a member with another wire format, a follower that is
-    /// not allowed, or upstreams that are all silent. These are for people, and a stranger can cause the first two.
+    /// not allowed, upstreams that are all silent, or a socket that is not where the peers send.
+    /// These are for people, and a stranger can cause the first two.
     pub warnings: Vec<String>,
     /// The end of its rooted chain.
     pub root: Option<BlockRef>,

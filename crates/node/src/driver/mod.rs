@@ -128,6 +128,7 @@ impl Driver {
         self.core.host.workers.end_if_idle(now);
         self.watch_link();
         self.follow_addresses();
+        self.core.warnings.note_socket(now, &self.core.protocol, self.core.host.address());
         let Core { protocol, host, .. } = &mut self.core;
         if let (Backing::Ledger { resolver, .. }, Layers::Full(it)) =
             (&mut host.backing, &mut *protocol)

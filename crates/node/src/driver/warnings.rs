@@ -1,4 +1,5 @@
-//! Faults in the set-up that would otherwise show only as silence: another wire format, and a feed that is not allowed.
+//! Faults in the set-up that would otherwise show only as silence: another wire format, a feed that is not allowed, and a
+//! socket that is not where the peers send.
 //!
 //! The evidence can be forged or replayed, so it is only told to the operator, and decides nothing.
 
@@ -6,7 +7,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use kestrel_protocol::{Cluster, Greeting, GreetingStep, Protocol, Time, WIRE_VERSION};
+use kestrel_protocol::{Cluster, Greeting, GreetingStep, Link, Protocol, Time, WIRE_VERSION};
+
+use crate::net::listener::address_advice;
 
 /// The evidence for each kind of fault is looked at no more often than this, so a flood of it costs little.
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
@@ -14,7 +17,7 @@ const LOOK_PERIOD: Duration = Duration::from_millis(100);
 /// How long a warning outlasts its evidence. A follower that gets no answer greets at least every 2 s.
 const LIFETIME: Duration = Duration::from_secs(5);
 
-/// How long all upstreams must have been silent.
+/// How long all upstreams, or all other members, must have been silent.
 const SILENCE: Duration = Duration::from_secs(3);
 
 const LOG_PERIOD: Duration = Duration::from_secs(60);
@@ -24,6 +27,7 @@ enum Fault {
     OtherFormat,
     RefusedFollower,
     SilentUpstreams,
+    OtherAddress,
 }
 
 #[derive(Default)]
@@ -104,6 +108,18 @@ impl Warnings {
             let ip = from.ip().to_canonical();
             let fix = "to feed it, add its key to `keys` or raise `anyone_up_to`";
             warning.raise(now, format!("[feed] does not allow the follower {key} at {ip}; {fix}"));
+        }
+    }
+
+    pub(super) fn note_socket(&mut self, now: Time, link: &Link, bound: SocketAddr) {
+        let Some(warning) = self.if_due(now, Fault::OtherAddress) else { return };
+        let has_peers = link.env.is_member() && link.cluster().epoch_at(now).members().len() > 1;
+        // A node probes as it starts. Later, an idle transport may hear nobody for many seconds.
+        let patience = (now - link.env.started).clamp(SILENCE, LOG_PERIOD);
+        let is_deaf = has_peers && link.out.members_silence(now) >= patience;
+        match link.own_address().filter(|_| is_deaf).and_then(|it| address_advice(it, bound)) {
+            Some(advice) => warning.raise(now, format!("no member is heard: {advice}")),
+            None => warning.ends = now,
         }
     }
 

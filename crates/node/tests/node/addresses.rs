@@ -5,7 +5,7 @@ use std::thread;
 
 use kestrel_node::{Error, FeedPolicy, Node, address_advice, generate_key};
 
-use crate::rig::{Rig, contents, free_address, pause, publish, read, run};
+use crate::rig::{Rig, contents, free_address, pause, publish, run};
 
 /// A stateful firewall between `inside` and `outside`, which lets in only what comes from the very address that was
 /// asked. Returns the address at which it stands in for `outside`.
@@ -50,14 +50,59 @@ fn an_upstream_that_is_asked_at_its_second_address_feeds_a_follower_behind_a_fir
             while follower.status().await?.feed.fed_by.is_none() {
                 pause().await;
             }
-            let block = publish(&upstream, None, &contents(30_000, 1)).await?;
-            while matches!(read(&follower, block).await, Err(Error::NotYetKnown(_))) {
-                pause().await;
-            }
-            assert!(read(&follower, block).await? == contents(30_000, 1));
-            Ok(())
+            pass_a_block(&upstream, &follower).await
         });
     }
+}
+
+// Bug 338.
+#[test]
+fn a_node_that_listens_elsewhere_than_it_is_listed_says_so_until_it_announces_that() {
+    let rig = Rig::new(2);
+    let (listed, elsewhere) =
+        (rig.file.validators[1].address, free_address(Ipv4Addr::LOCALHOST.into()));
+    let peer = rig.start(0);
+    let mut config = rig.config(1);
+    config.bind = Some(elsewhere);
+    let node = Node::start(config).unwrap();
+    run(async {
+        let told = format!("to {listed}, and it listens on {elsewhere}");
+        while !node.status().await?.warnings.iter().any(|it| it.contains(&told)) {
+            pause().await;
+        }
+        node.shutdown().await;
+        Ok(())
+    });
+    assert_found_at(&rig, &peer, elsewhere);
+}
+
+// The way round bug 298.
+#[test]
+fn a_validator_whose_first_port_another_has_taken_is_found_at_a_free_one() {
+    let rig = Rig::new(2);
+    let _taken = UdpSocket::bind(rig.file.validators[1].address).unwrap();
+    assert_found_at(&rig, &rig.start(0), free_address(Ipv4Addr::LOCALHOST.into()));
+}
+
+/// Starts validator 1 with this public address, at which it must get a block of the `leader`.
+fn assert_found_at(rig: &Rig, leader: &Node, address: SocketAddr) {
+    let mut config = rig.config(1);
+    config.public_address = Some(address);
+    let node = Node::start(config).unwrap();
+    run(async {
+        while leader.peers().await?.members[0].address != address
+            || !node.status().await?.warnings.is_empty()
+        {
+            pause().await;
+        }
+        pass_a_block(leader, &node).await
+    });
+}
+
+async fn pass_a_block(leader: &Node, to: &Node) -> Result<(), Error> {
+    let block = publish(leader, None, &contents(30_000, 1)).await?;
+    assert!(to.fetch_block(block.id).await?.to_vec() == contents(30_000, 1));
+    Ok(())
 }
 
 #[test]
