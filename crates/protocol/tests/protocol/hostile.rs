@@ -106,9 +106,20 @@ fn a_forger_spends_only_its_own_budget_and_frames_nobody() {
 
 #[test]
 fn a_proof_in_the_leaders_name_counts_only_if_both_its_signatures_are_sound() {
+    only_the_sound_proof_counts_after(0);
+}
+
+// The ledger checks an old slot's proof, and the broadcast only a fresh one's.
+#[test]
+fn a_proof_of_an_old_slot_counts_only_if_both_its_signatures_are_sound() {
+    only_the_sound_proof_counts_after(40_000);
+}
+
+fn only_the_sound_proof_counts_after(ms: u64) {
     let (own, other) = (started(4).cluster.id(), ClusterId([0; 32]));
     for clusters in [[own, own], [own, other], [other, own], [other, other]] {
         let mut net = started(4);
+        net.run(ms);
         for (cluster, data) in clusters.into_iter().zip([b"a", b"b"]) {
             let half = signed_by(key(0), cluster, CodingRule::default(), data).shred(0);
             net.inject(2, 1, Body::Shred(Route::Evidence, half.into()));
