@@ -83,15 +83,19 @@ def test_an_old_host_that_is_started_by_mistake(request, scene, seed):
 
 
 class SharedSigner(Signer):
-    """A second signer on the key file of another node's."""
+    """One host's signer, on the key file in the folder of `owner`, whose signer must be made first."""
 
     def __init__(self, node, owner):
         self._node, self._key_file = node, owner.folder / "signing.key"
-        node.cluster.companions.append(self)
-        self.start()
+        if node is owner:
+            super().__init__(node)
+        else:
+            node.cluster.companions.append(self)
+            self.start()
 
     def start(self):
         options = ["--cluster", self._node.cluster.file["cluster"], "--config", "node.toml"]
+        options += ["--lanes", str(self._node.cluster.scene.lanes)]
         command = [KESTREL, "sign", self._key_file, "--record", "record", *options]
         with open(self._node.folder / "log", "a") as log:
             self._process = subprocess.Popen(command, cwd=self._node.folder, stderr=log)
@@ -108,7 +112,7 @@ def with_spare(scene, shares_signer):
     spare.name_upstreams([1, 2])
     if shares_signer:
         spare.configure(before=f'remote_signer = "{host.key.hex()}"\n')
-        Signer(host), SharedSigner(spare, host)
+        SharedSigner(host, host), SharedSigner(spare, host)
     return stage, host, spare
 
 

@@ -16,7 +16,7 @@ from trials.faults import fault, restart_alone
 from trials.scenes import any_size
 from trials.stage import Scene, Stage
 
-KILLS_OF_EACH = 60
+KILLS_OF_EACH = 150
 SHIMS = Path(__file__).parent / "unsynced.c", Path(__file__).parents[1] / "harness/syncs.c"
 
 
