@@ -285,6 +285,12 @@ mod tests {
     }
 
     #[test]
+    fn the_client_of_s3_gives_a_request_as_long_as_a_call_has() {
+        let key = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+        assert_eq!(with_limits(AmazonS3Builder::new()).get_config_value(&key).unwrap(), "60s");
+    }
+
+    #[test]
     fn an_unknown_scheme_is_not_taken_for_a_folder() {
         assert!(open("gs://bucket/prefix").is_err());
     }
