@@ -33,6 +33,12 @@ pub trait Hook: Send {
         wire.deliver(datagrams);
     }
 
+    /// Whether the rig signs with the node's key too, as an equivocator does. The node then goes on signing when it
+    /// learns that its key is in use twice.
+    fn shares_key(&self) -> bool {
+        false
+    }
+
     /// Called for each event, before the node's clients get it.
     fn event(&mut self, _wire: &mut Wire, _event: &Event) {}
 

@@ -71,6 +71,7 @@ pub struct Turn {
 
 /// The [`Host`] of a [`SteppedNode`].
 struct Queues {
+    shares_key: bool,
     turn: Turn,
     writes: Sender<Write>,
     queries: Sender<Query>,
@@ -82,6 +83,10 @@ struct Queues {
 }
 
 impl Host for Queues {
+    fn shares_key(&self) -> bool {
+        self.shares_key
+    }
+
     fn send(&mut self, _: Time, _: &mut Layers, parcel: Parcel) {
         self.turn.packets.extend(parcel);
     }
@@ -156,7 +161,7 @@ pub struct SteppedNode {
 }
 
 impl SteppedNode {
-    /// Like [`Node::start`]. The settings for sockets, threads, hooks and upstreams are ignored.
+    /// Like [`Node::start`]. The settings for sockets, threads and upstreams are ignored, and a hook sees nothing.
     pub fn start(
         config: Config,
         seed: u64,
@@ -190,6 +195,7 @@ impl SteppedNode {
         let mover =
             config.history.map(|history| Mover::new(&mut store, history, largest_block.clone()));
         let queues = Queues {
+            shares_key: config.hook.is_some_and(|hook| hook.shares_key()),
             turn: Turn::default(),
             writes: write_sender,
             queries: query_sender,

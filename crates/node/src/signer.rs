@@ -159,6 +159,8 @@ impl fmt::Debug for PendingSignature {
 /// The packet thread's end of the way to the signer. No method waits.
 pub(crate) struct Signing {
     pub(crate) host: Arc<HostKeys>,
+    /// Why nothing more is signed in this term.
+    pub(crate) stopped_by: Option<SignerFault>,
     signer: Arc<dyn Signer>,
     queue: Sender<PendingSignature>,
     report: Report,
@@ -178,11 +180,15 @@ impl Signing {
         }
         let (queue, requests) = crossbeam_channel::unbounded();
         let other_end = SignerQueue { signer: signer.clone(), requests };
-        (Self { host, signer, queue, report, blocks: BTreeMap::new() }, other_end)
+        (Self { host, stopped_by: None, signer, queue, report, blocks: BTreeMap::new() }, other_end)
     }
 
     /// Returns the signature, if the signer gives it at once. Otherwise the answer is reported later.
     pub(crate) fn request(&mut self, request: SignRequest) -> Option<VerifiedHeader> {
+        if let Some(fault) = self.stopped_by.clone() {
+            (self.report)(Answer { request, result: Err(fault) });
+            return None;
+        }
         if let Some(signed) = self.signer.sign_at_once(&request) {
             return Some(signed);
         }

@@ -95,8 +95,12 @@ impl HostKeys {
     pub(crate) fn in_term(&self, term: Option<Term>) -> NodeKeys {
         match term.map(|it| it.holder) == self.spare_key() {
             true => self.validator.clone(),
-            false => self.standby.clone().into(),
+            false => self.standing_by(),
         }
+    }
+
+    pub(crate) fn standing_by(&self) -> NodeKeys {
+        self.standby.clone().into()
     }
 
     fn signed_part(&self, fields: &[u8]) -> Vec<u8> {

@@ -154,6 +154,7 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             "1 while the node has stake, and does not lead because it has not been given a floor.",
             (status.stake > 0 && status.signing_floor.is_none()).into(),
         ),
+        ("stands_by", "1 while another host is this node's validator.", status.stands_by.into()),
         (
             "epochs_ending",
             "1 while the known epochs are about to run out, or have.",

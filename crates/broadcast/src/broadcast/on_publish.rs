@@ -35,6 +35,16 @@ impl Broadcast {
         self.guard.floor.map(|floor| led.map_or(floor, |slot| floor.max(slot.next())))
     }
 
+    /// Whether this node may have signed `place`; `None` if an earlier process or host had the right to, since the
+    /// place is below the floor or began before this process.
+    pub fn may_have_signed(&self, link: &Link, place: Slot) -> Option<bool> {
+        let env = &link.env;
+        let is_own = env.lanes().slot_of(place) >= self.guard.floor?
+            && !env.schedule().had_started_by(place, env.started)
+            && self.check_leader(link, place).is_ok();
+        is_own.then(|| self.guard.led.contains(place))
+    }
+
     /// Goes on under other keys. The blocks that are not fully signed end in [`Output::Failed`].
     pub fn change_keys(&mut self, link: &mut Link, keys: NodeKeys) {
         let sent = self.leader.change_key(&link.env, &mut link.out, keys.transport_key.clone());

@@ -94,4 +94,10 @@ pub enum SignerFault {
     BadSignature,
     #[error("the signer did not answer before the slot was over")]
     TooSlow,
+    /// The text says how the node knows.
+    #[error(
+        "this node has stopped signing, since its key is in use twice: {0}; stop the other node, \
+         or make it a spare with `spare_key_file`, and then restart this one"
+    )]
+    KeyInUseTwice(String),
 }

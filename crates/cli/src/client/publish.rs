@@ -122,6 +122,10 @@ impl Args {
             sleep(POLL).await;
             status = client.status().await?;
         }
+        if status.stands_by {
+            let why = kestrel_protocol::PublishError::StandsBy;
+            return Err(Status::failed_precondition(why.to_string()));
+        }
         if status.slots_follow_consensus {
             let open = self.slot.map(Slot).or(status.slot).map(|slot| (client.clone(), slot));
             return open.ok_or_else(|| Status::failed_precondition("no slot has been opened"));

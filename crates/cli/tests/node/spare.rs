@@ -29,7 +29,7 @@ struct Hosts {
 impl Hosts {
     async fn launch(lanes: u8, has_signers: bool) -> Self {
         let signers = if has_signers { " --remote-signers" } else { "" };
-        let options = "--nodes 3 --followers 2 --consensus-slots --slot-ms 120000";
+        let options = "--nodes 3 --followers 2 --consensus-slots --slot-ms 20000";
         let net = Devnet::with_options(5, &format!("{options} --lanes {lanes}{signers}"));
         let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
         let signer = format!("remote_signer = \"{}\"\n", file.validators[0].key);
@@ -37,6 +37,7 @@ impl Hosts {
         let keys = format!("{signer}key_file = \"../node-0/node.key\"\nspare_key_file =");
         for spare in [SPARE, OTHER] {
             net.edit(&format!("node-{spare}/node.toml"), "key_file =", &keys);
+            net.edit(&format!("node-{spare}/node.toml"), "bind =", "public_address =");
         }
         let hosts = Self { net: net.into(), file, signers: RefCell::default(), has_signers };
         for node in 0..5 {

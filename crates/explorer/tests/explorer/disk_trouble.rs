@@ -477,6 +477,15 @@ fn a_store_opens_with_a_bad_sector_in_a_set_or_in_one_of_two_copies() {
     assert_eq!(Vec::from_iter(refusals), Vec::<String>::new());
 }
 
+/// Keeps the leader signing after a test has planted a rival of its block.
+struct PlantsRivals;
+
+impl kestrel_node::Hook for PlantsRivals {
+    fn shares_key(&self) -> bool {
+        true
+    }
+}
+
 /// A disk on which one sector of one file cannot be read, until that file is replaced or removed.
 #[derive(Clone, Debug, Default)]
 struct BadSector {
@@ -653,6 +662,7 @@ impl Net {
     fn start(&self, node: usize) -> Process {
         let mut config = Config::new(self.cluster.clone(), key(node), "/data");
         config.disk = Some(Arc::new(self.disks[node].clone()));
+        config.hook = Some(Box::new(PlantsRivals));
         if node == TROUBLED {
             config.disk = Some(Arc::new(self.sectors.clone()));
             let archive = Arc::new(self.archive.clone());

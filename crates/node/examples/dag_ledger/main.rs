@@ -40,10 +40,25 @@ fn key(validator: usize) -> SecretKey {
     SecretKey::from_seed([validator as u8 + 1; 32])
 }
 
+/// Keeps the equivocator's second node signing, although it sees that its key is in use twice.
+struct Accomplice;
+
+impl Hook for Accomplice {
+    fn shares_key(&self) -> bool {
+        true
+    }
+}
+
 /// Loses 15% of a node's packets, so that the validators see blocks and votes in different orders.
-struct Lossy;
+struct Lossy {
+    equivocates: bool,
+}
 
 impl Hook for Lossy {
+    fn shares_key(&self) -> bool {
+        self.equivocates
+    }
+
     fn outgoing(&mut self, wire: &mut Wire, transmit: Transmit) {
         if RandomState::new().hash_one(()) % 100 >= 15 {
             wire.send(transmit);

@@ -44,7 +44,7 @@ struct Validator {
 
 pub async fn run(me: usize, cluster: Cluster, folder: &Path) -> Result<()> {
     let mut config = Config::new(cluster.clone(), key(me), folder.join("blocks"));
-    config.hook = Some(Box::new(crate::Lossy));
+    config.hook = Some(Box::new(crate::Lossy { equivocates: me == EQUIVOCATOR }));
     let node = Node::start(config)?;
     let (mut votes, mut events) = (node.votes(VOTES).await?, node.subscribe(None).await?);
     // All processes here share a clock. A real ledger takes its floor from a record of its own.
@@ -55,6 +55,7 @@ pub async fn run(me: usize, cluster: Cluster, folder: &Path) -> Result<()> {
     if me == EQUIVOCATOR {
         let mut config = Config::without_ledger(cluster, key(me));
         config.bind = Some("127.0.0.1:0".parse()?);
+        config.hook = Some(Box::new(crate::Accomplice));
         twin.insert(Transport::start(config)?).allow_signing_from(floor).await?;
     }
     let own = OwnVotes::open(&folder.join("votes"))?;

@@ -53,6 +53,10 @@ pub(crate) trait Host {
     fn address(&self) -> SocketAddr;
     /// Adds what the host has counted.
     fn add_stats(&self, stats: &mut Stats);
+    /// See [`Hook::shares_key`](crate::Hook::shares_key).
+    fn shares_key(&self) -> bool {
+        false
+    }
 }
 
 /// The protocol, and the clients' calls and subscriptions that depend on it.
@@ -123,6 +127,7 @@ impl<H: Host> Core<H> {
 
     /// Ends a turn: runs the timers that are due, and carries out the protocol's actions.
     pub(crate) fn end_turn(&mut self) {
+        self.watch_for_twin();
         if self.protocol.next_deadline() <= self.now {
             self.protocol.tick(self.now);
         }
@@ -202,6 +207,7 @@ impl<H: Host> Core<H> {
                 replayed: true,
             });
         }
+        self.watch_signatures(&event);
         self.count(&event);
         self.log.note(self.now, lanes, &event);
         self.host.observe(self.now, &mut self.protocol, &event);

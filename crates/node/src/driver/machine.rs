@@ -130,6 +130,10 @@ impl Host for Machine {
         self.listener.socket.address()
     }
 
+    fn shares_key(&self) -> bool {
+        self.hook.as_ref().is_some_and(|hook| hook.shares_key())
+    }
+
     fn add_stats(&self, stats: &mut Stats) {
         let junk = self.readers.dropped();
         junk.outcomes.iter().for_each(|(outcome, n)| stats.protocol.add(outcome, n as usize));

@@ -6,6 +6,7 @@
 //! Under heavy load it leaves reading and sending to other threads.
 
 pub(crate) mod core;
+mod key_watch;
 mod log;
 pub(crate) mod machine;
 mod on_mail;

@@ -93,7 +93,8 @@ impl<H: Host> Core<H> {
             Command::GetStatus(key, view, reply) => {
                 let address = self.host.address();
                 let status = Status::of(&self.protocol, view, key, address, now, self.wall_time());
-                let status = Status { warnings: self.warnings.list(now), ..status };
+                let signer_fault = self.signing.stopped_by.clone().or(status.signer_fault);
+                let status = Status { warnings: self.warnings.list(now), signer_fault, ..status };
                 answer(reply, Ok((status, self.protocol.cluster().clone())));
             }
             Command::GetPeers(reply) => answer(reply, Ok(self.protocol.peers(now))),
@@ -120,6 +121,8 @@ impl<H: Host> Core<H> {
     ) -> Result<(), Error> {
         if self.stands_by() {
             return Err(PublishError::StandsBy.into());
+        } else if let Some(fault) = self.signing.stopped_by.clone() {
+            return Err(PublishError::Signer(attempt.slot, fault).into());
         }
         // An event that ends an earlier attempt at this slot must not be taken for this one's.
         self.drain();

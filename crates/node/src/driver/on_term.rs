@@ -15,9 +15,11 @@ impl<H: Host> Core<H> {
     /// Goes by `term` from now on, and has it stored.
     pub(super) fn enter_term(&mut self, term: Term) -> Result<(), Error> {
         let protocol = self.protocol.ledger();
-        if is_news(term, protocol.term())? {
-            protocol.change_keys(self.now, self.signing.host.in_term(Some(term)));
+        let is_news = is_news(term, protocol.term())?;
+        protocol.change_keys(self.now, self.signing.host.in_term(Some(term)));
+        if is_news {
             protocol.record_term(term);
+            self.signing.stopped_by = None;
             let (number, holder) = (term.number, term.holder);
             match self.stands_by() {
                 true => {

@@ -1,11 +1,11 @@
-//! A spare takes over from a validator that holds its own signing key.
+//! A spare takes over from a validator that holds its own signing key, and a key that is in use twice stops signing.
 
 use std::net::Ipv4Addr;
 
 use kestrel_node::protocol::PublishError;
 use kestrel_node::{
-    BlockRef, Config, Error, FeedPolicy, Lane, Node, ScheduleKind, SecretKey, Slot, StartError,
-    TakeoverError, Ticket, generate_key,
+    BlockRef, Config, Error, FeedPolicy, Lane, Node, ScheduleKind, SecretKey, SignerFault, Slot,
+    StartError, TakeoverError, Ticket, generate_key,
 };
 
 use crate::rig::*;
@@ -13,7 +13,7 @@ use crate::rig::*;
 const SPARE: usize = 2;
 const STANDS_BY: Result<BlockRef, Error> = Err(Error::Publish(PublishError::StandsBy));
 
-/// Validator 0 on its first host, a peer, and a spare of validator 0. No slot ends within a test.
+/// Validator 0 on its first host, a peer, and a spare of validator 0. Slots follow consensus, and are long.
 struct Hosts {
     rig: Rig,
     old: Node,
@@ -27,7 +27,7 @@ fn config(rig: &Rig, index: usize) -> Config {
     if index >= SPARE {
         config.spare_key = Some(std::mem::replace(&mut config.key, rig.keys[0].clone()));
         config.upstreams = vec![rig.file.validators[1].address.to_string().parse().unwrap()];
-        config.bind = Some(free_address(Ipv4Addr::LOCALHOST.into()));
+        config.public_address = Some(free_address(Ipv4Addr::LOCALHOST.into()));
     }
     config
 }
@@ -43,11 +43,16 @@ impl Hosts {
     async fn start(lanes: u64) -> Result<Self, Error> {
         let mut rig = Rig::new(2);
         rig.keys.extend([generate_key(), generate_key()]);
-        (rig.file.schedule, rig.file.slot_ms) = (ScheduleKind::Consensus, 120_000);
+        (rig.file.schedule, rig.file.slot_ms) = (ScheduleKind::Consensus, 20_000);
         (rig.file.lanes, rig.file.leaders) = (lanes.try_into().unwrap(), Vec::new());
         let (old, peer) = (start(config(&rig, 0)).await?, start(config(&rig, 1)).await?);
         old.allow_signing_from(Slot(0)).await?;
-        Ok(Self { spare: start(config(&rig, SPARE)).await?, old, peer, rig })
+        let spare = start(config(&rig, SPARE)).await?;
+        // A block that a node has missed is repaired only once its slot is over.
+        while peer.status().await?.feed.feeding.is_empty() {
+            pause().await;
+        }
+        Ok(Self { rig, old, peer, spare })
     }
 
     async fn restart(&self, node: &Node, index: usize) -> Result<Node, Error> {
@@ -182,5 +187,119 @@ fn a_takeover_that_could_not_work_is_refused_before_the_validator_is_disturbed()
         assert_eq!(old.hand_over(&bid).await, Err(PublishError::NoSigningFloor.into()));
         assert!(!old.status().await?.stands_by);
         Ok(())
+    });
+}
+
+/// Waits until the node has stopped signing, and returns how it knew to.
+async fn stop_of(node: &Node) -> Result<String, Error> {
+    loop {
+        if let Some(SignerFault::KeyInUseTwice(sign)) = node.status().await?.signer_fault {
+            node.open_slot(Slot(99), node.key()).await?;
+            let refusal = node.publish(Slot(99), None, "block").await.unwrap_err();
+            assert!(refusal.to_string().contains("its key is in use twice"), "{refusal}");
+            return Ok(sign);
+        }
+        pause().await;
+    }
+}
+
+impl Hosts {
+    /// Another node with validator 0's key, which is no spare. Only one that `announces` itself is sent anything.
+    async fn copy(&self, announces: bool) -> Result<Node, Error> {
+        let mut config = config(&self.rig, SPARE + 1);
+        (config.spare_key, config.bind) = (None, config.public_address);
+        config.upstreams.clear();
+        config.public_address.take_if(|_| !announces);
+        let copy = start(config).await?;
+        copy.allow_signing_from(Slot(0)).await.map(|()| copy)
+    }
+}
+
+// Bug 335.
+#[test]
+fn a_node_stops_signing_once_it_sees_a_block_of_its_own_slot_that_it_has_not_signed() {
+    for lanes in [1, 2] {
+        run(async {
+            let hosts = Hosts::start(lanes).await?;
+            hosts.old.open_slot(Slot(3), hosts.old.key()).await?;
+            let copy = hosts.copy(false).await?;
+            hosts.old.await_block(hosts.publish(&copy, 3).await?.id).await?;
+            assert_eq!(stop_of(&hosts.old).await?, "another node has signed slot 3 with it");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_node_stops_signing_once_it_sees_that_another_has_signed_the_same_slot() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let copy = hosts.copy(false).await?;
+        let mut publishers = Vec::new();
+        for node in [&hosts.peer, &hosts.old, &copy] {
+            node.open_slot(Slot(3), copy.key()).await?;
+        }
+        for node in [&hosts.old, &copy] {
+            publishers.push(node.begin_block(Slot(3), None).await?);
+        }
+        for (mut publisher, bytes) in publishers.into_iter().zip(["one", "two"]) {
+            publisher.append(bytes).await?;
+            publisher.sign().await?;
+        }
+        assert_eq!(stop_of(&hosts.old).await?, "another node has signed slot 3 with it");
+
+        copy.shutdown().await;
+        let old = hosts.restart(&hosts.old, 0).await?;
+        old.allow_signing_from(Slot(4)).await?;
+        hosts.publish(&old, 4).await.map(drop)
+    });
+}
+
+#[test]
+fn two_nodes_with_one_key_at_two_addresses_both_stop_before_either_has_signed() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let copy = hosts.copy(true).await?;
+        assert!(stop_of(&hosts.old).await?.ends_with(&copy.address().to_string()));
+        assert!(stop_of(&copy).await?.ends_with(&hosts.old.address().to_string()));
+        Ok(())
+    });
+}
+
+#[test]
+fn an_old_host_that_has_forgotten_its_handover_stands_by_and_its_successor_goes_on() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let Hosts { old, spare, rig, .. } = &hosts;
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        old.shutdown().await;
+        std::fs::remove_dir_all(config(rig, 0).data_dir).unwrap();
+        let old = start(config(rig, 0)).await?;
+        while !old.status().await?.stands_by {
+            pause().await;
+        }
+        hosts.publish(spare, 1).await.map(drop)
+    });
+}
+
+#[test]
+fn the_blocks_of_its_earlier_process_or_host_do_not_stop_a_node() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let Hosts { old, spare, rig, .. } = &hosts;
+        let first = hosts.publish(old, 3).await?;
+        old.shutdown().await;
+        std::fs::remove_dir_all(config(rig, 0).data_dir).unwrap();
+        let old = start(config(rig, 0)).await?;
+        old.allow_signing_from(Slot(4)).await?;
+        old.open_slot(Slot(3), old.key()).await?;
+        old.await_block(first.id).await?;
+        let second = hosts.publish(&old, 4).await?;
+
+        spare.allow_signing_from(Slot(0)).await?;
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        spare.open_slot(Slot(4), spare.key()).await?;
+        spare.await_block(second.id).await?;
+        hosts.publish(spare, 5).await.map(drop)
     });
 }

@@ -51,6 +51,7 @@ impl Protocol {
         let cluster = Ledger::cluster_after(cluster, &recovered)?;
         let follow = Follow::new(&identity);
         let mut link = Link::new(cluster, identity, compute.clone(), now);
+        link.env.term = recovered.instructions.term.map_or(0, |term| term.number);
         let mut broadcast = Broadcast::new(&link, compute);
         let ledger = Ledger::new(&mut link, &mut broadcast, recovered);
         let mut this = Self { link, broadcast, ledger, follow };

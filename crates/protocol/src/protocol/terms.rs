@@ -14,6 +14,7 @@ impl Protocol {
 
     /// Stores a term, and raises the floor to the term's. A process that has no floor still needs one.
     pub fn record_term(&mut self, term: Term) {
+        self.link.env.term = term.number;
         self.ledger.record_term(&self.link, &mut self.broadcast, term);
         self.take_outputs();
     }

@@ -148,12 +148,17 @@ impl Records {
             shared_path.display(),
             own_path.display()
         );
-        let create_shared = || create(&shared_path, highest);
+        let create_shared = || match create(&shared_path, highest) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            created => created,
+        };
         let shared = match shared.is_none().then(create_shared) {
             None => shared,
             Some(Err(error)) if own.is_some() && is_read_only(&error) => None,
             Some(created) => Some(Record::open_created(&shared_path, created)?),
         };
+        // Another signer may have made the shared record first, and have signed since.
+        let highest = highest.max(read(&shared)?);
         let own = match own {
             Some(own) => own,
             None => Record::open_created(own_path, create(own_path, highest))?,
@@ -366,6 +371,27 @@ mod tests {
         hold_briefly();
         assert_eq!(open("second").unwrap().highest(), Some(Slot(7)));
         assert!(open("first").is_err(), "a signer's own record is its alone");
+    }
+
+    // Bug 650.
+    #[test]
+    fn two_signers_of_a_new_key_may_start_at_once() {
+        for _ in 0..10 {
+            let dir = tempfile::tempdir().unwrap();
+            let (key_file, key) = (dir.path().join("key"), kestrel_node::generate_key().public());
+            note_new_key(&key_file, key).unwrap();
+            let open =
+                |own| Records::open(&key_file, key, &dir.path().join(own), ClusterId([1; 32]));
+            std::thread::scope(|scope| {
+                for own in ["first", "second"] {
+                    // A slow disk may keep one waiting for the other's lock.
+                    let is_busy = |it: &anyhow::Error| it.to_string().contains("is using");
+                    scope.spawn(move || {
+                        open(own).inspect_err(|it| assert!(is_busy(it), "{it:#}")).is_ok()
+                    });
+                }
+            });
+        }
     }
 
     #[test]

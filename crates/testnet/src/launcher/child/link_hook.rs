@@ -151,6 +151,10 @@ fn release(wire: &mut Wire, to: ValidatorIndex, datagram: Datagram) {
 }
 
 impl Hook for LinkHook {
+    fn shares_key(&self) -> bool {
+        self.adversary.is_some()
+    }
+
     fn outgoing(&mut self, wire: &mut Wire, transmit: Transmit) {
         let (now, peer) = (self.now(wire), transmit.to);
         let guest = || self.node_at.get(&wire.protocol().guest_address(peer)?).copied();

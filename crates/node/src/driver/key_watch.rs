@@ -1,0 +1,53 @@
+//! Learning that another node uses this one's key, after which this one signs nothing.
+//!
+//! Only what takes the key to make counts as a sign of that, and only if no earlier process or host can have made it.
+//! So neither a replay nor a restart gives one.
+
+use std::cmp::Ordering;
+
+use kestrel_protocol::{Event, SignerFault};
+
+use super::core::{Core, Host};
+use crate::layers::Layers;
+
+impl<H: Host> Core<H> {
+    /// Looks for a signature of this node's key that the node has not made, in a slot that only it may sign.
+    pub(super) fn watch_signatures(&mut self, event: &Event) {
+        let (place, signer, is_twice) = match event {
+            Event::Verified(info) | Event::Complete { info, .. } => {
+                (info.block.slot, info.signer, false)
+            }
+            Event::Equivocation(proof) => (proof.slot(), proof.signer(), true),
+            _ => return,
+        };
+        if signer == self.protocol.keys().key
+            && let Some(is_own) = self.protocol.broadcast().may_have_signed(&self.protocol, place)
+            && (is_twice || !is_own)
+        {
+            let slot = self.protocol.cluster().lanes().slot_of(place);
+            self.stop_signing(|| format!("another node has signed slot {slot} with it"));
+        }
+    }
+
+    /// Looks for another process that answers under this node's key. If their terms differ, the earlier has been
+    /// replaced, and must not stop or disturb its successor.
+    pub(super) fn watch_for_twin(&mut self) {
+        let Some(twin) = self.protocol.twin().filter(|_| !self.stands_by()) else { return };
+        match (twin.term.cmp(&self.protocol.env.term), &mut self.protocol) {
+            (Ordering::Less, _) => {}
+            (Ordering::Greater, Layers::Full(protocol)) => {
+                protocol.change_keys(self.now, self.signing.host.standing_by());
+                let (term, address) = (twin.term, twin.address);
+                tracing::warn!(term, %address, "a host of a later term answers, so this node stands by");
+            }
+            _ => self.stop_signing(|| format!("another node answers with it at {}", twin.address)),
+        }
+    }
+
+    fn stop_signing(&mut self, sign: impl FnOnce() -> String) {
+        if self.signing.stopped_by.is_none() && !self.host.shares_key() {
+            let fault = self.signing.stopped_by.insert(SignerFault::KeyInUseTwice(sign()));
+            tracing::error!("{fault}");
+        }
+    }
+}
