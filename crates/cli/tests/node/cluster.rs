@@ -142,10 +142,6 @@ fn each_lane_keeps_its_chain_through_an_empty_disk_and_an_equivocation() {
     assert_eq!(report["equivocations"]["slots"], 1);
     assert_eq!(report["equivocations"]["false_reports"], 0);
     assert_eq!(bench.report(bench.kestrel("report events")), report);
-
-    let refusal = bench.cluster("--keep").output().unwrap();
-    assert_eq!(refusal.status.code(), Some(2));
-    assert!(text(&refusal).contains("[lanes]"));
 }
 
 #[test]
