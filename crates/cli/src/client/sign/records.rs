@@ -305,7 +305,9 @@ impl Record {
 
 /// Makes a record, which has its whole line before it has its name. It never replaces another.
 fn create(path: &Path, slot: Option<Slot>) -> io::Result<()> {
-    let scratch = path.with_added_extension(format!("new-{}", std::process::id()));
+    // Signers in different containers may have the same process id.
+    let scratch =
+        path.with_added_extension(format!("new-{}", kestrel_node::generate_key().public()));
     let mut file = File::create(&scratch)?;
     let written = file.write_all(line(slot).as_bytes()).and_then(|()| file.sync_all());
     written.and_then(|()| fs::hard_link(&scratch, path)).and(fs::remove_file(&scratch))
