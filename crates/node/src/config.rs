@@ -142,7 +142,7 @@ pub struct Config {
     pub turn: Duration,
     /// The most threads that may be started to help the packet thread with sending.
     pub max_send_threads: usize,
-    /// How many threads check signatures and rebuild sets while blocks come at over 130 MB/s or so. They do not run
+    /// How many threads check signatures and rebuild sets above about 130 MB/s, or while the node is behind. They do not run
     /// at lower rates. With 0, the packet thread always does that itself.
     pub max_worker_threads: usize,
     /// How many threads read the socket and drop junk during a flood. A [`Hook`] does not see the
