@@ -226,7 +226,7 @@ The first release: wire format 5, disk format 6, proof format 2, API `kestrel.v1
 - `capacity_bytes_per_second` allows for the loss that the node measures. A signer that has had no time to answer is not blamed.
 - An overloaded node holds less memory: it keeps under two blocks' worth of the shreds that it could not use in time.
 - A garbler is refused by its whole key, so it cannot get an honest relay refused by making a key that starts alike.
-- Disk format 4 replaces the unreleased format 3. Slots' files and archived objects are in [nested directories](../docs/storage.md#buckets), so
+- Disk format 4 replaces the unreleased format 3. Slots' files and archived objects are in nested directories, so
   numbering slots by height and round no longer costs a directory for each block. An archive that was written before must not be reused.
 - Wire format 4 replaces the unreleased format 3. A slot has up to 29 later waves, which all go through heads, so the kinds of
   datagram have moved. An acknowledgement gives a shortfall, and a report can no longer decline the waves. Duty caps are raised by one

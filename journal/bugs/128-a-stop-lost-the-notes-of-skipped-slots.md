@@ -12,7 +12,7 @@ Notes were made only after the root was told. They waited in the protocol's memo
 ## Fix
 
 The protocol keeps no notes. It hands each to the store when the slot is opened, so the note is ahead of any later root in the one queue, which a stop drains.
-The store writes it into [a table](../../docs/storage.md#notes-of-leaders) whose room is set aside, and notes that follow each other share a sync. A rooted slot's cell is freed, and the others move to their buckets many at a time.
+The store writes it into [a table](../../docs/storage.md#the-index) whose room is set aside, and notes that follow each other share a sync. A rooted slot's cell is freed, and the others move to their buckets many at a time.
 A note that fails is tried again before each root, and is no disk fault, so an unwritable `leaders` cannot make that come and go.
 
 That also ends [bug 122](122-an-old-opening-left-no-note.md), and the case of [bug 80](80-the-leader-of-a-skipped-slot-is-unknown.md) in which nodes restart before the root. Bug 80 says when a note can still be lost.
