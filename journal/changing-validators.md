@@ -20,7 +20,7 @@ govern all the forgotten slots after a restart, and would void their proofs. If 
 **Reusing indices.** A generation number in every index would have made each lookup on the packet path fallible. Instead a released index
 rests for a slot and 3 s, and until the store has answered its queries. Only then is everything that the node keeps by it wiped.
 
-**Measured** by [`many_epochs.rs`](../crates/explorer/tests/many_epochs.rs): one whole node on a disk in memory, 150 members, and at each
+**Measured** by [`many_epochs.rs`](../crates/explorer/tests/explorer/many_epochs.rs): one whole node on a disk in memory, 150 members, and at each
 height of 200 ms a block, new stakes for all, and three new keys.
 
     EPOCHS=100000 cargo test -p kestrel-explorer --test many_epochs -- --nocapture

@@ -82,7 +82,7 @@ fact now settles that. A node offers a feed only while it has a way to the valid
 
 These were open at first. See bugs 34, [55](bugs/55-an-upstream-came-between-a-follower-and-another.md) and 76 for what has been done since.
 
-**Feeders that withhold are worse than dead ones.** [The simulator's test](../crates/sim/tests/followers.rs) has 50 followers, with links and blocks an
+**Feeders that withhold are worse than dead ones.** [The simulator's test](../crates/sim/tests/sim/followers.rs) has 50 followers, with links and blocks an
 eighth of the size. At `993c902`, on seeds 0 to 11, every follower had every block within 2.1 s when a tenth of the feeders died. When they withheld instead,
 seeds 0 to 7 gave these waits. The present rule, which is the last, still misses 3 s on one seed.
 
