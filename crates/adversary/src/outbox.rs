@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    Authenticator, Body, Message, Nonce, Packet, RelayMapPart, Route, Time, ValidatorIndex,
+    Authenticator, Body, Message, Nonce, Packet, RelayMapPart, Time, ValidatorIndex,
 };
 use kestrel_scenario::rng::Rng;
 use kestrel_scenario::time::Micros;
@@ -28,15 +28,9 @@ impl Datagram {
         }
     }
 
-    /// Whether it is anything but a shred for a node that may lack it. A shred that is only shown
-    /// as evidence is control traffic too.
+    /// Whether it is [control traffic](Body::is_control), or no packet at all.
     pub fn is_control(&self) -> bool {
-        match self {
-            Self::Packet(packet) => {
-                matches!(packet.body, Body::Message(_) | Body::Shred(Route::Evidence, _))
-            }
-            Self::Raw(_) => true,
-        }
+        self.body().is_none_or(Body::is_control)
     }
 
     /// What it carries, if it is a packet.

@@ -7,7 +7,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use kestrel_protocol::{Event, Greeting, Time, Transmit, ValidatorIndex};
+use kestrel_protocol::{Event, Greeting, Parcel, Time, Transmit, ValidatorIndex};
 
 use crate::layers::Layers;
 use crate::net::outbox::{Datagrams, Outbox};
@@ -21,6 +21,12 @@ pub trait Hook: Send {
     /// others to feed it.
     fn outgoing(&mut self, wire: &mut Wire, transmit: Transmit) {
         wire.send(transmit);
+    }
+
+    /// Called for the packets that leave together for one peer. By default it gives a copy of each to
+    /// [`Self::outgoing`]. A hook that only delays or drops packets can save those copies.
+    fn outgoing_parcel(&mut self, wire: &mut Wire, parcel: Parcel) {
+        parcel.for_each(|transmit| self.outgoing(wire, transmit));
     }
 
     /// Called for each greeting that the node wants to send.
@@ -75,6 +81,12 @@ impl Wire<'_> {
     pub fn send(&mut self, transmit: Transmit) {
         let Transmit { to, packet, is_bulk } = transmit;
         self.outbox.push(self.protocol, to, Datagrams::Packet(packet), is_bulk);
+    }
+
+    /// Puts a parcel's packets on the network.
+    pub fn send_parcel(&mut self, parcel: Parcel) {
+        let Parcel { to, is_bulk, .. } = parcel;
+        self.outbox.push(self.protocol, to, Datagrams::Parcel(parcel), is_bulk);
     }
 
     /// Puts a greeting on the network.

@@ -62,7 +62,7 @@ impl Run {
 
 /// Packets of one length, to send to one peer now. Their MACs are made only as they are written, which
 /// any thread can do. As an iterator it gives them one by one.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Parcel {
     /// The receiver, as in a [`Transmit`].
     pub to: ValidatorIndex,
@@ -72,7 +72,7 @@ pub struct Parcel {
     pub(super) contents: Contents,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum Contents {
     One(Option<Body>),
     Part(Run, Range<usize>),
@@ -88,6 +88,17 @@ impl Parcel {
             Contents::One(body) => body.as_slice(),
             Contents::Part(run, part) => &run.bodies()[part.clone()],
         }
+    }
+
+    /// Takes off its first packet, and copies none of its bytes.
+    pub fn split_first(&mut self) -> Option<Self> {
+        let contents = match &mut self.contents {
+            Contents::One(body) => Contents::One(Some(body.take()?)),
+            Contents::Part(run, part) => {
+                part.next().map(|first| Contents::Part(run.clone(), first..first + 1))?
+            }
+        };
+        Some(Self { sealer: self.sealer.clone(), contents, ..*self })
     }
 
     /// Appends its datagrams, end to end.

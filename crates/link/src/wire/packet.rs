@@ -118,6 +118,12 @@ impl Body {
         ENVELOPE_BYTES + len
     }
 
+    /// Whether it is anything but a shred for a node that may lack it. A shred that is only shown
+    /// as evidence is control traffic too.
+    pub fn is_control(&self) -> bool {
+        matches!(self, Self::Message(_) | Self::Shred(Route::Evidence, _))
+    }
+
     /// Whether it is a shred on its way down a tree.
     pub(crate) fn is_in_wave(&self) -> bool {
         matches!(self, Self::Bare(..) | Self::Shred(Route::Tree(_) | Route::Head(_), _))

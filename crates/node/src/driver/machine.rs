@@ -71,7 +71,7 @@ impl Host for Machine {
         let Parcel { to, is_bulk, .. } = parcel;
         match self.hook_and_wire(now, protocol) {
             None => self.outbox.push(protocol, to, Datagrams::Parcel(parcel), is_bulk),
-            Some((hook, mut wire)) => parcel.for_each(|it| hook.outgoing(&mut wire, it)),
+            Some((hook, mut wire)) => hook.outgoing_parcel(&mut wire, parcel),
         }
     }
 

@@ -214,6 +214,8 @@ pub struct Link {
     node: usize,
     rng: Rng,
     jitter: Micros,
+    /// For how long the runner may have kept an arrival waiting for others.
+    bunching: Micros,
     lost_last: bool,
     egress: Queue,
     ingress: Queue,
@@ -232,6 +234,7 @@ impl Link {
             network,
             node,
             rng,
+            bunching: 0,
             lost_last: false,
             egress,
             ingress,
@@ -241,11 +244,11 @@ impl Link {
     }
 
     /// Reduces the link's jitter by `jitter`, for a runner whose own timing already adds up to that
-    /// much. Such a runner bunches arrivals that a real link would have spread, so their queue is
-    /// lengthened by as much.
+    /// much. Such a runner bunches arrivals that a real link would have spread, so they are taken to
+    /// have reached their queue that much earlier.
     pub fn beside_jitter(mut self, jitter: Micros) -> Self {
         self.ingress.longest_wait += jitter;
-        Self { jitter: (self.jitter - jitter).max(0), ..self }
+        Self { jitter: (self.jitter - jitter).max(0), bunching: jitter, ..self }
     }
 
     /// Sends a datagram with `len` bytes of UDP payload, and returns the copies that arrive: none,
@@ -281,7 +284,8 @@ impl Link {
     /// Queues a datagram that arrived at `at`, and returns when the node gets it, or `None` if the
     /// queue is full. Arrivals must be given roughly in the order of their times.
     pub fn receive(&mut self, at: Micros, len: usize) -> Option<Micros> {
-        self.ingress.pass(at, len, self.network.capacity(self.node, at))
+        let capacity = self.network.capacity(self.node, at);
+        Some(self.ingress.pass(at - self.bunching, len, capacity)?.max(at))
     }
 
     /// What this link has sent and lost. `bytes_addressed` is left at 0, because only the runner

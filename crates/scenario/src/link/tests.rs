@@ -167,3 +167,11 @@ fn bytes_count_as_sent_to_a_dead_node_only_while_it_is_down() {
     }
     assert_eq!(link.counters().bytes_to_dead, 100);
 }
+
+#[test]
+fn a_bunch_of_arrivals_waits_only_if_the_link_could_not_have_brought_it_meanwhile() {
+    let mut link = links("link_mbit = 1000").remove(0).beside_jitter(2 * MILLI);
+    // Each takes 10 µs.
+    let waits = Vec::from_iter((0..300).map(|_| link.receive(SECOND, 1222).unwrap() - SECOND));
+    assert_eq!((waits[0], waits[199], waits[200], waits[299]), (0, 0, 10, MILLI));
+}

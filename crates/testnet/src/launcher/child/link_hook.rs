@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
+use arrayvec::ArrayVec;
 use kestrel_adversary::{Adversary, Datagram};
 use kestrel_node::{Hook, Wire};
-use kestrel_protocol::{Cluster, Greeting, Time, Transmit, Uncached, ValidatorIndex};
-use kestrel_scenario::link::{Link, Network};
+use kestrel_protocol::{Body, Cluster, Greeting, Parcel, Time, Transmit, Uncached, ValidatorIndex};
+use kestrel_scenario::link::{Arrival, Link, Network};
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 use tokio::sync::mpsc::UnboundedSender;
@@ -24,6 +25,7 @@ use super::{ChildMessage, Tally};
 /// Packets that are all delayed until the same time.
 #[derive(Default)]
 struct Held {
+    parcels: Vec<Parcel>,
     leaving: Vec<(ValidatorIndex, Datagram)>,
     arriving: Vec<Vec<u8>>,
 }
@@ -85,29 +87,40 @@ impl LinkHook {
         (wire.now().0 / 1_000) as Micros - self.genesis
     }
 
-    fn send(&mut self, wire: &mut Wire, to: usize, datagram: Datagram) {
-        let (now, len, peer) = (self.now(wire), datagram.wire_len(), ValidatorIndex(to as u32));
-        if datagram.is_control() {
-            self.link.count_control_packet(now, datagram.body());
-        }
-        let arrivals = self.link.send(now, to, len);
-        let copies = std::iter::repeat_n(datagram, arrivals.len());
-        for (arrival, mut copy) in arrivals.zip(copies) {
-            if self.crashed[to].iter().any(|span| span.contains(arrival.at)) {
-                continue;
-            }
-            if let Some(damage) = arrival.damage {
-                let mut bytes = copy.to_bytes();
-                damage.apply(&mut bytes);
-                copy = Datagram::Raw(bytes.into());
-            }
-            if arrival.at <= now {
-                release(wire, peer, copy);
-            } else {
-                self.held_until(arrival.at).leaving.push((peer, copy));
-            }
+    /// Counts a datagram of `len` bytes, and returns the copies of it that arrive.
+    fn travel(
+        &mut self,
+        now: Micros,
+        to: usize,
+        (body, len): (Option<&Body>, usize),
+    ) -> ArrayVec<Arrival, 2> {
+        if body.is_none_or(Body::is_control) {
+            self.link.count_control_packet(now, body);
         }
         self.untallied.push((to, len));
+        let is_up = |it: &Arrival| !self.crashed[to].iter().any(|span| span.contains(it.at));
+        self.link.send(now, to, len).filter(is_up).collect()
+    }
+
+    fn send(&mut self, wire: &mut Wire, to: usize, datagram: Datagram) {
+        let arrivals = self.travel(self.now(wire), to, (datagram.body(), datagram.wire_len()));
+        for (copy, arrival) in std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals) {
+            self.send_copy(wire, to, copy, arrival);
+        }
+    }
+
+    fn send_copy(&mut self, wire: &mut Wire, to: usize, mut copy: Datagram, arrival: Arrival) {
+        let peer = ValidatorIndex(to as u32);
+        if let Some(damage) = arrival.damage {
+            let mut bytes = copy.to_bytes();
+            damage.apply(&mut bytes);
+            copy = Datagram::Raw(bytes.into());
+        }
+        if arrival.at <= self.now(wire) {
+            release(wire, peer, copy);
+        } else {
+            self.held_until(arrival.at).leaving.push((peer, copy));
+        }
     }
 
     /// Updates the shared tally once a tick. Taking the lock for each packet would add a tenth to
@@ -169,6 +182,31 @@ impl Hook for LinkHook {
         self.drain_adversary(wire);
     }
 
+    /// A shred that waits for many peers is held once. A copy for each would take much of the packet thread's time.
+    fn outgoing_parcel(&mut self, wire: &mut Wire, mut parcel: Parcel) {
+        if self.adversary.is_some() || parcel.to.is_guest() {
+            return parcel.for_each(|transmit| self.outgoing(wire, transmit));
+        }
+        let (now, to) = (self.now(wire), parcel.to.get());
+        // The scenario's link has already put the packets in their order.
+        parcel.is_bulk = false;
+        while let Some(packet) = parcel.split_first() {
+            let body = &packet.bodies()[0];
+            let arrivals = self.travel(now, to, (Some(body), body.wire_len()));
+            for (copy, arrival) in std::iter::repeat_n(packet, arrivals.len()).zip(arrivals) {
+                if arrival.damage.is_some() {
+                    copy.for_each(|it| {
+                        self.send_copy(wire, to, Datagram::Packet(it.packet), arrival)
+                    });
+                } else if arrival.at <= now {
+                    wire.send_parcel(copy);
+                } else {
+                    self.held_until(arrival.at).parcels.push(copy);
+                }
+            }
+        }
+    }
+
     fn outgoing_greeting(&mut self, wire: &mut Wire, to: SocketAddr, greeting: Greeting) {
         match self.node_at.get(&to) {
             Some(&node) => self.send(wire, node, Datagram::Raw(greeting.to_bytes().into())),
@@ -193,6 +231,7 @@ impl Hook for LinkHook {
         let now = self.now(wire);
         while let Some(due) = self.held.first_entry().filter(|first| *first.key() <= now) {
             let mut held = due.remove();
+            held.parcels.drain(..).for_each(|parcel| wire.send_parcel(parcel));
             held.leaving.drain(..).for_each(|(to, datagram)| release(wire, to, datagram));
             wire.deliver(&Vec::from_iter(held.arriving.iter().map(Vec::as_slice)));
             held.arriving.clear();
