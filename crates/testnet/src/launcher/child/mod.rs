@@ -76,9 +76,10 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     if config.turn.as_millis() >= LONGEST_TURN_MS as u128 {
         process::wake_lazily();
     }
-    if script.world.nodes[node].link_mbit > 0 {
+    let has_junk = script.faults.iter().any(|it| it.kind.is_dishonest());
+    if has_junk && script.world.nodes[node].link_mbit > 0 {
         // Junk must use up its share of the link's capacity, so it may not be filtered out before
-        // the link hook sees it.
+        // the link hook sees it. The packet thread must then also read and send for itself.
         config.flood_filter_threads = 0;
     }
     let api = Options { listen: vec![layout.api(node)], ..Options::default() };
