@@ -250,6 +250,10 @@ impl Ledger {
 
         let inherited = reason.filter(|&it| it == Reason::Asked).unwrap_or(Reason::Ancestor);
         match self.wants.chain(&self.forks, block, inherited) {
+            // Such a block brings no root nearer, and a node that is behind has too many roots to look through each time.
+            Trace::Lacks(_) if self.forks[block.slot].awaited_start().is_none() => {
+                return broadcast.fetcher.schedule_round(link.env.now);
+            }
             // The way to a root is fetched forwards.
             Trace::Connected if self.finality[block.slot].latest_waiting().is_none() => {}
             Trace::Connected | Trace::Lacks(_) => broadcast.fetcher.schedule_round(link.env.now),
