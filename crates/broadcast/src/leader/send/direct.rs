@@ -10,6 +10,7 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
+use kestrel_link::io::run;
 use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{Body, Route};
@@ -28,7 +29,7 @@ pub(super) struct Direct {
     pub(super) recipients: Vec<ValidatorIndex>,
     runs: VecDeque<Run>,
     /// The packets of the present turn, and how many recipients have had it.
-    turn: Vec<Body>,
+    turn: Option<run::Run>,
     served: usize,
 }
 
@@ -48,7 +49,7 @@ impl Direct {
         while !self.is_empty() {
             if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
                 return Some(go_on);
-            } else if self.turn.is_empty() {
+            } else if self.turn.is_none() {
                 if pace.backlog(env.now) > BURST + env.lateness {
                     return Some(pace.drains_to(BURST / 2));
                 }
@@ -56,7 +57,8 @@ impl Direct {
                     env,
                     BURST.div_duration_f64(rate.time_for(BareShred::BYTES)) as usize,
                 );
-                let bytes = self.turn.iter().map(|body| body.wire_len() + IP_UDP_BYTES).sum();
+                let bytes =
+                    self.turn.iter().map(|it| it.wire_len() + it.len() * IP_UDP_BYTES).sum();
                 pace.charge(env.now, rate.time_for(bytes));
             }
             self.serve_next(env, out);
@@ -67,7 +69,7 @@ impl Direct {
     /// Sends all that is left, whatever the links allow.
     pub(super) fn flush(&mut self, env: &Env, out: &mut Outputs) {
         while !self.is_empty() {
-            if self.turn.is_empty() {
+            if self.turn.is_none() {
                 self.begin_turn(env, usize::MAX);
             }
             self.serve_next(env, out);
@@ -75,7 +77,7 @@ impl Direct {
     }
 
     fn is_empty(&self) -> bool {
-        self.turn.is_empty() && self.runs.is_empty()
+        self.turn.is_none() && self.runs.is_empty()
     }
 
     /// Makes the packets of the next turn: at least one, and otherwise at most `most`.
@@ -83,26 +85,26 @@ impl Direct {
         let Some(Run { set, first, count }) = self.runs.front_mut() else { return };
         let spacing = whole_shred_spacing(set.header().shape);
         let taken = (spacing - *first % spacing).min(most.max(1)).min(*count);
-        self.turn.extend((*first..*first + taken).map(|index| {
+        self.turn = Some(run::Run::new((*first..*first + taken).map(|index| {
             let shred = set.shared_shred(index as u8);
             match env.cluster.settings().bare_shreds && index % spacing != 0 {
                 true => Body::Bare(RelayMapId::DIRECT, BareShred::from(&shred)),
                 false => Body::Shred(Route::DIRECT, shred.into()),
             }
-        }));
+        })));
         (*first, *count) = (*first + taken, *count - taken);
         self.runs.pop_front_if(|run| run.count == 0);
     }
 
     fn serve_next(&mut self, env: &Env, out: &mut Outputs) {
-        if let Some(&to) = self.recipients.get(self.served) {
-            self.turn.iter().for_each(|body| out.send(env, to, body.clone()));
-            out.count_many(Counter::DirectShreds, self.turn.len());
+        if let Some((&to, turn)) = self.recipients.get(self.served).zip(self.turn.as_ref()) {
+            out.send_run(env, to, turn, false);
+            out.count_many(Counter::DirectShreds, turn.len());
         }
         self.served += 1;
         if self.served >= self.recipients.len() {
             self.served = 0;
-            self.turn.clear();
+            self.turn = None;
         }
     }
 }
