@@ -67,10 +67,14 @@ impl Watch {
         self.rota = members;
     }
 
-    /// The next member of the rota that has not been probed `since` then.
+    /// The next member of the rota that has not been probed `since` then. Until the loss is known, leaders send every
+    /// shred, so any member that has answered will do.
     pub(super) fn next(&mut self, since: Time, peers: &Peers) -> Option<ValidatorIndex> {
-        let is_due =
-            |peer: &_| peers.reach(*peer).probed_at <= since && !self.awaited.contains_key(peer);
+        let is_due = |peer: &_| {
+            let Reach { probed_at, unanswered, .. } = peers.reach(*peer);
+            let is_wanted = unanswered == 0 && peers.loss().is_none();
+            (probed_at <= since || is_wanted) && !self.awaited.contains_key(peer)
+        };
         std::iter::from_fn(|| self.rota.pop()).find(is_due)
     }
 

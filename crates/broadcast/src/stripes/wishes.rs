@@ -44,7 +44,7 @@ impl Stripes {
         ingest: &Ingest,
         suspects: Vec<ValidatorIndex>,
     ) {
-        self.returns.check(env.now, &ingest.assembly);
+        self.returns.check(env.now, &ingest.assembly, out.gauge.has_overflowed(env.now));
         self.probe_at = env.now + ROUND;
         self.parts.retain(|it| env.now < it.used_at + WISH_LIFETIME);
         self.parts.iter_mut().for_each(|it| it.leaves.sweep(env.now));

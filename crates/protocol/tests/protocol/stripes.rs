@@ -312,3 +312,14 @@ fn keys_with_little_stake_get_few_seats_and_a_whale_gets_no_more_than_its_cap() 
     // Two fifths of its link carry five fourths of the stream.
     assert!(seats(0..1).abs_diff(seats(0..300) * 5 / 4 / 300) <= 1);
 }
+
+#[test]
+fn heads_that_were_late_for_one_block_are_heads_of_the_next() {
+    let mut net = Net::new(striped(with_links(8, 1000)));
+    net.run_to_slot(0);
+    net.distance = |from, _| if from >= 5 { 150 } else { 20 };
+    broadcast(&mut net, 0);
+    net.distance = |_, _| 20;
+    let (_, sent) = broadcast(&mut net, 2);
+    assert!(sent.iter().any(|it| it.to >= 5 && matches!(it.body, Body::Shred(Route::Head(_), _))));
+}
