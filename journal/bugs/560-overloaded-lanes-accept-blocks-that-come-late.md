@@ -1,6 +1,6 @@
 # 560. Overloaded lanes accept blocks that come late or never
 
-This bug is open. Its cause is narrowed down but not proved, and it has no test.
+The collapse is fixed. The aim of delivering 80% of what the cluster can carry is missed: it is about two thirds.
 
 ## How it showed
 
@@ -38,19 +38,51 @@ Relays also gave up about a sixth of their shreds. That counter does not say whe
 
 Whether the sockets overflow from bursts or from a lack of processor time was not measured.
 
-## Likely cause, from reading the code
+## The causes
 
-1. **A block that exceeds its lane's share is still sent if the lane is free.** `Throttle::holds_back` times the lane by `Links::peak`, which leaves no margin.
-   Four times the logged shares is 68 to 127 MB/s, and 125 were accepted.
-2. **A turn is charged for fewer shreds than are sent.** `Links::of` assumes the shreds that the measured loss needs. Larger first waves, direct copies and laps are not charged.
-3. **A failed block frees its lane.** `Turns::is_taken` stops waiting once shreds stop coming, so a new block competes with the repair of the last.
+The simulator shows the same with four nodes at a fifth of their speed, which is the scenario of `lanes_that_overload_the_processors_are_slowed_and_what_they_send_arrives`.
 
-## Proposed fix, not tried
+| cause | change |
+| --- | --- |
+| Every lane sent at the members' whole pace, so four lanes came at four times that. Direct sets and copies ignored even a slowed lane's share. | A block takes its part of the pace, by the sizes of the lanes' blocks. |
+| A node whose socket overflowed took the higher of its two rates for its limit, and a leader sends far more than it reads. The limit then needed 5 s to come down. | After such an overflow only the received rate counts. |
+| A node that is run late kept the unfinished sets of one block only. With lanes that threw away the other arriving blocks, at every late tick. | It keeps a block's worth for each other lane, up to 48 MB. |
+| Lanes' shares went by what the others had sent, which leaves out their refused blocks. So the shares added up to more than one. | A lane that is sending is taken to want a block in every slot. |
+| Four nodes needed seconds to measure the loss, and until then sent all 256 shreds. The cap on that counted one lane's bytes. | They probe at the full rate until they know it, and the cap counts all lanes. |
+| A lane's next block began 125 ms early, to allow for travel that a local network does not have. | With lanes, that follows the measured round trips. |
+| A leader that was sending in one lane missed its turn in another. | It sends in as many as its own link carries. |
 
-Charge a turn for the packets that its block really causes, against the capacity with its margins. Find out why sets have about 200 shreds on a path whose only loss is overflow.
-Waiting for every unfinished block [has already failed](../turns.md).
+These are the MB/s that came within 1 s of leaving, on one seed, of 160 offered.
 
-## Not explained
+| build | on time | seconds of the run |
+| --- | --- | --- |
+| before | 3 | 3 to 7 |
+| the part of the pace, the received rate and the cap | 3 | 3 to 7 |
+| all but the last two changes | 32 | 3 to 7 |
+| all but the shorter overlap | 23 | 3 to 7 |
+| the same | 29 | 2 to 6 |
+| that, without the received rate | 14 | 2 to 6 |
+| that, without room for the other lanes' sets | 10 | 2 to 6 |
+| that, with the old shares | 12 | 2 to 6 |
+| all changes | 41, 44 | 3 to 6, 6 to 9 |
+| that, with the old overlap | 28, 44 | the same |
+| that, with the new overlap and a pace a ninth faster | 39, 39 | the same |
 
-Twenty real processes with 16 lanes and a restart had a p99 of 7 s, and a feed of 16 lanes had one of 2 s. Nothing yet ties either to this bug.
-One run of the former, cut to 100 slots on six cores of a busy machine, was starved and was stopped before its report.
+The five rows from "all but the shorter overlap" on also had that faster pace, and counted unfinished blocks towards a lane's usual size. The faster pace lost, and was one factor in `fastest_pace`.
+
+The real trial ran on six cores of a busy machine, once before and twice after.
+
+| | accepted | copies over 3 s late or lost | those were published in seconds | p99 |
+| --- | --- | --- | --- | --- |
+| before | 74 MB/s | 280 of 498 | 1 to 16 | 10.1 s |
+| after | 113 and 102 MB/s | 41 of 744, and 38 of 675 | 1 to 3, in the second run | 2.8 and 2.3 s |
+
+## Wrong guesses
+
+We had blamed the turns: that they were timed without a margin, were charged for too few shreds, and were freed by a failed block. None of those rules changed.
+
+## What is left
+
+- The same nodes carry 64 MB/s of streamed blocks, so 43 MB/s is two thirds. A measured limit is used to 72%, and the simulator charges a leader for coding the blocks that it refuses.
+- The blocks of an overload's first second are accepted before anything is measured, and come late.
+- A scenario cannot lower its load, so the test has the processors mend instead.

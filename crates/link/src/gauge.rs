@@ -38,6 +38,10 @@ const DRAIN_TIME: Duration = LAP.saturating_mul(4);
 /// Once a measurement is old, the node is taken to carry this many times what it has carried without a queue.
 const HEADROOM: f64 = 1.25;
 
+/// Repair doubles five times to reach its full rate. It halves about this many times as fast.
+const SLOW_START: Duration = CALM_DOUBLING_TIME.saturating_mul(5);
+const BACKWARD_SPEED: u32 = 8;
+
 /// The bytes that the node has handled since it started.
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
@@ -63,7 +67,16 @@ struct Lap {
     marks: ArrayVec<Mark, PANEL>,
     /// Whether traffic had paused before it, so that no rate can be measured across its start.
     follows_pause: bool,
-    has_overflowed: bool,
+    overflow: Option<Overflow>,
+}
+
+/// Which of a node's own buffers has dropped packets for want of room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Overflow {
+    /// The socket's, since packets came faster than they were read.
+    Receiving,
+    /// The queue for sending.
+    Sending,
 }
 
 impl Lap {
@@ -94,11 +107,18 @@ pub struct Gauge {
     seen: Option<Seen>,
     full_until: Time,
     overflowing_until: Time,
+    /// When the driver last read the socket, and from when the slow start of repair counts for what that has shown.
+    read_at: Time,
+    slow_start_from: Time,
     /// The latest rate of all traffic but repair.
     live: Option<Seen>,
 }
 
 impl Gauge {
+    pub(crate) fn new(started: Time) -> Self {
+        Self { slow_start_from: started, ..Self::default() }
+    }
+
     /// What the node is thought to carry each way; `None` if it has never been full. The figure grows with its age,
     /// since only more traffic can show that a link has mended.
     pub fn limit(&self, now: Time) -> Option<Rate> {
@@ -122,9 +142,20 @@ impl Gauge {
         self.limit(now).map_or(most, left).min(most)
     }
 
-    /// The part of its declared rate at which a process of this `age` asks for repair. If waves are reaching it, it
-    /// begins slowly enough to find its limit before it has crowded them out.
-    pub fn slow_start(&self, age: Duration) -> f64 {
+    /// Notes for how long the packets may have waited that the driver has just left in the socket. While they do wait,
+    /// the [slow start](Self::slow_start) runs backwards, so that repair has given way before a queue stands.
+    pub(crate) fn note_backlog(&mut self, now: Time, backlog: Duration) {
+        let passed = (now - std::mem::replace(&mut self.read_at, now)).min(STANDING_QUEUE);
+        if backlog > STANDING_QUEUE / 3 {
+            let from = self.slow_start_from.max(now - SLOW_START);
+            self.slow_start_from = now.min(from + passed * BACKWARD_SPEED);
+        }
+    }
+
+    /// The part of its declared rate at which this process asks for repair. If waves are reaching it,
+    /// it begins slowly enough to find its limit before it has crowded them out.
+    pub fn slow_start(&self, now: Time) -> f64 {
+        let age = now - self.slow_start_from;
         match self.traffic.received - self.traffic.repaired > BYTES_PER_PROBE {
             true => {
                 (2.0 * LEAST_SHARE_OF_DECLARED * age.div_duration_f64(CALM_DOUBLING_TIME).exp2())
@@ -189,10 +220,10 @@ impl Gauge {
     }
 
     /// Notes that the node's own buffers have dropped packets. They may be too small to show any delay.
-    pub fn note_overflow(&mut self, now: Time) {
+    pub(crate) fn note_overflow(&mut self, now: Time, overflow: Overflow) {
         self.overflowing_until = now + FULL_FOR;
         if let Some(lap) = self.laps.back_mut() {
-            lap.has_overflowed = true;
+            lap.overflow = Some(overflow);
         }
     }
 
@@ -209,18 +240,18 @@ impl Gauge {
             self.seen = self.seen.or_else(|| Some(Seen { rate: lap.usual_limit()?, at: now }));
             let answered = lap.marks.iter().filter(|it| it.queueing.is_some());
             match answered.min_by_key(|it| it.queueing).filter(|_| answers(&lap) > 1) {
-                Some(&mark) => {
-                    let has_queue = lap.has_overflowed || mark.queueing > Some(STANDING_QUEUE);
-                    self.measure(now, mark, has_queue, least);
+                Some(&mark) => self.measure(now, mark, lap.overflow, least),
+                None if lap.overflow.is_some() => {
+                    self.measure(now, lap.marks[0], lap.overflow, least)
                 }
-                None if lap.has_overflowed => self.measure(now, lap.marks[0], true, least),
                 None => {}
             }
         }
     }
 
     /// Measures the traffic up to `mark`, from an earlier one in the same state.
-    fn measure(&mut self, now: Time, mark: Mark, has_queue: bool, least: Rate) {
+    fn measure(&mut self, now: Time, mark: Mark, overflow: Option<Overflow>, least: Rate) {
+        let has_queue = overflow.is_some() || mark.queueing > Some(STANDING_QUEUE);
         let Some((from, _)) = self.anchor.filter(|&(_, had_queue)| had_queue == has_queue) else {
             self.anchor = Some((mark, has_queue));
             return;
@@ -239,6 +270,8 @@ impl Gauge {
         let live = sent.max(Rate::of(received - (after.repaired - before.repaired), took));
         self.live = Some(Seen { rate: live, at: now });
 
+        // What a node sends says nothing of how much it can read.
+        let sent = if overflow == Some(Overflow::Receiving) { Rate(0) } else { sent };
         let rate = sent.max(Rate::of(received, took));
         if has_queue && rate >= least {
             // The queue drains only at a lower rate. A full one has also dropped some of what counted as sent.
@@ -268,4 +301,25 @@ impl Gauge {
 /// free, or a node that is behind would stay so.
 pub fn left_beside(limit: Rate, traffic: Rate) -> Rate {
     Rate(limit.0.saturating_sub(traffic.0)).max(limit.times(1.0 - USABLE_SHARE))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The share of its rate that repair has after `total` ms, if the socket has a backlog for `behind` ms of every 400.
+    fn repair_after(total: u64, behind: u64) -> f64 {
+        let (mut gauge, began) = (Gauge::new(Time(0)), Time(0) + ms(10_000));
+        gauge.note_received(1 << 20, false);
+        for at in 0..total {
+            gauge.note_backlog(began + ms(at), ms(if at % 400 < behind { at % 400 } else { 0 }));
+        }
+        gauge.slow_start(began + ms(total))
+    }
+
+    #[test]
+    fn repair_gives_way_to_a_lasting_backlog_in_the_socket_and_not_to_a_blocks_burst() {
+        assert!(repair_after(150, 400) < 0.25);
+        assert_eq!(repair_after(4000, 40), 1.0);
+    }
 }

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::cluster::Cluster;
 use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
+use crate::gauge::Overflow;
 use crate::io::compute::Compute;
 use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
@@ -213,9 +214,21 @@ impl Link {
         self.moves.twin(&self.env, &self.out)
     }
 
-    /// Says that the socket or the queue for sending has dropped packets since the last call, for want of room.
+    /// Says, after each reading of the socket, since when packets may be waiting in it. [`Time::NEVER`] says that none
+    /// will. Peers then do not take those for lost, and repair gives way to them.
+    pub fn note_unread(&mut self, since: Time) {
+        self.env.unread_since = since;
+        self.out.gauge.note_backlog(self.env.now, self.env.now - since);
+    }
+
+    /// Says that the socket has dropped arriving packets since the last call, for want of room.
     pub fn note_overflow(&mut self) {
-        self.out.gauge.note_overflow(self.env.now);
+        self.out.gauge.note_overflow(self.env.now, Overflow::Receiving);
+    }
+
+    /// Says the same of the queue for sending.
+    pub fn note_send_overflow(&mut self) {
+        self.out.gauge.note_overflow(self.env.now, Overflow::Sending);
     }
 
     /// Declares the capacity of this node's link for the times when no running epoch lists the node.

@@ -224,6 +224,9 @@ impl Process {
                 },
             }
         }
+        let unread = self.inbox.front().map(|&(at, ..)| at).filter(|&at| at <= step);
+        let since = unread.map(|at| Time((self.epoch + at * MICRO) as u64));
+        self.protocol.note_unread(since.unwrap_or(Time::NEVER));
         if self.inbox.is_empty() {
             // Starting again at the front of the buffer keeps it in cache.
             self.inbox.clear();

@@ -51,8 +51,9 @@ impl Broadcast {
                 out.note_heard(env, from, nonce.time());
             }
             Message::Status(status) => {
-                let is_echo = self.leader.handle_status(env.now, from, &status);
                 let is_from_ward = self.partners.handle_status(env, &mut out.rng, from, &status);
+                let age = self.partners.circle.age_of_status(from);
+                let is_echo = self.leader.handle_status(env.now, from, (&status, age));
                 (is_echo || is_from_ward).then_some(()).ok_or(DropReason::Unsolicited)?;
             }
             Message::RelayMap(part) => {

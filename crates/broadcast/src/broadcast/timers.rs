@@ -163,8 +163,11 @@ impl Broadcast {
         self.leader.shrink_to(room);
         self.partners.pushes.shrink_to(largest);
         // The last slot that is kept may have nearly all its shreds.
-        let taken = self.leader.held_bytes() + largest / PAYLOAD_BYTES * MAX_DATAGRAM_BYTES;
-        self.ingest.assembly.shrink_to(room.saturating_sub(taken));
+        let shreds_of_a_block = largest / PAYLOAD_BYTES * MAX_DATAGRAM_BYTES;
+        let left = room.saturating_sub(self.leader.held_bytes() + shreds_of_a_block);
+        // Every other lane has a block arriving too.
+        let for_lanes = (link.env.lanes().count() - 1) * shreds_of_a_block;
+        self.ingest.assembly.shrink_to(left.max(for_lanes.min(STARVED_BYTES)));
     }
 
     /// Forgets how the slots that `doomed` picks were broadcast.

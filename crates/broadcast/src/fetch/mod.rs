@@ -45,7 +45,7 @@ use crate::ingest::assembly::{Assembly, Stage};
 /// Answers come in bursts, so after one packet the next round waits this long for the rest.
 const ROUND_DELAY: Duration = ms(3);
 
-/// A round is followed by a rest of this long for each set that it has visited, which is about twenty times what a
+/// A round is followed by a rest of this long for each block, place and set that it has visited, which is about twenty times what a
 /// visit takes. A node that is short of processor time lacks many sets, and must not spend that time on looking for them.
 const REST_PER_VISIT: Duration = Duration::from_micros(5);
 
@@ -168,8 +168,9 @@ impl Fetcher {
         self.requests.pace.end_round();
         self.wake_at = self.wake_at.min(wake_at).max(env.now + ROUND_DELAY);
         self.latest_round = env.now;
-        // A longer rest would leave some of the pace unused.
-        self.rests_until = env.now + (REST_PER_VISIT * visited as u32).min(pace::BURST);
+        // A longer rest leaves some of the pace unused, which is right only while repair has to give way.
+        let rest = (REST_PER_VISIT * visited as u32).min(pace::BURST);
+        self.rests_until = env.now + rest.div_f64(out.gauge.slow_start(env.now).sqrt());
         let before = std::mem::replace(&mut self.named, named);
         let newly_named = self.named.iter().filter(|&(set, it)| before.get(set) < Some(it));
         self.newly_named = newly_named.map(|(&set, _)| set).collect();

@@ -82,7 +82,7 @@ pub(super) struct Round<'a> {
     /// How many more sets may be requested, and how many more may be visited.
     window: usize,
     steps: usize,
-    /// The sets that all passes have visited.
+    /// The wanted blocks, and the places and sets that all passes have visited.
     visited: usize,
     pass: Pass,
     /// The overdue places of which no shred has come, as far as this pass has got.
@@ -111,7 +111,7 @@ impl<'a> Round<'a> {
             named: BTreeMap::new(),
             window: WINDOW / 2,
             steps: steps_per_round(timing.env),
-            visited: 0,
+            visited: plan.wants.len(),
             pass: Pass::Live,
             unseen: Vec::new(),
             held_back: false,
@@ -168,6 +168,7 @@ impl<'a> Round<'a> {
             self.wake_at = self.wake_at.min(now + delay.max(TAIL_PERIOD));
         }
         for slot in schedule.live_slots(now) {
+            self.visited += 1;
             let class = self.plan.places.get(&slot).copied().unwrap_or(Some(Class::Live));
             let is_taken = |class| self.takes(class, self.assembly.sets(slot).next().is_some());
             if class.is_some_and(is_taken) && self.has_come(self.timing.not_before(slot)) {

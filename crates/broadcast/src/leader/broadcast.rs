@@ -1,6 +1,8 @@
 //! The broadcast of one slot's block: its first wave, and the top-ups and laps that go beside it and after it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
@@ -10,7 +12,7 @@ use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::Time;
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::status::Status;
-use kestrel_shred::{CodedSet, PAYLOAD_BYTES, SecretKey, Slot};
+use kestrel_shred::{CodedSet, Lane, PAYLOAD_BYTES, SecretKey, Slot};
 
 use super::notice::Led;
 use super::outlook::Outlook;
@@ -38,12 +40,12 @@ pub(super) struct Shared<'a> {
     pub notices: &'a mut Vec<Notice>,
     pub turns: &'a Turns,
     pub assembly: &'a Assembly,
-    pub first_wave_pace: &'a mut RateLimiter,
+    pub first_wave_paces: &'a mut BTreeMap<Lane, RateLimiter>,
     pub spare_capacity_pace: &'a mut RateLimiter,
     /// Whether a lap of any slot is behind its pace, for want of the link.
     pub is_link_short: bool,
-    /// Whether a first wave of this node is unfinished, among the earlier slots that this tick has been through.
-    pub is_sending: bool,
+    /// The lanes of this node's unfinished first waves, among the earlier slots that this tick has been through.
+    pub sending: Vec<Lane>,
     /// Whether this node could begin a later block of the same lane.
     pub has_later_block: bool,
 }
@@ -82,10 +84,13 @@ impl Broadcast {
             && !is_second
             && hops::is_likely_direct(env, out, slot, outlook);
         let first_wave = match env.cluster.uses_stripes() {
-            true => FirstWave::striped(
-                slot,
-                StripedPlan::new(env, out, &shared.maps.stripes, slot, (outlook, &throttle.links)),
-            ),
+            true => {
+                let (stripes, given) = (&shared.maps.stripes, (outlook, &throttle.links));
+                FirstWave::striped(
+                    slot,
+                    StripedPlan::new(env, out, (stripes, shared.turns), slot, given),
+                )
+            }
             false => Self::announce(env, out, slot, &throttle, is_second || is_map_put_off, shared),
         };
         let laps = Laps::new(env, &first_wave);
@@ -167,8 +172,16 @@ impl Broadcast {
     }
 
     /// Returns whether the status is part of this block's echo.
-    pub(super) fn note_status(&mut self, now: Time, from: ValidatorIndex, status: &Status) -> bool {
-        self.laps.echo.note_status(now, from, status)
+    pub(super) fn note_status(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        status: (&Status, Duration),
+    ) -> bool {
+        match self.stage {
+            Stage::Finished => self.laps.echo.has_seat(from),
+            _ => self.laps.echo.note_status(now, from, status),
+        }
     }
 
     /// Sends what is due of the first wave, and adds what that produces to `led`. `publication` is the
@@ -260,7 +273,8 @@ impl Broadcast {
             let held_until = publication
                 .as_ref()
                 .and_then(|it| self.hold.until(env, &mut self.first_wave, it, &self.throttle));
-            let go_on = self.first_wave.send(env, out, shared.first_wave_pace);
+            let pace = shared.first_wave_paces.entry(env.lanes().lane_of(self.slot)).or_default();
+            let go_on = self.first_wave.send(env, out, pace);
             let Some(publication) = publication.as_mut() else { return go_on };
             if let (None, Feed::Signed(block)) = (go_on, publication.feed) {
                 (publication.feed, publication.sent) = (Feed::Over, Some(block));
@@ -287,8 +301,8 @@ impl Broadcast {
             match hops::goes_direct(env, out, self.slot, self.throttle.outlook, unsent) {
                 true => self.queue_direct(env, out, &sets),
                 false => {
-                    let links = (self.slot, &self.throttle.links);
-                    self.served_first.name(env, out, links, &publication.served_first);
+                    let block = (self.slot, &self.throttle);
+                    self.served_first.name(env, out, block, &publication.served_first);
                     self.queue_relayed(env, out, shared, &sets, waiting);
                     self.served_first.note_relayed(env.now, &self.first_wave.sets, sets.len());
                 }
@@ -321,7 +335,7 @@ impl Broadcast {
                 env,
                 &self.throttle.links,
                 self.throttle.outlook.likely_bytes,
-                1.0,
+                (1.0, 1.0),
             );
             if self.first_wave.sets.is_empty() {
                 self.laps.echo = self.first_wave.echo(env);

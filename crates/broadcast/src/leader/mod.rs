@@ -44,7 +44,8 @@ use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::status::Status;
 use kestrel_shred::{
-    BlockRef, EncodedSet, Header, PublicKey, SecretKey, Slot, UnsignedShredder, VerifiedHeader,
+    BlockRef, EncodedSet, Header, Lane, PublicKey, SecretKey, Slot, UnsignedShredder,
+    VerifiedHeader,
 };
 
 use self::broadcast::{Broadcast, Shared};
@@ -86,7 +87,7 @@ pub(crate) struct Leader {
     broadcasts: BTreeMap<Slot, Broadcast>,
     /// The live slots that have had a broadcast, even one that an epoch has ended.
     planned: BTreeSet<Slot>,
-    first_wave_pace: RateLimiter,
+    first_wave_paces: BTreeMap<Lane, RateLimiter>,
     spare_capacity_pace: RateLimiter,
     recent_blocks: RecentBlocks,
     pub(crate) turns: Turns,
@@ -107,7 +108,7 @@ impl Leader {
             publications: BTreeMap::new(),
             broadcasts: BTreeMap::new(),
             planned: BTreeSet::new(),
-            first_wave_pace: RateLimiter::default(),
+            first_wave_paces: BTreeMap::new(),
             spare_capacity_pace: RateLimiter::default(),
             recent_blocks: RecentBlocks::default(),
             turns: Turns::default(),
@@ -360,7 +361,7 @@ impl Leader {
         &mut self,
         now: Time,
         from: ValidatorIndex,
-        status: &Status,
+        status: (&Status, Duration),
     ) -> bool {
         self.broadcasts
             .values_mut()
@@ -484,9 +485,9 @@ impl Leader {
             turns: &self.turns,
             assembly,
             has_later_block: false,
-            first_wave_pace: &mut self.first_wave_pace,
+            first_wave_paces: &mut self.first_wave_paces,
             spare_capacity_pace: &mut self.spare_capacity_pace,
-            is_sending: false,
+            sending: Vec::new(),
             is_link_short: self.broadcasts.values().any(Broadcast::are_laps_behind),
         };
         let mut led = Led { forgotten, ..Led::default() };
@@ -536,9 +537,10 @@ impl Leader {
                     publication.filter(|it| it.is_recorded && now >= start && is_in_turn);
                 broadcast.tick_first_wave(env, out, &mut shared, publication, &mut led)
             };
-            shared.is_sending |= self.publications.get(&slot).is_some_and(|it| {
+            let is_sending = self.publications.get(&slot).is_some_and(|it| {
                 it.may_have_signed() && it.feed != Feed::Over && it.feed != Feed::Open
             });
+            shared.sending.extend(is_sending.then(|| env.lanes().lane_of(slot)));
             let otherwise = if now < start { start } else { schedule.end(slot) + SEND_BY };
             self.send_at = self.send_at.min(go_on.unwrap_or(otherwise).min(otherwise));
         }

@@ -47,7 +47,9 @@ pub(super) struct Throttle {
     pub(super) links: Links,
     /// The part of the links that the block's lane may take.
     share: f64,
-    /// When those two are next brought up to date.
+    /// The part of each member's link at which the block is sent, since the other lanes send at the same time.
+    pub(super) part_of_pace: f64,
+    /// When those are next brought up to date.
     pub(super) review_at: Time,
     /// Since when the first wave has been slowed down without any queue in sight.
     calm_since: Time,
@@ -62,6 +64,7 @@ impl Throttle {
             outlook,
             links,
             share: 1.0,
+            part_of_pace: 1.0,
             review_at: now,
             calm_since: now,
             turn: Turn::Unasked,
@@ -90,8 +93,17 @@ impl Throttle {
             self.calm_since = env.now;
         }
         let boost = (env.now - self.calm_since).div_duration_f64(CALM_DOUBLING_TIME).exp2();
-        let speed = if is_slowed { self.share * boost } else { 1.0 };
-        first_wave.set_pace(env, &self.links, self.outlook.likely_bytes, speed);
+        let bytes = self.outlook.likely_bytes.max(1);
+        self.part_of_pace = match is_slowed && self.links.median.is_some() {
+            true => self.share,
+            false => bytes as f64 / turns.with_other_lanes(env, self.slot, bytes) as f64,
+        };
+        first_wave.set_pace(
+            env,
+            &self.links,
+            self.outlook.likely_bytes,
+            (self.part_of_pace, boost),
+        );
     }
 
     /// The bytes that a block of this lane should keep within.
@@ -118,13 +130,16 @@ impl Throttle {
         let (slot_len, rate) = (env.cluster.clock().slot_len, self.links.peak * self.share);
         let (bytes, fitting) = (self.outlook.likely_bytes, self.bytes_per_slot(env));
         let needs = Duration::from_secs_f64(bytes as f64 / rate.min(self.links.led).max(1.0));
+        // A leader may send in several lanes at once, as far as its own link carries them.
+        let is_busy = shared.sending.contains(&env.lanes().lane_of(self.slot))
+            || shared.sending.len() as f64 >= (self.links.led / rate).floor().max(1.0);
         let must_wait = match self.turn {
             Turn::Missed(fitted) if (fitting as f64) < WAVERING * fitted as f64 => bytes > fitted,
             Turn::Missed(_) => bytes > fitting,
             _ => {
                 self.is_over_capacity(env)
-                    && (shared.is_sending
-                        || shared.turns.is_taken(env, shared.assembly, self.slot, rate))
+                    && (is_busy
+                        || shared.turns.is_taken(env, out, shared.assembly, self.slot, rate))
             }
         };
         let left = env.schedule().start(self.slot) + SEND_BY - env.now;

@@ -14,7 +14,9 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::KeyPrefix;
+use kestrel_link::wire::status::Status;
 
+use super::age::Stamps;
 use super::next_beat;
 use super::statuses::LONGEST_PAUSE;
 use crate::policy::{PARTNERS, QUIET_PERIOD, UNKNOWN_ROUND_TRIP};
@@ -44,8 +46,7 @@ struct Peer {
     probed_at: Time,
     /// When its next status is overdue, if it is a ward. It stays one until it answers a probe after that.
     overdue_at: Option<Time>,
-    /// The stamp of its latest status.
-    stamp: Option<u64>,
+    stamps: Option<Stamps>,
 }
 
 impl Peer {
@@ -119,20 +120,26 @@ impl Circle {
         &self.partners
     }
 
-    /// Notes a status of `from`, and returns whether it is a new one from a member of the circle. An overdue ward may
+    /// Notes a status of `from`, and returns whether it is a new one from a ward in the circle. An overdue ward may
     /// have restarted with an earlier clock.
-    pub(super) fn note_status(
-        &mut self,
-        now: Time,
-        from: ValidatorIndex,
-        stamp: Option<u64>,
-    ) -> bool {
+    pub(super) fn note_status(&mut self, now: Time, from: ValidatorIndex, status: &Status) -> bool {
+        let (stamp, is_ward) = (status.stamp, status.spare_mbit > 0);
         let Some(peer) = self.peers.get_mut(&from) else { return false };
-        if stamp.is_some() && stamp <= peer.stamp && Some(now) < peer.overdue_at {
+        let has_risen = stamp > peer.stamps.map(|it| it.latest);
+        if stamp.is_some() && !has_risen && Some(now) < peer.overdue_at {
             return false;
         }
-        (peer.stamp, peer.overdue_at) = (stamp, Some(now + LONGEST_PAUSE + QUIET_PERIOD / 2));
-        true
+        let earlier = peer.stamps.filter(|_| has_risen);
+        peer.stamps = stamp.map(|it| earlier.map_or(Stamps::new(now, it), |all| all.then(now, it)));
+        if is_ward {
+            peer.overdue_at = Some(now + LONGEST_PAUSE + QUIET_PERIOD / 2);
+        }
+        is_ward
+    }
+
+    /// How long the latest status of `peer` was held up by queues, if that peer is in the circle.
+    pub fn age_of_status(&self, peer: ValidatorIndex) -> Duration {
+        self.peers.get(&peer).and_then(|it| it.stamps).map_or(Duration::ZERO, Stamps::age)
     }
 
     pub(super) fn latest_round_trip(&self, peer: ValidatorIndex) -> Duration {

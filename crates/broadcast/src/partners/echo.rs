@@ -78,6 +78,8 @@ struct Seat {
     member: ValidatorIndex,
     /// Its latest status, and when that came.
     heard: Option<(Time, Status)>,
+    /// How long that status had waited in queues.
+    age: Duration,
     /// `None` while the probes show the member to be down.
     round_trip: Option<Duration>,
 }
@@ -111,6 +113,7 @@ impl Echo {
             (member != cluster.leader(slot)).then_some(Seat {
                 member,
                 heard: None,
+                age: Duration::ZERO,
                 round_trip: None,
             })
         };
@@ -128,11 +131,20 @@ impl Echo {
         }
     }
 
-    /// Takes a status, and returns whether its sender has a seat.
-    pub(crate) fn note_status(&mut self, now: Time, from: ValidatorIndex, status: &Status) -> bool {
+    pub(crate) fn has_seat(&self, member: ValidatorIndex) -> bool {
+        self.panels.iter().flatten().any(|seat| seat.member == member)
+    }
+
+    /// Takes a status with its [age](super::age), and returns whether its sender has a seat.
+    pub(crate) fn note_status(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        (status, age): (&Status, Duration),
+    ) -> bool {
         let seats = self.panels.iter_mut().flatten().filter(|seat| seat.member == from);
         seats.fold(false, |_, seat| {
-            seat.heard = Some((now, status.about(self.slot)));
+            (seat.heard, seat.age) = (Some((now, status.about(self.slot))), age);
             true
         })
     }
@@ -207,7 +219,7 @@ impl Echo {
             };
             let is_silent = now >= heard_at.max(began + delay) + self.patience;
             let need = if is_silent { need.or(Some(Need::EVERYTHING)) } else { need };
-            let speaks_for = if is_silent { now } else { heard_at };
+            let speaks_for = if is_silent { now } else { heard_at - seat.age };
             Some(need.filter(|_| speaks_for >= sent_at + delay).map_or(0, |it| it.of(header.shape)))
         };
         let of_panel =

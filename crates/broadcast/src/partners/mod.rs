@@ -8,9 +8,11 @@
 //! | --- | --- |
 //! | [`circle`] | the peers that may be partners, and the choice among them |
 //! | [`statuses`] | saying what this node lacks |
+//! | [`age`] | telling how long a status has waited in queues |
 //! | [`pushes`] | sending others what they lack |
 //! | [`echo`] | who is on a leader's panels, and what the leader concludes from them |
 
+mod age;
 mod circle;
 pub(crate) mod echo;
 mod pushes;
@@ -51,11 +53,11 @@ impl Partners {
         from: ValidatorIndex,
         status: &Status,
     ) -> bool {
-        if status.spare_mbit == 0 || !self.circle.note_status(env.now, from, status.stamp) {
+        if !self.circle.note_status(env.now, from, status) {
             return false;
         }
         self.statuses.note_status(env.now, status);
-        self.pushes.handle_status(env, rng, from, status);
+        self.pushes.handle_status(env, rng, from, (status, self.circle.age_of_status(from)));
         true
     }
 

@@ -27,11 +27,11 @@ use kestrel_shred::{CodedSet, PAYLOAD_BYTES, Slot, VerifiedShred};
 
 use super::circle::Circle;
 use super::next_beat;
-use crate::policy::{PROMISED_WITHIN, QUIET_PERIOD, SEND_BY, UNKNOWN_ROUND_TRIP};
+use crate::policy::{PROMISED_WITHIN, QUIET_PERIOD, READING_RATE, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::tree::pace;
 
 /// How much longer than the direct hop a set may take to reach a ward by itself.
-const GRACE: Duration = ms(10);
+pub(super) const GRACE: Duration = ms(10);
 /// A round has this many shreds for each that is lacking, and a few more, since luck does not even out in few.
 const SENT_FOR_ONE_LACKING: f64 = 1.3;
 const EXTRA_SHREDS: usize = 3;
@@ -86,13 +86,18 @@ impl Push {
 
     /// Draws an index at random. Partners that went through the indices in order would catch up with each other, and
     /// then all send the same ones.
-    fn next_shred(&mut self, now: Time, rng: &mut fastrand::Rng, set: &CodedSet) -> VerifiedShred {
+    fn next_shred(
+        &mut self,
+        now: Time,
+        rng: &mut fastrand::Rng,
+        set: &Arc<CodedSet>,
+    ) -> VerifiedShred {
         let shape = set.header().shape;
         let index = self.held.draw_outside(&self.sent, shape.total(), rng);
         let index = index.unwrap_or_else(|| rng.usize(..shape.total()) as u8);
         self.sent.insert(index);
         (self.owed, self.since) = (self.owed - 1, now);
-        set.shred(index)
+        set.shared_shred(index)
     }
 }
 
@@ -214,14 +219,14 @@ impl Pushes {
         env: &Env,
         rng: &mut fastrand::Rng,
         from: ValidatorIndex,
-        status: &Status,
+        (status, age): (&Status, Duration),
     ) {
         let ward = self.wards.entry(from).or_insert_with(|| Ward::new(env.now, &self.kept));
         if ward.is_blind {
             *ward = Ward::new(env.now, &self.kept);
         }
         (ward.heard_at, ward.rate) = (env.now, Rate::mbit(status.spare_mbit.into()));
-        let round_trip = ms(status.round_trip_ms.into());
+        let round_trip = ms(status.round_trip_ms.into()) + age;
         ward.pushes.retain(|&place, push| {
             let Some(need) = status.need(place.0, place.1) else { return true };
             let Kept { set, leader, .. } = &self.kept[&place];
@@ -247,7 +252,7 @@ impl Pushes {
         let link = declared
             .map(|it| Rate::mbit(it.into()))
             .into_iter()
-            .fold(ordinary_link(env, out), Rate::min);
+            .fold(ordinary_link(env, out).min(READING_RATE), Rate::min);
         ward.rate = pace::spare_on(link, &env.cluster, slot).times(1.0 / pushers as f64);
         (ward.heard_at, ward.is_blind) = (env.now, true);
         for (&place, push) in ward.pushes.iter_mut().filter(|(_, it)| it.owed == 0) {

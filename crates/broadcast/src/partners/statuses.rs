@@ -20,7 +20,9 @@ use kestrel_shred::Slot;
 use super::circle::{Circle, Partner};
 use super::{echo, next_beat};
 use crate::ingest::assembly::{Assembly, SetState, Stage};
-use crate::policy::{PARTNERS, PROMISED_WITHIN, QUIET_PERIOD, SEND_BY, STATUS_PERIOD};
+use crate::policy::{
+    PARTNERS, PROMISED_WITHIN, QUIET_PERIOD, READING_RATE, SEND_BY, STATUS_PERIOD,
+};
 use crate::relay::Relay;
 use crate::relay::maps::RelayMaps;
 use crate::tree::pace::USABLE_SHARE;
@@ -92,6 +94,8 @@ impl Statuses {
         (relay, maps): (&Relay, &mut RelayMaps),
     ) {
         let mut status = status(env, assembly);
+        let read_until = env.now.min(env.unread_since);
+        status.stamp = self.latest.stamp.map(|it| it + 1).max(Some(read_until.0));
         let echo_period =
             echo::period(&env.cluster, env.schedule().running(env.now).unwrap_or_default());
         let is_open = |slot| status.need(slot, u16::MAX) != Some(Need::NOTHING);
@@ -104,7 +108,9 @@ impl Statuses {
         let received = out.gauge.traffic.received;
         let others = received.saturating_sub(std::mem::replace(&mut self.counted_bytes, received));
         let traffic = Rate::of(others, env.now - self.looked_at);
-        let spare = left_beside(out.link_rate(env).times(USABLE_SHARE), traffic);
+        // A fast link says nothing of how much more its node can read.
+        let carried = out.link_rate(env).min(READING_RATE.max(traffic.times(1.5)));
+        let spare = left_beside(carried.times(USABLE_SHARE), traffic);
 
         let mut leaders = BTreeSet::from_iter(
             arriving.iter().filter_map(|&slot| leader_to_echo(env, relay, maps, slot)),
@@ -208,7 +214,7 @@ fn status(env: &Env, assembly: &Assembly) -> Status {
     let running = schedule.running(env.now);
     let unopened = Some(running.map_or(Slot(0), Slot::next)).filter(|&it| env.awaits_opening(it));
     let until = unopened.unwrap_or_else(|| schedule.upcoming(env.now, PROMISED_WITHIN).end);
-    let mut status = Status { until, blocks, stamp: Some(env.now.0), ..Status::default() };
+    let mut status = Status { until, blocks, ..Status::default() };
     status.fit_around(running.unwrap_or_default());
     status
 }

@@ -49,6 +49,8 @@ pub struct Env {
     pub unlisted_link_mbit: u32,
     /// How late the timers that are running now have been started; zero for any other input.
     pub lateness: Duration,
+    /// Since when packets may have waited in the socket; [`Time::NEVER`] if none does.
+    pub unread_since: Time,
     /// When the timers last ran, before any that are running now.
     pub ticked_at: Time,
     /// Since when the timers have run without a pause.
@@ -75,6 +77,7 @@ impl Env {
             term: 0,
             compute,
             lateness: Duration::ZERO,
+            unread_since: Time::NEVER,
             ticked_at: now,
             awake_since: now,
             link_rate: UNLIMITED_LINK_RATE,

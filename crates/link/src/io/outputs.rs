@@ -130,7 +130,7 @@ impl Outputs {
             waiting_for_guests: Default::default(),
             link: RateLimiter::default(),
             measured_link: RateLimiter::default(),
-            gauge: Gauge::default(),
+            gauge: Gauge::new(now),
             link_wanted_until: now,
             votes_wait_until: now,
             last_nonce: now,

@@ -19,7 +19,7 @@ mod without_ledger;
 
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Greeting, ValidatorIndex};
+use kestrel_protocol::{Greeting, Time, ValidatorIndex};
 use kestrel_shred::Slot;
 
 use self::core::{Core, Host};
@@ -52,6 +52,8 @@ pub(crate) struct Driver {
     /// The cluster's revision, and the first slot of the running epoch, when the outbox was last
     /// given the validators' addresses. A change in either can change an address.
     addressed_by: Option<(u64, Slot)>,
+    /// When the latest turn began that emptied the socket.
+    emptied_at: Time,
     by_packets: WakeUps,
     by_timers: WakeUps,
 }
@@ -67,7 +69,7 @@ impl Driver {
         protocol.watch_paths();
         let core = Core::new(protocol, signing, machine, now, memory_bytes);
         let (addressed_by, by_packets, by_timers) = Default::default();
-        Self { core, addressed_by, by_packets, by_timers }
+        Self { core, addressed_by, emptied_at: now, by_packets, by_timers }
     }
 
     /// Runs turns until the node is stopped. A busy node runs one turn in each `period`.
@@ -119,6 +121,10 @@ impl Driver {
         let now = self.core.host.clock.now();
         self.core.begin_turn(now, self.core.host.clock.wall_offset(), mail);
         let datagrams = self.receive(inbox, max_datagrams);
+        if datagrams < max_datagrams {
+            self.emptied_at = now;
+        }
+        self.core.protocol.note_unread(self.emptied_at);
         if self.core.host.hook_deadline() <= now
             && let Some((hook, mut wire)) =
                 self.core.host.hook_and_wire(now, &mut self.core.protocol)
@@ -147,7 +153,7 @@ impl Driver {
         let Core { protocol, now, stats, host, .. } = &mut self.core;
         if host.link_watch.is_due(*now) {
             let sending = host.outbox.stats();
-            let dropped = host.link_watch.dropped();
+            let before = host.link_watch.latest();
             host.link_watch.note(Sample {
                 at: *now,
                 expected_mbit: protocol.broadcast().expected_link_mbit(protocol, *now),
@@ -158,7 +164,9 @@ impl Driver {
                 socket_drops: host.listener.socket.overflows(),
                 send_drops: sending.send_drops,
             });
-            if host.link_watch.dropped() > dropped {
+            if host.link_watch.latest().send_drops > before.send_drops {
+                protocol.note_send_overflow();
+            } else if host.link_watch.latest().socket_drops > before.socket_drops {
                 protocol.note_overflow();
             }
         }

@@ -52,9 +52,8 @@ impl LinkWatch {
         now >= self.latest.at + SAMPLE_PERIOD
     }
 
-    /// How many datagrams the node's own buffers had dropped by the latest sample.
-    pub(crate) fn dropped(&self) -> u64 {
-        self.latest.socket_drops + self.latest.send_drops
+    pub(crate) fn latest(&self) -> Sample {
+        self.latest
     }
 
     pub(crate) fn is_slow(&self) -> bool {

@@ -129,7 +129,12 @@ impl Protocol {
         self.broadcast.latest_first_wave()
     }
 
-    /// Says that the socket or the queue for sending has dropped packets since the last call, for want of room.
+    /// See [`Link::note_unread`](kestrel_link::Link::note_unread).
+    pub fn note_unread(&mut self, since: Time) {
+        self.link.note_unread(since);
+    }
+
+    /// Says that the socket has dropped arriving packets since the last call, for want of room.
     pub fn note_overflow(&mut self) {
         self.link.note_overflow();
     }

@@ -358,3 +358,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_node_is_not_pushed_the_shreds_that_wait_in_its_socket() {
+    let mut net = Net::new(partnered(40, 30));
+    net.run_to_slot(0);
+    net.distance = |_, to| if to == 39 { 200 } else { 20 };
+    net.with(39, |it, now| it.note_unread(now));
+    let sent = deliver(&mut net, 300_000);
+    assert_eq!(sent.iter().filter(|it| is_push(&it.body)).count(), 0);
+}

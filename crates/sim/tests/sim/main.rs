@@ -7,6 +7,7 @@ mod followers;
 mod lanes;
 mod late_blocks;
 mod overload;
+mod overloaded_lanes;
 mod partners;
 mod promises;
 mod withholding_feeders;

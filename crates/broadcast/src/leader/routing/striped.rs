@@ -13,6 +13,7 @@ use kestrel_shred::{Header, Slot};
 use super::rate::{self, MEAN_PACKET_BYTES, Path};
 use crate::leader::links::{EVEN_DUTY, Links};
 use crate::leader::outlook::Outlook;
+use crate::leader::turns::Turns;
 use crate::policy::{FULLEST_LINK, HANDLING_TIME, LOSS_WORTH_A_SECOND_COPY, UNNOTICED_FAILURES};
 use crate::stripes::Stripes;
 use crate::stripes::forward::FEED_BURST;
@@ -55,7 +56,7 @@ impl StripedPlan {
     pub(in crate::leader) fn new(
         env: &Env,
         out: &Outputs,
-        stripes: &Stripes,
+        (stripes, turns): (&Stripes, &Turns),
         slot: Slot,
         (outlook, links): (Outlook, &Links),
     ) -> Self {
@@ -82,7 +83,7 @@ impl StripedPlan {
                 links.common,
                 loss,
                 delivery,
-                outlook.likely_bytes,
+                turns.with_other_lanes(env, slot, outlook.likely_bytes),
             ),
         };
         plan.choose_heads(env, out, stripes, (outlook, links));

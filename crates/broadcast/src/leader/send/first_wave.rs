@@ -185,14 +185,14 @@ impl FirstWave {
         }
     }
 
-    /// Sets the pace for the next sets of a block that is likely to have this many `bytes`. It is `boost` times what
-    /// has been measured, if the declared links allow that.
+    /// Sets the pace for the next sets of a block that is likely to have this many `bytes`. It takes this `part` of the
+    /// members' links, and is `boost` times what has been measured, if the declared links allow that.
     pub(in crate::leader) fn set_pace(
         &mut self,
         env: &Env,
         links: &Links,
         bytes: usize,
-        boost: f64,
+        (part, boost): (f64, f64),
     ) {
         let time_per_shred = |links| {
             let pace = match &self.wave.routes {
@@ -207,10 +207,13 @@ impl FirstWave {
         let own = self.own_limit.map_or(Duration::ZERO, |own| own.time_for(MAX_DATAGRAM_BYTES));
         // No measurement may slow a block down so much that it has to be given up.
         let shreds = env.cluster.settings().coding.sets(bytes) * self.wave.routes.shreds_per_set();
-        let measured = time_per_shred(links).max(own).min(SEND_BY * 3 / 4 / shreds.max(1) as u32);
+        let measured = time_per_shred(links)
+            .div_f64(part)
+            .max(own)
+            .min(SEND_BY * 3 / 4 / shreds.max(1) as u32);
         let declared = time_per_shred(&Links::declared(env, self.slot, self.loss));
         self.wave.time_per_shred = measured.div_f64(boost).max(declared);
-        self.direct_rate = links.fastest(env, self.slot, bytes).times(USABLE_SHARE);
+        self.direct_rate = links.fastest(env, self.slot, bytes).times(USABLE_SHARE * part);
     }
 
     /// Queues newly signed sets that go straight to every member.

@@ -16,15 +16,15 @@ use kestrel_shred::Slot;
 use super::batch::Run;
 use super::direct::{BURST, Direct};
 use super::first_wave::SentSet;
-use crate::leader::links::Links;
 use crate::leader::routing::hops::direct_shreds;
 use crate::leader::routing::rate::MEAN_PACKET_BYTES;
+use crate::leader::throttle::Throttle;
 use crate::policy::{PARTNERS_TAKE, TIME_AT_A_HEAD};
 
 /// One member's copy.
 struct OwnCopy {
     direct: Direct,
-    /// What the member's link carries, and how far the relayed and the direct shreds have filled it.
+    /// The lane's part of the member's link, and how far the relayed and the direct shreds have filled it.
     rate: Rate,
     link: RateLimiter,
     /// The numbers of the sets that it has yet to be sent, rising.
@@ -45,7 +45,7 @@ impl ServedFirst {
         &mut self,
         env: &Env,
         out: &Outputs,
-        (slot, links): (Slot, &Links),
+        (slot, Throttle { links, part_of_pace, .. }): (Slot, &Throttle),
         named: &[ValidatorIndex],
     ) {
         let epoch = env.cluster.epoch(slot);
@@ -66,7 +66,7 @@ impl ServedFirst {
             direct.recipients.push(to);
             self.copies.push(OwnCopy {
                 direct,
-                rate,
+                rate: rate.times(*part_of_pace),
                 link: RateLimiter::default(),
                 owed: Vec::new(),
             });
@@ -121,7 +121,7 @@ impl OwnCopy {
 }
 
 /// A shred's detour through the relays seldom takes longer than an average round trip.
-fn head_start(env: &Env, out: &Outputs, slot: Slot) -> Duration {
+pub(in crate::leader) fn head_start(env: &Env, out: &Outputs, slot: Slot) -> Duration {
     let staked = env.cluster.epoch(slot).staked().iter();
     let known = Vec::from_iter(staked.filter_map(|it| out.peers.round_trip(it.index)));
     let sum: Duration = known.iter().map(|&it| it.min(PARTNERS_TAKE)).sum();
