@@ -34,18 +34,21 @@ and its signer. It got its peers back after 5 s, and its signer after 9 s. Both 
 
 | the spare | `take-over` took | its first block | its blocks on time at the peers | slots signed twice |
 | --- | --- | --- | --- | --- |
-| announces its address | 14 ms | the validator's next slot | 72 of 72 | 0 |
-| the same, with two lanes | 20 ms | the next slot | 144 of 144 | 0 |
+| announces its address | 16 ms | the validator's next slot | 76 of 76 | 0 |
+| the same, with two lanes | 12 ms | the next slot | 144 of 144 | 0 |
 | gets the floating address | 18 ms | the validator's next slot | 72 of 72 | 0 |
 | is a plain copy, with no spare key or signer | – | the validator's next slot | 24 of 24 | 7 |
 
 In the last row both hosts stopped and said why, but each only once it heard of the other. A host that is cut off and holds its key signs blindly.
 
+The guide's steps also ran as written, while clients published blocks of 8 MB at all three nodes. The peer and the spare had all 19 blocks, and the peer had no proof.
+
 ## Wrong guesses
 
 - We first let any second process stop a node. A fenced host that restarted would then have stopped its successor. So the challenge's answer carries the term.
-- We then had the earlier term's host only stop signing. While it had its peers but no signer, it went on using the transport key, and 20 of the 72 in the first row needed a
-  later wave. It now stands by.
+- We then had the earlier term's host only stop signing. While it had its peers but no signer, it went on using the transport key, and each of the spare's five blocks in that time needed a
+  later wave. It now stands by when the spare answers it, and none did. That trial also had a mistake, which kept the spare from reaching the old host, so the
+  two changes were not measured apart. With the mistake left in, the five later waves stayed.
 - A new test hung in 14 runs of 48, before its takeover. It published before the spare's feed had begun, and repair waits for the slot's end, which was 120 s away.
   The test now waits for the feed, and its slots take 20 s.
 
@@ -55,3 +58,4 @@ In the last row both hosts stopped and said why, but each only once it heard of 
 - The signer takes a node's word for its spare key. A host that has been broken into can take the validator back, but cannot make it sign a slot twice.
 - Whoever steals the transport key can answer as a second process, and so stop the node until an epoch replaces that key.
 - A transport without a ledger cannot follow, and so is neither a spare nor able to hand over. A signer fences it all the same.
+- An old host that reaches its peers, but neither its signer nor the new host, goes on sending under the transport key. It signs no block.
