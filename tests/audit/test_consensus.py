@@ -98,12 +98,15 @@ def test_no_slot_is_signed_twice_on_a_kept_restored_or_lost_disk(make_cluster):
                 engine.wait_until_led_by(node)
             engine.attached.discard(node)
             floor = engine.slot + 1
+            # A node that fetched its own blocks back would refuse their slots for that reason.
+            node.cut()
             node.restart_on(disk)
             if disk != "kept":
                 assert sign_again() == {"FAILED_PRECONDITION"}
                 assert node.allow_signing_from(floor).code == "OK"
                 assert node.allow_signing_from(0).code == "OK", "a floor never falls"
             assert sign_again() == {"ALREADY_EXISTS"}
+            node.heal()
             node.restart_on("kept")
             assert sign_again() == {"ALREADY_EXISTS"}
             engine.attached.add(node)
