@@ -204,6 +204,10 @@ impl Rig {
         {
             self.now = self.now.max(due);
             self.node.tick(self.now);
+            // One tick can leave work for the same instant.
+            if self.node.next_deadline() <= due {
+                self.node.tick(self.now);
+            }
             assert!(self.node.next_deadline() > due, "the driver would spin");
             self.drain();
         }

@@ -11,7 +11,7 @@ use kestrel_protocol::{
 use kestrel_shred::{BareShred, BlockRef, CodedSet, Header, SetId, SignedHeader, Slot};
 use kestrel_store::Reader;
 
-use crate::cast::{CLUSTER, ID, leader};
+use crate::cast::{CLUSTER, ID, KEYS, leader};
 use crate::pick;
 
 /// The least time between two statuses to one peer.
@@ -25,6 +25,10 @@ pub struct Judge {
     genuine: BTreeMap<SetId, SignedHeader>,
     /// The headers that a root from the client covers. These count whoever signed them (I2).
     covered: BTreeMap<SetId, SignedHeader>,
+    /// The headers that a fetched id covers. These count only after `epochs_end`, where no leader is known (I2).
+    fetched: BTreeMap<SetId, SignedHeader>,
+    /// The last slot of the node's epochs.
+    pub epochs_end: Slot,
     /// The waves for which a leader has signed a map that has heads send twice to relays.
     sent_twice: BTreeSet<(Slot, RelayMapId)>,
     /// The most copies of each shred that the node has been asked to send as the head of a first wave.
@@ -98,6 +102,17 @@ impl Judge {
         self.covered.extend(headers.into_iter().map(|header| (header.id(), header)));
     }
 
+    pub fn fetched(&mut self, block: BlockRef) {
+        let headers = Vec::from_iter(self.chain(block.id.into()).map(|set| *set.header()));
+        self.fetched.extend(headers.into_iter().map(|header| (header.id(), header)));
+    }
+
+    /// Whether an id from the client stands in for the leader of this header.
+    fn is_vouched_for(&self, header: &SignedHeader) -> bool {
+        let is_in = |headers: &BTreeMap<_, _>| headers.get(&header.id()) == Some(header);
+        is_in(&self.covered) || (is_in(&self.fetched) && header.slot > self.epochs_end)
+    }
+
     pub fn damaged(&mut self, slot: Slot) {
         self.damaged.insert(slot);
     }
@@ -115,7 +130,7 @@ impl Judge {
 
     /// Checks a header that the node stores or sends.
     fn check_header(&mut self, header: &SignedHeader) {
-        if self.covered.get(&header.id()) == Some(header) {
+        if self.is_vouched_for(header) {
             assert!(header.verify_from(ID, &header.signer).is_ok(), "I2: a false signature");
         } else {
             self.check_leader_signed(header);
@@ -200,10 +215,10 @@ impl Judge {
             Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => {
                 self.check_header(set.header());
                 let coded = CodedSet::encode(set).expect("I4: stored a badly coded set");
-                // Until its epoch is known, a block that a root covers may have any size.
-                let is_final = self.covered.contains_key(&set.header().id())
+                // Until its epoch is known, a block that the client has named may have any size.
+                let is_named = self.is_vouched_for(set.header())
                     && CLUSTER.settings().coding.allows(set.header(), MAX_BLOCK_BYTES);
-                let is_allowed = is_final || is_within_rule(set.header());
+                let is_allowed = is_named || is_within_rule(set.header());
                 assert!(is_allowed, "I2: stored a set outside the rule");
                 if self.chain(set.header().id()).next().is_none() {
                     self.sets.push(coded.into());
@@ -254,8 +269,19 @@ impl Judge {
                 self.process.completed.remove(&block);
             }
             Event::Equivocation(proof) => {
-                assert!(!leads(proof.slot()), "E2: a proof against an honest leader");
-                proof.signed_headers().for_each(|header| self.check_leader_signed(header));
+                assert_ne!(
+                    proof.signer(),
+                    KEYS[0].public(),
+                    "E2: a proof against an honest leader"
+                );
+                // The signer of a slot's rooted block stands for its leader.
+                let rooted = self.rooted.iter().find(|block| block.slot == proof.slot());
+                let rooted = rooted.and_then(|block| self.covered.get(&block.id.into()));
+                if rooted.is_some_and(|header| header.signer == proof.signer()) {
+                    assert!(proof.verify(ID, &proof.signer()).is_ok(), "E2: a false proof");
+                } else {
+                    proof.signed_headers().for_each(|header| self.check_leader_signed(header));
+                }
             }
             _ => {}
         }
@@ -270,7 +296,7 @@ impl Judge {
         sets.reverse();
         assert_eq!((last.block(), sets[0].header().parent()), (Some(info.block), info.parent));
         for (set, number) in sets.iter().map(|set| set.header()).zip(0..) {
-            let counts = [&self.genuine, &self.covered].iter().any(|it| it.contains_key(&set.id()));
+            let counts = self.genuine.contains_key(&set.id()) || self.is_vouched_for(set);
             assert!(counts, "I5: a forged set");
             assert_eq!((set.slot, set.number, set.conflict(&last)), (last.slot, number, None));
         }

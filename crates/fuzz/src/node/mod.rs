@@ -126,7 +126,12 @@ fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
             let accepted = rig.judge.block(block).filter(|&it| node.set_root(now, it).is_ok());
             accepted.into_iter().for_each(|root| rig.judge.named_root(root));
         }
-        Step::Fetch(block) => _ = rig.judge.block(block).map(|block| node.fetch(now, block)),
+        Step::Fetch(block) => {
+            if let Some(block) = rig.judge.block(block) {
+                rig.judge.fetched(block);
+                node.fetch(now, block);
+            }
+        }
         Step::AddEpoch { slot, stakes } => {
             // This extends the last epoch, or adds the next, unless its end is too early.
             let known = node.cluster().epochs().last().unwrap().spec().clone();

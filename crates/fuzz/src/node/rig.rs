@@ -116,8 +116,11 @@ impl Rig {
         {
             self.now = self.now.max(due);
             self.node.tick(self.now);
-            // After a long pause the deadline may need several ticks to pass `now`, but each tick
-            // must move it forward.
+            // After a long pause the deadline may need several ticks to pass `now`. One tick can leave
+            // work for the same instant, but the next must move the deadline forward.
+            if self.node.next_deadline() <= due {
+                self.node.tick(self.now);
+            }
             assert!(self.node.next_deadline() > due, "the driver would spin");
             self.drain();
         }
@@ -154,6 +157,7 @@ impl Rig {
 
     /// Carries out what the node asks for, until it asks for no more.
     pub fn drain(&mut self) {
+        self.judge.epochs_end = self.node.cluster().epochs().last().unwrap().spec().last_slot;
         let mut outputs = 0;
         loop {
             for block in self.store.reader().take_damaged() {
