@@ -103,4 +103,6 @@ def test_kills_and_power_cuts(request, lanes, schedule, history, seed):
                     command, check=False, cwd=node.folder, capture_output=True, text=True
                 )
                 assert run.returncode == 0, run.stdout[-1000:] + run.stderr
+                # Each read of a folder archive syncs five times, so slow syncs end with the faults.
+                del node.environment["LD_PRELOAD"]
                 node.start()
