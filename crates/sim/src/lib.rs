@@ -20,6 +20,7 @@ mod memo;
 mod placement;
 mod probe;
 mod process;
+mod processor;
 mod rates;
 mod shard;
 pub mod sweep;

@@ -198,7 +198,7 @@ impl Machine {
 
     fn set_cpu_share(&mut self, now: Micros) {
         if let Some(process) = &mut self.process {
-            process.cpu_share = self.shared.script.cpu_share(self.peripherals.node, now);
+            process.processor.share = self.shared.script.cpu_share(self.peripherals.node, now);
         }
     }
 

@@ -25,6 +25,7 @@ use crate::context::{STEP, Shared};
 use crate::disk::SimDisk;
 use crate::job_threads::JobThreads;
 use crate::memo::Meter;
+use crate::processor::Processor;
 use crate::rates::{self, MICRO, Nanos};
 use crate::transit::{InFlight, Outbox};
 
@@ -45,17 +46,10 @@ pub(crate) struct Process {
     epoch: Nanos,
     /// Where its wall clock stands. The protocol learns of a step in its next turn.
     pub wall: WallOffset,
-    /// The share of its usual speed at which the packet thread runs.
-    pub cpu_share: f64,
+    pub processor: Processor,
     /// Datagrams that are passing the link's queue, and before them those in the socket, with their senders.
     inbox: VecDeque<(Micros, u16, Datagram)>,
-    /// When the packet thread is free.
-    thread: Nanos,
-    /// When the send threads are.
-    senders: Nanos,
-    cores: Nanos,
     job_threads: JobThreads,
-    sent_this_turn: usize,
     /// The bare shred that was sent last, and the equal one that travelled in its stead.
     last_bare: Option<(BareShred, BareShred)>,
     /// Whether its status has ever said that it is overloaded.
@@ -91,9 +85,10 @@ impl Process {
         }
         configure_feeds(&mut protocol, clock, &script.world.nodes[node]);
         protocol.locate_self(vec![offline_address(node)]);
-        let workers = Workers::for_cores(script.scenario.validators.cores);
+        let cores = script.scenario.validators.cores;
+        let workers = Workers::for_cores(cores);
         protocol.use_workers(workers);
-        let thread = now * MICRO + rates::START + meter.take();
+        let started_at = now * MICRO + rates::START + meter.take();
         let inbox = VecDeque::new();
         Ok(Self {
             protocol,
@@ -102,13 +97,9 @@ impl Process {
             adversary,
             epoch,
             wall,
-            cpu_share: script.cpu_share(node, now),
+            processor: Processor::new(started_at, cores, script.cpu_share(node, now)),
             inbox,
-            thread,
-            senders: thread,
-            cores: script.scenario.validators.cores as Nanos,
             job_threads: JobThreads::new(workers),
-            sent_this_turn: 0,
             last_bare: None,
             has_been_overloaded: false,
         })
@@ -116,21 +107,16 @@ impl Process {
 
     /// The true time at which the packet thread is next free.
     pub fn now(&self) -> Micros {
-        self.thread.div_euclid(MICRO)
-    }
-
-    /// Keeps the packet thread busy with work that takes `cost` at its usual speed.
-    fn work(&mut self, cost: Nanos) {
-        self.thread += (cost as f64 / self.cpu_share) as Nanos;
+        self.processor.thread.div_euclid(MICRO)
     }
 
     fn clock(&self) -> Time {
-        Time((self.epoch + self.thread) as u64)
+        Time((self.epoch + self.processor.thread) as u64)
     }
 
     /// The true time and the node's own at which it would answer a call that comes `now`.
     fn answering_at(&self, now: Micros) -> (Micros, Time) {
-        let at = self.thread.max(now * MICRO);
+        let at = self.processor.thread.max(now * MICRO);
         (at.div_euclid(MICRO), Time((self.epoch + at) as u64))
     }
 
@@ -176,18 +162,18 @@ impl Process {
 
     /// Takes a turn in the step that begins at `step`.
     pub fn turn(&mut self, step: Micros, with: &mut Peripherals, out: &mut Outbox) {
-        self.thread = self.thread.max(step * MICRO);
-        self.sent_this_turn = 0;
+        self.processor.thread = self.processor.thread.max(step * MICRO);
         let (now, clock) = (self.now(), self.clock());
+        self.processor.work(rates::TURN);
         self.protocol.set_wall_offset(clock, self.wall);
-        while let Some(done) = self.job_threads.poll(self.thread) {
+        while let Some(done) = self.job_threads.poll(self.processor.thread) {
             self.protocol.finish_job(clock, done);
         }
         self.drain_socket(step, clock);
-        while let Some((write, result)) = with.disk.poll_written(self.thread) {
+        while let Some((write, result)) = with.disk.poll_written(self.processor.thread) {
             self.protocol.handle_write_result(clock, write, result);
         }
-        while let Some(answer) = with.disk.poll_answer(self.thread) {
+        while let Some(answer) = with.disk.poll_answer(self.processor.thread) {
             self.protocol.handle_answer(clock, answer);
         }
         for block in with.disk.store.take_damaged() {
@@ -207,11 +193,11 @@ impl Process {
 
     fn drain_socket(&mut self, step: Micros, clock: Time) {
         self.warm_cache(step);
-        let read_until = self.thread + rates::LONGEST_READ;
-        while self.thread < read_until
+        let read_until = self.processor.thread + rates::LONGEST_READ;
+        while self.processor.thread < read_until
             && let Some((_, from, datagram)) = self.inbox.pop_front_if(|(at, ..)| *at <= step)
         {
-            self.work(rates::RECEIVE);
+            self.processor.work(rates::RECEIVE);
             match datagram {
                 Datagram::Packet(packet) => self.protocol.receive(clock, packet),
                 Datagram::Raw(bytes) => match Greeting::parse(&bytes) {
@@ -251,7 +237,7 @@ impl Process {
     fn charge_for_shredding(&mut self, bytes: usize) {
         if bytes > 0 {
             let full = self.protocol.cluster().settings().coding.full();
-            self.work(
+            self.processor.work(
                 rates::ENCODE * (bytes / PAYLOAD_BYTES * full.total() / full.data()) as Nanos,
             );
         }
@@ -259,21 +245,21 @@ impl Process {
 
     fn hand_out_jobs(&mut self) {
         while let Some(job) = self.protocol.poll_job() {
-            self.work(rates::HAND_OUT);
+            self.processor.work(rates::HAND_OUT);
             let done = job.run(&*self.meter);
-            let cost = (self.meter.take() as f64 / self.cpu_share) as Nanos;
-            self.job_threads.push(self.thread, cost, done);
+            let cost = (self.meter.take() as f64 / self.processor.share) as Nanos;
+            self.job_threads.push(self.processor.thread, cost, done);
         }
     }
 
     fn transmit(&mut self, with: &mut Peripherals, out: &mut Outbox) {
-        self.work(self.meter.take());
+        self.processor.work(self.meter.take());
         self.hand_out_jobs();
         let now = self.now();
         let mut adversary = self.adversary.take();
         while let Some((address, greeting)) = self.protocol.poll_greeting() {
             if let Some(to) = offline_node(address) {
-                self.send(to, Datagram::Raw(greeting.to_bytes().into()), with, out);
+                out.pile.push(to, Datagram::Raw(greeting.to_bytes().into()));
             }
         }
         while let Some(Transmit { to: peer, packet, .. }) = self.protocol.poll_transmit() {
@@ -284,62 +270,50 @@ impl Process {
             match &mut adversary {
                 Some(adversary) if peer.is_guest() => adversary.pass_to_guest(now, to, packet),
                 Some(adversary) => adversary.pass(now, to, packet),
-                None => self.send(to, Datagram::Packet(packet), with, out),
+                None => out.pile.push(to, Datagram::Packet(packet)),
             }
         }
         if let Some(adversary) = &mut adversary {
             adversary.tick(now);
             while let Some((to, datagram)) = adversary.poll_send() {
-                self.send(to, datagram, with, out);
+                out.pile.push(to, datagram);
             }
-            while let Some(slot) = adversary.poll_cheated() {
-                with.client.note(self.now(), RecordEvent::Cheated { slot });
-            }
+        }
+        self.send(with, out);
+        while let Some(slot) = adversary.as_mut().and_then(|it| it.poll_cheated()) {
+            with.client.note(self.now(), RecordEvent::Cheated { slot });
         }
         self.adversary = adversary;
-        self.work(self.meter.take());
+        self.processor.work(self.meter.take());
     }
 
-    fn send(&mut self, to: usize, datagram: Datagram, with: &mut Peripherals, out: &mut Outbox) {
-        self.sent_this_turn += 1;
-        // On a single core, a send thread's time is taken from the packet thread.
-        let left = if self.sent_this_turn <= rates::INLINE_SENDS || self.cores == 1 {
-            self.work(rates::SEND);
-            self.thread
-        } else if self.senders < self.thread + rates::SEND_BACKLOG {
-            let threads = self.cores.min(rates::MOST_SEND_THREADS);
-            self.senders = self.senders.max(self.thread) + rates::SEND / threads;
-            self.senders
-        } else {
-            return;
-        };
-        let len = datagram.wire_len();
-        out.bytes_addressed[to] += len as u64;
-        if datagram.is_control() {
-            with.link.count_control_packet(left.div_euclid(MICRO), datagram.body());
-        }
-        let arrivals = with.link.send(left.div_euclid(MICRO), to, len);
-        for (mut datagram, arrival) in std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals) {
-            if let Some(damage) = arrival.damage {
-                let mut bytes = datagram.to_bytes();
-                damage.apply(&mut bytes);
-                datagram = Datagram::Raw(bytes.into());
-            } else if let Datagram::Packet(Packet { body: Body::Bare(_, shred), .. }) =
-                &mut datagram
-            {
-                *shred = self.common_copy(shred);
+    /// Passes the pile through the processor and then the link.
+    fn send(&mut self, with: &mut Peripherals, out: &mut Outbox) {
+        let mut pile = std::mem::take(&mut out.pile);
+        self.processor.send(&mut pile, |left, to, datagram| {
+            let (left, len) = (left.div_euclid(MICRO), datagram.wire_len());
+            out.bytes_addressed[to] += len as u64;
+            if datagram.is_control() {
+                with.link.count_control_packet(left, datagram.body());
             }
-            let (from, to, len) = (with.node as u16, to as u16, len as u16);
-            out.push(InFlight { at: arrival.at, from, to, len, datagram });
-        }
-    }
-
-    /// A relay sends one shred to many leaves in a row, so only the first of those needs a search.
-    fn common_copy(&mut self, shred: &BareShred) -> BareShred {
-        let identity = |it: &BareShred| (it.payload().as_ptr(), it.place());
-        self.last_bare.take_if(|(last, _)| identity(last) != identity(shred));
-        let search = || (shred.clone(), self.meter.memo.shreds.equal_to(shred));
-        self.last_bare.get_or_insert_with(search).1.clone()
+            let arrivals = with.link.send(left, to, len);
+            for (mut datagram, arrival) in
+                std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals)
+            {
+                if let Some(damage) = arrival.damage {
+                    let mut bytes = datagram.to_bytes();
+                    damage.apply(&mut bytes);
+                    datagram = Datagram::Raw(bytes.into());
+                } else if let Datagram::Packet(Packet { body: Body::Bare(_, shred), .. }) =
+                    &mut datagram
+                {
+                    *shred = common_copy(&mut self.last_bare, &self.meter, shred);
+                }
+                let (from, to, len) = (with.node as u16, to as u16, len as u16);
+                out.push(InFlight { at: arrival.at, from, to, len, datagram });
+            }
+        });
+        out.pile = pile;
     }
 
     /// Carries out the actions that are waiting. Returns whether it signed, which brings more to send.
@@ -352,9 +326,9 @@ impl Process {
                 }
                 Action::Write(write) => {
                     with.client.check_signature(&write);
-                    with.disk.write(self.thread, write)
+                    with.disk.write(self.processor.thread, write)
                 }
-                Action::Query(query) => with.disk.query(self.thread, query, &self.meter),
+                Action::Query(query) => with.disk.query(self.processor.thread, query, &self.meter),
                 Action::Sign(request) => requests.push(request),
             }
         }
@@ -363,6 +337,17 @@ impl Process {
         }
         !requests.is_empty()
     }
+}
+
+/// A relay sends one shred to many leaves in a row, so only the first of those needs a search.
+fn common_copy(
+    last: &mut Option<(BareShred, BareShred)>,
+    meter: &Meter,
+    shred: &BareShred,
+) -> BareShred {
+    let identity = |it: &BareShred| (it.payload().as_ptr(), it.place());
+    last.take_if(|(last, _)| identity(last) != identity(shred));
+    last.get_or_insert_with(|| (shred.clone(), meter.memo.shreds.equal_to(shred))).1.clone()
 }
 
 /// Does what the operator of `node` would: names its upstreams, and says whom it feeds.
@@ -376,4 +361,4 @@ fn configure_feeds(protocol: &mut Protocol, now: Time, node: &Node) {
 }
 
 // A packet then never arrives in the step that sent it, however near its receiver is.
-const _: () = assert!(rates::SEND >= MICRO);
+const _: () = assert!(rates::TURN >= MICRO);

@@ -1,6 +1,6 @@
 //! What a simulated node is charged for its work, in nanoseconds of one core or of its disk.
 //!
-//! `journal/simulator.md` says where each figure comes from, and how close the result is to real
+//! `journal/simulated-costs.md` says where each figure comes from, and how close the result is to real
 //! processes.
 
 /// Nanoseconds since genesis in true time, or a span of them. Costs are finer than a microsecond.
@@ -9,14 +9,20 @@ pub(crate) type Nanos = i64;
 /// One microsecond.
 pub(crate) const MICRO: Nanos = 1_000;
 
-/// Taking one packet from the socket, hashing it, checking its MAC and handing it on.
-pub(crate) const RECEIVE: Nanos = 1_500;
-/// Sealing and sending one packet.
-pub(crate) const SEND: Nanos = 1_700;
+/// Waking the packet thread for a turn, with cold caches, and running its timers.
+pub(crate) const TURN: Nanos = 30 * MICRO;
+/// Taking one packet from the socket, checking it and handing it on.
+pub(crate) const RECEIVE: Nanos = 2_800;
+/// Choosing and queueing one packet, whichever thread then sends it.
+pub(crate) const QUEUE: Nanos = 200;
+/// Sending a batch, which is a turn's packets of one length for one peer.
+pub(crate) const SEND_BATCH: Nanos = 4_000;
+/// Sealing and sending each packet in it.
+pub(crate) const SEND: Nanos = 750;
 /// Checking one signature.
 pub(crate) const VERIFY: Nanos = 40 * MICRO;
 /// Rebuilding a set, for each of its shreds.
-pub(crate) const REBUILD: Nanos = 550;
+pub(crate) const REBUILD: Nanos = 440;
 /// Searching a set for garbled payloads, for each payload that is held.
 pub(crate) const LOCATE_ERRORS: Nanos = 1_500;
 /// Coding a set and hashing its tree, for each of its shreds.
@@ -44,9 +50,9 @@ pub(crate) const SOCKET_PACKETS: usize = 3_640;
 /// A turn stops reading the socket after this long, as a real one does after so many packets. Only
 /// a slowed node takes so long over a full socket.
 pub(crate) const LONGEST_READ: Nanos = 10_000 * MICRO;
-/// The packets of one turn that the packet thread sends itself.
-pub(crate) const INLINE_SENDS: usize = 256;
-/// A node sends the rest on one thread for each core, up to this many.
+/// The packet thread sends a turn's packets itself if that takes no longer than this.
+pub(crate) const OWN_SENDING: Nanos = 375 * MICRO;
+/// Otherwise they are sent by one thread for each other core, up to this many.
 pub(crate) const MOST_SEND_THREADS: Nanos = 8;
 /// A packet that would wait longer than this for them is dropped.
 pub(crate) const SEND_BACKLOG: Nanos = 100_000 * MICRO;

@@ -12,6 +12,7 @@ use kestrel_adversary::Datagram;
 use kestrel_scenario::time::{Micros, NEVER};
 
 use crate::context::STEP;
+use crate::processor::Pile;
 
 const UNPOISONED: &str = "nothing panics while it holds a mailbox";
 
@@ -33,6 +34,8 @@ pub(crate) struct Inbound(Mutex<Vec<InFlight>>);
 
 /// What one shard sends during a step.
 pub(crate) struct Outbox {
+    /// What the running node is about to send.
+    pub pile: Pile,
     /// The packets, grouped by their receiver's shard.
     packets: Vec<Vec<InFlight>>,
     shard_of: Vec<u16>,
@@ -45,7 +48,13 @@ impl Outbox {
     pub fn new(shards: usize, shard_of: &[u16]) -> Self {
         let packets = (0..shards).map(|_| Vec::new()).collect();
         let bytes_addressed = vec![0; shard_of.len()];
-        Self { packets, shard_of: shard_of.into(), earliest: NEVER, bytes_addressed }
+        Self {
+            pile: Pile::default(),
+            packets,
+            shard_of: shard_of.into(),
+            earliest: NEVER,
+            bytes_addressed,
+        }
     }
 
     pub fn push(&mut self, packet: InFlight) {
