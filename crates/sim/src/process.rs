@@ -197,7 +197,7 @@ impl Process {
         while self.processor.thread < read_until
             && let Some((_, from, datagram)) = self.inbox.pop_front_if(|(at, ..)| *at <= step)
         {
-            self.processor.work(rates::RECEIVE);
+            self.processor.receive();
             match datagram {
                 Datagram::Packet(packet) => self.protocol.receive(clock, packet),
                 Datagram::Raw(bytes) => match Greeting::parse(&bytes) {

@@ -1,4 +1,4 @@
-//! The packet thread and the send threads of a simulated node, as clocks that work moves on.
+//! The packet thread of a simulated node and those that read and send for it, as clocks that work moves on.
 
 use kestrel_adversary::Datagram;
 use rustc_hash::FxHashSet;
@@ -12,8 +12,12 @@ pub(crate) struct Processor {
     pub share: f64,
     /// When the send threads are free.
     senders: Nanos,
-    /// How many of them can run beside the packet thread.
-    send_threads: Nanos,
+    /// The cores beside the packet thread's.
+    other_cores: Nanos,
+    /// When the latest datagrams would have come at [`rates::HEAVY_SPACING`].
+    spaced_until: Nanos,
+    /// Whether the load is so heavy that the packet thread leaves reading and sending to others.
+    is_helped: bool,
 }
 
 /// The datagrams that a node sends together. Those of one length for one peer are a batch.
@@ -34,8 +38,15 @@ impl Pile {
 
 impl Processor {
     pub fn new(free_at: Nanos, cores: usize, share: f64) -> Self {
-        let send_threads = (cores as Nanos - 1).min(rates::MOST_SEND_THREADS);
-        Self { thread: free_at, share, senders: free_at, send_threads }
+        let other_cores = cores as Nanos - 1;
+        Self {
+            thread: free_at,
+            share,
+            senders: free_at,
+            other_cores,
+            spaced_until: free_at,
+            is_helped: false,
+        }
     }
 
     /// Keeps the packet thread busy with work that takes `cost` at its usual speed.
@@ -43,17 +54,28 @@ impl Processor {
         self.thread += (cost as f64 / self.share) as Nanos;
     }
 
+    /// Charges for one datagram from the socket.
+    pub fn receive(&mut self) {
+        let lead = (self.spaced_until - self.thread).clamp(0, rates::LONGEST_LEAD);
+        let is_heavy = lead >= rates::HEAVY_LEAD || (self.is_helped && lead > 0);
+        self.is_helped = is_heavy && self.other_cores > 0;
+        self.spaced_until = self.thread + lead + rates::HEAVY_SPACING;
+        self.work(rates::HANDLE + if self.is_helped { 0 } else { rates::READ });
+    }
+
     /// Empties the pile, and calls `leave` with the time, the receiver and each datagram that is not dropped.
     pub fn send(&mut self, pile: &mut Pile, mut leave: impl FnMut(Nanos, usize, Datagram)) {
         let whole_cost: Nanos = pile.datagrams.iter().map(|(.., cost)| cost).sum();
+        let send_threads = self.other_cores.min(rates::MOST_SEND_THREADS);
+        let own_time = if self.is_helped { rates::HAND_OVER } else { rates::OWN_SENDING };
         pile.batches.clear();
         for (to, datagram, cost) in pile.datagrams.drain(..) {
             self.work(rates::QUEUE);
-            if whole_cost <= rates::OWN_SENDING || self.send_threads == 0 {
+            if whole_cost <= own_time || send_threads == 0 {
                 self.work(cost);
                 leave(self.thread, to, datagram);
             } else if self.senders < self.thread + rates::SEND_BACKLOG {
-                self.senders = self.senders.max(self.thread) + cost / self.send_threads;
+                self.senders = self.senders.max(self.thread) + cost / send_threads;
                 leave(self.senders, to, datagram);
             }
         }
@@ -74,10 +96,21 @@ mod tests {
     }
 
     #[test]
-    fn more_cores_only_send_faster() {
+    fn more_cores_send_faster_up_to_a_limit() {
         assert!(sent(4, 1_600).1 < sent(2, 1_600).1 / 2);
         assert_eq!(sent(2, 1_600).0, sent(64, 1_600).0);
         assert_eq!(sent(9, 1_600), sent(64, 1_600));
+    }
+
+    #[test]
+    fn only_a_heavy_load_is_read_on_another_core() {
+        let busy_for = |cores, datagrams| {
+            let mut processor = Processor::new(0, cores, 1.0);
+            (0..datagrams).for_each(|_| processor.receive());
+            processor.thread
+        };
+        assert_eq!(busy_for(4, 1_000), busy_for(1, 1_000));
+        assert!(busy_for(4, 20_000) < busy_for(1, 20_000) * 2 / 3);
     }
 
     #[test]

@@ -11,8 +11,10 @@ pub(crate) const MICRO: Nanos = 1_000;
 
 /// Waking the packet thread for a turn, with cold caches, and running its timers.
 pub(crate) const TURN: Nanos = 30 * MICRO;
-/// Taking one packet from the socket, checking it and handing it on.
-pub(crate) const RECEIVE: Nanos = 2_800;
+/// Taking one packet from the socket.
+pub(crate) const READ: Nanos = 1_200;
+/// Checking it and handing it on.
+pub(crate) const HANDLE: Nanos = 1_600;
 /// Choosing and queueing one packet, whichever thread then sends it.
 pub(crate) const QUEUE: Nanos = 200;
 /// Sending a batch, which is a turn's packets of one length for one peer.
@@ -50,8 +52,15 @@ pub(crate) const SOCKET_PACKETS: usize = 3_640;
 /// A turn stops reading the socket after this long, as a real one does after so many packets. Only
 /// a slowed node takes so long over a full socket.
 pub(crate) const LONGEST_READ: Nanos = 10_000 * MICRO;
+/// Another thread reads the socket once packets have run [`HEAVY_LEAD`] ahead of one in this time, and until they have
+/// fallen back. They count as at most [`LONGEST_LEAD`] ahead.
+pub(crate) const HEAVY_SPACING: Nanos = 8 * MICRO;
+pub(crate) const HEAVY_LEAD: Nanos = 10_000 * MICRO;
+pub(crate) const LONGEST_LEAD: Nanos = 50_000 * MICRO;
 /// The packet thread sends a turn's packets itself if that takes no longer than this.
 pub(crate) const OWN_SENDING: Nanos = 375 * MICRO;
+/// The same while another thread reads.
+pub(crate) const HAND_OVER: Nanos = 20 * MICRO;
 /// Otherwise they are sent by one thread for each other core, up to this many.
 pub(crate) const MOST_SEND_THREADS: Nanos = 8;
 /// A packet that would wait longer than this for them is dropped.
