@@ -42,10 +42,15 @@ fn followers_have_every_block_within_three_seconds_when_feeders_die_or_withhold(
 
 #[test]
 fn hostile_followers_do_not_make_the_validators_wait_longer() {
-    let hostile = report(
-        "followers.count = 10\nfault = [{ kind = 'leech', pick = 'followers', pps = 1000 }]",
-    );
-    let [alone, hostile] = [report(""), hostile].map(|it| it.after_last_byte_ms.p50.unwrap());
+    let leeches =
+        "followers.count = 10\nfault = [{ kind = 'leech', pick = 'followers', pps = 1000 }]";
+    // One run has 72 pairs at a few distances, so its median jumps between those by chance.
+    let mean_median = |more| {
+        let median =
+            |seed| report(&format!("seed = {seed}\n{more}")).after_last_byte_ms.p50.unwrap();
+        (0..20).map(median).sum::<f64>() / 20.0
+    };
+    let [alone, hostile] = ["", leeches].map(mean_median);
     assert!(hostile <= 1.1 * alone, "{hostile} ms with them, and {alone} ms without");
 }
 
