@@ -43,7 +43,7 @@ Timers cost nothing, and a message costs what a shred does. So a scan over every
 node. It shows only in the simulator's own profile, which is how [two such scans](fast-simulator.md) were found. The model is 12% too kind to a lightly
 loaded node, which pays for sleeping and waking.
 
-## Why the new rates are not in force yet
+## Why those rates were never in force
 
 The model above is written and runs, as the commit `483a4530`, and `ff52d89e` has the simulated disk share its syncs. Under it `sixteen-lanes` passed at full size, with a p99 of 187 ms. But five of the
 simulator's tests failed, in a run that left out the random searches. Two of them were failing under the old rates too. The others are:
@@ -54,7 +54,7 @@ simulator's tests failed, in a run that left out the random searches. Two of the
   its packet thread, and so does the new model: the median wait is 43 ms on one core and on four. Among 120 nodes it is 49 and 40. Here the test is wrong.
 - `a_node_that_its_leader_cannot_reach_is_on_time_on_every_seed` searches for a seed that shows bug 171. Its failure was not examined.
 
-Until the rates change, a simulated node carries about twice the stream that a real one does.
+The node then changed so much that [a second fit](#the-second-fit-which-is-in-force) was needed.
 
 ## The disk
 
@@ -63,3 +63,47 @@ about 500 blocks a second. The real log shares each commit among all that wait. 
 
 The disk's change is now in force by itself. The three tests above pass with it, so their failures came from the processor's rates. One run of the whole `all-propose` (seed 602)
 had every block on time, with a p99 of 174 ms and 1.67 wire bytes. Its worst lane had 255 ms, and its worst region 233. The same code was not run with the old disk.
+
+## The second fit, which is in force
+
+Runs, the new coder, jobs and reader threads had all come in. The source is [the benchmark's profile](benchmark.md#what-is-left) of `ef617044` on a quiet Zen 3 machine.
+Times are CPU ms for 8 MB, of the packet thread + the send threads. The model's column is arithmetic from the benchmark's counts of packets and batches, and no simulation.
+
+| node | packets in | packets out | measured | the model |
+| --- | --- | --- | --- | --- |
+| median stake, 20 MB/s | 9,595 | 3,157 | 47 + 3, and about 5 more without GRO | 56 in all |
+| most stake, 20 MB/s | 12,173 | 138,680 | about 85 + 270 | 83 + 272 |
+| median stake, 250 MB/s | about 9,600 | 19,800 | 24 + 38, and 12 for reading | 21 + 35, and 12 |
+| a leader | | 34,000 | 102 + 73 | about 40 + 83 |
+
+| rate, in µs | old | new |
+| --- | --- | --- |
+| a turn of 1 ms | 0 | 30, from 45 for a real turn of 1.5 ms |
+| receiving a packet | 1.5 | 1.2 to read it, and 1.6 to handle it |
+| queueing a packet | 0 | 0.2 |
+| sending | 1.7 a packet | 4 a batch, and 0.75 a packet |
+| rebuilding, for a shred | 0.55 | 0.44 |
+
+On a machine at a load of 300 to 600, `b8c68b76` took 66 + 3, 121 + 435 and 155 + 122 for the first, second and last rows. So a busy host costs 40 to 60% more than the model says.
+
+**The model is too kind to leaders and to small blocks.** Planning a map is nearly free in it. So are the store, the API and the timers' work for each block: 16 lanes of 4 kB took a real node 0.38 of a core
+on that busy machine, where the model charges about 0.07.
+
+**I first left the reader thread out,** since the model's limit was then 235 MB/s, which is what real nodes sustain. But 8 MB on a LAN took 67 ms, and failed
+`a_block_crosses_fast_links_sooner_than_a_gigabit_would_carry_it`. The model now follows the real node's rule for a heavy load, and that test passes. Its limit is about 380 MB/s, which is the real
+packet thread's, but more than a real node has held. Threads compete for cores only if there is just one.
+
+**At 20 and 80 MB/s the costs change little.** These are alternating release builds on 32 idle cores, with measured stakes and round trips, from seed 8180911 on. Every block was on time.
+
+| | p99, old rates | new | seconds to simulate, old | new |
+| --- | --- | --- | --- | --- |
+| `promise` | 175, 182, 154 | 177, 178, 153 | 54, 49, 45 | 50, 51, 46 |
+| `sixteen-lanes` | 169 | 164, 177 | 103 | 87, 86 |
+
+**Jitter is still drawn for each packet.** That is what `jitter_ms` means, for real processes too, and many tests rely on it to reorder packets. It pulls runs apart, so it errs on the costly side.
+A network that keeps packets in order is `jitter_ms = 0`. With that, the simulator's runs among [250 machines](many-machines.md) were 1.66 long, and the real ones 1.70.
+
+### Tests that changed
+
+`hostile_followers_do_not_make_the_validators_wait_longer` compared the medians of 72 pairs on one seed, and failed with 77 ms against 69. On seeds 0 to 9 that ratio is 0.93 to 1.57,
+and under the old rates it was 0.85 to 1.73, so the test was wrong. The means differ by 4%, and by 3% before. It now compares the means over 20 seeds, with the same scenario and limit.

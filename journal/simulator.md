@@ -37,7 +37,7 @@ the protocol's own tests and real clusters use real keys.
 
 ## What a node is charged
 
-`sim/rates.rs` has the figures. Coding, hashing, signatures and packets are the floor that was measured for the design,
+These were the first figures, which [measured ones](simulated-costs.md) have replaced. Coding, hashing, signatures and packets are the floor that was measured for the design,
 divided among a block's 16,384 shreds: 1.5 µs to receive one, 1.7 to send it, 0.55 for its part of a rebuild, and 40 µs a
 signature. A sync is 2 ms, near the store's median, with no tail. Every node has a core and a disk to itself, and four
 threads to help it send. So the simulator predicts separate machines, not processes that share one.
