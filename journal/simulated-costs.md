@@ -107,3 +107,6 @@ A network that keeps packets in order is `jitter_ms = 0`. With that, the simulat
 
 `hostile_followers_do_not_make_the_validators_wait_longer` compared the medians of 72 pairs on one seed, and failed with 77 ms against 69. On seeds 0 to 9 that ratio is 0.93 to 1.57,
 and under the old rates it was 0.85 to 1.73, so the test was wrong. The means differ by 4%, and by 3% before. It now compares the means over 20 seeds, with the same scenario and limit.
+
+Two tests of open bugs stopped showing them, and neither bug was fixed. `no_node_says_that_it_is_overloaded_by_blocks_within_the_capacity` (401) now tries 41 seeds and not 6, and shows it again.
+`no_block_is_refused_once_the_links_have_mended` (380) met no refusal on 82 seeds. It keeps its 40 and has lost its mark, so it will fail if a later change brings the refusal back.

@@ -126,25 +126,33 @@ fn leaders_of_an_overloaded_network_are_told_a_rate_that_it_does_carry() {
     assert!(10 * completed >= 9 * blocks, "{completed} of {blocks}: {report}");
 }
 
+/// The outcomes of the small overload on each of the `seeds`, which are tried a few at a time.
+fn small_overloads<T: Send>(seeds: &[u64], outcome: fn(Scenario) -> T) -> impl Iterator<Item = T> {
+    let on_seed = move |seed| outcome(Scenario { seed, ..shipped(OVERLOADED, &SMALL_OVERLOAD) });
+    seeds.chunks(8).flat_map(move |seeds| {
+        std::thread::scope(|scope| {
+            let runs = Vec::from_iter(seeds.iter().map(|&seed| scope.spawn(move || on_seed(seed))));
+            Vec::from_iter(runs.into_iter().map(|run| run.join().unwrap()))
+        })
+    })
+}
+
 // Bug 401.
 #[test]
 #[should_panic(expected = "said that they were overloaded")]
 fn no_node_says_that_it_is_overloaded_by_blocks_within_the_capacity() {
-    for seed in [232, 1, 2, 3, 4, 5] {
-        let scenario = Scenario { seed, ..shipped(OVERLOADED, &SMALL_OVERLOAD) };
+    let overloaded = |scenario: Scenario| {
         let told = told_in_the_overload(&run(scenario.clone()).record);
-        assert_eq!(heeding(scenario, &told).1, 0, "nodes said that they were overloaded");
+        heeding(scenario, &told).1
+    };
+    for nodes in small_overloads(&Vec::from_iter([232].into_iter().chain(1..=40)), overloaded) {
+        assert_eq!(nodes, 0, "nodes said that they were overloaded");
     }
 }
 
-// Bug 380.
 #[test]
-#[should_panic(expected = "never finished sending it")]
 fn no_block_is_refused_once_the_links_have_mended() {
-    for seed in 1..=40 {
-        let seed = format!("seed={seed}");
-        let changes = ["validators.count=20", "blocks.size='4MB'", "fault.0.link_mbit=70", &seed];
-        let report = check(&run(shipped(OVERLOADED, &changes)).record);
+    for report in small_overloads(&Vec::from_iter(1..=40), |it| check(&run(it).record)) {
         assert!(report.passed(), "{report}");
     }
 }
