@@ -14,11 +14,14 @@ pub const PAGE: usize = 4096;
 /// The unit that a disk writes all or nothing.
 pub const SECTOR: usize = 512;
 
-/// The size of a [contiguous](Buffer::contiguous) buffer.
+/// The size of a [contiguous](Buffer::note_transfer) buffer.
 pub const HUGE_PAGE: usize = 2 << 20;
 
-/// From this size on, a read is worth a contiguous buffer.
-const LARGE_READ: usize = 64 << 10;
+/// From this size on, a transfer gains from a contiguous buffer.
+const LARGE_TRANSFER: usize = 64 << 10;
+
+/// A huge page can take 6 ms to get on a virtual machine, which is about what it saves on this many bytes.
+const BYTES_WORTH_A_HUGE_PAGE: usize = 16 << 20;
 
 /// Bytes that begin at a page of memory.
 #[derive(Debug, Default)]
@@ -26,17 +29,24 @@ pub struct Buffer {
     memory: Vec<u8>,
     /// The first aligned byte of `memory`.
     start: usize,
+    /// The bytes of its large transfers, until they are worth a huge page.
+    carried: usize,
 }
 
 impl Buffer {
-    /// An empty buffer whose first 2 MiB are one huge page, if the system can provide one. Each
-    /// transfer is then one piece of physical memory instead of hundreds, which can halve its cost.
-    pub fn contiguous() -> Self {
-        let mut memory = vec![0; 2 * HUGE_PAGE];
-        let start = memory.as_ptr().addr().wrapping_neg() % HUGE_PAGE;
-        ask_for_huge_page(&mut memory[start..][..HUGE_PAGE]);
-        memory.truncate(start);
-        Self { memory, start }
+    /// Notes that `len` bytes went to or from the disk. Once enough have, the buffer's first 2 MiB become one huge page.
+    /// Each transfer is then one piece of physical memory instead of hundreds, which can halve its cost.
+    pub fn note_transfer(&mut self, len: usize) {
+        if len >= LARGE_TRANSFER && !self.is_contiguous() {
+            self.carried += len;
+            if self.is_contiguous() {
+                self.reallocate(self.len());
+            }
+        }
+    }
+
+    fn is_contiguous(&self) -> bool {
+        self.carried >= BYTES_WORTH_A_HUGE_PAGE
     }
 
     pub fn copy_of(bytes: &[u8]) -> Self {
@@ -59,17 +69,23 @@ impl Buffer {
     /// This reallocates explicitly, because a vector that reallocated itself would lose its alignment.
     fn reserve(&mut self, more: usize) {
         if self.memory.len() + more > self.memory.capacity() {
-            let wanted = 2 * self.len() + more;
-            let mut grown = if (HUGE_PAGE / 4..HUGE_PAGE).contains(&wanted) {
-                Self::contiguous()
-            } else {
-                let mut memory: Vec<u8> = Vec::with_capacity(wanted + PAGE);
-                memory.resize(memory.as_ptr().addr().wrapping_neg() % PAGE, 0);
-                Self { start: memory.len(), memory }
-            };
-            grown.memory.extend_from_slice(self);
-            *self = grown;
+            self.reallocate(2 * self.len() + more);
         }
+    }
+
+    fn reallocate(&mut self, capacity: usize) {
+        let (page, mut memory) = match self.is_contiguous() {
+            // Zeroed memory of this size is not touched, so the part before the huge page costs nothing.
+            true => (HUGE_PAGE, vec![0; capacity.max(HUGE_PAGE) + HUGE_PAGE]),
+            false => (PAGE, Vec::with_capacity(capacity + PAGE)),
+        };
+        let start = memory.as_ptr().addr().wrapping_neg() % page;
+        if self.is_contiguous() {
+            ask_for_huge_page(&mut memory[start..][..HUGE_PAGE]);
+        }
+        memory.resize(start, 0);
+        memory.extend_from_slice(self);
+        (self.memory, self.start) = (memory, start);
     }
 }
 
@@ -90,7 +106,7 @@ impl DerefMut for Buffer {
 /// Reads as much of `range`, which need not be aligned, as the file's whole pages have.
 pub fn read(file: &dyn DiskFile, range: Range<u64>) -> io::Result<Bytes> {
     /// There are as many as have ever been in use at once, which is at most one for each thread.
-    static CONTIGUOUS: Mutex<Vec<Buffer>> = Mutex::new(Vec::new());
+    static SPARE: Mutex<Vec<Buffer>> = Mutex::new(Vec::new());
     let page = PAGE as u64;
     let (first, end) = (range.start / page * page, range.end.min(file.size()? / page * page));
     if end <= range.start {
@@ -104,13 +120,14 @@ pub fn read(file: &dyn DiskFile, range: Range<u64>) -> io::Result<Bytes> {
         read().or_else(|error| if len == PAGE { read() } else { Err(error) })?;
         Ok(Bytes::copy_from_slice(&buffer[(range.start - first) as usize..(end - first) as usize]))
     };
-    if !(LARGE_READ..=HUGE_PAGE).contains(&len) {
+    if !(LARGE_TRANSFER..=HUGE_PAGE).contains(&len) {
         return fill(&mut Buffer::default());
     }
-    let spare = CONTIGUOUS.lock().pop();
-    let mut buffer = spare.unwrap_or_else(Buffer::contiguous);
+    let spare = SPARE.lock().pop();
+    let mut buffer = spare.unwrap_or_default();
+    buffer.note_transfer(len);
     let bytes = fill(&mut buffer);
-    CONTIGUOUS.lock().push(buffer);
+    SPARE.lock().push(buffer);
     bytes
 }
 
@@ -123,3 +140,20 @@ fn ask_for_huge_page(memory: &mut [u8]) {
 
 #[cfg(not(target_os = "linux"))]
 fn ask_for_huge_page(_: &mut [u8]) {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_takes_a_huge_page_only_once_it_has_carried_enough_to_pay_for_it() {
+        let bytes = vec![7; 1 << 20];
+        let mut buffer = Buffer::copy_of(&bytes);
+        (0..10_000).for_each(|_| buffer.note_transfer(PAGE));
+        for _ in 0..16 {
+            assert!(buffer.memory.capacity() < HUGE_PAGE);
+            buffer.note_transfer(bytes.len());
+        }
+        assert!(buffer.as_ptr().addr().is_multiple_of(HUGE_PAGE) && *buffer == bytes);
+    }
+}

@@ -182,6 +182,7 @@ impl Appender {
             self.small.push(Folded { shape, records: self.records.clone().into() });
         }
         let written = self.with_file(|file| file.write_at(&frame, at.offset.into()));
+        frame.note_transfer(frame.len());
         self.data = frame;
         self.clear();
         written
