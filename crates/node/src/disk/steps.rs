@@ -15,8 +15,10 @@ use crate::disk::reporter::{DiskResult, Reporter};
 /// done.
 const WRITES_AT_ONCE: usize = 256;
 
-/// The least time between two rounds of the scrub, so that a node with few blocks uses little CPU.
+/// The least pause before the scrub's first two rounds. It then doubles up to the second value, so that a node with few
+/// blocks does not spend its time on reading the same ones.
 pub(crate) const SCRUB_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_SCRUB_PAUSE: Duration = Duration::from_secs(60);
 
 /// The scrub's pace counts a smaller block as this large, since opening its file costs as much.
 const SCRUB_MIN_BYTES: u64 = 64 << 10;
@@ -161,11 +163,18 @@ pub(crate) struct Scrub {
     reader: Reader,
     scrubber: Scrubber,
     bytes_per_second: u64,
+    /// The least pause after the present round.
+    pause: Duration,
 }
 
 impl Scrub {
     pub(crate) fn new(reader: Reader, bytes_per_second: u64) -> Self {
-        Self { scrubber: Scrubber::new(reader.clone()), reader, bytes_per_second }
+        Self {
+            scrubber: Scrubber::new(reader.clone()),
+            reader,
+            bytes_per_second,
+            pause: SCRUB_PAUSE,
+        }
     }
 
     /// Checks a few blocks, and returns how long to wait before the next. The pace must not be 0.
@@ -183,7 +192,11 @@ impl Scrub {
         reporter.report_damage(&self.reader);
         let rest = Duration::from_secs_f64(counted as f64 / self.bytes_per_second as f64);
         let rest = rest.mul_f64(scrub_slowdown(counted, now() - started));
-        if self.scrubber.is_between_rounds() { rest.max(SCRUB_PAUSE) } else { rest }
+        if !self.scrubber.is_between_rounds() {
+            return rest;
+        }
+        let longer = (2 * self.pause).min(LONGEST_SCRUB_PAUSE);
+        rest.max(std::mem::replace(&mut self.pause, longer))
     }
 }
 
@@ -232,6 +245,15 @@ mod tests {
     fn the_scrub_gives_way_on_a_busy_disk_but_never_stops() {
         let slowdown = |ms| scrub_slowdown(1_000_000, Duration::from_millis(ms)).round();
         assert_eq!([0, 10, 40, 60_000].map(slowdown), [1.0, 1.0, 4.0, 10.0]);
+    }
+
+    #[test]
+    fn the_scrub_of_a_small_store_slows_to_a_round_a_minute() {
+        let disk = Arc::new(FrailDisk::default());
+        let store = kestrel_testkit::open_store(disk, "/node".as_ref(), ClusterId([1; 32]));
+        let (mut scrub, now) = (Scrub::new(store.reader(), 2_000_000), Instant::now());
+        let rests = [(); 7].map(|()| scrub.step(&Reporter(Arc::new(drop)), || now).as_secs());
+        assert_eq!(rests, [2, 4, 8, 16, 32, 60, 60]);
     }
 
     // Bug 132.
