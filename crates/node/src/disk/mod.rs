@@ -13,3 +13,4 @@ pub(crate) mod reads;
 pub(crate) mod reporter;
 pub(crate) mod steps;
 pub(crate) mod threads;
+mod waiting;

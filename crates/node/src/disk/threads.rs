@@ -18,6 +18,7 @@ use crate::disk::reporter::{DiskResult, Reporter};
 use crate::disk::steps::{
     self, ArchiveQueues, DOWNLOADS_AT_ONCE, MAX_ARCHIVE_QUERIES, SCRUB_PAUSE, Scrub, is_mid_block,
 };
+use crate::disk::waiting::receive;
 use crate::joiner::Joiner;
 use crate::stats::HistoryStats;
 
@@ -104,7 +105,7 @@ impl DiskThreads {
         })?);
         writers.push(spawn("kestrel-upkeep", reporter(), move |_| keep_up(&keeper, woken))?);
         disk.spawn("kestrel-serve", reporter(), move |reporter| {
-            for query in query_queue {
+            while let Ok(query) = receive(&query_queue, None) {
                 steps::serve(&mut for_peers, &*compute, query, &mut archive, reporter);
             }
         })?;
@@ -171,7 +172,7 @@ fn spawn(
 }
 
 fn write(store: &mut Store, queue: Receiver<Write>, wake_keeper: Sender<()>, reporter: &Reporter) {
-    for first in &queue {
+    while let Ok(first) = receive(&queue, None) {
         if steps::write(store, first, &queue, reporter) {
             thread::park_timeout(WRITE_BATCH_DELAY);
         } else {
@@ -182,7 +183,8 @@ fn write(store: &mut Store, queue: Receiver<Write>, wake_keeper: Sender<()>, rep
 
 fn keep_up(keeper: &Keeper, woken: Receiver<()>) {
     let mut is_failing = false;
-    while woken.recv_timeout(UPKEEP_REST) != Err(RecvTimeoutError::Disconnected) {
+    while receive(&woken, Some(Instant::now() + UPKEEP_REST)) != Err(RecvTimeoutError::Disconnected)
+    {
         let step = keeper.step();
         if let (Err(error), false) = (&step, is_failing) {
             tracing::warn!(%error, "cannot tidy the data folder; trying again later");
@@ -195,11 +197,7 @@ fn read(reader: Reader, queue: Receiver<Job>, scrub_bytes_per_second: u64, repor
     let mut scrub = Scrub::new(reader.clone(), scrub_bytes_per_second);
     let mut scrub_at = (scrub_bytes_per_second > 0).then(|| Instant::now() + SCRUB_PAUSE);
     loop {
-        let job = match scrub_at {
-            Some(deadline) => queue.recv_deadline(deadline),
-            None => queue.recv().map_err(RecvTimeoutError::from),
-        };
-        match job {
+        match receive(&queue, scrub_at) {
             Ok(Job::Read(read)) => steps::read(&reader, read, reporter),
             Ok(Job::Stop) | Err(RecvTimeoutError::Disconnected) => return,
             Err(RecvTimeoutError::Timeout) => {
