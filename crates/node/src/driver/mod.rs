@@ -24,7 +24,7 @@ use kestrel_shred::Slot;
 
 use self::core::{Core, Host};
 use self::machine::{Backing, Machine};
-use self::wake_ups::WakeUps;
+use self::wake_ups::{Starvation, WakeUps};
 use crate::client::mailbox::Mailbox;
 use crate::layers::Layers;
 use crate::net::Ends;
@@ -56,6 +56,7 @@ pub(crate) struct Driver {
     emptied_at: Time,
     by_packets: WakeUps,
     by_timers: WakeUps,
+    starvation: Starvation,
 }
 
 impl Driver {
@@ -68,8 +69,8 @@ impl Driver {
         let now = machine.clock.now();
         protocol.watch_paths();
         let core = Core::new(protocol, signing, machine, now, memory_bytes);
-        let (addressed_by, by_packets, by_timers) = Default::default();
-        Self { core, addressed_by, emptied_at: now, by_packets, by_timers }
+        let (addressed_by, by_packets, by_timers, starvation) = Default::default();
+        Self { core, addressed_by, emptied_at: now, by_packets, by_timers, starvation }
     }
 
     /// Runs turns until the node is stopped. A busy node runs one turn in each `period`.
@@ -109,7 +110,10 @@ impl Driver {
             mailbox.wait(Some(&host.listener.socket), timer.saturating_sub(began.elapsed()));
         } else {
             // A protocol timer ends the nap, because the leader's pacing depends on it. A hook's timer waits.
-            self.core.nap(mailbox, began, nap.min(timer), period / 4);
+            let (length, hook_delay) = self.starvation.plan(began, nap, timer, period / 4);
+            let due = Instant::now().max(began + length);
+            self.core.nap(mailbox, began, length, hook_delay);
+            self.starvation.note_waking(due, Instant::now());
         }
     }
 

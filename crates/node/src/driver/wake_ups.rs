@@ -3,7 +3,7 @@
 //! A wake-up costs more than a packet does. So in the long run packets wake the thread once in each period, and
 //! collect in between. But a quiet node saves wake-ups up, and so handles the few packets of a small block at once.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kestrel_protocol::Time;
 
@@ -20,6 +20,35 @@ impl WakeUps {
     pub(super) fn spend(&mut self, began: Time, period: Duration) -> Duration {
         self.next_at = self.next_at.clamp(began - LONGEST_SAVING, began) + period;
         self.next_at - began
+    }
+}
+
+/// A thread that wakes this late has had to wait for a processor. It then counts as starved for the second time.
+const LATE: Duration = Duration::from_millis(3);
+const STARVED_FOR: Duration = Duration::from_millis(200);
+
+/// Whether the machine is short of processor time. Wake-ups between turns would then only add to the shortage.
+#[derive(Default)]
+pub(super) struct Starvation {
+    until: Option<Instant>,
+}
+
+impl Starvation {
+    pub(super) fn note_waking(&mut self, due: Instant, now: Instant) {
+        if now > due + LATE {
+            self.until = Some(now + STARVED_FOR);
+        }
+    }
+
+    /// How much of a `nap` to take if a `timer` is due after that long, and when to run the hook during it.
+    pub(super) fn plan(
+        &self,
+        now: Instant,
+        nap: Duration,
+        timer: Duration,
+        hook_delay: Duration,
+    ) -> (Duration, Duration) {
+        if Some(now) < self.until { (nap, nap) } else { (nap.min(timer), hook_delay) }
     }
 }
 
@@ -48,6 +77,17 @@ mod tests {
             assert_eq!(naps[9..], [PERIOD; 991]);
             now = now + LONGEST_SAVING;
         }
+    }
+
+    #[test]
+    fn a_thread_that_has_had_to_wait_for_a_processor_naps_through_its_timers_for_a_while() {
+        let (mut starvation, due, timer) = (Starvation::default(), Instant::now(), PERIOD / 3);
+        starvation.note_waking(due, due + LATE / 2);
+        assert_eq!(starvation.plan(due + LATE, PERIOD, timer, timer), (timer, timer));
+        let woken = due + 2 * LATE;
+        starvation.note_waking(due, woken);
+        assert_eq!(starvation.plan(woken, PERIOD, timer, timer), (PERIOD, PERIOD));
+        assert_eq!(starvation.plan(woken + STARVED_FOR, PERIOD, timer, timer), (timer, timer));
     }
 
     #[test]
