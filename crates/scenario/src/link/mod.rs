@@ -294,6 +294,13 @@ impl Link {
         Counters { control_by_kind: self.control.by_name(), ..self.counters }
     }
 
+    /// The same for a caller that keeps the `counters`, and brings them up to date very often.
+    pub fn update(&mut self, counters: &mut Counters) {
+        let mut control_by_kind = std::mem::take(&mut counters.control_by_kind);
+        self.control.move_to(&mut control_by_kind);
+        *counters = Counters { control_by_kind, ..self.counters };
+    }
+
     /// When the datagram arrives, before jitter, or `None` if it is dropped or lost.
     fn travel(&mut self, now: Micros, to: usize, len: usize) -> Option<Micros> {
         let left = self.egress.pass(now, len, self.network.capacity(self.node, now))?;

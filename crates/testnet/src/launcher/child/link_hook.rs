@@ -127,7 +127,7 @@ impl LinkHook {
     /// the cost of sending it.
     fn update_tally(&mut self) {
         let mut tally = self.tally.lock().expect("no holder panics");
-        tally.counters = self.link.counters();
+        self.link.update(&mut tally.counters);
         self.untallied.drain(..).for_each(|(to, len)| tally.addressed[to] += len as u64);
     }
 

@@ -70,8 +70,11 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     let mut config = Config::new(cluster, script.test_key(node), layout.data(node));
     config.hook = Some(Box::new(link_hook));
     config.disk = Some(Arc::new(disk::scripted(&script, node, clock)));
-    let steps = script.clone();
-    config.clock_offset = Some(Box::new(move || skew_ms + steps.clock_step_ms(node, clock.now())));
+    if skew_ms != 0 || script.faults_of(node).next().is_some() {
+        let steps = script.clone();
+        config.clock_offset =
+            Some(Box::new(move || skew_ms + steps.clock_step_ms(node, clock.now())));
+    }
     config.turn = config.turn.max(crowded_turn(&script, node));
     if config.turn.as_millis() >= LONGEST_TURN_MS as u128 {
         process::wake_lazily();
