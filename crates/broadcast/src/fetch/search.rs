@@ -151,6 +151,12 @@ fn members(
     slot: Slot,
     turn: &mut Option<usize>,
 ) -> Vec<ValidatorIndex> {
+    // Every node may be repeating this for a block that was never sent, and most clusters have no outsiders.
+    if !out.is_following()
+        && env.cluster.epoch_at(env.now).staked().len() == env.cluster.keys().len()
+    {
+        return Vec::new();
+    }
     // Members do not hear a node that no epoch lists.
     let is_outsider = |out: &Outputs, peer| {
         env.me.is_some_and(|me| me != peer)
