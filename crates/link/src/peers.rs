@@ -109,6 +109,10 @@ impl Watched {
         Some(*self.round_trips.last()? - self.fastest.0)
     }
 
+    fn spread(&self) -> Option<Duration> {
+        Some(*self.round_trips.iter().max()? - *self.round_trips.iter().min()?)
+    }
+
     fn note_round_trip(&mut self, now: Time, sample: Duration) {
         if self.round_trips.is_full() {
             self.round_trips.remove(0);
@@ -139,6 +143,8 @@ pub struct Observation<'a> {
     pub round_trip: Option<Duration>,
     /// How much longer its latest answer took than its fastest.
     pub queueing: Option<Duration>,
+    /// How far apart its latest round trips lie. Queues cause that, and a path that has become longer soon does not.
+    pub spread: Option<Duration>,
     pub report: Option<&'a Report>,
 }
 
@@ -403,6 +409,11 @@ impl Peers {
         self.watched.get(&peer)?.round_trips.iter().min().copied()
     }
 
+    /// The round trip to `peer` without the queues that all its latest answers may have met.
+    pub fn distance(&self, peer: ValidatorIndex) -> Option<Duration> {
+        self.watched.get(&peer).filter(|it| !it.round_trips.is_empty()).map(|it| it.fastest.0)
+    }
+
     /// How much longer the answer to the probe with `nonce` has taken than the fastest answer of `peer`.
     pub fn queueing(&mut self, now: Time, peer: ValidatorIndex, nonce: Nonce) -> Option<Duration> {
         let watched = self.watched.get_mut(&peer).filter(|it| !it.round_trips.is_empty())?;
@@ -484,6 +495,7 @@ impl Peers {
                     .is_none_or(|(since, _)| now <= since + patience),
                 round_trip,
                 queueing: watched.and_then(Watched::queueing),
+                spread: watched.and_then(Watched::spread),
                 report: watched
                     .filter(|it| it.report_for == epoch.spec().first_slot)
                     .and_then(|it| it.report.as_deref()),

@@ -237,7 +237,7 @@ impl Round<'_> {
 pub(crate) fn position(env: &Env, peers: &Peers, epoch: &Epoch) -> Position {
     let round_trip = |&landmark: &ValidatorIndex| match Some(landmark) == env.me {
         true => Some(Duration::ZERO),
-        false => peers.round_trip(landmark),
+        false => peers.distance(landmark),
     };
     Position::new(epoch.landmarks().iter().map(round_trip))
 }

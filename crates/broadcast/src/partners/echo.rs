@@ -166,16 +166,18 @@ impl Echo {
             for seat in panel.iter_mut() {
                 let seen = observed(seat).filter(|it| it.is_up || !is_any_up);
                 seat.round_trip = seen.map(|it| it.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP));
-                queues.extend(seen.and_then(|it| it.queueing));
+                queues.extend(
+                    seen.and_then(|it| if is_last_resort { it.spread } else { it.queueing }),
+                );
             }
             *detour = quantile(panel.iter().filter_map(|seat| seat.round_trip).collect(), 3, 4);
         }
         if let Some(detour) = self.by_stripes {
             self.detours[Way::FirstWave as usize] = detour;
         }
-        // A set makes three hops and its echo one, and each may wait in a queue. The last resort has no time for that.
-        self.allowance = HANDLING_TIME
-            + if is_last_resort { Duration::ZERO } else { 4 * quantile(queues, 1, 2) };
+        // A set makes three hops and its echo one, and each may wait in a queue. The last resort waits only for
+        // delays that waver, since a steady one may be a longer path.
+        self.allowance = HANDLING_TIME + 4 * quantile(queues, 1, 2);
     }
 
     /// Whether the first wave's trees are a much shorter way than a lap.

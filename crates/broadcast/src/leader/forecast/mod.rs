@@ -129,7 +129,13 @@ impl Forecast {
         let observations = Vec::from_iter(situation.round_trips.iter().zip(&reports).map(
             |(&round_trip, report)| {
                 let is_up = round_trip.is_some();
-                Observation { is_up, round_trip, queueing: None, report: is_up.then_some(report) }
+                Observation {
+                    is_up,
+                    round_trip,
+                    queueing: None,
+                    spread: None,
+                    report: is_up.then_some(report),
+                }
             },
         ));
 
