@@ -110,9 +110,9 @@ impl Driver {
             mailbox.wait(Some(&host.listener.socket), timer.saturating_sub(began.elapsed()));
         } else {
             // A protocol timer ends the nap, because the leader's pacing depends on it. A hook's timer waits.
-            let (length, hook_delay) = self.starvation.plan(began, nap, timer, period / 4);
+            let length = self.starvation.length_of(nap, timer, began);
             let due = Instant::now().max(began + length);
-            self.core.nap(mailbox, began, length, hook_delay);
+            self.core.nap(mailbox, began, length, period / 4);
             self.starvation.note_waking(due, Instant::now());
         }
     }

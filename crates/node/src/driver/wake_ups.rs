@@ -40,15 +40,9 @@ impl Starvation {
         }
     }
 
-    /// How much of a `nap` to take if a `timer` is due after that long, and when to run the hook during it.
-    pub(super) fn plan(
-        &self,
-        now: Instant,
-        nap: Duration,
-        timer: Duration,
-        hook_delay: Duration,
-    ) -> (Duration, Duration) {
-        if Some(now) < self.until { (nap, nap) } else { (nap.min(timer), hook_delay) }
+    /// How much of a `nap` to take if a `timer` is due after that long.
+    pub(super) fn length_of(&self, nap: Duration, timer: Duration, now: Instant) -> Duration {
+        if Some(now) < self.until { nap } else { nap.min(timer) }
     }
 }
 
@@ -83,11 +77,11 @@ mod tests {
     fn a_thread_that_has_had_to_wait_for_a_processor_naps_through_its_timers_for_a_while() {
         let (mut starvation, due, timer) = (Starvation::default(), Instant::now(), PERIOD / 3);
         starvation.note_waking(due, due + LATE / 2);
-        assert_eq!(starvation.plan(due + LATE, PERIOD, timer, timer), (timer, timer));
+        assert_eq!(starvation.length_of(PERIOD, timer, due + LATE), timer);
         let woken = due + 2 * LATE;
         starvation.note_waking(due, woken);
-        assert_eq!(starvation.plan(woken, PERIOD, timer, timer), (PERIOD, PERIOD));
-        assert_eq!(starvation.plan(woken + STARVED_FOR, PERIOD, timer, timer), (timer, timer));
+        assert_eq!(starvation.length_of(PERIOD, timer, woken), PERIOD);
+        assert_eq!(starvation.length_of(PERIOD, timer, woken + STARVED_FOR), timer);
     }
 
     #[test]
