@@ -26,7 +26,7 @@ These are copies of `thousand` on 5 cores each, in the dev profile, with data in
 | --- | --- | --- | --- |
 | huge pages only after 16 MiB, a slower scrub, no yields, no scan, and less bookkeeping in the launcher; these were not measured apart | 47 | 35% to 74% | 3.02 to 2.81 |
 | timers wait for the end of a nap | 47 | 98% to 100%; p99 1,052 to 663 ms | 2.43 to 2.18 |
-| so does the launcher's hook | 47 | p99 663 to 546 ms | 2.18 to 2.06 |
+| so does the launcher's hook; taken out again, see below | 47 | p99 663 to 546 ms | 2.18 to 2.06 |
 | the last resort waits while round trips waver | 58 | 32% to 45%; no block was lost, against two | 3.19 to 2.62 |
 | the same | 52 | 100% to 69% | 2.26 to 2.27 |
 
@@ -35,9 +35,25 @@ Timers wait only for 200 ms after the thread has been woken 3 ms late, since a l
 
 A position now uses each landmark's fastest answer of 30 s. On 250 machines one stall had split 4 zones into 7 to 10 for the rest of a run. A test shows that a queue moved the position; the machines were not run again.
 
+## A thousand processes
+
+These are release builds on an idle machine with 32 cores, with data in memory, on seeds 9184501 to 9184503. The first two rows alternated, with 25 slots each. The new build still had the hook wait too.
+
+| build, cores, block | pairs within 1 s | p99, ms | CPU ms a MB |
+| --- | --- | --- | --- |
+| `b8c68b76`, 20, 250 kB | **6%**, 100%, 100% | **never**, 709, 662 | 121, 61, 62 |
+| new, 20, 250 kB | 99.97%, 100%, 100% | 865, 384, 431 | 71, 57, 60 |
+| new, 32, 500 kB, one run | 100% | 563 | 36 |
+| new, 32, 750 kB, one run | **13%** | never | 43 |
+| new, 32, 1 MB, one run | **3%** | never | 54 |
+
+So the scenario has slack, but **1 MB is missed, and far beyond its processors the network still collapses.** The cost of a block has hardly fallen: the gain is in the load that is no longer added.
+
 ## What failed
 
-These were a few lines each, and were not committed.
+- **Letting the hook wait** ("Keep waking a starved node's hook" removes it). In all three runs some leader was told about 1 MB/s, against 55 before. We suppose that the held packets looked like a queue.
+
+The others were a few lines each, and were not committed.
 
 - **A lower priority for the nodes than for the launcher.** Blocks were handed over on time, and 52% arrived, against 74%. Favouring leaders and rich nodes as well starved the others for 10 s.
 - **A coarser grain for timers** saved 4% of the processor time, which is within the noise.
