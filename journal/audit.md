@@ -74,7 +74,7 @@ One change to the node followed, `fd8b14a`; with it `flood_of_junk` passed again
 
 ## The promises at `2430dbf`
 
-An independent review ran its fault trials once each against the release build, to check [the promises of `cfd07c8`](../docs/testing.md#the-promises-of-cfd07c8-one-by-one).
+An independent review ran its fault trials once each against the release build, to check [the promises of `cfd07c8`](promises.md#the-promises-of-cfd07c8-as-they-stood-at-8f3efd57).
 Two checks were made stricter first: `StreamBytes` may no longer leave out a block that is pruned, and a proof that is told during a disk fault must be kept.
 The machine was not quiet. The trials' own 200 nodes, and some builds, took the load average of its 32 cores to 430.
 
@@ -166,7 +166,7 @@ Three more testers attacked the same build, and others the fixes that followed. 
 An independent tester adapted the saved trials anew, and made 576 runs, of which 533 held, at a load average of 40 to 440. The records hold 206,217 final blocks, 12,809 kills, 1,108 power cuts and 2,246 wiped disks.
 None shows a wrong byte, a lost or denied final block, or a slot that an honest node signed twice.
 
-No limit, workload or seed was changed. Four of the seven adaptations rest on [promises that a fix has narrowed](../docs/testing.md#promises-that-a-fix-has-narrowed): the clients name the root or none after a restart,
+No limit, workload or seed was changed. Four of the seven adaptations rest on [promises that a fix has narrowed](promises.md#promises-that-a-fix-has-narrowed): the clients name the root or none after a restart,
 call again after `DATA_LOSS`, mark their latest epoch, and give epochs newest first after a refusal.
 
 | alarms | what the record shows |
