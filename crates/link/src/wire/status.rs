@@ -18,6 +18,8 @@ const BYTES_FOR_BLOCKS: usize = MAX_DATAGRAM_BYTES - ENVELOPE_BYTES - 23;
 const BYTES_WITHOUT_BITMAPS: usize = BYTES_FOR_BLOCKS * 3 / 4;
 /// A status can always speak of eight sets of a block, which a leader sends together.
 const MOST_HALVINGS: u8 = 4;
+/// This many entries then fit, unless their slots are very far apart.
+const FITTING_ENTRIES: usize = 40;
 /// This is added to the halvings if a stamp follows them.
 const STAMPED: u8 = 0x80;
 
@@ -180,12 +182,13 @@ impl Status {
     }
 
     /// Makes the status fit a datagram. Each step halves the sets of which it speaks in a block, and leaves out the
-    /// fifth of its entries that is farthest from the `running` slot.
+    /// fifth of its entries that is farthest from the `running` slot, unless halving alone may do.
     pub fn fit_around(&mut self, running: Slot) {
         while self.entries(0).len() > BYTES_WITHOUT_BITMAPS {
+            let spared = if self.halvings < MOST_HALVINGS { FITTING_ENTRIES } else { 0 };
             self.halvings = self.halvings.saturating_add(1).min(MOST_HALVINGS);
             let mut kept = &self.blocks[..];
-            for _ in 0..self.blocks.len() / 5 {
+            for _ in 0..(kept.len() / 5).min(kept.len().saturating_sub(spared)) {
                 let [oldest, .., newest] = kept else { break };
                 let (oldest, newest) = (oldest.slots().end, newest.slots().start);
                 if running.0.saturating_sub(oldest.0) >= newest.0.saturating_sub(running.0) {

@@ -368,3 +368,11 @@ fn a_node_is_not_pushed_the_shreds_that_wait_in_its_socket() {
     let sent = deliver(&mut net, 300_000);
     assert_eq!(sent.iter().filter(|it| is_push(&it.body)).count(), 0);
 }
+
+#[test]
+fn a_status_of_few_large_blocks_is_cut_without_leaving_any_out() {
+    let open = |slot| BlockStatus::Open { slot, first: 0, sets: vec![Need::EVERYTHING; 60] };
+    let blocks = (0..30).map(Slot).map(open).collect();
+    let status = Status { until: Slot(30), blocks, ..Status::default() };
+    assert_eq!(status_in(&Message::Status(status).encode()).unwrap().blocks.len(), 30);
+}
