@@ -1,6 +1,6 @@
 # 560. Overloaded lanes accept blocks that come late or never
 
-The collapse is fixed. The aim of delivering 80% of what the cluster can carry is missed: it is about two thirds.
+The collapse is fixed. The aim of delivering 80% of what the cluster can carry is missed: it is about two thirds, and half to three fifths comes on time.
 
 ## How it showed
 
@@ -70,6 +70,9 @@ These are the MB/s that came within 1 s of leaving, on one seed, of 160 offered.
 
 The five rows from "all but the shorter overlap" on also had that faster pace, and counted unfinished blocks towards a lane's usual size. The faster pace lost, and was one factor in `fastest_pace`.
 
+Once the processors had mended, leaders still refused blocks for 2 to 4 s, on four seeds. A node reported an overflow for 3 s, and no leader tries a faster pace meanwhile.
+With 1 s, no block was refused after 2 s on any of them. That has a price during the overload: 35, 38, 37 and 32 MB/s came on time, and not 42, 43, 37 and 33. The other figures here lack this change.
+
 The real trial ran on six cores of a busy machine, once before and twice after.
 
 | | accepted | copies over 3 s late or lost | those were published in seconds | p99 |
@@ -83,6 +86,6 @@ We had blamed the turns: that they were timed without a margin, were charged for
 
 ## What is left
 
-- The same nodes carry 64 MB/s of streamed blocks, so 43 MB/s is two thirds. A measured limit is used to 72%, and the simulator charges a leader for coding the blocks that it refuses.
+- The same nodes carry 64 MB/s of streamed blocks, so the 43 MB/s that leaders send are two thirds. A measured limit is used to 72%, and the simulator charges a leader for coding the blocks that it refuses.
 - The blocks of an overload's first second are accepted before anything is measured, and come late.
 - A scenario cannot lower its load, so the test has the processors mend instead.

@@ -38,6 +38,8 @@ const DRAIN_TIME: Duration = LAP.saturating_mul(4);
 /// Once a measurement is old, the node is taken to carry this many times what it has carried without a queue.
 const HEADROOM: f64 = 1.25;
 
+/// An overflow is reported for this long. No slowed leader tries a faster pace meanwhile, and that takes another second.
+const OVERFLOW_LIFETIME: Duration = ms(1000);
 /// Repair doubles five times to reach its full rate. It halves about this many times as fast.
 const SLOW_START: Duration = CALM_DOUBLING_TIME.saturating_mul(5);
 const BACKWARD_SPEED: u32 = 8;
@@ -221,7 +223,7 @@ impl Gauge {
 
     /// Notes that the node's own buffers have dropped packets. They may be too small to show any delay.
     pub(crate) fn note_overflow(&mut self, now: Time, overflow: Overflow) {
-        self.overflowing_until = now + FULL_FOR;
+        self.overflowing_until = now + OVERFLOW_LIFETIME;
         if let Some(lap) = self.laps.back_mut() {
             lap.overflow = Some(overflow);
         }
