@@ -35,6 +35,12 @@ In the middle build nothing was late before the restart. The launcher's copies, 
 
 With all changes, a debug build on a busy machine had 99.9% within 1 s and refused no block. One pair was late, by 13 ms. The p99 was 330 ms, and a node took at most 295 MB.
 
+## Half an hour
+
+Five processes of the middle build ran four lanes for 30 minutes, with 15% loss and a cut in every slot: 72,000 blocks, at 0.6 MB/s. All five promises held.
+Resident memory was 73 to 74 MB after a minute, 82 to 85 after ten, 84 to 88 after twenty, and 85 to 93 from the 23rd to the end. It reached 107 MB while the chain was read back.
+It rose in steps, of which the last two came in the minutes of the index's largest merges. Merges are bounded, and the last made a file that is not merged again. So the rise has probably ended, but only a longer run can show that.
+
 ## Wrong guesses
 
 - Removing the launcher's copies was not enough: the next run on the busy machine had 89%, where the one before had 85%.

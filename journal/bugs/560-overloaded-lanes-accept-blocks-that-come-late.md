@@ -72,6 +72,8 @@ The five rows from "all but the shorter overlap" on also had that faster pace, a
 
 Once the processors had mended, leaders still refused blocks for 2 to 4 s, on four seeds. A node reported an overflow for 3 s, and no leader tries a faster pace meanwhile.
 With 1 s, no block was refused after 2 s on any of them. That has a price during the overload: 35, 38, 37 and 32 MB/s came on time, and not 42, 43, 37 and 33. The other figures here lack this change.
+All those are with the simulator's earlier, lower costs. With its measured ones, the share of the told capacity that came on time was 97, 90, 71 and 100% with 1 s, and 84, 82, 80 and 73% with 3 s.
+A pace that is 15% slower gave 83, 77, 85 and 82%. Every copy came within 3 s in all twelve runs.
 
 The real trial ran on six cores of a busy machine, once before and twice after.
 
@@ -88,4 +90,5 @@ We had blamed the turns: that they were timed without a margin, were charged for
 
 - The same nodes carry 64 MB/s of streamed blocks, so the 43 MB/s that leaders send are two thirds. A measured limit is used to 72%, and the simulator charges a leader for coding the blocks that it refuses.
 - The blocks of an overload's first second are accepted before anything is measured, and come late.
+- The test asks for 80% of the told capacity on time, which one seed of those four misses.
 - A scenario cannot lower its load, so the test has the processors mend instead.
