@@ -54,7 +54,7 @@ and at a load average of 100 they then failed: hardly a block completed beyond i
 Neither has been repeated. The other tests have not been run with their timings asserted.
 
 One change to the node followed, `fd8b14a`; with it `flood_of_junk` passed again, with a longest wait of 11 ms.
-`siege` is in [the benchmarks](../docs/benchmarks.md#many-nodes-on-one-machine).
+`siege` is in [the benchmarks](earlier-figures.md#many-nodes-on-one-machine).
 
 ## Bugs that it found
 

@@ -31,7 +31,7 @@
 ## The steps
 
 These are single short runs on quiet machines, each on another host, so differences of a tenth or two mean little. The pages on [the coder](coder.md), [I/O threads](io-threads.md),
-[runs](runs.md) and [jobs](jobs.md) have each change by itself. [The benchmarks](../docs/benchmarks.md#one-node-among-2000) have the alternating runs.
+[runs](runs.md) and [jobs](jobs.md) have each change by itself. [The benchmarks](earlier-figures.md#one-node-among-2000) have the alternating runs.
 
 | | median, CPU ms | most stake | leader | MB/s on 4 cores | in 16 lanes | socket buffers |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 The aims were 500 MB/s and 5,000 small blocks a second for catching up and for filling in, 1 GB/s through gRPC, and a feed of 80 MB/s in 16 lanes.
 **Real nodes miss the first, and `Publish` and the feed are not shown to meet theirs.** In virtual time, where work is free, catching up and filling in meet both rates once a process is 2 s old.
 
-`crates/api/examples/throughput` measures all of this on real nodes, and checks every byte. "Before" is `05b2b4cd`. [The benchmarks](../docs/benchmarks.md#restarts-and-catching-up) have the results.
+`crates/api/examples/throughput` measures all of this on real nodes, and checks every byte. "Before" is `05b2b4cd`. [The benchmarks](earlier-figures.md#restarts-and-catching-up) have the results.
 
 ## What held it back
 

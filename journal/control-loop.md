@@ -171,7 +171,7 @@ counts only the sets that are unacknowledged, and that block's p99 fell from 1,4
 
 ## What is still open
 
-[The benchmarks](../docs/benchmarks.md#simulated) have the latest table. Two attacks by a minority still make blocks late, and commit `fb95d42` has a failing test for each.
+[The benchmarks](earlier-figures.md#simulated) have the latest table. Two attacks by a minority still make blocks late, and commit `fb95d42` has a failing test for each.
 
 **The budgets of several hostile slots add up** at their victims' links, as `jams-together` shows. These cures were thought through, and the last [has since been built](bugs/71-relays-filled-a-link.md):
 

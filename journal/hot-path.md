@@ -109,7 +109,7 @@ loss. They are good to about 3 ms.
 | a leaf's whole shreds left unverified, like bare ones | 61 | A rough trial, with no way back after a failed set. It would bring back a mechanism that version 2 retired, and still miss the target. |
 | `sets_per_tree = 2` | 56 | It remains a setting. A leader would hold each set back until it had the next, which [cost 3 ms](packet-io.md#gso-and-gro) with version 1. |
 
-[The final runs](../docs/benchmarks.md#one-node-among-2000) gave the median node 0.84 at 15% loss, and **0.80 at 1%, which misses
+[The final runs](earlier-figures.md#one-node-among-2000) gave the median node 0.84 at 15% loss, and **0.80 at 1%, which misses
 0.65**. The target assumed that a leaf's cost follows its packets, but only the kernel's part does: that fell from 32 ms to 18. Decoding
 (8), storing (5), copying (4), signatures (4), hashing (4) and waking up (3) are the same for every block, however few shreds brought
 it. Together with the kernel's part they are already 0.56 of the old cost. Even at 1% loss nearly every set has to be decoded, since all

@@ -2,7 +2,7 @@
 
 Packets are most of a node's CPU time. Two machines were used, both with 32 virtual cores. The *busy* one (Zen 5) ran
 other work at a load of 50 to 130, so variants ran side by side on it, and only their differences mean anything. The
-*quiet* one (Zen 3) is that of `docs/benchmarks.md`.
+*quiet* one (Zen 3) is that of [the benchmarks](earlier-figures.md).
 
 ## One thread owns the protocol, and works in turns
 

@@ -48,7 +48,7 @@ The rates were not fitted to any run. Against real processes, the p99 after the 
 | --- | --- | --- |
 | `full-size`, 20 slots, one quiet machine, data in memory, turns of 1 and of 3 ms (`packet-io.md`) | 175, 162 | 157 |
 | the same, all 50 nodes on one disk | 402 | 157 |
-| `fifty-machines`, `thousand-on-fifty` and `ordeal` (`docs/benchmarks.md`) | 146, 165, 138 | 161, 137, 137 |
+| `fifty-machines`, `thousand-on-fifty` and `ordeal` ([the benchmarks](earlier-figures.md)) | 146, 165, 138 | 161, 137, 137 |
 
 So it is within 20% wherever nodes do not fight for a disk. **On `full-size` as it is run, on one disk, it is not**: the
 real run waits for a saturated disk, which the simulator does not model. With all 50 slots in memory, four later runs gave

@@ -92,7 +92,7 @@ the old trade can set `shreds_per_set = 256`.
 A node that has died is sent every later wave until it is found silent, so for those seconds it is sent about twice what a
 live node is.
 
-[`docs/benchmarks.md`](../docs/benchmarks.md) has the final figures.
+[The benchmarks](earlier-figures.md#simulated) have later figures.
 
 ## The figures of that design, simulated
 
