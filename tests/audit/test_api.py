@@ -8,7 +8,7 @@ import threading
 import pytest
 from nacl.signing import SigningKey
 
-from checker.record import made_up, payload, slot_of, unname
+from checker.record import History, made_up, payload, slot_of, unname
 from harness import KESTREL, PATIENCE, sleep_until, wait_for
 from harness.api import attempt, connect, describe, pb, ref
 from harness.ledger import Ledger
@@ -127,6 +127,8 @@ def test_subscribers_resume_with_no_gap_and_streamed_bytes_are_the_block(make_cl
         ledger.wait_for_progress()
         first = slot_of(cluster.root)
         resumed = unstaked.api.Subscribe(pb.SubscribeRequest(from_slot=first), 3 * PATIENCE)
+        resumed.initial_metadata()
+        root_by_then = cluster.root
         ledger.wait_for_progress()
     # The last root comes afterwards, since it may prune a block that has only just completed.
     wait_for(lambda: cluster.root in unstaked.blocks("connected"), "the whole chain")
@@ -139,6 +141,8 @@ def test_subscribers_resume_with_no_gap_and_streamed_bytes_are_the_block(make_cl
     cluster.finalize(cluster.root)
     kinds = "complete", "connected", "rooted"
     owed = {(e.kind, e.block) for e in unstaked.events[:] if e.kind in kinds and e.slot >= first}
+    history = History(cluster.record)
+    owed -= {("connected", block) for _, block in owed if history.loses(block, root_by_then)}
     while owed:
         event = describe(next(resumed))
         owed.discard((event["kind"], event.get("block")))

@@ -93,9 +93,9 @@ def test_only_a_nodes_own_archive_is_used(make_cluster):
                     assert node.read(archived_by(node)[-1]).code == "UNAVAILABLE"
                     node.restart_on("kept")
                 ledger.wait_for_progress(25)
-                assert node.status().archive.local_bytes > archive.limit
+                wait_for(lambda: node.status().archive.local_bytes > archive.limit, "a full folder")
         wait_for(lambda: node.status().archive.local_bytes <= archive.limit, "the disk to empty")
-        assert not node.status().archive.fault
+        wait_for(lambda: not node.status().archive.fault, "the fault to end")
     cluster.finalize(cluster.root)
     each(cluster.nodes, lambda node: node.restart_alone())
     node.kill()
@@ -174,7 +174,7 @@ def test_a_node_catches_up_on_a_disk_smaller_than_the_chain(make_cluster, schedu
 
     # First the chain goes on growing, and the node's disk is the only bound.
     with load:
-        load.wait_for_progress(60 if schedule == "clock" else 200)
+        load.wait_for_length(60) if schedule == "clock" else load.wait_for_progress(200)
         node.start("empty")
         if schedule == "consensus":
             load.attached.add(node)

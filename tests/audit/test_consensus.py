@@ -185,6 +185,7 @@ def test_another_keys_block_is_voided_unless_a_root_covers_it(make_cluster):
         engine.commits = True
         engine.wait_for_progress()
         resumers[restarted.index].may_resume = True
+        wait_for(lambda: block in trusting.blocks("pruned"), "the block to lose")
         assert trusting.await_block(block).code in ("NOT_FOUND", "UNAVAILABLE")
 
         # Consensus has the last word, even at a node that has voided the block.
@@ -234,7 +235,8 @@ def test_wrong_calls_are_refused_or_given_up_and_stop_nothing(make_cluster):
         ghosts = [made_up(slot_for(engine.height + 10**6, n)) for n in range(1100)]
         for batch in range(0, len(ghosts), 100):
             each(ghosts[batch : batch + 100], lambda ghost: node.await_block(ghost, 0.1))
-        assert not node.set_root(ghosts[0]).rooted and not node.status().ready
+        with engine.halted():
+            assert not node.set_root(ghosts[0]).rooted and not node.status().ready
         wait_for(lambda: ghosts[0] in node.blocks("root_refused"), "the root to be given up")
         far = slot_for(engine.height + 10**9, 0)
         cluster.name_leader(far, 1)

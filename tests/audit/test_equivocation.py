@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import threading
 import time
 from dataclasses import replace
 
@@ -227,8 +228,13 @@ def test_an_honest_leader_cannot_be_framed(make_cluster):
     blocks = [cluster.publish(leader, None, BODY) for _ in range(2)]
     slot = slot_of(blocks[1])
     cluster.wait_complete(blocks[1])
-    whole = (heard.body for heard in rogue.shreds_heard(wire.WHOLE))
-    true = {(shred.header.slot, shred.header.number): shred for shred in whole}
+
+    def sets_heard():
+        whole = (heard.body for heard in rogue.shreds_heard(wire.WHOLE))
+        return {(shred.header.slot, shred.header.number): shred for shred in whole}
+
+    wait_for(lambda: (slot, 0) in sets_heard(), "the block's first set to be heard")
+    true = sets_heard()
     elsewhere = type(cluster.rules)(cluster.file | dict(cluster="00" * 32))
     as_the_leader = shreds.in_the_name_of(cluster.key(0))
     rivals = [
@@ -258,13 +264,15 @@ def test_a_leader_that_crashes_mid_block_will_not_sign_the_slot_again_on_a_disk(
     leader.wait_ready()
     slot = cluster.next_slot(leader, after=0.5)
     sleep_until(cluster.rules.start_of(slot))
+    killed = threading.Event()
 
     def crash_once_heard():
         wait_for(cluster.rogue.shreds_heard, "the first sets")
         leader.kill()
+        killed.set()
 
     assert leader.publish(slot, None, BODY, before_finish=crash_once_heard).code != "OK"
-    wait_for(lambda: leader.process is None and not leader.following(), "the leader to end")
+    wait_for(killed.is_set, "the leader to end")
     if disk != "kept":
         shutil.rmtree(leader.data)
     if disk == "old":

@@ -123,13 +123,14 @@ def test_blocks_that_do_not_connect_stay_within_the_limit(make_cluster):
     cluster.name_leader(1, rogue.index)
     parent, most = rogue.sign(1, None, [[1, 9]]).block, 0
     for slot in range(2, 2 + count):
+        wait_for(lambda: stored_bytes(node) <= limit - 3 * size, "the node to make room")
         open_slot(cluster, slot, rogue.index)
         version = rogue.sign(slot, parent, [[slot, size]])
         rogue.serve(version)
         rogue.send(node.index, flat(version.sets), wire.LATER_WAVE)
         rogue.wait_until_read(node)
         parent, most = version.block, max(most, stored_bytes(node))
-    wait_for(lambda: node.told("complete", slot) or node.told("missing", slot), "a verdict")
-    most = max(most, stored_bytes(node))
+        wait_for(lambda: node.told("complete", slot) or node.told("missing", slot), "a verdict")
+        most = max(most, stored_bytes(node))
     assert size < most <= limit
     cluster.finalize(publish(cluster, slot + 1, leader, size))

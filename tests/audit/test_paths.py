@@ -96,6 +96,8 @@ def test_only_the_node_whose_link_is_much_slower_than_expected_warns(make_cluste
     with Ledger(cluster, BLOCK_BYTES, quorum=3, varied=False):
         wait_for(lambda: cluster.gauge(3, "kestrel_slow_link"), "the warning")
     cluster.router.shell("tc qdisc del dev port3 root")
+    log = cluster.nodes[3].folder / "log"
+    wait_for(lambda: "link seems much slower" in log.read_text(), "the warning to be logged")
     for node in cluster.nodes:
         has_warned = "link seems much slower" in (node.folder / "log").read_text()
         assert has_warned == cluster.gauge(node.index, "kestrel_slow_link") == (node.index == 3)

@@ -50,6 +50,11 @@ class Ledger:
 
         wait_for(passed, "the ledger to grow")
 
+    def wait_for_length(self, blocks: int) -> None:
+        """Waits until the rooted chain is so long, however many blocks the leaders refuse (O4)."""
+        for goal in range(1, blocks + 1):
+            wait_for(lambda: len(list(self._chain(self._cluster.root))) >= goal, "another root")
+
     def _chain(self, block):
         while block is not None:
             yield block

@@ -177,9 +177,6 @@ class Node:
                 self.recover()
         self.start(disk)
 
-    def following(self):
-        return self._follower.is_alive()
-
     def pause(self):
         self.note("pause")
         self.process.send_signal(signal.SIGSTOP)
