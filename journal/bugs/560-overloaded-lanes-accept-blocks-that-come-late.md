@@ -1,6 +1,6 @@
 # 560. Overloaded lanes accept blocks that come late or never
 
-The collapse is fixed. The aim of delivering 80% of what the cluster can carry is missed: it is about two thirds, and half to three fifths comes on time.
+The collapse is fixed. The aim of delivering 80% of what the cluster can carry is missed: it is about two thirds, and not all of that comes on time (bug 590).
 
 ## How it showed
 
@@ -90,5 +90,7 @@ We had blamed the turns: that they were timed without a margin, were charged for
 
 - The same nodes carry 64 MB/s of streamed blocks, so the 43 MB/s that leaders send are two thirds. A measured limit is used to 72%, and the simulator charges a leader for coding the blocks that it refuses.
 - The blocks of an overload's first second are accepted before anything is measured, and come late.
-- The test asks for 80% of the told capacity on time, which one seed of those four misses.
+- **Bug 590.** On a later build, 60, 71, 86, 86, 80 and 94% of the told capacity came on time, on six seeds. The rest came within 3 s.
+  The test's demand for 80% on time had passed by luck. It is now a marked test of its own, `lanes_that_overload_the_processors_deliver_most_of_the_capacity_on_time`, with the same scenario and limit.
+  Letting a late node keep six times as many sets for its wards did not help: 45 to 89%.
 - A scenario cannot lower its load, so the test has the processors mend instead.
