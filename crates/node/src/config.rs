@@ -143,7 +143,7 @@ pub struct Config {
     /// The most threads that may be started to help the packet thread with sending.
     pub max_send_threads: usize,
     /// How many threads check signatures and rebuild sets above about 130 MB/s, or while the node is behind. They do not run
-    /// at lower rates. With 0, the packet thread always does that itself.
+    /// otherwise. With 0, the packet thread always does that itself.
     pub max_worker_threads: usize,
     /// How many threads read the socket and drop junk during a flood. A [`Hook`] does not see the
     /// datagrams that they drop. One of them also reads while over 125,000 datagrams a second arrive.
