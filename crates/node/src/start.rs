@@ -121,8 +121,7 @@ fn launch(
     let outbox = Outbox::new(socket.clone(), config.max_send_threads);
     let readers = Readers::new(socket, config.flood_filter_threads);
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
-    let shape = layers.cluster().settings().coding.full();
-    let workers = WorkerPool::new(config.max_worker_threads, shape, mailer.clone());
+    let workers = WorkerPool::new(config.max_worker_threads, mailer.clone());
     layers.use_workers(workers.offer(false));
     let machine = Machine { listener, clock, hook, readers, outbox, link_watch, backing, workers };
     let driver = Driver::new(layers, signing, machine, config.memory_bytes);

@@ -11,7 +11,6 @@ use std::thread;
 use std::time::Duration;
 
 use kestrel_protocol::{Job, Time, Uncached, Workers};
-use kestrel_shred::{Shape, Slab};
 
 use crate::client::command::Command;
 use crate::client::mailbox::{Mail, Mailer};
@@ -60,8 +59,6 @@ impl Shared {
 
 pub(crate) struct WorkerPool {
     most_threads: usize,
-    /// The shape of a full set.
-    shape: Shape,
     mailer: Mailer,
     shared: Arc<Shared>,
     threads: usize,
@@ -69,8 +66,8 @@ pub(crate) struct WorkerPool {
 }
 
 impl WorkerPool {
-    pub(crate) fn new(most_threads: usize, shape: Shape, mailer: Mailer) -> Self {
-        Self { most_threads, shape, mailer, shared: Arc::default(), threads: 0, used_at: Time(0) }
+    pub(crate) fn new(most_threads: usize, mailer: Mailer) -> Self {
+        Self { most_threads, mailer, shared: Arc::default(), threads: 0, used_at: Time(0) }
     }
 
     /// What to tell the protocol of these threads.
@@ -116,9 +113,9 @@ impl WorkerPool {
     }
 
     fn start_thread(&self) -> bool {
-        let (shared, shape, mailer) = (self.shared.clone(), self.shape, self.mailer.clone());
+        let (shared, mailer) = (self.shared.clone(), self.mailer.clone());
         let guarded = move || {
-            if catch_unwind(AssertUnwindSafe(|| work(&shared, shape, &mailer))).is_err() {
+            if catch_unwind(AssertUnwindSafe(|| work(&shared, &mailer))).is_err() {
                 mailer.send_now(Command::Stop);
             }
         };
@@ -132,11 +129,10 @@ impl Drop for WorkerPool {
     }
 }
 
-fn work(shared: &Shared, shape: Shape, mailer: &Mailer) {
+fn work(shared: &Shared, mailer: &Mailer) {
     while shared.answer_call() {
         while let Some(job) = shared.next_job() {
             mailer.post_quietly(Mail::Job(job.run(&Uncached)));
-            Slab::stock(shape);
         }
         mailer.wake();
     }

@@ -16,9 +16,6 @@ const LEAST_KEPT_BYTES: usize = 64 << 10;
 /// This much may always be kept unused: the data and parity of one block of 8 MB, whose sets are dropped together.
 const MAX_IDLE_BYTES: usize = 16 << 20;
 
-/// So much is made ready ahead of its use, which is the slabs of two runs.
-const STOCKED_BYTES: usize = MAX_IDLE_BYTES / 2;
-
 static IDLE: Mutex<Idle> = Mutex::new(Idle { buffers: VecDeque::new(), bytes: 0, parity_bytes: 0 });
 
 fn idle() -> MutexGuard<'static, Idle> {
@@ -80,26 +77,12 @@ impl Rows {
         Self::take(count, true)
     }
 
-    /// Adds a buffer of so many rows to those that are kept, unless there are enough.
-    pub fn stock(count: usize) {
-        let len = buffer_len(count);
-        if len >= LEAST_KEPT_BYTES && idle().bytes < STOCKED_BYTES {
-            // Zeros would not be written, and so the system would not yet provide the pages.
-            let buffer = vec![1; len].into();
-            idle().keep(buffer, false);
-        }
-    }
-
     fn take(count: usize, is_parity: bool) -> Self {
-        let len = buffer_len(count);
+        let len = count * PAYLOAD_BYTES + CACHE_LINE;
         let reused = if len >= LEAST_KEPT_BYTES { idle().take(len, is_parity) } else { None };
         let buffer = reused.unwrap_or_else(|| vec![0; len].into());
         Self { start: buffer.as_ptr().addr().wrapping_neg() % CACHE_LINE, buffer, is_parity }
     }
-}
-
-fn buffer_len(rows: usize) -> usize {
-    rows * PAYLOAD_BYTES + CACHE_LINE
 }
 
 impl AsRef<[u8]> for Rows {

@@ -27,12 +27,6 @@ impl Slab {
         Self::with_data(shape, Rows::new(shape.data()))
     }
 
-    /// Makes the memory for a later slab of this shape ready, unless enough is. The first use of new memory costs
-    /// more than rebuilding a set in it, so a thread with time to spare can do this for a busier one.
-    pub fn stock(shape: Shape) {
-        [shape.data(), shape.recovery()].into_iter().for_each(Rows::stock);
-    }
-
     pub(crate) fn with_data(shape: Shape, data: Rows) -> Self {
         Self { shape, data, parity: Rows::for_parity(shape.recovery()) }
     }
