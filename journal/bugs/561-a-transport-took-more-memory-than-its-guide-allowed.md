@@ -1,0 +1,39 @@
+# 561. A transport took more memory than its guide allowed
+
+**The guide's allowance was wrong, and has changed. The node takes about what it did.** Under overload there is still no useful bound.
+
+The guide allowed 50 MB or four largest blocks beyond `memory_bytes`. Among four real nodes with four lanes of 8 MB, a transport took 160 to 260 MB more.
+
+## Where it goes
+
+This is the peak under `heaptrack`, at 76 MB/s with `memory_bytes` of 200 MB.
+
+| | MB |
+| --- | --- |
+| slabs beyond `memory_bytes`: sets that are arriving, being sent, kept for partners or idle | 112 |
+| the reader's queue | 28 |
+| whole shreds | 12 |
+| all else on the heap | 27 |
+
+The allowance left out the lanes, the process itself and its queues. I expected the excess to follow the stream's rate, but at these rates it follows the bytes of a slot.
+These are single runs on a busy machine, with `memory_bytes` of 600 MB:
+
+| blocks | MB/s | MB beyond it | the guide now allows |
+| --- | --- | --- | --- |
+| four lanes of 8 MB | 40 | 164 | 228 |
+| the same | 76 | 170, and 159 before | 228 |
+| one lane of 32 MiB | 81 | 159, and 185 before | 234 |
+| four lanes of 8 MB, overloaded, with blocks up to 6 s late | 143 | 680 | |
+
+The last row is from before the work on [bug 560](560-overloaded-lanes-accept-blocks-that-come-late.md).
+
+## The options
+
+| option | outcome |
+| --- | --- |
+| Size the pool of idle slabs by the parity in use | Built. It could keep a third of all rows in use, and a transport's blocks are such rows. So one burst could leave a third of `memory_bytes` idle for good. The gain in the peak is within the noise. |
+| Let blocks in flight push out the oldest whole ones | Not built. Most is in flight when peers are late, which is when they repair from those blocks. The queues alone could still pass 50 MB. |
+| Free a set's parity once no ward lacks it | Not built. By estimate it saves 20 MB at this rate, and a new ward would need the set coded again. |
+| State the allowance that holds | Done. Its term of 1.5 s is from full nodes in `kestrel bench`, which take 225 MB at 160 MB/s and 320 at 250. |
+
+The pool's test is `the_blocks_that_stay_in_memory_do_not_keep_the_buffers_of_a_burst`. Its three older tests changed only their calls. No test in the repository measures the allowance.
