@@ -8,7 +8,7 @@ and asked of each assertion what else a correct node may do there.
 
 ## What changed
 
-No promised limit, size, count, loss or seed changed. Where we could, we forced the race with a delay, and ran the old test and the new one under it.
+No promised limit, size, loss or seed changed, and no workload shrank. Where we could, we forced the race with a delay, and ran the old test and the new one under it.
 
 | test | what it assumed | what it does now | under a forced delay |
 | --- | --- | --- | --- |
@@ -22,13 +22,23 @@ No promised limit, size, count, loss or seed changed. Where we could, we forced 
 | `subscribers_resume_with_no_gap` | That `connected` is replayed for a fork that was dropped before the subscription. The .proto says that it is only if its parent's is. | It does not await that one event of such a fork. | not forced |
 | `only_the_node_whose_link_is_much_slower` | That the log has the warning once the gauge does. The log has a thread of its own. | It waits for the line. | not forced |
 
+## The test of an epoch at every height
+
+We printed how near this test came to its limits, which are 7 MB of memory and 1 MB of disk over 300 epochs. That showed two more faults.
+
+- **It measured before the node had warmed up.** The store now takes a huge page only after 16 MB of transfers. Two of them, or 4.2 MB, came between heights 120 and 160, and so counted as growth since height 100.
+  At `8990eee0` five runs grew by 5.0 to 7.1 MB, and the last of those figures is a failure. In three runs to height 800 no third huge page came, and memory ended at 30 to 31 MB.
+  The memory form now has 200 epochs before the same 300, under the same limit. Six runs grew by 2.1 to 3.1 MB.
+- **It sampled what falls a moment later.** Holes are made after the record that forgets an epoch, so three samples of twelve had 0.3 to 1.8 MB on disk that was gone a second later.
+  Memory has passing peaks of 10 MB or more in long runs, at `b8c68b76` too. We did not trace those. Both forms now wait until the figure is under the limit, which lasting growth never is.
+
 ## What is left
 
 - `smaller_than_the_chain[clock]` can still fail on a starved machine, and then the node is at fault ([bug 203](bugs/203-a-starved-node-still-goes-over-160-mb.md)).
   Its leaders held up to 158 and 183 MB in two runs at loads of 200 to 370 on 32 cores. The limit is 160.
+  With priority over that load, and only up to the first catching up, they held 123 to 133 MB at both `b8c68b76` and `8990eee0`.
 - `an_engine_that_awaits_each_proposal` measures the folder while live blocks arrive, so an archive thread that stalls can take it over the limit. It reached 5.5 MB of 6 in one run on a loaded machine.
   Holding the engine back would hide the fault that the test is for.
-- `an_epoch_at_every_height_grows_neither_memory` allows 7 MB of growth. Two runs grew by 4.0 and 4.9 MB.
 - Several trials must act before a fixed slot, or while a slot is live. They have about 3 s or more to spare.
 
 ## Wrong guesses

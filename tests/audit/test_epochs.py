@@ -113,14 +113,20 @@ def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_clust
             if slot % 40 == 0:
                 wait_until_forgotten()
         wait_until_forgotten()
-        status = Path(f"/proc/{peer.process.pid}/status").read_text()
-        stored = bytes_in(peer.data.rglob("*"))
-        return epoch, 1024 * int(re.search(r"RssAnon:\s*(\d+)", status)[1]), stored
+        return epoch
 
-    _, memory, stored = advance(range(1, 101))
-    epoch, later_memory, later_stored = advance(range(101, 401))
+    def used():
+        status = Path(f"/proc/{peer.process.pid}/status").read_text()
+        memory = 1024 * int(re.search(r"RssAnon:\s*(\d+)", status)[1])
+        return memory if what == "memory" else bytes_in(peer.data.rglob("*"))
+
+    first = 201 if what == "memory" else 101
+    advance(range(1, first))
+    before = used()
+    epoch = advance(range(first, first + 300))
     # The keys, stakes and addresses of 300 epochs alone take 7 MB.
-    assert later_memory < memory + 7e6 if what == "memory" else later_stored < stored + 1e6
+    limit = before + (7e6 if what == "memory" else 1e6)
+    wait_for(lambda: used() < limit, f"its {what} to fall from {used()} bytes to under {limit}")
 
     newcomer.start("empty")
     assert newcomer.add_epoch(epoch, settled=True).code == "OK"
