@@ -49,7 +49,7 @@ list-long-tests:
 test-docs:
     cargo test --workspace --locked --doc
 
-# Check that `kestrel-node` needs fewer than 90 packages, and that no version is pinned.
+# Check that `kestrel-node` needs few packages, and that no version is pinned.
 weight:
     .ci/weight
 

@@ -1,5 +1,5 @@
 # Prometheus alert rules for nodes that are scraped under the job name `kestrel`.
-# "Why was a block late?" in docs/operations.md says what to do about each.
+# "Watch it" in docs/operations.md says how to find the cause.
 groups:
   - name: kestrel-health
     rules:

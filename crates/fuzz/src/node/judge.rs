@@ -1,5 +1,5 @@
 //! Keeps everything that was ever signed, and checks the node against the requirements of
-//! `docs/protocol.md`. The assertions' messages cite those requirements.
+//! `docs/protocol.md` and `docs/node-rules.md`. The assertions' messages cite those requirements.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
