@@ -50,6 +50,9 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [shared-map](shared-map.md) | How can a first wave find near relays, with nothing signed or sent for a block? |
 | [votes](votes.md) | How are votes kept from replays, and ahead of shreds? |
 | [narrow-paths](narrow-paths.md) | How is a path that loses long packets told from a lossy one? |
+| [real-lanes](real-lanes.md) | Why did a node that fell behind sixteen lanes never recover, and what did the launcher add? |
+| [short-of-processors](short-of-processors.md) | Why did a thousand processes feed their own overload? |
+| [moving-validators](moving-validators.md) | How does a validator change its address without an epoch, and without aiming traffic at others? |
 
 ## The node
 
@@ -79,6 +82,11 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [folding](folding.md) | How do small commits give their pages back? |
 | [transport](transport.md) | How does one driver run a node with a ledger and without? |
 | [dead-neighbours](dead-neighbours.md) | Why is a full sending socket replaced? |
+| [packet-thread](packet-thread.md) | What did small changes gain on the packet thread, and what is left above the floor? |
+| [hot-spare](hot-spare.md) | How does a spare take over, so that the old host can sign nothing more? |
+| [reloading](reloading.md) | What does SIGHUP reload, and how does a node name what is wrong? |
+| [typed-files](typed-files.md) | How are large stakes, host names and spreadsheets read? |
+| [limits-of-others](limits-of-others.md) | Where did the code disagree with systemd, S3, HTTP/2 and GSO? |
 
 ## Testing and measuring
 
@@ -110,3 +118,10 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [fast-tests](fast-tests.md) | What made the tests slow, and why did the launcher report lost data? |
 | [log-trials](log-trials.md) | What did an attempt to lose data from the log find? |
 | [checking-the-told-ledger](checking-the-told-ledger.md) | What did an attempt to break floors, readiness, epochs and proofs find? |
+| [exploring-lanes](exploring-lanes.md) | What did exploring, fuzzing and planning lanes find? |
+| [many-machines](many-machines.md) | Do 250 machines carry full blocks, and 2,000 real validators sixteen lanes? |
+| [trials](trials.md) | What did the last check of the promises, the fuzzers and the breakages find? |
+| [history-test-and-the-least-limit](history-test-and-the-least-limit.md) | Why did a node stay over its limit in the history test? |
+| [races-in-the-audit](races-in-the-audit.md) | Which trials assumed an order that nothing promises? |
+| [earlier-figures](earlier-figures.md) | What did earlier commits measure? |
+| [changes-until-8f3efd57](changes-until-8f3efd57.md) | What led up to the first release? |
