@@ -150,29 +150,42 @@ fn a_node_that_is_cut_off_until_it_asks_to_be_fed_survives_and_catches_up() {
     assert_safe(&bench.report(bench.cluster("--slots 18")));
 }
 
-#[test]
-fn nodes_that_are_still_catching_up_when_the_run_ends_have_not_lost_data() {
+/// The report of a run in which eight nodes come back at the very end, with empty disks and slow links.
+fn end_while_catching_up(block_size: &str, link_mbit: u32) -> Value {
     let bench = Bench::new("");
-    let scenario = "
-        slots = 100
+    let scenario = format!(
+        "slots = 100
         slot_ms = 200
         settle_s = 0
         validators.count = 20
-        blocks = { size = '20kB', finalize_after = 1 }
+        blocks = {{ size = '{block_size}', finalize_after = 1 }}
         [[fault]]
         kind = 'slow'
         pick = 'nodes:12,13,14,15,16,17,18,19'
-        link_mbit = 2
+        link_mbit = {link_mbit}
         from_slot = 100
         [[fault]]
         pick = 'nodes:12,13,14,15,16,17,18,19'
         disk = 'empty'
         from_slot = 99.5
-        until_slot = 100";
+        until_slot = 100"
+    );
     fs::write(bench.path("scenario.toml"), scenario).unwrap();
-    let report = bench.report(bench.cluster(""));
+    bench.report(bench.cluster(""))
+}
+
+#[test]
+fn nodes_that_are_still_catching_up_when_the_run_ends_have_not_lost_data() {
+    // These links need 80 s for the chain, so the nodes are still behind even if the launcher is slow.
+    let report = end_while_catching_up("100kB", 1);
     assert!(report["not_caught_up"].as_u64() >= Some(8));
     assert_eq!(report["data_lost"], false);
+}
+
+#[test]
+fn blocks_that_complete_during_the_last_reads_are_not_taken_for_lost() {
+    // These links bring many blocks a second, so a node may or may not catch up before it has been read.
+    assert_eq!(end_while_catching_up("20kB", 2)["data_lost"], false);
 }
 
 #[test]

@@ -6,21 +6,31 @@ use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process_group};
 
-use crate::devnet::{KESTREL, free_ports, patiently};
+use crate::devnet::{KESTREL, eventually, free_ports};
 
 async fn follow(guide: &str) {
     let blocks = guide.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     // The guides use the default ports, on which the reader's own nodes may be running.
     let port = free_ports();
-    let script = String::from_iter(blocks)
-        .replace("kestrel init ", &format!("kestrel init --port {port} "))
-        .replace(":750", &format!(":{}", port / 10));
-    assert!(script.contains("kestrel node"));
-    run(&script).await;
+    let blocks = Vec::from_iter(blocks.map(|block| {
+        block
+            .replace("kestrel init ", &format!("kestrel init --port {port} "))
+            .replace(":750", &format!(":{}", port / 10))
+    }));
+    assert!(blocks.concat().contains("kestrel node"));
+    run_steps(&blocks).await;
 }
 
 async fn run(script: &str) {
+    run_steps(&[script.into()]).await;
+}
+
+/// Runs the steps in one shell. Each is a wait of its own, so that a long guide is not taken for a hang.
+async fn run_steps(steps: &[String]) {
     let dir = tempfile::tempdir().unwrap();
+    let mark = |number| dir.path().join(format!("step-{number}-done"));
+    let marked = |(number, step)| format!("{step}\n: >'{}'\n", mark(number).display());
+    let script = &String::from_iter(steps.iter().enumerate().map(marked));
     let bin = Path::new(KESTREL).parent().unwrap().display();
     let mut bash = Command::new("bash");
     bash.args(["-euxo", "pipefail", "-c", script]).current_dir(&dir).process_group(0);
@@ -28,7 +38,11 @@ async fn run(script: &str) {
     let log = std::fs::File::create(dir.path().join("transcript")).unwrap();
     let mut bash = bash.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
     let _nodes = Group(Pid::from_child(&bash));
-    let exit = patiently(tokio::task::spawn_blocking(move || bash.wait())).await.unwrap().unwrap();
+    for done in (0..steps.len()).map(mark) {
+        eventually(async || (done.exists() || bash.try_wait().unwrap().is_some()).then_some(()))
+            .await;
+    }
+    let exit = eventually(async || bash.try_wait().unwrap()).await;
     assert!(exit.success(), "{}", std::fs::read_to_string(dir.path().join("transcript")).unwrap());
 }
 

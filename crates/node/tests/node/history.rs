@@ -184,27 +184,31 @@ fn a_block_that_is_damaged_in_the_archive_is_fetched_from_a_peer_and_archived_ag
 
 #[test]
 fn filling_in_waits_for_the_archive_and_does_not_pile_up_on_the_disk() {
+    // Each block fills a segment. A chain that fitted in the last segment would neither have to wait nor to move.
+    const LEN: usize = 40_000;
     run(async {
         let (mut rig, archive) = (Rig::new(2), Arc::<MemoryArchive>::default());
         rig.file.validators[1].stake = 0;
         let (nodes, mut chain) = ([rig.start(0)], Vec::new());
         for _ in 0..14 {
-            grow(&nodes, &mut chain, 1000).await?;
+            grow(&nodes, &mut chain, LEN).await?;
         }
         archive.set(Health::Down);
         let mut config = rig.config(1);
         config.history = Some(History { archive: archive.clone(), local_limit_bytes: 0 });
         config.start = Some(Start { block: chain[13], epoch: None, fill_from: Some(Slot(0)) });
         let joiner = Node::start(config).unwrap();
-        wait_for(&joiner, |history| history.archive.errors >= 4).await?;
-        assert!(joiner.status().await?.start >= Some(chain[5]), "it went on filling in");
+        told(&joiner, Event::Rooted(chain[13])).await?;
+        let errors = joiner.stats().await?.history.archive.errors;
+        wait_for(&joiner, |history| history.archive.errors >= errors + 4).await?;
+        assert!(joiner.status().await?.start >= Some(chain[12]), "it went on filling in");
 
         archive.set(Health::Up);
         while joiner.status().await?.start.is_some() {
             pause().await;
         }
         wait_for(&joiner, |history| history.archive.moved_blocks >= 10).await?;
-        assert!(read(&joiner, chain[0]).await? == contents(1000, 0));
+        assert!(read(&joiner, chain[0]).await? == contents(LEN, 0));
         Ok(())
     });
 }

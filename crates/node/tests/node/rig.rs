@@ -2,7 +2,7 @@
 //!
 //! Nothing here depends on how fast the machine is: a publish that misses its slot tries the next.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -15,8 +15,9 @@ use kestrel_node::{
 };
 use tempfile::TempDir;
 
-/// An address that no other test of this process gets. Its port lies below those that the kernel
-/// hands out, so no socket is given it by chance before its node starts, or while that restarts.
+/// An address that no other test gets. Its port lies below those that the kernel hands out, so no
+/// socket is given it by chance before its node starts, or while that restarts. Other test processes
+/// are kept off it by the TCP port of the same number, which this process holds until it ends.
 pub fn free_address(ip: IpAddr) -> SocketAddr {
     const FIRST_PORT: u32 = 24_000;
     const PORTS: u32 = 8000;
@@ -25,7 +26,9 @@ pub fn free_address(ip: IpAddr) -> SocketAddr {
     let own = std::process::id() % PORTS * 211;
     let ports = (0..PORTS).map(|_| FIRST_PORT + (own + TAKEN.fetch_add(1, Relaxed)) % PORTS);
     let mut addresses = ports.map(|port| SocketAddr::new(ip, port as u16));
-    addresses.find(|address| UdpSocket::bind(address).is_ok()).expect("a port is free")
+    let reserve = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(std::mem::forget);
+    let is_ours = |it: &SocketAddr| reserve(it.port()).is_ok() && UdpSocket::bind(it).is_ok();
+    addresses.find(is_ours).expect("a port is free")
 }
 
 pub struct Rig {

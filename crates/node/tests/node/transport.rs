@@ -466,6 +466,15 @@ impl Signer for HeldSigner {
     }
 }
 
+/// Lets a node go on signing although it has seen another use its key.
+struct SharesKey;
+
+impl Hook for SharesKey {
+    fn shares_key(&self) -> bool {
+        true
+    }
+}
+
 // Bug 445.
 #[test]
 fn a_broadcast_never_returns_the_id_of_a_block_that_a_spare_with_the_same_key_signed() {
@@ -473,6 +482,7 @@ fn a_broadcast_never_returns_the_id_of_a_block_that_a_spare_with_the_same_key_si
     let (key, (requests, mut held)) = (&rig.keys[0], mpsc::unbounded_channel());
     let leader = start_with(&rig, 0, |config| {
         config.signer = Some(Arc::new(HeldSigner(key.public(), requests)));
+        config.hook = Some(Box::new(SharesKey));
     });
     let spare = start_with(&rig, 0, |config| {
         config.bind = Some(free_address(std::net::Ipv4Addr::LOCALHOST.into()));
