@@ -100,3 +100,13 @@ these checks with small blocks, and also checks the cliffs of loss and of a fixe
 ## Speed
 
 CPU time on a busy machine, in a test build: 0.5 s for 20 nodes, 0.6 s for 100 and 3 s for 2,000, spread over the cores.
+
+## Too hopeful near half of all packets lost
+
+The planner called a loss of 50% safe for four lanes with carriers, and `with_lanes_no_block_is_late_at_the_loss_or_the_withholding_that_it_calls_safe` passed only by luck: the slowest of 64 blocks took 932 ms at `b8c68b76`,
+and 1,170 at `b31517e2`. Without carriers, 7 blocks of 128 were late at that loss, where the planner said one in 8,000. It counts shreds and not time, and at such a loss each round of pushes takes several round trips.
+
+Beyond a loss of 25%, with relays or lanes, it now counts on one round fewer of pushing and of rebuilding. The highest loss that the test tries and the planner calls safe is then 46%, at which the slowest of 256 blocks took 854 ms.
+I first took the round away in every case. The planner then called a loss of 58% hopeless for one lane without relays, where only a quarter of the blocks were late. No test was changed.
+
+This moves the cliff, and does not model time. Within a few points of it, the chances are probably still too low.

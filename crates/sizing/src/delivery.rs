@@ -22,6 +22,9 @@ use crate::traffic;
 /// How many times rebuilt shreds can help others to rebuild, before the second is over.
 const REBUILD_ROUNDS: usize = 3;
 
+/// Beyond this loss a partner's first push falls short, so that a round of pushes takes several round trips.
+const MOST_LOSS_FOR_ONE_PUSH: f64 = 0.25;
+
 /// A block is late if more than one in this many of the live nodes are late.
 const NODES_FOR_ONE_LATE: usize = 100;
 
@@ -263,6 +266,12 @@ fn sets<'a>(
         Waves::All(rounds) | Waves::LaterOnly(rounds) if has_partners(cluster) => rounds as usize,
         _ => 0,
     };
+    // Where relays add a hop too, or lanes share what the links have spare, the second then has room
+    // for one round fewer of pushing and of rebuilding.
+    let is_slow =
+        loss > MOST_LOSS_FOR_ONE_PUSH && (first_wave.relays.is_some() || !cluster.lanes().is_one());
+    let lost_rounds = usize::from(is_slow && push_rounds > 0 && !is_at_best);
+    let push_rounds = push_rounds.min((push_rounds - lost_rounds).max(Rounds::Sure as usize));
     [0, 1].map(|kind| {
         let (shape, planned) = (forecast.sets[kind].shape, forecast.first_wave.shreds[kind]);
         let mut next_index = ((planned as f64 * make_up) as usize).min(shape.total());
@@ -288,7 +297,8 @@ fn sets<'a>(
             }
             next_index += shreds;
         }
-        let rebuild_rounds = if cluster.settings().relay_rebuilt { REBUILD_ROUNDS } else { 0 };
+        let rebuild_rounds =
+            if cluster.settings().relay_rebuilt { REBUILD_ROUNDS - lost_rounds } else { 0 };
         let set = Set {
             needed: shape.data(),
             first_wave,
