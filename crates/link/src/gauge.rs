@@ -112,7 +112,7 @@ pub struct Gauge {
     /// When the driver last read the socket, and from when the slow start of repair counts for what that has shown.
     read_at: Time,
     slow_start_from: Time,
-    /// The recent peak of all traffic but repair. It fades slowly, or repair would take each lull between blocks for room.
+    /// The latest rate of all traffic but repair.
     live: Option<Seen>,
 }
 
@@ -270,8 +270,7 @@ impl Gauge {
         let sent = Rate::of(after.sent - before.sent, took_to_pass);
         let received = after.received - before.received;
         let live = sent.max(Rate::of(received - (after.repaired - before.repaired), took));
-        let fade = |it: Seen| it.rate.times((-(now - it.at).div_duration_f64(FULL_FOR)).exp2());
-        self.live = Some(Seen { rate: live.max(self.live.map_or(live, fade)), at: now });
+        self.live = Some(Seen { rate: live, at: now });
 
         // What a node sends says nothing of how much it can read.
         let sent = if overflow == Some(Overflow::Receiving) { Rate(0) } else { sent };
@@ -324,17 +323,5 @@ mod tests {
     fn repair_gives_way_to_a_lasting_backlog_in_the_socket_and_not_to_a_blocks_burst() {
         assert!(repair_after(150, 400) < 0.25);
         assert_eq!(repair_after(4000, 40), 1.0);
-    }
-
-    #[test]
-    fn repair_does_not_take_a_lull_between_blocks_for_room() {
-        let (mut gauge, mut mark) = (Gauge::new(Time(0)), Mark::default());
-        gauge.seen = Some(Seen { rate: Rate::mbit(150), at: mark.at });
-        for mbit in [100, 100, 10] {
-            mark.at = mark.at + LAP;
-            mark.traffic.received += mbit * LAP.as_micros() as u64 / 8;
-            gauge.measure(mark.at, mark, None, Rate(0));
-        }
-        assert!(gauge.for_repair(mark.at, Rate::mbit(1000)) < Rate::mbit(50));
     }
 }
