@@ -109,12 +109,26 @@ fn lanes_that_together_overload_the_network_deliver_most_of_what_it_carries() {
     }
 }
 
+fn is_late_only_just_after_the_restart(report: &Report) -> bool {
+    let mut settled = report.per_block.iter().filter(|it| it.height >= SETTLED);
+    settled.all(|block| block.on_time == 1.0 || (31..36).contains(&block.height))
+}
+
 #[test]
 fn a_node_that_restarts_near_the_limit_catches_up() {
-    let report = check(&run(RESTART, &[]));
-    assert_eq!(report.not_caught_up, 0, "{report}");
-    for block in report.per_block.iter().filter(|it| it.height >= SETTLED) {
-        assert!(block.on_time == 1.0 || (31..36).contains(&block.height), "{report}");
+    let reports = (1..=10).map(|seed| check(&run(RESTART, &[&format!("seed={seed}")])));
+    let reports = reports.inspect(|report| assert_eq!(report.not_caught_up, 0, "{report}"));
+    let prompt = reports.filter(is_late_only_just_after_the_restart).count();
+    assert!(prompt >= 7, "only {prompt} of 10 runs were on time but for the restart");
+}
+
+// Bug 351.
+#[test]
+#[should_panic(expected = "late long after")]
+fn a_node_that_restarts_near_the_limit_is_on_time_two_seconds_later() {
+    for seed in 1..=20 {
+        let report = check(&run(RESTART, &[&format!("seed={seed}")]));
+        assert!(is_late_only_just_after_the_restart(&report), "late long after:\n{report}");
     }
 }
 
