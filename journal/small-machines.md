@@ -29,3 +29,5 @@ At 4 MB, `8f3efd57` had a p99 of 358 ms and 2.15 wire bytes, on other machines o
 
 Over half of the miss is blocks that their leaders refused, nearly all as over capacity: 6 of 30, 9 of 37 and 3 of 35. The runs with a first wave alone have such blocks too: 1, 6 and 5, and 1, 7 and 4.
 So the next thing to try is whether the gauge takes a busy processor's delays for a full network, and slows leaders too soon. A run without slowing would show that, and was not made.
+
+[A later run](many-machines.md#3-machines-at-their-limit-better-again-and-still-missed) had 86%, against 89% for the first wave alone.
