@@ -100,6 +100,10 @@ class Account:
     def was_killed_in(self, call):
         return self.killed.get((call.node, call.life), inf) < call.t
 
+    def syncs_had_failed(self, call):
+        stops = (e for e in self.all["syncs_stop"] if e.t < call.t)
+        return any((e.node, e.life) == (call.node, call.life) for e in stops)
+
     def is_calm(self, node, start, end):
         """Whether no fault touched the node then, or in the second before."""
         faults = (e for e in self.all["fault"] if e.node in (node, None))
@@ -164,6 +168,9 @@ def completed_blocks_stay(account):
                 named = e.tips
             elif e.op == "read" and e.code != "OK" and claimed.get(e.asked, inf) < e.began:
                 is_excused = account.was_killed_in(e) or account.loses(e.asked, named)
+                if e.code == "UNAVAILABLE" and "in the archive" in e.why:
+                    # A folder archive is down while its syncs fail.
+                    is_excused |= account.syncs_had_failed(e)
                 if not is_excused:
                     yield f"node {e.node} completed {e.asked}, and then a read gave {e.code}"
 
@@ -280,9 +287,8 @@ def only_a_kill_ends_a_node_a_stream_or_a_valid_call(account):
     for op in "call", "status", "set_cut", "stream_end":
         for e in account.all[op]:
             if (e.code != "OK" or op == "stream_end") and not account.was_killed_in(e):
-                failing = (it for it in account.all["syncs_stop"] if it.t < e.t)
-                is_excused = any((it.node, it.life) == (e.node, e.life) for it in failing)
-                if e.code != "UNAVAILABLE" or not is_excused:
+                is_excused = e.code == "UNAVAILABLE" and account.syncs_had_failed(e)
+                if not is_excused:
                     yield f"node {e.node} ended {e.method or op} with {e.code}: {e.why}"
 
 
