@@ -145,9 +145,10 @@ impl Readiness {
         has_wrong_key: bool,
     ) {
         env.lanes().iter().for_each(|lane| self.roots[lane].update(env.now, &forks[lane]));
+        let lacking = Vec::from_iter(lacking);
         self.behind_since =
-            lacking.map(|slot| self.roots[slot].named_at(slot).unwrap_or(Time(0))).min();
-        self.root_dated = self.date_of_cut(env, forks);
+            lacking.iter().map(|&slot| self.roots[slot].named_at(slot).unwrap_or(Time(0))).min();
+        self.root_dated = self.date_of_cut(env, forks, &lacking);
         let set_up = self.check_set_up(env, upstreams, has_wrong_key);
         self.may_lead |= set_up.is_ok() && self.roots.values().all(NamedRoots::has_any);
         let ready = set_up.and(match self.behind_since {
@@ -164,8 +165,9 @@ impl Readiness {
         }
     }
 
-    /// A cut is as young as its youngest tip, since a lane may have stopped.
-    fn date_of_cut(&self, env: &Env, forks: &Forks) -> Result<Time, NotCurrent> {
+    /// A cut is as young as its youngest tip, since a lane may have stopped. But a lane that is `lacking` a named root has
+    /// not, so the cut is no younger than that lane's tip.
+    fn date_of_cut(&self, env: &Env, forks: &Forks, lacking: &[Slot]) -> Result<Time, NotCurrent> {
         let mut youngest = None;
         for (roots, forks) in self.roots.values().zip(forks.values()) {
             match roots.date(env.schedule(), env.now, forks.root()) {
@@ -173,7 +175,9 @@ impl Readiness {
                 date => youngest = youngest.max(Some(date?)),
             }
         }
-        youngest.ok_or(NotCurrent::NoNewRoot)
+        lacking.iter().try_fold(youngest.ok_or(NotCurrent::NoNewRoot)?, |date, &slot| {
+            Ok(date.min(self.roots[slot].date(env.schedule(), env.now, forks[slot].root())?))
+        })
     }
 
     fn check_set_up(

@@ -216,6 +216,25 @@ fn a_dead_lane_is_reported_once_for_each_slot_leaves_the_node_current_and_can_go
 }
 
 #[test]
+fn a_node_is_not_current_while_it_lacks_the_tip_of_a_lane_whose_root_is_old() {
+    let mut net = Net::new(three_lanes(4));
+    let early = grow(&mut net, [None; 3], 0..3);
+    net.run(390);
+    set_cut(&mut net, 3, &early).unwrap();
+    let tips = grow(&mut net, early, [120].into_iter());
+    net.run(800);
+    net.nodes[3].linked = false;
+    let tips = grow(&mut net, tips, [130].into_iter());
+    set_cut(&mut net, 3, &[tips[0], early[1], early[2]]).unwrap();
+    assert_eq!(net.nodes[3].protocol.currency(net.now), Ok(()));
+    assert_eq!(set_cut(&mut net, 3, &tips), Ok(RootStatus::Fetching));
+    assert!(net.nodes[3].protocol.currency(net.now).is_err());
+    net.nodes[3].linked = true;
+    net.run(2000);
+    assert_eq!(net.nodes[3].protocol.currency(net.now), Ok(()));
+}
+
+#[test]
 fn a_node_with_an_old_or_empty_disk_is_ready_only_once_it_has_caught_up_in_every_lane() {
     let mut net = Net::new(three_lanes(4));
     let early = grow(&mut net, [None; 3], 0..6);
