@@ -23,13 +23,16 @@ impl Script {
             None => (ScheduleKind::Clock, self.scenario.slot_ms),
             Some(_) => (ScheduleKind::Consensus, self.scenario.slot_ms.max(LEAST_SENDING_TIME_MS)),
         };
+        let (leaders, term) = (self.listed_leaders(0), self.scenario.lanes.slots_per_leader);
+        // The list has each slot's leaders, and so has the terms in it already.
+        let slots_per_leader = if leaders.is_empty() { term } else { term.min(1) };
         ValidatorFile {
             schedule,
-            leaders: self.listed_leaders(0),
+            leaders,
             last_slot: self.epochs[0].last_slot,
             slot_ms,
             lanes: self.lanes(),
-            slots_per_leader: self.scenario.lanes.slots_per_leader,
+            slots_per_leader,
             max_block_bytes: self.scenario.max_block_len() as usize,
             protocol: self.settings.clone(),
             ..ValidatorFile::new(self.cluster, genesis_unix_ms, validators)

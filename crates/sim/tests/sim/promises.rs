@@ -200,12 +200,20 @@ fn the_promises_hold_in_three_hundred_random_scenarios() {
     assert_eq!(Vec::from_iter(first_findings), []);
 }
 
+// Bug 583.
+#[test]
+#[should_panic(expected = "reported the slot missing")]
+fn no_block_is_held_back_on_a_network_that_can_carry_it() {
+    let failures = explore(8150370..8150371, NonZeroUsize::MIN, |_| {});
+    assert_eq!(failures.first().map(|it| it.findings[0].to_string()), None);
+}
+
 #[test]
 fn the_promises_hold_in_the_random_scenarios_that_once_failed() {
     let seeds = [
         93000815, 93008458, 93009362, 93011413, 93015607, 93016360, 93016427, 93016654, 93017026,
         93019289, 94008597, 94014940, 94015338, 95002302, 95013353, 96001319, 96011927, 96018363,
-        97015431, 97015633, 97016677, 97017751, 98002483, 99000279,
+        97015431, 97015633, 97016677, 97017751, 98002483, 99000279, 8150353, 8150474, 8150836,
     ];
     let failures = seeds.iter().flat_map(|&it| explore(it..it + 1, NonZeroUsize::MIN, |_| {}));
     let first_findings = failures.map(|it| (it.scenario.seed, it.findings[0].to_string()));
