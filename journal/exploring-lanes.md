@@ -48,3 +48,21 @@ With 2,000 validators on 10 Gbit/s and 16 lanes of 50 ms, 666 keys with 1% of th
 | their duty | 2.4% | 17% | 25.5% |
 
 Those links have room to keep duty with the stake at 80 MB/s, but a large validator's processor would then carry four times as much.
+
+## The searches at `3eb423ad`
+
+They ran on spare processor time, and fell well short of the 10,000 and 20,000 seeds that were wanted.
+
+| search | ran | failed |
+| --- | --- | --- |
+| `explore`, one lane, from 9100000 | 4,900 | 1 |
+| `explore`, lanes and workers, from 13000000000 | 1,175, and parts of five batches that starved until the watchdog ended them | 3 |
+| `sim --explore`, from 8150000 | 1,200, and part of one batch | 12 |
+
+- Three scenarios (8150353, 8150356, 8150836) showed a wrong answer. A node that was long behind in one lane was current, because the youngest tip dated the cut, and
+  a newly named root has 3 s to arrive. A lane that lacks its named tip has not stopped, so its own date now counts.
+- Nine had listed leaders and terms of four slots, and the scenario's list was wrong for that. Eight pass now. In 8150370 leaders measure too low a capacity, which is bug 583.
+- Seeds 13000000142 and 13000000147 are bug 660: a node with lanes stays behind on a full disk. The cause was not found.
+- In 13000001358 a client named a start that never came, during a disk fault, and then a root off that start's chain. The node began at that root, which the API allows
+  and the model did not. That is by reading the story; the model is unchanged.
+- In 9104329 a read answered that the archive was down, which it was, for a block that the model took to be local. It was not traced.
