@@ -7,6 +7,7 @@ At `8f3efd57` Kestrel lost to its peers on small blocks, in small clusters and o
 ## Method
 
 [peers/end-to-end](../peers/end-to-end/README.md) describes the contestants, the networks and each figure. Kestrel was `b90823a8`, on an otherwise idle AMD EPYC VM with 32 cores.
+[The last section](#again-at-3eb423ad) repeats it all on a later commit.
 
     peers/end-to-end/run.sh --at-once 8 --runs 1 --scenarios NAME
 
@@ -190,3 +191,152 @@ Wire bytes and CPU are medians, and the wait for a core is the worst run's. L me
 | loss-15, 1000 kB | cw-broadcast | 2644 | never | 1.34 | 6.3 | 3 | N |
 | loss-15, 1000 kB | cw-coded | 758 | 1995 | 3.44 | 19.1 | 17 | L |
 | loss-15, 1000 kB | bare-tcp | 639 | never | 1.25 | 2.5 | 3 | N |
+
+## Again at `3eb423ad`
+
+These are the runs behind [the benchmarks](../docs/benchmarks.md#against-gossipsub-and-commonware) and their plot, by the same method on another machine of that kind. No node died, and no block had a wrong hash.
+The host kept the cores waiting for 25 to 49 s in all in each round with 16 nodes, and for 28, 2 and 1 s in those with 4.
+
+The transport's CPU time for 2 kB among 4 rose from 3.3 to 5.4 ms, and its p50 for 1 MB on a LAN from 10.6 to 13.3. Those of `cw-broadcast` rose too, by a quarter and an eighth.
+So the machine may not explain it all. The two commits were not run alternately.
+
+| row | p50: transport | p50: full-node | p50: best peer | p99: transport | p99: full-node | p99: best peer |
+| --- | --- | --- | --- | --- | --- | --- |
+| wan-16, 1000 kB | 70.2 | 74.0 | 102 (cw-coded) | 79.1 | 81.4 | 109 (cw-coded) |
+| wan-16, 100 kB | 38.7 | 40.1 | 34.2 (gossip-8) | 40.3 | 42.3 | 39.1 (cw-broadcast) |
+| wan-16, 2 kB | 26.5 | 27.7 | 26.2 (cw-broadcast) | 27.2 | 29.0 | 27.3 (gossip-flood) |
+| wan-4, 1000 kB | 56.8 | 57.6 | 56.5 (cw-broadcast) | 58.9 | 59.8 | 59.3 (cw-broadcast) |
+| wan-4, 100 kB | 28.6 | 29.6 | 28.3 (cw-broadcast) | 29.9 | 31.5 | 29.1 (cw-coded) |
+| wan-4, 2 kB | 26.5 | 27.3 | 26.0 (cw-broadcast) | 27.8 | 28.2 | 26.5 (cw-broadcast) |
+| lan-4, 1000 kB | 13.3 | 14.4 | 7.5 (cw-broadcast) | 16.6 | 17.8 | 10.6 (cw-broadcast) |
+| lan-4, 100 kB | 1.9 | 2.9 | 1.6 (cw-broadcast) | 2.7 | 3.5 | 2.5 (cw-coded) |
+| lan-4, 2 kB | 1.0 | 1.9 | 0.8 (cw-broadcast) | 1.7 | 2.6 | 1.2 (cw-broadcast) |
+| loss-1, 100 kB | 39.4 | 40.5 | 78.1 (cw-coded) | 41.2 | 42.3 | 112 (cw-coded) |
+| loss-1, 1000 kB | 74.5 | 79.5 | 194 (cw-broadcast) | 85.0 | 99.8 | 330 (cw-coded) |
+| loss-5, 100 kB | 40.4 | 41.8 | 132 (gossip-flood) | 42.3 | 43.8 | 210 (cw-coded) |
+| loss-5, 1000 kB | 75.4 | 80.0 | 223 (cw-broadcast) | 85.0 | 90.6 | 607 (gossip-flood) |
+| loss-15, 100 kB | 41.9 | 42.5 | 208 (gossip-flood) | 46.5 | 47.3 | 390 (cw-coded) |
+| loss-15, 1000 kB | 73.5 | 76.8 | 794 (cw-coded) | 80.9 | 83.8 | 1419 (cw-coded) |
+
+| row | contestant | p50 of each run | p99 of each run | wire bytes | CPU ms | core wait ms | notes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| wan-16, 1000 kB | transport | 74.2, 70.2, 69.8 | 84.5, 79.1, 74.5 | 1.49 | 16.1 | 15 | L |
+| wan-16, 1000 kB | full-node | 78.2, 72.9, 74.0 | 89.1, 79.5, 81.4 | 1.55 | 18.4 | 20 | L |
+| wan-16, 1000 kB | gossip-5 | 133, 123, 130 | 204, 185, 188 | 4.29 | 28.6 | 26 |  |
+| wan-16, 1000 kB | gossip-8 | 126, 124, 123 | 193, 189, 180 | 6.34 | 43.4 | 38 | L |
+| wan-16, 1000 kB | gossip-flood | 146, 141, 138 | 214, 224, 207 | 5.08 | 36.2 | 31 | L |
+| wan-16, 1000 kB | cw-broadcast | 157, 153, 370 | 386, 390, 389 | 1.04 | 4.5 | 3 |  |
+| wan-16, 1000 kB | cw-coded | 101, 102, 103 | 109, 109, 110 | 2.95 | 15.8 | 13 | L |
+| wan-16, 1000 kB | bare-tcp | 148, 149, 148 | 157, 158, 155 | 1.04 | 1.9 | 2 |  |
+| wan-16, 100 kB | transport | 38.8, 38.7, 38.7 | 40.3, 40.3, 40.1 | 1.30 | 6.6 | 5 |  |
+| wan-16, 100 kB | full-node | 40.1, 40.0, 41.3 | 42.3, 41.2, 47.8 | 1.30 | 8.6 | 6 |  |
+| wan-16, 100 kB | gossip-5 | 58.5, 58.5, 58.5 | 87.8, 87.7, 86.4 | 4.42 | 4.7 | 4 |  |
+| wan-16, 100 kB | gossip-8 | 34.2, 34.2, 34.1 | 63.8, 65.6, 63.5 | 6.89 | 7.2 | 6 |  |
+| wan-16, 100 kB | gossip-flood | 37.6, 37.7, 37.5 | 39.6, 39.7, 39.8 | 6.65 | 6.0 | 5 |  |
+| wan-16, 100 kB | cw-broadcast | 37.3, 37.8, 37.4 | 39.1, 41.0, 38.5 | 1.04 | 1.0 | 0 |  |
+| wan-16, 100 kB | cw-coded | 55.6, 56.0, 55.7 | 58.5, 59.3, 58.7 | 2.99 | 3.2 | 3 |  |
+| wan-16, 100 kB | bare-tcp | 37.1, 37.1, 37.1 | 41.3, 38.4, 37.5 | 1.04 | 0.4 | 0 |  |
+| wan-16, 2 kB | transport | 26.5, 26.6, 26.5 | 27.3, 27.2, 27.2 | 7.94 | 4.3 | 2 |  |
+| wan-16, 2 kB | full-node | 27.8, 27.7, 27.6 | 29.0, 28.8, 29.0 | 8.03 | 6.2 | 4 |  |
+| wan-16, 2 kB | gossip-5 | 52.0, 51.9, 51.8 | 78.2, 78.0, 77.6 | 5.58 | 1.7 | 1 |  |
+| wan-16, 2 kB | gossip-8 | 26.8, 26.6, 26.7 | 53.6, 53.4, 53.3 | 8.97 | 2.6 | 2 |  |
+| wan-16, 2 kB | gossip-flood | 26.3, 26.5, 26.4 | 27.1, 27.4, 27.3 | 7.76 | 1.9 | 2 |  |
+| wan-16, 2 kB | cw-broadcast | 26.2, 26.2, 26.1 | 29.4, 29.5, 28.6 | 1.23 | 0.8 | 0 |  |
+| wan-16, 2 kB | cw-coded | 52.3, 52.1, 52.1 | 53.2, 53.1, 53.3 | 5.55 | 1.2 | 1 |  |
+| wan-16, 2 kB | bare-tcp | 25.7, 25.7, 25.7 | 27.2, 26.0, 26.1 | 1.08 | 0.1 | 0 |  |
+| wan-4, 1000 kB | transport | 58.6, 56.8, 56.3 | 67.0, 58.9, 58.5 | 1.15 | 11.3 | 7 |  |
+| wan-4, 1000 kB | full-node | 59.5, 57.6, 57.5 | 68.3, 59.5, 59.8 | 1.15 | 14.1 | 9 |  |
+| wan-4, 1000 kB | gossip-5 | 62.0, 58.3, 58.3 | 70.1, 63.0, 63.0 | 3.12 | 16.5 | 14 |  |
+| wan-4, 1000 kB | gossip-8 | 58.6, 56.2, 56.7 | 106, 61.4, 61.7 | 3.12 | 15.1 | 12 |  |
+| wan-4, 1000 kB | gossip-flood | 61.6, 58.3, 58.0 | 108, 63.1, 65.1 | 3.12 | 16.6 | 15 |  |
+| wan-4, 1000 kB | cw-broadcast | 57.6, 56.5, 56.4 | 63.9, 58.5, 59.3 | 1.04 | 3.3 | 1 |  |
+| wan-4, 1000 kB | cw-coded | 58.2, 55.9, 56.5 | 69.2, 60.4, 59.6 | 2.59 | 7.7 | 5 |  |
+| wan-4, 1000 kB | bare-tcp | 53.1, 51.9, 51.8 | 56.3, 52.7, 52.5 | 1.04 | 0.8 | 1 |  |
+| wan-4, 100 kB | transport | 28.9, 28.6, 28.6 | 29.8, 30.0, 29.9 | 1.22 | 6.2 | 3 |  |
+| wan-4, 100 kB | full-node | 30.2, 29.5, 29.6 | 31.7, 30.3, 31.5 | 1.23 | 8.7 | 4 |  |
+| wan-4, 100 kB | gossip-5 | 29.1, 28.5, 28.8 | 30.8, 29.4, 29.7 | 3.13 | 2.6 | 2 |  |
+| wan-4, 100 kB | gossip-8 | 29.2, 28.7, 28.8 | 31.5, 29.5, 29.5 | 3.13 | 2.7 | 2 |  |
+| wan-4, 100 kB | gossip-flood | 28.9, 28.7, 28.7 | 30.1, 29.5, 29.4 | 3.13 | 2.5 | 2 |  |
+| wan-4, 100 kB | cw-broadcast | 28.4, 28.3, 28.2 | 31.3, 29.9, 29.5 | 1.04 | 0.9 | 0 |  |
+| wan-4, 100 kB | cw-coded | 28.5, 28.2, 28.3 | 30.2, 29.1, 29.1 | 2.60 | 1.5 | 1 |  |
+| wan-4, 100 kB | bare-tcp | 27.5, 27.4, 27.5 | 28.0, 27.7, 28.0 | 1.04 | 0.1 | 0 |  |
+| wan-4, 2 kB | transport | 26.9, 26.4, 26.5 | 27.8, 26.9, 28.3 | 6.71 | 5.4 | 2 |  |
+| wan-4, 2 kB | full-node | 27.5, 27.3, 27.3 | 29.7, 28.2, 28.0 | 6.81 | 7.4 | 4 |  |
+| wan-4, 2 kB | gossip-5 | 26.3, 26.2, 26.1 | 26.9, 26.5, 26.7 | 3.55 | 1.2 | 1 |  |
+| wan-4, 2 kB | gossip-8 | 26.4, 26.2, 26.3 | 27.2, 26.9, 27.0 | 3.55 | 1.1 | 1 |  |
+| wan-4, 2 kB | gossip-flood | 26.3, 26.2, 26.2 | 27.1, 26.8, 26.8 | 3.55 | 1.3 | 1 |  |
+| wan-4, 2 kB | cw-broadcast | 26.1, 26.0, 26.0 | 26.8, 26.5, 26.4 | 1.18 | 0.5 | 0 |  |
+| wan-4, 2 kB | cw-coded | 26.2, 26.0, 26.1 | 27.1, 26.7, 26.4 | 3.13 | 0.8 | 7 |  |
+| wan-4, 2 kB | bare-tcp | 25.6, 25.6, 25.6 | 26.9, 26.2, 26.0 | 1.08 | 0.1 | 0 |  |
+| lan-4, 1000 kB | transport | 13.6, 13.3, 12.3 | 20.0, 16.6, 16.1 | 1.85 | 14.0 | 6 |  |
+| lan-4, 1000 kB | full-node | 14.4, 14.5, 13.9 | 17.8, 18.8, 17.5 | 1.95 | 17.0 | 8 |  |
+| lan-4, 1000 kB | gossip-5 | 11.5, 11.3, 10.0 | 19.4, 16.4, 16.0 | 2.49 | 11.8 | 7 |  |
+| lan-4, 1000 kB | gossip-8 | 10.1, 9.3, 8.0 | 16.8, 18.6, 14.7 | 2.56 | 11.2 | 7 |  |
+| lan-4, 1000 kB | gossip-flood | 12.2, 10.9, 10.3 | 16.8, 18.8, 15.8 | 2.41 | 11.5 | 7 |  |
+| lan-4, 1000 kB | cw-broadcast | 7.5, 7.8, 6.6 | 10.5, 10.7, 10.6 | 1.04 | 3.1 | 2 |  |
+| lan-4, 1000 kB | cw-coded | 10.6, 11.4, 10.2 | 14.4, 15.8, 14.2 | 2.59 | 7.6 | 4 |  |
+| lan-4, 1000 kB | bare-tcp | 3.7, 3.5, 3.0 | 5.3, 4.6, 4.4 | 1.04 | 0.8 | 0 |  |
+| lan-4, 100 kB | transport | 1.75, 1.87, 1.85 | 2.41, 3.1, 2.66 | 1.22 | 5.7 | 2 |  |
+| lan-4, 100 kB | full-node | 2.81, 2.92, 3.0 | 3.4, 3.5, 3.9 | 1.22 | 7.7 | 3 |  |
+| lan-4, 100 kB | gossip-5 | 1.69, 1.60, 1.72 | 2.74, 2.90, 2.48 | 3.00 | 1.8 | 1 |  |
+| lan-4, 100 kB | gossip-8 | 1.75, 1.67, 1.64 | 2.36, 3.2, 2.86 | 3.02 | 1.9 | 1 |  |
+| lan-4, 100 kB | gossip-flood | 1.70, 1.72, 1.80 | 3.1, 2.58, 2.85 | 3.02 | 1.8 | 1 |  |
+| lan-4, 100 kB | cw-broadcast | 1.56, 1.57, 1.62 | 3.3, 3.0, 2.99 | 1.04 | 0.8 | 0 |  |
+| lan-4, 100 kB | cw-coded | 1.82, 1.87, 1.76 | 3.1, 2.51, 2.53 | 2.60 | 1.2 | 1 |  |
+| lan-4, 100 kB | bare-tcp | 0.87, 0.87, 0.83 | 1.08, 1.17, 1.18 | 1.04 | 0.1 | 0 |  |
+| lan-4, 2 kB | transport | 0.99, 1.04, 1.08 | 1.52, 1.79, 1.74 | 6.25 | 4.8 | 2 |  |
+| lan-4, 2 kB | full-node | 1.87, 1.87, 1.98 | 2.34, 2.62, 3.6 | 6.35 | 6.6 | 2 |  |
+| lan-4, 2 kB | gossip-5 | 0.94, 1.00, 0.97 | 2.49, 3.9, 1.33 | 3.40 | 1.0 | 1 |  |
+| lan-4, 2 kB | gossip-8 | 0.96, 1.02, 1.01 | 1.32, 1.57, 1.46 | 3.45 | 0.9 | 1 |  |
+| lan-4, 2 kB | gossip-flood | 0.94, 0.89, 1.01 | 1.36, 1.33, 1.72 | 3.45 | 1.0 | 1 |  |
+| lan-4, 2 kB | cw-broadcast | 0.75, 0.75, 0.74 | 1.21, 1.17, 2.91 | 1.18 | 0.4 | 0 |  |
+| lan-4, 2 kB | cw-coded | 0.74, 0.80, 0.84 | 1.06, 1.82, 1.36 | 3.14 | 0.7 | 0 |  |
+| lan-4, 2 kB | bare-tcp | 0.34, 0.43, 0.40 | 0.63, 0.65, 0.73 | 1.08 | 0.1 | 0 |  |
+| loss-1, 100 kB | transport | 39.4 | 41.2 | 1.37 | 9.3 | 6 |  |
+| loss-1, 100 kB | full-node | 40.5 | 42.3 | 1.37 | 10.6 | 7 |  |
+| loss-1, 100 kB | gossip-5 | 147 | 253 | 4.10 | 9.6 | 8 |  |
+| loss-1, 100 kB | gossip-8 | 125 | 203 | 6.09 | 13.8 | 11 |  |
+| loss-1, 100 kB | gossip-flood | 87.6 | 154 | 5.36 | 12.5 | 10 |  |
+| loss-1, 100 kB | cw-broadcast | 87.3 | 314 | 1.07 | 2.1 | 3 |  |
+| loss-1, 100 kB | cw-coded | 78.1 | 112 | 3.06 | 7.5 | 11 |  |
+| loss-1, 100 kB | bare-tcp | 86.0 | 388 | 1.07 | 0.7 | 1 |  |
+| loss-1, 1000 kB | transport | 74.5 | 85.0 | 1.52 | 22.3 | 22 | L |
+| loss-1, 1000 kB | full-node | 79.5 | 99.8 | 1.58 | 26.9 | 27 | L |
+| loss-1, 1000 kB | gossip-5 | 349 | 582 | 3.81 | 31.9 | 28 |  |
+| loss-1, 1000 kB | gossip-8 | 455 | 759 | 5.90 | 46.5 | 42 | L |
+| loss-1, 1000 kB | gossip-flood | 236 | 434 | 4.43 | 36.9 | 34 | L |
+| loss-1, 1000 kB | cw-broadcast | 194 | 542 | 1.05 | 4.6 | 4 |  |
+| loss-1, 1000 kB | cw-coded | 262 | 330 | 3.00 | 20.8 | 20 | L |
+| loss-1, 1000 kB | bare-tcp | 191 | 267 | 1.05 | 1.3 | 1 |  |
+| loss-5, 100 kB | transport | 40.4 | 42.3 | 1.49 | 9.4 | 6 |  |
+| loss-5, 100 kB | full-node | 41.8 | 43.8 | 1.49 | 11.3 | 7 |  |
+| loss-5, 100 kB | gossip-5 | 227 | 378 | 3.98 | 6.8 | 5 |  |
+| loss-5, 100 kB | gossip-8 | 186 | 273 | 5.99 | 10.1 | 7 |  |
+| loss-5, 100 kB | gossip-flood | 132 | 244 | 5.18 | 8.4 | 6 |  |
+| loss-5, 100 kB | cw-broadcast | 140 | 853 | 1.12 | 1.9 | 2 |  |
+| loss-5, 100 kB | cw-coded | 171 | 210 | 3.20 | 7.8 | 10 |  |
+| loss-5, 100 kB | bare-tcp | 134 | 508 | 1.12 | 0.5 | 1 |  |
+| loss-5, 1000 kB | transport | 75.4 | 85.0 | 1.67 | 24.0 | 23 | L |
+| loss-5, 1000 kB | full-node | 80.0 | 90.6 | 1.74 | 26.9 | 27 | L |
+| loss-5, 1000 kB | gossip-5 | 528 | 844 | 4.03 | 31.3 | 27 | L |
+| loss-5, 1000 kB | gossip-8 | 828 | 1516 | 6.37 | 41.8 | 32 | L |
+| loss-5, 1000 kB | gossip-flood | 352 | 607 | 4.31 | 33.8 | 28 | L |
+| loss-5, 1000 kB | cw-broadcast | 223 | 1323 | 1.10 | 4.8 | 3 |  |
+| loss-5, 1000 kB | cw-coded | 484 | 654 | 3.19 | 19.7 | 16 | L |
+| loss-5, 1000 kB | bare-tcp | 210 | 1020 | 1.10 | 1.5 | 2 |  |
+| loss-15, 100 kB | transport | 41.9 | 46.5 | 1.76 | 8.9 | 5 |  |
+| loss-15, 100 kB | full-node | 42.5 | 47.3 | 1.81 | 10.5 | 6 |  |
+| loss-15, 100 kB | gossip-5 | 386 | 703 | 4.21 | 6.4 | 4 |  |
+| loss-15, 100 kB | gossip-8 | 331 | 555 | 6.61 | 10.4 | 8 |  |
+| loss-15, 100 kB | gossip-flood | 208 | 513 | 4.98 | 7.3 | 5 |  |
+| loss-15, 100 kB | cw-broadcast | 1114 | 3432 | 1.27 | 3.1 | 4 |  |
+| loss-15, 100 kB | cw-coded | 289 | 390 | 3.68 | 6.8 | 7 |  |
+| loss-15, 100 kB | bare-tcp | 200 | 2414 | 1.27 | 0.5 | 0 |  |
+| loss-15, 1000 kB | transport | 73.5 | 80.9 | 2.19 | 20.9 | 12 | L |
+| loss-15, 1000 kB | full-node | 76.8 | 83.8 | 2.25 | 24.3 | 15 | L |
+| loss-15, 1000 kB | gossip-5 | 1934 | 3719 | 4.76 | 36.6 | 31 |  |
+| loss-15, 1000 kB | gossip-8 | 1746 | 3894 | 5.86 | 42.8 | 37 | L |
+| loss-15, 1000 kB | gossip-flood | 1227 | 2983 | 4.67 | 36.7 | 32 | L |
+| loss-15, 1000 kB | cw-broadcast | 2555 | never | 1.36 | 8.3 | 4 | N |
+| loss-15, 1000 kB | cw-coded | 794 | 1419 | 3.42 | 17.3 | 13 | L |
+| loss-15, 1000 kB | bare-tcp | 462 | 4412 | 1.25 | 2.6 | 3 | N |
