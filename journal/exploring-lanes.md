@@ -60,7 +60,7 @@ They ran on spare processor time, and fell well short of the 10,000 and 20,000 s
 | `sim --explore`, from 8150000 | 1,200, and part of one batch | 12 |
 
 - Three scenarios (8150353, 8150356, 8150836) showed a wrong answer. A node that was long behind in one lane was current, because the youngest tip dated the cut, and
-  a newly named root has 3 s to arrive. A lane that lacks its named tip has not stopped, so its own date now counts.
+  a newly named root has 1 s to arrive (the fix's commit says 3, wrongly). A lane that lacks its named tip has not stopped, so its own date now counts.
 - Nine had listed leaders and terms of four slots, and the scenario's list was wrong for that. Eight pass now. In 8150370 leaders measure too low a capacity, which is bug 583.
 - Seeds 13000000142 and 13000000147 are bug 660: a node with lanes stays behind on a full disk. The cause was not found.
 - In 13000001358 a client named a start that never came, during a disk fault, and then a root off that start's chain. The node began at that root, which the API allows
