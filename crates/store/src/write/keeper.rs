@@ -154,7 +154,8 @@ impl Keeper {
         drop(state);
         head.lock().checkpointed = due.segment;
         *self.0.merged_pages.lock() = (2 * merged_pages).clamp(2, FULL_RUN_PAGES);
-        remove_other_runs(folder, &checkpoint.runs)
+        // A recovery still has to read the other runs, and removes them itself.
+        if self.head().is_recovering { Ok(()) } else { remove_other_runs(folder, &checkpoint.runs) }
     }
 }
 
