@@ -104,7 +104,9 @@ impl LaneFinality {
     /// How far `asked` would have got as the next root, unless it conflicts with the root or with a pending one.
     pub fn judge(&self, forks: &LaneForks, asked: BlockRef) -> Result<RootStatus, RootError> {
         let promised = self.promised(forks);
-        let descends = |block, ancestor| forks.ancestry(block).any(|it| it == ancestor);
+        let descends = |block, ancestor: BlockRef| {
+            forks.ancestry(block).find(|it| it.slot <= ancestor.slot) == Some(ancestor)
+        };
         let is_rooted = forks.root() == Some(asked)
             || forks.first_rooted_from(asked.slot).is_some_and(|it| it.block == asked);
         Ok(match promised.or(forks.awaited_start()).or(forks.root()) {

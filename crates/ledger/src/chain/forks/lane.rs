@@ -12,6 +12,7 @@ use std::ops::RangeInclusive;
 
 use kestrel_shred::{BlockId, BlockInfo, BlockRef, Lane, Lanes, Slot};
 
+use crate::chain::forks::tree::Tree;
 use crate::io::storage::{Dropped, Recovered};
 
 /// How many losers are remembered after the root has passed their slots. A read or write that was
@@ -29,16 +30,12 @@ pub enum Trace {
     Lost,
 }
 
-struct Entry {
-    info: BlockInfo,
-    connected: bool,
-}
-
 /// Repair limits the versions of each slot, so the size is bounded as long as the root moves.
 pub struct LaneForks {
     root: Option<BlockRef>,
-    /// In slot order, so every parent comes before its children.
-    blocks: BTreeMap<BlockRef, Entry>,
+    blocks: Tree,
+    /// The blocks whose parents had lost before they came. The next root prunes them.
+    children_of_losers: BTreeSet<BlockRef>,
     /// Every loser whose slot is above the root, and the latest [`REMEMBERED_LOSERS`] of the rest.
     losers: BTreeSet<BlockRef>,
     /// The end of the rooted chain, oldest first: at most `remembered_roots` blocks.
@@ -57,23 +54,25 @@ impl LaneForks {
     pub(super) fn new(recovered: &Recovered, lanes: Lanes, lane: Lane) -> Self {
         let is_own = |block: &BlockRef| lanes.lane_of(block.slot) == lane;
         let own = |info: &&BlockInfo| is_own(&info.block);
-        let entry = |&info: &BlockInfo| (info.block, Entry { info, connected: false });
         let loser = |dropped: &Dropped| match *dropped {
             Dropped::Pruned(block) => Some(block),
             _ => None,
         };
-        let mut forks = Self {
-            root: recovered.roots.iter().copied().find(is_own),
-            blocks: recovered.blocks.iter().filter(own).map(entry).collect(),
-            losers: recovered.dropped.iter().filter_map(loser).filter(is_own).collect(),
+        let root = recovered.roots.iter().copied().find(is_own);
+        let blocks = Tree::new(root, recovered.blocks.iter().filter(own).copied());
+        let losers = BTreeSet::from_iter(recovered.dropped.iter().filter_map(loser).filter(is_own));
+        let of_losers = blocks.links().filter(|link| link.0.is_some_and(|it| losers.contains(&it)));
+        Self {
+            root,
+            children_of_losers: of_losers.map(|(_, child)| child).collect(),
+            blocks,
+            losers,
             rooted: recovered.recently_rooted.iter().filter(own).copied().collect(),
             remembered_roots: Recovered::recently_rooted_per_lane(lanes),
             start: recovered.starts.iter().find(own).copied(),
             before_start: BTreeMap::new(),
             awaited_start: None,
-        };
-        forks.connect_from(Slot(0));
-        forks
+        }
     }
 
     pub fn root(&self) -> Option<BlockRef> {
@@ -112,13 +111,11 @@ impl LaneForks {
     /// Treats the parent of the held block `first` as the root, so that the root can advance from
     /// there. Returns the blocks that have become connected.
     pub fn start_at(&mut self, first: BlockRef) -> Vec<BlockRef> {
-        let first = self.blocks[&first].info;
+        let first = self.info(first).expect("a start is held");
         (self.root, self.awaited_start) = (first.parent, None);
         self.start = first.parent.map(|_| first);
-        let mut connected = self.connect_from(first.block.slot);
         // The parent's other descendants have lost, and the node never held that parent.
-        connected.retain(|&block| self.ancestry(block).any(|it| it == first.block));
-        connected
+        self.blocks.connect([first.block].into())
     }
 
     /// The block before the start with this name, if it is held.
@@ -159,7 +156,7 @@ impl LaneForks {
     /// The latest connected block that is not after the slot `last`, or else the root. Tips are
     /// compared in this way, since a block from a wrong clock's future is later than all true ones.
     pub fn tip_up_to(&self, last: Option<Slot>) -> Option<BlockRef> {
-        let connected = self.iter().filter(|(_, connected)| *connected).map(|(info, _)| info.block);
+        let connected = self.blocks.connected().iter().copied();
         connected.rev().find(|block| Some(block.slot) <= last).or(self.root)
     }
 
@@ -188,7 +185,7 @@ impl LaneForks {
 
     /// Every block, and whether it is connected.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (BlockInfo, bool)> {
-        self.blocks.values().map(|entry| (entry.info, entry.connected))
+        self.blocks.range(..).map(|info| (info, self.blocks.connected().contains(&info.block)))
     }
 
     /// The remembered blocks of the rooted chain from `slot` on.
@@ -204,7 +201,7 @@ impl LaneForks {
 
     /// The parent of a held `block`; `None` for genesis.
     pub fn parent(&self, block: BlockRef) -> Option<BlockRef> {
-        self.blocks[&block].info.parent
+        self.info(block).expect("the block is held").parent
     }
 
     /// The rooted chain's block in `slot`, if it has one and is remembered that far back.
@@ -226,11 +223,11 @@ impl LaneForks {
 
     /// What is known of `block`, if it is held.
     pub fn info(&self, block: BlockRef) -> Option<BlockInfo> {
-        self.blocks.get(&block).map(|entry| entry.info)
+        self.blocks.get(block)
     }
 
     pub fn holds(&self, block: BlockRef) -> bool {
-        self.blocks.contains_key(&block)
+        self.info(block).is_some()
     }
 
     /// Whether the root has neither reached the slot of `block` nor ruled the block out.
@@ -256,33 +253,31 @@ impl LaneForks {
 
     /// The blocks of these slots.
     pub fn in_slots(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = BlockInfo> {
-        let from_first = self.blocks.range(first_of(*slots.start())..).map(|(_, entry)| entry.info);
+        let from_first = self.blocks.range(first_of(*slots.start())..);
         from_first.take_while(move |info| info.block.slot <= *slots.end())
     }
 
     /// The held `block` and its ancestors, backwards, as far as they are held.
     pub fn ancestry(&self, block: BlockRef) -> impl Iterator<Item = BlockRef> {
-        let parent = |entry: &&Entry| self.blocks.get(&entry.info.parent?);
-        std::iter::successors(self.blocks.get(&block), parent).map(|entry| entry.info.block)
+        let parent = |info: &BlockInfo| self.info(info.parent?);
+        std::iter::successors(self.info(block), parent).map(|info| info.block)
     }
 
     /// Whether `block` is the root or is connected to it. `None` stands for genesis.
     pub fn is_connected(&self, block: Option<BlockRef>) -> bool {
-        block == self.root || block.and_then(|b| self.blocks.get(&b)).is_some_and(|e| e.connected)
+        block == self.root || block.is_some_and(|it| self.blocks.connected().contains(&it))
     }
 
     /// Follows the parents of `block` as far as they are held.
     pub fn trace(&self, block: BlockRef) -> Trace {
-        let mut reached = Some(block);
-        while !self.is_connected(reached) {
-            let Some(block) = reached else { return Trace::Lost };
-            match self.blocks.get(&block) {
-                Some(entry) => reached = entry.info.parent,
-                None if self.lacks(block) => return Trace::Lacks(block),
-                None => return Trace::Lost,
-            }
+        if self.is_connected(Some(block)) {
+            return Trace::Connected;
         }
-        Trace::Connected
+        // Whatever stays of a removed block's descendants is connected, so `block` is not among them.
+        match self.blocks.first_not_held(block) {
+            Some(block) if self.may_be_rooted(block) => Trace::Lacks(block),
+            _ => Trace::Lost,
+        }
     }
 
     /// The latest of `block` and its ancestors that is not held, unless `block` is connected or has lost.
@@ -310,52 +305,44 @@ impl LaneForks {
     pub fn insert(&mut self, info: BlockInfo) -> Vec<BlockRef> {
         assert!(self.lacks(info.block), "I6: {} is already held, or is final", info.block);
         debug_assert!(info.parent.is_none_or(|parent| parent.slot < info.block.slot));
-        self.blocks.insert(info.block, Entry { info, connected: false });
-        if self.is_connected(info.parent) { self.connect_from(info.block.slot) } else { Vec::new() }
+        self.blocks.insert(info);
+        if info.parent.is_some_and(|parent| self.losers.contains(&parent)) {
+            self.children_of_losers.insert(info.block);
+        }
+        match self.is_connected(info.parent) {
+            true => self.blocks.connect([info.block].into()),
+            false => Vec::new(),
+        }
     }
 
     /// Removes these blocks. Their descendants stay, and are no longer connected.
     pub fn void(&mut self, voided: &[BlockRef]) {
-        voided.iter().for_each(|block| _ = self.blocks.remove(block));
-        self.blocks.values_mut().for_each(|entry| entry.connected = false);
-        self.connect_from(Slot(0));
-    }
-
-    /// Connects whatever can be connected from `slot` on, and returns those blocks, parents first.
-    fn connect_from(&mut self, slot: Slot) -> Vec<BlockRef> {
-        let entries = self.blocks.range(first_of(slot)..).map(|(_, entry)| entry);
-        let mut loose = Vec::from_iter(entries.filter(|e| !e.connected).map(|entry| entry.info));
-        loose.retain(|info| {
-            let connected = self.is_connected(info.parent);
-            self.blocks.insert(info.block, Entry { info: *info, connected });
-            connected
-        });
-        loose.into_iter().map(|info| info.block).collect()
+        voided.iter().for_each(|&block| _ = self.blocks.remove(block));
+        self.children_of_losers.retain(|&block| self.blocks.get(block).is_some());
+        self.blocks = Tree::new(self.root, self.blocks.range(..));
     }
 
     /// Moves the root along `path`, which may be empty, and removes and returns the losers.
     pub fn advance(&mut self, path: &[BlockRef]) -> Vec<BlockRef> {
         for block in path {
-            let info = self.blocks.remove(block).expect("a root is held").info;
+            let info = self.blocks.remove(*block).expect("a root is held");
             assert_eq!(info.parent, self.root, "D1: {block} is not a child of the root");
             self.root = Some(*block);
             self.rooted.push_back(info);
         }
         self.rooted.drain(..self.rooted.len().saturating_sub(self.remembered_roots));
         let Some(root) = self.root else { return Vec::new() };
-        let early = self.blocks.extract_if(..first_of(self.first_slot()), |_, _| true);
-        self.before_start.extend(early.map(|(block, entry)| (block, entry.info)));
-        let mut pruned = Vec::new();
-        self.blocks.retain(|&block, entry| {
-            let viable =
-                |parent: BlockRef| parent.slot > root.slot && !self.losers.contains(&parent);
-            let survives = entry.info.parent.is_some_and(|parent| parent == root || viable(parent));
-            if !survives {
-                self.losers.insert(block);
-                pruned.push(block);
-            }
-            survives
-        });
+        for early in Vec::from_iter(self.blocks.range(..first_of(self.first_slot()))) {
+            self.blocks.remove(early.block);
+            self.before_start.insert(early.block, early);
+        }
+        let mut lost = std::mem::take(&mut self.children_of_losers);
+        lost.retain(|&block| self.holds(block));
+        let settled = self.blocks.links().take_while(|link| link.0.is_none_or(|it| it.slot <= root.slot));
+        lost.extend(settled.filter(|&(parent, _)| parent != self.root).map(|(_, child)| child));
+        let pruned = self.blocks.with_descendants(lost);
+        pruned.iter().for_each(|&block| _ = self.blocks.remove(block));
+        self.losers.extend(&pruned);
         let passed = self.losers.range(..first_of(root.slot.next())).count();
         (REMEMBERED_LOSERS..passed).for_each(|_| _ = self.losers.pop_first());
         pruned

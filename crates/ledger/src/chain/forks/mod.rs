@@ -1,6 +1,7 @@
 //! The completed blocks above the root. Each lane has a tree of its own, which knows nothing of the others.
 
 mod lane;
+mod tree;
 
 use std::ops::{Deref, DerefMut, RangeInclusive};
 
