@@ -37,9 +37,7 @@ impl Ledger {
         let judged: Result<Vec<_>, _> =
             tips.iter().map(|&(lane, tip)| self.judge_tip(link, lane, tip, naming)).collect();
         let status = judged.map(|statuses| {
-            tips.iter()
-                .zip(&statuses)
-                .for_each(|(&(lane, tip), &status)| self.take_tip(link, lane, tip, naming, status));
+            self.take_cut(link, tips, naming, &statuses);
             statuses.into_iter().max().expect("there is a lane")
         });
         if status == Ok(RootStatus::Fetching) {
@@ -64,7 +62,7 @@ impl Ledger {
         naming: Naming,
     ) -> Result<RootStatus, RootError> {
         let Some(tip) = tip else { return Ok(RootStatus::Rooted) };
-        let status = match naming.is_start() && !self.lane_has_root(lane) {
+        let status = match self.starts_lane(lane, naming) {
             true if self.forks.holds(tip) => RootStatus::Writing,
             true => RootStatus::Fetching,
             false => self.finality[lane].judge(&self.forks[lane], tip)?,
@@ -75,39 +73,61 @@ impl Ledger {
         Ok(status)
     }
 
-    fn take_tip(
+    /// Whether `naming` says where `lane` starts, and not just that its tip is final.
+    fn starts_lane(&self, lane: Lane, naming: Naming) -> bool {
+        match naming {
+            Naming::Start => self.may_start(lane),
+            Naming::RecalledStart => !self.lane_has_root(lane),
+            Naming::Root | Naming::LastRoot | Naming::Relayed(_) => false,
+        }
+    }
+
+    /// Takes tips that have all passed. What they say of the node is decided for the cut as a whole.
+    fn take_cut(
         &mut self,
         link: &Link,
-        lane: Lane,
-        tip: Option<BlockRef>,
+        tips: &[(Lane, Option<BlockRef>)],
         naming: Naming,
-        status: RootStatus,
+        statuses: &[RootStatus],
     ) {
-        if naming.is_start() && !self.lane_has_root(lane) {
-            if let Some(replaced) = self.forks[lane].await_start(tip).filter(|&it| Some(it) != tip)
-            {
-                self.finality[lane].refuse(&mut self.out, replaced);
+        // A client that names an ancestor of the root in any lane is behind the node, and tells it nothing. One that
+        // names an ancestor of the coming root cannot know that no later block is final.
+        let is_behind = tips.iter().any(|&(lane, tip)| tip < self.forks[lane].root());
+        let takes_back = naming == Naming::LastRoot
+            && tips.iter().all(|&(lane, tip)| tip >= self.coming_root(lane));
+        let starts = Vec::from_iter(tips.iter().filter(|it| self.starts_lane(it.0, naming)));
+        starts.into_iter().for_each(|&(lane, tip)| self.take_start(link, lane, tip));
+        if takes_back || statuses.iter().any(|&it| it != RootStatus::Rooted) {
+            self.finality.forget_premature();
+        }
+        for (&(lane, tip), &status) in tips.iter().zip(statuses) {
+            if let Some(tip) = tip.filter(|_| status != RootStatus::Rooted) {
+                self.finality[lane].accept(&link.env, &self.forks[lane], tip);
             }
-            self.instruct_start(link, lane, tip);
+            if naming != Naming::RecalledStart && !is_behind {
+                self.note_named(link, lane, tip, naming);
+            }
+            if takes_back {
+                self.finality[lane].take_back_after(&mut self.out, &self.forks[lane], tip);
+            }
         }
-        let (forks, finality) = (&self.forks[lane], &mut self.finality[lane]);
-        if let Some(tip) = tip.filter(|_| status != RootStatus::Rooted) {
-            finality.accept(&link.env, forks, tip);
+    }
+
+    fn take_start(&mut self, link: &Link, lane: Lane, tip: Option<BlockRef>) {
+        if let Some(replaced) = self.forks[lane].await_start(tip).filter(|&it| Some(it) != tip) {
+            self.finality[lane].refuse(&mut self.out, replaced);
         }
-        // A client that names an ancestor of the root is behind the node, and tells it nothing.
-        if naming == Naming::RecalledStart || tip < forks.root() {
-            return;
-        }
+        self.instruct_start(link, lane, tip);
+    }
+
+    fn note_named(&mut self, link: &Link, lane: Lane, tip: Option<BlockRef>, naming: Naming) {
         let at = self.readiness.roots[lane].time_of_call(link.env.now);
         let dated = match naming {
             Naming::Relayed(dated) => dated,
             Naming::Root | Naming::Start if link.env.schedule().is_opened_by_client() => None,
             _ => Some(at),
         };
-        self.readiness.roots[lane].note(forks, tip, at, dated);
-        if naming == Naming::LastRoot {
-            finality.take_back_after(&mut self.out, forks, tip);
-        }
+        self.readiness.roots[lane].note(&self.forks[lane], tip, at, dated);
     }
 
     /// The durable root of each lane.

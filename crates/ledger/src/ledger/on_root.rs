@@ -72,14 +72,25 @@ impl Ledger {
     }
 
     /// Whether the node has a root, or is writing its first.
-    pub fn has_root(&self, link: &Link) -> bool {
-        link.env.lanes().iter().any(|lane| self.lane_has_root(lane))
+    pub fn has_root(&self) -> bool {
+        self.forks.lanes().iter().any(|lane| self.lane_has_root(lane))
     }
 
     /// The same for one lane.
-    pub fn lane_has_root(&self, lane: Lane) -> bool {
-        self.forks[lane].root().is_some()
-            || self.finality[lane].promised(&self.forks[lane]).is_some()
+    pub(super) fn lane_has_root(&self, lane: Lane) -> bool {
+        self.coming_root(lane).is_some()
+    }
+
+    /// The latest block of `lane` that is its root, or is certain to become that.
+    pub(super) fn coming_root(&self, lane: Lane) -> Option<BlockRef> {
+        self.finality[lane].promised(&self.forks[lane]).or(self.forks[lane].root())
+    }
+
+    /// Whether the client may still say where `lane` starts. Once the node has a root, a lane that has none and awaits
+    /// no start has begun at genesis.
+    pub fn may_start(&self, lane: Lane) -> bool {
+        !self.lane_has_root(lane)
+            && (self.forks[lane].awaited_start().is_some() || !self.has_root())
     }
 
     /// Fetches this version and its ancestors, however many other versions of their slots are held.

@@ -38,14 +38,14 @@ impl Protocol {
         self.name_cut(now, &[Some(block)], Naming::RecalledStart)
     }
 
-    /// The same for a cut. It is ignored in each lane that has a root, or is writing its first.
+    /// The same for a cut. Once the node has a root, it is ignored in each lane that awaits no start.
     pub fn recall_start_cut(
         &mut self,
         now: Time,
         cut: &[Option<BlockRef>],
     ) -> Result<(), RootError> {
         let lanes = self.link.env.lanes();
-        let is_open = |tip: &BlockRef| !self.ledger.lane_has_root(lanes.lane_of(tip.slot));
+        let is_open = |tip: &BlockRef| self.ledger.may_start(lanes.lane_of(tip.slot));
         let cut = Vec::from_iter(cut.iter().map(|tip| tip.filter(is_open)));
         if cut.iter().all(Option::is_none) {
             return RootError::check_cut(lanes, &cut);
@@ -55,7 +55,7 @@ impl Protocol {
 
     /// Whether the node has a root, or is writing its first. Its start can then no longer be replaced.
     pub fn has_root(&self) -> bool {
-        self.ledger.has_root(&self.link)
+        self.ledger.has_root()
     }
 
     /// Fetches this version and its ancestors, however many other versions of their slots are held.

@@ -277,6 +277,103 @@ fn a_late_joiner_starts_each_lane_at_its_tip_across_a_restart_and_fills_in_by_sl
     assert_eq!(net.nodes[3].disk.chain(), net.nodes[0].disk.chain()[40..]);
 }
 
+/// Node 3 has rooted the first of the two cuts. It is cut off, and lacks only lane 1 of the second.
+fn lacking_one_tip() -> (Net, Cut, Cut) {
+    let mut net = Net::new(three_lanes(4));
+    let old = grow(&mut net, [None; 3], 0..3);
+    let new = grow(&mut net, old, 3..4);
+    net.run(800);
+    set_cut(&mut net, 3, &old).unwrap();
+    net.nodes[3].linked = false;
+    let new = grow(&mut net, new, 13..14);
+    net.run(800);
+    (net, old, new)
+}
+
+#[test]
+fn an_older_cut_that_is_named_as_the_last_takes_nothing_back() {
+    for is_disk_slow in [false, true] {
+        let (mut net, old, new) = lacking_one_tip();
+        net.nodes[3].stalled = is_disk_slow.then(Vec::new);
+        assert_eq!(net.with(3, |it, now| it.set_last_cut(now, &new)), Ok(RootStatus::Fetching));
+        assert_eq!(net.with(3, |it, now| it.set_last_cut(now, &old)), Ok(RootStatus::Rooted));
+        assert_eq!(net.nodes[3].when(|it| matches!(it, Event::RootRefused(_))), None);
+        assert_eq!(net.nodes[3].protocol.readiness(net.now), Err(NotReady::Behind));
+        heal(&mut net);
+        net.run(3000);
+        assert_eq!(net.nodes[3].disk.cut(), new);
+        assert_eq!(net.nodes[3].protocol.readiness(net.now), Ok(()));
+    }
+}
+
+#[test]
+fn cuts_that_are_each_behind_the_root_in_some_lane_do_not_add_up_to_readiness() {
+    let mut net = Net::new(three_lanes(4));
+    let old = grow(&mut net, [None; 3], 0..3);
+    let new = grow(&mut net, old, 3..6);
+    net.run(800);
+    set_cut(&mut net, 3, &new).unwrap();
+    net.restart(3, net.nodes[3].disk.clone());
+    for cut in [[old[0], new[1], new[2]], [new[0], old[1], new[2]]] {
+        assert_eq!(set_cut(&mut net, 3, &cut), Ok(RootStatus::Rooted));
+        assert_eq!(net.nodes[3].protocol.readiness(net.now), Err(NotReady::Unconfirmed));
+    }
+    set_cut(&mut net, 3, &new).unwrap();
+    assert_eq!(net.nodes[3].protocol.readiness(net.now), Ok(()));
+}
+
+#[test]
+fn a_new_cut_ends_the_doubt_that_a_future_tip_raised_in_a_stopped_lane() {
+    let mut net = Net::new(three_lanes(4));
+    let old = grow(&mut net, [None; 3], 0..3);
+    let new = grow(&mut net, old, 3..5);
+    net.run(800);
+    set_cut(&mut net, 3, &old).unwrap();
+    let future = BlockRef::made_up(Slot(3002), 1);
+    let refusal = set_cut(&mut net, 3, &[new[0], new[1], Some(future)]);
+    assert_eq!(refusal, Err(RootError::Future(future.slot)));
+    set_cut(&mut net, 3, &old).unwrap();
+    assert_eq!(net.nodes[3].protocol.readiness(net.now), Err(NotReady::Behind));
+    set_cut(&mut net, 3, &new).unwrap();
+    assert_eq!(net.nodes[3].protocol.readiness(net.now), Ok(()));
+}
+
+#[test]
+fn a_start_at_a_node_that_has_a_root_skips_no_block_of_a_lane_that_has_none() {
+    for is_in_config in [false, true] {
+        let mut net = Net::new(three_lanes(4));
+        let early = grow(&mut net, [None; 3], 0..1);
+        net.run(390);
+        set_cut(&mut net, 3, &early).unwrap();
+        let backup = net.nodes[3].disk.clone();
+        let tips = grow(&mut net, early, 3..12);
+        net.run(6000);
+        (0..3).for_each(|node| _ = set_cut(&mut net, node, &tips).unwrap());
+        net.restart(3, backup);
+        if is_in_config {
+            net.with(3, |it, now| it.recall_start_cut(now, &tips)).unwrap();
+        }
+        net.with(3, |it, now| it.start_from_cut(now, &tips)).unwrap();
+        net.run(6000);
+        assert_eq!(net.nodes[3].disk.chain(), net.nodes[0].disk.chain());
+    }
+}
+
+#[test]
+fn a_mistyped_start_of_one_lane_can_be_replaced_after_the_others_have_started() {
+    let mut net = Net::new(three_lanes(4));
+    let tips = grow(&mut net, [None; 3], 0..12);
+    net.run(6000);
+    (0..3).for_each(|node| _ = set_cut(&mut net, node, &tips).unwrap());
+    net.restart(3, Disk::with_lanes(net.cluster.lanes()));
+    for cut in [[tips[0], Some(BlockRef::made_up(Slot(10), 1)), tips[2]], tips] {
+        net.with(3, |it, now| it.start_from_cut(now, &cut)).unwrap();
+        net.run(4000);
+        assert_eq!(net.nodes[3].disk.cut()[0], tips[0]);
+    }
+    assert_eq!(net.nodes[3].disk.chain(), Vec::from_iter(tips.into_iter().flatten()));
+}
+
 #[test]
 fn epochs_count_slots_and_a_dead_lane_keeps_none_from_being_forgotten() {
     let mut net = Net::new(ending(0, three_lanes(4)));

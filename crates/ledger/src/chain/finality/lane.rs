@@ -49,8 +49,8 @@ pub struct LaneFinality {
     /// space, which on a full disk only the pruning after a short one can make.
     longest_path: Option<usize>,
     /// The slot of a root that was refused because the clock says that it has not started. Either
-    /// the clock is slow or the client erred, and the next root that is accepted settles which.
-    premature: Option<Slot>,
+    /// the clock is slow or the client erred, and the next root that any lane accepts settles which.
+    pub(super) premature: Option<Slot>,
 }
 
 impl LaneFinality {
@@ -151,7 +151,6 @@ impl LaneFinality {
 
     /// Takes `asked` as the next root. It has passed both checks, and is not rooted yet.
     pub fn accept(&mut self, env: &Env, forks: &LaneForks, asked: BlockRef) {
-        self.premature = None;
         let earlier = self.waiting.remove(&asked).or(self.displaced.remove(&asked));
         let named = NamedRoot { block: asked, at: earlier.map_or(env.now, |it| it.first_at) };
         self.calls += 1;
@@ -268,7 +267,6 @@ impl LaneFinality {
         forks: &LaneForks,
         last: Option<BlockRef>,
     ) {
-        self.premature = None;
         let slot = last.map(|last| last.slot);
         self.refuse_unconnected(out, forks, |root, _| {
             Some(root) != last && Some(root.slot) >= slot

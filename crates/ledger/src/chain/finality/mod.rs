@@ -50,6 +50,11 @@ impl Finality {
         self.values().zip(forks.values()).flat_map(|(lane, forks)| lane.lacking_roots(forks))
     }
 
+    /// Stops counting as lacking the roots that were refused because their slots had not started.
+    pub fn forget_premature(&mut self) {
+        self.values_mut().for_each(|lane| lane.premature = None);
+    }
+
     /// The named roots, and the blocks that are known to be their ancestors.
     pub fn covered(&self, forks: &Forks) -> BTreeSet<BlockRef> {
         self.beside(forks).flat_map(|(lane, forks)| lane.covered(forks)).collect()

@@ -338,7 +338,8 @@ impl LaneForks {
         }
         let mut lost = std::mem::take(&mut self.children_of_losers);
         lost.retain(|&block| self.holds(block));
-        let settled = self.blocks.links().take_while(|link| link.0.is_none_or(|it| it.slot <= root.slot));
+        let settled =
+            self.blocks.links().take_while(|link| link.0.is_none_or(|it| it.slot <= root.slot));
         lost.extend(settled.filter(|&(parent, _)| parent != self.root).map(|(_, child)| child));
         let pruned = self.blocks.with_descendants(lost);
         pruned.iter().for_each(|&block| _ = self.blocks.remove(block));
