@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use kestrel_node::Node;
+use kestrel_store::RecoveryReport;
 
 use crate::Outcome;
 use crate::config::NodeFile;
@@ -11,8 +12,8 @@ use crate::config::NodeFile;
 /// Rebuild a stopped node's data folder from its segments and its archive.
 ///
 /// Run it, as the user who runs the node, when the node refuses its folder and names this command, or to have the folder
-/// accept a corrected validator file. It can be interrupted, and goes on when it is run again. It drops the signing
-/// floor. Never put it in a start-up script: what it accepts as lost might only have been left out of a copy.
+/// accept a corrected validator file. It can be interrupted, and goes on when it is run again.
+/// Never put it in a start-up script: what it accepts as lost might only have been left out of a copy.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's config, which names the folder and the archive.
@@ -23,12 +24,7 @@ pub struct Args {
 pub fn run(args: Args) -> Outcome {
     let config = NodeFile::read(&args.config)?.node()?;
     let report = Node::recover(&config, crate::progress::lines("read", "segments"))?;
-    for segment in &report.incomplete {
-        say!(
-            "warning: {} was missing or incomplete, now or at an earlier recovery, and what it had is lost",
-            segment.display()
-        );
-    }
+    warn_of_losses(&report);
     let root = report.root.map_or("genesis".into(), |root| config.cluster.lanes().show_block(root));
     confirm!(
         "Recovered {}, with the root {root} and {} other blocks.\n\
@@ -37,4 +33,13 @@ pub fn run(args: Args) -> Outcome {
         report.forks
     );
     Ok(ExitCode::SUCCESS)
+}
+
+pub fn warn_of_losses(report: &RecoveryReport) {
+    for segment in &report.incomplete {
+        say!(
+            "warning: {} was missing or incomplete, now or at an earlier recovery, and what it had is lost",
+            segment.display()
+        );
+    }
 }

@@ -90,7 +90,7 @@ impl Node {
         Ok(Store::format_with_lanes(config.disk(), config.folder()?, id, lanes)?)
     }
 
-    /// Rebuilds the config's data folder from its segments and its archive, and drops its signing floor.
+    /// Rebuilds the config's data folder from its segments and its archive.
     /// `progress` is told how many segments have been read, and how many there are.
     ///
     /// Call it on an operator's order, when a start has asked for it. It accepts what is missing as lost.

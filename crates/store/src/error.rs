@@ -81,8 +81,18 @@ pub enum Error {
     )]
     LostIdentity(PathBuf),
     /// Segments have moved to an archive, and none was given.
-    #[error("a part of the data folder has moved to an archive: name that archive in the config")]
+    #[error(
+        "a part of the data folder has moved to an archive: name that archive in the config; or, if \
+         it is lost for good, name a new one and run `kestrel archive adopt`"
+    )]
     NoArchive,
+    /// A recovery has nothing to read.
+    #[error(
+        "{} has neither a segment nor a checkpoint: name its archive in the config; or, if it had \
+         none, move the folder away and make a new one with `kestrel format`",
+        .0.display()
+    )]
+    NoSegments(PathBuf),
     /// The store should hold the block, but cannot read it. `Reader::take_damaged` reports the
     /// block too.
     #[error("block {0} is damaged on disk, and must be fetched again")]

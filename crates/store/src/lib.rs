@@ -10,7 +10,7 @@
 //! what the records say, so that a start and a lookup are quick. `docs/storage.md` specifies the format.
 //!
 //! A set is *loose* until a completed block *claims* it. In the source, each module imports only those
-//! before it: `io`, `format`, `state`, `read`, `check` and `write`.
+//! before it: `io`, `format`, `state`, `read`, `check`, `write` and `recovery`.
 //!
 //! ```
 //! use kestrel_protocol::{BlockInfo, Write};
@@ -44,6 +44,7 @@ mod error;
 mod format;
 mod io;
 mod read;
+mod recovery;
 mod state;
 mod write;
 
@@ -61,7 +62,7 @@ pub use io::disk::{Access, Disk, DiskFile};
 pub use io::os_disk::OsDisk;
 pub use read::blocks::BlockSets;
 pub use read::reader::Reader;
+pub use recovery::{Recovery, RecoveryReport};
 pub use write::keeper::Keeper;
 pub use write::limit::{DiskSpace, Limit};
-pub use write::recover::{Recovery, RecoveryReport};
 pub use write::store::Store;

@@ -44,7 +44,25 @@ impl LedSlots {
         }
         let place = self.ranges.partition_point(|range| *range.end() < slot);
         self.ranges.insert(place, slot..=slot);
-        if self.ranges.len() > Self::MAX_RANGES {
+        self.make_room(root);
+    }
+
+    /// Adds every slot of `other`, and makes room as [`insert`](Self::insert) does.
+    pub fn include(&mut self, other: &Self, root: Option<Slot>) {
+        self.ranges.extend(other.ranges.iter().cloned());
+        self.ranges.sort_by_key(|range| *range.start());
+        self.ranges.dedup_by(|later, earlier| {
+            let overlaps = later.start() <= earlier.end();
+            if overlaps {
+                *earlier = *earlier.start()..=*earlier.end().max(later.end());
+            }
+            overlaps
+        });
+        self.make_room(root);
+    }
+
+    fn make_room(&mut self, root: Option<Slot>) {
+        while self.ranges.len() > Self::MAX_RANGES {
             let slots_lost = |&after: &usize| {
                 let (end, start) = (*self.ranges[after - 1].end(), *self.ranges[after].start());
                 start.0.saturating_sub(end.max(root.unwrap_or_default()).0.saturating_add(1))

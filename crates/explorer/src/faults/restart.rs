@@ -289,7 +289,7 @@ fn recover(world: &World, node: usize) {
             let is_explained =
                 member.whole().stored.is_log_ruined || member.has_moved_any() && has_damage;
             report.incomplete.iter().for_each(|segment| note_ruin(world, node, segment));
-            member.note(|it| (it.stored.floor, it.stored.ruined_files) = Default::default());
+            member.note(|it| it.stored.ruined_files.clear());
             report
                 .incomplete
                 .first()

@@ -14,6 +14,7 @@ use crate::archive::object::{self, Note, Object, ObjectId};
 use crate::error::{Error, Result};
 use crate::format::folder::Folder;
 use crate::io::archive::Archive;
+use crate::io::buffer::PAGE;
 
 /// What has been done with the archive since the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,7 +46,7 @@ impl ArchiveLink {
         Self { archive, prefix: object::prefix(folder), downloads, counts }
     }
 
-    pub(super) fn visit(&self) -> Result<Visit<'_>> {
+    pub(crate) fn visit(&self) -> Result<Visit<'_>> {
         let pinned = self.archive.pinned().map_err(|cause| self.failed(cause))?;
         Ok(Visit { link: self, archive: pinned.unwrap_or_else(|| self.archive.clone()) })
     }
@@ -57,7 +58,7 @@ impl ArchiveLink {
 }
 
 /// A series of calls that all reach one archive, even if something else is mounted in its place meanwhile.
-pub(super) struct Visit<'a> {
+pub(crate) struct Visit<'a> {
     link: &'a ArchiveLink,
     archive: Arc<dyn Archive>,
 }
@@ -96,6 +97,26 @@ impl Visit<'_> {
         // A bucket that is away seems empty, and may be back by the time of the check.
         self.check(note)?;
         Ok(self.get(&name, range)?.unwrap_or_default())
+    }
+
+    /// The same for an object that was listed, with zeros in the place of each page that has a bad sector.
+    pub fn read_around_bad_sectors(
+        &self,
+        note: Note,
+        id: ObjectId,
+        range: Range<u64>,
+    ) -> Result<Bytes> {
+        let (name, len) = (id.name(&self.link.prefix), range.end - range.start);
+        match self.unless_bad_sector(|| self.archive.get(&name, range.clone()))? {
+            Some(Some(bytes)) => Ok(bytes),
+            Some(None) => self.read(note, id, range),
+            None if len <= PAGE as u64 => Ok(vec![0; len as usize].into()),
+            None => {
+                let middle = range.start + (len / 2).next_multiple_of(PAGE as u64);
+                let read = |half| self.read_around_bad_sectors(note, id, half);
+                Ok([read(range.start..middle)?, read(middle..range.end)?].concat().into())
+            }
+        }
     }
 
     /// Whether the archive has the very bytes of this object.

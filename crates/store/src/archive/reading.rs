@@ -21,7 +21,7 @@ use crate::read::shared::Shared;
 
 impl Shared {
     /// The index's entry for a segment that has moved.
-    pub(super) fn object(&self, segment: u32) -> Result<Option<Object>> {
+    pub(crate) fn object(&self, segment: u32) -> Result<Option<Object>> {
         let entry = self.entries(Object::key(segment)..=Object::key(segment), Want::ALL)?.pop();
         Ok(entry.and_then(|(_, value)| Object::decode(&value)))
     }

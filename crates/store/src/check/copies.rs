@@ -174,7 +174,7 @@ fn is_in_use(shared: &Shared, name: Name) -> bool {
 fn page_count(shared: &Shared, name: Name) -> Result<u32> {
     let runs = shared.state.lock().index.runs.clone();
     match name {
-        Name::Checkpoint => Ok(Checkpoint::parts(&shared.folder)?.len() as u32),
+        Name::Checkpoint => Ok(Checkpoint::parts(&shared.folder, name)?.len() as u32),
         Name::Run(_) => Ok(runs.iter().find(|run| run.name() == name).map_or(0, |run| run.pages)),
         _ => Ok(1),
     }

@@ -37,15 +37,19 @@ impl Checkpoint {
     }
 
     pub fn load(folder: &Folder) -> Result<Self> {
-        let unknown = || Error::UnknownRecord(folder.path_of(Name::Checkpoint));
-        Self::decode(&Self::parts(folder)?.concat()).ok_or_else(unknown)
+        Self::load_from(folder, Name::Checkpoint)
+    }
+
+    pub fn load_from(folder: &Folder, name: Name) -> Result<Self> {
+        let unknown = || Error::UnknownRecord(folder.path_of(name));
+        Self::decode(&Self::parts(folder, name)?.concat()).ok_or_else(unknown)
     }
 
     /// What each page has of the checkpoint's encoding.
-    pub fn parts(folder: &Folder) -> Result<Vec<Bytes>> {
+    pub fn parts(folder: &Folder, name: Name) -> Result<Vec<Bytes>> {
         let (key, mut parts) = (folder.key(Name::Checkpoint), Vec::new());
-        let mut error = folder.needs_recovery(Name::Checkpoint);
-        for page in folder.pages(Name::Checkpoint)? {
+        let mut error = folder.needs_recovery(name);
+        for page in folder.pages(name)? {
             let page = page.unwrap_or_else(|failure| {
                 error = failure;
                 Default::default()

@@ -30,7 +30,11 @@ pub enum Name {
     Checkpoint,
     /// A checkpoint that is being written.
     NewCheckpoint,
+    /// The checkpoint that a recovery found, until it has made a better one.
+    OldCheckpoint,
     Segment(u32),
+    /// A segment that a recovery is putting together.
+    NewSegment,
     Run(u64),
 }
 
@@ -42,6 +46,8 @@ impl fmt::Display for Name {
             Self::Head => f.write_str("head"),
             Self::Checkpoint => f.write_str("checkpoint"),
             Self::NewCheckpoint => f.write_str("checkpoint.new"),
+            Self::OldCheckpoint => f.write_str("checkpoint.old"),
+            Self::NewSegment => write!(f, "{SEGMENTS}/new"),
             Self::Segment(number) => write!(f, "{SEGMENTS}/{number:010}"),
             Self::Run(number) => write!(f, "{INDEX}/{number:020}"),
         }

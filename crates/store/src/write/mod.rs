@@ -5,8 +5,6 @@ pub mod commit;
 pub mod keeper;
 pub mod limit;
 pub mod opening;
-pub mod recover;
-mod restate;
 pub mod room;
 pub mod stage;
 pub mod store;

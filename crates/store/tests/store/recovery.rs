@@ -6,11 +6,11 @@ use std::sync::Arc;
 use kestrel_protocol::{Instructions, Recovered, Write};
 use kestrel_shred::Slot;
 use kestrel_store::{Error, Recovery, RecoveryReport};
-use kestrel_testkit::{FrailDisk, Image, ModelStore};
+use kestrel_testkit::{FrailDisk, Image};
 
 use crate::blocks::{Block, SET, apply, chain, prune, root, store_rooted};
 use crate::folders::{DATA, Frail, try_open};
-use crate::script::{Script, after};
+use crate::script::Script;
 
 fn try_recover(
     disk: &FrailDisk,
@@ -43,11 +43,6 @@ pub fn assert_is_refused_unchanged(image: &Image, file: &Path) {
     assert_eq!(disk.machine().steps, 0);
 }
 
-fn without_floor(model: &ModelStore) -> ModelStore {
-    let instructions = Instructions { signing_floor: None, ..model.recovered().instructions };
-    after(model, &[Write::Instructions(instructions)])
-}
-
 fn segments(image: &Image) -> Vec<PathBuf> {
     image.files().into_keys().filter(|file| file.starts_with("/data/segments")).collect()
 }
@@ -60,7 +55,7 @@ fn caches(image: &Image) -> Vec<PathBuf> {
 
 // Bugs 246, 262, 266 and 275.
 #[test]
-fn the_segments_alone_give_back_everything_but_the_floor() {
+fn the_segments_alone_give_back_everything() {
     for script in (0..4).flat_map(|seed| [1, 3].map(|lanes| Script::with_lanes(seed, 40, lanes))) {
         let (frail, model) = script.run();
         let caches = caches(&frail.image());
@@ -70,15 +65,16 @@ fn the_segments_alone_give_back_everything_but_the_floor() {
             lost.iter().for_each(|file| image.lose(file));
             assert_is_refused_unchanged(&image, lost.get(1).unwrap_or(&lost[0]));
             let (recovered, report) = recover(image);
-            script.check(&recovered, &without_floor(&model));
+            script.check(&recovered, &model);
             assert!(report.incomplete.is_empty() && report.root == model.root());
             assert!(recovered.store.reader().verify(&|_| None).flaws.is_empty());
         }
     }
 }
 
+// Bug 705.
 #[test]
-fn recovering_a_sound_folder_drops_only_its_floor_and_the_digest_of_the_validator_file() {
+fn recovering_a_sound_folder_drops_only_the_digest_of_the_validator_file() {
     let (mut frail, fill_from) = (Frail::new(), Some(Slot(1)));
     let given = Instructions {
         signing_floor: Some(Slot(9)),
@@ -86,9 +82,9 @@ fn recovering_a_sound_folder_drops_only_its_floor_and_the_digest_of_the_validato
         fill_from,
         ..<_>::default()
     };
-    apply(&mut frail.store, &[Write::Instructions(given), Write::Lead(Slot(10))]);
+    apply(&mut frail.store, &[Write::Instructions(given.clone()), Write::Lead(Slot(10))]);
     let (frail, report) = recover(recover(frail.image()).0.image());
-    assert_eq!(frail.recovered.instructions, Instructions { fill_from, ..<_>::default() });
+    assert_eq!(frail.recovered.instructions, Instructions { file_digest: None, ..given });
     assert!(frail.recovered.led.contains(Slot(10)) && report.incomplete.is_empty());
 }
 
@@ -117,7 +113,7 @@ fn without_any_one_segment_a_folder_is_refused_and_then_lacks_only_what_that_one
     }
 }
 
-fn without_caches(mut image: Image) -> Image {
+pub fn without_caches(mut image: Image) -> Image {
     caches(&image).iter().for_each(|file| image.lose(file));
     image
 }
@@ -224,7 +220,7 @@ fn both_copies_of_a_record_that_later_commits_follow_are_missed_although_the_hea
 fn a_recovery_that_is_cut_short_at_any_step_goes_on_where_it_was() {
     let script = Script::new(1, 20);
     let (frail, model) = script.run();
-    let (disk, model) = (FrailDisk::new(frail.image()), without_floor(&model));
+    let disk = FrailDisk::new(frail.image());
     disk.machine().image.lose("/data/checkpoint".as_ref());
     disk.machine().history = Some(Vec::new());
     try_recover(&disk, |_, _| ()).unwrap();

@@ -1,5 +1,6 @@
 //! A store with an archive and a limit.
 
+mod backups;
 mod identity;
 mod moving;
 mod reading;

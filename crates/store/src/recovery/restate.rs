@@ -4,7 +4,7 @@
 //! only place that knows of a root, a signed slot or a proof. A recovery that reads these records skips those
 //! that tell it nothing new, so it does no harm to write them twice, or only in part.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_shred::Lane;
 
@@ -26,8 +26,8 @@ const SEGMENT_BYTES: usize = 2 << 20;
 /// The entries that are read from the index at a time.
 const ENTRIES_AT_ONCE: usize = 1024;
 
-/// Writes whole segments from `first` on, and returns the number after the last. `absent` is in order.
-pub fn restate(reader: &Reader, absent: &[u32], first: u32) -> Result<u32> {
+/// Writes whole segments from `first` on, and returns the number after the last.
+pub fn restate(reader: &Reader, absent: &BTreeSet<u32>, first: u32) -> Result<u32> {
     let shared = &*reader.shared;
     let mut log = Segments { folder: &shared.folder, next: first, records: Vec::new(), bytes: 0 };
     let mut first_blocks = BTreeMap::new();
@@ -39,9 +39,9 @@ pub fn restate(reader: &Reader, absent: &[u32], first: u32) -> Result<u32> {
                 return log.push(Record::Entry(entry.0, entry.1));
             };
             first_blocks.entry(lane).or_insert(link.info.block);
-            match absent.binary_search(&link.frame.segment) {
-                Ok(_) => log.push(Record::Fork(Fork { link, extents: vec![], sets: vec![] })),
-                Err(_) => Ok(()),
+            match absent.contains(&link.frame.segment) {
+                true => log.push(Record::Fork(Fork { link, extents: vec![], sets: vec![] })),
+                false => Ok(()),
             }
         })?;
     }
@@ -51,7 +51,8 @@ pub fn restate(reader: &Reader, absent: &[u32], first: u32) -> Result<u32> {
     log.seal().map(|()| log.next)
 }
 
-fn beside_index(state: &State) -> Vec<Record> {
+/// The records of all that is not in the index.
+pub fn beside_index(state: &State) -> Vec<Record> {
     let mut records =
         Vec::from_iter(state.ends.values().filter_map(|it| it.root.map(Record::Root)));
     records.extend([

@@ -1,0 +1,252 @@
+//! Applying records that come from several sources, although others on which they rest may have been lost.
+//!
+//! A record adds to what is known. One that is repeated changes nothing, and none lowers the floor or the term, or
+//! takes back a signed slot.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kestrel_protocol::Instructions;
+use kestrel_shred::{BlockRef, Lane, Slot};
+
+use crate::error::Result;
+use crate::format::entry::{Entry, Table};
+use crate::format::epoch::StoredEpoch;
+use crate::format::record::{Ends, Fork, Link, Record};
+use crate::format::segment::Position;
+use crate::read::lookup::Want;
+use crate::read::reader::Reader;
+use crate::state::State;
+
+pub struct Merger {
+    reader: Reader,
+    /// The latest root of each lane that a gap parts from the chain.
+    stranded: BTreeMap<Lane, Stranded>,
+    /// The segment of each epoch whose pages are gone. It is lost unless it is replaced or forgotten later.
+    absent_epochs: BTreeMap<Slot, u32>,
+}
+
+/// The two ends of a row of forks. A walk steps from one to the other, so that no root costs the whole row.
+#[derive(Clone, Copy)]
+struct Stranded {
+    root: BlockRef,
+    earliest: BlockRef,
+}
+
+impl Merger {
+    pub fn new(reader: Reader) -> Self {
+        Self { reader, stranded: BTreeMap::new(), absent_epochs: BTreeMap::new() }
+    }
+
+    /// The segments that lack an epoch which is still needed.
+    pub fn lacking_epochs(&self) -> Vec<u32> {
+        self.absent_epochs.range(self.reader.epochs_kept_from()..).map(|(_, &it)| it).collect()
+    }
+
+    /// Applies a record of the frame at `frame`.
+    pub fn apply(&mut self, frame: Position, record: Record) -> Result<()> {
+        let shared = self.reader.shared.clone();
+        let record = match record {
+            Record::Mended(it) if self.reader.link(it.info.block)?.is_none() => Record::Block(it),
+            // It was fetched again, while the segment that had it was away.
+            Record::Block(it) if self.reader.is_rooted(it.info.block)? => Record::Mended(it),
+            Record::Fork(it) if self.reader.link(it.link.info.block)?.is_some() => return Ok(()),
+            Record::Start(block) => return self.start(block),
+            record => record,
+        };
+        let state = &mut *shared.state.lock();
+        match record {
+            Record::Root(block) => _ = self.root(state, block),
+            Record::Extend(first) => {
+                while let Some(parent) = state.ends[first.slot].start.and_then(|it| it.parent)
+                    && parent.slot >= first.slot
+                    && state.forks.contains_key(&parent)
+                {
+                    state.apply(frame, Record::Extend(parent));
+                }
+            }
+            Record::Fork(ref fork) => {
+                fork.extents.iter().for_each(|pages| _ = state.unclaimed.remove(pages));
+                state.apply(frame, record);
+            }
+            Record::Epoch(epoch) => self.epoch(state, frame, epoch),
+            Record::Led(slots) => state.led.include(&slots, state.latest_root().map(|it| it.slot)),
+            Record::Instructions(later) => {
+                if later.starts != state.instructions.starts {
+                    self.stranded.values_mut().for_each(|it| it.earliest = it.root);
+                }
+                state.instructions = with_limits_of(&later, &state.instructions);
+            }
+            // The recovery finds out for itself what is sealed, and what is still lost.
+            Record::Seal(_) | Record::Lost(_) => {}
+            record => state.apply(frame, record),
+        }
+        Ok(())
+    }
+
+    /// Applies a record that is in no frame.
+    pub fn add(&mut self, record: Record) -> Result<()> {
+        self.apply(Position::default(), record)
+    }
+
+    /// Adds blocks that are known to have been rooted. They are in order.
+    pub fn add_rooted(&mut self, links: Vec<Link>) -> Result<()> {
+        for &link in &links {
+            self.add(Record::Fork(Fork { link, extents: vec![], sets: vec![] }))?;
+        }
+        let blocks = || links.iter().map(|link| link.info.block);
+        let stranded = self.stranded.values().map(|it| it.root);
+        let mut roots = Vec::from_iter(blocks().chain(stranded));
+        roots.sort();
+        // The row is walked again only if these blocks lie within it.
+        let lanes = self.reader.lanes();
+        let first_in = |lane| blocks().find(|it| lanes.lane_of(it.slot) == lane);
+        self.stranded.retain(|&lane, row| first_in(lane).is_none_or(|first| row.root < first));
+        let records = roots.into_iter().map(Record::Root).chain(blocks().map(Record::Extend));
+        records.into_iter().try_for_each(|record| self.add(record))
+    }
+
+    /// Whether a checkpoint would have all that is known.
+    pub fn is_settled(&self) -> bool {
+        let state = self.reader.shared.state.lock();
+        self.stranded.values().all(|it| !state.forks.contains_key(&it.root))
+    }
+
+    /// Adds an entry, unless the index has one with its key that says as much.
+    pub fn add_entry(&mut self, (key, value): Entry) -> Result<()> {
+        match self.reader.shared.entries(key..=key, Want::Last(1))?.pop() {
+            Some((_, held)) if key.table != Table::Evidence || held.len() >= value.len() => Ok(()),
+            _ => self.add(Record::Entry(key, value)),
+        }
+    }
+
+    /// Adds what another copy of the folder was told, or has signed. Its blocks are in other segments.
+    pub fn add_foreign(&mut self, record: Record) -> Result<()> {
+        let mut state = self.reader.shared.state.lock();
+        let is_wanted = match &record {
+            Record::Instructions(other) => {
+                state.instructions = with_limits_of(&state.instructions, other);
+                false
+            }
+            Record::Epoch(epoch) => fits(&state, epoch),
+            record => matches!(record, Record::Lead(_) | Record::Led(_)),
+        };
+        drop(state);
+        match record {
+            Record::Epoch(mut epoch) if is_wanted => {
+                epoch.pages.len = 0;
+                self.add(Record::Epoch(epoch))
+            }
+            record if is_wanted => self.add(record),
+            _ => Ok(()),
+        }
+    }
+
+    /// Tries the roots again that a gap had parted from their chains.
+    pub fn join_stranded(&mut self) -> Result<()> {
+        let roots = Vec::from_iter(self.stranded.values().map(|it| Record::Root(it.root)));
+        roots.into_iter().try_for_each(|root| self.add(root))
+    }
+
+    fn epoch(&mut self, state: &mut State, frame: Position, epoch: StoredEpoch) {
+        if epoch.spec.is_none() {
+            self.absent_epochs.insert(epoch.first_slot, frame.segment);
+            return;
+        }
+        let (absent, is_repeated) =
+            (self.absent_epochs.remove(&epoch.first_slot), epoch.pages.len == 0);
+        state.lost.extend(absent.filter(|_| is_repeated));
+        // Replacing an epoch with itself would free the pages that have it.
+        if !is_repeated
+            || state.epochs.get(&epoch.first_slot).is_none_or(|it| it.spec != epoch.spec)
+        {
+            state.apply(frame, Record::Epoch(epoch));
+        }
+    }
+
+    /// Roots the forks that lead from the root, or from the start that the node was told, to `block`, if all are
+    /// held. If not, they stay forks, and the node roots them again once it has fetched the rest.
+    fn root(&mut self, state: &mut State, block: BlockRef) -> bool {
+        let lane = state.ends.lanes().lane_of(block.slot);
+        let known = self.stranded.get(&lane).copied();
+        match walk(state, block, known).and_then(|_| walk(state, block, None)) {
+            Ok(path) => {
+                path.iter()
+                    .rev()
+                    .for_each(|&it| state.apply(Position::default(), Record::Root(it)));
+                if let Some(row) = self.stranded.get_mut(&lane).filter(|it| it.earliest <= block) {
+                    row.earliest = row.root;
+                }
+                true
+            }
+            Err(earliest) => {
+                let earliest = earliest.filter(|_| known.is_none_or(|it| it.root <= block));
+                self.stranded
+                    .extend(earliest.map(|earliest| (lane, Stranded { root: block, earliest })));
+                false
+            }
+        }
+    }
+
+    /// A node whose first blocks were lost may have begun its chain again. If those have come back, they are forks
+    /// until the blocks between are fetched.
+    fn start(&mut self, block: BlockRef) -> Result<()> {
+        let (shared, lanes) = (self.reader.shared.clone(), self.reader.lanes());
+        let mut state = shared.state.lock();
+        let root = state.ends[block.slot].root;
+        if root.is_some_and(|root| block.slot <= root.slot)
+            || !state.forks.contains_key(&block)
+            || root.is_some() && self.root(&mut state, block)
+        {
+            return Ok(());
+        }
+        drop(state);
+        let lane = lanes.lane_of(block.slot);
+        let earlier = self.reader.links_from(Slot(lane.0.into()), usize::MAX)?;
+        let mut state = shared.state.lock();
+        state.ends[lane] = Ends::default();
+        let forks = earlier.into_iter().map(|link| Fork { link, extents: vec![], sets: vec![] });
+        for record in forks.map(Record::Fork).chain([Record::Start(block)]) {
+            state.apply(Position::default(), record);
+        }
+        self.stranded.entry(lane).and_modify(|row| row.earliest = row.root);
+        Ok(())
+    }
+}
+
+/// The forks from `block` back to the chain, but for those that `row` skips; or else the earliest that is held.
+fn walk(
+    state: &State,
+    block: BlockRef,
+    row: Option<Stranded>,
+) -> Result<Vec<BlockRef>, Option<BlockRef>> {
+    let root = state.ends[block.slot].root;
+    let (mut path, mut next) = (Vec::new(), Some(block));
+    while next != root {
+        next = row.filter(|row| Some(row.root) == next).map(|row| row.earliest).or(next);
+        let info = next.and_then(|it| state.forks.get(&it)).ok_or(path.last().copied())?.link.info;
+        path.push(info.block);
+        let is_start = root.is_none() && state.instructions.starts.contains(&info.block);
+        next = info.parent.filter(|_| !is_start);
+    }
+    Ok(path)
+}
+
+/// These instructions, with the higher floor and the later term of the two.
+fn with_limits_of(instructions: &Instructions, other: &Instructions) -> Arc<Instructions> {
+    let signing_floor = instructions.signing_floor.max(other.signing_floor);
+    let term = other.term.into_iter().chain(instructions.term).max_by_key(|term| term.number);
+    Arc::new(Instructions { signing_floor, term, ..instructions.clone() })
+}
+
+/// Whether an epoch governs only slots that no held one does, or is a held one with a later end.
+fn fits(state: &State, epoch: &StoredEpoch) -> bool {
+    let Some(new) = epoch.spec.as_deref() else { return false };
+    let held = state.epochs.range(..=new.last_slot).next_back();
+    new.first_slot >= state.epochs_kept_from
+        && held.and_then(|(_, it)| it.spec.as_deref()).is_none_or(|held| {
+            let mut longer = held.clone();
+            longer.last_slot = new.last_slot;
+            held.last_slot < new.first_slot || held.last_slot < new.last_slot && longer == *new
+        })
+}

@@ -1,0 +1,245 @@
+//! Rebuilding a folder whose parts disagree, from whatever its files and its archive still say.
+//!
+//! A recovery takes [stock] of every source, and then [replays](replay) the log: from the checkpoint if nothing
+//! before that can add to it, and otherwise from the first segment. It writes a checkpoint after each segment, so a run that
+//! is interrupted loses little work. It removes the checkpoint and the index that it found only once the log says all
+//! that they did. Until it ends, the head keeps a node from starting.
+
+mod complete;
+mod lineage;
+mod merge;
+mod replay;
+mod restate;
+mod salvage;
+mod sources;
+mod stock;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kestrel_shred::{BlockRef, ClusterId};
+
+use crate::archive::identity::ArchiveId;
+use crate::error::Result;
+use crate::format::folder::{Folder, INDEX, Lock, Name, SEGMENTS};
+use crate::format::frame::Cursor;
+use crate::format::head::Head;
+use crate::format::record::Record;
+use crate::format::segment::{self, Position, Tag};
+use crate::io::archive::Archive;
+use crate::io::disk::{Access, Disk, DiskFile};
+use crate::read::reader::Reader;
+use crate::read::shared::Shared;
+use crate::recovery::replay::Replay;
+use crate::recovery::sources::Local;
+use crate::recovery::stock::{Plan, Stock};
+use crate::state::State;
+use crate::write::keeper::Keeper;
+use crate::write::opening::{self, seal};
+use crate::write::room::{Rank, Reserve};
+
+/// A checkpoint lists every fork and lost segment, and after a gap in the chain every block is a fork. So a checkpoint is
+/// left out until a segment has been read for each so many.
+const RECORDS_PER_SEGMENT: usize = 4096;
+
+/// What a folder has once it has been recovered.
+#[derive(Debug, Default)]
+#[non_exhaustive]
+pub struct RecoveryReport {
+    /// The latest rooted block. If a rooted block has been lost, its lane's chain ends before that one.
+    pub root: Option<BlockRef>,
+    /// How many other blocks are held.
+    pub forks: usize,
+    /// The segments that are absent, or without some of their records. An earlier recovery may have named them too.
+    pub incomplete: Vec<PathBuf>,
+}
+
+/// A folder that is locked, to be rebuilt.
+pub struct Recovery {
+    stock: Stock,
+    lock: Lock,
+    adopts: bool,
+}
+
+impl Recovery {
+    /// Locks a folder and takes stock of it. Nothing is changed before [`run`](Self::run).
+    pub fn open(disk: Arc<dyn Disk>, folder: &Path) -> Result<Self> {
+        let folder = Folder::open(disk, folder)?;
+        Ok(Self { lock: folder.lock()?, stock: Stock::of(folder)?, adopts: false })
+    }
+
+    /// The cluster that the folder belongs to.
+    pub fn cluster(&self) -> ClusterId {
+        self.stock.folder.identity.cluster
+    }
+
+    /// Lets the recovery read the segments that have moved to `archive`. It fails if the folder shows that this is not
+    /// its own archive.
+    pub fn set_archive(&mut self, archive: Arc<dyn Archive>) -> Result<()> {
+        self.stock.add_archive(archive, false).map(drop)
+    }
+
+    /// Has the recovery make `archive` the folder's own, whatever it holds, and returns its identity. The segments
+    /// that have moved and are not in it count as lost. Such a recovery keeps the digest of the validator file.
+    pub fn adopt_archive(&mut self, archive: Arc<dyn Archive>) -> Result<ArchiveId> {
+        self.adopts = true;
+        self.stock.add_archive(archive, true)
+    }
+
+    /// Whether the disk has room to repeat the checkpoint and the index in the log, and to write both anew.
+    pub fn has_room(&self) -> Result<bool> {
+        let folder = &self.stock.folder;
+        let names = folder.numbers(INDEX)?.into_iter().map(Name::Run).chain([Name::Checkpoint]);
+        let sizes = names.flat_map(|name| folder.with(name, Access::Read, |file| file.size()));
+        let needed = (3 * sizes.sum::<u64>() + (1 << 18)).next_multiple_of(1 << 18);
+        let trial = folder.with(Name::NewSegment, Access::Write, |file| file.allocate(0..needed));
+        folder.remove(Name::NewSegment)?;
+        trial.map(|()| true).or_else(|it| if it.is_full_disk() { Ok(false) } else { Err(it) })
+    }
+
+    /// Rebuilds the folder, and drops its digest of the validator file. `progress` is told how many segments have been
+    /// read, and how many there are.
+    pub fn run(self, progress: impl FnMut(usize, usize)) -> Result<RecoveryReport> {
+        let Self { stock, lock, adopts } = self;
+        let (plan, folder) = (stock.plan()?, stock.folder.clone());
+        let head = Head { synced: plan.confirmed, checkpointed: 0, is_recovering: true };
+        let state = State::at(plan.base.clone(), folder.identity.lanes);
+        let shared = Shared::new(folder, state, Head { checkpointed: plan.base.segment, ..head });
+        let keeper = Keeper::new(shared.clone(), plan.end - 1, lock);
+        let spared = plan.salvage.files.clone();
+        let mut work = Rebuild { stock, reader: Reader::new(shared), keeper, spared };
+        work.prepare(&plan, head)?;
+        let end = work.rebuild(plan, adopts, progress)?;
+        work.finish(end)
+    }
+}
+
+/// A recovery that has begun to change the folder.
+struct Rebuild {
+    stock: Stock,
+    reader: Reader,
+    keeper: Keeper,
+    /// The files of the former index.
+    spared: BTreeSet<u64>,
+}
+
+impl Rebuild {
+    /// Shuts nodes out, puts the checkpoint aside if it is to be replaced, and completes the files from their objects.
+    fn prepare(&self, plan: &Plan, head: Head) -> Result<()> {
+        let Stock { folder, objects, local, .. } = &self.stock;
+        for dir in [SEGMENTS, INDEX] {
+            opening::create_dirs(&*folder.disk, &folder.path.join(dir))?;
+        }
+        match self.stock.head {
+            // A head that was found stays in place, since it alone may show that the log's end is lost.
+            Some(_) => head.save(folder)?,
+            None => head.create(folder).and_then(|()| folder.sync_name(Name::Head))?,
+        }
+        if let Some((_, Name::Checkpoint)) = plan.old {
+            folder.rename(Name::Checkpoint, Name::OldCheckpoint)?;
+            folder.sync_name(Name::OldCheckpoint)?;
+        }
+        folder.remove(Name::NewSegment)?;
+        for number in folder.numbers(SEGMENTS)? {
+            let has_records = local.binary_search(&number).is_ok();
+            match objects.as_ref().zip(plan.moved.get(&number)) {
+                Some((objects, it)) if has_records => {
+                    complete::complete(folder, &objects.open(it.id))?
+                }
+                Some(_) => folder.remove(Name::Segment(number))?,
+                // Its making was interrupted.
+                None if !has_records
+                    && sources::label(folder, &Local(folder), number)?.is_none() =>
+                {
+                    segment::create(folder, number, Tag::NONE)?
+                }
+                None => {}
+            }
+        }
+        folder.sync_name(Name::NewSegment)
+    }
+
+    /// Reads every source, and has the log say all that they do. Returns the segment in which the log goes on.
+    fn rebuild(
+        &self,
+        mut plan: Plan,
+        adopts: bool,
+        mut progress: impl FnMut(usize, usize),
+    ) -> Result<u32> {
+        let (state, segments) = (&self.reader.shared.state, plan.base.segment..plan.end);
+        let (mut old, known_losses) = (plan.old.take(), state.lock().lost.clone());
+        let mut replay = Replay::new(&self.reader, self.stock.objects.as_ref(), plan)?;
+        (0..segments.start).try_for_each(|number| replay.check_covered(number))?;
+        let mut allowed = 0;
+        for (done, number) in segments.clone().enumerate() {
+            progress(done, segments.len());
+            replay.replay(number)?;
+            if let Some((checkpoint, _)) = old.take_if(|(it, _)| it.segment == number + 1) {
+                replay.add_checkpoint(checkpoint)?;
+            }
+            allowed += RECORDS_PER_SEGMENT;
+            if replay.may_pause(allowed) {
+                allowed = 0;
+                self.checkpoint(number + 1)?;
+            }
+        }
+        replay.add_salvage()?;
+        let has_other_copies = replay.add_other_copies()?;
+        progress(segments.len(), segments.len());
+        if !adopts {
+            Arc::make_mut(&mut state.lock().instructions).file_digest = None;
+        }
+
+        let lost = state.lock().lost.clone();
+        let was_interrupted = self.stock.head.is_none_or(|head| head.is_recovering);
+        let has_news = lost != known_losses || was_interrupted && !lost.is_empty();
+        if !(has_news || has_other_copies || adopts) {
+            return Ok(segments.end);
+        }
+        // An object that no record names may be another copy's, and so lack this one's blocks.
+        let unnamed = replay.plan.moved.iter().filter(|(_, it)| !it.is_sound).map(|(&it, _)| it);
+        restate::restate(&self.reader, &lost.into_iter().chain(unnamed).collect(), segments.end)
+    }
+
+    /// Puts an empty segment in the place of each lost one, and lets the log go on in segment `end`. A rooted block of a
+    /// lost segment is found damaged, and is fetched again.
+    fn finish(&mut self, end: u32) -> Result<RecoveryReport> {
+        let Shared { folder, state, .. } = &*self.reader.shared;
+        let (files, unmoved) = (folder.numbers(SEGMENTS)?, state.lock().archived.before..end);
+        for number in unmoved.filter(|it| files.binary_search(it).is_err()) {
+            seal(folder, Cursor::first_of(number), [Record::Lost(number)])?;
+        }
+        // A start takes a file that lies further on for a sign of lost segments.
+        files
+            .iter()
+            .filter(|&&it| it > end)
+            .try_for_each(|&it| folder.remove(Name::Segment(it)))?;
+        segment::create(folder, end, Tag::NONE)?;
+        // The seal has freed the reserve. Without this part of it, a full disk could never be emptied.
+        let reserve = Reserve::default().left_by(Rank::Freeing, &state.lock());
+        let synced = Position::first_of(end);
+        let allocate = |file: &dyn DiskFile| {
+            file.allocate(synced.range(reserve as usize)).and_then(|()| file.sync())
+        };
+        folder.with(Name::Segment(end), Access::Update, allocate)?;
+        self.spared.clear();
+        self.checkpoint(end)?;
+        folder.remove(Name::OldCheckpoint)?;
+        folder.sync_name(Name::OldCheckpoint)?;
+        Head { synced, checkpointed: end, is_recovering: false }.save(folder)?;
+        let (root, state) = (self.reader.root(), state.lock());
+        let incomplete = state.lost.iter().map(|&it| folder.path_of(Name::Segment(it))).collect();
+        Ok(RecoveryReport { root, forks: state.forks.len(), incomplete })
+    }
+
+    fn checkpoint(&self, segment: u32) -> Result<()> {
+        let Shared { folder, state, .. } = &*self.reader.shared;
+        state.lock().seal(segment);
+        self.keeper.write_checkpoint()?;
+        let in_use = BTreeSet::from_iter(state.lock().index.runs.iter().map(|run| run.number));
+        let mut unused = folder.numbers(INDEX)?;
+        unused.retain(|it| !in_use.contains(it) && !self.spared.contains(it));
+        unused.into_iter().try_for_each(|number| folder.remove(Name::Run(number)))
+    }
+}

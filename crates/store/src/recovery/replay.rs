@@ -1,0 +1,293 @@
+//! Reading the log segment by segment, each from wherever it is, and then adding what only other sources know.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::archive::object::{Note, Object};
+use crate::error::Result;
+use crate::format::checkpoint::Checkpoint;
+use crate::format::entry::{Key, Table};
+use crate::format::folder::{Folder, SEGMENTS};
+use crate::format::frame::Cursor;
+use crate::format::record::{Archived, Link, Manifest, Record};
+use crate::format::segment::{Position, Source};
+use crate::read::reader::Reader;
+use crate::read::replay::{Frame, Frames, ReadAhead, cut_at_torn_epoch};
+use crate::recovery::lineage::Objects;
+use crate::recovery::merge::Merger;
+use crate::recovery::restate::beside_index;
+use crate::recovery::salvage;
+use crate::recovery::sources::{self, Local};
+use crate::recovery::stock::Plan;
+use crate::state::State;
+use crate::write::opening::{self, seal};
+
+pub struct Replay<'a> {
+    reader: &'a Reader,
+    folder: &'a Folder,
+    objects: Option<&'a Objects>,
+    pub plan: Plan,
+    merger: Merger,
+    /// The segments that have a file, in order.
+    files: Vec<u32>,
+}
+
+/// How a segment ends.
+struct Ending {
+    end: Cursor,
+    /// Its last frames, which may not be durable yet.
+    tail: Vec<Frame>,
+    is_sealed: bool,
+    has_lost: bool,
+}
+
+impl<'a> Replay<'a> {
+    pub fn new(reader: &'a Reader, objects: Option<&'a Objects>, plan: Plan) -> Result<Self> {
+        let (folder, merger) = (&reader.shared.folder, Merger::new(reader.clone()));
+        let replay =
+            Self { reader, folder, objects, plan, merger, files: folder.numbers(SEGMENTS)? };
+        let archived = reader.shared.state.lock().archived.clone();
+        replay.note_move(archived);
+        Ok(replay)
+    }
+
+    pub fn has_file(&self, number: u32) -> bool {
+        self.files.binary_search(&number).is_ok()
+    }
+
+    /// Whether a run could go on from a checkpoint that was made now, and that has at most so many `records`. It would
+    /// not have a root that a gap parts from the chain, and that the former index may yet join to it.
+    pub fn may_pause(&self, records: usize) -> bool {
+        let may_forget = self.plan.salvage.files.is_empty() || self.merger.is_settled();
+        let state = self.reader.shared.state.lock();
+        may_forget && state.forks.len() + state.lost.len() <= records
+    }
+
+    /// Notes what has become of a segment that the checkpoint covers.
+    pub fn check_covered(&mut self, number: u32) -> Result<()> {
+        self.enter_object(number)?;
+        let (shared, local) = (&self.reader.shared, Local(self.folder));
+        let has_moved = number < shared.state.lock().archived.before;
+        let is_lost = if has_moved {
+            let lacks = |objects: &Objects| {
+                Result::<_>::Ok(shared.object(number)?.is_none_or(|it| !objects.has(it.id)))
+            };
+            !self.has_file(number) && self.objects.map_or(Ok(false), lacks)?
+        } else if !self.has_file(number) {
+            true
+        } else if local.ends_in_seal(number)? {
+            false
+        } else {
+            let ending = self.read(number, &local, |_, _| Ok(()))?;
+            self.close(number, &ending)?;
+            ending.has_lost
+        };
+        shared.state.lock().lost.extend(is_lost.then_some(number));
+        Ok(())
+    }
+
+    /// Applies every whole frame of a segment, and seals it if it is in the folder and has no seal.
+    pub fn replay(&mut self, number: u32) -> Result<()> {
+        let moved =
+            self.objects.zip(self.plan.moved.get(&number)).filter(|_| !self.has_file(number));
+        let ending = match moved.map(|(objects, object)| objects.open(object.id)) {
+            Some(object) => self.read(number, &object, Self::apply_all)?,
+            None => self.read(number, &Local(self.folder), Self::apply_all)?,
+        };
+        self.enter_object(number)?;
+        if ending.has_lost {
+            self.reader.shared.state.lock().lost.insert(number);
+            let rooted = self.plan.salvage.rooted_in(self.folder, number)?;
+            self.merger.add_rooted(rooted)?;
+        }
+        if self.has_file(number) { self.close(number, &ending) } else { Ok(()) }
+    }
+
+    fn read(
+        &mut self,
+        number: u32,
+        source: &dyn Source,
+        apply: fn(&mut Self, &Frame) -> Result<()>,
+    ) -> Result<Ending> {
+        let (source, mut has_lost) = (ReadAhead::new(source), false);
+        let (mut end, mut tail) = (Cursor::first_of(number), Vec::<Frame>::new());
+        for frame in Frames::new(self.folder, &source, number) {
+            let mut frame = frame?;
+            frame.load_epochs(self.folder, &source)?;
+            tail.extract_if(.., |it| it.at.offset < frame.shape.synced)
+                .try_for_each(|it| apply(self, &it))?;
+            has_lost |= !frame.follows(end) || sources::marks_loss(&frame);
+            end = end.past(frame.shape);
+            tail.push(frame);
+            if tail.last().is_some_and(Frame::seals) {
+                break;
+            }
+        }
+        let Plan { confirmed, covered, .. } = self.plan;
+        let was_sealed = number + 1 < self.plan.end || number < covered;
+        if !was_sealed {
+            end = cut_at_torn_epoch(&mut tail, confirmed).unwrap_or(end);
+        }
+        tail.iter().try_for_each(|frame| apply(self, frame))?;
+        let is_sealed = tail.last().is_some_and(Frame::seals);
+        has_lost |= !is_sealed && (end.at < confirmed || was_sealed || !self.has_file(number));
+        Ok(Ending { end, tail, is_sealed, has_lost })
+    }
+
+    fn close(&self, number: u32, ending: &Ending) -> Result<()> {
+        if ending.is_sealed && number + 1 < self.plan.end {
+            return Ok(());
+        }
+        opening::save_tail(self.folder, &ending.tail)?;
+        let torn = ending.tail.iter().flat_map(|it| it.torn_blocks(self.folder));
+        let torn = Vec::from_iter(torn.map(Record::Torn));
+        torn.iter().for_each(|it| self.reader.shared.state.lock().apply(ending.end.at, it.clone()));
+        let records = torn.into_iter().chain(ending.has_lost.then_some(Record::Lost(number)));
+        if ending.is_sealed { Ok(()) } else { seal(self.folder, ending.end, records) }
+    }
+
+    /// Records that the archive has a segment. A file that is left before it moves again.
+    fn enter_object(&mut self, number: u32) -> Result<()> {
+        let Some(object) = self.plan.moved.get(&number).filter(|_| !self.has_file(number)) else {
+            return Ok(());
+        };
+        self.merger.add(object.record())?;
+        let archived = &mut self.reader.shared.state.lock().archived;
+        archived.before = archived.before.max(number + 1);
+        Ok(())
+    }
+
+    fn apply_all(&mut self, frame: &Frame) -> Result<()> {
+        frame.records.iter().try_for_each(|record| self.apply(frame.at, record.clone()))
+    }
+
+    fn apply(&mut self, frame: Position, record: Record) -> Result<()> {
+        // An object that the archive lacks does not replace one that it has.
+        if let Some((objects, named)) = self.objects.zip(Object::from_record(&record))
+            && !objects.has(named.id)
+            && self.reader.shared.object(named.id.segment)?.is_some_and(|it| objects.has(it.id))
+        {
+            return Ok(());
+        }
+        match record {
+            Record::Archived(archived) => self.note_move(archived),
+            Record::Mended(it) if self.is_useless(&it)? => {}
+            record => self.merger.apply(frame, record)?,
+        }
+        Ok(())
+    }
+
+    /// Whether a new copy of a held block lacks a set, so that the held copy can only be better.
+    fn is_useless(&self, mended: &Manifest) -> Result<bool> {
+        let shared = &self.reader.shared;
+        for set in mended.sets.iter().filter(|it| shared.state.lock().lost.contains(&it.at.segment))
+        {
+            let segment = set.at.segment;
+            let bytes = match self.objects.zip(shared.object(segment)?) {
+                Some((objects, it)) if !self.has_file(segment) => {
+                    objects.open(it.id).read_at(segment, set.range())
+                }
+                _ => Local(self.folder).read_at(segment, set.range()),
+            };
+            if set.check(bytes?).is_none() {
+                return Ok(self.reader.link(mended.info.block)?.is_some());
+            }
+        }
+        Ok(false)
+    }
+
+    /// The record of a move may be older than the adoption of the archive, and must not undo that.
+    fn note_move(&self, archived: Archived) {
+        let mut note = Note::of(&archived);
+        if let Some(objects) = self.objects {
+            note.last = note.last.filter(|&it| objects.has(it) || Some(it) == objects.note.last);
+            note.archive = objects.note.archive;
+        }
+        let mut state = self.reader.shared.state.lock();
+        state.archived = note.archived(archived.before.max(state.archived.before));
+    }
+
+    /// Adds what a checkpoint says, once the segments that it covers have been read.
+    pub fn add_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {
+        let state = State::at(checkpoint, self.folder.identity.lanes);
+        let firsts = state.ends.values().filter_map(|ends| ends.start).map(|it| it.block);
+        let starts = firsts.flat_map(|it| [Record::Start(it), Record::Extend(it)]);
+        starts
+            .chain(beside_index(&state))
+            .try_for_each(|it| self.apply(Position::default(), it))?;
+        self.merger.join_stranded()
+    }
+
+    /// Adds the entries of the former index that the log has not given.
+    pub fn add_salvage(&mut self) -> Result<()> {
+        let lacking = self.merger.lacking_epochs();
+        self.reader.shared.state.lock().lost.extend(lacking);
+        let mut rooted = BTreeMap::new();
+        for &file in &self.plan.salvage.files {
+            for entry in salvage::entries(self.folder, file)? {
+                match salvage::link_of(&entry) {
+                    Some(link) if self.is_to_be_rooted(link)? => {
+                        _ = rooted.insert(link.info.block, link)
+                    }
+                    None if self.is_wanted(entry.0) => self.merger.add_entry(entry)?,
+                    _ => {}
+                }
+            }
+        }
+        self.merger.add_rooted(rooted.into_values().collect())
+    }
+
+    /// In a copy of a running node the index may be ahead of the log. The node gets those blocks by catching up.
+    fn is_to_be_rooted(&self, Link { info, frame }: Link) -> Result<bool> {
+        let state = self.reader.shared.state.lock();
+        let was_here = frame.segment < self.plan.confirmed.segment
+            || state.lost.contains(&frame.segment)
+            || state.forks.contains_key(&info.block);
+        drop(state);
+        Ok(was_here && !self.reader.is_rooted(info.block)?)
+    }
+
+    /// Nor does such an index name the object of a segment that this folder has yet to move.
+    fn is_wanted(&self, key: Key) -> bool {
+        let (number, before) = (key.slot.0 as u32, self.reader.shared.state.lock().archived.before);
+        match key.table {
+            Table::Segments => number < before && !self.has_file(number),
+            table => table != Table::Accused,
+        }
+    }
+
+    /// Adds what other copies of the folder have recorded in their segments. Returns whether there are any.
+    pub fn add_other_copies(&mut self) -> Result<bool> {
+        let Some(objects) = self.objects else { return Ok(false) };
+        let (mut notes, mut proven, mut has_found) = (BTreeMap::new(), BTreeSet::new(), false);
+        for &id in objects.listed.values().flatten() {
+            let own = self
+                .plan
+                .moved
+                .get(&id.segment)
+                .cloned()
+                .or(self.reader.shared.object(id.segment)?);
+            if own.is_some_and(|own| own.id == id) {
+                continue;
+            }
+            has_found = true;
+            for mut frame in sources::frames(self.folder, &objects.open(id), id.segment)? {
+                frame.load_epochs(self.folder, &objects.open(id))?;
+                for record in frame.records {
+                    match record {
+                        Record::Entry(key, note) if key.table == Table::Notes => {
+                            _ = notes.insert(key, note)
+                        }
+                        Record::Entry(key, proof) if key.table == Table::Proofs => {
+                            proven.insert(key.slot);
+                            self.merger.add_entry((key, proof))?;
+                        }
+                        record => self.merger.add_foreign(record)?,
+                    }
+                }
+            }
+        }
+        notes.retain(|key, _| proven.contains(&key.slot));
+        notes.into_iter().try_for_each(|note| self.merger.add_entry(note))?;
+        Ok(has_found)
+    }
+}
