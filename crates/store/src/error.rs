@@ -80,6 +80,13 @@ pub enum Error {
         .0.display()
     )]
     LostIdentity(PathBuf),
+    /// The folder's identity is sound, and is the key of no other file in it.
+    #[error(
+        "{} opens no other file of the data folder, so it is another folder's: put back a copy of \
+         this folder's own; or, if it is the right one, move the other files away",
+        .0.display()
+    )]
+    OtherIdentity(PathBuf),
     /// Segments have moved to an archive, and none was given.
     #[error(
         "a part of the data folder has moved to an archive: name that archive in the config; or, if \

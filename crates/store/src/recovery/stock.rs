@@ -11,7 +11,7 @@ use crate::format::checkpoint::Checkpoint;
 use crate::format::folder::{Folder, Name, SEGMENTS};
 use crate::format::head::Head;
 use crate::format::record::{Archived, Record};
-use crate::format::segment::Position;
+use crate::format::segment::{Position, Source};
 use crate::io::archive::Archive;
 use crate::read::replay::{Frames, ReadAhead};
 use crate::recovery::lineage::{Lineage, Objects};
@@ -56,6 +56,9 @@ impl Stock {
         let (files, mut local) = (folder.numbers(SEGMENTS)?, Vec::new());
         for &number in &files {
             local.extend(sources::has_records(&folder, &Local(&folder), number)?.then_some(number));
+        }
+        if head.is_none() && checkpoint.is_none() && old.is_none() && local.is_empty() {
+            check_identity(&folder, &files)?;
         }
         Ok(Self { folder, head, checkpoint, old, files, local, objects: None })
     }
@@ -192,6 +195,19 @@ impl Stock {
         let lacks_one = unmoved.into_iter().any(|it| self.files.binary_search(&it).is_err());
         if before > first || before > 0 && lacks_one { Err(Error::NoArchive) } else { Ok(()) }
     }
+}
+
+/// Fails if segments have bytes, and the identity opens the label of none. They would all pass for lost.
+fn check_identity(folder: &Folder, segments: &[u32]) -> Result<()> {
+    let mut has_bytes = false;
+    for &number in segments {
+        if sources::label(folder, &Local(folder), number)?.is_some() {
+            return Ok(());
+        }
+        let label = Local(folder).read_at(number, 0..Position::first_of(number).offset.into())?;
+        has_bytes |= label.iter().any(|&byte| byte != 0);
+    }
+    if has_bytes { Err(Error::OtherIdentity(folder.path_of(Name::Identity))) } else { Ok(()) }
 }
 
 fn last_move(records: &[Record]) -> Option<Archived> {

@@ -259,3 +259,15 @@ fn a_pruned_rival_that_a_live_copy_brings_back_leaves_the_disk_again() {
     // The keeper has also made the next segment, which has two pages.
     assert_eq!(copy.image().bytes_under(DATA.as_ref()), before - 40 * SET + 8192);
 }
+
+// Bug 860.
+#[test]
+fn a_recovery_refuses_another_folders_identity_and_changes_nothing() {
+    let (mut image, other) = (Script::new(0, 10).run().0.image(), tempfile::tempdir().unwrap());
+    drop(crate::folders::open(other.path()));
+    let identity = std::fs::read(other.path().join("identity")).unwrap();
+    image.edit("/data/identity".as_ref(), |bytes| *bytes = identity);
+    let disk = FrailDisk::new(image);
+    assert!(matches!(try_recover(&disk, |_, _| ()), Err(Error::OtherIdentity(_))));
+    assert_eq!(disk.machine().steps, 0);
+}

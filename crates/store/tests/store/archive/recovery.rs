@@ -153,3 +153,22 @@ fn a_recovery_refuses_another_archive_and_an_emptied_one() {
         assert!(matches!(recover(&rig, &FrailArchive::new(id), true), Err(Error::WrongArchive(_))));
     }
 }
+
+// Bug 706.
+#[test]
+fn the_identity_alone_gives_the_latest_root_and_what_any_copy_has_signed_or_was_told() {
+    let past = history();
+    let original = Rig::having_moved(&past);
+    let [_, later] = [40..100, 200..230].map(|slots| {
+        let (mut rig, own) = (original.restart(), chain(slots.clone(), past.last(), 3 * SET));
+        let slot = slots.start;
+        apply(&mut rig.frail.store, &[Write::Lead(Slot(slot)), Write::Epoch(epoch(slot))]);
+        rig.root(&own);
+        rig.settle();
+        own
+    });
+    let found = original.restart_on(recover(&original, &original.archive, false).unwrap());
+    found.assert_reads(&later[..15]);
+    assert_eq!(found.frail.recovered.epochs, [epoch(40), epoch(200)]);
+    assert!([40, 200].iter().all(|&it| found.frail.recovered.led.contains(Slot(it))));
+}
