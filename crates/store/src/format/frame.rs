@@ -7,6 +7,10 @@
 //! A frame counts if each of its record pages has a sound copy, so its records take effect all
 //! together or not at all. Every such page describes the whole frame. A frame is therefore found
 //! and checked from any one of them, by ranged reads, with nothing but its segment's key.
+//!
+//! A search for such a page reads through sets, whose bytes a leader chooses. A MAC cannot keep those out, since
+//! copies of a folder share their keys, and the archive shows their pages. So a record page counts only at an offset
+//! that it [names itself](names_own_offset), and the writer puts no set where a page of it would do that.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,6 +25,9 @@ use crate::io::buffer::{Buffer, PAGE};
 
 /// The bytes of records in a page, after the [`Shape`] and the page's number.
 const RECORD_BYTES: usize = PAYLOAD - 36;
+
+/// The bytes of a record page before those. They lie in one sector, so a torn write leaves them whole or as zeros.
+const HEADING: usize = PAGE - RECORD_BYTES;
 
 /// How many pages a search for a sound one reads at a time.
 const SEARCH_PAGES: usize = 64;
@@ -48,11 +55,13 @@ fields!(Shape: offset, data_pages, record_pages, synced, previous, stamp);
 impl Shape {
     /// The offsets of the two copies of each record page.
     pub fn copies(self) -> impl Iterator<Item = [u64; 2]> {
-        let at = move |page: u32| u64::from(self.offset) + u64::from(page) * PAGE as u64;
-        (0..self.record_pages).map(move |number| {
-            let first = if number == 0 { 0 } else { self.data_pages + number };
-            [at(first), at(self.data_pages + self.record_pages + number)]
-        })
+        (0..self.record_pages).map(move |number| self.copies_of(number))
+    }
+
+    fn copies_of(self, number: u32) -> [u64; 2] {
+        let later = u64::from(self.data_pages) + u64::from(number);
+        [if number == 0 { 0 } else { later }, later + u64::from(self.record_pages)]
+            .map(|page| u64::from(self.offset) + page * PAGE as u64)
     }
 
     /// The offsets of the pages that have the bytes of sets and of epochs.
@@ -75,6 +84,24 @@ impl Shape {
 /// The size of a frame with so many bytes of sets and of records.
 pub fn size(data: usize, records: usize) -> usize {
     data.next_multiple_of(PAGE) + 2 * PAGE * records.div_ceil(RECORD_BYTES).max(1)
+}
+
+/// Whether `page` begins like a record page that belongs at `offset`, whatever its MAC.
+fn names_own_offset(page: &[u8], offset: u64) -> bool {
+    let heading = page.get(PAGE - PAYLOAD..HEADING).and_then(<(Shape, u32)>::decode);
+    heading.is_some_and(|(shape, number)| {
+        number < shape.record_pages && shape.copies_of(number).contains(&offset)
+    })
+}
+
+/// Whether a reader could take some page for a record page, if the frame that has begun with `buffer` at `offset`
+/// had `set` from its byte `place` on, and zeros around that.
+pub fn would_mislead(offset: u32, buffer: &[u8], place: usize, set: &[u8]) -> bool {
+    let byte = |at: usize| at.checked_sub(place).map_or(buffer.get(at), |at| set.get(at));
+    (place / PAGE * PAGE..place + set.len()).step_by(PAGE).any(|page| {
+        let heading: [u8; HEADING] = std::array::from_fn(|at| *byte(page + at).unwrap_or(&0));
+        names_own_offset(&heading, u64::from(offset) + page as u64)
+    })
 }
 
 /// Completes a frame in `buffer`, which has a blank page and then the bytes of the sets.
@@ -153,10 +180,9 @@ pub fn read(pages: &mut Pages, at: Position) -> Result<Found> {
     let first_copies = second_copies - ((parts.len() - 1) * PAGE) as u64;
     for range in [first_copies..second_copies, second_copies..shape.end().into()] {
         if parts.contains(&None) {
-            for page in pages.read(range)? {
-                if let Some((_, number, part)) = pages.open(&page).filter(|it| it.0 == shape) {
-                    parts[number as usize] = Some(part);
-                }
+            let read = pages.read(range.clone())?;
+            for (_, number, part) in pages.sound(range, &read).filter(|it| it.0 == shape) {
+                parts[number as usize] = Some(part);
             }
         }
     }
@@ -185,8 +211,7 @@ impl<'a> Pages<'a> {
         let mut range = u64::from(offset)..u64::from(offset) + PAGE as u64;
         loop {
             let pages = self.read(range.clone())?;
-            let mut sound = pages.iter().filter_map(|page| self.open(page));
-            match sound.find(|(shape, ..)| shape.offset >= offset) {
+            match self.sound(range.clone(), &pages).find(|(shape, ..)| shape.offset >= offset) {
                 None if !pages.is_empty() => {
                     range = range.end..range.end + (SEARCH_PAGES * PAGE) as u64
                 }
@@ -195,10 +220,17 @@ impl<'a> Pages<'a> {
         }
     }
 
-    fn open(&self, page: &Bytes) -> Option<(Shape, u32, Bytes)> {
-        let mut payload = self.key.open(page)?;
-        let (shape, number) = <(Shape, u32)>::take(&mut payload)?;
-        (number < shape.record_pages).then(|| (shape, number, page.slice_ref(payload)))
+    /// The shape, the number and the records of each record page among the `pages` of `range`.
+    fn sound(
+        &self,
+        range: Range<u64>,
+        pages: &[Bytes],
+    ) -> impl Iterator<Item = (Shape, u32, Bytes)> {
+        pages.iter().zip(range.step_by(PAGE)).filter_map(|(page, offset)| {
+            let mut payload = names_own_offset(page, offset).then(|| self.key.open(page))??;
+            let (shape, number) = <(Shape, u32)>::take(&mut payload)?;
+            Some((shape, number, page.slice_ref(payload)))
+        })
     }
 
     /// The pages in `range`. One that cannot be read is empty.

@@ -1,8 +1,8 @@
 //! A page that proves itself. Everything but the bytes of blocks is kept in such pages, each of
 //! them twice.
 //!
-//! A page begins with a MAC, whose key is secret and belongs to one file. So neither a page of
-//! another file nor the bytes of a block, which a leader chooses, can pass for one.
+//! A page begins with a MAC, whose key is secret and belongs to one file. So no page of another
+//! file can pass for one.
 
 use std::fmt;
 

@@ -13,7 +13,6 @@ use kestrel_shred::ClusterId;
 use crate::error::{FORMAT, Result};
 use crate::format::codec::{Codec, fields};
 use crate::format::folder::{Folder, Name};
-use crate::format::page::PageKey;
 use crate::io::buffer::PAGE;
 
 /// A byte of the log. Positions are ordered as they were written.
@@ -93,7 +92,7 @@ impl Tag {
     }
 }
 
-/// What a segment says about itself, by which it can be read and checked without its folder.
+/// What a segment says about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
     pub format: u32,
@@ -101,17 +100,17 @@ pub struct Label {
     /// The [id](Folder::id) of the folder that wrote it.
     pub folder: [u8; 32],
     pub number: u32,
-    /// The key of its pages, this one's too. It needs to be secret only until the segment is sealed.
-    pub key: PageKey,
+    /// Written as zeros, and never read.
+    unused: [u8; 32],
     pub tag: Tag,
 }
-fields!(Label: format, cluster, folder, number, key, tag);
+fields!(Label: format, cluster, folder, number, unused, tag);
 
 /// Durably makes a segment that has only its label.
 pub fn create(folder: &Folder, number: u32, tag: Tag) -> Result<()> {
     let (name, cluster) = (Name::Segment(number), folder.identity.cluster);
     let label =
-        Label { format: FORMAT, cluster, folder: folder.id(), number, key: folder.key(name), tag };
-    folder.create(name, &label.key.seal(&label.encode()))?;
+        Label { format: FORMAT, cluster, folder: folder.id(), number, unused: [0; 32], tag };
+    folder.create(name, &folder.key(name).seal(&label.encode()))?;
     folder.sync_name(name)
 }

@@ -18,6 +18,9 @@ const DIRECT: Option<OFlags> = Some(OFlags::DIRECT);
 #[cfg(not(target_os = "linux"))]
 const DIRECT: Option<OFlags> = None;
 
+/// Whatever the umask, other users get nothing, since `identity` holds a secret.
+const NEW_FILE: Mode = Mode::from_raw_mode(0o600);
+
 /// Opens a real file, which a relative path names from `dir`.
 pub fn open_file(dir: impl AsFd, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
     let flags = match access {
@@ -25,7 +28,7 @@ pub fn open_file(dir: impl AsFd, path: &Path, access: Access) -> io::Result<Box<
         Access::Write => OFlags::CLOEXEC | OFlags::RDWR | OFlags::CREATE,
         Access::Update => OFlags::CLOEXEC | OFlags::RDWR,
     };
-    let open = |flags| retry_on_intr(|| openat(&dir, path, flags, Mode::from_raw_mode(0o666)));
+    let open = |flags| retry_on_intr(|| openat(&dir, path, flags, NEW_FILE));
     Ok(Box::new(match DIRECT.map(|direct| open(flags | direct)) {
         None | Some(Err(Errno::INVAL)) => OsFile { file: open(flags)?.into(), cached: true },
         Some(file) => OsFile { file: file?.into(), cached: false },

@@ -134,12 +134,20 @@ impl Appender {
         self.with_file(|file| if file.size()? > end { file.truncate(end) } else { Ok(()) })
     }
 
-    /// Adds the bytes of a set to the next frame, and says where they will be.
-    pub fn push_data(&mut self, bytes: &[u8]) -> Position {
+    /// How many zeros must go before a set, so that no page of it passes for a record page. Only bytes that were made
+    /// for that need any. What passes at a place does so at two offsets at most, so a free place is always found.
+    pub fn padding_for(&self, bytes: &[u8]) -> usize {
+        let misleads =
+            |&place: &usize| frame::would_mislead(self.end.at.offset, &self.data, place, bytes);
+        (self.place_for(bytes.len())..).take_while(misleads).count()
+    }
+
+    /// Adds the bytes of a set to the next frame, after its [padding](Self::padding_for), and says where they will be.
+    pub fn push_data(&mut self, padding: usize, bytes: &[u8]) -> Position {
         if bytes.len() >= LARGE_SET_BYTES {
             self.small.clear();
         }
-        let place = self.place_for(bytes.len());
+        let place = self.place_for(bytes.len()) + padding;
         self.data.resize(place);
         self.data.push(bytes);
         self.end.at.plus(place)

@@ -134,8 +134,9 @@ impl Log {
         if rank == Rank::Ordinary && self.limit.is_some() {
             self.check_upkeep()?;
         }
-        self.make_room(rank, set.data().len(), 0)?;
-        let (header, at) = (*set.header(), self.appender.push_data(set.data()));
+        let padding = self.appender.padding_for(set.data());
+        self.make_room(rank, padding + set.data().len(), 0)?;
+        let (header, at) = (*set.header(), self.appender.push_data(padding, set.data()));
         let stored = StoredSet { header, at, checksum: checksum(set.data()) };
         if let Some(pages) = stored.extent() {
             self.stage_unasked(Record::Unclaimed(pages));

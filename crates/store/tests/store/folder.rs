@@ -133,3 +133,11 @@ fn nothing_is_acknowledged_in_a_segment_that_has_been_removed() {
     fs::remove_file(dir.path().join("segments/0000000000")).unwrap();
     assert!(store.apply(&[Write::Lead(Slot(2))])[0].is_err());
 }
+
+// Bug 824.
+#[test]
+fn only_its_owner_can_read_the_secret_of_a_new_folder() {
+    use std::os::unix::fs::MetadataExt;
+    let folder = crate::folders::folder_with(&[]);
+    assert_eq!(folder.path().join("identity").metadata().unwrap().mode() & 0o777, 0o600);
+}
