@@ -51,7 +51,7 @@ records! {
     2 Block(manifest: Arc<Manifest>),
     /// A held block has some of its sets in new places.
     3 Mended(manifest: Arc<Manifest>),
-    /// A crash has torn the sets of this block, whose write was never acknowledged.
+    /// A crash has torn the sets of this block, whose write was never acknowledged. It is only read.
     4 Torn(block: BlockRef),
     /// This fork now ends the rooted chain.
     5 Root(block: BlockRef),

@@ -35,8 +35,6 @@ pub struct Replayed {
     pub sealed: Vec<Position>,
     /// The frames of the tail. They count, though they may not be durable yet.
     pub tail: Vec<Frame>,
-    /// The blocks of the tail that do not count.
-    pub torn: Vec<BlockRef>,
 }
 
 impl Replayed {
@@ -89,8 +87,6 @@ impl Replayed {
             return Err(folder.needs_recovery(Name::Segment(lost.pages.start.segment)));
         }
 
-        let torn = Vec::from_iter(tail.iter().flat_map(|frame| frame.torn_blocks(&folder)));
-        torn.iter().for_each(|&block| state.apply(end.at, Record::Torn(block)));
         let shared = Shared::new(folder, state, head);
         let accused = shared.entries(Table::Accused.keys(ALL_SLOTS), Want::ALL)?;
         shared
@@ -98,7 +94,7 @@ impl Replayed {
             .lock()
             .proofs
             .extend(accused.iter().map(|(it, _)| (it.slot, PublicKey(it.id))));
-        Ok(Self { shared, end, sealed, tail, torn })
+        Ok(Self { shared, end, sealed, tail })
     }
 }
 

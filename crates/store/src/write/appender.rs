@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use crate::error::{At, Error, Result};
 use crate::format::fold::REACH;
 use crate::format::folder::{Folder, Name};
-use crate::format::frame::{self, Cursor};
+use crate::format::frame::{self, Cursor, Shape};
 use crate::format::record::Folded;
 use crate::format::segment::Position;
 use crate::io::buffer::{Buffer, HUGE_PAGE, PAGE};
@@ -45,9 +45,13 @@ pub struct Appender {
     allocated: u64,
     /// The offset up to which the segment may have something else than zeros after `end`.
     dirty: u64,
+    /// The last frame of a commit that has failed, until its record pages have been erased.
+    unconfirmed: Option<Shape>,
     /// The next frame so far: a blank page and the bytes of its sets; and its records.
     data: Buffer,
     records: Vec<u8>,
+    /// The records that claim sets, which wait for the last frame of their commit.
+    claims: Vec<u8>,
     /// The small frames that this process has written to the segment, and has not folded.
     small: Vec<Folded>,
     /// Whether others are folded into the next frame, which therefore stays as it is.
@@ -67,8 +71,10 @@ impl Appender {
             synced: end,
             allocated: end.at.offset.into(),
             dirty,
+            unconfirmed: None,
             data,
             records: Vec::new(),
+            claims: Vec::new(),
             small: Vec::new(),
             has_folds: false,
         }
@@ -91,7 +97,7 @@ impl Appender {
     /// The offset at which the next frame would end, with so many more bytes of sets and of records.
     pub fn end_with(&self, data: usize, records: usize) -> u64 {
         let data = self.place_for(data) - PAGE + data;
-        self.end.at.range(frame::size(data, self.records.len() + records)).end
+        self.end.at.range(frame::size(data, self.records.len() + self.claims.len() + records)).end
     }
 
     /// The space that the segment is known to have after the next frame.
@@ -168,6 +174,11 @@ impl Appender {
         self.records.extend_from_slice(encoded);
     }
 
+    /// Adds records to the frame that [ends the commit](Self::commit).
+    pub fn push_claims(&mut self, encoded: &[u8]) {
+        self.claims.extend_from_slice(encoded);
+    }
+
     /// The durable frames that are due to be folded into the next one.
     pub fn take_folds(&mut self, ends_segment: bool) -> Vec<Folded> {
         let next = self.end.at.offset;
@@ -182,14 +193,48 @@ impl Appender {
 
     /// Writes the next frame. If this fails, [give up](Self::give_up).
     pub fn write(&mut self) -> Result<()> {
-        let (at, key) = (self.end.at, self.folder.key(Name::Segment(self.end.at.segment)));
+        self.write_by(|file, frame, shape| file.write_at(frame, shape.offset.into()))
+    }
+
+    /// Writes the next frame, and makes everything durable. If this fails, [give up](Self::give_up).
+    ///
+    /// With `syncs_sets_first`, no record page of this frame is written until every set is durable.
+    pub fn commit(&mut self, syncs_sets_first: bool) -> Result<()> {
+        let mut begun = None;
+        let written = self.write_by(|file, frame, shape| {
+            begun = Some(shape);
+            let at = u64::from(shape.offset);
+            let sets_end = (shape.data().end - at) as usize;
+            if !syncs_sets_first {
+                return file.write_at(frame, at);
+            }
+            if sets_end > PAGE {
+                file.write_at(&frame[PAGE..sets_end], at + PAGE as u64)?;
+            }
+            file.sync()?;
+            file.write_at(&frame[..PAGE], at)?;
+            file.write_at(&frame[sets_end..], at + sets_end as u64)
+        });
+        written.and_then(|()| self.sync()).inspect_err(|_| self.unconfirmed = begun)
+    }
+
+    /// Puts the claims after the other records of the next frame, which must end the commit.
+    pub fn release_claims(&mut self) {
+        self.records.append(&mut self.claims);
+    }
+
+    fn write_by(
+        &mut self,
+        write: impl FnOnce(&dyn DiskFile, &[u8], Shape) -> io::Result<()>,
+    ) -> Result<()> {
+        let key = self.folder.key(Name::Segment(self.end.at.segment));
         let mut frame = std::mem::take(&mut self.data);
         let shape = frame::finish(&mut frame, &key, &self.records, self.end, self.synced.at.offset);
         self.end = self.end.past(shape);
         if self.records.len() <= SMALL_FRAME_BYTES && !self.has_folds {
             self.small.push(Folded { shape, records: self.records.clone().into() });
         }
-        let written = self.with_file(|file| file.write_at(&frame, at.offset.into()));
+        let written = self.with_file(|file| write(file, &frame, shape));
         frame.note_transfer(frame.len());
         self.data = frame;
         self.clear();
@@ -211,6 +256,7 @@ impl Appender {
         // A sync that fails may lose the segment's length too.
         self.allocated = self.end.at.offset.into();
         self.clear();
+        self.claims.clear();
         // If this fails, the next write tries again.
         let _ = self.erase();
     }
@@ -222,6 +268,15 @@ impl Appender {
     }
 
     fn erase(&mut self) -> Result<()> {
+        // Claims go before their sets do, as they came after them.
+        if let Some(shape) = self.unconfirmed {
+            let zeros = Buffer::copy_of(&[0; PAGE]);
+            self.with_file(|file| {
+                shape.copies().flatten().try_for_each(|at| file.write_at(&zeros, at))?;
+                file.sync()
+            })?;
+            self.unconfirmed = None;
+        }
         let dirty = u64::from(self.end.at.offset)..self.dirty;
         if !dirty.is_empty() {
             self.with_file(|file| {

@@ -1,5 +1,8 @@
 //! Commits. Records are *staged* in the frames that follow the last sync. One sync then makes them all
 //! durable, and only then do they change the state that readers see.
+//!
+//! A record that claims sets is written only once those are durable, which may take a sync of its own. So no crash
+//! tears a block: a set that fails its checksum was damaged later, and its block stays held, to be fetched again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,7 +18,7 @@ use crate::format::entry::Key;
 use crate::format::epoch::StoredEpoch;
 use crate::format::folder::Name;
 use crate::format::page::checksum;
-use crate::format::record::{Record, StoredSet};
+use crate::format::record::{Manifest, Record, StoredSet};
 use crate::format::segment::{Position, Tag};
 use crate::io::buffer::PAGE;
 use crate::io::disk::Access;
@@ -46,6 +49,8 @@ pub struct Log {
     pub segment_bytes: u64,
     /// The staged records, each with its frame.
     staged: Vec<(Position, Record)>,
+    /// The staged records that claim sets. They go in the commit's last frame, so that they share a sync of their sets.
+    claims: Vec<Record>,
     /// The loose sets that staged blocks claim.
     claimed: BTreeSet<(Slot, SetId)>,
     /// The loose sets whose bytes are in the next frame.
@@ -57,7 +62,7 @@ pub struct Log {
 
 impl Log {
     pub fn new(shared: Arc<Shared>, keeper: Keeper, appender: Appender) -> Self {
-        let (reserve, staged, claimed, unwritten, shown) = Default::default();
+        let (reserve, staged, claims, claimed, unwritten, shown) = Default::default();
         let segment_bytes = SEGMENT_BYTES;
         Self {
             shared,
@@ -67,6 +72,7 @@ impl Log {
             segment_bytes,
             limit: None,
             staged,
+            claims,
             claimed,
             unwritten,
             shown,
@@ -87,18 +93,23 @@ impl Log {
         }
     }
 
-    /// Stages all these records in one frame, or else none of them.
+    /// Stages all these records in one frame, or else none of them. A claim must come alone.
     pub fn stage(&mut self, rank: Rank, records: Vec<Record>) -> Result<()> {
-        let mut encoded = Vec::new();
-        records.iter().for_each(|record| record.put(&mut encoded));
-        self.make_room(rank, 0, encoded.len())?;
-        self.appender.push_records(&encoded);
+        let (mut claims, mut others) = (Vec::new(), Vec::new());
+        for record in &records {
+            record.put(if manifest_of(record).is_some() { &mut claims } else { &mut others });
+        }
+        self.make_room(rank, 0, claims.len() + others.len())?;
+        self.appender.push_claims(&claims);
+        self.appender.push_records(&others);
         for record in records {
-            if let Record::Block(manifest) | Record::Mended(manifest) = &record {
+            if let Some(manifest) = manifest_of(&record) {
                 self.claimed
                     .extend(manifest.sets.iter().map(|it| (it.header.slot, it.header.id())));
+                self.claims.push(record);
+            } else {
+                self.staged.push((self.appender.end(), record));
             }
-            self.staged.push((self.appender.end(), record));
         }
         Ok(())
     }
@@ -197,7 +208,7 @@ impl Log {
     }
 
     pub fn has_staged(&self) -> bool {
-        !self.staged.is_empty()
+        !self.staged.is_empty() || !self.claims.is_empty()
     }
 
     /// Whether the next commit would try to seal the segment.
@@ -208,11 +219,25 @@ impl Log {
     /// Writes the next frame, without a sync. A failure gives up everything that is staged.
     pub fn write(&mut self) -> Result<()> {
         self.appender.write().inspect_err(|_| self.give_up())?;
+        self.note_written();
+        Ok(())
+    }
+
+    fn note_written(&mut self) {
         let mut loose = self.shared.loose.lock();
         for key in self.unwritten.drain(..) {
             loose.entry(key).and_modify(|set| set.unwritten = None);
         }
-        Ok(())
+    }
+
+    /// Puts the claims in the next frame, and says whether any of their bytes are not durable yet.
+    fn release_claims(&mut self) -> bool {
+        let (frame, synced) = (self.appender.end(), self.appender.synced());
+        let mut sets = self.claims.iter().filter_map(manifest_of).flat_map(|it| &it.sets);
+        let has_new_bytes = sets.any(|set| set.at >= synced && set.header.len > 0);
+        self.appender.release_claims();
+        self.staged.extend(self.claims.drain(..).map(|record| (frame, record)));
+        has_new_bytes
     }
 
     /// Makes everything that is staged durable, or else gives it all up.
@@ -231,11 +256,12 @@ impl Log {
         }
         // While no next segment can be made, this one grows on.
         let next = self.is_segment_full().then(|| self.prepare_next().ok()).flatten();
+        let syncs_sets_first = self.release_claims();
         if let Some((tag, _)) = next {
             self.stage_unasked(Record::Seal(tag));
         }
-        self.write()?;
-        self.appender.sync().inspect_err(|_| self.give_up())?;
+        self.appender.commit(syncs_sets_first).inspect_err(|_| self.give_up())?;
+        self.note_written();
         if takes_shown {
             self.shown.clear();
         }
@@ -271,7 +297,7 @@ impl Log {
     fn take_effect(&mut self) {
         let mut state = self.shared.state.lock();
         for (frame, record) in self.staged.drain(..) {
-            if let Record::Block(manifest) | Record::Mended(manifest) = &record {
+            if let Some(manifest) = manifest_of(&record) {
                 // Only the latest few hundred blocks are likely to be read, however small they are.
                 self.shared.remember(frame, manifest, PAGE);
             }
@@ -287,7 +313,12 @@ impl Log {
         self.shared.loose.lock().retain(|_, set| set.stored.at < synced);
         self.appender.give_up();
         self.staged.clear();
+        self.claims.clear();
         self.claimed.clear();
         self.unwritten.clear();
     }
+}
+
+fn manifest_of(record: &Record) -> Option<&Arc<Manifest>> {
+    if let Record::Block(it) | Record::Mended(it) = record { Some(it) } else { None }
 }

@@ -102,13 +102,6 @@ impl Writer {
     /// Finds out whether anything may be written now.
     fn begin(&mut self) {
         self.log.appender.refusal = self.reader.shared.folder.check_place().err();
-        let torn = Vec::from_iter(self.reader.shared.torn.lock().iter().copied().map(Record::Torn));
-        if !torn.is_empty() {
-            match self.log.stage(Rank::Archiving, torn).and_then(|()| self.log.commit()) {
-                Ok(()) => self.reader.shared.torn.lock().clear(),
-                Err(error) => self.log.appender.refusal = Some(error),
-            }
-        }
     }
 
     fn stage(&mut self, write: &Write) -> Result<Due> {
@@ -238,9 +231,6 @@ impl Writer {
             self.log.discard(block.slot, |id| ids.contains(&id));
             return self.log.make_room(self.rank_of(block), 0, 0);
         }
-        // An old set may be sound after all, so a new one that a crash can still tear must not replace it.
-        self.log.make_room(self.rank_of(block), 0, 0)?;
-        self.commit()?;
         self.stage_manifest(link.info, sets, Record::Mended)
     }
 

@@ -67,12 +67,18 @@ impl Store {
         if folder.identity.cluster != cluster {
             return Err(Error::OtherCluster { found: folder.identity.cluster, expected: cluster });
         }
-        let Replayed { shared, end, sealed, tail, torn } =
+        let Replayed { shared, end, sealed, tail } =
             Replayed::read(folder.clone()).map_err(Error::advising_recovery)?;
         let mut reader = Reader::new(shared.clone());
         let recovered = reader.recovered()?;
 
         opening::save_tail(&folder, &tail)?;
+        // A crash is when sectors go bad. Reading reports the damage, even if there is no scrub.
+        for record in tail.iter().flat_map(|frame| &frame.records) {
+            if let Record::Block(manifest) = record {
+                _ = reader.read_block(manifest.info.block);
+            }
+        }
         let found = *shared.head.lock();
         if found == Head::default() {
             // The folder's maker may have been killed before its last sync.
@@ -91,12 +97,10 @@ impl Store {
         let largest = recovered.recently_rooted.iter().map(|info| info.len).max();
         writer.log.reserve.expect(largest.unwrap_or(0), &reader.shared.state.lock());
         _ = writer.log.make_room(Rank::Ordinary, 0, 0);
-        *reader.shared.torn.lock() = torn;
         writer.apply(&[]);
         // From now on the tail counts as confirmed, so damage to it must not pass for a torn write.
         let is_head_current = found.synced == end.at
-            || reader.shared.torn.lock().is_empty()
-                && Head { synced: end.at, ..found }.save(&folder).is_ok();
+            || Head { synced: end.at, ..found }.save(&folder).is_ok();
         let is_new = found == Head::default() && tail.is_empty() && is_head_current;
         let writer = Arc::new(Mutex::new(writer));
         Ok((Self { reader, writer, keeper, has_lent_keeper: false, is_new }, recovered))

@@ -10,19 +10,19 @@ use crate::folders::{DATA, Frail};
 
 // Bug 258.
 #[test]
-fn a_batch_costs_one_sync_whatever_it_has_and_makes_no_file() {
+fn a_batch_costs_one_sync_or_two_if_it_completes_blocks_and_makes_no_file() {
     let (mut frail, blocks) = (Frail::new(), chain(0..20, None, 3 * SET));
     let lost = chain(30..80, None, 100);
     frail.store.set_segment_bytes(u64::MAX);
     let files = frail.image().files().len();
     for (syncs, batch) in [
         (0, blocks[0].set_writes()),
-        (1, vec![blocks[0].claim()]),
+        (2, vec![blocks[0].claim()]),
         (1, vec![Write::Lead(Slot(1))]),
         (0, lost.iter().map(|block| witness(&block.sets[0])).collect()),
         (1, vec![SYNC]),
         (
-            1,
+            2,
             blocks[1..]
                 .iter()
                 .chain(&lost)
