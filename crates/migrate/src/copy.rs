@@ -1,20 +1,16 @@
 //! Writing all that an old folder has into a new store. Every write may be repeated, and the rooted
 //! chain goes on after the new store's root, so a copy that was interrupted is finished by the next.
 
-use std::collections::BTreeSet;
 use std::path::Path;
-use std::thread;
 
-use kestrel_protocol::{Dropped, Write};
-use kestrel_shred::{BlockRef, Slot, Witness};
-use kestrel_store::{Archiver, Store};
+use kestrel_protocol::Write;
+use kestrel_shred::Witness;
+use kestrel_store::{Archiver, Flaw, Reader, Store};
 
 use crate::Migration;
 use crate::error::{Error, Result};
-use crate::old::{Block, OldFolder, State};
-
-/// So many blocks are read at once, and share a commit.
-const BLOCKS_AT_ONCE: usize = 16;
+use crate::old::Block;
+use crate::source::{BLOCKS_AT_ONCE, Source};
 
 struct NewStore {
     store: Store,
@@ -29,14 +25,14 @@ impl NewStore {
     }
 }
 
-/// Makes or finishes the store at `staging`, and returns the damaged forks that it has left out.
+/// Makes or finishes the store at `staging`.
 pub fn copy(
     migration: &Migration,
-    old: &OldFolder,
-    state: &State,
+    source: &Source,
     staging: &Path,
     progress: impl FnMut(u64, u64),
-) -> Result<Vec<BlockRef>> {
+) -> Result<()> {
+    let Source { old, state, .. } = source;
     match Store::format(migration.disk.clone(), staging, old.cluster) {
         Err(kestrel_store::Error::Formatted(_)) => {}
         formatted => formatted?,
@@ -48,91 +44,46 @@ pub fn copy(
     archiver.iter().try_for_each(Archiver::check)?;
     let mut new = NewStore { store, archiver };
 
-    // The small records come first, so that their damage is found before hours of copying.
-    let (kept_from, epochs) = old.epochs()?;
-    new.write([Write::ForgetEpochs(kept_from), Write::Instructions(state.instructions.clone())])?;
-    new.write(epochs.into_iter().map(Write::Epoch))?;
-    new.write(old.proofs()?.into_iter().map(Write::Proof))?;
+    let instructions = Write::Instructions(state.instructions.clone());
+    new.write([Write::ForgetEpochs(source.epochs_kept_from), instructions])?;
+    new.write(source.epochs.iter().cloned().map(Write::Epoch))?;
+    new.write(source.proofs.iter().cloned().map(Write::Proof))?;
     new.store.import_led_slots(state.signing.led.clone())?;
 
-    copy_chain(migration, old, state, &mut new, progress)?;
-    let damaged = copy_forks(old, state, &mut new)?;
+    copy_chain(source, &mut new, progress)?;
+    for &block in &source.forks {
+        let fork = old.slot_file(block.slot)?.block(block);
+        new.write(fork.ok_or_else(|| Error::DamagedFile(old.slot_path(block.slot)))?.into_writes())?;
+    }
+    new.write([Write::Drop(source.dropped.clone())])?;
     old.witnesses(|shreds| {
         new.write(shreds.into_iter().map(|it| Write::Witness(Witness::Shred(it))))
     })?;
-    new.write(old.notes()?.into_iter().map(|(slot, leader)| Write::NoteLeader(slot, leader)))?;
+    new.write(source.leaders.iter().map(|(&slot, &leader)| Write::NoteLeader(slot, leader)))?;
     new.write([Write::Sync])?;
 
     let NewStore { store, archiver } = new;
     drop(archiver);
     store.close();
-    let (_, found) = open()?;
-    assert_eq!(found.root(), state.root(), "the copy has the old folder's root");
-    Ok(damaged)
+    let (store, found) = open()?;
+    // An earlier try's part may have been damaged since.
+    let is_whole = found.root() == state.root() && first_loss(&store.reader()).is_none();
+    is_whole.then_some(()).ok_or(Error::DamagedCopy)
 }
 
-fn copy_chain(
-    migration: &Migration,
-    old: &OldFolder,
-    state: &State,
-    new: &mut NewStore,
-    mut progress: impl FnMut(u64, u64),
-) -> Result<()> {
-    let read = |block: BlockRef| {
-        match (old.slot_file(block.slot)?.block(block), &migration.archive) {
-            (None, Some((archive, _))) => old.archived(&**archive, block)?,
-            (local, _) => local,
-        }
-        .ok_or(Error::DamagedBlock(block))
-    };
-    let (chain, copied) = (old.chain(state)?, new.store.reader().root());
+/// Reads the folder's part of a log back, and returns the first flaw that no twin of a page makes up for.
+pub fn first_loss(reader: &Reader) -> Option<Flaw> {
+    reader.verify(&|_| None).flaws.into_iter().find(|flaw| !matches!(flaw, Flaw::OneCopy(_)))
+}
+
+fn copy_chain(source: &Source, new: &mut NewStore, mut progress: impl FnMut(u64, u64)) -> Result<()> {
+    let (chain, copied) = (&source.chain, new.store.reader().root());
     let mut done = chain.partition_point(|&block| Some(block) <= copied);
     for path in chain[done..].chunks(BLOCKS_AT_ONCE) {
-        let blocks: Vec<Block> = thread::scope(|scope| {
-            let readers =
-                Vec::from_iter(path.iter().map(|&block| scope.spawn(move || read(block))));
-            readers
-                .into_iter()
-                .map(|it| it.join().expect("no reader panics"))
-                .collect::<Result<_>>()
-        })?;
-        new.write(blocks.into_iter().flat_map(Block::into_writes))?;
+        new.write(source.rooted(path)?.into_iter().flat_map(Block::into_writes))?;
         new.write([Write::Start(path.to_vec())])?;
         done += path.len();
         progress(done as u64, chain.len() as u64);
     }
     Ok(())
-}
-
-fn copy_forks(old: &OldFolder, state: &State, new: &mut NewStore) -> Result<Vec<BlockRef>> {
-    let reader = new.store.reader();
-    let is_rooted = |block: BlockRef| {
-        reader.rooted(block.slot).map(|it| it.is_some_and(|it| it.block == block))
-    };
-    let (drops, mut held, mut damaged) = (old.drops()?, BTreeSet::new(), Vec::new());
-    let is_open = |slot: Slot| {
-        state.root().is_none_or(|root| slot > root.slot) || state.unsettled.contains(&slot)
-    };
-    for slot in old.slots(is_open)? {
-        let file = old.slot_file(slot)?;
-        for &block in file.blocks.difference(&drops.set_aside) {
-            match file.block(block) {
-                _ if is_rooted(block)? => {}
-                None => damaged.push(block),
-                Some(fork) => {
-                    new.write(fork.into_writes())?;
-                    held.insert(block);
-                }
-            }
-        }
-    }
-    // An entry was written before its block was removed, so a crash may have left both.
-    let mut gone = Vec::new();
-    for entry @ (Dropped::Pruned(block) | Dropped::Voided(block)) in drops.entries {
-        if !held.contains(&block) && !is_rooted(block)? {
-            gone.push(entry);
-        }
-    }
-    new.write([Write::Drop(gone)])?;
-    Ok(damaged)
 }

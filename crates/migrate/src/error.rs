@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockRef, Slot};
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -34,6 +34,56 @@ pub enum Error {
         "the copy that an earlier try had left was damaged, and has been removed: migrate again"
     )]
     DamagedCopy,
+    #[error(
+        "the folder has the present format, but keeps its old files, because {0}; migrate again once \
+         `kestrel inspect --verify` passes"
+    )]
+    DamagedLog(kestrel_store::Flaw),
+    #[error(
+        "{} has a log of the present format, but the `identity` of an earlier one, and is unchanged: \
+         if it has been migrated before, put back a copy of `identity` from after that; otherwise move \
+         `segments`, `index`, `head` and `checkpoint` out of it, and migrate again",
+        .0.display()
+    )]
+    MixedFormats(PathBuf),
+    #[error(
+        "{} has no sound note of a migration: move it out of the data folder, and migrate again",
+        .0.display()
+    )]
+    InTheWay(PathBuf),
+    #[error(
+        "the file of the epoch that begins in slot {0} is lost: the folder is unchanged, so run the node \
+         with its old release, give it that epoch again, and migrate then"
+    )]
+    LostEpoch(Slot),
+    #[error(
+        "an epoch has set block {block} aside, which may yet become final, and the present format cannot \
+         keep it so: the folder is unchanged, so run the node with its old release until its root has \
+         reached that slot, or give up that slot's blocks by moving {} away; and migrate then",
+        file.display()
+    )]
+    SetAside { block: BlockRef, file: PathBuf },
+}
+
+impl Error {
+    /// What an error means that has stopped a copy.
+    pub(crate) fn of_copy(self) -> Self {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        use kestrel_store::Error::{Io, LostIdentity, NeedsRecovery};
+        match self {
+            Self::Store(Io { cause, .. }) if [StorageFull, QuotaExceeded].contains(&cause.kind()) => {
+                Self::NoRoom
+            }
+            Self::Store(NeedsRecovery(_) | LostIdentity(_)) => Self::DamagedCopy,
+            error => error,
+        }
+    }
+
+    /// Whether a drive or the archive has failed, which may pass. Any other error is a refusal.
+    pub(crate) fn is_interruption(&self) -> bool {
+        use kestrel_store::Error::{Archive, Io};
+        matches!(self, Self::Store(Io { .. } | Archive(_)))
+    }
 }
 
 /// Adds the path to an error of the operating system.

@@ -17,8 +17,7 @@ pub fn read(disk: &dyn Disk, path: &Path) -> Result<Bytes> {
         file => file.at(path)?,
     };
     let len = file.size().at(path)? as usize / PAGE * PAGE;
-    let mut buffer = vec![0; len + PAGE];
-    let start = buffer.as_ptr().addr().wrapping_neg() % PAGE;
+    let (mut buffer, start) = aligned(len);
     let pages = &mut buffer[start..start + len];
     if file.read_at(pages, 0).is_err() {
         let read = |(page, offset): (&mut [u8], u64)| {
@@ -29,6 +28,67 @@ pub fn read(disk: &dyn Disk, path: &Path) -> Result<Bytes> {
         second.map_or(Ok(()), Err).at(path)?;
     }
     Ok(Bytes::from(buffer).slice(start..start + len))
+}
+
+/// Makes a file of these pages, and syncs it but not its name.
+pub fn create(disk: &dyn Disk, path: &Path, pages: &[u8]) -> Result<()> {
+    let (mut buffer, start) = aligned(pages.len());
+    let copy = &mut buffer[start..][..pages.len()];
+    copy.copy_from_slice(pages);
+    let file = disk.open(path, Access::Write).at(path)?;
+    file.write_at(copy, 0).and_then(|()| file.sync()).at(path)
+}
+
+/// A buffer, and where its `len` bytes begin that direct I/O can use.
+fn aligned(len: usize) -> (Vec<u8>, usize) {
+    let buffer = vec![0_u8; len + PAGE];
+    let start = buffer.as_ptr().addr().wrapping_neg() % PAGE;
+    (buffer, start)
+}
+
+pub fn has(disk: &dyn Disk, dir: &Path, name: &str) -> Result<bool> {
+    Ok(list(disk, dir)?.iter().any(|it| it == name))
+}
+
+/// The files that have a `wanted` name in `dir`, or lie below one, by their paths from there.
+pub fn under(disk: &dyn Disk, dir: &Path, wanted: impl Fn(&str) -> bool) -> Result<Vec<PathBuf>> {
+    Ok(tree(disk, dir, wanted)?.0)
+}
+
+/// Those files, and the directories among them, each after its parent.
+fn tree(
+    disk: &dyn Disk,
+    dir: &Path,
+    wanted: impl Fn(&str) -> bool,
+) -> Result<(Vec<PathBuf>, Vec<PathBuf>)> {
+    let tops = list(disk, dir)?.into_iter().filter(|name| wanted(name));
+    let (mut left, mut files, mut dirs) = (Vec::from_iter(tops.map(PathBuf::from)), vec![], vec![]);
+    while let Some(path) = left.pop() {
+        match disk.list(&dir.join(&path)) {
+            Err(error) if error.kind() == NotADirectory => files.push(path),
+            names => {
+                left.extend(names.at(&dir.join(&path))?.iter().map(|name| path.join(name)));
+                dirs.push(path);
+            }
+        }
+    }
+    Ok((files, dirs))
+}
+
+/// Durably removes these files, which are [`under`] the `wanted` names, and the directories there that are then empty.
+pub fn remove_all(
+    disk: &dyn Disk,
+    dir: &Path,
+    files: &[PathBuf],
+    wanted: impl Fn(&str) -> bool,
+) -> Result<()> {
+    files.iter().map(|file| dir.join(file)).try_for_each(|file| disk.remove(&file).at(&file))?;
+    for inner in tree(disk, dir, wanted)?.1.iter().rev().map(|it| dir.join(it)) {
+        disk.sync_dir(&inner).at(&inner)?;
+        // One that stays has somebody else's files, or is a link or a mount point.
+        _ = disk.remove_dir(&inner);
+    }
+    disk.sync_dir(dir).at(dir)
 }
 
 /// The names in a directory, in order.

@@ -1,72 +1,119 @@
 //! Putting the new log in the old folder's place. The folder itself may be a mount point, so its
 //! contents move, and replacing `identity` is the one step that changes its format.
+//!
+//! The copy is built in a directory that has a [`Note`]. Outside that directory, a file is removed only if the
+//! note has its fingerprint: one of the copy before the switch, and one of the old folder after it.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use kestrel_store::Disk;
 
 use crate::error::{At, Error, Result};
-use crate::files::{list, remove_from};
+use crate::files::{self, list, remove_from};
+use crate::note::{Fingerprint, NEW_NOTE, NOTE, Note, fingerprint, fingerprints};
 use crate::old::{self, IDENTITY};
 
-const STAGING: &str = "migrating-";
+/// The directory of the note, and that of the copy within it.
+const WORK: &str = "migrating";
+const COPY: &str = "copy";
 
-/// The first of these is made in the folder only once the copy is whole.
 const NEW_DIRS: [&str; 2] = ["segments", "index"];
 const NEW_FILES: [&str; 2] = ["head", "checkpoint"];
+
+fn is_new_name(name: &str) -> bool {
+    NEW_DIRS.contains(&name) || NEW_FILES.contains(&name)
+}
+
+/// What an earlier try has left.
+#[derive(PartialEq)]
+pub enum Earlier {
+    Nothing,
+    /// A copy of what the old folder no longer is, or one that has been damaged.
+    Stale,
+    Partial,
+    Whole,
+}
 
 pub struct Switch<'a> {
     disk: &'a dyn Disk,
     folder: &'a Path,
+    work: PathBuf,
     /// Where the new log is built.
     pub staging: PathBuf,
+    /// The old folder as it is now.
+    old: BTreeSet<Fingerprint>,
+    /// The files of the copy that an earlier try has moved into the folder.
+    moved: Vec<PathBuf>,
 }
 
 impl<'a> Switch<'a> {
-    /// `saves` counts the old state's saves. What an earlier try has left is kept only if the old release
-    /// has saved nothing since.
-    pub fn prepare(disk: &'a dyn Disk, folder: &'a Path, saves: u64) -> Result<Self> {
-        let name = format!("{STAGING}{saves}");
-        if !list(disk, folder)?.contains(&name) {
-            let is_new = |it: &str| NEW_DIRS.contains(&it) || NEW_FILES.contains(&it);
-            remove_from(disk, folder, |it| is_new(it) || it.starts_with(STAGING))?;
+    /// Takes stock of a folder whose identity is an old one. This changes nothing.
+    pub fn survey(disk: &'a dyn Disk, folder: &'a Path) -> Result<(Self, Earlier)> {
+        let (work, staging) = (folder.join(WORK), folder.join(WORK).join(COPY));
+        let (note, moved) = (Note::load(disk, &work)?, files::under(disk, folder, is_new_name)?);
+        let mut copy = fingerprints(disk, folder, &moved)?;
+        // Once the new identity has left the copy, the old files may be gone, and the log is all that there is.
+        let are_ours = note.as_ref().is_some_and(|note| copy.is_subset(&note.made))
+            && files::has(disk, &staging, IDENTITY)?;
+        if !moved.is_empty() && !are_ours {
+            return Err(Error::MixedFormats(folder.into()));
+        } else if note.is_none() && list(disk, &work)?.iter().any(|name| name != NEW_NOTE) {
+            return Err(Error::InTheWay(work));
         }
-        Ok(Self { disk, folder, staging: folder.join(name) })
-    }
-
-    /// Removes a copy that cannot go on after `error`, or that has filled the disk on which the old release must run.
-    pub fn give_up(&self, error: Error) -> Error {
-        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
-
-        use kestrel_store::Error::{Io, LostIdentity, NeedsRecovery};
-        let error = match error {
-            Error::Store(Io { cause, .. })
-                if [StorageFull, QuotaExceeded].contains(&cause.kind()) =>
-            {
-                Error::NoRoom
+        let old = [old::files(disk, folder)?, vec![IDENTITY.into()]].concat();
+        let old = fingerprints(disk, folder, &old)?;
+        let switch = Self { disk, folder, work, staging, old, moved };
+        let earlier = match note {
+            None => Earlier::Nothing,
+            Some(note) if note.old != switch.old => Earlier::Stale,
+            Some(note) if note.made.is_empty() => Earlier::Partial,
+            Some(note) => {
+                copy.extend(switch.staged().unwrap_or_default());
+                if copy == note.made { Earlier::Whole } else { Earlier::Stale }
             }
-            Error::Store(NeedsRecovery(_) | LostIdentity(_)) => Error::DamagedCopy,
-            error => return error,
         };
-        remove_from(self.disk, self.folder, |name| name.starts_with(STAGING)).err().unwrap_or(error)
+        Ok((switch, earlier))
     }
 
-    pub fn has_begun(&self) -> Result<bool> {
-        Ok(list(self.disk, self.folder)?.iter().any(|name| name == NEW_DIRS[0]))
+    fn staged(&self) -> Result<BTreeSet<Fingerprint>> {
+        let files = files::under(self.disk, &self.staging, |it| is_new_name(it) || it == IDENTITY)?;
+        fingerprints(self.disk, &self.staging, &files)
     }
 
+    /// Durably notes which old folder is being copied, and the files of the copy if that is whole.
+    pub fn note(&self, copy: Earlier) -> Result<()> {
+        let mut note = Note { old: self.old.clone(), made: BTreeSet::new() };
+        if copy == Earlier::Whole {
+            note.made = &self.staged()? | &fingerprints(self.disk, self.folder, &self.moved)?;
+        }
+        self.create_dir(&self.work)?;
+        note.save(self.disk, &self.work)
+    }
+
+    /// Removes the copy and the note.
+    pub fn discard(&mut self) -> Result<()> {
+        let (disk, folder) = (self.disk, self.folder);
+        files::remove_all(disk, folder, &std::mem::take(&mut self.moved), is_new_name)?;
+        remove_work(disk, folder)
+    }
+
+    /// Moves a copy that is noted as whole into the folder.
     pub fn finish(&self) -> Result<()> {
-        let Self { disk, folder, staging } = self;
+        let Self { folder, staging, .. } = self;
         for name in NEW_DIRS {
-            let dir = folder.join(name);
-            if disk.list(&dir).is_err() {
-                disk.create_dir(&dir).at(&dir)?;
-            }
-            disk.sync_dir(folder).at(folder)?;
-            self.move_files(&staging.join(name), &dir, |_| true)?;
+            self.create_dir(&folder.join(name))?;
+            self.move_files(&staging.join(name), &folder.join(name), |_| true)?;
         }
         self.move_files(staging, folder, |name| NEW_FILES.contains(&name))?;
         self.move_files(staging, folder, |name| name == IDENTITY)
+    }
+
+    fn create_dir(&self, dir: &Path) -> Result<()> {
+        if self.disk.list(dir).is_err() {
+            self.disk.create_dir(dir).at(dir)?;
+        }
+        self.disk.sync_dir(self.folder).at(self.folder)
     }
 
     fn move_files(&self, from: &Path, to: &Path, moves: impl Fn(&str) -> bool) -> Result<()> {
@@ -77,15 +124,30 @@ impl<'a> Switch<'a> {
     }
 }
 
-/// Call this only for a folder whose identity is the new one.
-pub fn remove_old_files(disk: &dyn Disk, folder: &Path) -> Result<()> {
+/// The note of the migration that has made this folder's identity, if its old files have yet to be removed.
+pub fn unfinished(disk: &dyn Disk, folder: &Path) -> Result<Option<Note>> {
+    let identity = fingerprint(disk, folder, IDENTITY.as_ref())?;
+    // A crash may have come between the removal of the note and that of its directory.
+    _ = disk.remove_dir(&folder.join(WORK));
+    Ok(Note::load(disk, &folder.join(WORK))?.filter(|note| note.made.contains(&identity)))
+}
+
+/// Removes the old files that were copied, and then the note.
+pub fn remove_old_files(disk: &dyn Disk, folder: &Path, note: &Note) -> Result<()> {
     // An earlier try may have been killed before the new identity was durable.
     disk.sync_dir(folder).at(folder)?;
-    // An operator may keep the archive itself in this directory.
-    let records = folder.join("archive");
-    if disk.list(&records).is_ok() {
-        remove_from(disk, &records, |name| ["before", "chain-ends", "unused"].contains(&name))?;
-        _ = disk.remove_dir(&records);
+    let mut copied = Vec::new();
+    for file in old::files(disk, folder)? {
+        copied.extend(note.old.contains(&fingerprint(disk, folder, &file)?).then_some(file));
     }
-    remove_from(disk, folder, |name| old::is_old_name(name) || name.starts_with(STAGING))
+    files::remove_all(disk, folder, &copied, old::may_have_files)?;
+    remove_work(disk, folder)
+}
+
+fn remove_work(disk: &dyn Disk, folder: &Path) -> Result<()> {
+    if files::has(disk, folder, WORK)? {
+        remove_from(disk, &folder.join(WORK), |name| [COPY, NEW_NOTE].contains(&name))?;
+        remove_from(disk, &folder.join(WORK), |name| name == NOTE)?;
+    }
+    files::remove_all(disk, folder, &[], |name| name == WORK)
 }

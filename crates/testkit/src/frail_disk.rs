@@ -350,7 +350,9 @@ impl Disk for FrailDisk {
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
         let Machine { image, lookups, .. } = &mut *self.machine();
-        image.find(dir)?;
+        if let Name::File(_) = image.find(dir)? {
+            return Err(ErrorKind::NotADirectory.into());
+        }
         let inside =
             image.under(dir).map(|(path, _)| path).filter(|path| path.parent() == Some(dir));
         let inside = inside.inspect(|_| *lookups += 1);

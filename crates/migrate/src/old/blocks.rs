@@ -1,6 +1,7 @@
 //! The old formats' blocks: a file for each slot, and an object in the archive for each rooted block.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
 use bytes::{Buf, Bytes};
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
@@ -109,8 +110,12 @@ impl OldFolder<'_> {
         Ok(slots)
     }
 
+    pub fn slot_path(&self, slot: Slot) -> PathBuf {
+        self.path.join(format!("blocks/{}{slot}", buckets(slot)))
+    }
+
     pub fn slot_file(&self, slot: Slot) -> Result<SlotFile> {
-        let file = self.read(&self.path.join(format!("blocks/{}{slot}", buckets(slot))))?;
+        let file = self.read(&self.slot_path(slot))?;
         // A leader can fill its block with what passes for a record, but cannot know the key of this MAC.
         let manifests = self.records(slot.0, &file).filter_map(|record| {
             let (bytes, mac) = record.split_last_chunk::<{ blake3::OUT_LEN }>()?;

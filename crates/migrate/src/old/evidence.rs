@@ -23,17 +23,30 @@ pub struct Drops {
     pub entries: Vec<Dropped>,
     /// The blocks that an epoch had voided, and whose bytes were kept.
     pub set_aside: BTreeSet<BlockRef>,
+    /// The proofs that were voided or set aside.
+    barred_proofs: BTreeSet<(Slot, PublicKey)>,
+}
+
+/// The slot and the signer that the name of a proof's file says.
+pub fn accusation(name: &str) -> Option<(Slot, PublicKey)> {
+    let (slot, signer) = name.split_once('-')?;
+    Some((Slot(slot.parse().ok()?), signer.parse().ok()?))
 }
 
 impl OldFolder<'_> {
-    /// Every proof, also those that were marked as doubted or as of an unknown leader.
-    pub fn proofs(&self) -> Result<Vec<EquivocationProof>> {
+    /// Every proof, and whether the old release counted it as one against its slot's leader.
+    pub fn proofs(&self) -> Result<Vec<(EquivocationProof, bool)>> {
         let dir = self.path.join("proofs");
+        let names = files::list(self.disk, &dir)?;
+        let mut barred = &self.epoch_list()?.barred_proofs | &self.drops()?.barred_proofs;
+        barred.extend(names.iter().filter_map(|name| accusation(name.strip_prefix("doubted-")?)));
         let decode = |bytes: &[u8]| {
-            EquivocationProof::from_bytes(bytes.strip_prefix(&[0]).unwrap_or(bytes)).ok()
+            let of_unknown_leader = bytes.strip_prefix(&[0]);
+            let proof = EquivocationProof::from_bytes(of_unknown_leader.unwrap_or(bytes)).ok()?;
+            let is_barred = barred.contains(&(proof.slot(), proof.signer()));
+            Some((proof, of_unknown_leader.is_none() && !is_barred))
         };
-        let names = files::list(self.disk, &dir)?.into_iter();
-        let proofs = names.filter(|name| name.starts_with(|it: char| it.is_ascii_digit()));
+        let proofs = names.iter().filter(|it| it.parse::<u64>().is_ok() || accusation(it).is_some());
         proofs.map(|name| self.document(&dir.join(name), decode)).collect()
     }
 
@@ -69,7 +82,7 @@ impl OldFolder<'_> {
         Ok(notes)
     }
 
-    /// A cell has its kind, its number, the root's slot, and the block. The other kinds are of proofs.
+    /// A cell has its kind, its number, the root's slot, and the block, or a proof's slot and signer.
     pub fn drops(&self) -> Result<Drops> {
         let mut cells = self.cells(&self.path.join("dropped"), CELL_BYTES, |mut cell| {
             let kind = cell.get_u8();
@@ -82,6 +95,7 @@ impl OldFolder<'_> {
             match kind {
                 1 => drops.entries.push(Dropped::Pruned(block)),
                 2 | 4 => drops.entries.push(Dropped::Voided(block)),
+                5 | 6 => _ = drops.barred_proofs.insert((block.slot, PublicKey(block.id.0))),
                 _ => {}
             }
             drops.set_aside.extend((kind == 4).then_some(block));

@@ -15,10 +15,31 @@ use crate::files::{self, PAGE};
 pub const IDENTITY: &str = "identity";
 
 /// Whether only the old formats have this name at the top of a folder.
-pub fn is_old_name(name: &str) -> bool {
+fn is_old_name(name: &str) -> bool {
     let names = "blocks chain dropped earlier-chain epoch-list epochs latest-leaders leaders \
                  older-witnesses proofs reserve scratch state-a state-b witnesses";
     names.split(' ').any(|it| it == name) || (0..8).any(|it| name == format!("reserve.{it}"))
+}
+
+/// Whether an old release keeps files under this name at the top of a folder.
+pub fn may_have_files(name: &str) -> bool {
+    is_old_name(name) || name == "archive"
+}
+
+/// The files that an old release has made, but for the identity. An operator may keep others among them, even the
+/// archive itself.
+pub fn files(disk: &dyn Disk, folder: &Path) -> Result<Vec<PathBuf>> {
+    let is_old = |name: &str| {
+        let prefixes = ["from-", "doubted-", "later-"];
+        let name = prefixes.iter().find_map(|it| name.strip_prefix(it)).unwrap_or(name);
+        name.parse::<u64>().is_ok() || super::evidence::accusation(name).is_some()
+    };
+    let mut found = files::under(disk, folder, is_old_name)?;
+    found.retain(|path| path.iter().skip(1).all(|name| is_old(&name.to_string_lossy())));
+    let records = files::list(disk, &folder.join("archive"))?.into_iter();
+    let records = records.filter(|name| ["before", "chain-ends", "unused"].contains(&&**name));
+    found.extend(records.map(|name| Path::new("archive").join(name)));
+    Ok(found)
 }
 
 pub struct OldFolder<'a> {

@@ -9,5 +9,5 @@ mod folder;
 mod state;
 
 pub use self::blocks::Block;
-pub use self::folder::{IDENTITY, OldFolder, is_old_name};
+pub use self::folder::{IDENTITY, OldFolder, files, may_have_files};
 pub use self::state::State;

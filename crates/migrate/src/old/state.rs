@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Buf;
 use kestrel_protocol::{EpochSpec, Instructions, LedSlots};
-use kestrel_shred::{BlockId, BlockRef, Slot};
+use kestrel_shred::{BlockId, BlockRef, PublicKey, Slot};
 use serde::Deserialize;
 
 use super::folder::OldFolder;
@@ -41,6 +41,19 @@ pub struct State {
     earlier_pages: u64,
     pages: u64,
     recent: Vec<BlockRef>,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    first_slot: Slot,
+}
+
+#[derive(Default, Deserialize)]
+pub(super) struct EpochList {
+    kept_from: Slot,
+    epochs: Vec<Listed>,
+    #[serde(default)]
+    pub barred_proofs: BTreeSet<(Slot, PublicKey)>,
 }
 
 fn slot(bytes: &mut &[u8]) -> Option<Slot> {
@@ -105,6 +118,12 @@ impl State {
 impl OldFolder<'_> {
     /// The latest state. A folder in which damage may have taken a later one is refused.
     pub fn state(&self) -> Result<State> {
+        // Every release made these with the folder.
+        for name in ["blocks", "proofs", "epochs"] {
+            if !files::has(self.disk, &self.path, name)? {
+                return Err(Error::DamagedFile(self.path.join(name)));
+            }
+        }
         let (mut states, mut signings, mut lacking) = (Vec::new(), Vec::new(), None);
         for (name, place) in STATE_FILES.into_iter().zip(0..) {
             let (path, found) = (self.path.join(name), signings.len());
@@ -153,24 +172,20 @@ impl OldFolder<'_> {
         Ok(chain)
     }
 
+    /// The old releases too do without a list that is lost.
+    pub(super) fn epoch_list(&self) -> Result<EpochList> {
+        match self.json(&self.path.join("epoch-list")) {
+            Err(Error::DamagedFile(_)) => Ok(EpochList::default()),
+            list => list,
+        }
+    }
+
     /// The slot before which epochs have been forgotten, and the others.
     ///
     /// These releases let an epoch run on until the next began. Unless an epoch names an end that the next
     /// one respects, only its first slot is certain, so it ends there until the client extends it.
     pub fn epochs(&self) -> Result<(Slot, Vec<EpochSpec>)> {
-        #[derive(Deserialize)]
-        struct Listed {
-            first_slot: Slot,
-        }
-        #[derive(Default, Deserialize)]
-        struct List {
-            kept_from: Slot,
-            epochs: Vec<Listed>,
-        }
-        let List { kept_from, epochs: listed } = match self.json(&self.path.join("epoch-list")) {
-            Err(Error::DamagedFile(_)) => List::default(),
-            list => list?,
-        };
+        let EpochList { kept_from, epochs: listed, .. } = self.epoch_list()?;
         let mut held = Vec::<EpochSpec>::new();
         files::walk(self.disk, &self.path.join("epochs"), &mut |first, path| {
             if Slot(first) >= kept_from {
@@ -178,6 +193,10 @@ impl OldFolder<'_> {
             }
             Ok(())
         })?;
+        let is_lost = |first| first >= kept_from && held.iter().all(|it| it.first_slot != first);
+        if let Some(lost) = listed.iter().find(|it| is_lost(it.first_slot)) {
+            return Err(Error::LostEpoch(lost.first_slot));
+        }
         // Without an end, the validator file's own epoch adds nothing to that file.
         held.retain(|it| it.slots() != (Slot(0)..=EpochSpec::NO_END));
         let firsts =
