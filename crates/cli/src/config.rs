@@ -40,7 +40,7 @@ pub struct NodeFile {
     /// `false` runs the transport alone. That spares a team with its own store a second copy of each block, and the wait
     /// for its sync. It must be said, so that a config which has lost its `data_dir` is refused. See journal/transport.md.
     ledger: Option<bool>,
-    data_dir: Option<PathBuf>,
+    pub data_dir: Option<PathBuf>,
     #[serde(default, rename = "mount_file", deserialize_with = "refuse_mount_file")]
     _mount_file: (),
     #[serde(default, deserialize_with = "host_and_port")]

@@ -60,6 +60,7 @@ pub fn run(args: Args) -> Outcome {
 fn migrate_folder(config: PathBuf) -> Outcome {
     let config = NodeFile::read(&config)?.node()?;
     let mut migration = Migration::new(config.folder()?);
+    migration.follows_consensus = config.cluster.schedule().is_opened_by_client();
     migration.archive = config.history.map(|it| (it.archive, it.local_limit_bytes));
     let folder = config.data_dir.display();
     let Some(report) = migration.run(crate::progress::lines("copied", "rooted blocks"))? else {

@@ -53,7 +53,9 @@ pub fn copy(
     copy_chain(source, &mut new, progress)?;
     for &block in &source.forks {
         let fork = old.slot_file(block.slot)?.block(block);
-        new.write(fork.ok_or_else(|| Error::DamagedFile(old.slot_path(block.slot)))?.into_writes())?;
+        new.write(
+            fork.ok_or_else(|| Error::DamagedFile(old.slot_path(block.slot)))?.into_writes(),
+        )?;
     }
     new.write([Write::Drop(source.dropped.clone())])?;
     old.witnesses(|shreds| {
@@ -76,7 +78,11 @@ pub fn first_loss(reader: &Reader) -> Option<Flaw> {
     reader.verify(&|_| None).flaws.into_iter().find(|flaw| !matches!(flaw, Flaw::OneCopy(_)))
 }
 
-fn copy_chain(source: &Source, new: &mut NewStore, mut progress: impl FnMut(u64, u64)) -> Result<()> {
+fn copy_chain(
+    source: &Source,
+    new: &mut NewStore,
+    mut progress: impl FnMut(u64, u64),
+) -> Result<()> {
     let (chain, copied) = (&source.chain, new.store.reader().root());
     let mut done = chain.partition_point(|&block| Some(block) <= copied);
     for path in chain[done..].chunks(BLOCKS_AT_ONCE) {

@@ -71,7 +71,9 @@ impl Error {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         use kestrel_store::Error::{Io, LostIdentity, NeedsRecovery};
         match self {
-            Self::Store(Io { cause, .. }) if [StorageFull, QuotaExceeded].contains(&cause.kind()) => {
+            Self::Store(Io { cause, .. })
+                if [StorageFull, QuotaExceeded].contains(&cause.kind()) =>
+            {
                 Self::NoRoom
             }
             Self::Store(NeedsRecovery(_) | LostIdentity(_)) => Self::DamagedCopy,

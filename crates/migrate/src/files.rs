@@ -75,6 +75,16 @@ fn tree(
     Ok((files, dirs))
 }
 
+/// Makes everything in `dir` durable.
+pub fn sync_all(disk: &dyn Disk, dir: &Path) -> Result<()> {
+    let (files, dirs) = tree(disk, dir, |_| true)?;
+    for file in files.iter().map(|it| dir.join(it)) {
+        disk.open(&file, Access::Update).and_then(|it| it.sync()).at(&file)?;
+    }
+    let mut dirs = dirs.iter().map(|it| dir.join(it)).chain([dir.into()]);
+    dirs.try_for_each(|dir| disk.sync_dir(&dir).at(&dir))
+}
+
 /// Durably removes these files, which are [`under`] the `wanted` names, and the directories there that are then empty.
 pub fn remove_all(
     disk: &dyn Disk,

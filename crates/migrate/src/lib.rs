@@ -57,7 +57,12 @@ pub struct Report {
 impl Migration {
     /// The migration of a folder that has no archive.
     pub fn new(folder: impl Into<PathBuf>) -> Self {
-        Self { folder: folder.into(), archive: None, follows_consensus: false, disk: Arc::new(OsDisk) }
+        Self {
+            folder: folder.into(),
+            archive: None,
+            follows_consensus: false,
+            disk: Arc::new(OsDisk),
+        }
     }
 
     /// Migrates the folder, and tells `progress` how many of how many rooted blocks are done. Returns `None`

@@ -85,6 +85,8 @@ impl<'a> Switch<'a> {
     pub fn note(&self, copy: Earlier) -> Result<()> {
         let mut note = Note { old: self.old.clone(), made: BTreeSet::new() };
         if copy == Earlier::Whole {
+            // A store leaves unsynced what it can do without, but a power cut must change no fingerprint.
+            files::sync_all(self.disk, &self.staging)?;
             note.made = &self.staged()? | &fingerprints(self.disk, self.folder, &self.moved)?;
         }
         self.create_dir(&self.work)?;

@@ -228,6 +228,8 @@ fn damage_that_would_lose_something_is_refused_and_changes_nothing() {
             old.migrate(&disk).unwrap_err().to_string().contains("is missing or damaged"),
             "{path:?}"
         );
+        // Bug 838.
+        assert_eq!(disk.machine().image.files(), old.image.files());
         old.assert_unchanged(&disk);
     }
 }
@@ -251,10 +253,13 @@ fn a_folder_whose_blocks_have_moved_needs_its_archive() {
 }
 
 #[test]
-fn epochs_that_ran_on_end_where_they_began_and_a_block_that_one_voided_stays_voided() {
+fn epochs_that_ran_on_end_where_they_began_and_a_block_that_one_set_aside_is_not_dropped_unasked() {
     let old = Old::unpack("voided", LEADER);
     let (disk, [root, fork, voided]) = (old.disk(), [0, 1, 2].map(|it| old.heights[it]));
-    assert!(old.image.files().contains_key(&old.file_of(voided)));
+    // Bug 707.
+    let Err(Error::SetAside { block, file }) = old.migrate(&disk) else { panic!("it was dropped") };
+    assert_eq!((block, disk.machine().image.files()), (voided, old.image.files()));
+    disk.remove(&file).unwrap();
     old.migrate(&disk).unwrap();
     let (_, found) = old.open(&disk).unwrap();
     let forks = Vec::from_iter(found.blocks.iter().map(|it| it.block));
@@ -264,4 +269,80 @@ fn epochs_that_ran_on_end_where_they_began_and_a_block_that_one_voided_stays_voi
     );
     let firsts = [voided.slot, Slot(voided.slot.0 + 5)];
     assert_eq!(Vec::from_iter(found.epochs.iter().map(|it| it.slots())), firsts.map(|it| it..=it));
+}
+
+// Bug 707.
+#[test]
+fn an_epoch_whose_file_is_lost_is_asked_for() {
+    let mut old = Old::unpack("format-6", KEEPER);
+    old.image.lose("/data/epochs/1000000".as_ref());
+    assert!(matches!(old.migrate(&old.disk()), Err(Error::LostEpoch(Slot(1_000_000)))));
+}
+
+// Bug 785.
+#[test]
+fn the_leader_of_a_confirmed_proof_is_noted_and_that_of_a_doubted_one_is_not() {
+    for (format, is_doubted) in [(4, false), (5, false), (6, false), (6, true)] {
+        let old = Old::unpack(&format!("format-{format}"), KEEPER);
+        let (disk, proofs) = (old.disk(), Path::new("/data/proofs"));
+        if is_doubted {
+            let name = format!("doubted-{}", disk.list(proofs).unwrap()[0]);
+            disk.open(&proofs.join(name), Access::Write).unwrap();
+        }
+        old.migrate(&disk).unwrap();
+        let (store, found) = old.open(&disk).unwrap();
+        let (slot, signer) = found.proofs[0];
+        assert_eq!(store.reader().noted_leader(slot), Some(signer).filter(|_| !is_doubted));
+    }
+}
+
+// Bug 764.
+#[test]
+fn an_old_identity_that_is_put_back_costs_the_log_nothing() {
+    let (old, identity) = (Old::unpack("format-6", KEEPER), Path::new("/data/identity"));
+    let disk = old.disk();
+    old.migrate(&disk).unwrap();
+    let new = disk.machine().image.read(identity).to_vec();
+    disk.machine().image.edit(identity, |bytes| *bytes = old.image.read(identity).to_vec());
+    assert!(matches!(old.migrate(&disk), Err(Error::MixedFormats(_))));
+    disk.machine().image.edit(identity, |bytes| *bytes = new);
+    old.assert_whole(&disk);
+}
+
+// Bug 764.
+#[test]
+fn an_old_identity_alone_is_not_taken_for_an_empty_folder() {
+    let mut old = Old::unpack("format-6", KEEPER);
+    let others = old.image.files().into_keys().filter(|it| !it.ends_with("identity"));
+    others.for_each(|file| old.image.lose(&file));
+    assert!(matches!(old.migrate(&old.disk()), Err(Error::DamagedFile(_))));
+}
+
+// Bug 764.
+#[test]
+fn an_operators_own_files_stay_whatever_their_names() {
+    let old = Old::unpack("format-6", KEEPER);
+    let disk = old.disk();
+    for own in ["/data/proofs/README", "/data/chain"].map(Path::new) {
+        disk.open(own, Access::Write).unwrap();
+        old.migrate(&disk).unwrap();
+        assert!(disk.machine().image.files().contains_key(own), "{own:?}");
+    }
+}
+
+// Bug 763.
+#[test]
+fn what_the_old_release_stores_after_an_interruption_comes_over() {
+    let old = Old::unpack("format-6", KEEPER);
+    let (disk, late) = (old.disk(), old.file_of(old.heights[89]));
+    disk.remove(&late).unwrap();
+    disk.machine().history = Some(Vec::new());
+    old.migrate(&disk).unwrap();
+    let history = disk.machine().history.take().unwrap();
+    let is_moving = |it: &Image| it.files().contains_key(Path::new("/data/head"));
+    let disk = FrailDisk::new(history.into_iter().find(is_moving).unwrap());
+    disk.open(&late, Access::Write).unwrap();
+    disk.machine().image.edit(&late, |bytes| *bytes = old.image.read(&late).to_vec());
+    old.migrate(&disk).unwrap();
+    old.assert_whole(&disk);
 }

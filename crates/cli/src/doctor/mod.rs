@@ -125,8 +125,9 @@ fn archive(data_dir: &Path, history: &History) -> Finding {
 }
 
 fn secrets(file: &NodeFile) -> Finding {
-    // A token and a TLS key may be shared with a group; the validator's keys may not.
-    let shared = [&file.api.token_file, &file.api.tls_key_file].into_iter().flatten();
+    // A token, a TLS key and the folder's secret may be shared with a group; the validator's keys may not.
+    let identity = file.data_dir.as_ref().map(|dir| dir.join("identity"));
+    let shared = [&file.api.token_file, &file.api.tls_key_file, &identity].into_iter().flatten();
     let keys = [&file.key_file].into_iter().chain(&file.signing_key_file);
     let secrets = keys.map(|path| (path, 0o077)).chain(shared.map(|path| (path, 0o007)));
     let exposed = secrets.filter(|(path, forbidden)| {

@@ -235,6 +235,11 @@ async fn the_doctor_names_an_exposed_key_and_the_peers_that_do_not_answer() {
     chmod(0o644).unwrap();
     net.at(0, "doctor").says(1, "fix: chmod 600 node-0/node.key");
     chmod(0o600).unwrap();
+    // Bug 824.
+    let identity = net.path("node-0/data/identity");
+    fs::set_permissions(&identity, Permissions::from_mode(0o644)).unwrap();
+    net.at(0, "doctor").says(1, "fix: chmod 600 node-0/data/identity");
+    fs::set_permissions(&identity, Permissions::from_mode(0o600)).unwrap();
     net.at(0, "doctor").says(1, "none of the 2 peers answers");
 
     net.start(1);

@@ -46,7 +46,8 @@ impl OldFolder<'_> {
             let is_barred = barred.contains(&(proof.slot(), proof.signer()));
             Some((proof, of_unknown_leader.is_none() && !is_barred))
         };
-        let proofs = names.iter().filter(|it| it.parse::<u64>().is_ok() || accusation(it).is_some());
+        let proofs =
+            names.iter().filter(|it| it.parse::<u64>().is_ok() || accusation(it).is_some());
         proofs.map(|name| self.document(&dir.join(name), decode)).collect()
     }
 

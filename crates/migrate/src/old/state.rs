@@ -119,7 +119,7 @@ impl OldFolder<'_> {
     /// The latest state. A folder in which damage may have taken a later one is refused.
     pub fn state(&self) -> Result<State> {
         // Every release made these with the folder.
-        for name in ["blocks", "proofs", "epochs"] {
+        for name in STATE_FILES.into_iter().chain(["blocks"]) {
             if !files::has(self.disk, &self.path, name)? {
                 return Err(Error::DamagedFile(self.path.join(name)));
             }

@@ -99,8 +99,8 @@ impl Store {
         _ = writer.log.make_room(Rank::Ordinary, 0, 0);
         writer.apply(&[]);
         // From now on the tail counts as confirmed, so damage to it must not pass for a torn write.
-        let is_head_current = found.synced == end.at
-            || Head { synced: end.at, ..found }.save(&folder).is_ok();
+        let is_head_current =
+            found.synced == end.at || Head { synced: end.at, ..found }.save(&folder).is_ok();
         let is_new = found == Head::default() && tail.is_empty() && is_head_current;
         let writer = Arc::new(Mutex::new(writer));
         Ok((Self { reader, writer, keeper, has_lent_keeper: false, is_new }, recovered))
