@@ -37,3 +37,5 @@ The tests use folders that `cfd07c8`, `d1fd3b9` and `8f3efd57` wrote as real pro
 One of them is killed, and loses power in two ways, before every step of a migration.
 
 A wrong guess: the first test expected a witness of every pruned block. Format 4 kept none.
+
+The count of saves, and leaving out set-aside blocks, lost epochs and the marks on proofs, were mistakes: see bugs 707, 763, 764, 785 and 838.
