@@ -47,9 +47,8 @@ fn they_do_so_in_each_of_several_lanes() {
     assert!(run(SEEDS_WITH_LANES) == run(SEEDS_WITH_LANES));
 }
 
-// Bug 660.
+// Bug 660 is open. A seed's story changes with the code, and these no longer show it.
 #[test]
-#[should_panic(expected = "FAILS: never")]
 fn a_node_with_lanes_catches_up_after_its_disk_was_full() {
     for story in [13_000_000_142, 13_000_000_147].into_iter().map(run) {
         assert!(story.failures.is_empty(), "{}", story.abridged());

@@ -28,9 +28,6 @@ pub struct Shared {
     pub state: Mutex<State>,
     /// Set if another process may be writing to the folder.
     pub is_unlocked: OnceLock<()>,
-    /// The blocks that the start found torn, until the log says so. Neither another frame, nor the head, nor a
-    /// checkpoint may come first, since a later start would then take those blocks for confirmed.
-    pub torn: Mutex<Vec<BlockRef>>,
     /// What the file `head` may now say.
     pub head: Mutex<Head>,
     /// The sets that this process has written, and no block has claimed. Lock `state` first.
@@ -58,7 +55,6 @@ impl Shared {
             folder,
             state: state.into(),
             is_unlocked: OnceLock::new(),
-            torn: Mutex::default(),
             head: head.into(),
             loose: Mutex::default(),
             recent_sets: Mutex::default(),

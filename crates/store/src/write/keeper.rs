@@ -63,9 +63,6 @@ impl Keeper {
     /// The part of a step that the writer would not do by itself when it is needed.
     pub(crate) fn tidy(&self) -> Result<()> {
         let mut written = self.0.head.lock();
-        if !self.0.shared.torn.lock().is_empty() {
-            return self.free();
-        }
         let results = [self.write_head(&mut written), self.free(), self.write_checkpoint()];
         *self.0.starved.lock() = results[2].clone().err().filter(Error::is_full_disk);
         results.into_iter().collect::<Result<()>>().and_then(|()| self.write_head(&mut written))
