@@ -2,7 +2,8 @@
 //!
 //! That is true only once. So the note is removed for good before it is acted on, and a copy of it does not count.
 //! It is the directory `KEY_FILE.launch`, with an empty file and a stamp. The stamp names the key, the cluster, and
-//! that file's inode and time of change, which no program that copies or restores files can reproduce.
+//! that file's inode and time of change, which no program that copies or restores files can reproduce. A snapshot
+//! of the disk can, so the note also names the machine's boot, and in any other it does not vouch for the key.
 //!
 //! The cluster stops being new when any node has a root, perhaps long before another first starts. So that half of
 //! the word is a file which the nodes share, `VALIDATOR_FILE.launch`.
@@ -16,6 +17,12 @@ use kestrel_node::{ClusterId, PublicKey, Slot, Transport};
 
 const MARK: &str = "mark";
 const STAMP: &str = "stamp";
+const BOOT: &str = "boot";
+
+/// Names the time from the machine's start to its end. It is empty where the system does not tell.
+fn boot_id() -> String {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+}
 
 pub struct LaunchNote {
     dir: PathBuf,
@@ -31,7 +38,13 @@ impl LaunchNote {
     pub fn write(&self) -> io::Result<()> {
         fs::create_dir(&self.dir)?;
         fs::write(self.dir.join(MARK), "")?;
+        fs::write(self.dir.join(BOOT), boot_id())?;
         fs::write(self.dir.join(STAMP), self.stamp()?)
+    }
+
+    /// Whether the machine has been running ever since the note was written.
+    pub fn is_of_this_boot(&self) -> bool {
+        fs::read_to_string(self.dir.join(BOOT)).is_ok_and(|it| it == boot_id())
     }
 
     /// Durably removes any note, and returns whether it was the one that was written for this node.

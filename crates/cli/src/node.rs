@@ -29,7 +29,9 @@ pub fn run(args: Args) -> Outcome {
     let mut signals = Signals::catch()?;
     let hangups = signals.catch_hangups()?;
     let file = signals.exit_during(|| NodeFile::read(&args.config))?;
-    let (config, settings) = signals.exit_during(|| Settings::read(&file))?;
+    let (mut config, settings) = signals.exit_during(|| Settings::read(&file))?;
+    let own_key_file = file.spare_key_file.as_ref().unwrap_or(&file.key_file);
+    config.terms_dir = Some(own_key_file.with_added_extension("terms"));
     let (cluster, joins_late) = (config.cluster.id(), config.start_cut.is_some());
     file.log.around(|log| {
         let node = signals.exit_during(|| match config.folder() {
@@ -62,6 +64,7 @@ pub fn run(args: Args) -> Outcome {
 /// Makes the calls that `kestrel init` has left for the first process, or says that a floor is needed.
 async fn launch(node: &Transport, note: &LaunchNote, is_new_cluster: bool) -> Result<()> {
     let advice = || format!("cannot use up {}; remove it", note.path().display());
+    let is_new_key = note.is_of_this_boot();
     let (is_launch, status) = (note.take().with_context(advice)?, node.status().await?);
     if is_launch
         && is_new_cluster
@@ -71,7 +74,7 @@ async fn launch(node: &Transport, note: &LaunchNote, is_new_cluster: bool) -> Re
         node.set_last_root(None).await?;
     }
     // An engine that opens the slots gives the floor itself.
-    if is_launch && status.schedule == ScheduleKind::Clock {
+    if is_launch && is_new_key && status.schedule == ScheduleKind::Clock {
         node.allow_signing_from(Slot(0)).await?;
     } else if status.stake > 0 {
         tracing::info!(

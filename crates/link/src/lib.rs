@@ -34,4 +34,4 @@ pub mod votes;
 pub mod wire;
 
 pub use link::{Change, Identity, Link, SWEEP_PERIOD};
-pub use moves::Twin;
+pub use moves::{PeersTime, Twin};

@@ -19,7 +19,7 @@ use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::{Outputs, Transmit};
 use crate::io::run::Parcel;
-use crate::moves::{Moves, Twin};
+use crate::moves::{Moves, PeersTime, Twin};
 use crate::paths::Paths;
 use crate::paths::report::PathReport;
 use crate::peers::Peers;
@@ -202,6 +202,11 @@ impl Link {
     /// Tells the members from now on that this node is at `address`, wherever it is listed (M1). `None` ends that.
     pub fn announce_address(&mut self, address: Option<SocketAddr>) {
         self.moves.announce(&self.env, address);
+    }
+
+    /// Asks the other members for the time during the next seconds, and returns what they have told so far.
+    pub fn compare_clocks(&mut self) -> PeersTime {
+        self.moves.compare_clocks(&self.env, &self.out)
     }
 
     /// Where the members should reach this node: at the address that it announces, or else at its listed one.

@@ -87,6 +87,9 @@ pub struct Config {
     /// A spare leads within two slots of a takeover, with nothing to catch up on. It is off because a validator's
     /// first host must start as the validator. Set it on every further host. See `journal/hot-spare.md`.
     pub spare_key: Option<SecretKey>,
+    /// The directory in which the node records takeovers, so that a wiped or restored data folder cannot undo one.
+    /// It is made at the first, and is by default `DATA_DIR.terms`. Give each host its own.
+    pub terms_dir: Option<PathBuf>,
     /// Where blocks are kept. [`Node::format`](crate::Node::format) makes it, and only one node can have it open.
     /// It is empty if there is no ledger.
     pub data_dir: PathBuf,
@@ -190,6 +193,7 @@ impl Config {
             key,
             signer: None,
             spare_key: None,
+            terms_dir: None,
             data_dir: data_dir.into(),
             bind: None,
             public_address: None,

@@ -41,6 +41,11 @@ pub enum StartError {
     #[error("the spare key is a validator's key; give the spare one of its own (`kestrel keygen`)")]
     SpareKeyInUse,
     #[error(
+        "this host's record of terms says that another host has taken over, and without a ledger it cannot \
+         stand by; if every other host is off for good, remove KEY_FILE.terms (Config::terms_dir)"
+    )]
+    HandedOver,
+    #[error(
         "public_address is {0}, to which nobody can send; give the IP address and port at which \
          the other validators reach this node"
     )]

@@ -80,6 +80,7 @@ mod reply;
 pub mod rig;
 mod serving;
 mod signer;
+mod stamp;
 mod start;
 mod stats;
 mod status;
@@ -109,8 +110,8 @@ pub use files::{
 pub use hook::{Hook, Wire};
 pub use kestrel_protocol::{
     self as protocol, BlockInfo, Cluster, EpochSpec, Event, FeedPolicy, FeedStatus, HeldProof,
-    MAX_VOTE_BYTES, NotCurrent, NotReady, PathReport, PeerTable, ScheduleKind, SignerFault, Term,
-    Time, Topic, Validator, ValidatorFile, VoteError,
+    MAX_VOTE_BYTES, NotCurrent, NotReady, PathReport, PeerTable, PeersTime, ScheduleKind,
+    SignerFault, Term, Time, Topic, Validator, ValidatorFile, VoteError,
 };
 pub use kestrel_shred::{
     self as shred, BlockId, BlockRef, ClusterId, EquivocationProof, Lane, Lanes, PublicKey,
@@ -125,6 +126,7 @@ pub use node::{Node, RootOutcome};
 pub use pollster::block_on;
 pub use serving::{BlockRequest, BlockRequests, MAX_OPEN_BLOCK_REQUESTS};
 pub use signer::{Fencing, PendingSignature, Signer};
+pub use stamp::{replace_stamped, stamp_of};
 pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, OutcomeStats, Stats};
 pub use status::{Fork, Forks, LaneStatus, Status, UNSERVED_ADVICE};
 pub use takeover::{TakeoverError, Ticket};

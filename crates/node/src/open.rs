@@ -12,12 +12,13 @@ use crate::client::numbering::blocks_of;
 use crate::config::{Config, Start, StartCut};
 use crate::error::{Error, StartError};
 use crate::files::sync_file_system;
-use crate::takeover::HostKeys;
+use crate::takeover::{HostKeys, Tenure};
 
 /// A node that has no socket or threads yet.
 pub(crate) struct Opened {
     pub(crate) store: Store,
     pub(crate) protocol: Protocol,
+    pub(crate) tenure: Tenure,
 }
 
 /// Opens the node that `config` describes, as the validator `key`. `read_clock` gives the monotonic
@@ -57,7 +58,7 @@ pub(crate) fn open(
     let (now, wall) = read_clock();
     let cluster = Arc::new(config.cluster.clone().with_wall_offset(wall));
     let host = HostKeys::new(config, key);
-    let identity = Identity { keys: host.in_term(None), seed };
+    let identity = Identity { keys: host.first(), seed };
     let stored_fill = recovered.instructions.fill_from;
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
     if !store.is_new() {
@@ -67,7 +68,11 @@ pub(crate) fn open(
     if host.spare_key().is_some_and(is_taken) {
         return Err(StartError::SpareKeyInUse);
     }
-    protocol.change_keys(now, host.in_term(protocol.term()));
+    let tenure = Tenure::open(config, host, protocol.term(), now);
+    protocol.change_keys(now, tenure.keys());
+    if let Some(term) = tenure.term().filter(|&it| Some(it) != protocol.term()) {
+        protocol.record_term(term);
+    }
 
     store.keep_reserve(protocol.cluster().largest_block_bytes());
     protocol.declare_link(config.link_mbit);
@@ -88,7 +93,7 @@ pub(crate) fn open(
         join_late(&mut protocol, &store.reader(), now, &cut, epoch, fill_from)
             .map_err(StartError::Start)?;
     }
-    Ok(Opened { store, protocol })
+    Ok(Opened { store, protocol, tenure })
 }
 
 pub(crate) fn set_feed_policy(protocol: &mut Protocol, policy: FeedPolicy) {

@@ -170,7 +170,7 @@ impl SteppedNode {
         wall: WallOffset,
     ) -> Result<(Node, Self), StartError> {
         let key = config.validator_key();
-        let Opened { mut store, protocol, .. } =
+        let Opened { mut store, protocol, tenure } =
             open(&config, key, seed, compute.clone(), || (now, wall))?;
         let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
         let (write_sender, writes) = crossbeam_channel::unbounded();
@@ -181,10 +181,10 @@ impl SteppedNode {
         let (client_reads, reads, archive_reads) = Reads::new();
         let (alive, running) = watch::channel(());
         let address = watch::channel(NO_ADDRESS).1;
-        let (signing, signer_queue) = Signing::new(&config, key, mailer.clone());
+        let (signing, signer_queue) = Signing::new(&config, tenure, mailer.clone());
         let transport = Transport::new(
             &config,
-            signing.host.clone(),
+            signing.tenure.host.clone(),
             address,
             mailer.clone(),
             Some(client_reads.clone()),

@@ -16,7 +16,7 @@ use crate::client::mailbox::Mailer;
 use crate::config::Config;
 use crate::layers::Layers;
 use crate::reply::Reply;
-use crate::takeover::HostKeys;
+use crate::takeover::{Tenure, TermCommand, Warrant};
 
 /// The most requests that may wait for the signer's thread. The largest block makes 257 with the
 /// default coding rule.
@@ -68,9 +68,14 @@ pub trait Signer: Send + Sync {
     ///
     /// Refuse unless the `claim` has a higher number than the latest term, or is that term. Before you answer, make it
     /// durable that only the claim's holder is signed for. Answer with the claim, its floor raised above every slot
-    /// that has been signed.
+    /// that has been signed. Refuse too if the old host may have another signer than this one.
     fn begin_term(&self, _claim: Term) -> Option<Fencing> {
         None
+    }
+
+    /// Like [`Self::begin_term`], when the old host has handed over or is off, so that it does not matter whose signer it had.
+    fn adopt_term(&self, claim: Term) -> Option<Fencing> {
+        self.begin_term(claim)
     }
 
     /// Takes a function to call with the latest term, now and whenever another begins. That is how a node learns that
@@ -158,7 +163,7 @@ impl fmt::Debug for PendingSignature {
 
 /// The packet thread's end of the way to the signer. No method waits.
 pub(crate) struct Signing {
-    pub(crate) host: Arc<HostKeys>,
+    pub(crate) tenure: Tenure,
     /// Why nothing more is signed in this term.
     pub(crate) stopped_by: Option<SignerFault>,
     signer: Arc<dyn Signer>,
@@ -169,18 +174,23 @@ pub(crate) struct Signing {
 }
 
 impl Signing {
-    /// Whatever the signer of the validator `key` says is posted to `mailer`.
-    pub(crate) fn new(config: &Config, key: PublicKey, mailer: Mailer) -> (Self, SignerQueue) {
-        let (signer, host) = (config.signer(), Arc::new(HostKeys::new(config, key)));
+    /// Whatever the signer says is posted to `mailer`.
+    pub(crate) fn new(config: &Config, tenure: Tenure, mailer: Mailer) -> (Self, SignerQueue) {
+        let signer = config.signer();
         let report = Arc::new(mailer.for_signer());
         if config.folder().is_ok() {
             signer.report_terms(Box::new(move |term| {
-                mailer.send_now(LedgerCommand::EnterTerm(term, Reply::new().0).into())
+                let (warrant, reply) = (Warrant::Signer, Reply::new().0);
+                let enter = TermCommand::Enter { term, warrant, gives_floor: false, reply };
+                mailer.send_now(LedgerCommand::Term(enter).into())
             }));
         }
         let (queue, requests) = crossbeam_channel::unbounded();
         let other_end = SignerQueue { signer: signer.clone(), requests };
-        (Self { host, stopped_by: None, signer, queue, report, blocks: BTreeMap::new() }, other_end)
+        (
+            Self { tenure, stopped_by: None, signer, queue, report, blocks: BTreeMap::new() },
+            other_end,
+        )
     }
 
     /// Returns the signature, if the signer gives it at once. Otherwise the answer is reported later.

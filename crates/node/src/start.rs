@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::{io, thread};
 
-use kestrel_protocol::{Identity, NodeKeys, Standalone, Uncached, is_unicast};
+use kestrel_protocol::{Identity, Standalone, Uncached, is_unicast};
 use kestrel_shred::PublicKey;
 use tokio::sync::watch;
 
@@ -28,6 +28,7 @@ use crate::node::Node;
 use crate::open::{Opened, open};
 use crate::serving::Serving;
 use crate::signer::Signing;
+use crate::takeover::{HostKeys, Tenure};
 use crate::transport::Transport;
 use crate::workers::WorkerPool;
 
@@ -55,7 +56,7 @@ fn with_ledger(mut config: Config) -> Result<Node, StartError> {
     closing::wait_for(config.folder()?);
     let (key, mut clock) = (config.validator_key(), Clock::new(config.clock_offset.take()));
     let (seed, compute) = (u64::from_le_bytes(files::random()), Arc::new(Uncached));
-    let Opened { store, mut protocol } =
+    let Opened { store, mut protocol, tenure } =
         open(&config, key, seed, compute.clone(), || (clock.now(), clock.wall_offset()))?;
 
     let (upstreams, trusted) = (config.upstreams.clone(), config.trusted_upstreams.clone());
@@ -67,7 +68,7 @@ fn with_ledger(mut config: Config) -> Result<Node, StartError> {
         history: config.history.take(),
         largest_block: LargestBlock::of(protocol.cluster()),
     };
-    let transport = launch(config, key, clock, Layers::Full(protocol.into()), |mailer| {
+    let transport = launch(config, tenure, clock, Layers::Full(protocol.into()), |mailer| {
         let report = move |result| mailer.post(Mail::Disk(result));
         let disk = DiskThreads::start(store, compute, options, report)?;
         Ok(Backing::Ledger { disk: disk.into(), resolver: resolver.into() })
@@ -81,14 +82,17 @@ fn without_ledger(mut config: Config) -> Result<Transport, StartError> {
     }
     kestrel_shred::warm_up();
     let (key, mut clock) = (config.validator_key(), Clock::new(config.clock_offset.take()));
-    let keys = NodeKeys { key, transport_key: config.key.clone() };
-    let identity = Identity { keys, seed: u64::from_le_bytes(files::random()) };
     let now = clock.now();
+    let tenure = Tenure::open(&config, HostKeys::new(&config, key), None, now);
+    if !tenure.is_validator() {
+        return Err(StartError::HandedOver);
+    }
+    let identity = Identity { keys: tenure.keys(), seed: u64::from_le_bytes(files::random()) };
     let cluster = Arc::new(config.cluster.clone().with_wall_offset(clock.wall_offset()));
     let mut alone =
         Standalone::new(cluster.clone(), identity, Arc::new(Uncached), now, config.memory_bytes);
     alone.link_mut().declare_link(config.link_mbit);
-    launch(config, key, clock, Layers::Transport(alone.into()), |mailer| {
+    launch(config, tenure, clock, Layers::Transport(alone.into()), |mailer| {
         Serving::start(&cluster, move |reply| mailer.post(Mail::Served(reply))).map(Backing::Memory)
     })
 }
@@ -96,20 +100,20 @@ fn without_ledger(mut config: Config) -> Result<Transport, StartError> {
 /// Binds the socket, has `back` start the threads behind the layers, and starts the packet thread.
 fn launch(
     mut config: Config,
-    key: PublicKey,
+    tenure: Tenure,
     mut clock: Clock,
     mut layers: Layers,
     back: impl FnOnce(Mailer) -> io::Result<Backing>,
 ) -> Result<Transport, StartError> {
-    let own_key = config.spare_key.as_ref().map_or(key, |it| it.public());
+    let own_key = tenure.host.first().key;
     let listed = default_bind(layers.cluster(), &own_key, clock.now());
     let listener = listen(&config, own_key, listed)?;
     layers.announce_address(config.public_address);
     let (address, socket) = (listener.watch_address(), listener.socket.clone());
 
     let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
-    let (signing, signer_queue) = Signing::new(&config, key, mailer.clone());
-    let host = signing.host.clone();
+    let (signing, signer_queue) = Signing::new(&config, tenure, mailer.clone());
+    let host = signing.tenure.host.clone();
     if config.signer.is_some() {
         signer_queue.start().map_err(StartError::Threads)?;
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BadCluster, BlockInfo, Cluster, EpochSpec, PeerTable, RootError, SignerFault, Topic,
+    BadCluster, BlockInfo, Cluster, EpochSpec, PeerTable, PeersTime, RootError, SignerFault, Topic,
 };
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 use tokio::sync::watch;
@@ -131,6 +131,12 @@ impl Transport {
     /// this key to publish, from a record of your own. So 0 is right only for a key that has never signed.
     pub async fn allow_signing_from(&self, lowest: Slot) -> Result<(), Error> {
         self.mailer().call(|reply| Command::AllowSigningFrom(lowest, reply)).await
+    }
+
+    /// Asks the other members for the time during the next 2 s or more, and returns what they have told so far. Call it
+    /// again until enough are heard. A floor that is taken from this node's clock alone is false if that is behind.
+    pub async fn compare_clocks(&self) -> Result<PeersTime, Error> {
+        self.mailer().call(Command::CompareClocks).await
     }
 
     /// Publishes a whole block, as [`Self::begin_block`] and a [`Publisher`] would.

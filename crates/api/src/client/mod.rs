@@ -29,7 +29,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use kestrel_node::{Block, Delivery, Topic};
-use kestrel_protocol::{BlockInfo, EpochSpec, HeldProof, PeerTable, Term};
+use kestrel_protocol::{BlockInfo, EpochSpec, HeldProof, PeerTable, PeersTime, Term, Time};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 use tokio::net::lookup_host;
 use tokio::sync::mpsc;
@@ -397,6 +397,12 @@ impl Client {
         self.stub().allow_signing_from(request).await.map(drop)
     }
 
+    /// Has the node ask the other members for the time, and returns what they have told so far.
+    pub async fn compare_clocks(&self) -> Result<PeersTime, Status> {
+        let told = self.stub().compare_clocks(self.request(proto::Nothing {})).await?.into_inner();
+        Ok(PeersTime { time: Time(told.unix_nanos), heard_share: told.heard_share })
+    }
+
     /// Becomes the signer of a node that does not hold the signing key of its validator, `key`.
     pub async fn sign_for(&self, key: PublicKey) -> Result<SignRequests, Status> {
         self.sign_since(key, SystemTime::now(), false).await
@@ -430,7 +436,7 @@ impl Client {
     async fn sign(&self, first: proto::SignerMessage) -> Result<SignRequests, Status> {
         let (answers, messages) = SignRequests::messages(first);
         let requests = self.stub().sign(self.request(messages)).await?.into_inner();
-        Ok(SignRequests { requests, answers })
+        Ok(SignRequests { requests, answers, old_host_has_stopped: false })
     }
 
     /// A spare's bid to be the validator, for [`Self::take_over`]. Making one changes nothing.
@@ -447,6 +453,13 @@ impl Client {
     /// the old host's [answer](Self::hand_over) to that.
     pub async fn take_over(&self, ticket: proto::Ticket) -> Result<Term, Status> {
         self.stub().take_over(self.request(ticket)).await?.into_inner().try_into()
+    }
+
+    /// Makes the spare whose `bid` this is the validator, on your word that every other host stands by or stays off,
+    /// and that the key has never signed `floor` or a later slot.
+    pub async fn force_take_over(&self, bid: proto::Ticket, floor: Slot) -> Result<Term, Status> {
+        let request = proto::ForceTakeOverRequest { bid: Some(bid), floor: Some(floor.0) };
+        self.stub().force_take_over(self.request(request)).await?.into_inner().try_into()
     }
 
     /// The completed blocks above the root.

@@ -148,6 +148,7 @@ impl Votes {
 /// A node's requests for signatures, and the way to answer them.
 #[derive(Debug)]
 pub struct SignRequests {
+    pub(super) old_host_has_stopped: bool,
     pub(super) requests: Streaming<proto::SignRequest>,
     pub(super) answers: mpsc::Sender<signer_message::Part>,
 }
@@ -197,12 +198,18 @@ impl SignRequests {
     pub async fn next_task(&mut self) -> Result<SignerTask, Status> {
         let request = self.requests.message().await?.ok_or_else(ended)?;
         if let Some(claim) = request.claim {
+            self.old_host_has_stopped = request.old_host_has_stopped;
             return claim.try_into().map(SignerTask::Claim);
         }
         let spare_key = Some(&request.spare_key).filter(|it| !it.is_empty());
         let spare_key =
             spare_key.map(|it| crate::convert::name("spare_key", it).map(PublicKey)).transpose()?;
         Ok(SignerTask::Sign(request.try_into()?, spare_key))
+    }
+
+    /// Whether the latest claim says that the old host has handed over, or is off.
+    pub fn old_host_has_stopped(&self) -> bool {
+        self.old_host_has_stopped
     }
 
     /// Answers the oldest open claim with the term that has begun, or with the reason for refusing it.
@@ -223,6 +230,7 @@ pub enum SignerTask {
     /// To sign, for the host with this spare key. Once a term has begun, sign only for its holder.
     Sign(SignRequest, Option<PublicKey>),
     /// To begin this term. Refuse unless it has a higher number than the latest, or is the latest.
+    /// Unless the [old host has stopped](SignRequests::old_host_has_stopped), refuse too if that may have another signer.
     Claim(Term),
 }
 

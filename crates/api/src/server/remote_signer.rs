@@ -60,7 +60,7 @@ type ClaimReplier = oneshot::Sender<Result<Term, String>>;
 struct Client {
     requests: mpsc::Sender<PendingSignature>,
     /// It is `None` unless the client keeps terms.
-    claims: Option<mpsc::Sender<(Term, ClaimReplier)>>,
+    claims: Option<mpsc::Sender<(proto::SignRequest, ClaimReplier)>>,
     started_unix_nanos: u64,
 }
 
@@ -72,6 +72,24 @@ impl RemoteSigner {
 
     fn client(&self) -> MutexGuard<'_, Option<Client>> {
         self.client.lock().expect("no holder panics")
+    }
+
+    fn claim(&self, term: Term, old_host_has_stopped: bool) -> Option<Fencing> {
+        let claims = match self.client().clone().filter(|it| !it.requests.is_closed()) {
+            Some(client) => Some(client.claims?),
+            None => None,
+        };
+        let claim = proto::SignRequest {
+            claim: Some(term.into()),
+            old_host_has_stopped,
+            ..Default::default()
+        };
+        Some(Box::pin(async move {
+            let (replier, reply) = oneshot::channel();
+            let gone = "it is not connected; start `kestrel sign` for this node, and try again";
+            claims.ok_or(gone)?.send((claim, replier)).await.or(Err(gone))?;
+            reply.await.or(Err(gone))?
+        }))
     }
 
     /// Makes the sender of `messages` the signer, if it has the validator's key.
@@ -126,16 +144,11 @@ impl Signer for RemoteSigner {
     }
 
     fn begin_term(&self, claim: Term) -> Option<Fencing> {
-        let claims = match self.client().clone().filter(|it| !it.requests.is_closed()) {
-            Some(client) => Some(client.claims?),
-            None => None,
-        };
-        Some(Box::pin(async move {
-            let (replier, reply) = oneshot::channel();
-            let gone = "it is not connected; start `kestrel sign` for this node, and try again";
-            claims.ok_or(gone)?.send((claim, replier)).await.or(Err(gone))?;
-            reply.await.or(Err(gone))?
-        }))
+        self.claim(claim, false)
+    }
+
+    fn adopt_term(&self, claim: Term) -> Option<Fencing> {
+        self.claim(claim, true)
     }
 
     fn report_terms(&self, report: Report) {
@@ -159,7 +172,7 @@ pub(super) struct Call {
     requests: mpsc::Receiver<PendingSignature>,
     /// At most the sets of the blocks that the node is publishing.
     unanswered: BTreeMap<SetId, PendingSignature>,
-    claims: mpsc::Receiver<(Term, ClaimReplier)>,
+    claims: mpsc::Receiver<(proto::SignRequest, ClaimReplier)>,
     /// The claims that have been sent and not answered, in order.
     open_claims: VecDeque<ClaimReplier>,
     reporter: TermReporter,
@@ -216,8 +229,7 @@ impl Call {
                 }
                 Some((claim, replier)) = self.claims.recv() => {
                     self.open_claims.push_back(replier);
-                    let claim = Some(claim.into());
-                    return Ok(Some(proto::SignRequest { claim, ..Default::default() }));
+                    return Ok(Some(claim));
                 }
             }
         }

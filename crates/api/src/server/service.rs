@@ -307,6 +307,15 @@ impl Turbine for Service {
         Ok(Response::new(proto::Nothing {}))
     }
 
+    async fn compare_clocks(&self, request: Request<proto::Nothing>) -> Answer<proto::PeersTime> {
+        self.change(request)?;
+        let told = self.node.compare_clocks().await.map_err(refusal)?;
+        Ok(Response::new(proto::PeersTime {
+            unix_nanos: told.time.0,
+            heard_share: told.heard_share,
+        }))
+    }
+
     async fn sign(
         &self,
         request: Request<Streaming<proto::SignerMessage>>,
@@ -335,6 +344,17 @@ impl Turbine for Service {
     async fn take_over(&self, request: Request<proto::Ticket>) -> Answer<proto::Term> {
         let ticket = Ticket(self.change(request)?.ticket.into());
         Ok(Response::new(self.ledger(None)?.take_over(&ticket).await.map_err(refusal)?.into()))
+    }
+
+    async fn force_take_over(
+        &self,
+        request: Request<proto::ForceTakeOverRequest>,
+    ) -> Answer<proto::Term> {
+        let proto::ForceTakeOverRequest { bid, floor } = self.change(request)?;
+        let floor = floor.ok_or_else(|| Status::invalid_argument("`floor` is required"))?;
+        let bid = Ticket(bid.unwrap_or_default().ticket.into());
+        let term = self.ledger(None)?.force_take_over(&bid, Slot(floor)).await;
+        Ok(Response::new(term.map_err(refusal)?.into()))
     }
 
     async fn list_forks(

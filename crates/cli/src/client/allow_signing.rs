@@ -1,10 +1,11 @@
 //! `kestrel allow-signing`.
 
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Result, ensure};
 use kestrel_api::client::NodeStatus;
+use kestrel_api::{Client, Status};
 use kestrel_shred::Slot;
 
 use super::Connection;
@@ -19,9 +20,10 @@ pub struct Args {
     /// The slot after the last that the key may have signed; 0 if it has never signed.
     #[arg(required_unless_present = "now")]
     slot: Option<u64>,
-    // It spares the operator a look at another node. It is off because a clock that is behind then gives a false
-    // floor. Use it by hand, after checking the clock. See journal/format-and-floor.md.
-    /// Take the next slot by the node's clock. You promise that this clock is right, and was not ahead before.
+    // It spares the operator a look at another node. It is off because it gives a false floor if the node's clock was
+    // ahead when it last signed. Use it by hand. See journal/format-and-floor.md.
+    /// Take the next slot by the node's clock or its peers', whichever is later. You promise that the node's clock
+    /// was not ahead before.
     #[arg(long, conflicts_with = "slot")]
     now: bool,
     /// Give the floor although it is over an hour ahead. A floor never falls.
@@ -34,21 +36,57 @@ pub struct Args {
 /// A floor that is further ahead than this is more likely mistyped than meant.
 const FAR_AHEAD: Duration = Duration::from_secs(3600);
 
+/// How long `--now` waits for the time of two thirds of the other validators' stake, and then for that of one third.
+const WAIT_FOR_MOST: Duration = Duration::from_secs(1);
+const WAIT_FOR_SOME: Duration = Duration::from_secs(10);
+
 pub async fn run(args: Args) -> Outcome {
     let client = args.node.open().await?;
     let status = client.status().await?;
-    let clock = (!status.slots_follow_consensus).then_some(status.clock);
-    let floor = (args.slot.map(Slot).or(clock.map(|it| it.next_after(status.now))))
-        .context("slots follow consensus, so no clock tells the floor: give the slot")?;
-    ensure!(
-        args.far_ahead || clock.is_none_or(|it| floor <= it.next_after(status.now + FAR_AHEAD)),
-        "slot {floor} is over an hour ahead by the node's clock, and a floor never falls: check \
-         both, and add --far-ahead if you mean it"
-    );
+    let floor = match args.slot {
+        Some(slot) => Slot(slot),
+        None => next_slot(&client, &status).await?,
+    };
+    check_distance(&status, floor, args.far_ahead)?;
     client.allow_signing_from(floor).await?;
     let in_force = client.status().await?.signing_floor.unwrap_or(floor);
     confirm!("the node may sign from slot {in_force} on");
     Ok(ExitCode::SUCCESS)
+}
+
+/// The next slot by the latest of the node's clock and its peers'.
+async fn next_slot(client: &Client, status: &NodeStatus) -> Result<Slot> {
+    ensure!(
+        !status.slots_follow_consensus,
+        "slots follow consensus, so no clock tells the floor: give the slot"
+    );
+    let began = Instant::now();
+    loop {
+        let (waited, peers) = (began.elapsed(), client.compare_clocks().await?);
+        let enough = if waited < WAIT_FOR_MOST { 2.0 / 3.0 } else { 1.0 / 3.0 };
+        if peers.heard_share >= enough {
+            return Ok(status.clock.next_after(peers.time));
+        }
+        if waited >= WAIT_FOR_SOME {
+            Err(Status::failed_precondition(
+                "under a third of the other validators' stake has told the node the time, so its clock \
+                 cannot be checked: try again when they answer, or give the slot",
+            ))?;
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Refuses a floor that is far ahead, unless it `is_meant`.
+pub(super) fn check_distance(status: &NodeStatus, floor: Slot, is_meant: bool) -> Result<()> {
+    ensure!(
+        is_meant
+            || status.slots_follow_consensus
+            || floor <= status.clock.next_after(status.now + FAR_AHEAD),
+        "slot {floor} is over an hour ahead by the node's clock, and a floor never falls: check \
+         both, and add --far-ahead if you mean it"
+    );
+    Ok(())
 }
 
 /// What the node signs, for `kestrel status`.

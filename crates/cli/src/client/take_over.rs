@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use kestrel_api::{Client, Target};
+use kestrel_shred::Slot;
 
 use super::{Connection, Deadline, NotConnected, allow_signing, target};
 use crate::Outcome;
@@ -14,6 +15,7 @@ use crate::config::{NodeFile, read, read_token};
 ///
 /// If the hosts share a signer, that fences the old host, which may be dead or cut off. Otherwise the old host
 /// must hand over, so name it with --from or --from-api. If the command is interrupted, run it again.
+/// If no host is left that could hand over, use --force.
 #[derive(clap::Args)]
 pub struct Args {
     /// The config of the node that is to hand over.
@@ -28,6 +30,16 @@ pub struct Args {
     /// Use TLS to that node, and trust this PEM certificate.
     #[arg(long, value_name = "FILE", requires = "from_api")]
     from_ca_file: Option<PathBuf>,
+    /// Take over although no host hands over and no signer fences. You promise that every other host stands by or
+    /// stays off. If that or --floor is false, a slot can be signed twice.
+    #[arg(long, requires = "floor", conflicts_with_all = ["from", "from_api"])]
+    force: bool,
+    /// With --force: the slot after the last that any host may have signed.
+    #[arg(long, value_name = "SLOT", requires = "force")]
+    floor: Option<u64>,
+    /// Give that floor although it is over an hour ahead. A floor never falls.
+    #[arg(long, requires = "force")]
+    far_ahead: bool,
     /// Give up if a node or the signer has not answered after this long.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
@@ -47,7 +59,13 @@ async fn take_over(args: &Args) -> Result<()> {
         let old = Client::connect(&old).await.context(NotConnected)?;
         ticket = old.hand_over(ticket).await.context("the old host has not handed over")?;
     }
-    let term = spare.take_over(ticket).await?.number;
+    let term = match args.floor.map(Slot) {
+        Some(floor) => {
+            allow_signing::check_distance(&spare.status().await?, floor, args.far_ahead)?;
+            spare.force_take_over(ticket, floor).await?.number
+        }
+        None => spare.take_over(ticket).await?.number,
+    };
     let signs = allow_signing::describe(&spare.status().await?);
     confirm!("the node is the validator, in term {term}, and signs {signs}");
     Ok(())

@@ -5,12 +5,14 @@ use std::process::Command;
 use std::time::Duration;
 
 use kestrel_api::{Client, Code};
-use kestrel_node::{NotReady, Slot};
+use kestrel_node::{
+    Config, NotReady, Slot, Transport, ValidatorFile, read_key_file, read_validator_file,
+};
 use rustix::process::Signal;
 
 use crate::devnet::{Devnet, Ran, eventually, publish};
 
-fn copy(net: &Devnet, from: &str, to: &str) {
+pub fn copy(net: &Devnet, from: &str, to: &str) {
     _ = fs::remove_dir_all(net.path(to));
     Ran::of(Command::new("cp").arg("-a").args([net.path(from), net.path(to)])).ok();
 }
@@ -84,6 +86,32 @@ async fn a_backup_from_before_the_first_start_does_not_launch_again() {
     relive_a_slot(net, |net| copy(net, "backup", "node-0")).await;
 }
 
+// Bug 701.
+#[tokio::test]
+async fn a_launch_note_that_a_snapshot_has_brought_into_another_boot_gives_no_floor() {
+    let mut net = Devnet::init(1, 0);
+    net.write("node-0/node.key.launch/boot", "an earlier one");
+    assert_eq!(start(&mut net).await.status().await.unwrap().signing_floor, None);
+}
+
+// Bug 701.
+#[tokio::test]
+async fn the_floor_of_now_goes_by_the_peers_if_the_nodes_clock_is_behind_and_needs_them() {
+    let mut net = Devnet::init(2, 0);
+    net.start(0);
+    let client = net.up(0).await;
+    net.at(0, "allow-signing --now").says(1, "or give the slot");
+
+    let cluster = read_validator_file(&net.path("validators.toml")).unwrap();
+    let key = read_key_file(&net.path("node-1/node.key")).unwrap();
+    let mut config = Config::without_ledger(cluster, key);
+    config.clock_offset = Some(Box::new(|| 1_000_000));
+    let peer = Transport::start(config).unwrap();
+    let true_slot = peer.status().await.unwrap().slot;
+    net.at(0, "allow-signing --now").ok();
+    assert!(client.status().await.unwrap().signing_floor > true_slot);
+}
+
 /// Kills a signer when the test ends.
 struct Signer(std::process::Child);
 
@@ -119,6 +147,12 @@ async fn a_restored_backup_signs_no_view_twice_with_or_without_a_remote_signer()
             net.signal(0, Signal::TERM);
         }
         copy(&net, "backup", "node-0");
+        if !signers.is_empty() {
+            // The signer starts only on the operator's word, which here is false.
+            let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+            let key = file.validators[0].key;
+            net.write(&format!("node-0/signing.key.slots/{key}/{}", file.cluster), "1\n");
+        }
         let (client, _signer) = open(&mut net, Slot(2)).await;
         net.at(0, "allow-signing --now").says(2, "give the slot");
         assert_refused(&net, &client, Slot(2)).await;

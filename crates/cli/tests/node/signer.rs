@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use kestrel_api::client::made_no_block;
@@ -214,6 +214,32 @@ async fn a_signer_refuses_a_record_that_is_empty_or_cut_short_until_it_is_writte
     pair.net.write("node-0/signing.key.signed", "125\n");
     let _signer = pair.start_signer(0).await;
     pair.publish(126, 0).await.unwrap();
+}
+
+// Bug 703. The backups are of a new key, of the operator's line, and twice of a running signer's.
+#[tokio::test]
+async fn a_signer_refuses_restored_records_until_it_is_told_the_highest_slot() {
+    let pair = Pair::launch().await;
+    let shell = |line| {
+        Ran::of(Command::new("sh").args(["-c", line]).current_dir(pair.net.path("node-0"))).ok()
+    };
+    let shared = format!("node-0/signing.key.slots/{}/{}", pair.key(0), pair.file.cluster);
+    let afresh = "rm -r signing.key* && cp -a backup/* .";
+    let back_up = "rm -rf backup && mkdir backup && cp -a signing.key* backup";
+    let without_times = "rm -r signing.key* && cp -r backup/* .";
+    for (slot, restore) in [(1, afresh), (2, afresh), (3, without_times), (4, "cp -r backup/* .")] {
+        shell(back_up);
+        let signer = pair.start_signer(0).await;
+        if slot > 2 {
+            shell(back_up);
+        }
+        pair.publish(slot, 0).await.unwrap();
+        drop(signer);
+        pair.await_signer(0, false).await;
+        shell(restore);
+        assert_refuses(&pair, &pair.sign_command(0), "records are a copy").await;
+        pair.net.write(&shared, format!("{slot}\n"));
+    }
 }
 
 #[tokio::test]

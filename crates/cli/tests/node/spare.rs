@@ -10,6 +10,7 @@ use kestrel_node::{BlockRef, Lane, PublicKey, Slot, ValidatorFile};
 use rustix::process::Signal;
 
 use crate::devnet::*;
+use crate::floors::copy;
 use crate::signer::Signer;
 
 /// Validator 0's first host, and its two spares. Nodes 1 and 2 are other validators.
@@ -75,12 +76,36 @@ impl Hosts {
         self.net.borrow_mut().signal(node, Signal::KILL);
     }
 
+    async fn wipe(&self, host: u16) {
+        self.kill(host);
+        std::fs::remove_dir_all(self.net.borrow().path(&format!("node-{host}/data"))).unwrap();
+        self.at(host, "format").ok();
+        self.start(host).await;
+    }
+
+    /// Copies the signing key and its records to `folder`, and says there that slot 5 is the highest.
+    fn copy_key(&self, folder: &str, keeps_term: bool) {
+        let net = self.net.borrow();
+        std::fs::create_dir(net.path(folder)).unwrap();
+        for name in ["signing.key", "signing.key.slots"] {
+            copy(&net, &format!("node-0/{name}"), &format!("{folder}/{name}"));
+        }
+        let shared = format!("{folder}/signing.key.slots/{}/{}", self.key(), self.file.cluster);
+        let text = net.text(&shared);
+        let rest = if keeps_term { text.split_once('\n').unwrap().1 } else { "" };
+        net.write(&shared, format!("5\n{rest}"));
+    }
+
     async fn start_signer(&self, host: u16) {
+        self.start_signer_in("node-0", host).await
+    }
+
+    async fn start_signer_in(&self, folder: &str, host: u16) {
         if self.has_signers {
             self.stop_signer(host).await;
             let (cluster, lanes) = (self.file.cluster, self.file.lanes);
             let mut command = self.net.borrow().command(&format!(
-                "sign node-0/signing.key --cluster {cluster} --lanes {lanes} --record record-{host} \
+                "sign {folder}/signing.key --cluster {cluster} --lanes {lanes} --record record-{host} \
                  --config node-{host}/node.toml"
             ));
             let signer = Signer(command.stderr(Stdio::null()).spawn().unwrap());
@@ -139,10 +164,7 @@ async fn the_signer_fences_an_old_host_that_was_cut_off_whatever_restarts() {
         hosts.start_signer(SPARE).await;
         hosts.start_signer(OLD).await;
         hosts.assert_refuses(OLD, 7, "stands by").await;
-        hosts.kill(OLD);
-        std::fs::remove_dir_all(hosts.net.borrow().path("node-0/data")).unwrap();
-        hosts.at(OLD, "format").ok();
-        hosts.start(OLD).await;
+        hosts.wipe(OLD).await;
         hosts.start_signer(OLD).await;
         hosts.assert_refuses(OLD, 7, "stands by").await;
         hosts.publish(SPARE, 7).await;
@@ -193,6 +215,96 @@ async fn a_signer_that_is_down_or_keeps_no_terms_begins_none() {
     let refusal = spare.take_over(spare.bid().await.unwrap()).await.unwrap_err();
     assert_eq!(refusal.code(), Code::FailedPrecondition);
     hosts.publish(OLD, 1).await;
+}
+
+// Bug 700.
+#[tokio::test]
+async fn a_host_that_has_handed_over_stands_by_on_a_new_data_folder_though_it_hears_no_other() {
+    let hosts = Hosts::launch(1, false).await;
+    hosts.at(SPARE, "take-over --from node-0/node.toml").ok();
+    hosts.kill(SPARE);
+    hosts.wipe(OLD).await;
+    hosts.assert_refuses(OLD, 1, "stands by").await;
+}
+
+// Bug 766.
+#[tokio::test]
+async fn an_old_handover_is_not_repeated_to_a_spare_that_has_lost_its_disk() {
+    let hosts = Hosts::launch(1, false).await;
+    hosts.at(SPARE, "take-over --from node-0/node.toml").ok();
+    hosts.at(OTHER, "take-over --from node-3/node.toml").ok();
+    for _ in ["its data folder", "its record of terms too"] {
+        hosts.wipe(SPARE).await;
+        hosts.at(SPARE, "take-over --from node-0/node.toml").says(1, "has nothing to hand over");
+        std::fs::remove_dir_all(hosts.net.borrow().path("node-3/node.key.terms")).unwrap();
+    }
+    hosts.at(SPARE, "take-over --from node-4/node.toml").says(0, "in term 3");
+    hosts.publish(SPARE, 1).await;
+}
+
+#[tokio::test]
+async fn a_spare_is_forced_to_take_over_from_a_host_that_is_lost() {
+    let hosts = Hosts::launch(1, false).await;
+    hosts.kill(OLD);
+    hosts.at(SPARE, "take-over").says(1, "--force");
+    hosts.at(SPARE, "take-over --force").says(2, "--floor");
+    for _ in 0..2 {
+        hosts.at(SPARE, "take-over --force --floor 6").says(0, "in term 1, and signs from slot 6");
+    }
+    hosts.publish(SPARE, 6).await;
+}
+
+// Bug 702.
+#[tokio::test]
+async fn a_signer_on_another_copy_of_the_key_does_not_claim_to_fence_the_validator() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.copy_key("copy", true);
+    hosts.start_signer_in("copy", SPARE).await;
+    hosts.at(SPARE, "take-over").says(1, "--force if that host is off for good");
+    hosts.publish(OLD, 6).await;
+    hosts.at(SPARE, "take-over --from node-0/node.toml").says(0, "from slot 7 on");
+    hosts.publish(SPARE, 7).await;
+}
+
+// Bugs 815 and 816. A record that has lost the term learns it from the host that holds it.
+#[tokio::test]
+async fn the_term_goes_on_after_the_signers_have_moved() {
+    for keeps_term in [true, false] {
+        let hosts = Hosts::launch(1, true).await;
+        hosts.kill(OLD);
+        hosts.stop_signer(OTHER).await;
+        hosts.at(SPARE, "take-over").says(0, "in term 1");
+        hosts.stop_signer(SPARE).await;
+        hosts.copy_key("moved", keeps_term);
+        let third_file =
+            format!("moved/signing.key.slots/{}/{}.term", hosts.key(), hosts.file.cluster);
+        _ = std::fs::remove_file(hosts.net.borrow().path(&third_file));
+        if !keeps_term {
+            hosts.start_signer_in("moved", SPARE).await;
+        }
+        hosts.kill(SPARE);
+        hosts.start(OLD).await;
+        hosts.start_signer_in("moved", OLD).await;
+        hosts.assert_refuses(OLD, 6, "stands by").await;
+        hosts.start_signer_in("moved", OTHER).await;
+        let line = if keeps_term { "take-over --force --floor 6" } else { "take-over" };
+        hosts.at(OTHER, line).says(0, "in term 2");
+        hosts.publish(OTHER, 6).await;
+    }
+}
+
+// Bug 788.
+#[tokio::test]
+async fn repeating_a_takeover_leaves_the_block_that_is_being_published_alone() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.at(SPARE, "take-over").ok();
+    let spare = hosts.client(SPARE).await;
+    spare.open_slot(Slot(3), hosts.key()).await.unwrap();
+    let mut publisher = spare.begin_block(Slot(3), None);
+    publisher.append(random_bytes(400_000)).await.unwrap();
+    eventually(async || hosts.net.borrow().text("record-3").starts_with("3 ").then_some(())).await;
+    hosts.at(SPARE, "take-over").says(0, "in term 1");
+    patiently(publisher.finish()).await.unwrap();
 }
 
 /// Every host is asked to sign every slot, while takeovers are interrupted by kills.

@@ -12,6 +12,7 @@
 //! how a node finds a [`Twin`]. See journal/moving-validators.md.
 
 mod budget;
+mod survey;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -19,6 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::budget::{Budget, Work};
+pub use self::survey::PeersTime;
+use self::survey::Survey;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
@@ -72,7 +75,7 @@ struct Mover {
 /// This node's own announcement.
 #[derive(Default)]
 struct Announcement {
-    /// It is `None` for the listed address, which is announced only while there is a twin.
+    /// It is `None` for the listed address, which is announced only while there is a twin or clocks are compared.
     address: Option<SocketAddr>,
     since: Time,
     /// When it was last needed. Rounds go on a little longer, for the members that have missed some.
@@ -89,6 +92,7 @@ pub(crate) struct Moves {
     /// At most one entry for each validator.
     movers: BTreeMap<ValidatorIndex, Mover>,
     budget: Budget,
+    survey: Survey,
 }
 
 /// This node's own address.
@@ -101,6 +105,14 @@ impl Moves {
             turn: 0,
             wake_at: Some(env.now),
         });
+    }
+
+    /// Has notices sent for a few rounds more, since each draws a challenge that tells its sender's time.
+    pub(crate) fn compare_clocks(&mut self, env: &Env, out: &Outputs) -> PeersTime {
+        self.survey.extend(env.now, patience(out));
+        self.own.needed_at = env.now;
+        self.own.wake_at.get_or_insert(env.now);
+        self.survey.result(env)
     }
 
     /// Where this node expects the members to reach it.
@@ -167,10 +179,12 @@ impl Moves {
                 return Err(DropReason::Unsolicited);
             }
             Move::Challenge(challenge, reply_to) => {
+                self.survey.note(env.now, from, challenge.sent_at);
                 let answer = Move::Answer(challenge, self.own_rank(env), process(env, out));
                 self.reply(env, out, from, (from, reply_to), answer);
             }
             Move::Answer(Challenge { address, sent_at, cookie }, rank, answerer) => {
+                let sent_at = env.cluster.clock().wall.to_monotonic(sent_at);
                 let answered = Answered { address, rank, asked_at: sent_at };
                 if cookie != self::cookie(env, out, (from, address), sent_at) {
                     return Err(DropReason::Unsolicited);
@@ -255,7 +269,8 @@ impl Moves {
     ) {
         let Some(me) = env.me else { return };
         let cookie = cookie(env, out, to, env.now);
-        let challenge = Challenge { address, sent_at: env.now, cookie };
+        let challenge =
+            Challenge { address, sent_at: env.cluster.clock().wall.to_wall(env.now), cookie };
         self.reply(env, out, asker, to, Move::Challenge(challenge, self.own_address(env, me)));
     }
 

@@ -41,7 +41,7 @@ pub struct Rank {
 pub struct Challenge {
     /// Where it was sent.
     pub address: SocketAddr,
-    /// When it was sent, by its sender's clock.
+    /// When it was sent, by its sender's wall clock.
     pub sent_at: Time,
     /// A MAC of those and the receiver's key, under a secret of the sender's process.
     pub cookie: u64,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, Cluster, EpochSpec, FeedPolicy, PeerTable, RootStatus, Term, Topic,
+    BlockInfo, Cluster, EpochSpec, FeedPolicy, PeerTable, PeersTime, RootStatus, Topic,
 };
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 
@@ -56,6 +56,7 @@ pub(crate) enum Command {
     OpenSlot(Slot, PublicKey, Option<BlockInfo>, Replier<bool>),
     /// Answered when the floor is on disk, if there is one.
     AllowSigningFrom(Slot, Replier<()>),
+    CompareClocks(Replier<PeersTime>),
     /// Answered when the epoch is on disk. The block is the epoch's first rooted one, if that has had to be
     /// looked up in the store.
     AddEpoch {
@@ -99,10 +100,7 @@ pub(crate) enum LedgerCommand {
     /// Answered when the request is on disk.
     FillFrom(Slot, Replier<()>),
     GetForks(Lane, Replier<Forks>),
-    /// Answered when the term is on disk.
-    EnterTerm(Term, Replier<()>),
-    /// Answered at once, with the bidder's term and whether it is new.
-    HandOver(Term, Replier<(Term, bool)>),
+    Term(crate::takeover::TermCommand),
     SetFeedPolicy(FeedPolicy, Replier<()>),
     SetUpstreams(Vec<Upstream>, Vec<TrustedUpstream>, Replier<()>),
 }

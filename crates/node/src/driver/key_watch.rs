@@ -32,11 +32,14 @@ impl<H: Host> Core<H> {
     /// Looks for another process that answers under this node's key. If their terms differ, the earlier has been
     /// replaced, and must not stop or disturb its successor.
     pub(super) fn watch_for_twin(&mut self) {
-        let Some(twin) = self.protocol.twin().filter(|_| !self.stands_by()) else { return };
+        let Some(twin) = self.protocol.twin().filter(|_| self.signing.tenure.is_validator()) else {
+            return;
+        };
         match (twin.term.cmp(&self.protocol.env.term), &mut self.protocol) {
             (Ordering::Less, _) => {}
             (Ordering::Greater, Layers::Full(protocol)) => {
-                protocol.change_keys(self.now, self.signing.host.standing_by());
+                self.signing.tenure.give_way();
+                protocol.change_keys(self.now, self.signing.tenure.keys());
                 let (term, address) = (twin.term, twin.address);
                 tracing::warn!(term, %address, "a host of a later term answers, so this node stands by");
             }

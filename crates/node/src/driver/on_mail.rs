@@ -71,6 +71,7 @@ impl<H: Host> Core<H> {
                 self.protocol.allow_signing_from(lowest);
                 self.answer_once_saved(Awaited::InstructionsSaved, reply);
             }
+            Command::CompareClocks(reply) => answer(reply, Ok(self.protocol.compare_clocks())),
             Command::AddEpoch { spec, stored, reply } => {
                 let first = spec.first_slot;
                 let added = match &mut self.protocol {
@@ -94,7 +95,9 @@ impl<H: Host> Core<H> {
                 let address = self.host.address();
                 let status = Status::of(&self.protocol, view, key, address, now, self.wall_time());
                 let signer_fault = self.signing.stopped_by.clone().or(status.signer_fault);
-                let status = Status { warnings: self.warnings.list(now), signer_fault, ..status };
+                let mut warnings = self.warnings.list(now);
+                warnings.extend(self.signing.tenure.warning());
+                let status = Status { warnings, signer_fault, ..status };
                 answer(reply, Ok((status, self.protocol.cluster().clone())));
             }
             Command::GetPeers(reply) => answer(reply, Ok(self.protocol.peers(now))),
@@ -119,7 +122,7 @@ impl<H: Host> Core<H> {
         parent: Option<BlockRef>,
         outcome: Replier<BlockRef>,
     ) -> Result<(), Error> {
-        if self.stands_by() {
+        if !self.signing.tenure.is_validator() {
             return Err(PublishError::StandsBy.into());
         } else if let Some(fault) = self.signing.stopped_by.clone() {
             return Err(PublishError::Signer(attempt.slot, fault).into());

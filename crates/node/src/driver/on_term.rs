@@ -1,47 +1,64 @@
-//! The packet thread's part in a [takeover](crate::takeover).
+//! The packet thread's part in a [takeover](crate::takeover): it has the protocol follow what the tenure decides.
 
-use kestrel_protocol::{PublishError, Term};
+use kestrel_protocol::Term;
 
 use super::core::{Core, Host};
+use super::on_mail::answer;
+use crate::client::waiters::Awaited;
 use crate::error::Error;
-use crate::takeover::{TakeoverError, is_news};
+use crate::takeover::{Claim, TermCommand, Warrant};
 
 impl<H: Host> Core<H> {
-    /// Whether another host is the validator.
-    pub(super) fn stands_by(&self) -> bool {
-        self.protocol.keys().key != self.signing.host.validator.key
+    pub(super) fn handle_term_command(&mut self, command: TermCommand) {
+        let (wall_time, tenure) = (self.wall_time(), &mut self.signing.tenure);
+        match command {
+            TermCommand::Bid(reply) => answer(reply, tenure.bid(wall_time).map_err(Error::from)),
+            TermCommand::HandOver(bid, reply) => answer(reply, self.hand_over(bid)),
+            TermCommand::Check(term, warrant, reply) => {
+                answer(reply, tenure.check(term, warrant).map_err(Error::from))
+            }
+            TermCommand::Enter { term, warrant, gives_floor, reply } => {
+                match self.enter_term(term, warrant, gives_floor) {
+                    Ok(()) => self.waiters.add(Awaited::InstructionsSaved, reply),
+                    Err(refusal) => answer(reply, Err(refusal)),
+                }
+            }
+        }
     }
 
-    /// Goes by `term` from now on, and has it stored.
-    pub(super) fn enter_term(&mut self, term: Term) -> Result<(), Error> {
-        let protocol = self.protocol.ledger();
-        let is_news = is_news(term, protocol.term())?;
-        protocol.change_keys(self.now, self.signing.host.in_term(Some(term)));
-        if is_news {
-            protocol.record_term(term);
-            self.signing.stopped_by = None;
-            let (number, holder) = (term.number, term.holder);
-            match self.stands_by() {
-                true => {
-                    tracing::warn!(number, %holder, "another host's term has begun, so this node stands by")
-                }
-                false => tracing::info!(number, "this node's term as the validator has begun"),
-            }
+    fn enter_term(&mut self, term: Term, warrant: Warrant, gives_floor: bool) -> Result<(), Error> {
+        if self.signing.tenure.enter(self.now, term, warrant)? {
+            self.follow_term(term);
+        }
+        // When a takeover is repeated, the signer's floor is above the block that this node is publishing.
+        if gives_floor && self.protocol.broadcast().signing_floor().is_none() {
+            self.protocol.allow_signing_from(term.floor);
         }
         Ok(())
     }
 
-    /// Begins a term for the spare that has made `bid`, unless it has one. Returns the term, and whether it is new.
-    pub(super) fn hand_over(&mut self, bid: Term) -> Result<(Term, bool), Error> {
-        let known = self.protocol.ledger().term();
-        if self.stands_by() {
-            let given = known.filter(|it| it.holder == bid.holder);
-            return Ok((given.ok_or(TakeoverError::StandsBy)?, false));
-        }
+    fn hand_over(&mut self, bid: Claim) -> Result<Claim, Error> {
         let floor = self.protocol.broadcast().first_unsigned_slot(&self.protocol);
-        let floor = floor.ok_or(PublishError::NoSigningFloor)?;
-        let number = bid.number.max(known.map_or(1, |it| it.number.saturating_add(1)));
-        let term = Term { number, floor, ..bid };
-        self.enter_term(term).map(|()| (term, true))
+        let made_at = self.now - (self.wall_time() - bid.made_at);
+        let tenure = &mut self.signing.tenure;
+        let before = tenure.term();
+        let outcome = tenure.hand_over(bid, made_at, floor);
+        if let Some(term) = tenure.term().filter(|&it| Some(it) != before) {
+            self.follow_term(term);
+        }
+        outcome
+    }
+
+    fn follow_term(&mut self, term: Term) {
+        let protocol = self.protocol.ledger();
+        protocol.change_keys(self.now, self.signing.tenure.keys());
+        protocol.record_term(term);
+        self.signing.stopped_by = None;
+        let Term { number, holder, .. } = term;
+        if self.signing.tenure.is_validator() {
+            tracing::info!(number, "this node's term as the validator has begun");
+        } else {
+            tracing::warn!(number, %holder, "another host's term has begun, so this node stands by");
+        }
     }
 }

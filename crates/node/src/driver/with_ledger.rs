@@ -81,11 +81,7 @@ impl<H: Host> Core<H> {
                 self.waiters.add(Awaited::Block(block), reply)
             }
             LedgerCommand::AwaitProposal(block, reply) => self.waiters.add_proposal(block, reply),
-            LedgerCommand::EnterTerm(term, reply) => match self.enter_term(term) {
-                Ok(()) => self.waiters.add(Awaited::InstructionsSaved, reply),
-                Err(refusal) => answer(reply, Err(refusal)),
-            },
-            LedgerCommand::HandOver(bid, reply) => answer(reply, self.hand_over(bid)),
+            LedgerCommand::Term(command) => self.handle_term_command(command),
             LedgerCommand::FillFrom(slot, reply) => {
                 protocol.fill_from(now, slot);
                 self.waiters.add(Awaited::InstructionsSaved, reply);

@@ -60,6 +60,16 @@ impl Hosts {
         start(config(&self.rig, index)).await
     }
 
+    /// Loses the data folder and the record of terms.
+    async fn restart_on_new_disk(&self, node: &Node, index: usize) -> Result<Node, Error> {
+        node.shutdown().await;
+        let folder = config(&self.rig, index).data_dir;
+        for lost in [folder.with_added_extension("terms"), folder] {
+            std::fs::remove_dir_all(lost).unwrap();
+        }
+        start(config(&self.rig, index)).await
+    }
+
     /// Returns once the peer has the block.
     async fn publish(&self, host: &Node, slot: u64) -> Result<BlockRef, Error> {
         for node in [&self.peer, host] {
@@ -151,9 +161,41 @@ fn a_ticket_that_is_used_again_lets_nothing_be_signed() {
         spare.shutdown().await;
         std::fs::remove_dir_all(config(&hosts.rig, SPARE).data_dir).unwrap();
         let wiped = start(config(&hosts.rig, SPARE)).await?;
-        wiped.take_over(&ticket).await?;
+        assert_eq!(wiped.take_over(&ticket).await, Err(TakeoverError::Overtaken(term).into()));
+        let wiped = hosts.restart_on_new_disk(&wiped, SPARE).await?;
+        assert_eq!(wiped.take_over(&ticket).await, Err(TakeoverError::Lapsed.into()));
         assert_eq!(wiped.status().await?.signing_floor, None);
         Ok(())
+    });
+}
+
+// Bug 787.
+#[test]
+fn a_bid_that_was_held_up_deposes_no_later_host() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let (spare, other) = (&hosts.spare, start(config(&hosts.rig, SPARE + 1)).await?);
+        let held_up = other.bid().await?;
+        let term = spare.take_over(&hosts.old.hand_over(&spare.bid().await?).await?).await?;
+        assert_eq!(spare.hand_over(&held_up).await, Err(TakeoverError::Overtaken(term).into()));
+        hosts.publish(spare, 1).await.map(drop)
+    });
+}
+
+#[test]
+fn a_handover_is_refused_while_either_host_cannot_write_its_record_of_terms() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let Hosts { old, spare, rig, .. } = &hosts;
+        for index in [SPARE, 0] {
+            let in_the_way = config(rig, index).data_dir.with_added_extension("terms");
+            std::fs::write(&in_the_way, "").unwrap();
+            let refusal = old.hand_over(&spare.bid().await?).await.unwrap_err();
+            assert!(refusal.to_string().contains("Config::terms_dir"), "{refusal}");
+            assert!(!old.status().await?.stands_by);
+            std::fs::remove_file(in_the_way).unwrap();
+        }
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await.map(drop)
     });
 }
 
@@ -270,11 +312,9 @@ fn two_nodes_with_one_key_at_two_addresses_both_stop_before_either_has_signed() 
 fn an_old_host_that_has_forgotten_its_handover_stands_by_and_its_successor_goes_on() {
     run(async {
         let hosts = Hosts::start(1).await?;
-        let Hosts { old, spare, rig, .. } = &hosts;
+        let Hosts { old, spare, .. } = &hosts;
         spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
-        old.shutdown().await;
-        std::fs::remove_dir_all(config(rig, 0).data_dir).unwrap();
-        let old = start(config(rig, 0)).await?;
+        let old = hosts.restart_on_new_disk(old, 0).await?;
         while !old.status().await?.stands_by {
             pause().await;
         }

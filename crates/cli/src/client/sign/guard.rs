@@ -40,7 +40,7 @@ impl Guard {
         let (slot, number) = (self.lanes.slot_of(header.slot), header.number);
         ensure!(cluster == self.cluster, "the request is for another cluster, {cluster}");
         ensure!(header.signer == self.key, "the request is for another key, {}", header.signer);
-        self.records.fence.check(host)?;
+        self.records.read()?.check_host(host)?;
         self.check_not_forgotten(slot)?;
         let continues = |latest: &Header| {
             latest.slot == header.slot
@@ -85,6 +85,12 @@ mod tests {
     impl Guard {
         fn admit(&mut self, request: &SignRequest) -> Result<()> {
             self.admit_for(request, None)
+        }
+    }
+
+    impl Records {
+        fn begin_term(&self, claim: Term) -> Result<Term> {
+            self.update(|entry| entry.begin_term(claim, true))
         }
     }
 
@@ -204,7 +210,7 @@ mod tests {
         drop(old);
         let mut old = open(&folder).unwrap();
         assert!(old.admit(&block(9, 1)[0]).is_err());
-        assert_eq!(old.records.term().unwrap(), Some(claim(1, 5, 8)));
+        assert_eq!(old.records.read().unwrap().latest_term(), Some(claim(1, 5, 8)));
         assert!(new.admit_for(&block(7, 2)[0], spare).is_err());
         new.admit_for(&block(8, 2)[0], spare).expect("a refused request spends no slot");
     }
@@ -212,7 +218,7 @@ mod tests {
     #[test]
     fn a_claim_that_was_held_up_does_not_undo_a_later_one() {
         let folder = folder_with_a_new_key();
-        let records = &mut open(&folder).unwrap().records;
+        let records = &open(&folder).unwrap().records;
         let claims = [(1, 5), (1, 6), (1, 5), (2, 6), (1, 5), (2, 5)];
         let granted =
             claims.map(|(number, host)| records.begin_term(claim(number, host, 0)).is_ok());
@@ -226,7 +232,7 @@ mod tests {
         guard.records.begin_term(claim(1, 5, 20)).unwrap();
         assert!(guard.admit_for(&block(19, 1)[0], spare).is_err());
         guard.admit_for(&block(20, 1)[0], spare).unwrap();
-        fs::write(folder.path().join(format!("key.slots/{KEY}/{CLUSTER}.term")), "").unwrap();
+        fs::write(folder.path().join(format!("key.slots/{KEY}/{CLUSTER}")), "").unwrap();
         assert!([None, spare].iter().all(|&host| guard.admit_for(&block(21, 1)[0], host).is_err()));
     }
 

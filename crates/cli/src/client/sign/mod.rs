@@ -1,6 +1,7 @@
 //! `kestrel sign`.
 
-mod fence;
+mod entry;
+mod files;
 mod guard;
 mod records;
 
@@ -11,10 +12,11 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use kestrel_api::client::{SignRequests, SignerTask};
+use kestrel_api::client::{NodeStatus, SignRequests, SignerTask};
 use kestrel_api::{Client, Code, Status};
 use kestrel_node::{ClusterId, SecretKey, read_key_file};
 
+use self::entry::Entry;
 use self::guard::Guard;
 use self::records::{Records, default_record};
 pub use self::records::{migrate_record, note_new_key, note_use_in_node};
@@ -72,7 +74,6 @@ pub async fn run(args: Args) -> Outcome {
     let key = read_key_file(&args.key_file)?;
     let record = args.record.clone().unwrap_or(default_record(&args.key_file));
     let records = Records::open(&args.key_file, key.public(), &record, args.cluster)?;
-    records.fence.read()?;
     let mut guard = Guard::new(records, args.cluster, args.lanes.try_into()?, key.public());
     let (started, log) = (SystemTime::now(), LogQueue::start(io::stderr()));
     let mut life = Life { started, has_connected: false, complaint: String::new(), log };
@@ -99,7 +100,7 @@ fn may_pass(status: &Status) -> bool {
 }
 
 /// A signer for another cluster must get no further, or it would throw out the right one.
-async fn connect(args: &Args) -> Result<Client> {
+async fn connect(args: &Args) -> Result<(Client, NodeStatus)> {
     let client = args.node.open().await?;
     // A tunnel takes a connection at once, so only an answer shows that the wait for the node is over.
     let status = client.status().await?;
@@ -112,7 +113,7 @@ async fn connect(args: &Args) -> Result<Client> {
         lanes == args.lanes,
         "the node's cluster has {lanes} lanes; if its validator file agrees, give --lanes {lanes}"
     );
-    Ok(client)
+    Ok((client, status))
 }
 
 /// Connects, and answers requests until the call ends.
@@ -122,7 +123,7 @@ async fn serve(
     guard: &mut Guard,
     life: &mut Life,
 ) -> Result<Infallible> {
-    let client = match connect(args).await {
+    let (client, status) = match connect(args).await {
         // Files that have been right once may be wrong for a moment, while someone edits them.
         Err(error) if life.has_connected && !error.is::<Status>() => {
             Err(Status::unavailable(format!("{error:#}")))?
@@ -133,8 +134,15 @@ async fn serve(
     let is_returning =
         life.has_connected || life.started.elapsed().is_ok_and(|it| it >= RECONNECT_AFTER);
     let (public, started) = (key.public(), life.started);
-    // If the term cannot be read, each request is refused with the reason.
-    let mut told = guard.records.term().unwrap_or_default();
+    let meet = |entry: &mut Entry| {
+        // The node refuses a signer of another key.
+        if status.key == public {
+            entry.meet_node(status.term, !status.stands_by);
+        }
+        Ok(entry.latest_term())
+    };
+    let mut told =
+        guard.records.update(meet).map_err(|error| Status::unavailable(format!("{error:#}")))?;
     let mut requests = match guard.records.is_shared() {
         true => client.sign_in_terms(public, started, is_returning, told).await?,
         false => client.sign_since(public, started, is_returning).await?,
@@ -146,8 +154,9 @@ async fn serve(
         if let Ok(task) = tokio::time::timeout(LOOK_FOR_TERM_EVERY, requests.next_task()).await {
             answer(task?, &requests, key, guard, life).await;
         }
-        if guard.records.fence.read().is_ok_and(|it| it != told.map(|it| (it.number, it.holder)))
-            && let Ok(Some(term)) = guard.records.term()
+        if let Ok(entry) = guard.records.read()
+            && entry.term != told.map(|it| (it.number, it.holder))
+            && let Ok(Some(term)) = guard.records.update(|entry| Ok(entry.latest_term()))
         {
             life.log(format!("term {} has begun, for the host {}", term.number, term.holder));
             requests.report_term(term).await;
@@ -173,7 +182,9 @@ async fn answer(
             requests.answer(&request, answer.map_err(refuse)).await;
         }
         SignerTask::Claim(claim) => {
-            requests.answer_claim(guard.records.begin_term(claim).map_err(refuse)).await;
+            let has_stopped = requests.old_host_has_stopped();
+            let term = guard.records.update(|entry| entry.begin_term(claim, has_stopped));
+            requests.answer_claim(term.map_err(refuse)).await;
         }
     }
 }

@@ -1,40 +1,31 @@
-//! The highest slot that a key has signed, on disk.
+//! The highest slot that a key has signed, and its term, on disk.
 //!
 //! A signer has a *record* of its own, and the key file has one for each cluster in the directory
 //! `KEY_FILE.slots/PUBLIC_KEY`, which all its signers share. Only `kestrel keygen` and `kestrel init` make
 //! that directory. So a key that lacks it has been parted from it, or is from a release whose nodes left
 //! no note of signing, and is refused. So is a key that lies beside another key's records, and a record
-//! that is not one whole line, and a key that has signed inside a node since.
+//! that is not one whole line, and a key that has signed inside a node since. So is a copy of the
+//! records, whether it was moved or restored, since the key may have signed after it was made.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use kestrel_node::{Term, sync_name};
+use anyhow::{Context, Result, ensure};
+use kestrel_node::sync_name;
 use kestrel_shred::{ClusterId, PublicKey, Slot};
 
-use super::fence::Fence;
+use super::entry::{Author, Entry, IN_A_NODE, REMEDY, parse_term};
+use super::files::{OwnRecord, SharedRecord, if_found, name};
 
-/// Every line is written at this length and lies in one sector, so it is written all or nothing.
-const LINE_BYTES: usize = 21;
-
-/// How long a lock is waited for. Another signer holds the shared record's for a few syncs at a time.
-const LOCK_PATIENCE: Duration = Duration::from_secs(2);
-
-const REMEDY: &str = "write one line there, with the highest slot that the key may have signed, \
-                      or `none` if it has never signed";
-
-/// What the shared record holds once the key has signed inside a node.
-const IN_A_NODE: &str = "in a node\n";
+/// The record, in a key's directory, that stands for every cluster which has none yet.
+const OTHER_CLUSTERS: &str = "other-clusters";
 
 /// Notes that `key`, which has just been written to `key_file`, has signed nothing.
 pub fn note_new_key(key_file: &Path, key: PublicKey) -> Result<()> {
     let dir = slots_dir(key_file).join(key.to_string());
-    let made = fs::create_dir_all(&dir).and_then(|()| sync_name(&dir));
-    made.with_context(|| dir.display().to_string())
+    fs::create_dir_all(&dir).and_then(|()| sync_name(&dir)).with_context(|| name(&dir))?;
+    SharedRecord(dir.join(OTHER_CLUSTERS)).write(Entry::default())
 }
 
 /// Notes that `key` is about to sign inside a node, so that no signer goes by what its records say.
@@ -70,22 +61,23 @@ pub fn migrate_record(
     elsewhere: Option<Slot>,
 ) -> Result<Option<Slot>> {
     let own_path = own_path.unwrap_or(default_record(key_file));
-    let own = Record::open(&own_path)?.with_context(|| {
+    let own = OwnRecord::open(&own_path)?.with_context(|| {
         format!("{} is absent: name the signer's record with --record", name(&own_path))
     })?;
     // That release left the record empty until it first signed.
-    let is_unused = own.file.metadata()?.len() == 0 && !slots_dir(key_file).exists();
-    let highest = if is_unused { elsewhere } else { own.read()?.max(elsewhere) };
+    let is_unused = own.is_empty()? && !slots_dir(key_file).exists();
+    let highest = if is_unused { elsewhere } else { own.read()?.0.highest.max(elsewhere) };
     let slots = slots_dir(key_file);
     if !slots.exists() {
         // An empty directory would say that the key has never signed, so it gets its name last.
         let scratch = slots.with_added_extension(format!("new-{}", std::process::id()));
         let dir = scratch.join(key.to_string());
         let shared = dir.join(cluster.to_string());
-        let make = || {
+        let make = || -> Result<()> {
             fs::create_dir_all(&dir)?;
-            create(&shared, highest).and_then(|()| sync_name(&shared))?;
-            fs::rename(&scratch, &slots).and_then(|()| sync_name(&slots))
+            SharedRecord(shared.clone()).write(Entry { highest, ..Entry::default() })?;
+            sync_name(&shared)?;
+            Ok(fs::rename(&scratch, &slots).and_then(|()| sync_name(&slots))?)
         };
         make().with_context(|| name(&slots))?;
     }
@@ -103,10 +95,9 @@ fn slots_dir(key_file: &Path) -> PathBuf {
 }
 
 pub(super) struct Records {
-    own: Record,
+    own: OwnRecord,
     /// Absent if the key is kept where nothing can be written.
-    shared: Option<Record>,
-    pub(super) fence: Fence,
+    shared: Option<SharedRecord>,
     /// What this signer last read or wrote.
     highest: Option<Slot>,
 }
@@ -128,8 +119,8 @@ impl Records {
             slots.display(),
             own_path.display()
         );
-        let shared_path = dir.join(cluster.to_string());
-        let (own, shared) = (Record::open(own_path)?, Record::open(&shared_path)?);
+        let shared = SharedRecord(dir.join(cluster.to_string()));
+        let own = OwnRecord::open(own_path)?;
         ensure!(
             own.is_some() || dir.is_dir(),
             "neither {} nor {} exists, so what the key has signed is not known: move the record to \
@@ -137,36 +128,25 @@ impl Records {
             own_path.display(),
             dir.display()
         );
-        let read = |record: &Option<Record>| record.as_ref().map_or(Ok(None), Record::read);
-        let highest = read(&own)?.max(read(&shared)?);
+        let own_entry = own.as_ref().map(OwnRecord::read).transpose()?;
         ensure!(
             dir.is_dir(),
             "{} is absent, so a node may have signed with this key and left no note: stop any other \
              signer of the key, make that directory, and open {}: {REMEDY}; if the key's path is \
              read-only, write that line to {} instead. After an upgrade, `kestrel migrate --signer` does this",
             dir.display(),
-            shared_path.display(),
+            shared.0.display(),
             own_path.display()
         );
-        let create_shared = || match create(&shared_path, highest) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-            created => created,
+        let (shared, highest) = match (join(&shared, own_entry), own_entry) {
+            (Err(error), Some(own)) if is_read_only(&error) && !shared.0.try_exists()? => {
+                (None, unless_copied(own, own_path)?.highest)
+            }
+            (joined, _) => (Some(shared), joined?.highest),
         };
-        let shared = match shared.is_none().then(create_shared) {
-            None => shared,
-            Some(Err(error)) if own.is_some() && is_read_only(&error) => None,
-            Some(created) => Some(Record::open_created(&shared_path, created)?),
-        };
-        // Another signer may have made the shared record first, and have signed since.
-        let highest = highest.max(read(&shared)?);
-        let own = match own {
-            Some(own) => own,
-            None => Record::open_created(own_path, create(own_path, highest))?,
-        };
-        let mut records = Self { own, shared, fence: Fence::beside(&shared_path), highest: None };
-        records.raise(highest)?;
-        records.unlock_shared()?;
-        Ok(records)
+        let own = own.map_or_else(|| OwnRecord::create(own_path, highest), Ok)?;
+        own.write(highest)?;
+        Ok(Self { own, shared, highest })
     }
 
     pub(super) fn highest(&self) -> Option<Slot> {
@@ -176,12 +156,17 @@ impl Records {
     /// Durably counts `slot` as signed for `host`. If another signer of the key file has signed since the last
     /// call, this returns the highest slot of theirs, and only later ones are this signer's to sign.
     pub(super) fn claim(&mut self, slot: Slot, host: Option<PublicKey>) -> Result<Option<Slot>> {
-        self.with_lock(|records, found| {
-            records.fence.check(host)?;
-            let others = found.filter(|_| found > records.highest);
-            records.raise(Some(slot).max(others))?;
-            Ok(others)
-        })
+        let (others, highest) = self.update(|entry| {
+            entry.check_host(host)?;
+            let others = entry.highest.filter(|_| entry.highest > self.highest);
+            entry.highest = entry.highest.max(self.highest).max(Some(slot));
+            if entry.highest > self.highest {
+                self.own.write(entry.highest)?;
+            }
+            Ok((others, entry.highest))
+        })?;
+        self.highest = highest;
+        Ok(others)
     }
 
     /// Whether other signers of the key file would hear of a term that this one begins.
@@ -189,136 +174,73 @@ impl Records {
         self.shared.is_some()
     }
 
-    /// The latest term, with a floor above all that has been signed by now.
-    pub(super) fn term(&mut self) -> Result<Option<Term>> {
-        let Some((number, holder)) = self.fence.read()? else { return Ok(None) };
-        let signed = self.with_lock(|records, found| Ok(found.max(records.highest)))?;
-        Ok(Some(Term { number, holder, floor: signed.map_or(Slot(0), Slot::next) }))
-    }
-
-    /// Durably fences every host but the holder of `claim`, unless a later term has begun.
-    pub(super) fn begin_term(&mut self, claim: Term) -> Result<Term> {
-        self.with_lock(|records, found| {
-            let (number, holder) = records.fence.read()?.unwrap_or((0, claim.holder));
-            ensure!(
-                claim.number > number || (claim.number, claim.holder) == (number, holder),
-                "the host {holder} has taken over since, in term {number}; to take over from it, begin again"
-            );
-            let signed = found.max(records.highest).max(claim.floor.0.checked_sub(1).map(Slot));
-            records.shared.iter().try_for_each(|record| record.write(signed))?;
-            records.fence.write(claim.number, claim.holder)?;
-            Ok(Term { floor: signed.map_or(Slot(0), Slot::next), ..claim })
-        })
-    }
-
-    /// Does `work` while the other signers of the key file wait. It is given the slot in the shared record.
-    fn with_lock<T>(
-        &mut self,
-        work: impl FnOnce(&mut Self, Option<Slot>) -> Result<T>,
-    ) -> Result<T> {
-        self.shared.iter().try_for_each(Record::lock)?;
-        let found = self.shared.as_ref().map_or(Ok(None), Record::read);
-        let outcome = found.and_then(|found| work(self, found));
-        self.unlock_shared()?;
-        outcome
-    }
-
-    fn raise(&mut self, slot: Option<Slot>) -> Result<()> {
-        if slot > self.highest {
-            self.shared.iter().chain([&self.own]).try_for_each(|record| record.write(slot))?;
-            self.highest = slot;
-        }
-        Ok(())
-    }
-
-    fn unlock_shared(&self) -> io::Result<()> {
-        self.shared.iter().try_for_each(|record| record.file.unlock())
-    }
-}
-
-fn is_read_only(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
-}
-
-/// An open file that holds one line: a slot, or `none`.
-struct Record {
-    path: PathBuf,
-    file: File,
-}
-
-impl Record {
-    /// Opens and locks the record, if it exists.
-    fn open(path: &Path) -> Result<Option<Self>> {
-        let file = match File::options().read(true).write(true).open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            file => file.and_then(|file| sync_name(path).map(|()| file)),
+    /// What the key's record says at this moment.
+    pub(super) fn read(&self) -> Result<Entry> {
+        let Some(shared) = &self.shared else {
+            return Ok(Entry { highest: self.highest, ..Entry::default() });
         };
-        let record = Self { path: path.into(), file: file.with_context(|| name(path))? };
-        record.lock().map(|()| Some(record))
+        let found = shared.read()?.with_context(|| {
+            format!(
+                "the record {} has been moved: put it back, or restart the signer",
+                name(&shared.0)
+            )
+        })?;
+        unless_copied(found, &shared.0)
     }
 
-    fn open_created(path: &Path, created: io::Result<()>) -> Result<Self> {
-        created.with_context(|| name(path))?;
-        Self::open(path)?.with_context(|| format!("{} has just been removed", name(path)))
-    }
-
-    fn lock(&self) -> Result<()> {
-        let taken = || format!("{}: another signer is using this record", name(&self.path));
-        let deadline = Instant::now() + LOCK_PATIENCE;
-        loop {
-            match self.file.try_lock() {
-                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
-                    std::thread::sleep(Duration::from_millis(1));
-                }
-                locked => return locked.with_context(taken),
-            }
-        }
-    }
-
-    fn read(&self) -> Result<Option<Slot>> {
-        let mut bytes = [0; LINE_BYTES + 1];
-        let len = self.file.read_at(&mut bytes, 0).with_context(|| name(&self.path))?;
-        let line = bytes[..len].strip_suffix(b"\n").filter(|_| len <= LINE_BYTES);
-        let word = line.and_then(|line| str::from_utf8(line.trim_ascii()).ok()).unwrap_or_default();
-        match word.parse() {
-            Ok(slot) => Ok(Some(Slot(slot))),
-            _ if word == "none" => Ok(None),
-            _ if word == IN_A_NODE.trim_end() => {
-                bail!("{} says that the key has been used in a node: {REMEDY}", name(&self.path))
-            }
-            _ => bail!("the record {} is empty, cut short or garbled: {REMEDY}", name(&self.path)),
-        }
-    }
-
-    fn write(&self, slot: Option<Slot>) -> Result<()> {
-        let path = || name(&self.path);
-        let id = |found: fs::Metadata| (found.dev(), found.ino());
-        ensure!(
-            self.path.metadata().map(id).ok() == Some(id(self.file.metadata()?)),
-            "the record {} has been moved or replaced: put it back, or restart the signer",
-            path()
-        );
-        let written = self.file.write_all_at(line(slot).as_bytes(), 0);
-        written.and_then(|()| self.file.sync_data()).with_context(path)
+    /// Durably makes a `change` to the shared record, while the other signers of the key file wait.
+    pub(super) fn update<T>(&self, change: impl FnOnce(&mut Entry) -> Result<T>) -> Result<T> {
+        let _lock = self.shared.as_ref().map(SharedRecord::lock).transpose()?;
+        let mut entry = self.read()?;
+        let outcome = change(&mut entry)?;
+        // Even an entry that is unchanged may not be durable, if its writer failed or was killed.
+        self.shared.iter().try_for_each(|shared| shared.write(entry))?;
+        Ok(outcome)
     }
 }
 
-/// Makes a record, which has its whole line before it has its name. It never replaces another.
-fn create(path: &Path, slot: Option<Slot>) -> io::Result<()> {
-    // Signers in different containers may have the same process id.
-    let scratch =
-        path.with_added_extension(format!("new-{}", kestrel_node::generate_key().public()));
-    let mut file = File::create(&scratch)?;
-    let written = file.write_all(line(slot).as_bytes()).and_then(|()| file.sync_all());
-    written.and_then(|()| fs::hard_link(&scratch, path)).and(fs::remove_file(&scratch))
+/// Brings the shared record up to a starting signer's `own`, and stamps it.
+fn join(shared: &SharedRecord, own: Option<(Entry, Author)>) -> Result<Entry> {
+    let _lock = shared.lock()?;
+    let found = match shared.read()?.or(own) {
+        None => SharedRecord(shared.0.with_file_name(OTHER_CLUSTERS)).read()?,
+        found => found,
+    };
+    let mut entry = found.map_or(Ok(Entry::default()), |it| unless_copied(it, &shared.0))?;
+    entry.highest = entry.highest.max(own.and_then(|it| it.0.highest));
+    // The last release kept the term in a file of its own.
+    let term_file = shared.0.with_added_extension("term");
+    if let Some(line) =
+        if_found(fs::read_to_string(&term_file)).with_context(|| name(&term_file))?
+    {
+        let term = parse_term(&line).with_context(|| {
+            format!(
+                "{} is garbled: write one line there, with the term's number and its holder, as \
+                 `kestrel status` shows them at the validator",
+                name(&term_file)
+            )
+        })?;
+        entry.term = entry.term.max(Some(term));
+    }
+    shared.write(entry)?;
+    sync_name(&shared.0).with_context(|| name(&shared.0))?;
+    if_found(fs::remove_file(&term_file)).with_context(|| name(&term_file))?;
+    Ok(entry)
 }
 
-fn line(slot: Option<Slot>) -> String {
-    format!("{:<1$}\n", slot.map_or("none".into(), |slot| slot.0.to_string()), LINE_BYTES - 1)
+fn unless_copied((entry, author): (Entry, Author), path: &Path) -> Result<Entry> {
+    ensure!(
+        author != Author::Copier,
+        "the key's records are a copy, and it may have signed since that was made: stop the signers of \
+         every other copy for good, and open {}: in place of any first line, {REMEDY}",
+        name(path)
+    );
+    Ok(entry)
 }
 
-fn name(path: &Path) -> String {
-    path.display().to_string()
+fn is_read_only(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem))
 }
 
 #[cfg(test)]
@@ -360,11 +282,11 @@ mod tests {
         note_new_key(&key_file, key).unwrap();
         let open = |own: &str| Records::open(&key_file, key, &dir.path().join(own), cluster);
         let mut first = open("first").unwrap();
-        let shared = first.shared.as_ref().unwrap().path.clone();
+        let shared = first.shared.as_ref().unwrap().0.clone();
         let hold_briefly = || {
-            let held = Record::open(&shared).unwrap();
+            let held = SharedRecord(shared.clone()).lock().unwrap();
             std::thread::spawn(move || {
-                std::thread::sleep(Duration::from_millis(50));
+                std::thread::sleep(std::time::Duration::from_millis(50));
                 drop(held);
             })
         };

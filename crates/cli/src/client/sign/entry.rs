@@ -1,0 +1,145 @@
+//! What a signer's record says, and the rules by which its term changes.
+//!
+//! The first line has the highest slot signed, or `none`, and then the file's [stamp](kestrel_node::stamp_of). A line
+//! without a stamp is the operator's word. The record that a key's signers share goes on with their term.
+//!
+//! ```text
+//! 125 98c14b-18d8e7c4a1f3b202
+//! term 2 HOLDER
+//! served
+//! ```
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_node::{Term, stamp_of};
+use kestrel_shred::{PublicKey, Slot};
+
+/// No record is this long.
+const MAX_BYTES: usize = 512;
+
+pub(super) const REMEDY: &str = "write one line there, with the highest slot that the key may have signed, \
+                      or `none` if it has never signed";
+
+/// What the shared record holds once the key has signed inside a node.
+pub(super) const IN_A_NODE: &str = "in a node\n";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Entry {
+    pub(super) highest: Option<Slot>,
+    /// The latest term's number and holder. Before the first takeover, any host is signed for.
+    pub(super) term: Option<(u64, PublicKey)>,
+    /// Whether the validator of that term has had a signer on this very record. Only then can the record fence it.
+    pub(super) has_served: bool,
+}
+
+/// Who has written a record's file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Author {
+    Signer,
+    Operator,
+    /// A program that copies or restores files.
+    Copier,
+}
+
+impl Entry {
+    pub(super) fn read(file: &File, path: &Path) -> Result<(Self, Author)> {
+        let (mut bytes, path) = ([0; MAX_BYTES], path.display());
+        let len = file.read_at(&mut bytes, 0).with_context(|| path.to_string())?;
+        let text = str::from_utf8(&bytes[..len]).unwrap_or_default();
+        ensure!(text != IN_A_NODE, "{path} says that the key has been used in a node: {REMEDY}");
+        // A line that was written before its file was made has been restored, with its time.
+        let found = file.metadata()?;
+        let times = found.modified().ok().zip(found.created().ok());
+        let is_older = times.is_some_and(|(written, made)| written < made);
+        Self::parse(text, &stamp_of(file)?, is_older)
+            .filter(|_| len < MAX_BYTES)
+            .with_context(|| format!("the record {path} is empty, cut short or garbled: {REMEDY}"))
+    }
+
+    fn parse(text: &str, stamp: &str, is_older: bool) -> Option<(Self, Author)> {
+        let mut lines = text.strip_suffix('\n')?.lines().map(str::trim);
+        let first = lines.next()?;
+        let (slot, author) = match first.split_once(' ') {
+            None if is_older => (first, Author::Copier),
+            None => (first, Author::Operator),
+            Some((slot, named)) if named == stamp => (slot, Author::Signer),
+            Some((slot, _)) => (slot, Author::Copier),
+        };
+        let highest = if slot == "none" { None } else { Some(Slot(slot.parse().ok()?)) };
+        let mut entry = Self { highest, ..Self::default() };
+        for line in lines {
+            match line {
+                "served" => entry.has_served = author == Author::Signer,
+                _ => entry.term = Some(parse_term(line.strip_prefix("term ")?)?),
+            }
+        }
+        Some((entry, author))
+    }
+
+    pub(super) fn first_line(&self, stamp: &str) -> String {
+        format!("{} {stamp}", self.highest.map_or("none".into(), |slot| slot.0.to_string()))
+    }
+
+    pub(super) fn to_text(self, stamp: &str) -> String {
+        let term = self.term.map(|(number, holder)| format!("term {number} {holder}\n"));
+        let served = if self.has_served { "served\n" } else { "" };
+        format!("{}\n{}{served}", self.first_line(stamp), term.unwrap_or_default())
+    }
+
+    /// The latest term, with a floor above all that has been signed by now.
+    pub(super) fn latest_term(&self) -> Option<Term> {
+        let floor = self.highest.map_or(Slot(0), Slot::next);
+        self.term.map(|(number, holder)| Term { number, holder, floor })
+    }
+
+    /// Fails if a host other than the one with this spare key has taken over.
+    pub(super) fn check_host(&self, host: Option<PublicKey>) -> Result<()> {
+        match self.term {
+            Some((number, holder)) if Some(holder) != host => {
+                bail!("the host {holder} has taken over, in term {number}")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fences every host but the holder of `claim`, unless a later term has begun or the old host is out of reach.
+    pub(super) fn begin_term(&mut self, claim: Term, old_host_has_stopped: bool) -> Result<Term> {
+        let (number, holder) = self.term.unwrap_or((0, claim.holder));
+        if (claim.number, claim.holder) != (number, holder) {
+            ensure!(
+                claim.number > number,
+                "the host {holder} has taken over since, in term {number}; to take over from it, begin again"
+            );
+            ensure!(
+                old_host_has_stopped || (self.has_served && claim.number - 1 == number),
+                "the validator has had no signer on this copy of the key, so that cannot fence it; start one \
+                 there, or run `kestrel take-over` with --from, or with --force if that host is off for good"
+            );
+        }
+        self.enter(claim);
+        self.has_served = true;
+        Ok(self.latest_term().expect("one has just begun"))
+    }
+
+    /// Takes note of the latest term that a node knows, and of whether it is the validator.
+    pub(super) fn meet_node(&mut self, term: Option<Term>, is_validator: bool) {
+        if let Some(later) = term.filter(|it| it.number > self.term.map_or(0, |it| it.0)) {
+            self.enter(later);
+            self.has_served = false;
+        }
+        self.has_served |= is_validator && self.term == term.map(|it| (it.number, it.holder));
+    }
+
+    fn enter(&mut self, term: Term) {
+        self.term = Some((term.number, term.holder));
+        self.highest = self.highest.max(term.floor.0.checked_sub(1).map(Slot));
+    }
+}
+
+pub(super) fn parse_term(words: &str) -> Option<(u64, PublicKey)> {
+    let (number, holder) = words.trim().split_once(' ')?;
+    number.parse().ok().zip(holder.parse().ok())
+}

@@ -1,0 +1,120 @@
+//! A host's record of the latest term that it knows, which is kept outside its data folder.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
+use std::path::PathBuf;
+
+use kestrel_protocol::Term;
+use kestrel_shred::{PublicKey, Slot};
+
+use super::TakeoverError;
+use crate::config::Config;
+use crate::files::{random, sync_name};
+use crate::stamp::{replace_stamped, stamp_of};
+
+/// No more than this is read of a record.
+const MAX_BYTES: u64 = 1024;
+
+/// What a host remembers of takeovers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Memory {
+    /// Names an unbroken memory. A host that may have missed or forgotten a term draws another, which voids its tickets.
+    pub(super) id: u64,
+    pub(super) term: Option<Term>,
+    /// Whether a later term may have begun, so that the host stands by even if `term` names it.
+    pub(super) is_in_doubt: bool,
+    /// If this host began `term` by handing over, the id of the memory that it handed over to. Otherwise 0.
+    pub(super) heir: u64,
+}
+
+impl Memory {
+    pub(super) fn new(term: Option<Term>, is_in_doubt: bool) -> Self {
+        Self { id: u64::from_le_bytes(random()).max(1), term, is_in_doubt, heir: 0 }
+    }
+
+    fn to_text(self, stamp: &str) -> String {
+        let Self { id, term, is_in_doubt, heir } = self;
+        let term = term.map(|it| format!("{} {} {}", it.number, it.holder, it.floor.0));
+        let term = term.as_deref().unwrap_or("none");
+        format!("stamp {stamp}\nid {id}\nin-doubt {is_in_doubt}\nheir {heir}\nterm {term}\n")
+    }
+
+    fn parse(text: &str) -> Option<(Self, &str)> {
+        let words = Vec::from_iter(text.strip_suffix('\n')?.split_whitespace());
+        let ["stamp", stamp, "id", id, "in-doubt", doubt, "heir", heir, "term", ref term @ ..] =
+            words[..]
+        else {
+            return None;
+        };
+        let term = match *term {
+            ["none"] => None,
+            [number, holder, floor] => Some(Term {
+                number: number.parse().ok()?,
+                holder: holder.parse().ok()?,
+                floor: Slot(floor.parse().ok()?),
+            }),
+            _ => return None,
+        };
+        let (id, heir) = (id.parse().ok()?, heir.parse().ok()?);
+        Some((Self { id, term, is_in_doubt: doubt.parse().ok()?, heir }, stamp))
+    }
+}
+
+/// The file that holds a [`Memory`]. A test rig that has no real disk has none.
+pub(super) struct Record(Option<PathBuf>);
+
+impl Record {
+    pub(super) fn of(config: &Config, validator: PublicKey) -> Self {
+        let beside_folder = || {
+            let folder = config.folder().ok().filter(|_| config.disk.is_none())?;
+            Some(folder.canonicalize().unwrap_or(folder.into()).with_added_extension("terms"))
+        };
+        let dir = config.terms_dir.clone().or_else(beside_folder);
+        Self(dir.map(|it| it.join(format!("{}-{validator}", config.cluster.id()))))
+    }
+
+    /// What a host knows as it starts, if its data folder has the term `logged`. It is in doubt unless its record is
+    /// the very file that it last wrote and has missed nothing, or there is no trace of any takeover.
+    pub(super) fn recall(&self, logged: Option<Term>) -> Memory {
+        let number = |term: Option<Term>| term.map(|it| it.number);
+        match self.read() {
+            Ok(Some((kept, _))) if number(kept.term) < number(logged) => Memory::new(logged, true),
+            Ok(Some((kept, true))) => kept,
+            Ok(Some((copy, false))) => {
+                Memory::new(copy.term, copy.is_in_doubt || copy.term.is_some())
+            }
+            Ok(None) => Memory::new(logged, logged.is_some()),
+            Err(error) => {
+                tracing::warn!(%error, path = ?self.0, "the record of terms cannot be read");
+                Memory::new(logged, true)
+            }
+        }
+    }
+
+    /// The memory, and whether the file is the one that was written.
+    fn read(&self) -> io::Result<Option<(Memory, bool)>> {
+        let is_absent =
+            |it: &io::Error| matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
+        let file = match self.0.as_ref().map(File::open) {
+            Some(Err(error)) if is_absent(&error) => return Ok(None),
+            Some(opened) => opened?,
+            None => return Ok(None),
+        };
+        let text = io::read_to_string((&file).take(MAX_BYTES))?;
+        let (memory, stamp) = Memory::parse(&text).ok_or(ErrorKind::InvalidData)?;
+        Ok(Some((memory, stamp == stamp_of(&file)?)))
+    }
+
+    pub(super) fn write(&self, memory: Memory) -> Result<(), TakeoverError> {
+        let Some((path, dir)) = self.0.as_ref().and_then(|it| Some((it, it.parent()?))) else {
+            return Ok(());
+        };
+        let write = || {
+            if !path.exists() {
+                fs::create_dir_all(dir).and_then(|()| sync_name(dir))?;
+            }
+            replace_stamped(path, |stamp| memory.to_text(stamp))
+        };
+        write().map_err(|error| TakeoverError::Record(format!("{}: {error}", dir.display())))
+    }
+}

@@ -1,0 +1,188 @@
+//! Whether this host is the validator, and every decision that changes that.
+//!
+//! A host becomes the validator only once its record says so, unless a signer keeps the term for it. It stops being the
+//! validator whether or not the record can be written. The packet thread writes the record itself, so that nothing is
+//! signed between a decision and its being durable. That takes two syncs for each step of a takeover.
+
+use std::sync::Arc;
+
+use kestrel_protocol::{NodeKeys, PublishError, Term, Time};
+use kestrel_shred::Slot;
+
+use super::record::{Memory, Record};
+use super::{Claim, HostKeys, TakeoverError};
+use crate::config::Config;
+use crate::error::Error;
+
+/// On whose word a host enters a term.
+#[derive(Clone, Copy)]
+pub(crate) enum Warrant {
+    /// The host's own, which is enough only to ask the signer.
+    Bid,
+    /// The signer that the hosts share has it as its latest.
+    Signer,
+    /// The old host has handed over to the memory with this id, or the operator says that no other host signs.
+    Memory(u64),
+}
+
+pub(crate) struct Tenure {
+    pub(crate) host: Arc<HostKeys>,
+    record: Record,
+    memory: Memory,
+    /// Whether this process has written `memory` to the record.
+    is_saved: bool,
+    /// The monotonic time at which this process entered its term, or started.
+    since: Time,
+}
+
+impl Tenure {
+    /// `logged` is the term in the data folder.
+    pub(crate) fn open(config: &Config, host: HostKeys, logged: Option<Term>, now: Time) -> Self {
+        let record = Record::of(config, host.validator.key);
+        Self {
+            host: host.into(),
+            memory: record.recall(logged),
+            record,
+            is_saved: false,
+            since: now,
+        }
+    }
+
+    pub(crate) fn term(&self) -> Option<Term> {
+        self.memory.term
+    }
+
+    fn number(&self) -> u64 {
+        self.term().map_or(0, |it| it.number)
+    }
+
+    fn is_named(&self) -> bool {
+        self.term().map(|it| it.holder) == self.host.spare_key()
+    }
+
+    fn knows(&self, term: Term) -> bool {
+        self.term().is_some_and(|it| (it.number, it.holder) == (term.number, term.holder))
+    }
+
+    pub(crate) fn is_validator(&self) -> bool {
+        self.is_named() && !self.memory.is_in_doubt
+    }
+
+    /// The keys under which the node is to run.
+    pub(crate) fn keys(&self) -> NodeKeys {
+        if self.is_validator() { self.host.validator.clone() } else { self.host.standing_by() }
+    }
+
+    /// What to tell the operator of a host that stands by although it knows of no successor.
+    pub(crate) fn warning(&self) -> Option<String> {
+        let spare =
+            self.host.spare_key().map_or("restart it with a `spare_key_file`, and ", |_| "");
+        (self.is_named() && self.memory.is_in_doubt).then(|| {
+            format!(
+                "this host was the validator, but stands by, since it has heard of a later term, or its record \
+                 of terms is lost or a copy; unless its signer confirms the term, {spare}run `kestrel take-over`, \
+                 with --from if another host is the validator, or with --force if none is"
+            )
+        })
+    }
+
+    fn remember(&mut self, memory: Memory) -> Result<(), TakeoverError> {
+        if !self.is_saved || memory != self.memory {
+            (self.memory, self.is_saved) = (memory, false);
+            self.record.write(memory).inspect_err(|error| tracing::warn!("{error}"))?;
+            self.is_saved = true;
+        }
+        Ok(())
+    }
+
+    /// Finds out, while nothing has changed yet, whether the record can be written.
+    fn try_record(&mut self) -> Result<(), TakeoverError> {
+        self.is_saved = false;
+        self.remember(self.memory)
+    }
+
+    pub(crate) fn bid(&mut self, made_at: Time) -> Result<Claim, TakeoverError> {
+        let holder = self.host.spare_key().ok_or(TakeoverError::NoSpareKey)?;
+        let (seen, process) = (self.number(), self.host.process);
+        let number = seen.saturating_add((!self.is_validator()).into());
+        let memory = self.try_record().map_or(0, |()| self.memory.id);
+        let term = Term { number, holder, floor: Slot(0) };
+        Ok(Claim { term, seen, made_at, memory, process, is_handed_over: false })
+    }
+
+    /// Begins a term for the spare that has made `bid` at the monotonic time `made_at`, or repeats the answer that
+    /// began it. `floor` is the slot from which on the key has signed nothing.
+    pub(crate) fn hand_over(
+        &mut self,
+        bid: Claim,
+        made_at: Time,
+        floor: Option<Slot>,
+    ) -> Result<Claim, Error> {
+        if bid.memory == 0 {
+            return Err(TakeoverError::SpareKeepsNoRecord.into());
+        }
+        if !self.is_validator() {
+            // Only the memory that was handed over to can know whether the term has ended since.
+            let is_owed = |it: &Term| {
+                (it.holder, self.memory.heir) == (bid.term.holder, bid.memory)
+                    && bid.seen <= it.number
+            };
+            let term = self.term().filter(is_owed).ok_or(TakeoverError::StandsBy)?;
+            self.remember(self.memory)?;
+            return Ok(Claim { term, process: 0, is_handed_over: true, ..bid });
+        }
+        if bid.seen > self.number() {
+            return Err(TakeoverError::Outdated(bid.seen).into());
+        }
+        // Without a signer, nothing tells a spare of the terms of others. So only its age shows that a bid is stale.
+        if let Some(known) = self.term().filter(|it| bid.seen < it.number && made_at < self.since) {
+            return Err(TakeoverError::Overtaken(known).into());
+        }
+        let floor = floor.ok_or(PublishError::NoSigningFloor)?;
+        self.try_record()?;
+        let term = Term { number: self.number().saturating_add(1), floor, ..bid.term };
+        self.remember(Memory { term: Some(term), heir: bid.memory, ..self.memory })?;
+        Ok(Claim { term, is_handed_over: true, ..bid })
+    }
+
+    /// Fails unless this host may go by `term`. Of two terms with one number, the signer's counts.
+    pub(crate) fn check(&self, term: Term, warrant: Warrant) -> Result<(), TakeoverError> {
+        let wins_tie = self.knows(term) || matches!(warrant, Warrant::Signer);
+        match (self.term(), warrant) {
+            (Some(known), _) if (term.number, wins_tie) <= (known.number, false) => {
+                Err(TakeoverError::Overtaken(known))
+            }
+            (_, Warrant::Memory(0)) => Err(TakeoverError::SpareKeepsNoRecord),
+            (_, Warrant::Memory(id)) if id != self.memory.id => Err(TakeoverError::Lapsed),
+            _ => Ok(()),
+        }
+    }
+
+    /// Goes by `term` from `now` on, and returns whether that changes anything.
+    pub(crate) fn enter(
+        &mut self,
+        now: Time,
+        term: Term,
+        warrant: Warrant,
+    ) -> Result<bool, TakeoverError> {
+        self.check(term, warrant)?;
+        let before = self.memory;
+        if self.knows(term) && !before.is_in_doubt {
+            return Ok(false);
+        }
+        let saved =
+            self.remember(Memory { term: Some(term), is_in_doubt: false, heir: 0, ..before });
+        if let (Err(error), Warrant::Memory(_)) = (saved, warrant) {
+            self.memory = before;
+            return Err(error);
+        }
+        self.since = now;
+        Ok(true)
+    }
+
+    /// Stands by, also after a restart, since a host of a later term has been heard.
+    pub(crate) fn give_way(&mut self) {
+        // If this fails it is logged, and the next process has to hear that host again.
+        let _ = self.remember(Memory::new(self.term(), true));
+    }
+}
