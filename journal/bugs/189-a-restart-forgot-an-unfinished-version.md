@@ -73,3 +73,9 @@ An independent review noted that a ninth pause, a slot that is not opened, and t
 
 Later an independent tester reran the case on real processes at `80af9fd9`, and attacked the fix. By reading, the tester found the changed tests as strict as before.
 That review of the fixes of bugs 187, 189, 212, 229, 240 and 243 found bugs [258](258-lower-witnesses-took-many-syncs-and-the-last-inodes.md) and [259](259-a-stop-on-a-full-disk-lost-an-idle-version.md).
+
+## The last case: a leader that is not known yet
+
+An independent test showed it again on real processes, with a clean stop. Such a shred is now checked and kept at once if its signer has stake in the slot's epoch, within [a ration for each signer](../evidence-by-signer.md).
+So a member can have 360 kB kept, and 200 kB more a day, and cannot spend another's ration. `a_version_whose_leader_is_not_known_yet_survives_a_stop` has lost its mark, and is otherwise unchanged.
+The case passes on real processes. It costs a second signature check, and a few reads of headers, for each set that outruns its opening. What a crash loses is bug 709.

@@ -20,8 +20,8 @@ pub enum Output {
     SetSeen {
         /// That shred.
         shred: Shred,
-        /// Whether memory had no other set of the same version.
-        begins_version: bool,
+        /// Whether its id ties it to the set before it, which was seen earlier, and it conflicts with no set in memory.
+        is_tied: bool,
     },
     /// A set is whole, whether it was rebuilt or signed here. The broadcast does not keep its bytes.
     Set(Arc<CodedSet>),
@@ -78,12 +78,14 @@ pub enum Output {
     Link(Change),
 }
 
-/// Evidence whose signatures have not been checked. Only a node with a disk has a use for it.
+/// Evidence whose signatures have not been checked.
 pub enum Stray {
     /// A set that is not known, and that may conflict with a stored one.
     Half(Half),
     /// The same for headers of one slot that the peer has shown.
     Headers(Vec<SignedHeader>),
+    /// A shred of a set that has not entered memory, as it is late, early, refused or only shown.
+    Untaken(Shred),
     /// A proof of a slot that is old, already proven, or perhaps a gap, or whose leader is not known.
     Proof(EquivocationProof),
 }

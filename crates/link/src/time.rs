@@ -103,7 +103,7 @@ const MISSING_AFTER_END: Duration = ms(800);
 /// A slot is *live* from this long before it starts, which allows for a leader whose clock is
 /// ahead, until `LIVE_AFTER_END` after it ends, which leaves time for repair.
 const LIVE_BEFORE_START: Duration = ms(1500);
-pub(crate) const LIVE_AFTER_END: Duration = ms(4000);
+pub const LIVE_AFTER_END: Duration = ms(4000);
 
 /// Says when each slot is. Its methods take and give monotonic time, and true slots rather than places.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

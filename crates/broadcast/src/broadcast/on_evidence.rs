@@ -1,5 +1,7 @@
 //! From two versions of a recent slot to a proof (E1, E4). Whatever memory cannot settle is passed up as [`Stray`].
 
+use std::ops::RangeInclusive;
+
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
@@ -19,6 +21,17 @@ impl Broadcast {
     pub fn witnesses(&self, slot: Slot) -> impl Iterator<Item = &Shred> {
         let shown = self.evidence.shown.get(&slot);
         self.ingest.assembly.sets(slot).map(|set| &*set.witness).chain(shown)
+    }
+
+    /// The first of these slots that has [witnesses](Self::witnesses).
+    pub fn first_witnessed(&self, slots: RangeInclusive<Slot>) -> Option<Slot> {
+        let shown = self.evidence.shown.range(slots.clone()).next().map(|(&slot, _)| slot);
+        self.ingest.assembly.slots_in(slots).take(1).chain(shown).min()
+    }
+
+    /// The last slot that has any.
+    pub fn last_witnessed(&self) -> Option<Slot> {
+        self.ingest.assembly.slots().chain(self.evidence.shown.keys().next_back().copied()).max()
     }
 
     /// Shows a block that has just been completed to a few peers, unless it has been shown on already.
@@ -54,6 +67,21 @@ impl Broadcast {
         }
         self.outputs.push_back(Output::Stray(from, Stray::Half(half.clone())));
         Ok(false)
+    }
+
+    /// Uses as evidence a whole shred that is of no other use now.
+    pub(super) fn handle_untaken(&mut self, link: &mut Link, from: ValidatorIndex, shred: &Shred) {
+        if self.ingest.assembly.header_of(shred).is_none()
+            && self.look_for_conflict(link, from, &shred.clone().into()).is_ok()
+        {
+            self.pass_up_untaken(&link.env, from, shred);
+        }
+    }
+
+    pub(super) fn pass_up_untaken(&mut self, env: &Env, from: ValidatorIndex, shred: &Shred) {
+        if !self.ingest.is_in_flooded_gap(env, shred.signed_header().slot) {
+            self.outputs.push_back(Output::Stray(from, Stray::Untaken(shred.clone())));
+        }
     }
 
     /// Adopts the first proof against the leader of a fresh slot, and pushes it on (E1).
@@ -116,8 +144,6 @@ impl Broadcast {
         let is_known = self.witness_of(header.id()).is_some() && self.rival_of(header).is_none();
         if !is_known && self.look_for_conflict(link, from, half)? {
             return Ok(());
-        } else if !is_known && now < link.env.schedule().live(header.slot).start {
-            return Err(DropReason::Early);
         }
         match self.evidence.halves.pair(now, from, half) {
             Some(proof) => self.handle_proof(link, from, proof),
@@ -194,6 +220,8 @@ impl Broadcast {
             show(env, out, Body::Shred(Route::Evidence, shred.clone()), SHOWN_TO);
             self.evidence.shown.insert(header.slot, shred.clone());
             self.outputs.push_back(Output::ShownOn(shred.clone()));
+        } else {
+            self.pass_up_untaken(&link.env, from, shred);
         }
         Ok(())
     }

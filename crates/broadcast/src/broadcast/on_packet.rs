@@ -81,6 +81,7 @@ impl Broadcast {
         // Followers are many, and would crowd out the members' waiting shreds.
         let outcome = match !is_upstream && self.awaited_opening(&link.env, &packet.body).is_some()
         {
+            true if is_evidence(&packet.body) => self.handle_authentic(link, from, packet),
             true => Err(DropReason::GuestRefused),
             false => self.handle_or_keep(link, from, packet),
         };
@@ -144,14 +145,15 @@ impl Broadcast {
         from.map_or(ControlFlow::Break(Err(DropReason::Unauthenticated)), ControlFlow::Continue)
     }
 
-    /// The slot for whose opening a packet must wait. Evidence does not wait for one below the floor, which may never come.
+    /// The slot for whose opening a packet must wait. Evidence waits only to learn who leads a slot above the floor.
     fn awaited_opening(&self, env: &Env, body: &Body) -> Option<Slot> {
-        let is_evidence = matches!(body, Body::Shred(Route::Evidence, _));
+        let is_settled = |slot| env.signer(slot).is_ok() || self.held.is_forgotten(slot);
         broadcast_slot(body)
-            .filter(|&it| env.awaits_opening(it) && !(is_evidence && self.held.is_forgotten(it)))
+            .filter(|&it| env.awaits_opening(it) && !(is_evidence(body) && is_settled(it)))
     }
 
-    /// Handles an authentic packet, or keeps it until its slot is opened (S2).
+    /// Handles an authentic packet, or keeps it until its slot is opened (S2). That may never happen, so what it has
+    /// of evidence counts at once.
     fn handle_or_keep(&mut self, link: &mut Link, from: ValidatorIndex, packet: Packet) -> Outcome {
         let Some(slot) = self.awaited_opening(&link.env, &packet.body) else {
             return self.handle_authentic(link, from, packet);
@@ -164,8 +166,12 @@ impl Broadcast {
                 || self.ingest.assembly.header_of(shred).is_some()
         };
         match &packet.body {
-            Body::Shred(route, shred) if *route != Route::Evidence && is_covered(shred) => {
+            Body::Shred(route, shred) if *route == Route::Evidence || is_covered(shred) => {
                 self.handle_authentic(link, from, packet)
+            }
+            Body::Shred(_, shred) => {
+                self.handle_untaken(link, from, shred);
+                Ok(Accepted::Unopened)
             }
             _ => Ok(Accepted::Unopened),
         }
@@ -283,6 +289,7 @@ impl Broadcast {
     ) -> Outcome {
         let header = shred.signed_header();
         if route == Route::Repair && !self.fetcher.expects(header) {
+            self.handle_untaken(link, from, shred);
             return Err(DropReason::ShredSpare);
         }
         let is_tail = route == Route::Repair && !self.fetcher.is_fetching(header);
@@ -298,7 +305,11 @@ impl Broadcast {
             return Ok(Accepted::ShredParked);
         }
         // A packet that has gone with a job is counted when it comes back.
-        let Some(verified) = self.admit(link, from, route, shred, packet)? else {
+        let admitted = self.admit(link, from, route, shred, packet);
+        if !matches!(admitted, Ok(_) | Err(DropReason::BadSignature)) {
+            self.pass_up_untaken(&link.env, from, shred);
+        }
+        let Some(verified) = admitted? else {
             return Ok(Accepted::PassedUp);
         };
         self.relay_if_owed(link, from, route, packet, &verified);
@@ -424,10 +435,11 @@ impl Broadcast {
     /// Tells the layer above of a set that is about to enter memory.
     pub(super) fn tell_set_seen(&mut self, shred: &Shred) {
         let (header, assembly) = (shred.signed_header(), &self.ingest.assembly);
-        let begins_version =
-            assembly.sets(header.slot).all(|set| set.header.signer != header.signer)
-                || assembly.conflict(header).is_some();
-        self.outputs.push_back(Output::SetSeen { shred: shred.clone(), begins_version });
+        let number = header.number.checked_sub(1);
+        let before = number.and_then(|it| assembly.find(header.slot, Some(it), header.previous));
+        let is_tied = before.is_some_and(|set| set.header.signer == header.signer)
+            && assembly.conflict(header).is_none();
+        self.outputs.push_back(Output::SetSeen { shred: shred.clone(), is_tied });
     }
 
     fn handle_invalid(&mut self, link: &Link, header: &SignedHeader) {
@@ -453,12 +465,11 @@ impl Broadcast {
         }
         let header = shred.signed_header();
         let (slot, trust) = (header.slot, self.fetcher.trust(header.id()));
-        if !trust.is_named() && link.env.now < link.env.schedule().live(slot).start {
-            return Err(DropReason::Early);
-        }
         // A set that does not count can still convict its signer, so look for a conflict first.
         let has_rival = self.look_for_conflict(link, from, &shred.clone().into());
-        if !trust.admits(&link.env, header) {
+        if !trust.is_named() && link.env.now < link.env.schedule().live(slot).start {
+            return Err(DropReason::Early);
+        } else if !trust.admits(&link.env, header) {
             return Err(link.env.signer(slot).err().unwrap_or(DropReason::NotLeader));
         }
         let versions = self.ingest.assembly.versions(slot, header.number);
@@ -493,6 +504,10 @@ impl Broadcast {
         self.ingest.release(Awaited::Set(header.id()));
         Ok(Some(verified.admit(shred.clone()).expect("the header is the shred's own")))
     }
+}
+
+fn is_evidence(body: &Body) -> bool {
+    matches!(body, Body::Shred(Route::Evidence, _))
 }
 
 /// The slot of a shred or a relay map that came without being asked for.

@@ -5,6 +5,7 @@
 //! shows on a recent block that it lacks. Older slots are left to whoever has a disk.
 
 pub mod halves;
+pub mod ration;
 pub mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,9 +23,8 @@ use self::spread::Completed;
 /// the numbering or whose leader is unknown. The others need no ration, since each slot has at most one.
 pub const OLD_AFTER: Duration = ms(4000);
 
-/// A block that a peer shows is shown on until its slot has not been live for this long. The trees
-/// cannot complete a block any later.
-const SHOWN_ON_FOR: Duration = ms(15_000);
+/// A slot is *recent* until it has not been live for this long. The trees cannot complete a block any later.
+pub(crate) const RECENT_FOR: Duration = ms(15_000);
 
 #[derive(Default)]
 pub(crate) struct Evidence {
@@ -54,6 +54,16 @@ impl Evidence {
 }
 
 pub(crate) fn is_recent(env: &Env, slot: Slot) -> bool {
-    let live = env.schedule().live(slot);
-    (live.start..live.end + SHOWN_ON_FOR).contains(&env.now)
+    env.now >= env.schedule().live(slot).start && !is_long_over(env, slot)
+}
+
+/// Whether `slot` is too far in the past to be recent.
+pub(crate) fn is_long_over(env: &Env, slot: Slot) -> bool {
+    env.now >= env.schedule().live(slot).end + RECENT_FOR
+}
+
+/// Whether the clock has reached `slot`, or the client is remembered to have opened it. A key can sign any number of
+/// other slots.
+pub fn has_taken_place(env: &Env, slot: Slot) -> bool {
+    !env.schedule().may_be_gap(slot) && !env.schedule().is_premature(slot, env.now)
 }

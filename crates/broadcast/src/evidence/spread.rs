@@ -24,6 +24,9 @@ const PUSH_BY_STAKE: usize = 12;
 /// It is pushed this many times to each follower that this node feeds, which may have no other source.
 const PUSHES_TO_FOLLOWER: usize = 3;
 
+/// The most proofs that are sent in answer to one status request.
+pub const PROOFS_PER_STATUS: usize = 4;
+
 /// How many peers a version is shown to. One that every node shows on reaches 98% of them.
 pub const SHOWN_TO: usize = 4;
 
@@ -81,6 +84,7 @@ pub fn show_headers(env: &Env, out: &mut Outputs, mut headers: Vec<SignedHeader>
     {
         out.rng.shuffle(others);
         headers.truncate(SHOWN_PER_MESSAGE);
+        headers.sort_by_key(|header| header.slot);
         show(env, out, Message::Shown(Shown::Headers(headers)).encode(), peers);
     }
 }

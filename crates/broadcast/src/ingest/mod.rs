@@ -104,6 +104,11 @@ impl Ingest {
         is_admitted.then_some(()).ok_or(DropReason::OverBudget)
     }
 
+    /// Whether `slot` falls under that ration, and half of it is spent. The rest is for the sets that are taken.
+    pub(crate) fn is_in_flooded_gap(&self, env: &Env, slot: Slot) -> bool {
+        self.jumped_slots.backlog(env.now) > JUMPED_SLOT_BURST / 2 && env.schedule().is_jumped(slot)
+    }
+
     /// Deals with a bare shred without authenticating it, if that can do no harm (I7).
     pub(crate) fn insert_unvetted(
         &mut self,

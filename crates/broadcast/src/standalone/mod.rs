@@ -1,7 +1,9 @@
 //! A node with no ledger: the link, the broadcast, and the latest blocks in memory.
 
 mod event;
+mod evidence;
 mod memory;
+mod witnesses;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -18,9 +20,12 @@ use kestrel_link::wire::message::{Message, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::vote::Topic;
 use kestrel_link::{Identity, Link};
-use kestrel_shred::{BlockInfo, BlockRef, PublicKey, Set, SignRequest, Slot, VerifiedHeader};
+use kestrel_shred::{
+    BlockInfo, BlockRef, EquivocationProof, PublicKey, Set, SignRequest, Slot, VerifiedHeader,
+};
 
 pub use self::event::{Event, FetchError};
+use self::evidence::RecentEvidence;
 pub use self::memory::Excerpt;
 use self::memory::Memory;
 use crate::broadcast::Broadcast;
@@ -43,6 +48,7 @@ pub struct Standalone {
     link: Link,
     broadcast: Broadcast,
     memory: Memory,
+    evidence: RecentEvidence,
     fetching: BTreeSet<BlockRef>,
     /// The parents of the latest [`MAX_FETCHES`] blocks that had to be asked for. The trees will not bring those either.
     overdue: VecDeque<BlockRef>,
@@ -70,6 +76,7 @@ impl Standalone {
             broadcast: Broadcast::new(&link, compute),
             link,
             memory: Memory::new(memory_bytes),
+            evidence: RecentEvidence::default(),
             fetching: BTreeSet::new(),
             overdue: VecDeque::new(),
             evicted: Vec::new(),
@@ -167,6 +174,7 @@ impl Standalone {
             broadcast.release_waiting(link, slot..=slot);
             Ok(())
         })
+        .inspect(|()| self.evidence.note_opening(slot, leader))
     }
 
     /// See [`Link::send_vote`].
@@ -301,7 +309,18 @@ impl Standalone {
                 Output::Invalid(slot) => {
                     events.extend(self.invalid.insert(slot).then_some(Event::Invalid(slot)))
                 }
-                Output::Conflict(proof) => events.push_back(Event::Equivocation(proof)),
+                Output::Conflict(proof) => {
+                    events.extend(self.evidence.keep(&proof).then_some(Event::Equivocation(proof)))
+                }
+                Output::SetSeen { shred, .. } | Output::ShownOn(shred) => {
+                    let proof = self.evidence.witness(&mut self.link, shred);
+                    self.report(proof);
+                }
+                Output::Stray(from, stray) => {
+                    let server = &mut self.broadcast.server;
+                    let proof = self.evidence.handle_stray(&mut self.link, server, from, stray);
+                    self.report(proof);
+                }
                 Output::MaySign(slot) => self.broadcast.permit(&self.link, slot, true),
                 Output::Sign(request) => events.push_back(Event::Sign(request)),
                 Output::FirstWave(summary) => events.push_back(Event::FirstWave(summary)),
@@ -311,20 +330,31 @@ impl Standalone {
                     let excerpt = self.memory.excerpt(&asked);
                     events.push_back(Event::Asked(asked, excerpt));
                 }
-                Output::Message(peer, Message::Request(nonce, Request::Status { .. })) => {
-                    self.answer_poll(peer, nonce)
+                Output::Message(
+                    peer,
+                    Message::Request(nonce, Request::Status { from, proofs }),
+                ) => {
+                    self.answer_poll(peer, nonce);
+                    let server = &mut self.broadcast.server;
+                    self.evidence.offer(&mut self.link, server, peer, from, proofs);
                 }
+                // A transport polls only for proofs.
+                Output::Message(_, Message::Tip(..)) => {}
                 Output::Message(..) => self.link.out.count(DropReason::Unsolicited.into()),
                 Output::FromGuest(..) => self.link.out.count(DropReason::GuestRefused.into()),
-                Output::SetSeen { .. }
-                | Output::Stray(..)
-                | Output::ShownOn(_)
-                | Output::ShownExpired(_)
+                Output::ShownExpired(_)
                 | Output::Signed(_)
                 | Output::Retired(_)
                 | Output::Received { .. }
                 | Output::Link(_) => {}
             }
+        }
+    }
+
+    fn report(&mut self, proof: Option<EquivocationProof>) {
+        if let Some(proof) = proof {
+            self.broadcast.have_proof(proof.slot());
+            self.events.push_back(Event::Equivocation(proof));
         }
     }
 
@@ -387,6 +417,7 @@ impl Standalone {
     }
 
     fn sweep(&mut self, now: Time) {
+        self.evidence.sweep(&mut self.link);
         for block in self.evicted.extract_if(.., |it| !is_recent(&self.link.env, it.slot)) {
             self.broadcast.lose(block);
         }

@@ -224,13 +224,18 @@ impl Net {
         let (id, rule) = (self.cluster.id(), self.cluster.settings().coding);
         let sets = Vec::from_iter(Shredder::new(id, key(0), rule, Slot(slot), None).sets(bytes));
         for &node in nodes {
-            let to = self.nodes[node].core.link().me().unwrap();
-            for shred in sets.iter().flat_map(CodedSet::shreds) {
-                let body = Body::Shred(Route::Push, shred.into());
-                let datagram = self.nodes[0].core.link().authenticator().seal(to, body).to_bytes();
-                self.nodes[node].core.receive_datagrams(self.now, &[&datagram]);
-            }
+            sets.iter().for_each(|set| self.send(node, Route::Push, set));
         }
         sets.last().unwrap().header().block().unwrap()
+    }
+
+    /// Hands `node` every shred of a set, from node 0.
+    pub fn send(&mut self, node: usize, route: Route, set: &CodedSet) {
+        let to = self.nodes[node].core.link().me().unwrap();
+        for shred in set.shreds() {
+            let body = Body::Shred(route, shred.into());
+            let datagram = self.nodes[0].core.link().authenticator().seal(to, body).to_bytes();
+            self.nodes[node].core.receive_datagrams(self.now, &[&datagram]);
+        }
     }
 }

@@ -94,7 +94,8 @@ impl<'a> SlotEvidence<'a> {
     }
 
     /// `header` with a whole shred of its version. That is of its own set if there is one, or else of a set
-    /// that is linked to it by ids, or else of one beyond a gap that is not known to be of the `rival`'s version.
+    /// that is linked to it by ids. A store that has lost that shred, or was written without it, still convicts the
+    /// signer, with any shred that is not known to be of the `rival`'s version.
     fn half(&mut self, header: &SignedHeader, rival: &SignedHeader) -> Option<Half> {
         let linked = self.linked_shreds(header);
         if linked.first().is_none_or(|it| it.signed_header().id() != header.id())

@@ -7,7 +7,7 @@
 //!
 //! | module | what it does |
 //! | --- | --- |
-//! | [`witnesses`] | writes down every header that the node takes |
+//! | [`witnesses`] | writes down every header that reaches the node |
 //! | [`versions`] | sees to it that the versions of a slot meet |
 //! | [`comparison`] | finds the headers that conflict, and a shred for each |
 //! | [`leaders`] | works out whether the signer led the slot |
@@ -22,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use kestrel_broadcast::evidence::spread::PROOFS_PER_STATUS;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
@@ -48,11 +49,12 @@ const OLD_PROOF_BURST: Duration = ms(4000);
 /// one leader's flood cannot hide another leader's equivocation.
 const REPEAT_OFFENDER_PERIOD: Duration = ms(10_000);
 
+/// Once a key has this many proofs against it, more are adopted only in slots that it is known to have led. It can sign
+/// any number of other slots twice, and each proof is kept for ever.
+const ENOUGH_PROOFS: usize = 1024;
+
 /// The most proofs that are kept in memory while the disk is slow or failing.
 const MAX_UNSAVED: usize = 256;
-
-/// The most proofs that are sent in answer to one status request.
-const PROOFS_PER_STATUS: usize = 4;
 
 /// How many of the latest proofs that a peer lacks are looked at, to draw some of them.
 const DRAWN_FROM: usize = 128;
@@ -91,6 +93,8 @@ pub struct Equivocations {
     /// Every slot that has a proof, and who signed it twice, in order. The proofs themselves are on disk. A
     /// slot has several only if its leader was unknown.
     proven: BTreeMap<Slot, Vec<PublicKey>>,
+    /// The same proofs by signer.
+    by_signer: BTreeMap<PublicKey, BTreeSet<Slot>>,
     /// Those of them that are not on disk yet, so that the client has not been told.
     untold: BTreeSet<Accusation>,
     /// Those of them whose leaders the store is to note first, so that a proof which is told as confirmed stays so.
@@ -136,12 +140,19 @@ impl Equivocations {
         self.signers(slot).binary_search(&signer).is_ok()
     }
 
+    /// Whether a proof would only add to [`ENOUGH_PROOFS`] against its signer.
+    pub fn is_surplus(&self, accusation: Accusation) -> bool {
+        self.by_signer.get(&accusation.1).is_some_and(|slots| slots.len() >= ENOUGH_PROOFS)
+            && !self.damaged.contains(&accusation)
+    }
+
     pub fn is_saved(&self, accusation: Accusation) -> bool {
         self.holds(accusation) && !self.untold.contains(&accusation)
     }
 
     pub fn insert(&mut self, (slot, signer): Accusation, is_confirmed: bool) {
         self.unconfirmed.extend((!is_confirmed).then_some((slot, signer)));
+        self.by_signer.entry(signer).or_default().insert(slot);
         let signers = self.proven.entry(slot).or_insert_with(|| Vec::with_capacity(1));
         if let Err(at) = signers.binary_search(&signer) {
             signers.insert(at, signer);
@@ -149,6 +160,7 @@ impl Equivocations {
     }
 
     fn remove(&mut self, (slot, signer): Accusation) {
+        self.by_signer.entry(signer).or_default().remove(&slot);
         let signers = self.proven.entry(slot).or_default();
         signers.retain(|&it| it != signer);
         if signers.is_empty() {
@@ -194,6 +206,12 @@ impl Equivocations {
         if let Some((first, last)) = rest.next().map(|it| (it, rest.next_back().unwrap_or(it))) {
             offered.pop();
             offered.extend(absent(Slot(out.rng.u64(first.0..=last.0))..=last).next());
+        }
+        if offered.len() == PROOFS_PER_STATUS {
+            // The peer may want no more proofs against one key, and those must not hide another key's.
+            let of_one_key = out.rng.choice(self.by_signer.values());
+            let latest = of_one_key.and_then(|it| it.range(from..=end).copied().rfind(is_absent));
+            offered[1] = latest.filter(|it| !offered.contains(it)).unwrap_or(offered[1]);
         }
         out.count_many(Counter::ProofsSearched, searched.get());
         offered.into_iter().map(|slot| self.any_of(out, slot)).collect()
@@ -246,6 +264,10 @@ impl Equivocations {
         let bursts = if self.last_convicted.contains_key(&leader) { 1 } else { 2 };
         self.old_proofs.backlog(now) <= OLD_PROOF_BURST * bursts
             && self.unsaved() < MAX_UNSAVED / 2 * bursts as usize
+    }
+
+    pub fn is_writing_old_proof(&self) -> bool {
+        self.writing.is_some()
     }
 
     fn unsaved(&self) -> usize {

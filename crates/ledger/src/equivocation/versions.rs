@@ -6,11 +6,13 @@
 //!
 //! Versions that different nodes have meet by being *shown*: a node sends signed headers to a few peers when
 //! it completes a block, when it prunes one, and when it is shown a recent block that it lacks. It also
-//! shows its witnesses in turn, for ever, so no loss or partition is final.
+//! shows every version that is not rooted in turn, for ever, so no loss or partition is final.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
+use kestrel_link::time::{Time, ms};
 use kestrel_shred::Slot;
 
 use crate::io::actions::Actions;
@@ -21,8 +23,13 @@ use crate::io::storage::KEPT_WITNESSES;
 /// it is pruned, or when its witness has its turn.
 const MAX_DUE: usize = 4 * KEPT_WITNESSES;
 
+/// A round of the undecided slots waits this long before it begins. A chain that moves has decided them by then.
+const ROUND_DELAY: Duration = ms(4000);
+
 #[derive(Default)]
 pub struct Versions {
+    /// The slots that the round of undecided versions has yet to pass, and when it begins.
+    round: Option<(RangeInclusive<Slot>, Time)>,
     /// The latest [`KEPT_WITNESSES`] slots that have a witness in the store, without those in which
     /// the witnesses are known to agree with a rooted block.
     witnessed: BTreeSet<Slot>,
@@ -76,6 +83,23 @@ impl Versions {
             |end| self.witnessed.range(..end).copied().rfind(|&slot| !is_proven(slot));
         self.turn = last_before(self.turn).or_else(|| last_before(Slot(u64::MAX)))?;
         Some(self.turn)
+    }
+
+    /// The slot whose turn it is among those with an *undecided* version, which is a fork or is in memory. `first_in`
+    /// finds the first in a range. A round leaves out the slots after `latest`, so that new ones cannot prolong it.
+    pub fn next_undecided(
+        &mut self,
+        now: Time,
+        latest: impl FnOnce() -> Option<Slot>,
+        first_in: impl FnOnce(RangeInclusive<Slot>) -> Option<Slot>,
+    ) -> Option<Slot> {
+        if self.round.is_none() {
+            self.round = Some((Slot(0)..=latest()?, now + ROUND_DELAY));
+        }
+        let (slots, began) = self.round.take_if(|(_, begins)| now >= *begins)?;
+        let (last, slot) = (*slots.end(), first_in(slots)?);
+        self.round = (slot < last).then(|| (slot.next()..=last, began));
+        Some(slot)
     }
 
     /// Has the store find the older witness whose turn it is, going backwards and round again.

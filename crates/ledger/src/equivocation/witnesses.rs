@@ -1,12 +1,14 @@
-//! Writing a *witness* of every set that the node takes, so that no version is ever forgotten (E1).
+//! Writing a *witness* of every set that reaches the node, so that no version is ever forgotten (E1).
 //!
 //! A witness is written when its set's signature is first checked. It costs no sync of its own: the next
 //! block's makes it durable. Only one that has waited for a whole sweep has the store sync for it.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use kestrel_shred::{Slot, Witness};
+use kestrel_broadcast::evidence::ration::Ration;
+use kestrel_shred::{Shred, Slot, Witness};
 
+use crate::equivocation::Equivocations;
 use crate::io::action::Event;
 use crate::io::actions::Actions;
 use crate::io::storage::{Write, WriteFailed};
@@ -17,8 +19,16 @@ const MAX_WAITING: usize = 8192;
 /// The most failed witnesses that one sweep writes again, which bounds what a full disk costs.
 const RETRIES_PER_SWEEP: usize = MAX_WAITING / 16;
 
+/// The most shreds of sets that the node has not taken that wait for their turn.
+const MAX_UNTAKEN: usize = MAX_WAITING / 2;
+
+/// They go to the store only while it has fewer witnesses than this to write, since blocks wait in the same queue.
+const UNTAKEN_AT_ONCE: usize = 16;
+
 #[derive(Default)]
 pub struct WitnessLog {
+    /// What the signers may still have kept of the sets that the node does not take.
+    pub ration: Ration,
     /// How many the store has been given, and has not answered for.
     queued: usize,
     /// Those that the store has taken, and that may not be durable yet.
@@ -28,6 +38,8 @@ pub struct WitnessLog {
     is_syncing: bool,
     /// Those that are to be written again.
     failed: VecDeque<Witness>,
+    /// The shreds of sets that the node has not taken, which the store has yet to be given.
+    untaken: VecDeque<Witness>,
     /// The latest [`MAX_WAITING`] slots of which the client has been told that their evidence is not saved.
     reported: BTreeSet<Slot>,
 }
@@ -35,7 +47,7 @@ pub struct WitnessLog {
 impl WitnessLog {
     /// Has the store keep a witness whose signature has been checked.
     pub fn keep(&mut self, out: &mut Actions, witness: Witness) {
-        if self.queued + self.unsynced.len() + self.failed.len() < MAX_WAITING {
+        if self.len() < MAX_WAITING {
             self.queued += 1;
             out.write(Write::Witness(witness));
             if self.unsynced.len() >= MAX_WAITING / 2 {
@@ -45,6 +57,32 @@ impl WitnessLog {
         } else {
             self.report(out, witness.header().slot);
         }
+    }
+
+    /// Keeps a checked shred of a set that the node has not taken, until [`Self::write_untaken`] gets to it.
+    pub fn keep_untaken(&mut self, out: &mut Actions, shred: Shred) {
+        match self.untaken.len() < MAX_UNTAKEN {
+            true => self.untaken.push_back(Witness::Shred(shred)),
+            false => self.report(out, shred.signed_header().slot),
+        }
+    }
+
+    /// Gives the store the next of those. They yield to proofs, and leave room for the other witnesses.
+    pub fn write_untaken(&mut self, out: &mut Actions, proofs: &Equivocations) {
+        while self.queued < UNTAKEN_AT_ONCE
+            && self.len() < MAX_WAITING / 4 * 3
+            && !proofs.is_writing_old_proof()
+            && let Some(witness) = self.untaken.pop_front()
+        {
+            if !proofs.is_saved((witness.header().slot, witness.header().signer)) {
+                self.keep(out, witness);
+            }
+        }
+    }
+
+    /// How many witnesses the store has been given that may not be durable.
+    fn len(&self) -> usize {
+        self.queued + self.unsynced.len() + self.failed.len()
     }
 
     fn sync(&mut self, out: &mut Actions) {
@@ -94,9 +132,9 @@ impl WitnessLog {
         self.is_overdue = false;
     }
 
-    /// The witnesses of `slot` that the store has refused.
-    pub fn failed(&self, slot: Slot) -> impl Iterator<Item = &Witness> {
-        self.failed.iter().filter(move |witness| witness.header().slot == slot)
+    /// The witnesses of `slot` that the store has refused, or has not been given.
+    pub fn unwritten(&self, slot: Slot) -> impl Iterator<Item = &Witness> {
+        self.failed.iter().chain(&self.untaken).filter(move |witness| witness.header().slot == slot)
     }
 
     /// Has the store sync the witnesses that no block has followed, and writes the failed ones again.
@@ -105,6 +143,10 @@ impl WitnessLog {
             self.sync(out);
         }
         self.is_overdue = !self.unsynced.is_empty();
+        if !self.failed.is_empty() {
+            let held_up = Vec::from_iter(self.untaken.iter().map(|it| it.header().slot));
+            held_up.into_iter().for_each(|slot| self.report(out, slot));
+        }
         for witness in self.failed.drain(..self.failed.len().min(RETRIES_PER_SWEEP)) {
             self.queued += 1;
             out.write(Write::Witness(witness));

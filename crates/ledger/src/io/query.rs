@@ -63,7 +63,9 @@ pub enum Found {
     Served(Reply),
     Reply(Vec<Body>),
     /// A proof whose signatures are still unchecked, and what the store knows of its slot's leader.
-    Proof(Option<(EquivocationProof, StoredLeader)>),
+    Proof(EquivocationProof, StoredLeader),
+    /// The same for a half that conflicts with nothing.
+    NoConflict(Half, StoredLeader),
     Leaders(Vec<(Slot, StoredLeader)>),
     Review(Option<(EquivocationProof, StoredLeader)>),
     Versions(Comparison),
@@ -171,12 +173,15 @@ impl Lookup {
                 let slot = half.header().slot;
                 let own = SlotEvidence::read(store, compute, slot, Vec::new())
                     .half_against(half.header());
-                let proof = own.and_then(|own| EquivocationProof::from_halves(own, half));
-                Found::Proof(proof.map(|it| (it, StoredLeader::read(store, slot))))
+                let leader = StoredLeader::read(store, slot);
+                match own.and_then(|own| EquivocationProof::from_halves(own, half.clone())) {
+                    Some(proof) => Found::Proof(proof, leader),
+                    None => Found::NoConflict(half, leader),
+                }
             }
             Lookup::Leader(proof) => {
                 let leader = StoredLeader::read(store, proof.slot());
-                Found::Proof(Some((proof, leader)))
+                Found::Proof(proof, leader)
             }
             Lookup::Leaders(slots) => Found::Leaders(
                 slots.into_iter().map(|it| (it, StoredLeader::read(store, it))).collect(),

@@ -12,8 +12,12 @@ use kestrel_shred::{BlockRef, Shred, SignedHeader, Slot, Witness};
 
 use crate::equivocation::Source;
 use crate::equivocation::comparison::Comparison;
+use crate::equivocation::leaders::StoredLeader;
 use crate::io::query::{Lookup, Query};
 use crate::ledger::Ledger;
+
+/// How many slots with undecided versions are shown in each sweep.
+const UNDECIDED_PER_SWEEP: usize = 4;
 
 /// Comparing what peers send with the store.
 impl Ledger {
@@ -34,6 +38,9 @@ impl Ledger {
                 (*half.header(), Lookup::Conflict(half))
             }
             Stray::Half(_) => return,
+            Stray::Untaken(shred) => {
+                return self.keep_untaken(link, broadcast, from, &shred, StoredLeader::UNASKED);
+            }
             Stray::Headers(mut headers) => {
                 headers.retain(|it| !self.has_held_end(it));
                 if !headers.iter().any(|header| self.may_conflict_with_store(link, header)) {
@@ -46,6 +53,72 @@ impl Ledger {
         let ticket =
             broadcast.server.admit_comparison(&link.env, &mut link.out, from, &header, is_shown);
         self.out.look_up(ticket, lookup);
+    }
+
+    /// Keeps an untaken shred of a slot that is so old that only the store could tell whether it has a block.
+    pub(super) fn handle_no_conflict(
+        &mut self,
+        link: &mut Link,
+        broadcast: &Broadcast,
+        from: ValidatorIndex,
+        shred: &Shred,
+        stored: StoredLeader,
+    ) {
+        if self.forks.is_long_final(shred.signed_header().slot)
+            && broadcast.ingest.assembly.header_of(shred).is_none()
+        {
+            self.keep_untaken(link, broadcast, from, shred, stored);
+        }
+    }
+
+    /// Keeps a shred that the broadcast has not taken, unless it may be of a block that the node holds. Any other set
+    /// of that block's signer conflicts with the block, so comparing the shred with the store is then enough.
+    fn keep_untaken(
+        &mut self,
+        link: &mut Link,
+        broadcast: &Broadcast,
+        from: ValidatorIndex,
+        shred: &Shred,
+        stored: StoredLeader,
+    ) {
+        let header = shred.signed_header();
+        let (slot, forks) = (header.slot, &self.forks[header.slot]);
+        let may_be_held = if forks.is_long_final(slot) {
+            stored.rooted != Ok(None)
+        } else if header.last {
+            self.has_held_end(header)
+        } else {
+            let mut blocks = forks.in_slots(slot..=slot).chain(forks.rooted_at(slot));
+            blocks.any(|info| info.signer == header.signer)
+        };
+        // Anyone could replay the whole history to a node that has joined late.
+        if !may_be_held && slot >= forks.start_slot() {
+            self.keep_rationed(link, broadcast, from, shred, stored);
+        }
+    }
+
+    /// Keeps and compares an unchecked shred, if its signer may have led and has not used up its ration.
+    pub(super) fn keep_rationed(
+        &mut self,
+        link: &mut Link,
+        broadcast: &Broadcast,
+        from: ValidatorIndex,
+        shred: &Shred,
+        stored: StoredLeader,
+    ) {
+        let header = shred.signed_header();
+        let (slot, signer) = (header.slot, header.signer);
+        let leader = self.leader_by(link, slot, stored).unwrap_or_default();
+        let has_led = self.has_led(link, (slot, signer), stored);
+        if leader
+            .map_or_else(|| link.env.cluster.may_lead(slot, &signer), |leader| leader == signer)
+            && !self.equivocations.holds((slot, signer))
+            && self.witnesses.ration.admit(link, from, header, has_led)
+        {
+            self.witnesses.keep_untaken(&mut self.out, shred.clone());
+            self.witnesses.write_untaken(&mut self.out, &self.equivocations);
+            self.compare_witnessed(broadcast, slot, 0);
+        }
     }
 
     /// Keeps a shred that the broadcast has shown on.
@@ -87,21 +160,16 @@ impl Ledger {
 
 /// Comparing the versions that this node has.
 impl Ledger {
-    /// Has the store keep the header of a set that is about to enter memory, and the whole `shred` if the set is
-    /// the first of its version to come, or its last.
-    pub(super) fn keep_witness(
-        &mut self,
-        broadcast: &Broadcast,
-        shred: Shred,
-        begins_version: bool,
-    ) {
+    /// Has the store keep the header of a set that is about to enter memory, and the whole `shred` if the set
+    /// ends a block or is not tied to the set before it. So every header has a shred of its own version.
+    pub(super) fn keep_witness(&mut self, broadcast: &Broadcast, shred: Shred, is_tied: bool) {
         let header = *shred.signed_header();
         if self.wants.is_refetching(header.slot) && broadcast.fetcher.trust(header.id()).is_named()
         {
             // The block has had its witnesses, or is rooted as soon as it is whole.
             return;
         }
-        let witness = match begins_version || header.last {
+        let witness = match header.last || !is_tied {
             true => Witness::Shred(shred),
             false => Witness::Header(header),
         };
@@ -140,6 +208,11 @@ impl Ledger {
         slots: RangeInclusive<Slot>,
     ) {
         self.confirm_proofs(link, slots.clone());
+        let mut ration = std::mem::take(&mut self.witnesses.ration);
+        ration.refund(slots.clone(), |slot, signer| {
+            self.has_led(link, (slot, signer), StoredLeader::UNASKED)
+        });
+        self.witnesses.ration = ration;
         let held = self.forks.in_slots(slots.clone()).map(|info| info.block.slot);
         let in_memory = broadcast.ingest.assembly.slots_in(slots.clone());
         let witnessed = self.versions.witnessed(slots.clone());
@@ -150,10 +223,27 @@ impl Ledger {
         }
     }
 
-    /// Compares the slots that have left memory unfinished, and gives one of the latest witnesses and one of the
-    /// older ones their turns.
-    pub(super) fn sweep_versions(&mut self, broadcast: &Broadcast) {
+    /// Gives their turns to a few undecided versions, to one of the latest witnesses, and to one of the older ones.
+    pub(super) fn sweep_versions(&mut self, link: &Link, broadcast: &Broadcast) {
+        let (now, lanes) = (link.env.now, link.env.lanes());
         self.witnesses.sweep(&mut self.out);
+        self.witnesses.ration.sweep(now);
+        self.witnesses.write_untaken(&mut self.out, &self.equivocations);
+        for _ in 0..UNDECIDED_PER_SWEEP {
+            let forks = || lanes.iter().map(|lane| &self.forks[lane]);
+            let latest = || {
+                let held = forks().filter_map(|it| Some(it.iter().next_back()?.0.block.slot));
+                held.chain(broadcast.last_witnessed()).max()
+            };
+            let first_in = |slots: RangeInclusive<Slot>| {
+                let held = forks().filter_map(|it| it.in_slots(slots.clone()).next());
+                held.map(|it| it.block.slot).chain(broadcast.first_witnessed(slots.clone())).min()
+            };
+            let Some(slot) = self.versions.next_undecided(now, latest, first_in) else { break };
+            if self.forks.rooted_at(slot).is_none() {
+                self.compare(broadcast, slot, 1);
+            }
+        }
         if let Some(slot) = self.versions.next_turn(|slot| self.equivocations.has(slot)) {
             self.compare(broadcast, slot, 1);
         }
@@ -181,7 +271,7 @@ impl Ledger {
     fn compare_next(&mut self, broadcast: &Broadcast) {
         if let Some(slot) = self.versions.begin_comparison() {
             let in_memory = broadcast.witnesses(slot).cloned().map(Witness::Shred);
-            let witnesses = in_memory.chain(self.witnesses.failed(slot).cloned()).collect();
+            let witnesses = in_memory.chain(self.witnesses.unwritten(slot).cloned()).collect();
             self.out.query(Query::own(Lookup::Versions(slot, witnesses)));
         }
     }

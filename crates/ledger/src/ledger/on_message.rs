@@ -145,7 +145,7 @@ impl Ledger {
                 bodies.into_iter().for_each(|b| link.out.send(&link.env, peer, b))
             }
             // The packet has had its outcome counted, and a forgery is charged to the peer.
-            Found::Proof(Some((proof, leader))) => {
+            Found::Proof(proof, leader) => {
                 _ = self.consider(
                     link,
                     broadcast,
@@ -154,7 +154,10 @@ impl Ledger {
                     leader,
                 )
             }
-            Found::Proof(None) => {}
+            Found::NoConflict(half, leader) => {
+                let peer = peer.expect("a half comes from a peer");
+                self.handle_no_conflict(link, broadcast, peer, half.shred(), leader);
+            }
             Found::Review(read) => self.handle_review(link, read),
             Found::Leaders(leaders) => self.handle_recalled_leaders(link, leaders),
             Found::Versions(comparison) => self.handle_comparison(link, broadcast, comparison),

@@ -3,12 +3,12 @@
 use std::ops::RangeInclusive;
 
 use kestrel_broadcast::Broadcast;
-use kestrel_broadcast::evidence::OLD_AFTER;
 use kestrel_broadcast::evidence::spread::push;
+use kestrel_broadcast::evidence::{OLD_AFTER, has_taken_place};
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::DropReason;
-use kestrel_shred::{EquivocationProof, PublicKey, Slot};
+use kestrel_shred::{EquivocationProof, PublicKey, SignedHeader, Slot};
 
 use crate::equivocation::leaders::{HeldProof, StoredLeader};
 use crate::equivocation::{Accusation, Source};
@@ -37,6 +37,29 @@ impl Ledger {
         self.leader_by(link, slot, StoredLeader::UNASKED).unwrap_or_default()
     }
 
+    /// Whether `key` is the confirmed leader of a slot that is neither in the future nor a gap in the numbering.
+    pub(super) fn has_led(
+        &self,
+        link: &Link,
+        (slot, key): Accusation,
+        stored: StoredLeader,
+    ) -> bool {
+        self.leader_by(link, slot, stored) == Ok(Some(key))
+            && (has_taken_place(&link.env, slot)
+                || stored.noted == Some(key)
+                || self.is_rooted(slot, stored))
+    }
+
+    /// Whether the signer of `proof` has enough proofs against it, and is not known to have led this slot.
+    fn is_surplus(&self, link: &Link, proof: &EquivocationProof, stored: StoredLeader) -> bool {
+        self.equivocations.is_surplus((proof.slot(), proof.signer()))
+            && !self.has_led(link, (proof.slot(), proof.signer()), stored)
+    }
+
+    fn is_rooted(&self, slot: Slot, stored: StoredLeader) -> bool {
+        matches!(stored.rooted, Ok(Some(_))) || self.forks.rooted_at(slot).is_some()
+    }
+
     /// Whether any epoch that the node holds gives `key` stake.
     fn has_stake(&self, link: &Link, key: PublicKey) -> bool {
         let cluster = &link.env.cluster;
@@ -62,16 +85,28 @@ impl Ledger {
             return Err(DropReason::NotLeader);
         } else if leader.is_none() && source != Source::Own && !self.has_stake(link, signer) {
             return Err(DropReason::NoEpoch);
+        } else if self.is_surplus(link, &proof, stored) {
+            return Err(DropReason::OverBudget);
         }
-        let is_rooted =
-            matches!(stored.rooted, Ok(Some(_))) || self.forks.rooted_at(slot).is_some();
+        let is_rooted = self.is_rooted(slot, stored);
+        let is_untaken = |it: &SignedHeader| self.witnesses.ration.has_admitted(it.id());
+        let was_taken = source == Source::Own && !proof.signed_headers().any(is_untaken);
         let is_old = link.env.now >= schedule.live(slot).end + OLD_AFTER;
-        let is_rationed = (is_old && source != Source::Own)
-            || (schedule.may_be_gap(slot) && !is_rooted)
+        let is_rationed = (is_old && !was_taken)
+            || !(has_taken_place(&link.env, slot) || is_rooted)
             || leader.is_none();
         let needs_note = !is_rooted && stored.noted != leader && self.may_forget_leaders(link);
-        let (Link { env, out, signatures, .. }, equivocations) = (link, &mut self.equivocations);
-        equivocations.check(env, out, signatures, source, &proof, is_rationed)?;
+        let (Link { env, out, signatures, .. }, equivocations) =
+            (&mut *link, &mut self.equivocations);
+        if let Err(why) = equivocations.check(env, out, signatures, source, &proof, is_rationed) {
+            // The peer may be the signer, which will not send the proof again.
+            if let (DropReason::OverBudget, Source::Peer(from)) = (why, source) {
+                for shred in proof.shreds() {
+                    self.keep_rationed(link, broadcast, from, shred, stored);
+                }
+            }
+            return Err(why);
+        }
         if source != Source::Broadcast {
             push(env, out, &proof);
         }
@@ -98,10 +133,10 @@ impl Ledger {
     ) -> Result<(), DropReason> {
         match self.known_leader(link, proof.slot()) {
             _ if self.equivocations.holds((proof.slot(), proof.signer())) => Ok(()),
-            Some(_) => {
+            Some(_) if !self.is_surplus(link, &proof, StoredLeader::UNASKED) => {
                 self.consider(link, broadcast, Source::Peer(from), proof, StoredLeader::UNASKED)
             }
-            None => {
+            _ => {
                 // A proof that is refused here is offered again.
                 let ticket = broadcast
                     .server

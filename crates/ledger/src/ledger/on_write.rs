@@ -116,6 +116,7 @@ impl Ledger {
             self.write_queue.handle_write_result(env, out, &write, result);
         }
         self.witnesses.handle_write_result(out, &write, result);
+        self.witnesses.write_untaken(out, &self.equivocations);
         match (write, result) {
             (Write::Set(set) | Write::FinalSet(set), Ok(())) => {
                 self.set_stored(broadcast, set.header())

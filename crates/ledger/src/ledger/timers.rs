@@ -162,7 +162,7 @@ impl Ledger {
         }
         self.equivocations.sweep(&link.env, &mut self.out);
         self.write_queue.retry_note(&link.env, &mut self.out);
-        self.sweep_versions(broadcast);
+        self.sweep_versions(link, broadcast);
         self.pass_up_proof(link, broadcast);
         self.fill_next(link, broadcast);
         self.write_queue.try_disk_if_idle(&link.env, &mut self.out);

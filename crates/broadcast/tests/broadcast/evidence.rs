@@ -1,0 +1,149 @@
+//! Nodes without a ledger report every leader that signs a recent slot twice (E1 to E4).
+
+use kestrel_broadcast::standalone::Event;
+use kestrel_link::cluster::ValidatorFile;
+use kestrel_link::schedule::ScheduleKind;
+use kestrel_link::wire::packet::Route;
+use kestrel_shred::{CodedSet, CodingRule, Lanes, Shredder, Slot};
+
+use crate::net::*;
+
+const HONEST: [usize; 3] = [1, 2, 3];
+
+/// Four nodes at genesis, with sets of 2 kB. Node 0 leads the first lane, and sends only what a test has it send.
+fn cluster(schedule: ScheduleKind, listed: bool, lanes: u16) -> Net {
+    let leaders = (0..lanes).filter(|_| listed).map(|it| key(it.into()).public()).collect();
+    let mut file = ValidatorFile { schedule, leaders, ..file([1; 4]) };
+    file.slots_per_leader = (lanes == 1 || !listed).into();
+    file.lanes = Lanes::new(lanes.into()).unwrap();
+    file.protocol.coding = CodingRule::new(2, 2).unwrap();
+    let mut net = Net::new(file, AMPLE);
+    net.nodes[0].linked = false;
+    net.run(2000);
+    net
+}
+
+fn versions(net: &Net, place: u64, sets: [usize; 2]) -> [Vec<CodedSet>; 2] {
+    let (id, rule) = (net.cluster.id(), net.cluster.settings().coding);
+    [0, 1].map(|version| {
+        let block = vec![version as u8; sets[version] * rule.set_bytes() - 1];
+        Shredder::new(id, key(0), rule, Slot(place), None).sets(&block).collect()
+    })
+}
+
+fn open(net: &mut Net, node: usize, place: u64) {
+    net.nodes[node].core.open_slot(net.now, Slot(place), key(0).public()).unwrap();
+}
+
+/// How many proofs each honest node has reported. Each must be true, and have a shred of each version.
+fn reports(net: &Net, versions: &[Vec<CodedSet>; 2]) -> [usize; 3] {
+    let is_proof = |event: &&Event| {
+        let Event::Equivocation(proof) = event else { return false };
+        let ids = proof.shreds().each_ref().map(|it| it.signed_header().id());
+        assert!(versions.iter().all(|sets| sets.iter().any(|it| ids.contains(&it.header().id()))));
+        proof.verify(net.cluster.id(), &key(0).public()).unwrap();
+        true
+    };
+    HONEST.map(|node| net.nodes[node].events.iter().filter(is_proof).count())
+}
+
+// Bug 772.
+#[test]
+fn versions_that_come_before_their_slot_is_opened_are_reported() {
+    for (listed, place) in [(true, 1), (true, 100), (false, 1)] {
+        let mut net = cluster(ScheduleKind::Consensus, listed, 1);
+        let versions = versions(&net, place, [1, 1]);
+        for node in HONEST {
+            versions.iter().for_each(|sets| net.send(node, Route::Push, &sets[0]));
+        }
+        net.run(100);
+        HONEST.into_iter().for_each(|node| open(&mut net, node, place));
+        net.run(3000);
+        assert_eq!(reports(&net, &versions), [1; 3]);
+    }
+}
+
+// Bug 773.
+#[test]
+fn a_node_that_was_cut_off_or_down_gets_the_proof_of_that_moment() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    let versions = versions(&net, 0, [1, 1]);
+    net.nodes[3].linked = false;
+    versions.iter().for_each(|sets| net.send(1, Route::Push, &sets[0]));
+    net.run(250);
+    net.nodes[2] = net.boot(2);
+    net.nodes[3].linked = true;
+    net.run(60_000);
+    assert_eq!(reports(&net, &versions), [1; 3]);
+}
+
+#[test]
+fn a_forged_version_accuses_nobody_however_late_or_early_it_comes() {
+    for (place, route) in [(0, Route::Push), (0, Route::Evidence), (99, Route::Evidence)] {
+        let mut net = cluster(ScheduleKind::Clock, true, 1);
+        let versions = versions(&net, place, [1, 1]);
+        let (foreign, rule) = (kestrel_shred::ClusterId([8; 32]), net.cluster.settings().coding);
+        let forged = Shredder::new(foreign, key(0), rule, Slot(place), None).next_set(b"forged");
+        net.run(10_000);
+        [&forged, &versions[0][0], &forged].into_iter().for_each(|set| net.send(1, route, set));
+        net.run(60_000);
+        assert_eq!(reports(&net, &versions), [0; 3]);
+    }
+}
+
+/// Draws a cluster, and who gets which sets of two versions and when. Returns whether any two conflict.
+fn search(seed: u64) -> bool {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let schedule = [ScheduleKind::Clock, ScheduleKind::Consensus][rng.usize(..2)];
+    let (listed, lanes) = (schedule.is_clock() || rng.bool(), [1, 4][rng.usize(..2)]);
+    let mut net = cluster(schedule, listed, lanes);
+    net.loss = [0.0, 0.15][rng.usize(..2)];
+    let place = u64::from(lanes) * [1, 41][rng.usize(..2)];
+    let versions = versions(&net, place, [rng.usize(1..5), rng.usize(1..5)]);
+
+    let mut given = Vec::new();
+    for _ in 0..rng.usize(2..6) {
+        let node = HONEST[rng.usize(..3)];
+        match rng.u8(..6) {
+            0 => net.nodes[node].linked = false,
+            1 => {
+                // A node has no disk, so its evidence goes with it.
+                net.nodes[node] = net.boot(node);
+                given.retain(|&(holder, _)| holder != node);
+            }
+            2 | 3 if !schedule.is_clock() => open(&mut net, node, place),
+            _ => {}
+        }
+        let (sets, node) = (&versions[rng.usize(..2)], HONEST[rng.usize(..3)]);
+        let route = [Route::LATER_WAVE, Route::Push, Route::Evidence][rng.usize(..3)];
+        let one = rng.usize(..sets.len());
+        for set in if rng.u8(..4) == 0 { &sets[..] } else { &sets[one..=one] } {
+            net.send(node, route, set);
+            given.push((node, *set.header()));
+        }
+        net.run([0, 100, 1500][rng.usize(..3)]);
+    }
+    for node in HONEST {
+        net.nodes[node].linked = true;
+        if !listed {
+            open(&mut net, node, place);
+        }
+    }
+    net.run(40_000);
+
+    let conflicts = given.iter().any(|one| given.iter().any(|it| one.1.conflict(&it.1).is_some()));
+    let reports = reports(&net, &versions);
+    assert!(
+        reports.iter().all(|&it| it == 1 || (it == 0 && !conflicts)),
+        "seed {seed}: {reports:?}"
+    );
+    conflicts
+}
+
+/// `EVIDENCE_RUNS` makes the search longer.
+#[test]
+fn conflicting_sets_of_a_recent_slot_are_reported_once_whoever_gets_them_and_when() {
+    let runs = std::env::var("EVIDENCE_RUNS").map_or(400, |it| it.parse().unwrap());
+    let conflicts = (0..runs).filter(|&run| search(run)).count() as u64;
+    assert!((runs / 4..runs).contains(&conflicts), "{conflicts} of {runs} runs had a conflict");
+}

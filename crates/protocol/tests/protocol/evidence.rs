@@ -1,0 +1,284 @@
+//! Whether evidence is kept, compared and passed on depends on its signer, and not on what its slot is doing (E1 to E4).
+
+use kestrel_protocol::{Body, Event, Route, ScheduleKind, StoreReader, ValidatorFile};
+use kestrel_shred::{CodedSet, CodingRule, EquivocationProof, Lanes, SignedHeader, Slot};
+
+use crate::consensus_slots::{launch, open_at, sign};
+use crate::net::*;
+
+const HOSTILE: usize = 0;
+const HONEST: [usize; 3] = [1, 2, 3];
+
+/// Four nodes with sets of 2 kB. The hostile one sends only what a test has it send. If leaders are `listed`, it leads
+/// the odd slots of one lane, or keeps the first of several.
+fn cluster(schedule: ScheduleKind, listed: bool, lanes: u16) -> Net {
+    let leaders = if lanes == 1 { vec![1, HOSTILE] } else { vec![0, 1, 2, 3] };
+    let leaders = leaders.into_iter().filter(|_| listed).map(|it| key(it).public()).collect();
+    let mut file = ValidatorFile { schedule, leaders, ..file([1; 4]) };
+    file.slots_per_leader = (lanes == 1 || !listed).into();
+    file.lanes = Lanes::new(lanes.into()).unwrap();
+    file.protocol.coding = CodingRule::new(2, 2).unwrap();
+    let mut net = launch(file);
+    (net.nodes[HOSTILE].linked, net.nodes[HOSTILE].paused) = (false, true);
+    net
+}
+
+/// Two versions with so many `sets`, of which the first `shared` are the same.
+fn versions(net: &Net, place: u64, sets: [usize; 2], shared: usize) -> [Vec<CodedSet>; 2] {
+    let set_bytes = net.cluster.settings().coding.set_bytes();
+    [0, 1].map(|version| {
+        let mut block = vec![1 + version as u8; sets[version] * set_bytes - 1];
+        block[..shared * set_bytes].fill(0);
+        sign(net, HOSTILE, place, None, &block)
+    })
+}
+
+fn send(net: &mut Net, node: usize, route: Route, set: &CodedSet) {
+    for shred in set.shreds().take(set.header().shape.data()) {
+        net.inject(HOSTILE, node, Body::Shred(route, shred.into()));
+    }
+}
+
+fn send_proof(net: &mut Net, node: usize, signer: usize, place: u64) {
+    for block in [b"a", b"b"] {
+        let sets = sign(net, signer, place, None, block);
+        send(net, node, Route::Evidence, &sets[0]);
+    }
+}
+
+fn proofs(net: &mut Net, place: u64) -> [Option<EquivocationProof>; 3] {
+    HONEST.map(|node| net.nodes[node].disk.proof_against(Slot(place), key(HOSTILE).public()))
+}
+
+/// Whether every honest node has a true proof, with a header and a shred of each version.
+fn is_proved(net: &mut Net, versions: &[Vec<CodedSet>; 2]) -> bool {
+    let has_half = |proof: &EquivocationProof, sets: &[CodedSet]| {
+        let has = |header: &SignedHeader| sets.iter().any(|set| set.header().id() == header.id());
+        proof.halves().iter().any(|it| has(it.header()) && has(it.shred().signed_header()))
+    };
+    proofs(net, versions[0][0].header().slot.0).into_iter().all(|proof| {
+        proof.is_some_and(|proof| {
+            proof.verify(net.cluster.id(), &key(HOSTILE).public()).is_ok()
+                && versions.iter().all(|sets| has_half(&proof, sets))
+        })
+    })
+}
+
+fn link(net: &mut Net, linked: bool) {
+    HONEST.into_iter().for_each(|node| net.nodes[node].linked = linked);
+}
+
+/// Every node takes set 0 of one version and set 2 of another, and is shown the rest of the first much later.
+fn is_set_beyond_a_gap_proved(sets: usize) -> bool {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    let versions = versions(&net, 1, [sets, 4], 0);
+    net.run_to_slot(1);
+    for set in [&versions[0][0], &versions[1][2]] {
+        HONEST.into_iter().for_each(|node| send(&mut net, node, Route::LATER_WAVE, set));
+    }
+    net.run(20_000);
+    versions[0][1..].iter().for_each(|set| send(&mut net, 1, Route::Evidence, set));
+    net.run(5000);
+    is_proved(&mut net, &versions)
+}
+
+// Bugs 767 and 768.
+#[test]
+fn a_set_beyond_a_gap_keeps_a_shred_of_its_own_version() {
+    assert_eq!([2, 4].map(is_set_beyond_a_gap_proved), [true; 2]);
+}
+
+// Bug 769.
+#[test]
+fn a_node_that_was_away_takes_the_proof_of_a_stopped_lane() {
+    for listed in [true, false] {
+        let mut net = cluster(ScheduleKind::Consensus, listed, 4);
+        let versions = versions(&net, 100, [1, 1], 0);
+        net.nodes[3].linked = false;
+        open_at(&mut net, 1, 100, HOSTILE);
+        versions.iter().for_each(|sets| send(&mut net, 1, Route::LATER_WAVE, &sets[0]));
+        net.run(10_000);
+        net.restart(3, net.nodes[3].disk.clone());
+        open_at(&mut net, 3, 400, HOSTILE);
+        net.run(10_000);
+        assert!(is_proved(&mut net, &versions));
+    }
+}
+
+// Bug 770.
+#[test]
+fn forks_that_no_root_decides_meet_after_a_partition() {
+    let mut net = cluster(ScheduleKind::Clock, true, 4);
+    let (versions, later) = (versions(&net, 4, [1, 1], 0), sign(&net, HOSTILE, 8, None, b"tip"));
+    net.run_to_slot(8);
+    link(&mut net, false);
+    for node in HONEST {
+        send(&mut net, node, Route::LATER_WAVE, &versions[node % 2][0]);
+        send(&mut net, node, Route::LATER_WAVE, &later[0]);
+    }
+    net.run(10_000);
+    link(&mut net, true);
+    net.run(60_000);
+    assert!(is_proved(&mut net, &versions));
+}
+
+// Bug 771.
+#[test]
+fn versions_that_come_late_or_early_by_any_route_are_proved() {
+    for (place, route) in [1, 1001].into_iter().flat_map(|it| ROUTES.map(|route| (it, route))) {
+        let mut net = cluster(ScheduleKind::Clock, true, 1);
+        let versions = versions(&net, place, [1, 1], 0);
+        for sets in &versions {
+            net.run(30_000);
+            send(&mut net, 1, route, &sets[0]);
+        }
+        net.run(5000);
+        assert!(is_proved(&mut net, &versions), "slot {place} by {route:?}");
+    }
+}
+
+#[test]
+fn a_key_has_few_witnesses_kept_in_slots_that_it_has_not_led_and_spends_no_other_keys_ration() {
+    let mut net = cluster(ScheduleKind::Consensus, false, 1);
+    for slot in 100..1100 {
+        let sets = sign(&net, 2, slot, None, b"made up");
+        send(&mut net, 1, Route::LATER_WAVE, &sets[0]);
+        net.run(100);
+    }
+    assert_eq!(net.nodes[1].disk.recovered().witnessed.len(), 256);
+    let versions = versions(&net, 5000, [1, 1], 0);
+    versions.iter().for_each(|sets| send(&mut net, 1, Route::LATER_WAVE, &sets[0]));
+    net.run(5000);
+    assert!(is_proved(&mut net, &versions));
+}
+
+#[test]
+fn shreds_that_outrun_their_openings_do_not_use_up_their_leaders_ration() {
+    let mut net = cluster(ScheduleKind::Consensus, false, 1);
+    for slot in 1..1500 {
+        let sets = sign(&net, HOSTILE, slot, None, b"early");
+        send(&mut net, 1, Route::LATER_WAVE, &sets[0]);
+        assert_eq!(net.nodes[1].disk.witnesses(Slot(slot)).len(), 1, "slot {slot}");
+        open_at(&mut net, 1, slot, HOSTILE);
+    }
+}
+
+#[test]
+fn late_copies_of_a_rooted_block_leave_no_witness() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    let block = net.publish(2, None, &[1; 5000]);
+    net.run(1000);
+    net.set_root(2, block);
+    net.run(30_000);
+    net.shred(2, None, &[1; 5000]).iter().for_each(|it| send(&mut net, 2, Route::LATER_WAVE, it));
+    assert_eq!(net.nodes[2].disk.witnesses(Slot(2)), []);
+}
+
+// Bug 733.
+#[test]
+fn a_key_cannot_have_endless_proofs_kept_or_hide_another_proof_behind_them() {
+    let mut net = cluster(ScheduleKind::Consensus, false, 1);
+    link(&mut net, false);
+    for nth in 1..1300 {
+        HONEST.into_iter().for_each(|it| send_proof(&mut net, it, 2, (nth << 20) + it as u64));
+        net.run(110);
+    }
+    net.run(10_000);
+    send_proof(&mut net, 1, HOSTILE, 5);
+    link(&mut net, true);
+    net.run(120_000);
+    assert!(proofs(&mut net, 5).iter().all(Option::is_some));
+    assert_eq!(HONEST.map(|node| net.nodes[node].disk.recovered().proofs.len()), [1025; 3]);
+
+    // A slot that the key has led is no part of the bound.
+    open_at(&mut net, 1, 7, 2);
+    net.restart(1, net.nodes[1].disk.clone());
+    send_proof(&mut net, 1, 2, 7);
+    assert!(net.nodes[1].when(|it| matches!(it, Event::Equivocation(_))).is_some());
+}
+
+const ROUTES: [Route; 4] = [Route::LATER_WAVE, Route::Push, Route::Repair, Route::Evidence];
+
+/// Lets time pass, and then has something happen to one node. `place` is the one that is signed twice.
+fn upset(net: &mut Net, rng: &mut fastrand::Rng, place: u64) {
+    net.run([0, 0, 100, 1500, 6000, 25_000][rng.usize(..6)]);
+    let (node, lanes) = (HONEST[rng.usize(..3)], u64::from(net.cluster.lanes()));
+    let is_opened = !net.cluster.schedule().kind().is_clock();
+    match rng.u8(..8) {
+        0 => net.nodes[node].linked = false,
+        1 => {
+            net.nodes[node].paused = true;
+            net.run(6000);
+            net.nodes[node].paused = false;
+        }
+        2 => {
+            // A crash may lose its last second, which is bug 709.
+            net.run(1100);
+            net.restart(node, net.nodes[node].disk.clone());
+        }
+        3 | 4 if is_opened => open_at(net, node, place, HOSTILE),
+        5 if is_opened => open_at(net, node, place + lanes * [2, 100][rng.usize(..2)], HOSTILE),
+        _ => {}
+    }
+}
+
+/// Draws a cluster, who gets which sets of two versions and when, and what is final. Returns whether any two conflict.
+fn search(seed: u64) -> bool {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let schedule = [ScheduleKind::Clock, ScheduleKind::Consensus][rng.usize(..2)];
+    let lanes = [1, 4][rng.usize(..2)];
+    let mut net = cluster(schedule, schedule.is_clock() || rng.bool(), lanes);
+    net.loss = [0.0, 0.15][rng.usize(..2)];
+    let (lanes, sets) = (u64::from(lanes), [rng.usize(1..7), rng.usize(1..7)]);
+    let place = lanes * [1, 41][rng.usize(..2)];
+    let versions = versions(&net, place, sets, rng.usize(..sets[0].min(sets[1])));
+    // This slot is signed once. If its block is rooted, both versions lose, and otherwise their lane stands still.
+    let later = sign(&net, HOSTILE, place + 2 * lanes, None, b"signed once");
+
+    let mut given = Vec::new();
+    for _ in 0..rng.usize(2..7) {
+        upset(&mut net, &mut rng, place);
+        let (sets, node) = (&versions[rng.usize(..2)], HONEST[rng.usize(..3)]);
+        let (one, route) = (rng.usize(..sets.len()), ROUTES[rng.usize(..6) % 4]);
+        for set in if rng.u8(..4) == 0 { &sets[..] } else { &sets[one..=one] } {
+            send(&mut net, node, route, set);
+            given.push(*set.header());
+        }
+        if rng.u8(..4) == 0 {
+            send(&mut net, node, route, &later[0]);
+        }
+        let held = [&later, sets]
+            .map(|it| id_of(it))
+            .into_iter()
+            .find(|&it| net.nodes[node].disk.holds(it));
+        let is_undecided = HONEST.iter().all(|&it| net.nodes[it].protocol.root().is_none());
+        if let Some(block) = held.filter(|_| is_undecided && rng.bool()) {
+            net.run(2000);
+            let cut = Vec::from_iter((0..lanes).map(|lane| (lane == 0).then_some(block)));
+            for node in HONEST {
+                net.with(node, |protocol, now| protocol.set_cut(now, &cut)).unwrap();
+            }
+        }
+    }
+    link(&mut net, true);
+    net.run(90_000);
+
+    let conflicts = given.iter().any(|one| given.iter().any(|it| one.conflict(it).is_some()));
+    assert!(!conflicts || is_proved(&mut net, &versions), "seed {seed}: a node lacks the proof");
+    for node in HONEST {
+        let accused = net.nodes[node].disk.recovered().proofs;
+        assert!(
+            accused.iter().all(|&it| it == (Slot(place), key(HOSTILE).public())),
+            "seed {seed}"
+        );
+    }
+    conflicts
+}
+
+/// `EVIDENCE_RUNS` makes the search longer.
+#[test]
+fn conflicting_sets_are_proved_everywhere_whoever_gets_them_and_when() {
+    let runs = std::env::var("EVIDENCE_RUNS").map_or(400, |it| it.parse().unwrap());
+    let conflicts = (0..runs).filter(|run| search((seed() << 32) + run)).count() as u64;
+    assert!((runs / 4..runs).contains(&conflicts), "{conflicts} of {runs} runs had a conflict");
+}
