@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_store::Archive;
+use kestrel_store::{Archive, ArchiveId};
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
 use rustix::io::Errno;
 
@@ -79,7 +79,7 @@ impl OpenFolder {
         Ok(renameat(&self.0, scratch, &self.0, name)?)
     }
 
-    /// Reads an object if it is there, and makes sure that it is durable.
+    /// Reads an object if it is there.
     fn read<T>(
         &self,
         name: &str,
@@ -89,12 +89,7 @@ impl OpenFolder {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
-        let got = read(&file).map_err(|cause| self.explain(cause))?;
-        // An operator may just have copied the object, or the node that wrote it may have been killed
-        // before it synced the name.
-        file.sync_data().map_err(|cause| self.explain(cause))?;
-        self.sync_names(name)?;
-        Ok(Some(got))
+        read(&file).map(Some).map_err(|cause| self.explain(cause))
     }
 
     /// Marks a failure of the medium as such. The store then reads the identity to learn whether the
@@ -104,7 +99,7 @@ impl OpenFolder {
             return cause;
         }
         #[cfg(target_os = "linux")]
-        if let Ok(identity) = self.open(kestrel_store::ArchiveId::OBJECT, OFlags::RDONLY) {
+        if let Ok(identity) = self.open(ArchiveId::OBJECT, OFlags::RDONLY) {
             let _ = rustix::fs::fadvise(&identity, 0, None, rustix::fs::Advice::DontNeed);
         }
         io::Error::new(ErrorKind::InvalidData, cause)
@@ -147,9 +142,15 @@ impl Archive for OpenFolder {
     }
 
     fn get_into(&self, name: &str, len: u64, sink: &mut dyn Write) -> io::Result<()> {
-        let copy =
+        let mut copy =
             |file: &File| io::copy(&mut BufReader::with_capacity(READ_BYTES, file.take(len)), sink);
-        self.read(name, copy).map(drop)
+        // An operator may just have copied the object, or the node that wrote it may have been killed
+        // before it synced the name.
+        match self.read(name, |file| copy(file).and_then(|_| file.sync_data()))? {
+            // No node would use the object without the identity.
+            Some(()) => self.read(ArchiveId::OBJECT, File::sync_data).and(self.sync_names(name)),
+            None => Ok(()),
+        }
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<String>> {

@@ -28,7 +28,7 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::folder::Folder;
 
@@ -93,9 +93,18 @@ struct Remote {
 }
 
 impl Remote {
-    fn wait<T>(&self, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+    fn wait<T: Send>(
+        &self,
+        call: impl Future<Output = object_store::Result<T>> + Send,
+    ) -> io::Result<T> {
         let runtime = self.runtime.as_ref().expect("the archive has not been dropped");
-        let result = runtime.block_on(async { tokio::time::timeout(CALL_TIMEOUT, call).await })?;
+        let run = || runtime.block_on(async { tokio::time::timeout(CALL_TIMEOUT, call).await });
+        // A thread that runs the caller's async code may not enter a second runtime.
+        let result = match Handle::try_current() {
+            Err(_) => run(),
+            Ok(_) => std::thread::scope(|scope| scope.spawn(run).join())
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+        }?;
         result.map_err(|error| match error {
             object_store::Error::PermissionDenied { .. }
             | object_store::Error::Unauthenticated { .. } => {
@@ -221,11 +230,11 @@ mod tests {
     }
 
     #[test]
-    fn an_object_that_was_copied_into_a_folder_is_durable_once_it_has_been_read() -> io::Result<()>
-    {
+    fn an_object_that_was_copied_into_a_folder_is_durable_once_it_has_been_read_back()
+    -> io::Result<()> {
         let dir = tempfile::tempdir()?;
         let archive = folder(dir.path())?;
-        let read = || assert!(archive.get("a", 0..1).unwrap().is_some());
+        let read = || archive.get_into("a", 1, &mut io::sink()).unwrap();
         assert!(!kestrel_testkit::stays_unsynced(&dir.path().join("a"), read));
         Ok(())
     }
@@ -288,6 +297,26 @@ mod tests {
     fn the_client_of_s3_gives_a_request_as_long_as_a_call_has() {
         let key = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
         assert_eq!(with_limits(AmazonS3Builder::new()).get_config_value(&key).unwrap(), "60s");
+    }
+
+    // Bug 868.
+    #[test]
+    fn a_remote_archive_can_be_called_from_async_code() -> io::Result<()> {
+        for mut runtime in [Builder::new_current_thread(), Builder::new_multi_thread()] {
+            let archive = from_store(Arc::new(InMemory::new()))?;
+            assert!(runtime.build()?.block_on(async { init_archive(&*archive) }).is_ok());
+        }
+        Ok(())
+    }
+
+    // Bug 651. The kernel refuses to sync anything in this folder.
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_folder_is_read_although_its_syncs_fail() -> io::Result<()> {
+        let archive = folder("/proc/self")?;
+        assert!(archive.get("comm", 0..1)?.is_some());
+        assert!(archive.get_into("comm", 1, &mut io::sink()).is_err());
+        Ok(())
     }
 
     #[test]

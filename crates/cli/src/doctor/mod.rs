@@ -107,9 +107,7 @@ fn archive(data_dir: &Path, history: &History) -> Finding {
         }
         archive.put(WRITE_TEST, "kestrel doctor\n".into()).map_err(failed).map(|()| id)
     };
-    // A call to S3 waits on a runtime of its own, which this thread's runtime does not allow.
-    let checked = std::thread::scope(|scope| scope.spawn(check).join());
-    match checked.expect("the check does not panic") {
+    match check() {
         Ok(id) => Finding::Good(format!(
             "archive {id} answers and takes writes, and this node will use it"
         )),

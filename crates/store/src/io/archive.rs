@@ -36,12 +36,18 @@ pub trait Archive: Debug + Send + Sync {
 
     /// Like [`get`](Self::get), but writes what the object has of its first `len` bytes to `sink`. An absent
     /// object has none. Implement this if the archive need not have them all in memory.
+    ///
+    /// The store removes a segment only once this call has given it back. So if this one makes sure that the
+    /// object is durable, `get` need not.
     fn get_into(&self, name: &str, len: u64, sink: &mut dyn io::Write) -> io::Result<()> {
         for start in (0..len).step_by(GET_BYTES) {
             let Some(part) = self.get(name, start..len.min(start + GET_BYTES as u64))? else {
                 break;
             };
             sink.write_all(&part)?;
+            if part.len() < GET_BYTES {
+                break;
+            }
         }
         Ok(())
     }
