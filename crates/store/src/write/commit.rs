@@ -284,7 +284,7 @@ impl Log {
         let [least, most] = [Rank::Freeing, Rank::Ordinary]
             .map(|it| self.reserve.left_by(it, &self.shared.state.lock()));
         let reserve = self.appender.room().clamp(least, most);
-        let tag = self.keeper.make_segment(first.segment)?;
+        let tag = self.keeper.ensure_segment(first.segment)?;
         let name = Name::Segment(first.segment);
         let allocate = |bytes: u64| {
             let space = first.range((bytes as usize).next_multiple_of(PAGE));

@@ -14,6 +14,7 @@ use crate::format::head::Head;
 use crate::format::page::PAYLOAD;
 use crate::format::run::Run;
 use crate::format::segment::{self, Extent, Tag};
+use crate::io::buffer::PAGE;
 use crate::io::disk::Access;
 use crate::read::shared::Shared;
 use crate::state::State;
@@ -76,7 +77,16 @@ impl Keeper {
         *self.0.shared.head.lock()
     }
 
-    pub(crate) fn make_segment(&self, number: u32) -> Result<Tag> {
+    /// Makes the segment that the writer is about to go on in, unless the one that was made ahead of time is still there.
+    pub(crate) fn ensure_segment(&self, next: u32) -> Result<Tag> {
+        let label = self.0.shared.folder.read_page(Name::Segment(next), [0, PAGE as u64]);
+        if let Err(Error::NeedsRecovery(_)) = label {
+            self.0.made.lock().0 = next - 1;
+        }
+        self.make_segment(next)
+    }
+
+    fn make_segment(&self, number: u32) -> Result<Tag> {
         let (folder, mut made) = (&self.0.shared.folder, self.0.made.lock());
         if made.0 < number {
             let tag = Tag::random(folder)?;
