@@ -26,7 +26,7 @@ pub enum Command {
     },
     /// Make a stopped node accept the archive in its config, whatever that holds.
     ///
-    /// This is for when the node's own archive is lost for good; a full copy needs no such step. The
+    /// This is for when the node's own archive, or a part of it, is lost for good; a full copy needs no such step. The
     /// blocks that have moved and are not in this archive then count as damaged: each is fetched
     /// from peers when it is read, and is lost if they lack it. A folder that needs `kestrel recover` is
     /// recovered too. Run this as the node's user.

@@ -24,16 +24,15 @@ pub struct Args {
     /// List the rooted chain from this slot on, instead of only its last 20 slots.
     #[arg(long, value_name = "SLOT")]
     from: Option<u64>,
-    /// Read everything back, and check it against the signed Merkle roots. Stop the node first, or
-    /// a fork that it prunes meanwhile will look damaged.
+    /// Read everything back, and check it against the signed Merkle roots. The node may be running.
     #[arg(long)]
     verify: bool,
     /// The validator file. With it, each signer is also checked to be its slot's leader. For a
     /// rooted block, a mismatch is a flaw only if the block's epoch names its last slot.
     #[arg(long, value_name = "FILE", requires = "verify")]
     validators: Option<PathBuf>,
-    /// The node's archive: a folder, or s3://BUCKET/PREFIX. With it, the blocks that have moved
-    /// there are checked too.
+    /// The node's archive: a folder, or s3://BUCKET/PREFIX. With it, all that has moved
+    /// there is checked too.
     #[arg(long, value_name = "LOCATION", requires = "verify")]
     archive: Option<String>,
 }

@@ -215,7 +215,7 @@ impl Archiver {
         match earlier {
             Some(object) if object == packed.object && was_kept && !object.is_sound => Ok(packed),
             // The file may have been damaged since it was stored.
-            Some(object) if object.is_sound && visit.holds(&object)? => {
+            Some(object) if object.is_sound && visit.holds(object.id)? => {
                 Ok(Packed { object, damaged: <_>::default(), ..packed })
             }
             _ => visit.store(&packed.object, bytes).map(|()| packed),

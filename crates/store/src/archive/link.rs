@@ -51,6 +51,10 @@ impl ArchiveLink {
         Ok(Visit { link: self, archive: pinned.unwrap_or_else(|| self.archive.clone()) })
     }
 
+    pub(crate) fn name_of(&self, id: ObjectId) -> String {
+        id.name(&self.prefix)
+    }
+
     fn failed(&self, cause: impl Into<Arc<io::Error>>) -> Error {
         self.counts.lock().errors += 1;
         Error::Archive(cause.into())
@@ -120,20 +124,27 @@ impl Visit<'_> {
     }
 
     /// Whether the archive has the very bytes of this object.
-    pub fn holds(&self, object: &Object) -> Result<bool> {
-        let name = object.id.name(&self.link.prefix);
+    pub fn holds(&self, id: ObjectId) -> Result<bool> {
+        let name = self.link.name_of(id);
         let digest = self.unless_bad_sector(|| {
             let mut hasher = blake3::Hasher::new();
-            self.archive.get_into(&name, object.size(), &mut hasher)?;
+            // The tables repeat a part of the segment, and so are shorter than it is.
+            self.archive.get_into(&name, 2 * u64::from(id.len), &mut hasher)?;
             Ok(object::digest(hasher.finalize()))
         })?;
-        Ok(digest == Some(object.id.digest))
+        Ok(digest == Some(id.digest))
+    }
+
+    /// Whether the archive of `note` has lost this object, or has damaged it.
+    pub fn has_harmed(&self, note: Note, id: ObjectId) -> Result<bool> {
+        // A bucket that is away seems empty.
+        Ok(!self.holds(id)? && !self.check(note).and_then(|_| self.holds(id))?)
     }
 
     /// Makes the archive hold an object, and reads it back. One that is there is not written again, since it
     /// may be all that another copy of the folder has left, and a write can go wrong.
     pub fn store(&self, object: &Object, mut bytes: impl io::BufRead) -> Result<()> {
-        if self.holds(object)? {
+        if self.holds(object.id)? {
             return Ok(());
         }
         let put =
@@ -142,7 +153,7 @@ impl Visit<'_> {
         put.map_err(|cause| cause.downcast().unwrap_or_else(|cause| self.link.failed(cause)))?;
         self.link.counts.lock().uploads += 1;
         let differs = || io::Error::other("it does not return the segment that it was given");
-        self.holds(object)?.then_some(()).ok_or_else(|| self.link.failed(differs()))
+        self.holds(object.id)?.then_some(()).ok_or_else(|| self.link.failed(differs()))
     }
 
     pub fn write_receipt(&self, id: ObjectId) -> Result<()> {

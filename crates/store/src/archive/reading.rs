@@ -27,7 +27,7 @@ impl Shared {
     }
 
     /// The note of the latest move.
-    pub(super) fn note(&self) -> Note {
+    pub(crate) fn note(&self) -> Note {
         Note::of(&self.state.lock().archived)
     }
 }

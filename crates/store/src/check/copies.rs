@@ -35,6 +35,12 @@ pub enum Flaw {
     /// A segment has lost both copies of some records. The checkpoint and the index have what they said.
     #[error("{} has lost records, so `kestrel recover` could not rebuild the index from it", .0.display())]
     LostRecords(PathBuf),
+    /// The archive lacks this object, or has other bytes under its name.
+    #[error(
+        "the archive's object {0} is missing or damaged: put back a sound copy; or, if there is none, \
+         stop the node and accept the loss with `kestrel archive adopt`"
+    )]
+    LostObject(String),
     /// The index and the block's own headers disagree.
     #[error("block {0} is not the child of the rooted block before it")]
     BrokenChain(BlockRef),
@@ -58,7 +64,8 @@ impl Flaw {
             | Self::WrongData(block, _)
             | Self::WrongSigner(block, _) => *block = lanes.block(block.id),
             Self::BadProof(slot) => *slot = lanes.slot_of(*slot),
-            Self::Unreadable(_) | Self::OneCopy(_) | Self::LostRecords(_) => {}
+            Self::Unreadable(_) | Self::OneCopy(_) | Self::LostRecords(_) | Self::LostObject(_) => {
+            }
         }
     }
 }
@@ -83,6 +90,11 @@ impl Round {
 
     pub fn is_over(&self) -> bool {
         self.left.is_empty()
+    }
+
+    /// The file that the next step checks.
+    pub fn next_file(&self) -> Option<Name> {
+        self.left.last().map(|&(name, _)| name)
     }
 
     /// Checks a few pages, and returns how many bytes it has read.
@@ -161,7 +173,7 @@ fn keeps(shared: &Shared, epoch: &StoredEpoch) -> bool {
 }
 
 /// A segment may have moved to the archive since the round began, and a run may have been merged.
-fn is_in_use(shared: &Shared, name: Name) -> bool {
+pub fn is_in_use(shared: &Shared, name: Name) -> bool {
     let state = shared.state.lock();
     match name {
         Name::Segment(number) => number >= state.archived.before,

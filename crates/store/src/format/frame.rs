@@ -132,9 +132,11 @@ pub fn finish(
     shape
 }
 
-/// The part of its frame's records that a sound record page has.
-pub fn records_in<'a>(key: &PageKey, page: &'a [u8]) -> Option<&'a [u8]> {
-    key.open(page)?.get(PAYLOAD - RECORD_BYTES..)
+/// The shape, the number and the part of the records that the page at `offset` has, if it is a sound record page.
+pub fn open_page<'a>(key: &PageKey, page: &'a [u8], offset: u64) -> Option<(Shape, u32, &'a [u8])> {
+    let mut payload = names_own_offset(page, offset).then(|| key.open(page))??;
+    let (shape, number) = <(Shape, u32)>::take(&mut payload)?;
+    Some((shape, number, payload))
 }
 
 /// The place between two frames.
@@ -227,9 +229,8 @@ impl<'a> Pages<'a> {
         pages: &[Bytes],
     ) -> impl Iterator<Item = (Shape, u32, Bytes)> {
         pages.iter().zip(range.step_by(PAGE)).filter_map(|(page, offset)| {
-            let mut payload = names_own_offset(page, offset).then(|| self.key.open(page))??;
-            let (shape, number) = <(Shape, u32)>::take(&mut payload)?;
-            Some((shape, number, page.slice_ref(payload)))
+            let (shape, number, records) = open_page(self.key, page, offset)?;
+            Some((shape, number, page.slice_ref(records)))
         })
     }
 

@@ -28,7 +28,7 @@ use crate::read::shared::Shared;
 /// The blocks that a walk of the rooted chain reads at a time.
 const WALK_BLOCKS: usize = 1024;
 
-/// How often a folder is read before its parts are taken to disagree. A running node may have
+/// How often reading a folder must fail in one way before its parts are taken to disagree. A running node may have
 /// changed them between two reads.
 const UNLOCKED_TRIES: usize = 5;
 
@@ -71,10 +71,34 @@ impl Reader {
 
     /// Like [`open`](Self::open), on any [`Disk`].
     pub fn open_on(disk: Arc<dyn Disk>, folder: &Path) -> Result<Self> {
-        let folder = Folder::open(disk, folder)?;
-        let replay = || Replayed::read(folder.clone());
-        let replayed = (1..UNLOCKED_TRIES).fold(replay(), |last, _| last.or_else(|_| replay()));
-        let shared = replayed?.shared;
+        Self::unlocked(&Folder::open(disk, folder)?)
+    }
+
+    /// A reader of the folder as it is now, whichever process writes to it.
+    pub(crate) fn renewed(&self) -> Result<Self> {
+        if self.shared.is_unlocked.get().is_none() {
+            return Ok(self.clone());
+        }
+        let reader = Self::unlocked(&self.shared.folder)?;
+        _ = self.shared.archive.get().map(|link| reader.shared.archive.set(link.clone()));
+        Ok(if self.source.reaches_archive() { reader.with_archive() } else { reader })
+    }
+
+    fn unlocked(folder: &Folder) -> Result<Self> {
+        let mut errors = Vec::new();
+        let shared = loop {
+            match Replayed::read(folder.clone()) {
+                Ok(replayed) => break replayed.shared,
+                Err(error) => {
+                    errors.push(error.to_string());
+                    if errors.iter().filter(|&it| errors.last() == Some(it)).count()
+                        == UNLOCKED_TRIES
+                    {
+                        return Err(error);
+                    }
+                }
+            }
+        };
         _ = shared.is_unlocked.set(());
         Ok(Self::new(shared))
     }

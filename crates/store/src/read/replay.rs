@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_shred::{BlockRef, PublicKey};
+use kestrel_shred::PublicKey;
 use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
@@ -20,9 +20,9 @@ use crate::format::fold::Unfolder;
 use crate::format::folder::{Folder, INDEX, Name, SEGMENTS};
 use crate::format::frame::{Cursor, Found, Shape};
 use crate::format::head::Head;
-use crate::format::record::{Record, StoredSet};
+use crate::format::record::Record;
 use crate::format::segment::{Position, Source};
-use crate::io::buffer::{HUGE_PAGE, SECTOR};
+use crate::io::buffer::HUGE_PAGE;
 use crate::read::lookup::Want;
 use crate::read::shared::Shared;
 use crate::state::State;
@@ -155,25 +155,6 @@ impl Frame {
     pub fn epochs(&self) -> impl Iterator<Item = &StoredEpoch> {
         self.records.iter().filter_map(Record::epoch)
     }
-
-    pub fn torn_blocks(&self, folder: &Folder) -> impl Iterator<Item = BlockRef> {
-        self.records.iter().filter_map(|record| match record {
-            Record::Block(it) if it.sets.iter().any(|set| is_torn(folder, set)) => {
-                Some(it.info.block)
-            }
-            _ => None,
-        })
-    }
-}
-
-/// A sector that a crash has kept from being written still has the zeros that it was allocated with.
-/// A set that fails in any other way is damaged, and its block stays held, to be mended.
-fn is_torn(folder: &Folder, set: &StoredSet) -> bool {
-    let Ok(data) = folder.read_at(set.at.segment, set.range()) else { return false };
-    let (first, rest) =
-        data.split_at(((set.at.offset as usize).wrapping_neg() % SECTOR).min(data.len()));
-    let mut sectors = first.chunks(SECTOR).chain(rest.chunks(SECTOR));
-    set.check(data.clone()).is_none() && sectors.any(|sector| sector.iter().all(|&byte| byte == 0))
 }
 
 /// The whole frames of one segment, in order, whatever gaps lie between them. Stop at an error.

@@ -52,6 +52,10 @@ impl Objects {
         self.listed.get(&id.segment).is_some_and(|rivals| rivals.contains(&id))
     }
 
+    pub fn has_harmed(&self, id: ObjectId) -> Result<bool> {
+        self.link.visit()?.has_harmed(self.note, id)
+    }
+
     pub fn open(&self, id: ObjectId) -> Moved<'_> {
         Moved { link: &self.link, note: self.note, id }
     }

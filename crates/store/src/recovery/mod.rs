@@ -81,7 +81,7 @@ impl Recovery {
     }
 
     /// Has the recovery make `archive` the folder's own, whatever it holds, and returns its identity. The segments
-    /// that have moved and are not in it count as lost. Such a recovery keeps the digest of the validator file.
+    /// that have moved and are not sound in it count as lost. Such a recovery keeps the digest of the validator file.
     pub fn adopt_archive(&mut self, archive: Arc<dyn Archive>) -> Result<ArchiveId> {
         self.adopts = true;
         self.stock.add_archive(archive, true)
@@ -187,7 +187,9 @@ impl Rebuild {
         replay.add_salvage()?;
         let has_other_copies = replay.add_other_copies()?;
         progress(segments.len(), segments.len());
-        if !adopts {
+        if adopts {
+            (0..segments.end).try_for_each(|number| replay.check_object(number))?;
+        } else {
             Arc::make_mut(&mut state.lock().instructions).file_digest = None;
         }
 

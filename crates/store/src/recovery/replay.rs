@@ -85,6 +85,19 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
+    /// Reads the whole object of a segment that has moved, and takes the segment for lost if any byte is wrong.
+    pub fn check_object(&self, number: u32) -> Result<()> {
+        let shared = &self.reader.shared;
+        let is_needless = self.has_file(number) || shared.state.lock().lost.contains(&number);
+        if let Some(objects) = self.objects.filter(|_| !is_needless)
+            && let Some(object) = shared.object(number)?
+            && objects.has_harmed(object.id)?
+        {
+            shared.state.lock().lost.insert(number);
+        }
+        Ok(())
+    }
+
     /// Applies every whole frame of a segment, and seals it if it is in the folder and has no seal.
     pub fn replay(&mut self, number: u32) -> Result<()> {
         let moved =
@@ -138,10 +151,7 @@ impl<'a> Replay<'a> {
             return Ok(());
         }
         opening::save_tail(self.folder, &ending.tail)?;
-        let torn = ending.tail.iter().flat_map(|it| it.torn_blocks(self.folder));
-        let torn = Vec::from_iter(torn.map(Record::Torn));
-        torn.iter().for_each(|it| self.reader.shared.state.lock().apply(ending.end.at, it.clone()));
-        let records = torn.into_iter().chain(ending.has_lost.then_some(Record::Lost(number)));
+        let records = ending.has_lost.then_some(Record::Lost(number));
         if ending.is_sealed { Ok(()) } else { seal(self.folder, ending.end, records) }
     }
 
@@ -170,6 +180,7 @@ impl<'a> Replay<'a> {
         }
         match record {
             Record::Archived(archived) => self.note_move(archived),
+            Record::Lost(number) => self.check_object(number)?,
             Record::Mended(it) if self.is_useless(&it)? => {}
             record => self.merger.apply(frame, record)?,
         }

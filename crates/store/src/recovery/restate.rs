@@ -70,6 +70,7 @@ pub fn beside_index(state: &State) -> Vec<Record> {
     let dropped = state.dropped.iter().filter(|(_, what)| !what.block().is_some_and(is_held));
     records.extend(dropped.map(|&(root, what)| Record::Dropped(root, what)));
     records.extend(state.forks.values().cloned().map(Record::Fork));
+    records.extend(state.lost.iter().copied().map(Record::Lost));
     records
 }
 

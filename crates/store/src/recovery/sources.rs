@@ -123,8 +123,10 @@ pub fn label(folder: &Folder, source: &dyn Source, segment: u32) -> Result<Optio
 
 /// The tag in the seal that ends the last page of a segment of `len` bytes.
 pub fn seal(folder: &Folder, source: &dyn Source, segment: u32, len: u64) -> Result<Option<Tag>> {
-    let page = source.read_at(segment, len.saturating_sub(PAGE as u64)..len)?;
-    let records = frame::records_in(&folder.key(Name::Segment(segment)), &page);
+    let offset = len.saturating_sub(PAGE as u64);
+    let page = source.read_at(segment, offset..len)?;
+    let records =
+        frame::open_page(&folder.key(Name::Segment(segment)), &page, offset).map(|it| it.2);
     let len = Record::Seal(Tag::NONE).encode().len();
     Ok(match records.and_then(|it| Record::decode(it.rchunks(len).next()?)) {
         Some(Record::Seal(tag)) => Some(tag),

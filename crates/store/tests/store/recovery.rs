@@ -9,7 +9,7 @@ use kestrel_store::{Error, Recovery, RecoveryReport};
 use kestrel_testkit::{FrailDisk, Image};
 
 use crate::blocks::{Block, SET, apply, chain, prune, root, store_rooted};
-use crate::folders::{DATA, Frail, try_open};
+use crate::folders::{DATA, Decay, Frail, PAGE, try_open};
 use crate::script::Script;
 
 fn try_recover(
@@ -270,4 +270,30 @@ fn a_recovery_refuses_another_folders_identity_and_changes_nothing() {
     let disk = FrailDisk::new(image);
     assert!(matches!(try_recover(&disk, |_, _| ()), Err(Error::OtherIdentity(_))));
     assert_eq!(disk.machine().steps, 0);
+}
+
+// Bug 704.
+#[test]
+fn a_recovery_keeps_a_block_of_the_last_commit_that_has_a_zeroed_sector() {
+    let (mut frail, block) = (Frail::new(), Block::new(1, None, 9000));
+    apply(&mut frail.store, &block.writes());
+    let (segment, bytes) = frail.store.reader().locate(block.info.block).unwrap().remove(0);
+    let mut image = frail.image().after_power_cut(0);
+    Decay::Zeroed.strike(&mut image, &segment, bytes.start as usize);
+    assert_eq!(recover(image).0.recovered.blocks, [block.info]);
+}
+
+// Bug 765.
+#[test]
+fn a_segment_that_is_cut_short_after_a_quoted_seal_does_not_pass_for_whole() {
+    let (backup, blocks) = (Frail::new().image(), chain(1..12, None, SET));
+    let segment = segments(&backup).remove(0);
+    let [mut other, mut restored] = [backup.clone(), backup].map(Frail::open);
+    blocks.chunks(1).for_each(|block| store_rooted(&mut other.store, block));
+    let seal = other.image().read(&segment).rchunks(PAGE).next().unwrap().to_vec();
+    apply(&mut restored.store, &Block::of(99, None, seal).writes());
+    blocks.chunks(1).for_each(|block| store_rooted(&mut restored.store, block));
+    let mut image = restored.image();
+    image.edit(&segment, |bytes| bytes.truncate(4 * PAGE));
+    assert_eq!(recover(image).1.incomplete, [segment]);
 }

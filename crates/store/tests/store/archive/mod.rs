@@ -6,6 +6,7 @@ mod moving;
 mod reading;
 mod recovery;
 mod room;
+mod verify;
 
 use std::io;
 use std::ops::Range;
