@@ -89,6 +89,11 @@ audit *args:
 trials *args:
     tests/audit/run -n 2 -o 'python_files=trial_*.py' "$@"
 
+# Run the scripts that show bugs on real processes. Needs root, cc and xfsprogs. `-k 704` picks one.
+bugs *args:
+    [ -n "${KESTREL:-}" ] || cargo build --release --locked --bin kestrel
+    KESTREL=${KESTREL:-$PWD/target/release/kestrel} "$(.ci/python audit)" -B -m pytest tests/bugs "$@"
+
 # Run four nodes on one archive, with kills: half an hour by default. Needs Python. See `--help`.
 history *args:
     tests/history/run "$@"

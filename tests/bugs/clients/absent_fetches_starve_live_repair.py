@@ -3,12 +3,16 @@
     --control   no such calls
     NUMBER      that many
 """
-import os, sys, time
+import os
+import sys
+import time
+
 from rig import *
+
 
 def main():
     count = 0 if CONTROL else int(next((a for a in sys.argv[1:] if a.isdigit()), 900))
-    nodes = a, b, c = cluster("--nodes", 3, "--consensus-slots", "--max-block-bytes", "1MB")
+    nodes = a, _b, c = cluster("--nodes", 3, "--consensus-slots", "--max-block-bytes", "1MB")
     for n in nodes:
         n.start().allow_signing(0)
         n.set_cut([None])
@@ -27,7 +31,7 @@ def main():
         time.sleep(1.5)
         drop()
         began = time.monotonic()
-        took.append(until(lambda: c.read(id=tip.id), 6) and round(time.monotonic() - began, 2))
+        took.append(until(lambda tip=tip: c.read(id=tip.id), 6) and round(time.monotonic() - began, 2))
     began = time.monotonic()
     c.set_cut([tip])
     rooted = until(lambda: c.status().root.slot == tip.slot, 20)

@@ -6,8 +6,12 @@ a slot twice (an unchanged node, wiped and given a false floor), and consensus s
     --control   the follower comes back before the root leaves the second epoch
     --leaver    the equivocator is a member of the second epoch only
 """
-import shutil, sys, time
+import shutil
+import sys
+import time
+
 from rig import *
+
 
 def main():
     a, b, c, x, f = cluster("--nodes", 3, "--followers", 2, "--consensus-slots", "--last-slot", 9, "--max-block-bytes", "1MB")

@@ -6,8 +6,11 @@ Two lanes follow consensus, with an epoch at every height. Lane 0 stalls at heig
     --full      full nodes
     --swap      the last lane is the one that lags
 """
-import sys, time
+import sys
+import time
+
 from rig import *
+
 
 def main():
     full = "--full" in sys.argv

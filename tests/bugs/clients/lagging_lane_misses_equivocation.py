@@ -6,6 +6,7 @@ Lane 0 stalls at height 3 while lane 1 goes on to 100. Lane 0's leader (an uncha
 """
 from rig import *
 
+
 def main():
     cheat, *others = nodes = cluster("--nodes", 4, "--lanes", 2, "--consensus-slots", "--last-slot", 0, "--max-block-bytes", "1MB")
     for n in nodes:

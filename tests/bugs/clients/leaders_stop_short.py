@@ -6,6 +6,7 @@ Three lanes. Slots 0-99 and 200-299 have three validators, and slots 100-199 two
 """
 from rig import *
 
+
 def main():
     nodes = cluster("--nodes", 3, "--lanes", 3)
     for file in FOLDER.rglob("validators.toml"):

@@ -4,6 +4,7 @@
 """
 from rig import *
 
+
 def main():
     a = cluster("--nodes", 1)[0].start()
     a.stop() if CONTROL else a.process.send_signal(signal.SIGSTOP)

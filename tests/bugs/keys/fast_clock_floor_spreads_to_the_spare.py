@@ -5,7 +5,6 @@ again. A later, regular handover to B says that B is the validator. B must then 
 With --control, A signs nothing while its clock is wrong.
 """
 
-import keysrig as k
 from keysrig import *
 
 SOURCE = """#define _GNU_SOURCE

@@ -4,7 +4,6 @@ By default it is the old host's disk, and with --spare the spare's. The command 
 the old host must still be the validator. With --control no disk is full.
 """
 
-import keysrig as k
 from keysrig import *
 
 
