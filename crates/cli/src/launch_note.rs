@@ -6,14 +6,15 @@
 //! of the disk can, so the note also names the machine's boot, and in any other it does not vouch for the key.
 //!
 //! The cluster stops being new when any node has a root, perhaps long before another first starts. So that half of
-//! the word is a file which the nodes share, `VALIDATOR_FILE.launch`.
+//! the word is a file which the nodes share, `validators.toml.launch` in the folder that holds their folders. A node on
+//! another machine cannot remove that file, so it counts only while every member has a loopback address.
 
 use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use kestrel_node::{ClusterId, PublicKey, Slot, Transport};
+use kestrel_node::{Cluster, ClusterId, PublicKey, Slot, Transport};
 
 const MARK: &str = "mark";
 const STAMP: &str = "stamp";
@@ -77,19 +78,30 @@ impl LaunchNote {
     }
 }
 
-/// Says that none of the nodes which share a validator file has had a root.
+/// Says that none of the nodes which were made together has had a root.
 pub struct NoRootNote(PathBuf);
 
 impl NoRootNote {
-    pub fn beside(validator_file: &Path) -> Self {
-        Self(validator_file.with_added_extension("launch"))
+    pub fn in_folder(dir: &Path) -> Self {
+        Self(dir.join("validators.toml.launch"))
+    }
+
+    /// A validator file may be a copy, but a key whose [`LaunchNote`] counts is not. So the key shows the way.
+    pub fn shared_by(key_file: &Path) -> Self {
+        Self::in_folder(&key_file.with_file_name(".."))
+    }
+
+    /// Whether a node of `cluster` can go by it.
+    pub fn holds_for(&self, cluster: &Cluster) -> bool {
+        let members = cluster.epoch_of_slot(Slot(0)).members();
+        self.exists() && members.iter().all(|it| it.address.ip().to_canonical().is_loopback())
     }
 
     pub fn write(&self) -> io::Result<()> {
         fs::write(&self.0, "")
     }
 
-    pub fn exists(&self) -> bool {
+    fn exists(&self) -> bool {
         self.0.exists()
     }
 
@@ -103,5 +115,33 @@ impl NoRootNote {
         {
             tracing::warn!(%error, "remove {}, since a block is final", self.0.display());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_node::generate_key;
+    use kestrel_protocol::{Validator, ValidatorFile};
+
+    use super::*;
+
+    // Bug 711.
+    #[test]
+    fn the_word_that_no_block_is_final_holds_only_on_one_machine() {
+        let dir = tempfile::tempdir().unwrap();
+        let note = NoRootNote::in_folder(dir.path());
+        note.write().unwrap();
+        let holds_with = |other: &str| {
+            let validators = ["127.0.0.1:7500", other].map(|address| Validator {
+                key: generate_key().public(),
+                transport_key: None,
+                stake: 1,
+                address: address.parse().unwrap(),
+                link_mbit: 0,
+            });
+            let file = ValidatorFile::new(ClusterId([1; 32]), 1_800_000_000_000, validators.into());
+            note.holds_for(&Cluster::new(file).unwrap())
+        };
+        assert_eq!(["127.0.0.1:7501", "192.0.2.1:7500"].map(holds_with), [true, false]);
     }
 }

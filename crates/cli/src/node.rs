@@ -32,7 +32,8 @@ pub fn run(args: Args) -> Outcome {
     let (mut config, settings) = signals.exit_during(|| Settings::read(&file))?;
     let own_key_file = file.spare_key_file.as_ref().unwrap_or(&file.key_file);
     config.terms_dir = Some(own_key_file.with_added_extension("terms"));
-    let (cluster, joins_late) = (config.cluster.id(), config.start_cut.is_some());
+    let (cluster, no_root) = (config.cluster.id(), NoRootNote::shared_by(&file.key_file));
+    let is_new_cluster = no_root.holds_for(&config.cluster) && config.start_cut.is_none();
     file.log.around(|log| {
         let node = signals.exit_during(|| match config.folder() {
             Ok(_) => Node::start(config).map(Transport::from),
@@ -45,8 +46,6 @@ pub fn run(args: Args) -> Outcome {
         }
         tracing::info!(version, key = %node.key(), udp = %node.address(), "started");
         let note = LaunchNote::beside(&file.key_file, node.key(), cluster);
-        let no_root = NoRootNote::beside(&file.validator_file);
-        let is_new_cluster = no_root.exists() && !joins_late;
         signals.exit_during(|| block_on(launch(&node, &note, is_new_cluster)))?;
         signals.serve_with(node.clone(), &settings.api, async |credentials| {
             let (config, started_with) = (&*args.config, &settings);

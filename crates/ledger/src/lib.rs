@@ -20,4 +20,4 @@ mod sync;
 
 pub use equivocation::leaders::HeldProof;
 pub use ledger::{Ledger, Naming};
-pub use readiness::default_max_root_age;
+pub use readiness::{check_set_up, default_max_root_age};

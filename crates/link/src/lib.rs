@@ -9,6 +9,7 @@
 //! | `wire` | the formats of packets and messages, and the refusal of replays |
 //! | `cluster` | the validators, their epochs and settings, and the authentication of each hop |
 //! | `peers`, `peer_table` | what probes have shown of each peer, and what the operator is told of that |
+//! | `agreement` | whether the node's settings, epoch and clock are those of its peers |
 //! | `moves` | finding the members that are not at their listed addresses |
 //! | `gauge`, `paths`, `policy` | measuring what this node carries, and whether full-size datagrams pass |
 //! | `io` | what the layers read, send and count |
@@ -17,6 +18,7 @@
 
 #![allow(missing_docs, reason = "most items are public only for the layers above")]
 
+pub mod agreement;
 pub mod cluster;
 pub mod gauge;
 pub mod io;

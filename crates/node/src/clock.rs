@@ -1,12 +1,19 @@
 //! The node's two clocks: monotonic time for the protocol, and the wall clock's offset from it.
 //!
-//! Monotonic time starts at the system's Unix time when the node starts, and never jumps. The
-//! operating system slews both clocks together, so the offset changes only when the wall clock is
-//! stepped, or when the machine has been suspended.
+//! Monotonic time starts at the system's Unix time when the node starts, and never goes back. It runs on while the
+//! machine is suspended, since roots grow old meanwhile. The operating system slews both clocks together, so the
+//! offset changes only when the wall clock is stepped.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use kestrel_protocol::{Time, WallOffset};
+use rustix::time::{ClockId, clock_gettime};
+
+/// The system's clock that counts a suspend, which that of `std::time::Instant` does not.
+#[cfg(target_os = "linux")]
+const UPTIME: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const UPTIME: ClockId = ClockId::Monotonic;
 
 /// The two clocks cannot be read at the same instant, so a smaller change of offset is ignored.
 const READING_ERROR: Duration = Duration::from_millis(2);
@@ -19,7 +26,7 @@ pub type ClockOffset = Box<dyn Fn() -> i64 + Send>;
 
 pub(crate) struct Clock {
     /// When the node started, by the system's monotonic clock and by its wall clock.
-    origin: (Instant, Time),
+    origin: (Duration, Time),
     rigged_offset: Option<ClockOffset>,
     wall: WallOffset,
     steps: u64,
@@ -28,7 +35,7 @@ pub(crate) struct Clock {
 impl Clock {
     pub(crate) fn new(rigged_offset: Option<ClockOffset>) -> Self {
         let wall = WallOffset::from_ms(rigged_offset.as_ref().map_or(0, |offset| offset()));
-        Self { origin: (Instant::now(), system_time()), rigged_offset, wall, steps: 0 }
+        Self { origin: (uptime(), system_time()), rigged_offset, wall, steps: 0 }
     }
 
     /// Reads both clocks, and gives the monotonic time.
@@ -52,7 +59,7 @@ impl Clock {
     }
 
     fn monotonic(&self) -> Time {
-        self.origin.1 + self.origin.0.elapsed()
+        self.origin.1 + uptime().saturating_sub(self.origin.0)
     }
 
     /// Takes a reading: the wall clock showed `wall` at some monotonic time between `before` and
@@ -70,6 +77,10 @@ impl Clock {
         }
         self.wall = offset;
     }
+}
+
+fn uptime() -> Duration {
+    clock_gettime(UPTIME).try_into().expect("the uptime is not negative")
 }
 
 fn system_time() -> Time {

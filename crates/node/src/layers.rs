@@ -78,14 +78,9 @@ impl Layers {
 
     /// A transport alone knows of no chain. It is ready whenever it can send and receive.
     pub(crate) fn readiness(&self, now: Time) -> Result<(), NotReady> {
-        let listed = self.me().map(|me| *self.cluster().transport_key(me));
-        match self.full() {
-            Some(protocol) => protocol.readiness(now),
-            None if self.env.lacks_epoch_at(now) => Err(NotReady::NoEpoch),
-            None if listed.is_some_and(|key| key != self.keys().transport_key.public()) => {
-                Err(NotReady::WrongTransportKey)
-            }
-            None => Ok(()),
+        match self {
+            Self::Full(protocol) => protocol.readiness(now),
+            Self::Transport(it) => kestrel_protocol::check_set_up(it.link(), it.agreement(), now),
         }
     }
 

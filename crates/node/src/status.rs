@@ -38,7 +38,7 @@ pub struct Status {
     /// The address to which its UDP socket is bound.
     pub address: SocketAddr,
     /// Whether it has a ledger. Without one it has no root or tip, is never current, and is ready whenever it has the
-    /// running epoch and the transport key that is listed there.
+    /// running epoch, the transport key that is listed there, and its peers' settings.
     pub has_ledger: bool,
     /// The id of its cluster.
     pub cluster: ClusterId,

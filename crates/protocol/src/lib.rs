@@ -29,6 +29,7 @@ pub use kestrel_broadcast::{Broadcast, echo, for_a_leaf};
 pub use kestrel_follow::UPSTREAM_PATHS;
 pub use kestrel_follow::{FeedPolicy, FeedStatus};
 pub use kestrel_ledger::HeldProof;
+pub use kestrel_ledger::check_set_up;
 pub use kestrel_ledger::default_max_root_age;
 pub use kestrel_ledger::io::action::{Action, Event};
 pub use kestrel_ledger::io::errors::{NotCurrent, NotReady, RootError, RootStatus, StartError};

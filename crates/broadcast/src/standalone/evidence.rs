@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kestrel_link::Link;
+use kestrel_link::agreement::Agreement;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::time::{LIVE_AFTER_END, Time};
@@ -147,11 +148,11 @@ impl RecentEvidence {
         {
             halves::proof_packets(proof).into_iter().for_each(|body| out.send(env, peer, body));
         }
-        self.poll(link);
     }
 
-    fn poll(&mut self, Link { env, out, .. }: &mut Link) {
-        let Some(running) = env.schedule().running(env.now) else { return };
+    /// Asks a peer for the recent proofs that this node lacks. The answer also shows how the peer is set up.
+    pub(super) fn poll(&mut self, Link { env, out, .. }: &mut Link, agreement: &mut Agreement) {
+        let running = env.schedule().running(env.now).unwrap_or_default();
         self.running.retain(|&(at, _)| env.now < at + LIVE_AFTER_END + RECENT_FOR);
         self.running.push_back((env.now, running));
         let then =
@@ -166,6 +167,7 @@ impl RecentEvidence {
         if let Some(peer) = peer {
             let nonce = out.nonce(env);
             out.send_message(env, peer, &Message::Request(nonce, Request::Status { from, proofs }));
+            agreement.note_poll(peer, nonce);
         }
     }
 }

@@ -9,6 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kestrel_link::agreement::Agreement;
 use kestrel_link::cluster::epoch::{EpochSpec, ValidatorIndex};
 use kestrel_link::cluster::opening::OpenError;
 use kestrel_link::cluster::{BadCluster, Cluster};
@@ -49,6 +50,7 @@ pub struct Standalone {
     broadcast: Broadcast,
     memory: Memory,
     evidence: RecentEvidence,
+    agreement: Agreement,
     fetching: BTreeSet<BlockRef>,
     /// The parents of the latest [`MAX_FETCHES`] blocks that had to be asked for. The trees will not bring those either.
     overdue: VecDeque<BlockRef>,
@@ -77,6 +79,7 @@ impl Standalone {
             link,
             memory: Memory::new(memory_bytes),
             evidence: RecentEvidence::default(),
+            agreement: Agreement::default(),
             fetching: BTreeSet::new(),
             overdue: VecDeque::new(),
             evicted: Vec::new(),
@@ -98,6 +101,11 @@ impl Standalone {
     /// The broadcast, which knows of the signer, the peers and the network's capacity.
     pub fn broadcast(&self) -> &Broadcast {
         &self.broadcast
+    }
+
+    /// What the peers have shown of how they are set up.
+    pub fn agreement(&self) -> &Agreement {
+        &self.agreement
     }
 
     /// The next event.
@@ -338,8 +346,11 @@ impl Standalone {
                     let server = &mut self.broadcast.server;
                     self.evidence.offer(&mut self.link, server, peer, from, proofs);
                 }
-                // A transport polls only for proofs.
-                Output::Message(_, Message::Tip(..)) => {}
+                Output::Message(peer, Message::Tip(nonce, tip, digests))
+                    if self.agreement.take_poll(peer, nonce) =>
+                {
+                    self.agreement.note(&mut self.link, peer, tip, digests)
+                }
                 Output::Message(..) => self.link.out.count(DropReason::Unsolicited.into()),
                 Output::FromGuest(..) => self.link.out.count(DropReason::GuestRefused.into()),
                 Output::ShownExpired(_)
@@ -418,6 +429,8 @@ impl Standalone {
 
     fn sweep(&mut self, now: Time) {
         self.evidence.sweep(&mut self.link);
+        self.evidence.poll(&mut self.link, &mut self.agreement);
+        self.agreement.sweep(now);
         for block in self.evicted.extract_if(.., |it| !is_recent(&self.link.env, it.slot)) {
             self.broadcast.lose(block);
         }

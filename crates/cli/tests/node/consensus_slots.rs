@@ -102,3 +102,41 @@ async fn a_replay_connects_no_pruned_block_whose_parent_it_has_forgotten() {
     }
     assert!(!connected.contains(&Some(forgotten)) && connected.contains(&Some(rival)));
 }
+
+/// Once there is a file `slept`, this leaves 2 s out of the clock that Linux stops in a suspend.
+const SUSPEND: &str = r#"
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int slept = clock == CLOCK_MONOTONIC && access("slept", F_OK) == 0;
+    int result = syscall(SYS_clock_gettime, clock, time);
+    time->tv_sec -= 2 * slept;
+    return result;
+}"#;
+
+// Bug 778.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_root_grows_old_while_the_machine_is_suspended() {
+    let mut net = Devnet::with_options(1, "--nodes 1 --consensus-slots --slot-ms 120000");
+    net.write("suspend.c", SUSPEND);
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o", "suspend.so", "suspend.c"]);
+    Ran::of(compiler.current_dir(net.path(""))).ok();
+    let mut node = net.command("node --config node-0/node.toml");
+    net.start_as(0, node.env("LD_PRELOAD", net.path("suspend.so")));
+    let client = net.ready(0).await;
+    client.allow_signing_from(Slot(0)).await.unwrap();
+    client.open_slot(Slot(1), client.status().await.unwrap().key).await.unwrap();
+    let block = client.publish(Slot(1), None, "a block").await.unwrap();
+    client.set_last_root(Some(block)).await.unwrap();
+
+    let slept = std::time::Duration::from_secs(2);
+    net.pause(0).await;
+    tokio::time::sleep(slept).await;
+    net.write("slept", "");
+    net.resume(0);
+    let age = client.status().await.unwrap().root_age;
+    assert!(age >= Some(slept), "{age:?}");
+}

@@ -202,3 +202,20 @@ async fn a_first_start_is_ready_by_itself_only_until_another_node_has_a_root() {
     late.set_root(block).await.unwrap();
     eventually(async || late.status().await.unwrap().ready.then_some(())).await;
 }
+
+// Bug 711.
+#[tokio::test]
+async fn a_copy_of_the_word_that_no_block_is_final_does_not_count() {
+    let mut net = Devnet::init(1, 1);
+    for name in ["validators.toml", "validators.toml.launch"] {
+        net.write(&format!("node-1/{name}"), net.text(name));
+    }
+    net.edit("node-1/node.toml", "../validators.toml", "validators.toml");
+    net.start(0);
+    let client = net.up(0).await;
+    client.set_root(publish(&client, None, b"final").await).await.unwrap();
+    eventually(async || (!net.path("validators.toml.launch").exists()).then_some(())).await;
+    net.start(1);
+    let status = net.up(1).await.status().await.unwrap();
+    assert_eq!(status.not_ready, Some(NotReady::Unconfirmed));
+}

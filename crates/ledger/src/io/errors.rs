@@ -153,7 +153,9 @@ pub enum NotCurrent {
     OldRoot,
     #[error("the node runs without a ledger, so only its client can tell whether it is behind")]
     NoLedger,
-    #[error("by the node's wall clock, the slot of its root has not begun; set the clock")]
+    #[error(
+        "by the node's wall clock, the slot of its root or of its peers' blocks has not begun; set the clock"
+    )]
     SlowClock,
     /// No node gives this reason. A client reads it in place of one that a later release added.
     #[error("the node gives a reason that is newer than this client")]

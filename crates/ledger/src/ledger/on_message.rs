@@ -96,7 +96,7 @@ impl Ledger {
 
     fn handle_tip(
         &mut self,
-        link: &Link,
+        link: &mut Link,
         broadcast: &mut Broadcast,
         from: ValidatorIndex,
         nonce: Nonce,
@@ -109,10 +109,12 @@ impl Ledger {
         // A peer on a fork that has lost to the root is not ahead, however late its tip's slot is.
         let lacking = tip.and_then(|tip| self.forks.first_lacking(tip));
         let tip_slot = if lacking.is_none() { tip_slot.min(own_slot) } else { tip_slot };
-        if !self.status_poller.answered(now, from, nonce, tip_slot) {
+        if !self.status_poller.answered(now, from, nonce, tip_slot)
+            && !self.readiness.agreement.take_poll(from, nonce)
+        {
             return Err(DropReason::Unsolicited);
         }
-        self.readiness.note_digests(&link.env, from, digests);
+        self.readiness.agreement.note(link, from, tip, digests);
         self.update_readiness(link);
         broadcast.fetcher.timed(from, now - nonce.time());
         if let Some(tip) = tip.filter(|&tip| self.may_hold_rival_of(tip)) {

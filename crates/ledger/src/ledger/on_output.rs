@@ -50,7 +50,7 @@ impl Ledger {
             Output::Link(Change::EpochBegan) => self.update_readiness(link),
             Output::Link(Change::PeerForgotten(peer)) => {
                 self.status_poller.forget_peer(peer);
-                self.readiness.forget_peer(peer);
+                self.readiness.agreement.forget_peer(peer);
             }
         }
     }

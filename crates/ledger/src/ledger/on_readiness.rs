@@ -42,21 +42,8 @@ impl Ledger {
     }
 
     pub(super) fn update_readiness(&mut self, link: &Link) {
-        // Upstreams know a follower by the key that it greets them with, whatever any epoch has listed.
-        // A member with the wrong key follows too, because it hears no other, but it cannot lead.
-        let me = link.env.me.filter(|_| link.env.is_member() || !link.out.is_following());
-        let listed = me.map(|me| *link.env.cluster.transport_key(me));
-        let has_wrong_key = listed.is_some_and(|key| key != link.keys().transport_key.public());
         let lacking = self.finality.lacking_roots(&self.forks);
-        let upstreams = link.out.upstreams.as_ref().map(Vec::len);
-        self.readiness.update(
-            &link.env,
-            &mut self.out,
-            &self.forks,
-            lacking,
-            upstreams,
-            has_wrong_key,
-        );
+        self.readiness.update(link, &mut self.out, &self.forks, lacking);
     }
 
     /// What a follower that trusts this node is told of its root (F8).

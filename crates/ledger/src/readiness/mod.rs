@@ -4,7 +4,7 @@
 //! left it behind. So it does not guess, and states two facts:
 //!
 //! - It is **ready** once its client has named the root since this process started, while it holds every root that
-//!   was named. It also needs the running epoch, its listed transport key, and its peers' settings ([`agreement`]).
+//!   was named. It also needs the running epoch, its listed transport key, and its peers' settings ([`Agreement`]).
 //!   Readiness does not expire, so it lasts through a halt.
 //! - It is **current** while it is ready and its root is recent ([`named_roots`]). Any final block that it lacks is
 //!   later than its root, and so is more recent still.
@@ -12,23 +12,21 @@
 //! Consensus may name a root a moment before the block arrives. The node is not ready for that moment, but it stays
 //! current for as long as a block may take, so that a health check does not flap.
 
-mod agreement;
 pub mod named_roots;
 
 use std::time::Duration;
 
 use kestrel_broadcast::policy::PROMISED_WITHIN;
-use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::Link;
+use kestrel_link::agreement::{Agreement, Difference};
 use kestrel_link::io::env::Env;
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::message::Digests;
 use kestrel_shred::{PerLane, Slot};
 
 use crate::chain::forks::Forks;
 use crate::io::action::Event;
 use crate::io::actions::Actions;
 use crate::io::errors::{NotCurrent, NotReady};
-use crate::readiness::agreement::Agreement;
 use crate::readiness::named_roots::NamedRoots;
 
 /// The greatest age of a current node's root, unless its operator sets another: 5 s, or twelve slots if that is longer.
@@ -39,7 +37,7 @@ pub fn default_max_root_age(slot_len: Duration) -> Duration {
 pub struct Readiness {
     pub max_root_age: Duration,
     pub roots: PerLane<NamedRoots>,
-    agreement: Agreement,
+    pub agreement: Agreement,
     /// The two states, as of the last update.
     ready: Result<(), NotReady>,
     current: Result<(), NotCurrent>,
@@ -124,32 +122,26 @@ impl Readiness {
         }
     }
 
-    /// Notes the digests in the answer to a poll.
-    pub fn note_digests(&mut self, env: &Env, from: ValidatorIndex, digests: Digests) {
-        self.agreement.note(env, from, digests);
-    }
-
-    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.agreement.forget_peer(peer);
-    }
-
     /// Works out both states, and tells the client of any change. `lacking` has the slots of the named roots that
     /// are not connected.
     pub fn update(
         &mut self,
-        env: &Env,
+        link: &Link,
         out: &mut Actions,
         forks: &Forks,
         lacking: impl Iterator<Item = Slot>,
-        upstreams: Option<usize>,
-        has_wrong_key: bool,
     ) {
+        let env = &link.env;
+        self.agreement.sweep(env.now);
         env.lanes().iter().for_each(|lane| self.roots[lane].update(env.now, &forks[lane]));
         let lacking = Vec::from_iter(lacking);
         self.behind_since =
             lacking.iter().map(|&slot| self.roots[slot].named_at(slot).unwrap_or(Time(0))).min();
-        self.root_dated = self.date_of_cut(env, forks, &lacking);
-        let set_up = self.check_set_up(env, upstreams, has_wrong_key);
+        self.root_dated = match self.agreement.is_clock_slow(link) {
+            true => Err(NotCurrent::SlowClock),
+            false => self.date_of_cut(env, forks, &lacking),
+        };
+        let set_up = check_set_up(link, &self.agreement, env.now);
         self.may_lead |= set_up.is_ok() && self.roots.values().all(NamedRoots::has_any);
         let ready = set_up.and(match self.behind_since {
             Some(_) => Err(NotReady::Behind),
@@ -179,21 +171,22 @@ impl Readiness {
             Ok(date.min(self.roots[slot].date(env.schedule(), env.now, forks[slot].root())?))
         })
     }
+}
 
-    fn check_set_up(
-        &mut self,
-        env: &Env,
-        upstreams: Option<usize>,
-        has_wrong_key: bool,
-    ) -> Result<(), NotReady> {
-        // A difference comes first, because it may be the cause of any other reason.
-        self.agreement.judge(env, upstreams)?;
-        if env.lacks_epoch_at(env.now) {
-            Err(NotReady::NoEpoch)
-        } else if has_wrong_key {
+/// The part of readiness that needs no ledger.
+pub fn check_set_up(link: &Link, agreement: &Agreement, now: Time) -> Result<(), NotReady> {
+    // Upstreams know a follower by the key that it greets them with, whatever any epoch has listed.
+    // A member with the wrong key follows too, because it hears no other, but it cannot lead.
+    let me = link.env.me.filter(|_| link.env.is_member() || !link.out.is_following());
+    let listed = me.map(|me| *link.env.cluster.transport_key(me));
+    // A difference comes first, because it may be the cause of any other reason.
+    match agreement.difference(link) {
+        Some(Difference::Settings) => Err(NotReady::OtherSettings),
+        Some(Difference::Epoch) => Err(NotReady::OtherEpoch),
+        None if link.env.lacks_epoch_at(now) => Err(NotReady::NoEpoch),
+        None if listed.is_some_and(|key| key != link.keys().transport_key.public()) => {
             Err(NotReady::WrongTransportKey)
-        } else {
-            Ok(())
         }
+        None => Ok(()),
     }
 }

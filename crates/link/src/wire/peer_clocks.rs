@@ -5,8 +5,8 @@
 //! the peer has told, or else to wall time. A message that draws a `Clock` is sent once more.
 //!
 //! A vote is sent once more only if it went by wall time, which no process takes (V2). Any other may have been
-//! delivered, and a replay may have drawn the `Clock`. This node's own clocks cannot rule that out, since they stand
-//! still while its machine is suspended.
+//! delivered, and a replay may have drawn the `Clock`. This node's own clocks cannot rule that out, since they may stand
+//! still while a virtual machine is suspended.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -519,7 +519,6 @@ fn a_broadcast_never_returns_the_id_of_a_block_that_a_spare_with_the_same_key_si
 
 // Bug 427.
 #[test]
-#[should_panic(expected = "it does not notice")]
 fn a_transport_whose_peers_have_other_settings_is_not_ready() {
     let mut rig = under_consensus(3);
     let _peers = [rig.start(0), rig.start(1)];

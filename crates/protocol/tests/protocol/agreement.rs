@@ -150,3 +150,18 @@ fn an_epoch_that_is_only_written_otherwise_or_starts_at_another_slot_is_no_diffe
     ];
     assert_eq!(changes.map(readiness_with_an_epoch), [Ok(()); 5]);
 }
+
+// Bug 712.
+#[test]
+fn a_node_with_other_settings_finds_out_within_a_few_round_trips() {
+    for (schedule, count) in SCHEDULES.into_iter().flat_map(|it| [(it, 4), (it, 60)]) {
+        let file = ValidatorFile { schedule, ..file(vec![1; count]) };
+        let mut net = Net::new(file.clone());
+        net.run(5000);
+        restart_with(&mut net, 3, with_other_fanout(file));
+        for _ in 0..100 {
+            net.run(200);
+            assert_eq!(readiness(&net, 3), Err(NotReady::OtherSettings));
+        }
+    }
+}

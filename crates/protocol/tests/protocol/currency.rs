@@ -380,3 +380,25 @@ fn failed_views_do_not_end_currency_while_the_root_moves_two_blocks_behind_the_t
     }
     (0..VALIDATORS).for_each(|node| assert_eq!(net.currency_changes(node), [Ok(())]));
 }
+
+// Bug 713.
+#[test]
+fn a_node_whose_slow_clock_makes_late_roots_look_young_is_not_current() {
+    let (mut net, mut chain) = with_a_chain(ScheduleKind::Clock);
+    let set_clock = |net: &mut Net, by| {
+        net.with(3, |it, now| it.set_wall_offset(now, kestrel_protocol::WallOffset::from_ms(by)))
+    };
+    set_clock(&mut net, -8000);
+    finalize(&mut net, &mut chain, 20, 3, 150);
+    for late in 10..60 {
+        finalize(&mut net, &mut chain, 1, 3, 150);
+        net.set_root(3, chain[late]);
+        assert!(!net.is_current(3), "it lacks a block that has been final for 8 s");
+    }
+    net.run(1000);
+    assert!((0..3).all(|node| net.is_current(node)));
+    assert_eq!(net.nodes[3].protocol.currency(net.now), Err(NotCurrent::SlowClock));
+    set_clock(&mut net, 0);
+    finalize(&mut net, &mut chain, 8, VALIDATORS, 150);
+    assert!(net.is_current(3));
+}
