@@ -90,6 +90,12 @@ impl Node {
         Ok(Store::format_with_lanes(config.disk(), config.folder()?, id, lanes)?)
     }
 
+    /// Fails as a start would, if the config's data folder is damaged or does not fit the config. It changes
+    /// nothing, and the node may be running.
+    pub fn check_folder(config: &Config) -> Result<(), StartError> {
+        crate::open::check(config)
+    }
+
     /// Rebuilds the config's data folder from its segments and its archive.
     /// `progress` is told how many segments have been read, and how many there are.
     ///
@@ -99,10 +105,7 @@ impl Node {
         progress: impl FnMut(usize, usize),
     ) -> Result<RecoveryReport, StartError> {
         let mut recovery = Recovery::open(config.disk(), config.folder()?)?;
-        let (found, expected) = (recovery.cluster(), config.cluster.id());
-        if found != expected {
-            return Err(kestrel_store::Error::OtherCluster { found, expected }.into());
-        }
+        crate::open::check_cluster(config, recovery.cluster())?;
         if let Some(history) = &config.history {
             recovery.set_archive(history.archive.clone())?;
         }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    BadCluster, EpochSpec, FeedPolicy, Identity, Protocol, Time, TreeCompute, WallOffset,
+    BadCluster, EpochSpec, FeedPolicy, Identity, Protocol, Time, TreeCompute, Uncached, WallOffset,
 };
-use kestrel_shred::{BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 use kestrel_store::{Reader, Store};
 
 use crate::client::numbering::blocks_of;
@@ -30,11 +30,7 @@ pub(crate) fn open(
     compute: Arc<dyn TreeCompute>,
     read_clock: impl FnOnce() -> (Time, WallOffset),
 ) -> Result<Opened, StartError> {
-    let slot_len = config.cluster.clock().slot_len;
-    if config.max_root_age.is_some_and(|age| age <= slot_len) {
-        return Err(StartError::MaxRootAge(slot_len));
-    }
-
+    check_config(config)?;
     let data_dir = &config.data_dir;
     if config.disk.is_none() {
         // The folder may just have been moved or restored, and opening it syncs only the latest blocks.
@@ -44,14 +40,8 @@ pub(crate) fn open(
         })?;
     }
     let (mut store, recovered) = Store::open_on(config.disk(), data_dir, config.cluster.id())?;
-    let (file, folder) = (config.cluster.schedule().lanes(), store.reader().lanes());
-    if file != folder {
-        return Err(StartError::OtherLanes { file, folder });
-    }
+    check_folder(config, &store.reader())?;
     store.set_cache_bytes(config.cache_bytes);
-    if let (Some(before), None) = (store.reader().needs_archive_before(), &config.history) {
-        return Err(StartError::NoArchive(file.slot_of(before)));
-    }
 
     kestrel_shred::warm_up();
 
@@ -94,6 +84,45 @@ pub(crate) fn open(
             .map_err(StartError::Start)?;
     }
     Ok(Opened { store, protocol, tenure })
+}
+
+/// Fails if [`open`] would refuse the config's folder. It changes nothing, and the node may be running.
+pub(crate) fn check(config: &Config) -> Result<(), StartError> {
+    check_config(config)?;
+    let mut reader = Reader::open_on(config.disk(), config.folder()?)?;
+    check_cluster(config, reader.cluster())?;
+    check_folder(config, &reader)?;
+    let identity = Identity { keys: config.key.clone().into(), seed: 0 };
+    let cluster = Arc::new(config.cluster.clone());
+    Protocol::new(cluster, identity, reader.recovered()?, Arc::new(Uncached), Time(0))?;
+    Ok(())
+}
+
+fn check_config(config: &Config) -> Result<(), StartError> {
+    let slot_len = config.cluster.clock().slot_len;
+    if config.max_root_age.is_some_and(|age| age <= slot_len) {
+        return Err(StartError::MaxRootAge(slot_len));
+    }
+    Ok(())
+}
+
+pub(crate) fn check_cluster(config: &Config, found: ClusterId) -> Result<(), StartError> {
+    let expected = config.cluster.id();
+    if found != expected {
+        return Err(kestrel_store::Error::OtherCluster { found, expected }.into());
+    }
+    Ok(())
+}
+
+fn check_folder(config: &Config, reader: &Reader) -> Result<(), StartError> {
+    let (file, folder) = (config.cluster.schedule().lanes(), reader.lanes());
+    if file != folder {
+        return Err(StartError::OtherLanes { file, folder });
+    }
+    if let (Some(before), None) = (reader.needs_archive_before(), &config.history) {
+        return Err(StartError::NoArchive(file.slot_of(before)));
+    }
+    Ok(())
 }
 
 pub(crate) fn set_feed_policy(protocol: &mut Protocol, policy: FeedPolicy) {
@@ -148,7 +177,7 @@ mod tests {
     use std::time::Duration;
 
     use kestrel_protocol::{
-        Authenticator, Cluster, Counter, Message, Nonce, Probe, ScheduleKind, Uncached, Validator,
+        Authenticator, Cluster, Counter, Message, Nonce, Probe, ScheduleKind, Validator,
         ValidatorFile, ValidatorIndex,
     };
     use kestrel_shred::{BlockRef, ClusterId, SecretKey, Slot};

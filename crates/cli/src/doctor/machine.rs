@@ -121,10 +121,6 @@ pub fn disk(config: &Config) -> Finding {
             return Finding::Failure(format!("cannot write in {}: {error}", dir.display()), fix);
         }
     };
-    if matches!(kestrel_store::Reader::open(dir), Err(kestrel_store::Error::Unformatted(_))) {
-        let fix = "mount its disk; or, if the disk is new, run `kestrel format`".into();
-        return Finding::Failure(format!("there is no data folder at {}", dir.display()), fix);
-    }
     judge_disk(config, took.mul_f64(all as f64 / len as f64), free)
 }
 

@@ -13,7 +13,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use kestrel_node::History;
+use kestrel_node::{Config, History, Node};
 use kestrel_protocol::Time;
 use kestrel_store::{Error, Reader, archive_id};
 
@@ -70,6 +70,7 @@ pub async fn run(args: Args) -> Outcome {
     }
     file.api()?;
     let mut config = file.node()?;
+    let folder = config.folder().is_ok().then(|| folder(&config));
     let cluster = with_epochs(config.cluster, &args.epoch)?;
     config.cluster = cluster.with_transport_keys_at(now()).unwrap_or(cluster);
     let (peers, clock_offsets_ms, paths) = peers::check(&config, &file).await;
@@ -82,6 +83,7 @@ pub async fn run(args: Args) -> Outcome {
                 .tell("clock"),
         },
         config.folder().is_err() || machine::disk(&config).tell("disk"),
+        folder.is_none_or(|it| it.tell("folder")),
         config.history.as_ref().is_none_or(|it| archive(&config.data_dir, it).tell("archive")),
         peers.tell("peers"),
     ];
@@ -90,6 +92,15 @@ pub async fn run(args: Args) -> Outcome {
 
 fn now() -> Time {
     Time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64)
+}
+
+fn folder(config: &Config) -> Finding {
+    match Node::check_folder(config) {
+        Ok(()) => Finding::Good(
+            "the data folder opens, and fits the config and the validator file".into(),
+        ),
+        Err(error) => Finding::Failure("the node would not start".into(), error.to_string()),
+    }
 }
 
 /// The object by which the doctor tests that an archive takes writes. Nothing reads it.
@@ -101,9 +112,9 @@ fn archive(data_dir: &Path, history: &History) -> Finding {
         // The write must go to the archive whose identity was checked, even if that is unmounted meanwhile.
         let archive = history.archive.pinned().map_err(failed)?.unwrap_or(history.archive.clone());
         let id = archive_id(&*archive)?;
-        match Reader::open(data_dir) {
-            Err(Error::Unformatted(_)) => {}
-            reader => reader?.check_archive(archive.clone())?,
+        // A folder that does not open has its own finding.
+        if let Ok(reader) = Reader::open(data_dir) {
+            reader.check_archive(archive.clone())?;
         }
         archive.put(WRITE_TEST, "kestrel doctor\n".into()).map_err(failed).map(|()| id)
     };

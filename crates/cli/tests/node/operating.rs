@@ -255,6 +255,19 @@ async fn the_doctor_names_an_exposed_key_and_the_peers_that_do_not_answer() {
     net.at(0, "doctor").says(1, "none of the 2 peers answers");
 }
 
+// Bug 786.
+#[test]
+fn the_doctor_fails_a_folder_that_the_node_would_refuse() {
+    let net = Devnet::init(1, 0);
+    fs::rename(net.path("node-0/data/head"), net.path("head")).unwrap();
+    net.at(0, "doctor").says(1, "kestrel recover");
+    fs::rename(net.path("head"), net.path("node-0/data/head")).unwrap();
+    assert!(net.at(0, "doctor").mentions("ok   folder"));
+    let cluster = net.text("validators.toml").lines().next().unwrap().to_string();
+    net.edit("validators.toml", &cluster, &format!("cluster = \"{}\"", "0".repeat(64)));
+    net.at(0, "doctor").says(1, "the data folder belongs to cluster");
+}
+
 #[tokio::test]
 async fn the_doctor_does_not_approve_an_archive_that_takes_no_writes() {
     let net = Devnet::init(1, 0);

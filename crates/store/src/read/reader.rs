@@ -299,7 +299,7 @@ impl Reader {
     }
 
     /// What the protocol is told at a start.
-    pub(crate) fn recovered(&mut self) -> Result<Recovered> {
+    pub fn recovered(&mut self) -> Result<Recovered> {
         let (lanes, mut latest) = (self.lanes(), Vec::new());
         for lane in lanes.iter() {
             let want = Want::Last(Recovered::recently_rooted_per_lane(lanes));
