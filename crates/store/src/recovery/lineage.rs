@@ -24,7 +24,7 @@ const STAND_IN_BYTES: u32 = 4 * PAGE as u32;
 
 /// The objects that the archive has of this folder and of its copies.
 pub struct Objects {
-    link: Arc<ArchiveLink>,
+    pub link: Arc<ArchiveLink>,
     /// By this the folder knows the archive.
     pub note: Note,
     pub listed: BTreeMap<u32, Vec<ObjectId>>,

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::archive::object::{Note, Object};
-use crate::error::Result;
+use crate::check::copies::Flaw;
+use crate::error::{Error, Result};
 use crate::format::checkpoint::Checkpoint;
 use crate::format::entry::{Key, Table};
 use crate::format::folder::{Folder, SEGMENTS};
 use crate::format::frame::Cursor;
-use crate::format::record::{Archived, Link, Manifest, Record};
+use crate::format::record::{Archived, Link, Record};
 use crate::format::segment::{Position, Source};
 use crate::read::reader::Reader;
 use crate::read::replay::{Frame, Frames, ReadAhead, cut_at_torn_epoch};
@@ -45,6 +46,7 @@ impl<'a> Replay<'a> {
         let (folder, merger) = (&reader.shared.folder, Merger::new(reader.clone()));
         let replay =
             Self { reader, folder, objects, plan, merger, files: folder.numbers(SEGMENTS)? };
+        _ = objects.map(|it| reader.shared.archive.set(it.link.clone()));
         let archived = reader.shared.state.lock().archived.clone();
         replay.note_move(archived);
         Ok(replay)
@@ -100,13 +102,13 @@ impl<'a> Replay<'a> {
 
     /// Applies every whole frame of a segment, and seals it if it is in the folder and has no seal.
     pub fn replay(&mut self, number: u32) -> Result<()> {
+        self.enter_object(number)?;
         let moved =
             self.objects.zip(self.plan.moved.get(&number)).filter(|_| !self.has_file(number));
         let ending = match moved.map(|(objects, object)| objects.open(object.id)) {
             Some(object) => self.read(number, &object, Self::apply_all)?,
             None => self.read(number, &Local(self.folder), Self::apply_all)?,
         };
-        self.enter_object(number)?;
         if ending.has_lost {
             self.reader.shared.state.lock().lost.insert(number);
             let rooted = self.plan.salvage.rooted_in(self.folder, number)?;
@@ -181,29 +183,27 @@ impl<'a> Replay<'a> {
         match record {
             Record::Archived(archived) => self.note_move(archived),
             Record::Lost(number) => self.check_object(number)?,
-            Record::Mended(it) if self.is_useless(&it)? => {}
+            Record::Block(it) | Record::Mended(it) if self.is_worse(Link { info: it.info, frame })? => {}
             record => self.merger.apply(frame, record)?,
         }
         Ok(())
     }
 
-    /// Whether a new copy of a held block lacks a set, so that the held copy can only be better.
-    fn is_useless(&self, mended: &Manifest) -> Result<bool> {
-        let shared = &self.reader.shared;
-        for set in mended.sets.iter().filter(|it| shared.state.lock().lost.contains(&it.at.segment))
-        {
-            let segment = set.at.segment;
-            let bytes = match self.objects.zip(shared.object(segment)?) {
-                Some((objects, it)) if !self.has_file(segment) => {
-                    objects.open(it.id).read_at(segment, set.range())
-                }
-                _ => Local(self.folder).read_at(segment, set.range()),
-            };
-            if set.check(bytes?).is_none() {
-                return Ok(self.reader.link(mended.info.block)?.is_some());
-            }
+    /// Whether a node could not read this new copy of a block, and can read the one that is held.
+    fn is_worse(&self, new: Link) -> Result<bool> {
+        let Some(held) = self.reader.link(new.info.block)? else { return Ok(false) };
+        Ok(self.is_readable(held)? && !self.is_readable(new)?)
+    }
+
+    fn is_readable(&self, link: Link) -> Result<bool> {
+        let segment = link.frame.segment;
+        if !self.has_file(segment) && self.objects.is_none_or(|it| !it.listed.contains_key(&segment)) {
+            return Ok(false);
         }
-        Ok(false)
+        match self.reader.with_archive().reread(link, |_| Ok(())) {
+            Err(Flaw::Unreadable(error)) if !matches!(error, Error::Damaged(_) | Error::Archived(_)) => Err(error),
+            read => Ok(read.is_ok()),
+        }
     }
 
     /// The record of a move may be older than the adoption of the archive, and must not undo that.

@@ -125,10 +125,15 @@ impl Holding {
 
     #[track_caller]
     fn assert_includes(&self, less: &Self, script: &Script) {
-        self.assert_reads(less, script);
+        self.assert_includes_beside_index(less, script);
         assert_includes("rooted blocks", &self.chain, &less.chain);
+        assert_includes("proofs", &self.rest.proofs, &less.rest.proofs);
+    }
+
+    #[track_caller]
+    fn assert_includes_beside_index(&self, less: &Self, script: &Script) {
+        self.assert_reads(less, script);
         let (more, less) = (&self.rest, &less.rest);
-        assert_includes("proofs", &more.proofs, &less.proofs);
         assert_includes("signed slots", signed(more), signed(less));
         let needed = less.epochs.iter().filter(|it| it.first_slot >= more.epochs_kept_from);
         needed.for_each(|it| assert!(more.epochs.contains(it), "lacks epoch {}", it.first_slot));
@@ -202,6 +207,8 @@ pub fn copy_of(moments: &[Image], mut moment_of: impl FnMut(&PathBuf) -> usize) 
 
 fn search(seeds: Range<u64>) {
     for seed in seeds {
+        // The disks draw the names of their files from this.
+        fastrand::seed(seed);
         let mut random = Rng::with_seed(seed);
         let script = Script::with_lanes(seed, 70, random.choice([1, 1, 3]).unwrap());
         let (images, archive, adopted) = live(&script, &mut random);
@@ -219,8 +226,11 @@ fn search(seeds: Range<u64>) {
         confirmed.store.adopt_archive(&archive).unwrap();
         let confirmed = Site { image: confirmed.image(), archive, adopts: false }.holding(&script);
         let mut more = check_recovery(&site, &script, &mut random);
-        match site.adopts && first < last {
-            true => more.assert_reads(&confirmed, &script),
+        // Of an archive that is lost, only the index knows the chain and the proofs, and the copier may have missed that.
+        let copied = site.image.files();
+        let is_missed = |it: PathBuf| it.starts_with("/data/index") && !copied.contains_key(&it);
+        match site.adopts && images[first].files().into_keys().any(is_missed) {
+            true => more.assert_includes_beside_index(&confirmed, &script),
             false => more.assert_includes(&confirmed, &script),
         }
         for round in 0..4 {
@@ -250,15 +260,16 @@ fn check_recovery(site: &Site, script: &Script, random: &mut Rng) -> Holding {
         false => steps[step].clone(),
     };
     let resumed = Site { image, ..site.clone() }.recover().0;
-    let again =
-        Site { image: without_caches(resumed.image.clone()), ..resumed.clone() }.recover().0;
+    // Only an adoption reads the objects that a sound checkpoint covers, and so makes up for damage to them.
+    let accepted = match has_damage(&site.archive) && !site.adopts {
+        true => Site { adopts: true, ..resumed.clone() }.recover().0,
+        false => resumed.clone(),
+    };
+    let again = Site { image: without_caches(accepted.image.clone()), ..accepted }.recover().0;
     let [resumed, again] = [resumed, again].map(|it| it.holding(script));
     resumed.assert_includes(&holding, script);
     holding.assert_includes(&resumed, script);
-    // A recovery that has a sound checkpoint does not read the objects before it.
-    if !has_damage(&site.archive) {
-        again.assert_includes(&holding, script);
-    }
+    again.assert_includes(&holding, script);
     holding
 }
 

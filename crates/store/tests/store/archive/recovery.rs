@@ -172,3 +172,14 @@ fn the_identity_alone_gives_the_latest_root_and_what_any_copy_has_signed_or_was_
     assert_eq!(found.frail.recovered.epochs, [epoch(40), epoch(200)]);
     assert!([40, 200].iter().all(|&it| found.frail.recovered.led.contains(Slot(it))));
 }
+
+// Bug 900.
+#[test]
+fn a_later_copy_of_a_block_that_is_damaged_does_not_replace_a_sound_one() {
+    let blocks = history();
+    let mut rig = Rig::having_moved(&blocks);
+    apply(&mut rig.frail.store, &blocks[0].writes());
+    let (file, bytes) = rig.reader.locate(blocks[0].info.block).unwrap().remove(0);
+    rig.frail.disk.machine().image.edit(&file, |it| it[bytes.start as usize] ^= 1);
+    recovered(&rig).assert_reads(&blocks);
+}
