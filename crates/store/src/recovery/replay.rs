@@ -183,7 +183,8 @@ impl<'a> Replay<'a> {
         match record {
             Record::Archived(archived) => self.note_move(archived),
             Record::Lost(number) => self.check_object(number)?,
-            Record::Block(it) | Record::Mended(it) if self.is_worse(Link { info: it.info, frame })? => {}
+            Record::Block(it) | Record::Mended(it)
+                if self.is_worse(Link { info: it.info, frame })? => {}
             record => self.merger.apply(frame, record)?,
         }
         Ok(())
@@ -197,11 +198,17 @@ impl<'a> Replay<'a> {
 
     fn is_readable(&self, link: Link) -> Result<bool> {
         let segment = link.frame.segment;
-        if !self.has_file(segment) && self.objects.is_none_or(|it| !it.listed.contains_key(&segment)) {
+        if !self.has_file(segment)
+            && self.objects.is_none_or(|it| !it.listed.contains_key(&segment))
+        {
             return Ok(false);
         }
         match self.reader.with_archive().reread(link, |_| Ok(())) {
-            Err(Flaw::Unreadable(error)) if !matches!(error, Error::Damaged(_) | Error::Archived(_)) => Err(error),
+            Err(Flaw::Unreadable(error))
+                if !matches!(error, Error::Damaged(_) | Error::Archived(_)) =>
+            {
+                Err(error)
+            }
             read => Ok(read.is_ok()),
         }
     }
