@@ -50,7 +50,8 @@ pub fn run(command: Command) -> Outcome {
 
 fn adopt(config: &Path) -> anyhow::Result<ArchiveId> {
     let config = NodeFile::read(config)?.node()?;
-    let archive = &config.history.as_ref().context("the config has no [history] table")?.archive;
+    let history = config.history.as_ref().context("the config has no [history] table")?;
+    let archive = &history.archive;
     let mut recovery = Recovery::open(Arc::new(OsDisk), config.folder()?)?;
     // A lost archive lets the disk fill up, and only moves to the new one can empty it.
     if !recovery.has_room()? && Reader::open(config.folder()?).is_ok() {
@@ -64,6 +65,7 @@ fn adopt(config: &Path) -> anyhow::Result<ArchiveId> {
         return Ok(id);
     }
     let id = recovery.adopt_archive(archive.clone())?;
+    recovery.set_local_limit(history.local_limit_bytes);
     warn_of_losses(&recovery.run(crate::progress::lines("read", "segments"))?);
     Ok(id)
 }

@@ -108,6 +108,7 @@ impl Node {
         crate::open::check_cluster(config, recovery.cluster())?;
         if let Some(history) = &config.history {
             recovery.set_archive(history.archive.clone())?;
+            recovery.set_local_limit(history.local_limit_bytes);
         }
         Ok(recovery.run(progress)?)
     }

@@ -34,7 +34,7 @@ pub struct ArchiveCounts {
 
 #[derive(Debug)]
 pub struct ArchiveLink {
-    archive: Arc<dyn Archive>,
+    pub(crate) archive: Arc<dyn Archive>,
     prefix: String,
     pub(super) downloads: Downloads,
     pub counts: Mutex<ArchiveCounts>,

@@ -153,9 +153,10 @@ impl Merger {
             self.absent_epochs.insert(epoch.first_slot, frame.segment);
             return;
         }
-        let (absent, is_repeated) =
-            (self.absent_epochs.remove(&epoch.first_slot), epoch.pages.len == 0);
-        state.lost.extend(absent.filter(|_| is_repeated));
+        let is_repeated = epoch.pages.len == 0;
+        if !is_repeated {
+            self.absent_epochs.remove(&epoch.first_slot);
+        }
         // Replacing an epoch with itself would free the pages that have it.
         if !is_repeated
             || state.epochs.get(&epoch.first_slot).is_none_or(|it| it.spec != epoch.spec)

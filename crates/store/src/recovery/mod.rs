@@ -3,9 +3,10 @@
 //! A recovery takes [stock] of every source, and then [replays](replay) the log: from the checkpoint if nothing
 //! before that can add to it, and otherwise from the first segment. It writes a checkpoint after each segment, so a run that
 //! is interrupted loses little work. It removes the checkpoint and the index that it found only once the log says all
-//! that they did. Until it ends, the head keeps a node from starting.
+//! that they did. Until then, the head keeps a node from starting. Last, it [imports](import) the blocks of other copies.
 
 mod complete;
+mod import;
 mod lineage;
 mod merge;
 mod replay;
@@ -31,6 +32,7 @@ use crate::io::archive::Archive;
 use crate::io::disk::{Access, Disk, DiskFile};
 use crate::read::reader::Reader;
 use crate::read::shared::Shared;
+use crate::recovery::import::Offer;
 use crate::recovery::replay::Replay;
 use crate::recovery::sources::Local;
 use crate::recovery::stock::{Plan, Stock};
@@ -38,6 +40,7 @@ use crate::state::State;
 use crate::write::keeper::Keeper;
 use crate::write::opening::{self, seal};
 use crate::write::room::{Rank, Reserve};
+use crate::write::store::Store;
 
 /// A checkpoint lists every fork and lost segment, and after a gap in the chain every block is a fork. So a checkpoint is
 /// left out until a segment has been read for each so many.
@@ -55,18 +58,32 @@ pub struct RecoveryReport {
     pub incomplete: Vec<PathBuf>,
 }
 
+impl RecoveryReport {
+    fn of(reader: &Reader) -> Self {
+        let (folder, state) = (&reader.shared.folder, reader.shared.state.lock());
+        let incomplete = state.lost.iter().map(|&it| folder.path_of(Name::Segment(it))).collect();
+        Self { root: state.latest_root(), forks: state.forks.len(), incomplete }
+    }
+}
+
 /// A folder that is locked, to be rebuilt.
 pub struct Recovery {
     stock: Stock,
     lock: Lock,
     adopts: bool,
+    local_limit: u64,
 }
 
 impl Recovery {
     /// Locks a folder and takes stock of it. Nothing is changed before [`run`](Self::run).
     pub fn open(disk: Arc<dyn Disk>, folder: &Path) -> Result<Self> {
         let folder = Folder::open(disk, folder)?;
-        Ok(Self { lock: folder.lock()?, stock: Stock::of(folder)?, adopts: false })
+        Ok(Self {
+            lock: folder.lock()?,
+            stock: Stock::of(folder)?,
+            adopts: false,
+            local_limit: u64::MAX,
+        })
     }
 
     /// The cluster that the folder belongs to.
@@ -87,21 +104,28 @@ impl Recovery {
         self.stock.add_archive(archive, true)
     }
 
+    /// Has the recovery keep the segments within so many bytes while it copies in the blocks that other copies of the
+    /// folder have left in the archive. Without a limit it writes nothing to the archive.
+    pub fn set_local_limit(&mut self, bytes: u64) {
+        self.local_limit = bytes;
+    }
+
     /// Whether the disk has room to repeat the checkpoint and the index in the log, and to write both anew.
     pub fn has_room(&self) -> Result<bool> {
         let folder = &self.stock.folder;
         let names = folder.numbers(INDEX)?.into_iter().map(Name::Run).chain([Name::Checkpoint]);
         let sizes = names.flat_map(|name| folder.with(name, Access::Read, |file| file.size()));
         let needed = (3 * sizes.sum::<u64>() + (1 << 18)).next_multiple_of(1 << 18);
-        let trial = folder.with(Name::NewSegment, Access::Write, |file| file.allocate(0..needed));
-        folder.remove(Name::NewSegment)?;
+        let trial =
+            folder.with(Name::NewCheckpoint, Access::Write, |file| file.allocate(0..needed));
+        folder.remove(Name::NewCheckpoint)?;
         trial.map(|()| true).or_else(|it| if it.is_full_disk() { Ok(false) } else { Err(it) })
     }
 
     /// Rebuilds the folder, and drops its digest of the validator file. `progress` is told how many segments have been
     /// read, and how many there are.
     pub fn run(self, progress: impl FnMut(usize, usize)) -> Result<RecoveryReport> {
-        let Self { stock, lock, adopts } = self;
+        let Self { stock, lock, adopts, local_limit } = self;
         let (plan, folder) = (stock.plan()?, stock.folder.clone());
         let head = Head { synced: plan.confirmed, checkpointed: 0, is_recovering: true };
         let state = State::at(plan.base.clone(), folder.identity.lanes);
@@ -110,8 +134,20 @@ impl Recovery {
         let spared = plan.salvage.files.clone();
         let mut work = Rebuild { stock, reader: Reader::new(shared), keeper, spared };
         work.prepare(&plan, head)?;
-        let end = work.rebuild(plan, adopts, progress)?;
-        work.finish(end)
+        let (end, offer) = work.rebuild(plan, adopts, progress)?;
+        work.finish(end)?;
+        let Some((offer, objects)) = offer.filter(|it| !it.is_empty()).zip(work.stock.objects)
+        else {
+            return Ok(RecoveryReport::of(&work.reader));
+        };
+        // This unlocks the folder.
+        drop(work.keeper);
+        let Folder { disk, path, identity } = work.stock.folder;
+        let mut store = Store::open_on(disk, &path, identity.cluster)?.0;
+        offer.import(&mut store, &objects, local_limit)?;
+        let report = RecoveryReport::of(&store.reader());
+        store.close();
+        Ok(report)
     }
 }
 
@@ -160,13 +196,14 @@ impl Rebuild {
         folder.sync_name(Name::NewSegment)
     }
 
-    /// Reads every source, and has the log say all that they do. Returns the segment in which the log goes on.
+    /// Reads every source, and has the log say all that they do. Returns the segment in which the log goes on,
+    /// and the blocks of other copies.
     fn rebuild(
         &self,
         mut plan: Plan,
         adopts: bool,
         mut progress: impl FnMut(usize, usize),
-    ) -> Result<u32> {
+    ) -> Result<(u32, Option<Offer>)> {
         let (state, segments) = (&self.reader.shared.state, plan.base.segment..plan.end);
         let (mut old, known_losses) = (plan.old.take(), state.lock().lost.clone());
         let mut replay = Replay::new(&self.reader, self.stock.objects.as_ref(), plan)?;
@@ -185,7 +222,7 @@ impl Rebuild {
             }
         }
         replay.add_salvage()?;
-        let has_other_copies = replay.add_other_copies()?;
+        let offer = replay.add_other_copies()?;
         progress(segments.len(), segments.len());
         if adopts {
             (0..segments.end).try_for_each(|number| replay.check_object(number))?;
@@ -196,17 +233,18 @@ impl Rebuild {
         let lost = state.lock().lost.clone();
         let was_interrupted = self.stock.head.is_none_or(|head| head.is_recovering);
         let has_news = lost != known_losses || was_interrupted && !lost.is_empty();
-        if !(has_news || has_other_copies || adopts) {
-            return Ok(segments.end);
+        if !(has_news || offer.is_some() || adopts) {
+            return Ok((segments.end, None));
         }
         // An object that no record names may be another copy's, and so lack this one's blocks.
         let unnamed = replay.plan.moved.iter().filter(|(_, it)| !it.is_sound).map(|(&it, _)| it);
-        restate::restate(&self.reader, &lost.into_iter().chain(unnamed).collect(), segments.end)
+        let absent = lost.into_iter().chain(unnamed).collect();
+        Ok((restate::restate(&self.reader, &absent, segments.end)?, offer))
     }
 
     /// Puts an empty segment in the place of each lost one, and lets the log go on in segment `end`. A rooted block of a
     /// lost segment is found damaged, and is fetched again.
-    fn finish(&mut self, end: u32) -> Result<RecoveryReport> {
+    fn finish(&mut self, end: u32) -> Result<()> {
         let Shared { folder, state, .. } = &*self.reader.shared;
         let (files, unmoved) = (folder.numbers(SEGMENTS)?, state.lock().archived.before..end);
         for number in unmoved.filter(|it| files.binary_search(it).is_err()) {
@@ -229,10 +267,7 @@ impl Rebuild {
         self.checkpoint(end)?;
         folder.remove(Name::OldCheckpoint)?;
         folder.sync_name(Name::OldCheckpoint)?;
-        Head { synced, checkpointed: end, is_recovering: false }.save(folder)?;
-        let (root, state) = (self.reader.root(), state.lock());
-        let incomplete = state.lost.iter().map(|&it| folder.path_of(Name::Segment(it))).collect();
-        Ok(RecoveryReport { root, forks: state.forks.len(), incomplete })
+        Head { synced, checkpointed: end, is_recovering: false }.save(folder)
     }
 
     fn checkpoint(&self, segment: u32) -> Result<()> {

@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::archive::object::{Note, Object};
-use crate::check::copies::Flaw;
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::format::checkpoint::Checkpoint;
 use crate::format::entry::{Key, Table};
 use crate::format::folder::{Folder, SEGMENTS};
@@ -13,6 +12,7 @@ use crate::format::record::{Archived, Link, Record};
 use crate::format::segment::{Position, Source};
 use crate::read::reader::Reader;
 use crate::read::replay::{Frame, Frames, ReadAhead, cut_at_torn_epoch};
+use crate::recovery::import::Offer;
 use crate::recovery::lineage::Objects;
 use crate::recovery::merge::Merger;
 use crate::recovery::restate::beside_index;
@@ -110,7 +110,11 @@ impl<'a> Replay<'a> {
             None => self.read(number, &Local(self.folder), Self::apply_all)?,
         };
         if ending.has_lost {
-            self.reader.shared.state.lock().lost.insert(number);
+            let mut state = self.reader.shared.state.lock();
+            state.lost.insert(number);
+            // The lost records may claim any set so far, and may yet come back.
+            state.unclaimed.clear();
+            drop(state);
             let rooted = self.plan.salvage.rooted_in(self.folder, number)?;
             self.merger.add_rooted(rooted)?;
         }
@@ -203,14 +207,7 @@ impl<'a> Replay<'a> {
         {
             return Ok(false);
         }
-        match self.reader.with_archive().reread(link, |_| Ok(())) {
-            Err(Flaw::Unreadable(error))
-                if !matches!(error, Error::Damaged(_) | Error::Archived(_)) =>
-            {
-                Err(error)
-            }
-            read => Ok(read.is_ok()),
-        }
+        sources::is_readable(self.reader, link)
     }
 
     /// The record of a move may be older than the adoption of the archive, and must not undo that.
@@ -231,6 +228,7 @@ impl<'a> Replay<'a> {
         let starts = firsts.flat_map(|it| [Record::Start(it), Record::Extend(it)]);
         starts
             .chain(beside_index(&state))
+            .chain(state.index.fresh.iter().map(|(&key, it)| Record::Entry(key, it.clone())))
             .try_for_each(|it| self.apply(Position::default(), it))?;
         self.merger.join_stranded()
     }
@@ -273,10 +271,10 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// Adds what other copies of the folder have recorded in their segments. Returns whether there are any.
-    pub fn add_other_copies(&mut self) -> Result<bool> {
-        let Some(objects) = self.objects else { return Ok(false) };
-        let (mut notes, mut proven, mut has_found) = (BTreeMap::new(), BTreeSet::new(), false);
+    /// Adds what other copies of the folder have recorded in their segments. Returns their blocks, if there are any such copies.
+    pub fn add_other_copies(&mut self) -> Result<Option<Offer>> {
+        let Some(objects) = self.objects else { return Ok(None) };
+        let (mut notes, mut proven, mut offer) = (BTreeMap::new(), BTreeSet::new(), None::<Offer>);
         for &id in objects.listed.values().flatten() {
             let own = self
                 .plan
@@ -287,10 +285,11 @@ impl<'a> Replay<'a> {
             if own.is_some_and(|own| own.id == id) {
                 continue;
             }
-            has_found = true;
+            let offer = offer.get_or_insert_default();
             for mut frame in sources::frames(self.folder, &objects.open(id), id.segment)? {
                 frame.load_epochs(self.folder, &objects.open(id))?;
                 for record in frame.records {
+                    offer.note(id, frame.at, &record);
                     match record {
                         Record::Entry(key, note) if key.table == Table::Notes => {
                             _ = notes.insert(key, note)
@@ -306,6 +305,6 @@ impl<'a> Replay<'a> {
         }
         notes.retain(|key, _| proven.contains(&key.slot));
         notes.into_iter().try_for_each(|note| self.merger.add_entry(note))?;
-        Ok(has_found)
+        Ok(offer)
     }
 }

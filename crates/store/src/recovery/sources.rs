@@ -7,14 +7,16 @@ use bytes::Bytes;
 
 use crate::archive::link::ArchiveLink;
 use crate::archive::object::{Note, ObjectId};
+use crate::check::copies::Flaw;
 use crate::error::{Error, Result};
 use crate::format::codec::Codec;
 use crate::format::folder::{Folder, Name};
 use crate::format::frame::{self, Pages};
-use crate::format::record::Record;
+use crate::format::record::{Link, Record};
 use crate::format::segment::{Label, Source, Tag};
 use crate::io::buffer::{self, PAGE};
 use crate::io::disk::Access;
+use crate::read::reader::Reader;
 use crate::read::replay::{Frame, Frames, ReadAhead};
 
 /// The segments in the folder.
@@ -64,6 +66,15 @@ impl Source for Moved<'_> {
             range if range.is_empty() => Ok(Bytes::new()),
             range => self.link.visit()?.read_around_bad_sectors(self.note, self.id, range),
         }
+    }
+}
+
+/// Whether a node could read this copy of a block that it holds.
+pub fn is_readable(reader: &Reader, link: Link) -> Result<bool> {
+    match reader.with_archive().reread(link, |_| Ok(())) {
+        Err(Flaw::Unreadable(Error::Damaged(_) | Error::Archived(_))) => Ok(false),
+        Err(Flaw::Unreadable(error)) => Err(error),
+        read => Ok(read.is_ok()),
     }
 }
 

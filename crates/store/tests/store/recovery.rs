@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::{Instructions, Recovered, Write};
+use kestrel_protocol::{Instructions, Recovered, StoreReader, Write};
 use kestrel_shred::Slot;
-use kestrel_store::{Error, Recovery, RecoveryReport};
+use kestrel_store::{Error, OsDisk, Recovery, RecoveryReport};
 use kestrel_testkit::{FrailDisk, Image};
 
-use crate::blocks::{Block, SET, apply, chain, prune, root, store_rooted};
+use crate::blocks::{Block, SET, apply, chain, epoch, note, prune, root, store_rooted, witness};
 use crate::folders::{DATA, Decay, Frail, PAGE, try_open};
 use crate::script::Script;
 
@@ -296,4 +296,59 @@ fn a_segment_that_is_cut_short_after_a_quoted_seal_does_not_pass_for_whole() {
     let mut image = restored.image();
     image.edit(&segment, |bytes| bytes.truncate(4 * PAGE));
     assert_eq!(recover(image).1.incomplete, [segment]);
+}
+
+// Bug 956.
+#[test]
+fn the_sets_that_an_absent_segment_claims_are_still_there_when_it_comes_back() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..6, None, 7 * SET));
+    blocks.chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+    let segment = frail.store.reader().locate(blocks[2].info.block).unwrap().pop().unwrap().0;
+    let mut image = without_caches(frail.image());
+    image.lose(&segment);
+    let mut started = recover(image).0;
+    started.store.keeper().step().unwrap();
+    let mut image = started.image();
+    image.edit(&segment, |bytes| *bytes = frail.image().read(&segment).to_vec());
+    let report = recover(image).0.store.reader().verify(&|_| None);
+    assert!(report.blocks == 6 && report.flaws.is_empty(), "{report:?}");
+}
+
+fn without_index(mut image: Image) -> Image {
+    let index = caches(&image).into_iter().filter(|file| file.starts_with("/data/index"));
+    index.for_each(|file| image.lose(&file));
+    image
+}
+
+// Bug 957.
+#[test]
+fn the_notes_and_witnesses_that_only_the_checkpoint_has_are_kept() {
+    let (mut frail, later) = (Frail::new(), Block::new(99, None, 10));
+    apply(&mut frail.store, &[witness(&later.sets[0]), note(99)]);
+    chain(0..12, None, SET).chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+    let mut image = without_index(frail.image());
+    image.lose(&segments(&image)[0]);
+    let mut reader = recover(without_caches(recover(image).0.image())).0.store.reader();
+    assert!(reader.noted_leader(Slot(99)).is_some() && reader.witnesses(Slot(99)).len() == 1);
+}
+
+// Bug 958.
+#[test]
+fn an_epoch_that_was_extended_after_the_checkpoint_is_no_loss() {
+    let (mut frail, mut longer) = (Frail::new(), epoch(50));
+    longer.last_slot = Slot(60);
+    apply(&mut frail.store, &[Write::Epoch(epoch(50))]);
+    chain(0..12, None, SET).chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+    frail.store.set_segment_bytes(u64::MAX);
+    apply(&mut frail.store, &[Write::Epoch(longer.clone())]);
+    let (frail, report) = recover(without_index(frail.image()));
+    assert_eq!((frail.recovered.epochs, report.incomplete), (vec![longer], vec![]));
+}
+
+// Bug 955.
+#[test]
+fn a_folder_without_its_directories_has_room_for_a_recovery() {
+    let folder = crate::folders::folder_with(&[]);
+    std::fs::remove_dir_all(folder.path().join("segments")).unwrap();
+    assert!(Recovery::open(Arc::new(OsDisk), folder.path()).unwrap().has_room().unwrap());
 }

@@ -183,3 +183,51 @@ fn a_later_copy_of_a_block_that_is_damaged_does_not_replace_a_sound_one() {
     rig.frail.disk.machine().image.edit(&file, |it| it[bytes.start as usize] ^= 1);
     recovered(&rig).assert_reads(&blocks);
 }
+
+// Bug 952.
+#[test]
+fn a_backup_that_was_started_gets_the_blocks_that_moved_after_it_was_made() {
+    let (blocks, mut original) = (history(), Rig::having_moved(&history()[..10]));
+    let (mut restored, fork) = (original.restart(), Block::new(99, blocks.last(), SET));
+    apply(&mut original.frail.store, &fork.writes());
+    original.root(&blocks[10..]);
+    original.settle();
+    apply(&mut restored.frail.store, &[Write::Lead(Slot(77))]);
+    let moved = original.reader.archived_before().0 as usize;
+
+    let disk = FrailDisk::new(restored.frail.image());
+    disk.machine().history = Some(Vec::new());
+    let mut recovery = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap();
+    recovery.set_archive(Arc::new(original.archive.clone())).unwrap();
+    recovery.set_local_limit(LIMIT);
+    let report = recovery.run(|_, _| ()).unwrap();
+    assert!(report.root >= Some(blocks[moved - 2].info.block) && report.incomplete.is_empty());
+    let steps = disk.machine().history.take().unwrap();
+    assert!(steps.iter().all(|it| it.bytes_under(DATA.as_ref()) < 5 * LIMIT as usize / 2));
+    for image in steps.into_iter().rev().step_by(37) {
+        restored.frail.disk.machine().image = image.after_power_cut(1);
+        let found =
+            original.restart_on(recover_with(&restored, &original.archive, |_| true).unwrap());
+        found.assert_reads(&[&blocks[..moved], std::slice::from_ref(&fork)].concat());
+        assert!(found.reader.root() == report.root && found.frail.recovered.led.contains(Slot(77)));
+    }
+}
+
+// Bug 706.
+#[test]
+fn each_copy_makes_up_for_the_objects_that_the_other_has_lost() {
+    let blocks = chain(0..60, None, 3 * SET + 5);
+    let original = Rig::having_moved(&blocks[..10]);
+    for (slot, end) in [(20, 50), (30, 60)] {
+        let (mut rig, others) = (original.restart(), original.objects());
+        apply(&mut rig.frail.store, &[Write::Lead(Slot(slot as u64))]);
+        rig.root(&blocks[10..end]);
+        rig.settle();
+        let file =
+            rig.reader.with_archive().locate(blocks[slot].info.block).unwrap().pop().unwrap().0;
+        let number = format!("/{}-", file.file_name().unwrap().display());
+        rig.archive.shelf().objects.retain(|it, _| others.contains(it) || !it.contains(&number));
+    }
+    let found = original.restart_on(recover(&original, &original.archive, false).unwrap());
+    found.assert_reads(&blocks[..50]);
+}

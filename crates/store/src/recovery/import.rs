@@ -1,0 +1,187 @@
+//! Copying the blocks that only another copy of the folder has moved to the archive.
+//!
+//! A restored backup parts from the original with its first write, and gives the numbers of the original's later
+//! segments to its own. So those cannot join its log. Their blocks are written to it anew, as if a peer had sent them.
+//! Every write may be repeated, so the next recovery finishes an import that was interrupted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_protocol::{BlockInfo, Write};
+use kestrel_shred::{BlockRef, CodedSet, Set, Slot};
+
+use crate::archive::archiver::Archiver;
+use crate::archive::object::ObjectId;
+use crate::error::{Error, Result};
+use crate::format::record::{Link, Record, StoredSet};
+use crate::format::segment::{Position, Source};
+use crate::read::reader::Reader;
+use crate::read::replay::Frames;
+use crate::recovery::lineage::Objects;
+use crate::recovery::sources::{self, Local};
+use crate::write::store::Store;
+
+/// The blocks that share a commit have about this size, and each counts for at least the second.
+const BATCH_BYTES: u32 = 512 << 10;
+const LEAST_BYTES: u32 = 1 << 10;
+
+/// What other copies have recorded of blocks.
+#[derive(Default)]
+pub struct Offer {
+    /// Each block, and the frames that claim it.
+    blocks: BTreeMap<BlockRef, Vec<(ObjectId, Link)>>,
+    /// The rooted blocks, and whether each has begun a chain.
+    rooted: BTreeMap<BlockRef, bool>,
+    dropped: BTreeSet<BlockRef>,
+}
+
+impl Offer {
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty()
+    }
+
+    /// Notes a record of the frame at `frame` of an object.
+    pub fn note(&mut self, object: ObjectId, frame: Position, record: &Record) {
+        match *record {
+            Record::Block(ref it) | Record::Mended(ref it) => {
+                self.dropped.remove(&it.info.block);
+                let claims = self.blocks.entry(it.info.block).or_default();
+                claims.reserve_exact(1);
+                claims.push((object, Link { info: it.info, frame }));
+            }
+            Record::Root(block) | Record::Start(block) | Record::Extend(block) => {
+                self.blocks.entry(block).or_default();
+                *self.rooted.entry(block).or_default() |= !matches!(record, Record::Root(_));
+            }
+            Record::Dropped(_, what) => self.dropped.extend(what.block()),
+            _ => {}
+        }
+    }
+
+    /// Gives the store each block that fits its chain, and of which it has no sound copy.
+    pub fn import(mut self, store: &mut Store, objects: &Objects, limit: u64) -> Result<()> {
+        let archiver = store.archive_to(objects.link.archive.clone(), limit);
+        let reader = store.reader();
+        self.dropped.extend(reader.dropped_since(Slot(0)).iter().filter_map(|it| it.block()));
+        let (writes, roots) = Default::default();
+        let mut import = Import { store, reader, archiver, objects, writes, roots, bytes: 0 };
+        self.continue_chains(&mut import)?;
+        self.fill_in(&mut import)?;
+        import.commit()
+    }
+
+    fn continue_chains(&self, import: &mut Import) -> Result<()> {
+        let ends = import.reader.shared.state.lock().ends.clone();
+        let mut off_chain = BTreeSet::new();
+        for (&block, claims) in &self.blocks {
+            let root = ends[block.slot].root;
+            let leaves_chain = |BlockInfo { parent, .. }| {
+                parent != root && parent.map(|it| it.slot) <= root.map(|it| it.slot)
+                    || parent.is_some_and(|it| off_chain.contains(&it))
+            };
+            let is_wanted = match import.reader.link(block)? {
+                Some(held) => !claims.is_empty() && !sources::is_readable(&import.reader, held)?,
+                None if claims.iter().any(|(_, it)| leaves_chain(it.info)) => {
+                    off_chain.insert(block);
+                    continue;
+                }
+                None => self.rooted.contains_key(&block) || !self.dropped.contains(&block),
+            };
+            if is_wanted {
+                import.copy(claims)?;
+            }
+            if let Some(&may_start) = self.rooted.get(&block).filter(|_| Some(block) > root) {
+                import.roots.push(if may_start { Write::Start } else { Write::Root }(vec![block]));
+            }
+        }
+        Ok(())
+    }
+
+    /// Extends backwards the chains of a node that joined late.
+    fn fill_in(&self, import: &mut Import) -> Result<()> {
+        for lane in import.reader.lanes().iter() {
+            let mut next = import.reader.start(lane).and_then(|it| it.parent);
+            while let Some(claims) = next.and_then(|it| self.blocks.get(&it))
+                && import.copy(claims)?
+            {
+                next = claims[0].1.info.parent;
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Import<'a> {
+    store: &'a mut Store,
+    reader: Reader,
+    archiver: Archiver,
+    objects: &'a Objects,
+    /// The next batch. Its roots come last, since each would otherwise wait for a commit of its block.
+    writes: Vec<Write>,
+    roots: Vec<Write>,
+    bytes: u32,
+}
+
+impl Import<'_> {
+    /// Writes a block, and returns whether any of its claims leads to a sound copy.
+    fn copy(&mut self, claims: &[(ObjectId, Link)]) -> Result<bool> {
+        let mut copies = claims.iter().map(|&(object, link)| self.read_block(object, link));
+        let Some(sets) = copies.find_map(Result::transpose).transpose()? else { return Ok(false) };
+        let (info, ids) = (claims[0].1.info, sets.iter().map(|set| set.header().id()).collect());
+        self.writes.extend(sets.into_iter().map(Write::Set).chain([Write::Block(info, ids)]));
+        self.bytes += info.len.max(LEAST_BYTES);
+        if self.bytes >= BATCH_BYTES {
+            self.commit()?;
+        }
+        Ok(true)
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        self.writes.append(&mut self.roots);
+        self.bytes = 0;
+        for result in self.store.apply(&std::mem::take(&mut self.writes)) {
+            // After a gap in the chain the blocks stay forks, until the node has fetched the rest.
+            if !matches!(result, Err(Error::OffChain(_) | Error::NotHeld(_))) {
+                result?;
+            }
+        }
+        while self.archiver.step()? {}
+        Ok(())
+    }
+
+    fn read_block(&self, object: ObjectId, link: Link) -> Result<Option<Vec<Set>>> {
+        let source = self.objects.open(object);
+        let mut frames = Frames::new(&self.reader.shared.folder, &source, object.segment);
+        frames.at = link.frame;
+        for record in frames.next().transpose()?.into_iter().flat_map(|it| it.records) {
+            if let Record::Block(manifest) | Record::Mended(manifest) = record
+                && manifest.info == link.info
+            {
+                let runs =
+                    manifest.sets.chunk_by(|a, b| a.at.segment == b.at.segment && a.at <= b.at);
+                let runs =
+                    runs.map(|run| self.read_run(run)).collect::<Result<Option<Vec<_>>>>()?;
+                return Ok(runs.map(|runs| runs.concat()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads sets of one segment, from whichever version of it has them.
+    fn read_run(&self, run: &[StoredSet]) -> Result<Option<Vec<Set>>> {
+        let (segment, start) = (run[0].at.segment, run[0].range().start);
+        let read = |source: &dyn Source| {
+            let bytes = source.read_at(segment, start..run[run.len() - 1].range().end)?;
+            let check = |set: &StoredSet| {
+                let data = bytes.get((set.range().start - start) as usize..)?;
+                let set = set.check(bytes.slice_ref(data.get(..set.header.len as usize)?))?;
+                // Whoever can write to the archive can make a checksum fit.
+                CodedSet::encode(&set).is_ok().then_some(set)
+            };
+            Ok(run.iter().map(check).collect())
+        };
+        let objects = self.objects.listed.get(&segment).into_iter().flatten();
+        let moved = objects.map(|&id| read(&self.objects.open(id)));
+        let mut reads = [read(&Local(&self.reader.shared.folder))].into_iter().chain(moved);
+        reads.find_map(Result::transpose).transpose()
+    }
+}
