@@ -126,3 +126,13 @@ tests:
         eval_time: 7m
         exp_samples:
           - { labels: '{alertname="KestrelRootStalled",instance="stalled"}', value: 1 }
+  - name: a transport, which is neither current nor not, raises an alert if it is not ready
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_ready{instance="transport"}', values: 0x12 }
+      - { series: 'kestrel_current{instance="transport"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="KestrelNotReady"}', value: 1 }

@@ -9,7 +9,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The node does not answer." }
       - alert: KestrelNotReady
-        expr: kestrel_ready == 0 and kestrel_current == 0
+        expr: kestrel_ready == 0 unless kestrel_current == 1
         for: 10m
         labels: { severity: critical }
         annotations: { summary: "The node lacks its root, its epoch or its engine's word. /ready and the log say which." }

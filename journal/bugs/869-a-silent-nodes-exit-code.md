@@ -1,7 +1,7 @@
-# Bug 869: a silent nodes exit code
+# Bug 869: a silent node's exit code
 
-**Seen** on real processes at `f09f8360`, by an independent test of the clients. `get --wait` and `set-root` exit with 1, and not 2, at a node that does not answer.
-
-**Cause,** by reading: the command's own deadline exits as a refusal.
-
-**Open,** with no marked test yet.
+- **Found by** an independent test of the clients.
+- **Seen:** `get --wait` and `set-root` exited with 1 at a paused node, where the guide gives 2.
+- **Cause:** The command's own deadline passed for the node's refusal.
+- **Fix:** It is marked as no answer, also in `take-over` and `top`. `status --wait` is a check, and keeps its 1.
+- **Test:** `a_commands_wait_ends_although_its_node_is_paused`, which had expected the wrong code

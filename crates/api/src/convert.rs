@@ -54,6 +54,12 @@ impl From<BlockRef> for proto::BlockRef {
     }
 }
 
+/// A block as a client names it. One that was made from an id alone has a place for its slot, which is left out.
+pub(crate) fn given(block: BlockRef) -> proto::BlockRef {
+    let slot = (!block.is_consistent()).then_some(block.slot.0);
+    proto::BlockRef { slot, id: name_bytes(block.id.0) }
+}
+
 impl TryFrom<proto::BlockRef> for BlockRef {
     type Error = Status;
 

@@ -122,7 +122,9 @@ fn complain(error: anyhow::Error) -> ExitCode {
     if let Some(status) = error.downcast_ref::<kestrel_api::Status>() {
         let source = std::error::Error::source(status);
         if error.is::<client::NotConnected>()
-            || source.is_some_and(|it| it.is::<client::OtherSlot>())
+            || source.is_some_and(|it| {
+                it.is::<client::OtherSlot>() || it.is::<tokio::time::error::Elapsed>()
+            })
         {
             say!("error: {}", status.message());
             return ExitCode::from(2);

@@ -81,9 +81,10 @@ impl Reloader<'_> {
     pub async fn run(self, mut hangups: Signal) {
         let reloads = async {
             while hangups.recv().await.is_some() {
-                if let Err(error) = self.reload().await {
+                let outcome = self.reload().await.inspect_err(|error| {
                     tracing::error!("the config is refused, and the old settings stay: {error:#}");
-                }
+                });
+                crate::systemd::report_reload(outcome.is_ok());
             }
         };
         tokio::select! {

@@ -30,6 +30,17 @@ async fn follow(node: &Transport) -> Result<(), Error> {
     }
 }
 
+/// Leaves a reload's outcome where the unit's `ExecReload` waits for it. A notification cannot fail a reload.
+pub fn report_reload(is_taken: bool) {
+    let dirs = std::env::var_os("RUNTIME_DIRECTORY");
+    if let Some(dir) = dirs.and_then(|dirs| std::env::split_paths(&dirs).next())
+        && let Err(error) =
+            std::fs::write(dir.join("reload"), if is_taken { "taken\n" } else { "refused\n" })
+    {
+        tracing::warn!(%error, "cannot tell systemd how the reload went");
+    }
+}
+
 fn notify(state: NotifyState) {
     if let Err(error) = sd_notify::notify(&[state]) {
         tracing::warn!(%error, "cannot notify systemd");

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use kestrel_node::read_validator_file;
+use kestrel_node::{FileProblem, read_validator_file};
 use kestrel_protocol::Cluster;
 use kestrel_shred::EquivocationProof;
 
@@ -29,14 +29,25 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let cluster = with_epochs(read_validator_file(&args.validators)?, &args.epoch)?;
-    let bytes = read(&args.proof)?;
-    let bytes = hex::decode(bytes.trim_ascii()).unwrap_or(bytes);
+    let bytes = decode(read(&args.proof)?).with_context(|| args.proof.display().to_string())?;
     let (verdict, code) = match check(&cluster, &bytes) {
         Ok(finding) => (format!("valid: {finding}"), ExitCode::SUCCESS),
         Err(why) => (format!("not valid: {why:#}"), ExitCode::FAILURE),
     };
     writeln!(Output, "{verdict}")?;
     Ok(code)
+}
+
+/// A file's proof. Text that is not hexadecimal is an error, since it says nothing of the proof that it may hold.
+fn decode(file: Vec<u8>) -> Result<Vec<u8>> {
+    ensure!(!matches!(file[..], [0xff, 0xfe, ..] | [0xfe, 0xff, ..]), FileProblem::NotUtf8);
+    let Ok(text) = str::from_utf8(&file) else { return Ok(file) };
+    let text = String::from_iter(text.trim_start_matches('\u{feff}').split_whitespace());
+    if text.contains(char::is_control) {
+        return Ok(file);
+    }
+    let digits = ["0x", "0X"].iter().find_map(|it| text.strip_prefix(it)).unwrap_or(&text);
+    hex::decode(digits).context("this text is not hexadecimal")
 }
 
 fn check(cluster: &Cluster, bytes: &[u8]) -> Result<String> {
@@ -62,4 +73,19 @@ fn check(cluster: &Cluster, bytes: &[u8]) -> Result<String> {
         format!("by the epoch that starts at slot {epoch}, {leader} leads slot {slot}{lane}")
     })?;
     Ok(finding)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::decode;
+
+    // Bug 872.
+    #[test]
+    fn hexadecimal_is_read_as_common_tools_write_it_and_other_text_is_no_verdict() {
+        for text in ["02ab\n", "02\nAB\n", "0x02ab", "\u{feff}02ab\r\n", " 02 ab"] {
+            assert_eq!(decode(text.into()).unwrap(), [2, 0xab]);
+        }
+        assert_eq!(decode(vec![2, 0]).unwrap(), [2, 0]);
+        assert!(decode("Aqs=".into()).is_err());
+    }
 }

@@ -73,15 +73,25 @@ impl BlockRequests {
 pub struct BlockRange {
     messages: Streaming<proto::GetBlockResponse>,
     begun: Option<(BlockInfo, Vec<u8>)>,
+    /// The stream gives its error only once, and then looks as if it had ended well.
+    failure: Option<Status>,
 }
 
 impl BlockRange {
     pub(super) fn new(messages: Streaming<proto::GetBlockResponse>) -> Self {
-        Self { messages, begun: None }
+        Self { messages, begun: None, failure: None }
     }
 
-    /// The next block and its bytes; `None` once the whole range has been given. Cancel-safe.
+    /// The next block and its bytes; `None` once the whole range has been given. After an error, every call gives
+    /// that error. Cancel-safe.
     pub async fn next(&mut self) -> Result<Option<(BlockInfo, Vec<u8>)>, Status> {
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
+        self.read().await.inspect_err(|failure| self.failure = Some(failure.clone()))
+    }
+
+    async fn read(&mut self) -> Result<Option<(BlockInfo, Vec<u8>)>, Status> {
         while let Some(proto::GetBlockResponse { info, data, .. }) = self.messages.message().await?
         {
             let (info, mut bytes) = match self.begun.take() {

@@ -31,10 +31,10 @@ impl Service<http::Request<Body>> for Connection {
     }
 }
 
-/// The transport calls a connection that breaks `UNKNOWN` or `CANCELLED`. The node's own answers never pass here.
+/// The transport has many codes for a connection that breaks. The node's own answers never pass here.
 fn broken(error: impl Error + Send + Sync + 'static) -> Status {
     let status = Status::from_error(Box::new(error));
-    if !matches!(status.code(), Code::Unknown | Code::Cancelled) {
+    if status.code() == Code::Unavailable {
         return status;
     }
     let why = format!("the connection to the node has failed: {}", status.message());

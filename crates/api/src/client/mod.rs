@@ -23,6 +23,7 @@ mod answers;
 mod blocks;
 mod connection;
 mod streams;
+mod trust;
 
 use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
@@ -36,7 +37,7 @@ use tokio::sync::mpsc;
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::codegen::http::uri::Authority;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 
 pub use self::answers::{Event, Forks, LaneStatus, NodeStatus, Piece, TimedEvent};
@@ -45,7 +46,7 @@ use self::connection::Connection;
 pub use self::streams::{
     BlockReader, ByteStream, Publisher, SignRequests, SignerTask, Subscription, Votes,
 };
-use crate::convert::{keys, name_bytes};
+use crate::convert::{given, keys, name_bytes};
 use crate::proto;
 use crate::proto::turbine_client::TurbineClient;
 use crate::token::Token;
@@ -80,7 +81,7 @@ pub struct Target {
     /// The node's token. Over loopback TCP, the calls that change the node need it. Beyond
     /// loopback, every call does.
     pub token: Option<Token>,
-    /// The PEM certificate of the authority that signed the node's certificate. If it is set, the
+    /// The node's PEM certificate, or that of the authority which signed it. If it is set, the
     /// client uses TLS.
     pub authority: Option<Vec<u8>>,
 }
@@ -126,7 +127,7 @@ impl Target {
             _ if address.starts_with("unix:") => Endpoint::from_shared(address)?,
             None => Endpoint::from_shared(format!("http://{address}"))?,
             Some(pem) => Endpoint::from_shared(format!("https://{address}"))?
-                .tls_config(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)))?,
+                .tls_config_with_verifier(ClientTlsConfig::new(), trust::verifier(pem))?,
         };
         let endpoint =
             endpoint.tcp_keepalive(Some(KEEPALIVE)).tcp_keepalive_interval(Some(KEEPALIVE));
@@ -312,7 +313,7 @@ impl Client {
     pub async fn set_root(&self, block: BlockRef) -> Result<bool, Status> {
         let request = self.request(proto::SetRootRequest {
             cut: None,
-            block: Some(block.into()),
+            block: Some(given(block)),
             last: false,
         });
         Ok(self.stub().set_root(request).await?.into_inner().rooted)
@@ -321,18 +322,15 @@ impl Client {
     /// Like `set_root`, and takes back the later roots that the node is still fetching. `None` says that
     /// no block is final yet.
     pub async fn set_last_root(&self, block: Option<BlockRef>) -> Result<bool, Status> {
-        let request = self.request(proto::SetRootRequest {
-            cut: None,
-            block: block.map(Into::into),
-            last: true,
-        });
+        let request =
+            self.request(proto::SetRootRequest { cut: None, block: block.map(given), last: true });
         Ok(self.stub().set_root(request).await?.into_inner().rooted)
     }
 
     /// Makes a block the first root of a node that joins late. The result is as for `set_root`.
     pub async fn start_from(&self, block: BlockRef) -> Result<bool, Status> {
         let request =
-            self.request(proto::StartFromRequest { cut: None, block: Some(block.into()) });
+            self.request(proto::StartFromRequest { cut: None, block: Some(given(block)) });
         Ok(self.stub().start_from(request).await?.into_inner().rooted)
     }
 
@@ -367,7 +365,7 @@ impl Client {
     /// Asks the node to get one version from its peers, without rooting it.
     pub async fn fetch(&self, block: BlockRef) -> Result<(), Status> {
         let request =
-            self.request(proto::FetchRequest { lane: self.lane, block: Some(block.into()) });
+            self.request(proto::FetchRequest { lane: self.lane, block: Some(given(block)) });
         self.stub().fetch(request).await.map(drop)
     }
 
@@ -549,6 +547,50 @@ mod tests {
         tokio::spawn(Server::builder().add_routes(node.into()).serve_with_incoming(incoming));
         let forks = Client::connect(&target).await.unwrap().forks().await.unwrap();
         assert_eq!(forks.blocks.len(), BLOCKS);
+    }
+
+    // Bug 777.
+    #[tokio::test]
+    async fn a_range_that_has_failed_never_ends_as_if_it_were_whole() {
+        let failure = || async {
+            Some(Ok(Status::not_found("gone").into_http::<()>().into_parts().0.headers))
+        };
+        let respond = async move || Body::new(Body::empty().with_trailers(failure()));
+        let node = axum::Router::new().fallback(respond);
+        let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let target = Target::new(incoming.local_addr().unwrap());
+        tokio::spawn(Server::builder().add_routes(node.into()).serve_with_incoming(incoming));
+        let mut stub = Client::connect(&target).await.unwrap().stub();
+        let answer = stub.get_blocks(proto::GetBlocksRequest::default()).await.unwrap();
+        let mut range = BlockRange::new(answer.into_inner());
+        for _ in 0..2 {
+            assert_eq!(range.next().await.unwrap_err().message(), "gone");
+        }
+    }
+
+    // Bug 793.
+    #[tokio::test]
+    async fn a_connection_that_ends_with_an_error_of_http2_is_unavailable() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        for reason in [0, 1, 2] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let target = Target::new(listener.local_addr().unwrap());
+            tokio::spawn(async move {
+                let (mut socket, mut header) = (listener.accept().await?.0, [0; 9]);
+                socket.read_exact(&mut [0; 24]).await?;
+                const HEADERS: u8 = 1;
+                while header[3] != HEADERS {
+                    socket.read_exact(&mut header).await?;
+                    socket.read_exact(&mut vec![0; header[2].into()]).await?;
+                }
+                let settings = [0, 0, 0, 4, 0, 0, 0, 0, 0];
+                let go_away = [0, 0, 8, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, reason];
+                socket.write_all(&[&settings[..], &go_away].concat()).await?;
+                socket.read_to_end(&mut Vec::new()).await
+            });
+            let failure = Client::connect(&target).await.unwrap().status().await.unwrap_err();
+            assert_eq!(failure.code(), tonic::Code::Unavailable);
+        }
     }
 
     #[tokio::test]

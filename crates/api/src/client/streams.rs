@@ -49,7 +49,7 @@ impl Publisher {
         let begin = Part::Begin(Begin {
             slot: slot.0,
             lane,
-            parent: parent.map(Into::into),
+            parent: parent.map(convert::given),
             return_when_signed,
         });
         let all = tokio_stream::once(begin).chain(ReceiverStream::new(rest));

@@ -54,9 +54,10 @@ impl Service {
 
     /// Reads a block's name, whose slot must fit its id.
     fn block(&self, block: Option<proto::BlockRef>) -> Result<BlockRef, Status> {
+        let has_slot = block.as_ref().is_some_and(|it| it.slot.is_some());
         let given: BlockRef = required("block", block)?;
         let named = self.node.lanes().block(given.id);
-        if given == named || given.is_consistent() {
+        if given == named || !has_slot {
             return Ok(named);
         }
         let why =

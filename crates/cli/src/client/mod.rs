@@ -30,6 +30,7 @@ use std::{env, fmt};
 use anyhow::{Context, Result};
 use kestrel_api::{Address, Client, Status, Target};
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, Slot};
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Outcome;
@@ -150,8 +151,15 @@ impl Deadline {
         let Some(end) = self.0 else { return call.await };
         let answer = timeout_at(end.max(Instant::now() + Self::LEAST_PATIENCE), call).await;
         let why = "the node does not answer, although it may yet act on the call";
-        answer.map_err(|_| Status::deadline_exceeded(why))?
+        answer.map_err(|elapsed| no_answer(why, elapsed))?
     }
+}
+
+/// A [`Status`] whose source shows that it is no node's answer.
+fn no_answer(why: &str, elapsed: Elapsed) -> Status {
+    let mut status = Status::deadline_exceeded(why);
+    status.set_source(std::sync::Arc::new(elapsed));
+    status
 }
 
 /// Marks a [`Status`] that is no node's answer, because the address is malformed or leads to none.

@@ -5,10 +5,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use kestrel_api::client::made_no_block;
+use kestrel_api::client::{NodeStatus, made_no_block};
 use kestrel_api::{Client, Code, Status};
 use kestrel_node::Bytes;
-use kestrel_shred::{BlockRef, PublicKey, Slot};
+use kestrel_shred::{BlockRef, Lane, PublicKey, Slot};
 use tokio::time::sleep;
 
 use super::{BlockName, Connection, in_full, or_genesis, read_input};
@@ -135,8 +135,10 @@ impl Args {
             let why = format!("this node leads no slot soon: its stake is {}", status.stake);
             Status::failed_precondition(why)
         })?;
-        let mut led = status.next_leader_slots.iter().zip(&status.next_leader_lanes);
-        let client = led.find(|it| *it.0 == slot).map_or(client.clone(), |it| client.lane(*it.1));
+        let client = match self.node.lane {
+            Some(_) => client.clone(),
+            None => led_lane(client, &status, slot).await?,
+        };
         let wait = status.clock.start(slot) - status.now;
         // Do not wait for another validator's slot, or at a node without a floor. The node will refuse
         // at once, and say why.
@@ -149,4 +151,14 @@ impl Args {
         }
         Ok((client, slot))
     }
+}
+
+/// A client for the lane that the node leads in `slot`. If it leads none, the node will say so of the first.
+async fn led_lane(client: &Client, status: &NodeStatus, slot: Slot) -> Result<Client, Status> {
+    for lane in status.lane_count().iter().skip(1).map(|lane| client.lane(lane)) {
+        if lane.leaders(slot, 1).await? == [status.key] {
+            return Ok(lane);
+        }
+    }
+    Ok(client.lane(Lane(0)))
 }

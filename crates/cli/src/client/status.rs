@@ -42,8 +42,8 @@ pub async fn run(args: Args) -> Outcome {
             break status?;
         } else if !deadline.has_time_left() {
             // A node that has not started in time fails the check, so this exits with 1 and not 2.
-            break status
-                .map_err(|why| why.downcast::<Status>().map_or_else(|why| why, Into::into))?;
+            let bare = |it: Status| Status::new(it.code(), it.message()).into();
+            break status.map_err(|why| why.downcast().map_or_else(|why| why, bare))?;
         }
         sleep(POLL).await;
     };

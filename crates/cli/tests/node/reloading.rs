@@ -111,3 +111,48 @@ async fn a_bad_file_changes_nothing_and_what_needs_a_restart_is_named() {
     clients[0].set_root(block).await.unwrap();
     net.logs(0, "DEBUG").await;
 }
+
+// Bug 718.
+#[tokio::test]
+async fn the_units_reload_fails_if_the_config_is_refused() {
+    let unit = std::fs::read_to_string("../../deploy/kestrel.service").unwrap();
+    let line = unit.lines().find_map(|it| it.strip_prefix("ExecReload=")).unwrap();
+    let line = format!("export MAINPID=$(cat pid); {}", line.replace("$$", "$").replace("%%", "%"));
+    let mut net = Devnet::init(1, 0);
+    let dir = net.path("node-0");
+    let shell = |line: &str| {
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", line, env!("CARGO_BIN_EXE_kestrel")]);
+        shell.current_dir(&dir).env("RUNTIME_DIRECTORY", &dir);
+        shell
+    };
+    net.start_as(0, &mut shell(r#"echo $$ >pid; exec "$0" node --config node.toml"#));
+    net.up(0).await;
+    Ran::of(&mut shell(&line)).ok();
+    net.write("node-0/api.token", "short");
+    Ran::of(&mut shell(&line)).says(1, "");
+}
+
+// Bug 840.
+#[tokio::test]
+async fn a_command_trusts_the_nodes_own_certificate_or_its_authority_and_no_other() {
+    let mut net = Devnet::init(1, 0);
+    let key = || rcgen::KeyPair::generate().unwrap();
+    let mut params = rcgen::CertificateParams::default();
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let authority = rcgen::CertifiedIssuer::self_signed(params, key()).unwrap();
+    net.write("authority", authority.pem());
+    for name in ["node-0/tls", "sibling"] {
+        let (key, params) = (key(), rcgen::CertificateParams::new(["localhost".into()]).unwrap());
+        net.write(name, params.signed_by(&key, &authority).unwrap().pem());
+        net.write(&format!("{name}.key"), key.serialize_pem());
+    }
+    net.edit(CONFIG, "[api]", "[api]\ntls_certificate_file = 'tls'\ntls_key_file = 'tls.key'");
+    net.start(0);
+    net.logs(0, "serving the API").await;
+    net.at(0, "status").ok();
+    let by_name = format!("status --api localhost:{} --ca-file", net.port);
+    net.run(&format!("{by_name} authority")).ok();
+    net.run(&format!("{by_name} sibling")).says(2, "certificate");
+    net.at(0, "status --ca-file authority").says(2, "certificate");
+}

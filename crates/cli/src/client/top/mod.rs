@@ -73,7 +73,7 @@ async fn show(
 async fn ask(client: &Client) -> Result<Snapshot, Status> {
     let both =
         async { Ok(Snapshot { status: client.status().await?, peers: client.peers().await? }) };
-    let is_stuck = |_| Status::deadline_exceeded("the node does not answer");
+    let is_stuck = |elapsed| super::no_answer("the node does not answer", elapsed);
     timeout(ANSWER_WITHIN, both).await.map_err(is_stuck)?
 }
 
