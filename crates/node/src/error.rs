@@ -113,6 +113,11 @@ pub enum Error {
     #[error("the subscriber fell too far behind; subscribe again from the last rooted slot")]
     Lagged,
     #[error(
+        "the node has forgotten which of the slots before {0} were missing; subscribe from that slot, and read \
+         the rooted blocks before it with GetBlocks (Node::rooted_chain)"
+    )]
+    Forgotten(Slot),
+    #[error(
         "block {0} is complete, but was pruned or could not be read before the stream could give all of it"
     )]
     LeftOut(BlockRef),

@@ -60,7 +60,7 @@ fn code(error: &Error) -> Code {
         Error::Vote(VoteError::OverShare(_)) => Code::ResourceExhausted,
         Error::Vote(_) => Code::FailedPrecondition,
         Error::NotFound(_) => Code::NotFound,
-        Error::BeforeStart { .. } => Code::OutOfRange,
+        Error::BeforeStart { .. } | Error::Forgotten(_) => Code::OutOfRange,
         Error::Damaged(_) | Error::DamagedProof(_) => Code::DataLoss,
         Error::Lagged | Error::LeftOut(_) | Error::TooManySubscribers => Code::ResourceExhausted,
         // That is `Error::Store`, and any error that the node gains later.

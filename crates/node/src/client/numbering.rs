@@ -288,6 +288,7 @@ impl InSlots for Error {
             }
             Self::NotFound(slot)
             | Self::NotYetKnown(slot)
+            | Self::Forgotten(slot)
             | Self::Ambiguous(slot, _)
             | Self::DamagedProof(slot) => slot.renumber(lanes),
             Self::BeforeStart { slot, start } => {

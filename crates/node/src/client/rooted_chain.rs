@@ -41,7 +41,7 @@ impl RootedChain {
                     self.from[lane] = block.slot.next();
                     return Ok(block);
                 }
-                Ok(_) => {}
+                Ok(_) | Err(Error::Forgotten(_)) => {}
                 Err(Error::Lagged) => self.events = None,
                 Err(error) => return Err(error),
             }

@@ -43,6 +43,11 @@ impl<T> Feed<T> {
         let next = self.queue.recv().await.unwrap_or_else(|| Err(self.end.clone()));
         next.inspect_err(|error| self.end = error.clone())
     }
+
+    /// Whether nothing is queued.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
 }
 
 /// Whether a queue takes an item.

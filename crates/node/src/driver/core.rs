@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use kestrel_protocol::{Event, Greeting, Job, NotReady, Parcel, Query, Time, WallOffset, Write};
-use kestrel_shred::{BlockInfo, BlockRef, SignRequest};
+use kestrel_shred::{BlockInfo, BlockRef, PerLane, SignRequest};
 
 use super::log::EventLog;
 use super::unsynced::UnsyncedSets;
@@ -19,6 +19,7 @@ use crate::layers::Layers;
 
 use crate::client::numbering::place_of;
 use crate::client::subscribers::{Subscribers, TimedEvent};
+use crate::client::replay::verdicts::Verdicts;
 use crate::client::votes::VoteReaders;
 use crate::client::waiters::Waiters;
 use crate::disk::history::LargestBlock;
@@ -68,6 +69,7 @@ pub(crate) struct Core<H> {
     wall: WallOffset,
     pub(super) signing: Signing,
     pub(super) subscribers: Subscribers,
+    pub(super) verdicts: PerLane<Verdicts>,
     pub(super) block_readers: BlockReaders,
     /// It is empty unless blocks have a reader.
     pub(super) unsynced: UnsyncedSets,
@@ -95,7 +97,10 @@ impl<H: Host> Core<H> {
         now: Time,
         memory_bytes: usize,
     ) -> Self {
+        let lanes = protocol.cluster().lanes();
+        let root = |lane| Some(protocol.full()?.root_of(lane)?.slot);
         Self {
+            verdicts: PerLane::new(lanes, |lane| Verdicts::new(lanes, root(lane))),
             protocol,
             now,
             wall: WallOffset(0),
@@ -212,6 +217,9 @@ impl<H: Host> Core<H> {
         self.log.note(self.now, lanes, &event);
         self.host.observe(self.now, &mut self.protocol, &event);
         self.waiters.observe(lanes, &event);
+        if let Some(lane) = lane.filter(|_| self.protocol.full().is_some()) {
+            self.verdicts[lane].note(self.protocol.cluster().schedule(), &event);
+        }
         self.subscribers.deliver(TimedEvent { at: self.wall_time(), lane, event, replayed: false });
     }
 

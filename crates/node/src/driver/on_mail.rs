@@ -7,7 +7,7 @@ use super::core::{Core, Host};
 use crate::client::command::Command;
 use crate::client::mailbox::Mail;
 use crate::client::numbering::View;
-use crate::client::replay::Replay;
+use crate::client::replay::Replays;
 use crate::client::subscription::Subscription;
 use crate::client::waiters::{Attempt, Awaited};
 use crate::error::Error;
@@ -163,7 +163,9 @@ impl<H: Host> Core<H> {
         let live = self.subscribers.events.add(view.only)?;
         let recent = &self.subscribers.recent;
         let replays = match self.protocol.full() {
-            Some(it) => Replay::of_lanes(it, self.now, recent, &self.host.reads(), from),
+            Some(it) => {
+                Replays::new(it, self.now, recent, &self.verdicts, &self.host.reads(), from)
+            }
             None if from.is_empty() => Default::default(),
             None => return Err(Error::NoLedger),
         };

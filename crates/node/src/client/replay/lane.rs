@@ -6,10 +6,10 @@
 //! of which happened later.
 //!
 //! A subscriber resumes from the last root that it saw. Three things about earlier slots can have
-//! happened since: a proof can come at any time, a slot that had not ended when that root was set is
+//! happened since: a proof can come at any time, a slot that had not ended or been opened when that root was set is
 //! reported missing only later, and blocks are pruned and voided. The replay includes them all.
 //!
-//! Each lane has a replay of its own, and they follow one another.
+//! Each lane has a replay of its own.
 //!
 //! Slots may be numbered with gaps of any size, so a page is made of the blocks, proofs and judged
 //! slots that exist, and never by counting through slots.
@@ -20,18 +20,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::{BlockInfo, Cluster, Dropped, Event, HeldProof, Protocol, Schedule, Time};
-use kestrel_shred::{BlockRef, Lane, PublicKey, Slot};
+use kestrel_shred::{BlockRef, Lane, PerLane, PublicKey, Slot};
 use kestrel_store::Reader;
 
 use crate::client::numbering::place_of;
 use crate::client::subscribers::TimedEvent;
+use crate::client::replay::verdicts::{Recalled, Verdicts};
 use crate::disk::reads::Reads;
 use crate::error::Error;
 use crate::reply::Reply;
 use crate::status::{Fork, Forks};
 
 /// The most rooted blocks, proofs, judged slots and slots with forks, of each, that are read from the store at a time.
+/// The replays of one subscription share them, down to [`SMALLEST_PAGE`] each.
 const PAGE: usize = 256;
+const SMALLEST_PAGE: usize = 8;
 
 /// What was read from the store.
 struct Page {
@@ -47,8 +50,10 @@ pub(crate) struct Snapshot {
     lane: Lane,
     /// The slot that the subscriber asked for.
     from: Slot,
+    page_len: usize,
     forks: Forks,
     schedule: Schedule,
+    verdicts: Recalled,
     /// The slots that may be replayed as missing.
     judged: Range<Slot>,
     /// The slots that had begun or were about to, and whose verdicts were still to come. Those
@@ -97,10 +102,19 @@ impl Snapshot {
         self.cluster.lanes().lane_of(slot) == self.lane
     }
 
+    /// The first `count` slots from `first` on that get a verdict.
+    fn judged_from(&self, first: Slot, count: usize) -> Vec<Slot> {
+        let first = first.max(self.judged.start);
+        let reported = self.verdicts.slots_from(self.cluster.lanes(), first).take(count);
+        let slots =
+            BTreeSet::from_iter(self.schedule.judged_from(first).take(count).chain(reported));
+        slots.into_iter().take_while(|slot| self.judged.contains(slot)).take(count).collect()
+    }
+
     /// Reconstructs the events of some slots from `first` on, leaving out those that are remembered.
     fn page(&self, reader: &Reader, first: Slot) -> Result<Page, Error> {
-        let root = self.forks.root.map(|root| root.slot);
-        let mut chain = reader.lane_chain(first.max(self.from), PAGE + 1)?;
+        let (root, len) = (self.forks.root.map(|root| root.slot), self.page_len);
+        let mut chain = reader.lane_chain(first.max(self.from), len + 1)?;
         chain.retain(|info| Some(info.block.slot) <= root);
         // A slot just before `from` is not missing if it has a rooted block, though that is not replayed.
         let before =
@@ -110,18 +124,16 @@ impl Snapshot {
         let mut proofs = reader.proofs();
         proofs.retain(|&(slot, _)| self.is_in_lane(slot));
         let proven = proofs.chunk_by(|a, b| a.0 == b.0).map(|proofs| proofs[0].0);
-        let proven = Vec::from_iter(proven.filter(|&slot| slot >= first).take(PAGE + 1));
-        let judged = self.schedule.judged_from(first.max(self.judged.start));
-        let judged =
-            Vec::from_iter(judged.take_while(|slot| self.judged.contains(slot)).take(PAGE + 1));
+        let proven = Vec::from_iter(proven.filter(|&slot| slot >= first).take(len + 1));
+        let judged = self.judged_from(first, len + 1);
         let rooted = Vec::from_iter(chain.iter().map(|info| info.block.slot));
         let forks = self.forks.blocks.chunk_by(|a, b| a.info.block.slot == b.info.block.slot);
         let forked = forks.map(|forks| forks[0].info.block.slot);
         let forked =
-            Vec::from_iter(forked.filter(|&slot| slot >= first.max(self.from)).take(PAGE + 1));
+            Vec::from_iter(forked.filter(|&slot| slot >= first.max(self.from)).take(len + 1));
         let next = [&rooted, &proven, &judged, &forked]
             .into_iter()
-            .filter_map(|slots| slots.get(PAGE))
+            .filter_map(|slots| slots.get(len))
             .min()
             .copied();
         let is_on_page = |slot: &Slot| *slot >= first && next.is_none_or(|next| *slot < next);
@@ -186,10 +198,11 @@ impl Snapshot {
             let is_passed = matches!(*event, Event::Missing(slot) if Some(slot) < last_root);
             !self.remembered.contains(fact) || whole.contains(fact) || is_passed
         });
-        events
-            .into_iter()
-            .map(|event| TimedEvent { at: Time(0), lane: Some(self.lane), event, replayed: true })
-            .collect()
+        events.into_iter().map(|event| self.timeless(event)).collect()
+    }
+
+    fn timeless(&self, event: Event) -> TimedEvent {
+        TimedEvent { at: Time(0), lane: Some(self.lane), event, replayed: true }
     }
 }
 
@@ -254,7 +267,18 @@ fn fork_events(fork: &Fork) -> impl Iterator<Item = Event> + use<> {
     [complete(fork.info)].into_iter().chain(connected)
 }
 
-/// The events that a subscriber missed.
+/// What the replays of one subscription are made from.
+pub(super) struct Source<'a> {
+    pub(super) protocol: &'a Protocol,
+    pub(super) now: Time,
+    pub(super) verdicts: &'a PerLane<Verdicts>,
+    pub(super) undecided: Arc<BTreeSet<Slot>>,
+    pub(super) reads: &'a Reads,
+    /// How many they are.
+    pub(super) replays: usize,
+}
+
+/// The events of one lane that a subscriber missed.
 pub(crate) struct Replay {
     reads: Reads,
     snapshot: Arc<Snapshot>,
@@ -266,38 +290,19 @@ pub(crate) struct Replay {
     orphans: Orphans,
     /// The read of what has been dropped, until its events have become the first page.
     dropped: Option<Reply<VecDeque<TimedEvent>>>,
+    /// The slots that were opened behind the subscriber's root, and whose verdicts are not among `recent`.
+    late: VecDeque<Slot>,
+    /// What the subscriber is yet to be told in [`Error::Forgotten`].
+    whole_from: Option<Slot>,
+    /// From this slot on the lane has no block. It is `None` unless there are other replays, and all that is remembered of
+    /// this lane is missing slots.
+    gap_from: Option<Slot>,
 }
 
 impl Replay {
-    /// A replay for the lane of each of these places, from there on. `recent` holds the remembered events, and
-    /// `protocol` must have no event left to report. The last replay has those about the whole node.
-    pub(crate) fn of_lanes(
-        protocol: &Protocol,
-        now: Time,
-        recent: &VecDeque<TimedEvent>,
-        reads: &Reads,
-        places: &[Slot],
-    ) -> VecDeque<Self> {
-        let Some(last) = places.last() else { return VecDeque::new() };
-        let undecided = Arc::new(BTreeSet::from_iter(protocol.undecided_slots(now)));
-        let replay = |from: &Slot| {
-            let lane = protocol.cluster().lanes().lane_of(*from);
-            let recent = Vec::from_iter(
-                recent.iter().filter(|it| it.lane.map_or(from == last, |it| it == lane)),
-            );
-            Self::new(protocol, now, &recent, undecided.clone(), reads.clone(), *from)
-        };
-        places.iter().map(replay).collect()
-    }
-
-    fn new(
-        protocol: &Protocol,
-        now: Time,
-        recent: &[&TimedEvent],
-        undecided: Arc<BTreeSet<Slot>>,
-        reads: Reads,
-        from: Slot,
-    ) -> Self {
+    /// The replay of the lane of `from`, whose remembered events are `recent`.
+    pub(super) fn new(source: &Source, recent: &[&TimedEvent], from: Slot) -> Self {
+        let Source { protocol, now, reads, .. } = *source;
         let lane = protocol.cluster().lanes().lane_of(from);
         // A node that joined late knows nothing of the slots before its start. A start that is still
         // awaited may be replaced by an earlier one, so the blocks before it are replayed.
@@ -309,20 +314,30 @@ impl Replay {
         // So the slots are walked only as far as the root, or as the node takes shreds.
         let after_root = forks.root.map_or(Slot(0), |root| root.slot.next());
         let end = schedule.latest_possible(now).map_or(Slot(0), Slot::next).max(after_root);
+        let after_forks = forks.blocks.last().map_or(after_root, |it| it.info.block.slot.next());
+        let is_quiet = recent.iter().all(|timed| matches!(timed.event, Event::Missing(_)));
+        let remembered = HashSet::from_iter(recent.iter().flat_map(|timed| facts(&timed.event)));
+        let mut verdicts = source.verdicts[lane].since(from);
+        let (mut late, whole_from) = (std::mem::take(&mut verdicts.late), verdicts.whole_from);
+        late.retain(|&it| {
+            it >= protocol.start_slot_of(lane) && !remembered.contains(&Fact::Verdict(it))
+        });
         let snapshot = Arc::new(Snapshot {
             lane,
             from,
+            page_len: SMALLEST_PAGE.max(PAGE / source.replays),
+            verdicts,
             forks,
             judged: schedule.earliest_overlapping(from).max(protocol.start_slot_of(lane))..end,
             schedule,
-            undecided,
-            remembered: recent.iter().flat_map(|timed| facts(&timed.event)).collect(),
+            undecided: source.undecided.clone(),
+            remembered,
             cluster: protocol.cluster().clone(),
         });
         let shared = snapshot.clone();
         let dropped = Some(reads.start(move |reader| Ok(shared.dropped(reader))));
         Self {
-            reads,
+            reads: reads.clone(),
             snapshot,
             unread: Some(Slot(0)),
             reading: None,
@@ -330,12 +345,33 @@ impl Replay {
             orphans: Orphans::among(&recent, from),
             recent,
             dropped,
+            late: late.into(),
+            whole_from,
+            gap_from: (source.replays > 1 && is_quiet).then_some(after_forks),
         }
     }
 
-    /// The memory that its copy of the forks takes.
-    pub(crate) fn fork_bytes(&self) -> usize {
-        self.snapshot.forks.blocks.capacity() * size_of::<Fork>()
+    pub(super) fn lane(&self) -> Lane {
+        self.snapshot.lane
+    }
+
+    /// The memory that its copies of the forks and the verdicts take.
+    pub(super) fn bytes(&self) -> usize {
+        let forks = self.snapshot.forks.blocks.capacity() * size_of::<Fork>();
+        forks + self.snapshot.verdicts.bytes() + self.late.capacity() * size_of::<Slot>()
+    }
+
+    /// Whether `event` settles a slot after the one that the subscriber asked for.
+    pub(super) fn is_progress(&self, event: &Event) -> bool {
+        matches!(*event, Event::Rooted(BlockRef { slot, .. }) | Event::Missing(slot) if slot > self.snapshot.from)
+    }
+
+    /// Whether no block follows `event`, which was the last to be given, and the missing slots go on beyond its page.
+    pub(super) fn has_only_a_long_gap_after(&self, event: &Event) -> bool {
+        let is_in_gap = |slot| self.gap_from.is_some_and(|it| slot >= it);
+        self.unread.is_some()
+            && self.is_progress(event)
+            && matches!(*event, Event::Missing(slot) if is_in_gap(slot))
     }
 
     /// The next event, or `None` after the last. After an error, the next call tries the same read
@@ -344,8 +380,13 @@ impl Replay {
         &mut self,
         owed: &mut BTreeSet<(Slot, PublicKey)>,
     ) -> Result<Option<TimedEvent>, Error> {
+        if let Some(slot) = self.whole_from.take() {
+            return Err(Error::Forgotten(slot));
+        }
         // These come first, since a subscriber that is cut off resumes from the latest root that it has seen.
-        if let Some(reading) = &mut self.dropped {
+        if let Some(slot) = self.late.pop_front() {
+            return Ok(Some(self.snapshot.timeless(Event::Missing(slot))));
+        } else if let Some(reading) = &mut self.dropped {
             let dropped = reading.await;
             self.dropped = None;
             self.page = dropped?;
@@ -409,6 +450,8 @@ mod tests {
             forks: Forks { root: None, blocks: forks },
             schedule: cluster.schedule().clone(),
             judged: Slot(0)..Slot(0),
+            page_len: PAGE,
+            verdicts: Recalled::default(),
             undecided: Arc::default(),
             remembered: HashSet::new(),
             cluster: Arc::new(cluster),

@@ -1,0 +1,110 @@
+//! Joining the replays of a subscription's lanes, and its live events, into one stream.
+//!
+//! The lanes take turns, so a subscriber that is cut off again and again gets further in all of them.
+//!
+//! A lane that has stopped has no later root to resume from. So each replay has all its missing slots again, and they may
+//! take longer to read than the live events can wait. Those slots therefore go on in the *background*: they are given
+//! whenever no live event is waiting. The live events keep their order.
+
+mod lane;
+pub(crate) mod verdicts;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use kestrel_protocol::{Event, Protocol, Time};
+use kestrel_shred::{PerLane, PublicKey, Slot};
+
+use crate::client::replay::lane::{Replay, Source};
+use crate::client::subscribers::{Feed, TimedEvent};
+use crate::client::replay::verdicts::Verdicts;
+use crate::disk::reads::Reads;
+use crate::error::Error;
+
+#[derive(Default)]
+pub(crate) struct Replays {
+    /// The first of each has the turn.
+    foreground: VecDeque<Replay>,
+    background: VecDeque<Replay>,
+    /// With several replays, the remembered events about the whole node.
+    of_node: VecDeque<TimedEvent>,
+    /// The next live event, which may have to wait for the rest of its lane's replay.
+    held: Option<TimedEvent>,
+}
+
+impl Replays {
+    /// A replay for the lane of each of these places, from there on. `recent` holds the remembered events, and
+    /// `protocol` must have no event left to report.
+    pub(crate) fn new(
+        protocol: &Protocol,
+        now: Time,
+        recent: &VecDeque<TimedEvent>,
+        verdicts: &PerLane<Verdicts>,
+        reads: &Reads,
+        places: &[Slot],
+    ) -> Self {
+        if places.is_empty() {
+            return Self::default();
+        }
+        let undecided = Arc::new(BTreeSet::from_iter(protocol.undecided_slots(now)));
+        let source = Source { protocol, now, verdicts, undecided, reads, replays: places.len() };
+        let is_alone = places.len() == 1;
+        let replay = |&from: &Slot| {
+            let lane = protocol.cluster().lanes().lane_of(from);
+            let own = recent.iter().filter(|it| it.lane.map_or(is_alone, |it| it == lane));
+            Replay::new(&source, &Vec::from_iter(own), from)
+        };
+        Self {
+            // The lane that is furthest behind begins.
+            foreground: BTreeSet::from_iter(places).into_iter().map(replay).collect(),
+            of_node: recent.iter().filter(|it| it.lane.is_none() && !is_alone).cloned().collect(),
+            ..Self::default()
+        }
+    }
+
+    /// The memory that their copies of the forks and the verdicts take.
+    pub(crate) fn bytes(&self) -> usize {
+        self.foreground.iter().chain(&self.background).map(Replay::bytes).sum()
+    }
+
+    /// The next event, replayed or live. The proofs that have to be left out are added to `owed`.
+    pub(crate) async fn next(
+        &mut self,
+        live: &mut Feed,
+        owed: &mut BTreeSet<(Slot, PublicKey)>,
+    ) -> Result<TimedEvent, Error> {
+        while let Some(replay) = self.foreground.front_mut() {
+            let Some(timed) = replay.next(owed).await? else {
+                self.foreground.pop_front();
+                continue;
+            };
+            if replay.has_only_a_long_gap_after(&timed.event) {
+                self.background.extend(self.foreground.pop_front());
+            } else if replay.is_progress(&timed.event) {
+                self.foreground.rotate_left(1);
+            }
+            return Ok(timed);
+        }
+        if let Some(timed) = self.of_node.pop_front() {
+            return Ok(timed);
+        }
+        loop {
+            if self.held.is_none() && (self.background.is_empty() || !live.is_empty()) {
+                self.held = Some(live.next().await?);
+            }
+            // Above all a root must wait, since the subscriber would resume from there.
+            let ordered = self.held.as_ref().filter(|it| !matches!(it.event, Event::Missing(_)));
+            let lane = ordered.and_then(|it| it.lane);
+            let awaited = self.background.iter().position(|it| Some(it.lane()) == lane);
+            if let Some(timed) = self.held.take_if(|_| awaited.is_none()) {
+                return Ok(timed);
+            }
+            self.background.rotate_left(awaited.unwrap_or(0));
+            if let Some(timed) = self.background[0].next(owed).await? {
+                self.background.rotate_left(1);
+                return Ok(timed);
+            }
+            self.background.pop_front();
+        }
+    }
+}

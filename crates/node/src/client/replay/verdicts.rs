@@ -1,0 +1,122 @@
+//! The slots that this process has reported missing or invalid, if slots follow consensus.
+//!
+//! A replay needs them, since the store cannot tell such a slot from a gap in the numbering, and the schedule remembers
+//! only the latest openings. Everything here counts places.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kestrel_protocol::{Event, Schedule};
+use kestrel_shred::{Lanes, Slot};
+
+/// The most runs, and the most late verdicts, that are kept. Lanes share them.
+const CAPACITY: usize = 1 << 17;
+
+/// The verdicts of one lane.
+pub(crate) struct Verdicts {
+    lanes: Lanes,
+    root: Option<Slot>,
+    /// The first and last slots of runs that hold every verdict, and in which every slot was opened. So an engine that
+    /// leaves no gaps needs few runs, however many of its slots are missing.
+    runs: BTreeMap<Slot, Slot>,
+    /// The slots that were opened behind the root, each after that root; the oldest first.
+    late: VecDeque<(Slot, Slot)>,
+    /// A replay from this slot or an earlier one needs a verdict that has been dropped.
+    forgotten: Option<Slot>,
+}
+
+/// The verdicts that one replay needs.
+#[derive(Default)]
+pub(crate) struct Recalled {
+    runs: Vec<(Slot, Slot)>,
+    /// The earlier slots that were reported after the subscriber's root.
+    pub(crate) late: Vec<Slot>,
+    /// The first slot from which a replay is whole, if this one is not.
+    pub(crate) whole_from: Option<Slot>,
+}
+
+impl Verdicts {
+    pub(crate) fn new(lanes: Lanes, root: Option<Slot>) -> Self {
+        Self { lanes, root, runs: BTreeMap::new(), late: VecDeque::new(), forgotten: None }
+    }
+
+    pub(crate) fn note(&mut self, schedule: &Schedule, event: &Event) {
+        match *event {
+            Event::Rooted(block) => self.root = self.root.max(Some(block.slot)),
+            Event::Missing(slot) if schedule.is_opened_by_client() => self.add(schedule, slot),
+            Event::Invalid(slot) if schedule.named_leader(slot).is_some() => self.add(schedule, slot),
+            _ => {}
+        }
+    }
+
+    fn add(&mut self, schedule: &Schedule, slot: Slot) {
+        let has_no_gap_after = |last: Slot| {
+            let mut between = (last.0..slot.0).step_by(self.lanes.count()).skip(1);
+            between.all(|it| !schedule.may_be_gap(Slot(it)))
+        };
+        match self.runs.range_mut(..=slot).next_back() {
+            Some((_, last)) if has_no_gap_after(*last) => *last = slot.max(*last),
+            _ => _ = self.runs.insert(slot, slot),
+        }
+        self.late.extend(self.root.filter(|&root| slot < root).map(|root| (root, slot)));
+        let capacity = CAPACITY / self.lanes.shares();
+        if self.runs.len() > capacity {
+            self.forgotten = self.forgotten.max(self.runs.pop_first().map(|(_, last)| last));
+        }
+        if self.late.len() > capacity {
+            self.forgotten = self.forgotten.max(self.late.pop_front().map(|(root, _)| root));
+        }
+    }
+
+    /// What a subscriber whose last root was in the slot `from` may have missed.
+    pub(crate) fn since(&self, from: Slot) -> Recalled {
+        let earlier = self.runs.range(..from).next_back().filter(|(_, last)| **last >= from);
+        let runs = earlier.into_iter().chain(self.runs.range(from..));
+        let late = self.late.range(self.late.partition_point(|&(root, _)| root < from)..);
+        Recalled {
+            runs: runs.map(|(&first, &last)| (first, last)).collect(),
+            late: late.map(|&(_, slot)| slot).filter(|&slot| slot < from).collect(),
+            whole_from: self.forgotten.filter(|&slot| slot >= from).map(|it| next_in_lane(self.lanes, it)),
+        }
+    }
+}
+
+impl Recalled {
+    /// The slots of the runs from `first` on, in order. `first` must be in their lane.
+    pub(crate) fn slots_from(&self, lanes: Lanes, first: Slot) -> impl Iterator<Item = Slot> {
+        let runs = &self.runs[self.runs.partition_point(|&(_, last)| last < first)..];
+        let slots = move |&(start, last): &(Slot, Slot)| (start.max(first).0..=last.0).step_by(lanes.count());
+        runs.iter().flat_map(slots).map(Slot)
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        size_of_val(&*self.runs) + size_of_val(&*self.late)
+    }
+}
+
+fn next_in_lane(lanes: Lanes, place: Slot) -> Slot {
+    Slot(place.0.saturating_add(lanes.count() as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_protocol::{Cluster, ScheduleKind, Validator, ValidatorFile};
+    use kestrel_shred::{ClusterId, SecretKey};
+
+    use super::*;
+
+    // Bug 775.
+    #[test]
+    fn a_replay_learns_that_it_needs_a_verdict_which_has_been_dropped() {
+        let key = SecretKey::from_seed([1; 32]).public();
+        let validators = vec![Validator::new(key, 1, ([127, 0, 0, 1], 1000).into())];
+        let file = ValidatorFile::new(ClusterId([1; 32]), 0, validators);
+        let cluster = Cluster::new(ValidatorFile { schedule: ScheduleKind::Consensus, ..file }).unwrap();
+        let mut verdicts = Verdicts::new(Lanes::ONE, None);
+        for number in 1..=CAPACITY as u64 + 1 {
+            verdicts.note(cluster.schedule(), &Event::Missing(Slot(10 * number)));
+        }
+        assert_eq!(verdicts.since(Slot(10)).whole_from, Some(Slot(11)));
+        let whole = verdicts.since(Slot(11));
+        assert_eq!((whole.whole_from, whole.slots_from(Lanes::ONE, Slot(11)).count()), (None, CAPACITY));
+    }
+}

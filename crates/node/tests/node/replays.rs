@@ -1,0 +1,118 @@
+//! Subscribers that resume after a long time, or in several lanes.
+
+use std::collections::BTreeSet;
+
+use kestrel_node::{
+    BlockRef, Error, Event, Lane, Node, ScheduleKind, Slot, Subscription, TimedEvent,
+};
+
+use crate::rig::*;
+
+/// More events than a node replays from memory.
+const MANY: u64 = 2200;
+
+fn under_consensus(lanes: u64) -> (Rig, Node) {
+    let mut rig = Rig::new(1);
+    (rig.file.schedule, rig.file.slot_ms) = (ScheduleKind::Consensus, 120_000);
+    (rig.file.lanes, rig.file.leaders) = (lanes.try_into().unwrap(), Vec::new());
+    let node = Node::start(rig.config(0)).unwrap();
+    (rig, node)
+}
+
+/// Publishes a block, and makes it its lane's root.
+async fn decide(node: &Node, lane: u8, slot: u64) -> Result<BlockRef, Error> {
+    let mut cut = Vec::from_iter(node.status().await?.lanes.iter().map(|it| it.root));
+    let own = node.lane(Lane(lane))?;
+    node.allow_signing_from(Slot(0)).await?;
+    own.open_slot(Slot(slot), node.key()).await?;
+    let block = own.publish(Slot(slot), cut[usize::from(lane)], vec![1]).await?;
+    cut[usize::from(lane)] = Some(block);
+    node.set_cut(&Vec::from_iter(cut.iter().map(|it| it.map(|it| it.id)))).await?;
+    Ok(block)
+}
+
+async fn open(node: &Node, slots: impl IntoIterator<Item = u64>) -> Result<(), Error> {
+    for slot in slots {
+        node.open_slot(Slot(slot), node.key()).await?;
+    }
+    Ok(())
+}
+
+async fn missing_until(events: &mut Subscription, root: BlockRef) -> Result<BTreeSet<u64>, Error> {
+    let seen = until(events, &Event::Rooted(root)).await?.into_iter();
+    Ok(seen.filter_map(|it| if let Event::Missing(slot) = it { Some(slot.0) } else { None }).collect())
+}
+
+// Bug 775.
+#[test]
+fn a_replay_has_every_missing_slot_that_was_opened_however_long_ago() {
+    let (_rig, node) = under_consensus(16);
+    run(async {
+        let (lane, opened) = (node.lane(Lane(3))?, BTreeSet::from_iter((1..4000).filter(|it| it % 7 < 5)));
+        open(&lane, opened.iter().copied()).await?;
+        decide(&node, 3, 4000).await?;
+        // The node keeps an opening for as long as its slot is live.
+        tokio::time::sleep(std::time::Duration::from_millis(4100)).await;
+        let root = decide(&node, 3, 4001).await?;
+        for from in [0, 10] {
+            let replayed = missing_until(&mut lane.subscribe(Some(Slot(from))).await?, root).await?;
+            assert!(replayed.iter().eq(opened.range(from..)), "{} slots", replayed.len());
+        }
+        Ok(())
+    });
+}
+
+// Bug 710.
+#[test]
+fn a_replay_has_a_missing_slot_that_was_opened_behind_the_subscribers_root() {
+    let (_rig, node) = under_consensus(1);
+    run(async {
+        let seen = decide(&node, 0, 10).await?;
+        open(&node, [9].into_iter().chain(11..MANY)).await?;
+        let root = decide(&node, 0, MANY).await?;
+        assert!(missing_until(&mut node.subscribe(Some(seen.slot)).await?, root).await?.contains(&9));
+        Ok(())
+    });
+}
+
+// Bug 721.
+#[test]
+fn the_lanes_of_a_replay_take_turns() {
+    let (_rig, node) = under_consensus(3);
+    run(async {
+        for slot in 1..=30 {
+            decide(&node, ((slot - 1) % 3) as u8, slot).await?;
+        }
+        let mut chain = node.rooted_chain(Slot(0));
+        for slot in 1..=30 {
+            assert_eq!(chain.next().await?.slot, Slot(slot));
+        }
+        Ok(())
+    });
+}
+
+// Bug 813.
+#[test]
+fn the_missing_slots_of_a_dead_lane_hold_back_only_that_lanes_next_block() {
+    let (_rig, node) = under_consensus(2);
+    run(async {
+        let (dead, mut told) = (node.lane(Lane(0))?, node.subscribe(None).await?);
+        open(&dead, 1..=1000).await?;
+        until(&mut told, &Event::Missing(Slot(1000))).await?;
+        let mut events = node.subscribe(Some(Slot(0))).await?;
+        let live = decide(&node, 1, 1001).await?;
+        let mut missing = missing_until(&mut events, live).await?;
+        assert!(missing.len() < 10, "a live root waits for {} missing slots", missing.len());
+
+        decide(&node, 0, 1002).await?;
+        loop {
+            match events.next().await? {
+                TimedEvent { event: Event::Missing(slot), .. } => _ = missing.insert(slot.0),
+                TimedEvent { lane: Some(Lane(0)), .. } => break,
+                _ => {}
+            }
+        }
+        assert!(missing.into_iter().eq(1..=1000));
+        Ok(())
+    });
+}
