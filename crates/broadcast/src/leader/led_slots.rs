@@ -37,14 +37,15 @@ impl LedSlots {
     }
 
     /// Adds `slot`. To make room it fills a gap below the `root`, where no block can be published
-    /// any more, or failing that the narrowest gap.
+    /// any more, or failing that the gap that is narrowest for its distance from `slot`. The slots near that one
+    /// may still be published, and a wide gap may be the time that a fast clock has skipped.
     pub fn insert(&mut self, slot: Slot, root: Option<Slot>) {
         if self.contains(slot) {
             return;
         }
         let place = self.ranges.partition_point(|range| *range.end() < slot);
         self.ranges.insert(place, slot..=slot);
-        self.make_room(root);
+        self.make_room(slot, root);
     }
 
     /// Adds every slot of `other`, and makes room as [`insert`](Self::insert) does.
@@ -58,18 +59,37 @@ impl LedSlots {
             }
             overlaps
         });
-        self.make_room(root);
+        self.make_room(self.ranges.last().map_or(Slot(0), |last| *last.end()), root);
     }
 
-    fn make_room(&mut self, root: Option<Slot>) {
+    fn make_room(&mut self, present: Slot, root: Option<Slot>) {
         while self.ranges.len() > Self::MAX_RANGES {
-            let slots_lost = |&after: &usize| {
+            let cost = |&after: &usize| {
                 let (end, start) = (*self.ranges[after - 1].end(), *self.ranges[after].start());
-                start.0.saturating_sub(end.max(root.unwrap_or_default()).0.saturating_add(1))
+                let lost =
+                    start.0.saturating_sub(end.max(root.unwrap_or_default()).0.saturating_add(1));
+                let distance = present.0.abs_diff(present.clamp(end, start).0);
+                (u128::from(lost) << u64::BITS) / (u128::from(distance) + 1)
             };
-            let after = (1..self.ranges.len()).min_by_key(slots_lost).expect("there are many");
+            let after = (1..self.ranges.len()).min_by_key(cost).expect("there are many");
             let merged = self.ranges.remove(after);
             self.ranges[after - 1] = *self.ranges[after - 1].start()..=*merged.end();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Bug 864.
+    #[test]
+    fn without_a_root_it_spares_the_newest_gap_and_the_one_that_a_fast_clock_has_made() {
+        let mut led = LedSlots::default();
+        led.insert(Slot(5), None);
+        for turn in (9000..12_000).step_by(16) {
+            [turn, turn + 2].into_iter().for_each(|slot| led.insert(Slot(slot), None));
+            assert!(!led.contains(Slot(turn + 1)) && !led.contains(Slot(3000)), "{led:?}");
         }
     }
 }

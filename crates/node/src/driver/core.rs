@@ -18,8 +18,8 @@ use crate::client::mailbox::Mail;
 use crate::layers::Layers;
 
 use crate::client::numbering::place_of;
-use crate::client::subscribers::{Subscribers, TimedEvent};
 use crate::client::replay::verdicts::Verdicts;
+use crate::client::subscribers::{Subscribers, TimedEvent};
 use crate::client::votes::VoteReaders;
 use crate::client::waiters::Waiters;
 use crate::disk::history::LargestBlock;

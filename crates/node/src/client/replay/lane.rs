@@ -24,8 +24,8 @@ use kestrel_shred::{BlockRef, Lane, PerLane, PublicKey, Slot};
 use kestrel_store::Reader;
 
 use crate::client::numbering::place_of;
-use crate::client::subscribers::TimedEvent;
 use crate::client::replay::verdicts::{Recalled, Verdicts};
+use crate::client::subscribers::TimedEvent;
 use crate::disk::reads::Reads;
 use crate::error::Error;
 use crate::reply::Reply;

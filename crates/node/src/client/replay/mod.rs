@@ -16,8 +16,8 @@ use kestrel_protocol::{Event, Protocol, Time};
 use kestrel_shred::{PerLane, PublicKey, Slot};
 
 use crate::client::replay::lane::{Replay, Source};
-use crate::client::subscribers::{Feed, TimedEvent};
 use crate::client::replay::verdicts::Verdicts;
+use crate::client::subscribers::{Feed, TimedEvent};
 use crate::disk::reads::Reads;
 use crate::error::Error;
 

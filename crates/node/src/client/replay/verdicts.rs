@@ -43,7 +43,9 @@ impl Verdicts {
         match *event {
             Event::Rooted(block) => self.root = self.root.max(Some(block.slot)),
             Event::Missing(slot) if schedule.is_opened_by_client() => self.add(schedule, slot),
-            Event::Invalid(slot) if schedule.named_leader(slot).is_some() => self.add(schedule, slot),
+            Event::Invalid(slot) if schedule.named_leader(slot).is_some() => {
+                self.add(schedule, slot)
+            }
             _ => {}
         }
     }
@@ -75,7 +77,10 @@ impl Verdicts {
         Recalled {
             runs: runs.map(|(&first, &last)| (first, last)).collect(),
             late: late.map(|&(_, slot)| slot).filter(|&slot| slot < from).collect(),
-            whole_from: self.forgotten.filter(|&slot| slot >= from).map(|it| next_in_lane(self.lanes, it)),
+            whole_from: self
+                .forgotten
+                .filter(|&slot| slot >= from)
+                .map(|it| next_in_lane(self.lanes, it)),
         }
     }
 }
@@ -84,7 +89,9 @@ impl Recalled {
     /// The slots of the runs from `first` on, in order. `first` must be in their lane.
     pub(crate) fn slots_from(&self, lanes: Lanes, first: Slot) -> impl Iterator<Item = Slot> {
         let runs = &self.runs[self.runs.partition_point(|&(_, last)| last < first)..];
-        let slots = move |&(start, last): &(Slot, Slot)| (start.max(first).0..=last.0).step_by(lanes.count());
+        let slots = move |&(start, last): &(Slot, Slot)| {
+            (start.max(first).0..=last.0).step_by(lanes.count())
+        };
         runs.iter().flat_map(slots).map(Slot)
     }
 
@@ -110,13 +117,17 @@ mod tests {
         let key = SecretKey::from_seed([1; 32]).public();
         let validators = vec![Validator::new(key, 1, ([127, 0, 0, 1], 1000).into())];
         let file = ValidatorFile::new(ClusterId([1; 32]), 0, validators);
-        let cluster = Cluster::new(ValidatorFile { schedule: ScheduleKind::Consensus, ..file }).unwrap();
+        let cluster =
+            Cluster::new(ValidatorFile { schedule: ScheduleKind::Consensus, ..file }).unwrap();
         let mut verdicts = Verdicts::new(Lanes::ONE, None);
         for number in 1..=CAPACITY as u64 + 1 {
             verdicts.note(cluster.schedule(), &Event::Missing(Slot(10 * number)));
         }
         assert_eq!(verdicts.since(Slot(10)).whole_from, Some(Slot(11)));
         let whole = verdicts.since(Slot(11));
-        assert_eq!((whole.whole_from, whole.slots_from(Lanes::ONE, Slot(11)).count()), (None, CAPACITY));
+        assert_eq!(
+            (whole.whole_from, whole.slots_from(Lanes::ONE, Slot(11)).count()),
+            (None, CAPACITY)
+        );
     }
 }
