@@ -27,6 +27,9 @@ pub const SEEDS_WITH_JOBS: u64 = 1 << 32;
 /// In the seeds that have this bit, the cluster has several lanes.
 pub const SEEDS_WITH_LANES: u64 = 1 << 33;
 
+/// In those that have this bit too, the cuts seldom advance the first lane until the faults end.
+pub const SEEDS_WITH_LAG: u64 = 1 << 34;
+
 /// A sparse slot is a height shifted by this much, plus a round.
 pub const ROUND_BITS: u32 = 16;
 
@@ -170,6 +173,10 @@ impl Plan {
     /// The first place of the slot that is `count` slots after that of `place`.
     pub fn slots_after(&self, place: Slot, count: u64) -> Slot {
         self.lanes.later(self.lanes.first_place(self.lanes.slot_of(place)), count)
+    }
+
+    pub fn lags(&self, lane: Lane) -> bool {
+        self.seed & SEEDS_WITH_LAG != 0 && !self.lanes.is_one() && lane == Lane(0)
     }
 
     pub fn is_dead(&self, slot: Slot) -> bool {

@@ -244,9 +244,11 @@ impl Transport {
     /// Before those come the blocks and proofs that were pruned or voided, out of the latest 4,096. A
     /// block before `from` is left out if it was dropped under a root that is before `from` too.
     ///
-    /// The replay also has every proof for an earlier slot, and the missing slots of the 1.5 s
-    /// before `from`, because those can be reported after a later root. A proof or a missing slot
+    /// The replay also has every proof for an earlier slot, and the missing slots that can have been reported after the root
+    /// of `from`: those of the 1.5 s before it, or those that were opened behind it. A proof or a missing slot
     /// may be reported twice. A proof that is damaged comes later, once the node has fetched it again.
+    ///
+    /// Lanes take turns in a replay. A long run of missing slots after a lane's last block comes among the live events.
     ///
     /// A replay needs the ledger. A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {

@@ -64,6 +64,9 @@ fn finalize(world: &Rc<World>) -> bool {
 
 /// Finalizes one of the lane's latest candidates, if there is any.
 fn finalize_lane(world: &World, lane: Lane) {
+    if world.plan.lags(lane) && world.mishap(0.95) {
+        return;
+    }
     let Some(block) = world.pick(candidates(world, lane).into_iter().rev().take(2)) else { return };
     world.note(None, Weight::Detail, format!("{block} is final"));
     let mut ledger = world.ledgers[lane].borrow_mut();

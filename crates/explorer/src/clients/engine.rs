@@ -190,7 +190,6 @@ pub async fn subscribe(client: &Client) {
         let Ok(mut events) = resume(client).await else { continue };
         for (client, cursor) in &mut cursors {
             cursor.begin(&client.model());
-            client.subscriber().resume(&client.model());
         }
         while !world.mishap(0.015) {
             let timed = next_event(&mut events).await;

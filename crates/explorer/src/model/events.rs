@@ -29,7 +29,6 @@ impl NodeModel {
         if let Event::Rooted(_) = event {
             self.running.rooted_at = Some(now);
         }
-        self.running.event_count += usize::from(!matches!(event, Event::SetAvailable { .. }));
         if lane_of(ledger.plan.lanes, event).is_some_and(|lane| lane != ledger.lane) {
             return Ok(());
         }
@@ -41,12 +40,6 @@ impl NodeModel {
                 stored.forks.insert(info.block);
                 stored.completed.insert(info.block);
                 running.judged.insert(info.block.slot);
-            }
-            Event::Missing(slot)
-                if !ledger.plan.is_clock() && stored.root.is_some_and(|it| it.slot > slot) =>
-            {
-                running.judged.insert(slot);
-                running.late_verdicts.push((slot, running.event_count));
             }
             Event::Missing(slot) | Event::Invalid(slot) => _ = running.judged.insert(slot),
             Event::Connected(block) => _ = running.connected.insert(block),

@@ -102,10 +102,6 @@ pub struct Running {
     pub mended_at: BTreeMap<BlockRef, Time>,
     /// Every event so far, as a subscriber gets it.
     pub events: Vec<Event>,
-    /// How many of those all lanes have had together.
-    pub event_count: usize,
-    /// The slots that were opened only after the root had passed them, with that count at their verdicts.
-    pub late_verdicts: Vec<(Slot, usize)>,
 }
 
 #[derive(Default)]

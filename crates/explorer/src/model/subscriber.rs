@@ -15,9 +15,6 @@ use crate::model::ledger::Ledger;
 use crate::model::node::NodeModel;
 use crate::story::{Checked, require};
 
-/// How many of the latest events a node replays exactly.
-const REMEMBERED_EVENTS: usize = 2048;
-
 #[derive(Default)]
 pub struct Subscriber {
     pub root: Option<BlockRef>,
@@ -103,16 +100,6 @@ impl Cursor {
 }
 
 impl Subscriber {
-    /// Notes a new subscription. A slot that was opened behind the subscriber's root is replayed only while
-    /// the node remembers its event.
-    pub fn resume(&mut self, node: &NodeModel) {
-        let is_lost = |(slot, count): &&(Slot, usize)| {
-            self.root.is_some_and(|root| root.slot > *slot)
-                && count + REMEMBERED_EVENTS <= node.running.event_count
-        };
-        self.judged.extend(node.running.late_verdicts.iter().filter(is_lost).map(|it| it.0));
-    }
-
     /// Takes in an event, which it may have had before.
     pub fn learn(&mut self, ledger: &Ledger, event: &Event) -> Checked {
         match *event {

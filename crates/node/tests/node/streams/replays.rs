@@ -40,7 +40,9 @@ async fn open(node: &Node, slots: impl IntoIterator<Item = u64>) -> Result<(), E
 
 async fn missing_until(events: &mut Subscription, root: BlockRef) -> Result<BTreeSet<u64>, Error> {
     let seen = until(events, &Event::Rooted(root)).await?.into_iter();
-    Ok(seen.filter_map(|it| if let Event::Missing(slot) = it { Some(slot.0) } else { None }).collect())
+    Ok(seen
+        .filter_map(|it| if let Event::Missing(slot) = it { Some(slot.0) } else { None })
+        .collect())
 }
 
 // Bug 775.
@@ -48,14 +50,16 @@ async fn missing_until(events: &mut Subscription, root: BlockRef) -> Result<BTre
 fn a_replay_has_every_missing_slot_that_was_opened_however_long_ago() {
     let (_rig, node) = under_consensus(16);
     run(async {
-        let (lane, opened) = (node.lane(Lane(3))?, BTreeSet::from_iter((1..4000).filter(|it| it % 7 < 5)));
+        let (lane, opened) =
+            (node.lane(Lane(3))?, BTreeSet::from_iter((1..4000).filter(|it| it % 7 < 5)));
         open(&lane, opened.iter().copied()).await?;
         decide(&node, 3, 4000).await?;
         // The node keeps an opening for as long as its slot is live.
         tokio::time::sleep(std::time::Duration::from_millis(4100)).await;
         let root = decide(&node, 3, 4001).await?;
         for from in [0, 10] {
-            let replayed = missing_until(&mut lane.subscribe(Some(Slot(from))).await?, root).await?;
+            let replayed =
+                missing_until(&mut lane.subscribe(Some(Slot(from))).await?, root).await?;
             assert!(replayed.iter().eq(opened.range(from..)), "{} slots", replayed.len());
         }
         Ok(())
@@ -70,7 +74,9 @@ fn a_replay_has_a_missing_slot_that_was_opened_behind_the_subscribers_root() {
         let seen = decide(&node, 0, 10).await?;
         open(&node, [9].into_iter().chain(11..MANY)).await?;
         let root = decide(&node, 0, MANY).await?;
-        assert!(missing_until(&mut node.subscribe(Some(seen.slot)).await?, root).await?.contains(&9));
+        assert!(
+            missing_until(&mut node.subscribe(Some(seen.slot)).await?, root).await?.contains(&9)
+        );
         Ok(())
     });
 }
