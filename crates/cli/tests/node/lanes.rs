@@ -58,7 +58,7 @@ async fn a_cut_outlives_a_kill_and_each_lane_is_replayed_from_its_own_tip() {
     assert_eq!((by_slot.lane, by_slot.read_to_end().await.unwrap()), (Lane(2), b"1 2".to_vec()));
 
     let mut events = client.subscribe_from_cut(&cut_at(&chains, [3, 0, 1])).await.unwrap();
-    for (lane, slot) in [(0, 3), (1, 0), (1, 1), (2, 1), (2, 2)] {
+    for (lane, slot) in [(1, 0), (1, 1), (2, 1), (2, 2), (0, 3)] {
         let rooted = eventually(async || {
             Some(events.next().await.unwrap()).filter(|it| matches!(it.event, Event::Rooted(_)))
         });

@@ -13,7 +13,7 @@ const MANY: u64 = 2200;
 
 fn under_consensus(lanes: u64) -> (Rig, Node) {
     let mut rig = Rig::new(1);
-    (rig.file.schedule, rig.file.slot_ms) = (ScheduleKind::Consensus, 120_000);
+    (rig.file.schedule, rig.file.slot_ms) = (ScheduleKind::Consensus, 4000);
     (rig.file.lanes, rig.file.leaders) = (lanes.try_into().unwrap(), Vec::new());
     let node = Node::start(rig.config(0)).unwrap();
     (rig, node)
