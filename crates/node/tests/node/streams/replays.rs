@@ -103,14 +103,14 @@ fn the_missing_slots_of_a_dead_lane_hold_back_only_that_lanes_next_block() {
     let (_rig, node) = under_consensus(2);
     run(async {
         let (dead, mut told) = (node.lane(Lane(0))?, node.subscribe(None).await?);
-        open(&dead, 1..=1000).await?;
-        until(&mut told, &Event::Missing(Slot(1000))).await?;
+        open(&dead, 1..=3000).await?;
+        until(&mut told, &Event::Missing(Slot(3000))).await?;
         let mut events = node.subscribe(Some(Slot(0))).await?;
-        let live = decide(&node, 1, 1001).await?;
+        let live = decide(&node, 1, 3001).await?;
         let mut missing = missing_until(&mut events, live).await?;
         assert!(missing.len() < 10, "a live root waits for {} missing slots", missing.len());
 
-        decide(&node, 0, 1002).await?;
+        decide(&node, 0, 3002).await?;
         loop {
             match events.next().await? {
                 TimedEvent { event: Event::Missing(slot), .. } => _ = missing.insert(slot.0),
@@ -118,7 +118,7 @@ fn the_missing_slots_of_a_dead_lane_hold_back_only_that_lanes_next_block() {
                 _ => {}
             }
         }
-        assert!(missing.into_iter().eq(1..=1000));
+        assert!(missing.into_iter().eq(1..=3000));
         Ok(())
     });
 }
