@@ -1,16 +1,17 @@
 //! Whole files and trees of them, on a [`Disk`]. What is absent counts as empty.
 
+use std::io;
 use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use kestrel_store::{Access, Disk};
+use kestrel_store::{Access, Disk, DiskFile};
 
 use crate::error::{At, Result};
 
 pub const PAGE: usize = 4096;
 
-/// A file's pages. One that cannot be read is given as zeros, so that its other copy can stand in.
+/// A file's pages. One with a bad sector is given as zeros, so that its other copy can stand in.
 pub fn read(disk: &dyn Disk, path: &Path) -> Result<Bytes> {
     let file = match disk.open(path, Access::Read) {
         Err(error) if error.kind() == NotFound => return Ok(Bytes::new()),
@@ -20,14 +21,26 @@ pub fn read(disk: &dyn Disk, path: &Path) -> Result<Bytes> {
     let (mut buffer, start) = aligned(len);
     let pages = &mut buffer[start..start + len];
     if file.read_at(pages, 0).is_err() {
-        let read = |(page, offset): (&mut [u8], u64)| {
-            file.read_at(page, offset).inspect_err(|_| page.fill(0)).err()
-        };
-        // Two failures could hide both copies of something that is sound.
-        let second = pages.chunks_mut(PAGE).zip((0..).step_by(PAGE)).filter_map(read).nth(1);
-        second.map_or(Ok(()), Err).at(path)?;
+        read_around_bad_sector(&*file, pages).at(path)?;
     }
     Ok(Bytes::from(buffer).slice(start..start + len))
+}
+
+/// A page has a bad sector only if it fails before and after another page has been read. Two such could hide both
+/// copies of something, and so are an error.
+fn read_around_bad_sector(file: &dyn DiskFile, pages: &mut [u8]) -> io::Result<()> {
+    let count = pages.len() / PAGE;
+    let mut read = |number: usize| {
+        let page = &mut pages[number * PAGE..][..PAGE];
+        file.read_at(page, (number * PAGE) as u64).inspect_err(|_| page.fill(0))
+    };
+    match Vec::from_iter((0..count).filter(|&number| read(number).is_err()).take(2))[..] {
+        [] => Ok(()),
+        [bad] if count > 1 => {
+            read(bad).or_else(|_| read((bad + 1) % count).map(|()| _ = read(bad)))
+        }
+        _ => file.read_at(pages, 0),
+    }
 }
 
 /// Makes a file of these pages, and syncs it but not its name.

@@ -52,13 +52,14 @@ impl<'a> Source<'a> {
     }
 
     /// A proof stays confirmed by a note of its leader, since its epoch may be cut short or forgotten. On the clock, the
-    /// latest epoch may have run on beyond its true end, so there it is left to that epoch to confirm one.
+    /// latest epoch may have run on beyond its true end, so beyond the root it is left to that epoch to confirm one.
     fn read_proofs(&mut self, follows_consensus: bool) -> Result<()> {
         let latest_epoch = self.epochs.iter().map(|it| it.first_slot).max();
+        let settled = latest_epoch.max(self.state.root().map(|root| root.slot));
         let joined_at = self.state.instructions.starts.first().map(|it| it.slot);
         for (proof, was_confirmed) in self.old.proofs()? {
             let slot = Some(proof.slot());
-            if was_confirmed && slot >= joined_at && (follows_consensus || slot < latest_epoch) {
+            if was_confirmed && slot >= joined_at && (follows_consensus || slot < settled) {
                 self.leaders.entry(proof.slot()).or_insert(proof.signer());
             }
             self.proofs.push(proof);

@@ -196,6 +196,50 @@ fn a_kill_or_a_power_cut_at_any_step_leaves_the_old_folder_or_the_new_and_the_ne
     }
 }
 
+// `MIGRATION_SEEDS=100..900` searches further.
+#[test]
+fn any_series_of_kills_power_cuts_and_failures_leaves_a_folder_that_comes_over_whole() {
+    let given = std::env::var("MIGRATION_SEEDS").unwrap_or("0..36".into());
+    let (first, end) = given.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let old = Old::unpack(&format!("format-{}", 4 + seed % 3), seed as usize / 3 % 3);
+        println!("seed {seed}");
+        let mut disk = old.disk();
+        for _ in 0..4 {
+            disk = FrailDisk::new(interrupt(&old, &disk, &mut random));
+            if old.open(&FrailDisk::new(disk.machine().image.clone())).is_err() {
+                old.assert_unchanged(&disk);
+            }
+        }
+        disk.machine().random = random;
+        old.migrate(&disk).unwrap();
+        old.assert_whole(&disk);
+    }
+}
+
+/// What a migration leaves that meets failing writes or reads, or a kill, and then perhaps a power cut.
+fn interrupt(old: &Old, disk: &FrailDisk, random: &mut fastrand::Rng) -> Image {
+    let rehearsal = FrailDisk::new(disk.machine().image.clone());
+    rehearsal.machine().history = Some(vec![disk.machine().image.clone()]);
+    [disk, &rehearsal].iter().for_each(|it| it.machine().random = random.fork());
+    old.migrate(&rehearsal).unwrap();
+    let mut rehearsal = rehearsal.machine();
+    let (step, read) = (random.usize(..=rehearsal.steps), random.usize(..=rehearsal.reads));
+    let image = match (random.u8(..3), random.choice([1, 2, 5, 1 << 30]).unwrap()) {
+        (0, _) => random.choice(rehearsal.history.take().unwrap()).unwrap(),
+        (kind, count) => {
+            match kind {
+                1 => disk.machine().failing = step..step + count,
+                _ => disk.machine().failing_reads = read..read + count,
+            }
+            _ = old.migrate(disk);
+            disk.machine().image.clone()
+        }
+    };
+    if random.bool() { image.after_power_cut(random.u64(..)) } else { image }
+}
+
 #[test]
 fn a_disk_that_fills_leaves_the_old_folder_until_there_is_room() {
     let old = Old::unpack("format-6", KEEPER);
@@ -294,6 +338,19 @@ fn the_leader_of_a_confirmed_proof_is_noted_and_that_of_a_doubted_one_is_not() {
         let (slot, signer) = found.proofs[0];
         assert_eq!(store.reader().noted_leader(slot), Some(signer).filter(|_| !is_doubted));
     }
+}
+
+// Bug 954.
+#[test]
+fn a_proof_that_the_root_has_passed_stays_confirmed_without_a_later_epoch() {
+    let mut old = Old::unpack("format-6", KEEPER);
+    let is_of_epochs = |it: &PathBuf| it.starts_with("/data/epochs") || it.ends_with("epoch-list");
+    old.image.files().into_keys().filter(is_of_epochs).for_each(|file| old.image.lose(&file));
+    let disk = old.disk();
+    old.migrate(&disk).unwrap();
+    let (store, found) = old.open(&disk).unwrap();
+    let (slot, signer) = found.proofs[0];
+    assert_eq!(store.reader().noted_leader(slot), Some(signer));
 }
 
 // Bug 764.

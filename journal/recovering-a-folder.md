@@ -1,0 +1,34 @@
+# Recovering a folder
+
+## The problem
+
+`kestrel recover` chose one source and discarded the rest: the checkpoint only if its index was whole, the archive only for segments before the first local one, and one copy's
+history. Tests with no peer in reach showed final blocks lost that were sound in the archive (760 to 762, 706 and 952). With peers up, 276 random trials had shown nothing.
+
+## The design
+
+A recovery takes stock of every source before it changes anything, and records only add to what is known. The former checkpoint and index stay until the log says all that they did.
+No option below was timed.
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| A file and an object have one number. | If their frames agree, the file is completed from the object. | Either alone may lack what the other has. |
+| The folder has parted from the archive's line. | Its blocks and roots are written anew, through the store's own writer. | Changing to that line costs no copying, but loses the folder's own blocks, so it would need the same import. |
+| A rooted block is in no source. | The root goes back, and later blocks stay as forks. | Keeping the root would leave the blocks before the gap outside the chain, where a node prunes them. |
+| An object before a sound checkpoint may be damaged. | Only `archive adopt` and `inspect --verify` read it. | Reading all in each recovery would make correcting a validator file take as long as downloading the history. |
+| The index is ahead of the log. | Its later blocks are left to catching up. | Rooting them was tried. Their bytes were never in the copy. |
+
+## The search
+
+`a_backup_gives_back_all_that_was_confirmed_and_more_input_never_recovers_less` draws copies of running and stopped nodes, adoptions, lost files and objects, and interruptions.
+CI runs 24 seeds. Two of its checks had been narrowed when they failed, and both excused too much:
+
+- With any damaged object, it did not check that the log alone gives everything back. It now has the archive adopted first, and checks that always.
+- For a live copy whose archive was lost, it checked only blocks. It now checks everything, and leaves out the chain and the proofs only if the copier has missed a file of the index.
+
+Its disks also drew the names of files without the seed, so a seed could pass or fail. They now use it.
+
+## What failed
+
+- The first fixes brought three new bugs (956 to 958), and missed three ways to the old ones (950, 952 and 955). The search has no files that come back, and does not compare notes.
+- SEEDS
