@@ -37,6 +37,8 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [hostile-peers](hostile-peers.md) | Which shared queues and budgets could a well-formed peer use up? |
 | [layout](layout.md) | How is the protocol crate divided, and how was it shown that dividing it changed nothing? |
 | [congestion](congestion.md) | How does a network near its limit keep from collapsing? |
+| [recovering-a-folder](recovering-a-folder.md) | How does `kestrel recover` keep all that any source still has? |
+| [sets-and-records](sets-and-records.md) | How are a block's bytes told from records, and damage from a torn write? |
 | [recovery](recovery.md) | Who should send the extra shreds: the leader, or partners? |
 | [ready-and-current](ready-and-current.md) | Why is readiness two local facts? |
 | [trusted-upstreams](trusted-upstreams.md) | How does a follower without a client become current? |

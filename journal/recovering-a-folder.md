@@ -31,4 +31,3 @@ Its disks also drew the names of files without the seed, so a seed could pass or
 ## What failed
 
 - The first fixes brought three new bugs (956 to 958), and missed three ways to the old ones (950, 952 and 955). The search has no files that come back, and does not compare notes.
-- SEEDS

@@ -6,8 +6,6 @@ Apply one with `git apply --3way`, and delete it once it is merged.
 | patch | aims at | state |
 | --- | --- | --- |
 | `cuts-and-catching-up` | 774, 776, 797, 814 | The four scripts pass on real processes. The tests of 774, 776 and 814 fail without it and pass with it. 797 has no test: one of a whole cluster took 156 s, much of it in the leader, and its cost still grew 4.3 times with 10,000 live blocks, against a limit of 4. Why is not traced. 820 still shows. |
-| `recovery` | 705, 706, 760 to 762, 804, 839, 860 | Not reviewed. |
-| `migration-and-log` | 704, 707, 763 to 765, 785, 824, 838 | Not reviewed. It keeps disk format 7. |
 | `signing` | 700 to 703, 766 | Not reviewed. |
 | `evidence` | 767 to 773 | Unfinished. |
 | `capacity` | 779, 780, 794 to 796, 819 | Unfinished. |

@@ -33,7 +33,7 @@ def trial(folder):
 
     def proofs():
         found = witness.call("ListProofs", pb.ListProofsRequest())[1]
-        return [dict(slot=it.slot, leader_unknown=it.leader_unknown, leader_confirmed=it.leader_confirmed) for it in found]
+        return [{"leader_unknown": it.leader_unknown, "leader_confirmed": it.leader_confirmed} for it in found]
 
     assert [it["leader_unknown"] for it in proofs()] == [False], proofs()
     net.stop()
